@@ -1,0 +1,30 @@
+#pragma once
+
+#include <utility>
+
+#include "base/bytes.h"
+
+namespace slotlog {
+
+// Owns one shared, pre-faulted memory mapping.
+class Mapping {
+ public:
+  enum class Access { kReadOnly, kReadWrite };
+
+  Mapping() = default;
+  // Maps the first `size` bytes of `descriptor`. Throws std::system_error.
+  Mapping(int descriptor, std::size_t size, Access access);
+  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  Mapping& operator=(Mapping&& other) noexcept {
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~Mapping();
+
+  [[nodiscard]] MutableByteSpan get_bytes() const { return bytes_; }
+
+ private:
+  MutableByteSpan bytes_;
+};
+
+}  // namespace slotlog

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <chrono>
+
+namespace slotlog {
+
+using Duration = std::chrono::nanoseconds;
+using MonotonicTime = std::chrono::steady_clock::time_point;
+using WallTime = std::chrono::system_clock::time_point;
+
+}  // namespace slotlog

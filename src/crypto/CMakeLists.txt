@@ -1,0 +1,1 @@
+slotlog_add_library(crypto slotlog_base OpenSSL::Crypto PkgConfig::sodium)

@@ -1,0 +1,71 @@
+#include "crypto/signature.h"
+
+#include <sodium.h>
+
+#include <stdexcept>
+
+namespace slotlog::crypto {
+namespace {
+
+void initialize_sodium() {
+  static const int result = sodium_init();
+  if (result < 0) throw std::runtime_error("sodium_init failed");
+}
+
+const unsigned char* cast_input(ByteSpan bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+unsigned char* cast_output(MutableByteSpan bytes) {
+  return reinterpret_cast<unsigned char*>(bytes.data());
+}
+
+}  // namespace
+
+SecretKey::SecretKey(const KeySeed& seed) {
+  initialize_sodium();
+  PublicKey public_key;
+  crypto_sign_ed25519_seed_keypair(cast_output(public_key), key_.data(), cast_input(seed));
+}
+
+SecretKey::~SecretKey() { sodium_memzero(key_.data(), key_.size()); }
+
+SecretKey SecretKey::generate_key() {
+  KeySeed seed;
+  fill_random(seed);
+  SecretKey key(seed);
+  sodium_memzero(seed.data(), seed.size());
+  return key;
+}
+
+KeySeed SecretKey::get_seed() const {
+  KeySeed seed;
+  crypto_sign_ed25519_sk_to_seed(cast_output(seed), key_.data());
+  return seed;
+}
+
+PublicKey SecretKey::get_public_key() const {
+  PublicKey public_key;
+  crypto_sign_ed25519_sk_to_pk(cast_output(public_key), key_.data());
+  return public_key;
+}
+
+Signature SecretKey::sign_message(ByteSpan message) const {
+  Signature signature;
+  crypto_sign_ed25519_detached(cast_output(signature), nullptr, cast_input(message), message.size(),
+                               key_.data());
+  return signature;
+}
+
+bool verify_signature(const PublicKey& key, ByteSpan message, const Signature& signature) {
+  initialize_sodium();
+  return crypto_sign_ed25519_verify_detached(cast_input(signature), cast_input(message),
+                                             message.size(), cast_input(key)) == 0;
+}
+
+void fill_random(MutableByteSpan output) {
+  initialize_sodium();
+  randombytes_buf(output.data(), output.size());
+}
+
+}  // namespace slotlog::crypto
