@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+
+namespace slotlog {
+
+// Two lower-case digits per byte.
+std::string encode_hex(ByteSpan bytes);
+
+// Accepts either case. Empty for an odd length or a character that is not a hexadecimal digit.
+std::optional<ByteVector> decode_hex(std::string_view text);
+
+// Whether `text` held exactly output.size() bytes.
+[[nodiscard]] bool decode_hex(std::string_view text, MutableByteSpan output);
+
+}  // namespace slotlog

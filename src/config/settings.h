@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "base/time.h"
+
+namespace slotlog::config {
+
+inline constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
+
+enum class Transport { kSharedMemory, kNetwork };
+enum class Durability { kMemory, kDisk };
+enum class PairPath { kUnsigned, kSigned };
+// kAdaptive spins while there is recent work, then sleeps until woken.
+enum class IdleMode { kAdaptive, kSpin, kSleep };
+
+// The tunable values of cluster.toml, with their defaults. To add one, add a member here, a line to
+// visit_settings (settings_table.h) and a row to docs/configuration.md.
+struct Settings {
+  // The transport that each role connects with. A node always accepts shared-memory links, and
+  // network links if it has an address.
+  Transport node_transport = Transport::kSharedMemory;
+  Transport firm_transport = Transport::kSharedMemory;
+  Transport subscriber_transport = Transport::kSharedMemory;
+  Transport operator_transport = Transport::kSharedMemory;
+
+  Durability durability = Durability::kMemory;
+  std::uint64_t write_ahead_buffer_bytes = 512 * kMebibyte;
+  std::filesystem::path shared_memory_directory = "/dev/shm";
+  std::uint64_t segment_bytes = 256 * kMebibyte;
+  // At most a quarter of write_ahead_buffer_bytes. The same on every replica.
+  std::uint64_t checkpoint_interval_bytes = 128 * kMebibyte;
+
+  PairPath pair_path = PairPath::kUnsigned;
+  Duration minimum_failure_timeout = std::chrono::microseconds(1500);
+
+  IdleMode idle_mode = IdleMode::kAdaptive;
+  // 0 chooses from the number of available cores.
+  std::uint64_t ingress_thread_count = 0;
+
+  Duration client_resend_timeout = std::chrono::milliseconds(20);
+  // A client refuses new orders once fewer than two replicas reported a live view for this long.
+  Duration client_grace_period = std::chrono::milliseconds(80);
+
+  bool operator==(const Settings&) const = default;
+};
+
+}  // namespace slotlog::config
