@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/time.h"
+#include "link/idle_strategy.h"
 
 namespace slotlog::config {
 
@@ -12,8 +13,6 @@ inline constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
 enum class Transport { kSharedMemory, kNetwork };
 enum class Durability { kMemory, kDisk };
 enum class PairPath { kUnsigned, kSigned };
-// kAdaptive spins while there is recent work, then sleeps until woken.
-enum class IdleMode { kAdaptive, kSpin, kSleep };
 
 // The tunable values of cluster.toml, with their defaults. To add one, add a member here, a line to
 // visit_settings (settings_table.h) and a row to docs/configuration.md.
@@ -24,6 +23,8 @@ struct Settings {
   Transport firm_transport = Transport::kSharedMemory;
   Transport subscriber_transport = Transport::kSharedMemory;
   Transport operator_transport = Transport::kSharedMemory;
+  // Holds the Unix sockets of shared-memory links. Relative to the cluster directory.
+  std::filesystem::path socket_directory = "run";
 
   Durability durability = Durability::kMemory;
   std::uint64_t write_ahead_buffer_bytes = 512 * kMebibyte;
@@ -35,7 +36,7 @@ struct Settings {
   PairPath pair_path = PairPath::kUnsigned;
   Duration minimum_failure_timeout = std::chrono::microseconds(1500);
 
-  IdleMode idle_mode = IdleMode::kAdaptive;
+  link::IdleMode idle_mode = link::IdleMode::kAdaptive;
   // 0 chooses from the number of available cores.
   std::uint64_t ingress_thread_count = 0;
 

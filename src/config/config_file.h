@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "config/cluster_config.h"
+
+namespace slotlog::config {
+
+// Reads and validates `directory`/cluster.toml. Throws InputError naming the file, key and line.
+[[nodiscard]] ClusterConfig load_cluster_config(const std::filesystem::path& directory);
+
+// Atomically and durably replaces cluster.toml in `config.directory`.
+void save_cluster_config(const ClusterConfig& config);
+
+// The text conversions behind the two functions above. Parsing leaves `directory` empty.
+[[nodiscard]] ClusterConfig parse_cluster_config(std::string_view text);
+[[nodiscard]] std::string format_cluster_config(const ClusterConfig& config);
+
+}  // namespace slotlog::config

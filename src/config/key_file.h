@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+
+#include "config/cluster_config.h"
+#include "crypto/signature.h"
+
+namespace slotlog::config {
+
+// Creates `path` with mode 0600. Throws std::system_error if it exists. Does not sync.
+void write_key_file(const std::filesystem::path& path, const crypto::SecretKey& key);
+
+// Throws InputError for a missing or malformed file.
+[[nodiscard]] crypto::SecretKey read_key_file(const std::filesystem::path& path);
+
+// Reads the key of `identity` from the cluster directory. Throws InputError for an unknown identity
+// or a key that differs from the one in cluster.toml.
+[[nodiscard]] crypto::SecretKey load_secret_key(const ClusterConfig& config,
+                                                const link::PeerIdentity& identity);
+
+}  // namespace slotlog::config

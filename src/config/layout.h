@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "config/cluster_config.h"
+
+// Where a cluster keeps its files. `node` is a replica or a memory node.
+namespace slotlog::config {
+
+// DIR/cluster.toml
+[[nodiscard]] std::filesystem::path get_config_path(const std::filesystem::path& directory);
+
+// DIR/keys/firm-17.key
+[[nodiscard]] std::filesystem::path get_key_path(const std::filesystem::path& directory,
+                                                 const link::PeerIdentity& identity);
+
+// DIR/replica-0/data or DIR/memnode-0/data. A missing directory equals an empty one.
+[[nodiscard]] std::filesystem::path get_data_directory(const ClusterConfig& config,
+                                                       const link::PeerIdentity& node);
+
+// The file that outlives the node's process: a replica's write-ahead buffer or a memory node's
+// state. With Durability::kMemory it is /dev/shm/slotlog-<cluster id>-replica-0, with kDisk it is
+// in the data directory.
+[[nodiscard]] std::filesystem::path get_live_state_path(const ClusterConfig& config,
+                                                        const link::PeerIdentity& node);
+
+// DIR/run/replica-0.sock
+[[nodiscard]] std::filesystem::path get_socket_path(const ClusterConfig& config,
+                                                    const link::PeerIdentity& node);
+
+// DIR/run/replica-0.lock, for the lock that excludes a second copy of the node.
+[[nodiscard]] std::filesystem::path get_lock_path(const ClusterConfig& config,
+                                                  const link::PeerIdentity& node);
+
+}  // namespace slotlog::config

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "config/cluster_config.h"
+#include "link/endpoint.h"
+#include "link/identity.h"
+
+// Derives the link layer's inputs from a configuration. `node` is a replica or a memory node.
+namespace slotlog::config {
+
+// Includes load_secret_key and throws as it does. The result does not refer to `config`.
+[[nodiscard]] link::Credentials load_credentials(const ClusterConfig& config,
+                                                 const link::PeerIdentity& identity);
+
+// The same with a given key, which is not compared with cluster.toml.
+[[nodiscard]] link::Credentials make_credentials(const ClusterConfig& config,
+                                                 const link::PeerIdentity& identity,
+                                                 const crypto::SecretKey& secret_key);
+
+// Where a process of `dialer_role` reaches `node`.
+[[nodiscard]] link::Endpoint get_connect_endpoint(const ClusterConfig& config,
+                                                  link::Role dialer_role,
+                                                  const link::PeerIdentity& node);
+
+// Everything that `node` listens on. Creates the socket directory if it is missing.
+[[nodiscard]] std::vector<link::Endpoint> prepare_listen_endpoints(const ClusterConfig& config,
+                                                                   const link::PeerIdentity& node);
+
+}  // namespace slotlog::config
