@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+
+#include "consensus/environment.h"
+#include "consensus/settings.h"
+#include "consensus/status.h"
+#include "protocol/authenticator.h"
+#include "protocol/store.h"
+
+namespace slotlog::consensus {
+
+// One replica's agreement logic, with no I/O, thread or clock. One pass of its driver is
+// set_time(), any number of handle_*() calls, then finish_pass(), which batches what they produced.
+// A driver reads every waiting peer message, up to a bound, in each pass.
+class Core {
+ public:
+  // The references must outlive this object.
+  Core(const Settings& settings, const protocol::Authenticator& authenticator,
+       protocol::Store& store, protocol::StoredState stored_state, Environment& environment);
+  ~Core();
+
+  void set_time(MonotonicTime now, WallTime wall_time);
+
+  // The client inputs are valid (is_valid) and come from the link that their slot is attached to.
+  void handle_order(const protocol::Order& order, const protocol::Digest& digest);
+  void handle_signed_orders(const protocol::SignedOrders& orders);
+  void handle_session_query(const protocol::SessionQuery& query);
+
+  // `order_digests` is the result of Authenticator::verify_orders, or empty if it failed.
+  void handle_verification(VerificationId id, std::span<const protocol::Digest> order_digests);
+
+  // `message` holds arbitrary bytes.
+  void handle_peer_message(protocol::ReplicaId source, ByteSpan message);
+  void handle_memnode_message(protocol::MemnodeId source, ByteSpan message);
+
+  // Runs due timers, and sends echoes, proposals and votes. Cheap when there is nothing to do.
+  void finish_pass();
+
+  // Without input, the next pass is due at this time. A much later one counts as an own pause.
+  [[nodiscard]] MonotonicTime get_next_deadline() const;
+  // Status::is_live, cheap enough for every pass.
+  [[nodiscard]] bool is_live() const;
+  [[nodiscard]] Status get_status() const;
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace slotlog::consensus

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/time.h"
+#include "protocol/memnode_messages.h"
+
+namespace slotlog::consensus {
+
+// How a pair view commits. All replicas use the same value.
+enum class PairPath : std::uint8_t {
+  kUnsigned,
+  // Needs only passive registers on the memory nodes, and takes over 100 us longer per commit.
+  // Choose it to audit or replace the nodes' comparison. See journal/pair-paths.md.
+  kSigned,
+};
+
+struct Settings {
+  protocol::ReplicaId id{};
+  // Fresh and random for each start.
+  protocol::StartNonce start_nonce{};
+  PairPath pair_path = PairPath::kUnsigned;
+
+  // The floor of the failure timeout, which grows with measured round trips and repeated failure.
+  Duration min_timeout = std::chrono::microseconds(1500);
+  Duration max_timeout = std::chrono::seconds(1);
+  // The ping interval while no orders arrive.
+  Duration idle_ping_interval = std::chrono::milliseconds(20);
+  Duration min_censorship_timeout = std::chrono::milliseconds(50);
+  Duration min_probation = std::chrono::milliseconds(4);
+  Duration max_probation = std::chrono::seconds(10);
+  // A follower refuses a timestamp further ahead of its own clock.
+  Duration max_clock_skew = std::chrono::seconds(1);
+
+  // Bounds fetched batches that nothing proves yet. At least twice the checkpoint interval.
+  std::size_t max_staged_bytes = std::size_t{256} << 20;
+};
+
+}  // namespace slotlog::consensus

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/time.h"
+#include "protocol/position.h"
+
+namespace slotlog::consensus {
+
+enum class Membership : std::uint8_t { kMember, kNonMember, kRecovering };
+enum class Path : std::uint8_t { kFast, kFastPair, kSigned, kViewChange, kNone };
+
+// Evidence against one peer, or against its register.
+struct PeerCounters {
+  std::uint64_t malformed_messages = 0;
+  // Well-formed messages that no correct replica sends: a bad signature, proposal or batch.
+  std::uint64_t invalid_messages = 0;
+  // Timeouts and persistent slowness, which also happen to correct replicas.
+  std::uint64_t suspicions = 0;
+};
+
+// Trivially copyable.
+struct Status {
+  Membership membership = Membership::kMember;
+  Path path = Path::kViewChange;
+  protocol::View view{};
+  protocol::LogTip committed;
+  // This replica knows a view that commits, and acknowledges its commits.
+  bool is_live = false;
+  // A string literal; empty while `is_live`.
+  std::string_view unavailable_reason;
+  std::uint64_t view_change_count = 0;
+  Duration timeout{};
+  protocol::PerReplica<PeerCounters> peers;
+  protocol::PerMemnode<std::uint64_t> malformed_memnode_messages;
+  std::uint64_t invalid_client_signatures = 0;
+};
+
+}  // namespace slotlog::consensus

@@ -1,0 +1,1 @@
+slotlog_add_library(protocol slotlog_crypto Boost::headers)

@@ -1,0 +1,65 @@
+#include "protocol/batch_record.h"
+
+#include "protocol/domain.h"
+
+namespace slotlog::protocol {
+
+std::optional<BatchRecord> read_batch_record(ByteSpan& input) {
+  BatchHeader header;
+  ByteSpan remaining = input;
+  if (!read_value(remaining, header) || header.record_size > input.size()) return std::nullopt;
+  const BatchRecord record{header, input.first(header.record_size)};
+  input = input.subspan(header.record_size);
+  return record;
+}
+
+Position compute_position(const Position& parent, std::uint64_t timestamp_ns,
+                          std::span<const Digest> order_digests) {
+  struct Prefix {
+    Domain domain;
+    Position parent;
+    std::uint64_t timestamp_ns;
+  };
+  std::array<std::byte, get_encoded_size(Prefix{})> prefix;
+  write_value(prefix.data(), Prefix{Domain::kChain, parent, timestamp_ns});
+  return {parent.batch_number + 1, crypto::compute_digest({prefix, std::as_bytes(order_digests)})};
+}
+
+bool verify_batch_record(const BatchRecord& record, const LogTip& parent,
+                         std::vector<Digest>& order_digests) {
+  const BatchHeader& header = record.header;
+  order_digests.clear();
+  return header.first_index == parent.next_index && header.timestamp_ns >= parent.timestamp_ns &&
+         visit_list<Order>(
+             record.get_orders(),
+             [&](const Order& order) { order_digests.push_back(compute_order_digest(order)); }) &&
+         order_digests.size() == header.order_count &&
+         header.position == compute_position(parent.position, header.timestamp_ns, order_digests);
+}
+
+BatchHeader write_batch_record(const LogTip& parent, const Position& position,
+                               std::uint64_t timestamp_ns, std::span<const Order> orders,
+                               MutableByteSpan output) {
+  const BatchHeader header{static_cast<std::uint32_t>(output.size()),
+                           static_cast<std::uint32_t>(orders.size()), position, parent.next_index,
+                           timestamp_ns};
+  std::byte* end = write_value(output.data(), header);
+  for (const Order& order : orders) end = write_value(end, order);
+  return header;
+}
+
+ByteVector make_batch_record(const LogTip& parent, std::uint64_t timestamp_ns,
+                             std::span<const Order> orders) {
+  std::vector<Digest> digests;
+  std::size_t size = kBatchHeaderSize;
+  for (const Order& order : orders) {
+    digests.push_back(compute_order_digest(order));
+    size += get_encoded_size(order);
+  }
+  ByteVector record(size);
+  write_batch_record(parent, compute_position(parent.position, timestamp_ns, digests), timestamp_ns,
+                     orders, record);
+  return record;
+}
+
+}  // namespace slotlog::protocol

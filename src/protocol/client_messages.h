@@ -1,0 +1,71 @@
+#pragma once
+
+#include <variant>
+
+#include "crypto/signature.h"
+#include "protocol/order.h"
+
+namespace slotlog::protocol {
+
+// Binds a session slot to the link that carries this message, and unbinds it from any other.
+// `signature` (Authenticator::sign_attach) is ignored when the link's own key is the slot's firm's.
+struct Attach {
+  SessionSlot slot{};
+  crypto::Signature signature{};
+};
+
+struct Detach {
+  SessionSlot slot{};
+};
+
+// Asks for a SessionState.
+struct SessionQuery {
+  SessionSlot slot{};
+  bool includes_history = false;
+};
+
+// A resend of all of a session's unacknowledged orders, which replicas forward to each other.
+struct SignedOrders {
+  SessionId session{};
+  std::uint64_t first_sequence = 0;
+  std::uint32_t order_count = 0;
+  // Encoded Orders of `session` with consecutive sequences, within the session window.
+  ByteSpan orders;
+  // Authenticator::sign_orders.
+  crypto::Signature signature{};
+};
+
+bool is_valid(const SignedOrders& message);
+
+using ClientRequest = std::variant<Order, SignedOrders, Attach, Detach, SessionQuery>;
+
+enum class AttachStatus : std::uint8_t { kAttached, kUnknownFirm, kWrongKey, kSuperseded };
+
+constexpr bool is_valid(AttachStatus status) { return status <= AttachStatus::kSuperseded; }
+
+// Answers Attach. Also sent, as kSuperseded, to the link that loses the slot.
+struct AttachResult {
+  SessionSlot slot{};
+  AttachStatus status = AttachStatus::kAttached;
+};
+
+// The committed state of one slot. A client believes only what two replicas report.
+struct SessionState {
+  // Generation 0 if the slot was never opened.
+  SessionId session{};
+  std::uint64_t next_sequence = 0;
+  bool is_open = false;
+  // If requested: encoded Acknowledgments of the slot's last kSessionWindow entries of type
+  // kOrder, of any generation, oldest first.
+  ByteSpan history;
+};
+
+// Sent periodically on each firm link, and when `is_live` changes.
+struct Liveness {
+  bool is_live = false;
+  bool is_recovering = false;
+};
+
+using ClientResponse = std::variant<Acknowledgment, Liveness, AttachResult, SessionState>;
+
+}  // namespace slotlog::protocol

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+namespace slotlog::protocol {
+
+// The first byte of everything hashed or signed, so that no input is valid for two purposes.
+enum class Domain : std::uint8_t {
+  kOrder = 1,
+  kChain = 2,
+  kViewRequest = 3,
+  kCertify = 4,
+  kCheckpoint = 5,
+  kSignedOrders = 6,
+  kAttach = 7,
+};
+
+}  // namespace slotlog::protocol

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace slotlog::protocol {
+
+// Links refuse a peer whose wire version differs.
+inline constexpr std::uint32_t kWireVersion = 1;
+
+inline constexpr std::size_t kMaxPayloadSize = 4096;
+
+// A session has at most this many unacknowledged orders, with at most this many payload bytes.
+inline constexpr std::size_t kSessionWindow = 256;
+inline constexpr std::size_t kSessionWindowBytes = 64 * 1024;
+
+inline constexpr std::size_t kMaxBatchOrderCount = 512;
+inline constexpr std::size_t kMaxBatchRecordSize = 128 * 1024;
+// The leader keeps at most this many uncommitted batches.
+inline constexpr std::size_t kPipelineDepth = 128;
+
+inline constexpr std::size_t kMaxClientMessageSize = 72 * 1024;
+inline constexpr std::size_t kMaxPeerMessageSize = 136 * 1024;
+inline constexpr std::size_t kMaxFetchBytes = 4 * 1024 * 1024;
+
+}  // namespace slotlog::protocol

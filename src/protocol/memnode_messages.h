@@ -1,0 +1,65 @@
+#pragma once
+
+#include <variant>
+
+#include "protocol/certificates.h"
+
+// Messages between a replica and a memory node. The link identifies the register's owner.
+namespace slotlog::protocol {
+
+// One write raises a register's epoch by at most this much.
+inline constexpr std::uint64_t kMaxEpochRaise = 1U << 20;
+
+using StartNonce = std::array<std::byte, 16>;
+
+struct RequestId {
+  StartNonce nonce{};
+  std::uint64_t counter = 0;
+
+  bool operator==(const RequestId&) const = default;
+};
+
+// Answered by a RegisterAnswer.
+struct RegisterRead {
+  RequestId id;
+};
+
+// Answered by a RegisterAnswer, also when refused. An epoch below the stored one is refused. An
+// epoch above it is a raise: the node clears stored fields that fail verification and stores the
+// lower of `value.epoch` and its epoch plus kMaxEpochRaise. If the epochs then are equal, it keeps
+// the higher-ranked value of each field.
+struct RegisterWrite {
+  RequestId id;
+  Register value;
+};
+
+// A vote in a pair view. If `epoch` differs from the stored one, the node ignores the vote and
+// sends a RegisterAnswer. Otherwise it records the vote, and if `matched` rises, it sends a
+// MatchAnswer to both members, each with the id of that member's latest vote. A vote that ranks at
+// or below `matched` gets a MatchAnswer too, so a repeated vote repairs a lost answer.
+struct MatchVote {
+  RequestId id;
+  Epoch epoch{};
+  RankedPosition subject;
+};
+
+using MemnodeRequest = std::variant<MatchVote, RegisterRead, RegisterWrite>;
+
+struct RegisterAnswer {
+  RequestId id;
+  PerMemnode<Epoch> node_epochs;
+  PerReplica<Register> registers;
+  RankedPosition matched;
+};
+
+// A RegisterAnswer in which each register is reduced to the view of its seal certificate.
+struct MatchAnswer {
+  RequestId id;
+  PerMemnode<Epoch> node_epochs;
+  PerReplica<View> seal_views;
+  RankedPosition matched;
+};
+
+using MemnodeResponse = std::variant<MatchAnswer, RegisterAnswer>;
+
+}  // namespace slotlog::protocol

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "crypto/digest.h"
+#include "protocol/ids.h"
+#include "protocol/limits.h"
+
+namespace slotlog::protocol {
+
+using crypto::Digest;
+
+enum class EntryType : std::uint8_t {
+  kOrder = 0,
+  // Sequence 0 of a session, whose generation must be one above its predecessor's. The payload is
+  // a random nonce, so the acknowledged digest tells two competing processes which one won.
+  kSessionOpen = 1,
+  kSessionClose = 2,
+};
+
+inline constexpr std::size_t kSessionNonceSize = 16;
+
+// One log entry as a client submits it. The entries of a session have sequences 0, 1, 2, ...
+struct Order {
+  SessionId session{};
+  std::uint64_t sequence = 0;
+  EntryType type = EntryType::kOrder;
+  ByteSpan payload;
+};
+
+inline constexpr std::size_t kOrderHeaderSize = 21;
+
+constexpr bool is_valid(const Order& order) {
+  switch (order.type) {
+    case EntryType::kOrder:
+      return order.sequence > 0 && !order.payload.empty() &&
+             order.payload.size() <= kMaxPayloadSize;
+    case EntryType::kSessionOpen:
+      return order.sequence == 0 && order.payload.size() == kSessionNonceSize;
+    case EntryType::kSessionClose:
+      return order.sequence > 0 && order.payload.empty();
+  }
+  return false;
+}
+
+// Names one version of an order in echoes and proposals.
+struct OrderDescriptor {
+  SessionId session{};
+  std::uint64_t sequence = 0;
+  Digest digest{};
+};
+
+inline constexpr std::size_t kOrderDescriptorSize = 48;
+
+struct Acknowledgment {
+  SessionId session{};
+  std::uint64_t sequence = 0;
+  Digest digest{};
+  LogIndex index{};
+
+  bool operator==(const Acknowledgment&) const = default;
+};
+
+// Covers every field of `order`.
+Digest compute_order_digest(const Order& order);
+
+}  // namespace slotlog::protocol

@@ -1,0 +1,138 @@
+#pragma once
+
+#include <variant>
+
+#include "protocol/certificates.h"
+#include "protocol/client_messages.h"
+
+// Messages between replicas. The link identifies the sender.
+namespace slotlog::protocol {
+
+constexpr bool is_descriptor_list(ByteSpan list) {
+  return !list.empty() && list.size() % kOrderDescriptorSize == 0 &&
+         list.size() <= kMaxBatchOrderCount * kOrderDescriptorSize;
+}
+
+// The sender holds these orders, and keeps them while it is a member of `view`.
+struct Echo {
+  View view{};
+  // Encoded OrderDescriptors.
+  ByteSpan descriptors;
+};
+
+constexpr bool is_valid(const Echo& echo) { return is_descriptor_list(echo.descriptors); }
+
+// The batch that follows `parent`, and the leader's vote for it.
+struct Propose {
+  View view{};
+  Position parent;
+  std::uint64_t timestamp_ns = 0;
+  // Encoded OrderDescriptors.
+  ByteSpan descriptors;
+};
+
+constexpr bool is_valid(const Propose& propose) { return is_descriptor_list(propose.descriptors); }
+
+struct Vote {
+  RankedPosition subject;
+};
+
+struct Prepared {
+  RankedPosition subject;
+};
+
+struct Committed {
+  Position position;
+};
+
+// One member's signature for a position certificate. The leader's also marks the position.
+struct Certify {
+  RankedPosition subject;
+  Signature signature{};
+};
+
+// The sender's state. Every Ping is answered at once by a Pong with the same `ping_time_ns`.
+struct Heartbeat {
+  std::uint64_t ping_time_ns = 0;
+  // The highest view whose seal certificate the sender knows.
+  View view{};
+  // The sender is a member of `view`, has started it, and requests no other pair.
+  bool is_working = false;
+  bool is_recovering = false;
+  // The sender is a non-member that holds the clients' orders and could vote.
+  bool is_keeping_up = false;
+  Position committed;
+};
+
+struct Ping {
+  Heartbeat state;
+};
+
+struct Pong {
+  Heartbeat state;
+};
+
+// `signer` differs from the sender when the request is forwarded to show that `signer` left a view.
+struct ViewRequest {
+  View view{};
+  ReplicaId signer{};
+  Signature signature{};
+};
+
+// What a sealed member requires of the start position of `view`.
+struct ViewState {
+  View view{};
+  PositionCertificate certificate;
+  Position committed;
+  // The sender's prepared position in the last full view in which it voted.
+  RankedPosition prepared;
+  // The leader names two memory nodes by naming the third.
+  MemnodeId unread_node{};
+  // The higher `matched` of the sender's latest reads of those two nodes.
+  RankedPosition matched;
+};
+
+// Asks for batches from `first_batch_number` up to `target`. The digest of `target` selects the
+// branch among uncommitted batches, and is otherwise ignored.
+struct FetchRequest {
+  std::uint64_t request_id = 0;
+  std::uint64_t first_batch_number = 0;
+  Position target;
+  std::uint32_t max_bytes = 0;
+};
+
+// One of the responses to a request: consecutive whole batch records.
+struct FetchResponse {
+  std::uint64_t request_id = 0;
+  bool is_committed = false;
+  bool is_last = false;
+  ByteSpan records;
+};
+
+// Asks for the receiver's committed position at `batch_number`, if it has one.
+struct PositionQuery {
+  std::uint64_t batch_number = 0;
+};
+
+struct PositionAnswer {
+  Position position;
+};
+
+// The sender's signature for a checkpoint certificate.
+struct CheckpointVote {
+  Checkpoint checkpoint;
+  Signature signature{};
+};
+
+// Asks for the lowest CheckpointCertificate above `batch_number`, if the receiver has one.
+struct CheckpointQuery {
+  std::uint64_t batch_number = 0;
+};
+
+using PeerMessage =
+    std::variant<Echo, Propose, Vote, Prepared, Committed, Certify, Ping, Pong, SignedOrders,
+                 ViewRequest, SealCertificate, ViewState, PositionCertificate, FetchRequest,
+                 FetchResponse, PositionQuery, PositionAnswer, CheckpointVote, CheckpointQuery,
+                 CheckpointCertificate>;
+
+}  // namespace slotlog::protocol

@@ -1,0 +1,115 @@
+#include "protocol/session_table.h"
+
+#include <algorithm>
+
+namespace slotlog::protocol {
+namespace {
+
+constexpr std::uint32_t kTableFormatVersion = 1;
+
+struct EncodedHeader {
+  std::uint32_t format_version = 0;
+  LogTip tip;
+  std::uint64_t log_size = 0;
+};
+
+// One per slot that was ever opened, in slot order.
+struct EncodedSlot {
+  SessionSlot slot{};
+  SessionCursor cursor;
+  Acknowledgment open;
+  Acknowledgment close;
+  ByteSpan history;
+};
+
+}  // namespace
+
+SessionTable::SessionTable(std::uint32_t firm_count)
+    : cursors_(std::size_t{firm_count} * kSessionsPerFirm), histories_(cursors_.size()) {}
+
+std::optional<SessionTable> SessionTable::decode_table(ByteSpan bytes, std::uint32_t firm_count) {
+  EncodedHeader header;
+  if (!read_value(bytes, header) || header.format_version != kTableFormatVersion) return {};
+  SessionTable table(firm_count);
+  table.tip_ = header.tip;
+  table.log_size_ = header.log_size;
+  for (EncodedSlot encoded; !bytes.empty();) {
+    if (!read_value(bytes, encoded) || !table.has_slot(encoded.slot)) return {};
+    table.cursors_[get_value(encoded.slot)] = encoded.cursor;
+    History& history = table.histories_[get_value(encoded.slot)];
+    history = {encoded.open, encoded.close};
+    if (!visit_list<Acknowledgment>(
+            encoded.history, [&](const Acknowledgment& order) { append_order(history, order); })) {
+      return {};
+    }
+  }
+  return table;
+}
+
+ByteVector SessionTable::encode_table() const {
+  ByteVector bytes;
+  append_value(bytes, EncodedHeader{kTableFormatVersion, tip_, log_size_});
+  for (std::uint32_t index = 0; index < cursors_.size(); ++index) {
+    if (cursors_[index].generation == 0) continue;
+    const SessionSlot slot{index};
+    const ByteVector history = encode_history(slot);
+    append_value(bytes, EncodedSlot{slot, cursors_[index], histories_[index].open,
+                                    histories_[index].close, history});
+  }
+  return bytes;
+}
+
+void SessionTable::apply_batch(const DigestedBatch& batch) {
+  apply_batch(batch, [](const Acknowledgment&) {});
+}
+
+void SessionTable::apply_order(const Order& order, const Acknowledgment& acknowledgment) {
+  const std::size_t index = get_value(get_slot(order.session));
+  cursors_.at(index).advance_past(order);
+  History& history = histories_[index];
+  if (order.type == EntryType::kOrder) {
+    append_order(history, acknowledgment);
+  } else {
+    (order.type == EntryType::kSessionOpen ? history.open : history.close) = acknowledgment;
+  }
+}
+
+void SessionTable::append_order(History& history, const Acknowledgment& acknowledgment) {
+  if (history.orders.empty()) history.orders.resize(kSessionWindow);
+  history.orders[history.order_count++ % kSessionWindow] = acknowledgment;
+  // A slot's next entry is written long after this line has left the cache.
+  __builtin_prefetch(&history.orders[(history.order_count + 1) % kSessionWindow], 1);
+}
+
+const Acknowledgment* SessionTable::find_acknowledgment(SessionId session,
+                                                        std::uint64_t sequence) const {
+  const History& history = histories_[get_value(get_slot(session))];
+  const auto is_match = [&](const Acknowledgment& acknowledgment) {
+    return acknowledgment.sequence == sequence && acknowledgment.session == session &&
+           acknowledgment.index != LogIndex{};
+  };
+  if (is_match(history.open)) return &history.open;
+  if (is_match(history.close)) return &history.close;
+  if (history.orders.empty()) return nullptr;
+  const Acknowledgment& newest = history.orders[(history.order_count - 1) % kSessionWindow];
+  if (newest.session == session) {
+    const std::uint64_t age = newest.sequence - sequence;
+    const Acknowledgment& found = history.orders[(history.order_count - 1 - age) % kSessionWindow];
+    return is_match(found) ? &found : nullptr;
+  }
+  const auto found = std::ranges::find_if(history.orders, is_match);
+  return found == history.orders.end() ? nullptr : &*found;
+}
+
+ByteVector SessionTable::encode_history(SessionSlot slot) const {
+  const History& history = histories_[get_value(slot)];
+  const std::uint64_t count = std::min<std::uint64_t>(history.order_count, kSessionWindow);
+  ByteVector bytes(count * get_encoded_size(Acknowledgment{}));
+  std::byte* end = bytes.data();
+  for (std::uint64_t number = history.order_count - count; number < history.order_count; ++number) {
+    end = write_value(end, history.orders[number % kSessionWindow]);
+  }
+  return bytes;
+}
+
+}  // namespace slotlog::protocol

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/batch_record.h"
+
+namespace slotlog::protocol {
+
+// Determines which entry of one session slot may come next in a log.
+struct SessionCursor {
+  std::uint64_t generation = 0;
+  std::uint64_t next_sequence = 0;
+  bool is_open = false;
+
+  [[nodiscard]] constexpr bool is_next(SessionId session, std::uint64_t sequence) const {
+    if (sequence == 0) return get_generation(session) == generation + 1;
+    return is_open && get_generation(session) == generation && sequence == next_sequence;
+  }
+
+  // True if the entry is in the log already, or can never follow it.
+  [[nodiscard]] constexpr bool is_resolved(SessionId session, std::uint64_t sequence) const {
+    return get_generation(session) < generation ||
+           (get_generation(session) == generation && (!is_open || sequence < next_sequence));
+  }
+
+  constexpr void advance_past(const Order& order) {
+    *this = {get_generation(order.session), order.sequence + 1,
+             order.type != EntryType::kSessionClose};
+  }
+};
+
+// The state of every session slot, as a function of a log prefix.
+class SessionTable {
+ public:
+  explicit SessionTable(std::uint32_t firm_count);
+
+  // Returns nothing if `bytes` is not the result of encode_table() for at most `firm_count` firms.
+  static std::optional<SessionTable> decode_table(ByteSpan bytes, std::uint32_t firm_count);
+  // Equal log prefixes give equal bytes.
+  [[nodiscard]] ByteVector encode_table() const;
+
+  [[nodiscard]] const LogTip& get_tip() const { return tip_; }
+  // The total size of the prefix's batch records.
+  [[nodiscard]] std::uint64_t get_log_size() const { return log_size_; }
+  [[nodiscard]] std::size_t get_slot_count() const { return cursors_.size(); }
+  [[nodiscard]] bool has_slot(SessionSlot slot) const { return get_value(slot) < cursors_.size(); }
+  [[nodiscard]] const std::vector<SessionCursor>& get_cursors() const { return cursors_; }
+  [[nodiscard]] const SessionCursor& get_cursor(SessionSlot slot) const {
+    return cursors_[get_value(slot)];
+  }
+
+  // Applies the committed successor of the tip, and calls `visitor` with each Acknowledgment.
+  template <class Visitor>
+  void apply_batch(const DigestedBatch& batch, Visitor&& visitor) {
+    const BatchHeader& header = batch.record.header;
+    std::size_t offset = 0;
+    visit_list<Order>(batch.record.get_orders(), [&](const Order& order) {
+      const Acknowledgment acknowledgment{order.session, order.sequence,
+                                          batch.order_digests[offset],
+                                          LogIndex{get_value(header.first_index) + offset}};
+      ++offset;
+      apply_order(order, acknowledgment);
+      visitor(acknowledgment);
+    });
+    tip_ = protocol::get_tip(header);
+    log_size_ += header.record_size;
+  }
+  void apply_batch(const DigestedBatch& batch);
+
+  // Finds the slot's latest open or close, or one of its last kSessionWindow orders.
+  [[nodiscard]] const Acknowledgment* find_acknowledgment(SessionId session,
+                                                          std::uint64_t sequence) const;
+  // The encoded Acknowledgments of the slot's last kSessionWindow orders, oldest first.
+  [[nodiscard]] ByteVector encode_history(SessionSlot slot) const;
+
+ private:
+  struct History {
+    Acknowledgment open;
+    Acknowledgment close;
+    std::uint64_t order_count = 0;
+    // Order number n of the slot is at n % kSessionWindow. Empty until the first order.
+    std::vector<Acknowledgment> orders;
+  };
+
+  void apply_order(const Order& order, const Acknowledgment& acknowledgment);
+  static void append_order(History& history, const Acknowledgment& acknowledgment);
+
+  LogTip tip_;
+  std::uint64_t log_size_ = 0;
+  std::vector<SessionCursor> cursors_;
+  std::vector<History> histories_;
+};
+
+}  // namespace slotlog::protocol
