@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace slotlog::link {
+
+// The values are part of the handshake's wire format.
+enum class FailureReason : std::uint8_t {
+  kUnreachable = 1,  // No listener, or the connection ended during the handshake.
+  kTimeout,
+  kMalformedHandshake,
+  kOutOfResources,  // Memory, descriptors or the identity's link quota.
+  kOtherVersion,
+  kOtherCluster,
+  kOtherGeneration,
+  kUnknownIdentity,
+  kRoleNotAllowed,
+  kWrongKey,       // The acceptor pins another key for the dialer.
+  kWrongAcceptor,  // The acceptor did not prove the expected identity.
+};
+
+struct ConnectFailure {
+  FailureReason reason = FailureReason::kUnreachable;
+  // A complete sentence fragment for the user. Contains no text chosen by the peer.
+  std::string message;
+};
+
+// Whether the attempt fails again until a key or the configuration changes. This is one peer's
+// claim, and that peer may be faulty.
+[[nodiscard]] constexpr bool is_permanent(FailureReason reason) {
+  return reason >= FailureReason::kOtherVersion;
+}
+
+}  // namespace slotlog::link

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "crypto/signature.h"
+
+namespace slotlog::link {
+
+enum class Role : std::uint8_t { kReplica, kMemnode, kFirm, kSubscriber, kOperator };
+inline constexpr std::size_t kRoleCount = 5;
+
+// The owner of one key. A link authenticates exactly one identity at each end.
+struct PeerIdentity {
+  Role role = Role::kReplica;
+  std::uint32_t id = 0;
+
+  auto operator<=>(const PeerIdentity&) const = default;
+};
+
+// "replica", "memnode", "firm", "subscriber" or "operator".
+[[nodiscard]] std::string_view get_role_name(Role role);
+// For example "firm-17".
+[[nodiscard]] std::string format_identity(const PeerIdentity& identity);
+
+// Both ends of a link must present equal values.
+struct ClusterIdentity {
+  std::array<std::byte, 16> id{};
+  std::uint64_t generation = 0;
+  // The version of the messages that the records carry.
+  std::uint32_t wire_version = 1;
+};
+
+// Returns the pinned key of an identity, or nothing if it is unknown. Handshake threads call it.
+using KeyDirectory = std::function<std::optional<crypto::PublicKey>(const PeerIdentity&)>;
+
+struct Credentials {
+  ClusterIdentity cluster;
+  PeerIdentity identity;
+  crypto::SecretKey secret_key;
+  KeyDirectory find_public_key;
+};
+
+// Equal at both ends of one connection and different for every other connection.
+using ChannelBinding = std::array<std::byte, 32>;
+
+}  // namespace slotlog::link

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+
+#include "link/identity.h"
+
+namespace slotlog::link {
+
+// Both ends refuse a ring whose size is not a power of two within these bounds.
+inline constexpr std::size_t kMinRingBytes = std::size_t{4} << 10;
+inline constexpr std::size_t kMaxRingBytes = std::size_t{64} << 20;
+
+// No link carries a longer record, so a scratch buffer of this size suits every link.
+inline constexpr std::size_t kMaxRecordBytes = std::size_t{136} << 10;
+
+// What the acceptor knows when it sizes a link's rings.
+struct LinkRequest {
+  Role acceptor_role = Role::kReplica;
+  Role dialer_role = Role::kReplica;
+  bool carries_many_sessions = false;
+};
+
+// The memory of each direction's ring, tags included.
+struct RingSizes {
+  std::size_t to_acceptor_bytes = 0;
+  std::size_t to_dialer_bytes = 0;
+};
+
+[[nodiscard]] RingSizes choose_default_ring_sizes(const LinkRequest& request);
+
+}  // namespace slotlog::link
