@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/cluster_config.h"
+
+namespace slotlog::admin {
+
+struct ClusterPlan {
+  std::uint32_t firm_count = 600;
+  config::Settings settings;
+  // Three hosts, or none for loopback. Used if any role has the network transport.
+  std::vector<std::string> replica_hosts;
+  // Three hosts, or none to share the replicas' hosts.
+  std::vector<std::string> memnode_hosts;
+  // The first of six consecutive ports. By default, a random range that is free on this host.
+  std::optional<std::uint16_t> base_port;
+
+  // Sets the transport of every role.
+  void set_transport(config::Transport transport);
+  // Also lowers the checkpoint interval and the segment size to fit.
+  void set_buffer_size(std::uint64_t byte_count);
+};
+
+// Writes cluster.toml, all keys and the genesis records. Throws InputError for an invalid plan or a
+// non-empty `directory`. A failure leaves `directory` empty.
+config::ClusterConfig create_cluster(const std::filesystem::path& directory,
+                                     const ClusterPlan& plan);
+
+// A new cluster in a unique directory. The destructor removes it and its shared-memory files, so
+// declare it before the LocalCluster that runs it.
+class TemporaryCluster {
+ public:
+  explicit TemporaryCluster(
+      const ClusterPlan& plan,
+      const std::filesystem::path& parent_directory = std::filesystem::temp_directory_path());
+  TemporaryCluster(const TemporaryCluster&) = delete;
+  TemporaryCluster& operator=(const TemporaryCluster&) = delete;
+  ~TemporaryCluster();
+
+  [[nodiscard]] const config::ClusterConfig& get_config() const { return config_; }
+
+ private:
+  config::ClusterConfig config_;
+};
+
+}  // namespace slotlog::admin

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "admin/child_process.h"
+#include "config/cluster_config.h"
+
+namespace slotlog::admin {
+
+struct LaunchOptions {
+  // The `slotlog` executable.
+  std::filesystem::path program = get_own_program();
+  // Receives one log per node, such as replica-0.log. If empty, the nodes write to stderr.
+  std::filesystem::path log_directory;
+};
+
+// Runs every local node as a child process: each node whose secret key is in the cluster directory
+// and whose address, if it has one, belongs to this host. A node that exits is not restarted and
+// does not affect the others.
+class LocalCluster {
+ public:
+  // Throws InputError if no node is local.
+  explicit LocalCluster(config::ClusterConfig config, const LaunchOptions& options = {});
+  LocalCluster(const LocalCluster&) = delete;
+  LocalCluster& operator=(const LocalCluster&) = delete;
+  // Calls stop_nodes.
+  ~LocalCluster();
+
+  // Waits until the cluster accepts orders or, if some nodes are remote, until the local ones
+  // listen. Returns false on a shutdown request (base/shutdown_signal.h). Throws
+  // std::runtime_error if a node exits or `timeout` passes first.
+  [[nodiscard]] bool wait_until_ready(Duration timeout = Duration::max());
+
+  // Describes each node that has exited since the last call: "replica-1 was killed by signal 9".
+  std::vector<std::string> collect_exits();
+  [[nodiscard]] bool has_running_node() const { return !processes_.empty(); }
+  // Throws std::out_of_range unless the node is running.
+  [[nodiscard]] ChildProcess& get_process(const link::PeerIdentity& node);
+
+  // Shuts down the replicas, then the memory nodes. Returns whether all exited cleanly.
+  bool stop_nodes();
+
+ private:
+  bool stop_role(link::Role role);
+
+  config::ClusterConfig config_;
+  std::filesystem::path log_directory_;
+  std::map<link::PeerIdentity, ChildProcess> processes_;
+};
+
+}  // namespace slotlog::admin
