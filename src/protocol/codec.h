@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <cstring>
 #include <optional>
+#include <tuple>
 #include <utility>
 #include <variant>
 
@@ -37,7 +38,7 @@ template <class Value, class Visitor>
   if constexpr (kIsArray<std::remove_const_t<Value>>) {
     for (auto& element : value) visitor(element);
   } else {
-    boost::pfr::for_each_field(value, visitor);
+    std::apply([&](auto&... fields) { (visitor(fields), ...); }, boost::pfr::structure_tie(value));
   }
 }
 
