@@ -1,0 +1,1 @@
+slotlog_add_library(ring slotlog_base PkgConfig::xxhash)

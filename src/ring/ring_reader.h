@@ -1,0 +1,115 @@
+#pragma once
+
+#include <optional>
+
+#include "ring/refusal_counters.h"
+#include "ring/slot_format.h"
+
+namespace slotlog::ring {
+
+// Private memory that a record is copied to and validated in. One buffer serves all the readers of
+// a thread, so that it stays in the L1 cache.
+class ReadBuffer {
+ public:
+  // Readers refuse records longer than `max_record_size` as malformed.
+  explicit ReadBuffer(std::size_t max_record_size);
+
+  [[nodiscard]] std::size_t get_max_record_size() const { return max_record_size_; }
+  [[nodiscard]] std::byte* get_payload() { return payload_.data(); }
+
+ private:
+  std::size_t max_record_size_;
+  ByteVector payload_;
+};
+
+enum class ReadStatus : std::uint8_t {
+  kEmpty,   // No valid record is available now. Move on to the next ring.
+  kRecord,  // `record` is the next record.
+  kGap,     // Records were lost or refused, and the reader has moved past them.
+};
+
+struct ReadResult {
+  ReadStatus status = ReadStatus::kEmpty;
+  ByteSpan record;  // Points into the ReadBuffer, without alignment, until its next use.
+};
+
+// The single reader of a ring. It trusts nothing in the ring's memory and never writes to it.
+// Only get_position() is thread-safe.
+class RingReader {
+ public:
+  // `memory` and `counters` must outlive the reader. Throws InputError if `memory` does not fit
+  // `geometry`.
+  RingReader(ByteSpan memory, const Geometry& geometry, RefusalCounters& counters);
+
+  // Returns true if read_record() has work to do, at the cost of one load from the ring. It stays
+  // true while the reader resynchronizes, although read_record() may return kEmpty.
+  //
+  // After an overrun of kTagPeriod - 1 laps the slot looks idle until the writer reaches it again.
+  // read_record() detects that too, so call it regardless now and then, such as before sleeping.
+  [[nodiscard]] bool has_data() const { return (load_word(watched_) & idle_mask_) != idle_bits_; }
+
+  // Starts loading the line that has_data() tests, to overlap the cache misses of many rings.
+  void prefetch_head() const { __builtin_prefetch(watched_); }
+
+  // Starts loading the two lines after the head, which complete a record of up to 126 bytes. Call
+  // it on each ring that has data before reading any of them.
+  void prefetch_body() const {
+    __builtin_prefetch(watched_ + kWordsPerLine);
+    __builtin_prefetch(watched_ + 2 * kWordsPerLine);
+  }
+
+  // Copies at most one record, or examines at most kScanSlotsPerRead slots. Never waits.
+  ReadResult read_record(ReadBuffer& buffer);
+
+  // Returns the expected incarnation. The reader has finished with every slot before it.
+  [[nodiscard]] Position get_position() const { return load_word(&position_); }
+
+  static constexpr std::uint32_t kScanSlotsPerRead = 64;
+
+ private:
+  // What the reader knows about the slot at position_.
+  enum class State : std::uint8_t {
+    kInSequence,  // Nothing is wrong so far.
+    kTorn,        // The record is incomplete. It is copied again when the watched word changes.
+    kForeign,     // The slot belongs to another lap. A scan looks for a later record.
+    kMalformed,   // The record is refused for good. A scan looks for a later record.
+  };
+
+  ReadResult copy_record(const Word* head, ReadBuffer& buffer);
+  [[nodiscard]] bool unpack_body(std::size_t line_count, std::byte* payload) const;
+  ReadResult handle_tag_mismatch(std::size_t line_count);
+  ReadResult refuse_torn(const Word* word, Word value);
+  ReadResult refuse_malformed();
+
+  [[nodiscard]] bool is_idle(Word head_word) const;
+  ReadResult scan_for_record(Word head_word);
+  [[nodiscard]] std::optional<Position> find_later_incarnation(Position slot) const;
+  [[nodiscard]] Refusal classify_foreign_word(Word head_word) const;
+  void count_once(Refusal refusal);
+
+  void move_to(Position position);
+  void watch_word(const Word* word, Word idle_mask, Word idle_bits);
+  [[nodiscard]] const Word* get_slot(Position position) const {
+    return words_ + layout_.get_word_index(position);
+  }
+
+  // An idle poll touches only these three members.
+  const Word* watched_ = nullptr;
+  Word idle_mask_ = 0;
+  Word idle_bits_ = 0;
+
+  const Word* words_;
+  Position position_ = 0;
+  SlotLayout layout_;
+  std::uint32_t max_record_size_;
+  std::uint32_t previous_slot_count_ = 1;  // Slots of the record before position_.
+  std::uint32_t scanned_slot_count_ = 0;
+  State state_ = State::kInSequence;
+  bool is_refusal_counted_ = false;
+
+  RefusalCounters* counters_;  // Last: the members above, used on every read, fill one cache line.
+};
+
+static_assert(sizeof(RingReader) == kLineSize + sizeof(RefusalCounters*));
+
+}  // namespace slotlog::ring

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+
+#include "ring/slot_format.h"
+
+namespace slotlog::ring {
+
+// The single writer of a ring. It never waits for the reader and overwrites the oldest slots.
+// Not thread-safe.
+class RingWriter {
+ public:
+  // `memory` must outlive the writer. Throws InputError if it does not fit `geometry`.
+  RingWriter(MutableByteSpan memory, const Geometry& geometry);
+
+  // Writes the concatenation of `parts` as one record, which may be empty. Returns false, and
+  // writes nothing, only if the record is longer than get_max_record_size().
+  bool write_parts(std::span<const ByteSpan> parts);
+  bool write_record(ByteSpan record) { return write_parts({&record, 1}); }
+  bool write_record(ByteSpan prefix, ByteSpan suffix) {
+    return write_parts(std::array{prefix, suffix});
+  }
+
+  // Returns the incarnation of the next record.
+  [[nodiscard]] Position get_position() const { return position_; }
+  [[nodiscard]] std::size_t get_max_record_size() const { return max_record_size_; }
+
+  // Returns true if a record of `record_size` bytes would overwrite no slot at or after
+  // `consumed_position`. For callers that learn the reader's position and want no overrun.
+  [[nodiscard]] bool has_capacity(std::size_t record_size, Position consumed_position) const {
+    const std::uint64_t free_slots = layout_.get_slot_count() - (position_ - consumed_position);
+    return free_slots <= layout_.get_slot_count() &&
+           layout_.to_slots(get_line_count(record_size)) <= free_slots;
+  }
+
+  // Returns the tagged slots from `from` up to get_position() or the end of the ring's memory,
+  // whichever comes first, for transfer to a RingMirror. Empty if they have been overwritten.
+  [[nodiscard]] ByteSpan get_written_slots(Position from) const;
+
+ private:
+  void pack_body_lines(const std::byte* payload, std::size_t first_line, std::size_t line_count);
+  void pad_last_slot(std::size_t used_line_count);
+
+  Word* words_;
+  Position position_;
+  SlotLayout layout_;
+  std::size_t max_record_size_;
+};
+
+}  // namespace slotlog::ring
