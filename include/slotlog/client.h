@@ -1,0 +1,156 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "slotlog/errors.h"
+#include "slotlog/types.h"
+
+namespace slotlog {
+
+struct ClientOptions {
+  // Holds cluster.toml and the key file of each firm that opens a session.
+  std::filesystem::path cluster_directory;
+  // Over the network, sessions share one connection per replica unless this is set. Over shared
+  // memory, each session always has its own rings.
+  bool uses_connection_per_session = false;
+};
+
+struct SessionOptions {
+  std::uint32_t firm = 0;
+  // 0 to 7. By default, the lowest number that no process with the same key file uses.
+  std::optional<std::uint32_t> number;
+  // Fetches Client::get_history() before the session opens.
+  bool fetches_history = false;
+};
+
+// The sessions of one Client are numbered from 0 in the order of the open_session() calls.
+enum class SessionHandle : std::uint32_t {};
+
+enum class SessionStatus : std::uint8_t {
+  kOpening,
+  kOpen,
+  kClosing,
+  kClosed,
+  // Another process opened the same firm and session number.
+  kSuperseded,
+  // Two replicas rejected the firm, its key or the cluster generation.
+  kRejected,
+};
+
+// Only kAccepted sends the order. After any other status it will never commit.
+enum class SubmitStatus : std::uint8_t {
+  kAccepted,
+  // The session is still opening, or its window is full. Poll, then submit the order again.
+  kBackPressure,
+  // Fewer than two replicas have reported a live view for the grace period.
+  kUnavailable,
+  // The session is closing, closed, superseded or rejected.
+  kSessionEnded,
+  kEmptyOrder,
+  kOversizedOrder,
+};
+
+[[nodiscard]] std::string_view describe_status(SubmitStatus status);
+
+// Each accepted order gets one outcome, in its session's submission order.
+struct Outcome {
+  SessionHandle session{};
+  // False means unknown: the session was superseded or rejected before the order was resolved.
+  bool is_committed = false;
+  // The orders of a session have sequences 1, 2, 3, ...
+  std::uint64_t sequence = 0;
+  // The order's log index if it is committed.
+  std::uint64_t index = 0;
+  std::uint64_t user_data = 0;
+};
+
+struct CommittedOrder {
+  std::uint64_t generation = 0;
+  std::uint64_t sequence = 0;
+  std::uint64_t index = 0;
+
+  bool operator==(const CommittedOrder&) const = default;
+};
+
+struct ReplicaStatistics {
+  bool is_live = false;
+  std::uint32_t link_count = 0;
+  RefusedRecords refused_records;
+  // Acknowledgments that contradict the order's digest or its committed index.
+  std::uint64_t false_acknowledgment_count = 0;
+  // Why the latest attempt to connect failed; empty if it succeeded.
+  std::string connect_error;
+};
+
+struct ClientStatistics {
+  std::uint64_t signed_resend_count = 0;
+  // Indexed by replica id.
+  std::vector<ReplicaStatistics> replicas;
+};
+
+// Submits the orders of one or many sessions. It connects, reconnects and resends inside poll()
+// and wait(), so call one of them regularly. Only wake() may be called from a second thread.
+class Client {
+ public:
+  // Throws InputError for a missing or invalid cluster.toml.
+  explicit Client(const ClientOptions& options);
+  Client(Client&&) noexcept;
+  Client& operator=(Client&&) noexcept;
+  // Drops the connections without closing the sessions. Outstanding orders may still commit.
+  ~Client();
+
+  // Starts to open a session and returns at once. Throws InputError for an unknown firm or a
+  // missing or wrong key, and NoFreeSessionError if all of the firm's numbers are in use.
+  SessionHandle open_session(const SessionOptions& options);
+  // Logs a close entry after the outstanding orders. The status then becomes kClosed.
+  void close_session(SessionHandle session);
+
+  // Copies `payload` to the replicas' rings. Never blocks or allocates. A network link transmits,
+  // and a sleeping replica wakes, at the next flush(), poll() or wait().
+  [[nodiscard]] SubmitStatus submit(SessionHandle session, std::span<const std::byte> payload,
+                                    std::uint64_t user_data = 0);
+  void flush();
+
+  // One non-blocking pass over links and timers. Returns a work count, 0 if nothing happened.
+  std::size_t poll();
+  // Polls until a pass finds work, `timeout` expires or wake() is called. Spins or sleeps according
+  // to the cluster's idle mode. Returns the work count.
+  std::size_t wait(std::chrono::nanoseconds timeout);
+  // Ends the current or next wait(). Thread-safe.
+  void wake();
+  // The outcomes of the latest poll() or wait(), valid until the next one.
+  [[nodiscard]] std::span<const Outcome> get_outcomes() const;
+
+  // False while submit() would return kUnavailable, and until two replicas have first reported.
+  [[nodiscard]] bool is_available() const;
+  [[nodiscard]] SessionStatus get_status(SessionHandle session) const;
+  // Why the session accepts no orders now, as text for a user. Empty if it does.
+  [[nodiscard]] std::string explain_refusal(SessionHandle session) const;
+  // The generation is 0 until the session has opened.
+  [[nodiscard]] SessionIdentity get_identity(SessionHandle session) const;
+  // Accepted orders that have no outcome yet.
+  [[nodiscard]] std::size_t get_outstanding_count(SessionHandle session) const;
+  // The last 256 orders that earlier generations of this firm and number committed, oldest first.
+  // They can commit no more. Requires SessionOptions::fetches_history and an opened session.
+  [[nodiscard]] std::span<const CommittedOrder> get_history(SessionHandle session) const;
+
+  // The generation in cluster.toml at construction. Operator recovery raises it, after which the
+  // replicas reject this Client.
+  [[nodiscard]] std::uint64_t get_cluster_generation() const;
+  [[nodiscard]] ClientStatistics get_statistics() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace slotlog

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <stdexcept>
+
+namespace slotlog {
+
+// Invalid local input: a flag, configuration, key file or trace. Commands exit with status 2.
+class InputError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Running processes use all eight session numbers of a firm.
+class NoFreeSessionError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// A subscription cannot continue without a gap: the index is no longer retained, or the replica
+// rejected the key or the cluster generation.
+class SubscriptionError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+}  // namespace slotlog

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "slotlog/errors.h"
+#include "slotlog/types.h"
+
+namespace slotlog {
+
+struct SubscriberOptions {
+  // Holds cluster.toml and the subscriber's key file.
+  std::filesystem::path cluster_directory;
+  // The replica to read, 0 to 2. The subscriber trusts it.
+  std::uint32_t replica = 0;
+  // The log's first index is 1.
+  std::uint64_t from_index = 1;
+  // Selects the key subscriber-N. Several subscribers may share one.
+  std::uint32_t subscriber_id = 0;
+};
+
+enum class EntryKind : std::uint8_t { kOrder, kSessionOpen, kSessionClose };
+
+struct Entry {
+  std::uint64_t index = 0;
+  // Agreed nanoseconds since the Unix epoch. Never decreases along the log.
+  std::uint64_t timestamp_ns = 0;
+  SessionIdentity session;
+  // 0 for the session's open, then 1, 2, 3, ...
+  std::uint64_t sequence = 0;
+  EntryKind kind = EntryKind::kOrder;
+  // Empty unless `kind` is kOrder.
+  std::span<const std::byte> payload;
+};
+
+// Reads one replica's committed log in order with no gaps: stored entries first, then live ones.
+// It reconnects by itself, and never slows a commit. One thread uses it at a time.
+class Subscriber {
+ public:
+  // Throws InputError for an invalid option, cluster.toml or key.
+  explicit Subscriber(const SubscriberOptions& options);
+  Subscriber(Subscriber&&) noexcept;
+  Subscriber& operator=(Subscriber&&) noexcept;
+  ~Subscriber();
+
+  // Returns the next entries, possibly none, without blocking. They and their payloads are valid
+  // until the next poll() or wait(). Throws SubscriptionError.
+  [[nodiscard]] std::span<const Entry> poll();
+  // Polls until there are entries, get_committed_index() changes or `timeout` expires.
+  [[nodiscard]] std::span<const Entry> wait(std::chrono::nanoseconds timeout);
+
+  // The index of the next entry that poll() returns.
+  [[nodiscard]] std::uint64_t get_next_index() const;
+  // The highest committed index that the replica has reported; nothing before its first report.
+  [[nodiscard]] std::optional<std::uint64_t> get_committed_index() const;
+  [[nodiscard]] bool is_connected() const;
+  // Why the latest attempt to connect failed; empty if it succeeded.
+  [[nodiscard]] std::string get_connect_error() const;
+  [[nodiscard]] std::uint64_t get_cluster_generation() const;
+  [[nodiscard]] RefusedRecords get_refused_records() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace slotlog

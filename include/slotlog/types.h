@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace slotlog {
+
+// An order has 1 to kMaxOrderSize bytes.
+inline constexpr std::size_t kMaxOrderSize = 4096;
+
+// Identifies a session in the log. Opening a session takes the next generation of its
+// (firm, number) and ends the previous one.
+struct SessionIdentity {
+  std::uint32_t firm = 0;
+  std::uint32_t number = 0;
+  std::uint64_t generation = 0;
+
+  bool operator==(const SessionIdentity&) const = default;
+};
+
+// Ring records from one replica that were not accepted. Torn and overrun records also occur with a
+// correct replica.
+struct RefusedRecords {
+  std::uint64_t torn = 0;
+  std::uint64_t stale = 0;
+  std::uint64_t overrun = 0;
+  std::uint64_t malformed = 0;
+};
+
+}  // namespace slotlog
