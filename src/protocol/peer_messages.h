@@ -129,10 +129,27 @@ struct CheckpointQuery {
   std::uint64_t batch_number = 0;
 };
 
+// Answers a CheckpointVote with the sender's own, and is not answered in turn.
+struct CheckpointVoteReply {
+  CheckpointVote vote;
+};
+
+// Asks for committed batches to replace a damaged segment.
+struct RepairRequest {
+  std::uint64_t first_batch_number = 0;
+  std::uint64_t last_batch_number = 0;
+};
+
+// Consecutive whole batch records from the requested first one. None if the sender lacks it.
+struct RepairResponse {
+  std::uint64_t first_batch_number = 0;
+  ByteSpan records;
+};
+
 using PeerMessage =
     std::variant<Echo, Propose, Vote, Prepared, Committed, Certify, Ping, Pong, SignedOrders,
                  ViewRequest, SealCertificate, ViewState, PositionCertificate, FetchRequest,
                  FetchResponse, PositionQuery, PositionAnswer, CheckpointVote, CheckpointQuery,
-                 CheckpointCertificate>;
+                 CheckpointCertificate, CheckpointVoteReply, RepairRequest, RepairResponse>;
 
 }  // namespace slotlog::protocol

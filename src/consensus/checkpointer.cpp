@@ -1,0 +1,129 @@
+#include "consensus/checkpointer.h"
+
+#include <algorithm>
+
+namespace slotlog::consensus {
+namespace {
+
+using namespace protocol;
+
+// Per kResendInterval. A message costs at most one verification and two signatures (150 us).
+constexpr std::uint32_t kMaxMessagesPerPeer = 64;
+constexpr std::size_t kMaxResentVotes = 16;
+
+}  // namespace
+
+Checkpointer::Checkpointer(ReplicaId id, std::uint64_t interval_bytes,
+                           const Authenticator& authenticator, CheckpointStore& store,
+                           StoredCheckpoints stored, Send send)
+    : id_(id),
+      interval_bytes_(interval_bytes),
+      authenticator_(&authenticator),
+      store_(&store),
+      send_(std::move(send)),
+      table_(std::move(stored.table)) {
+  for (const CheckpointCertificate& certificate : stored.certificates) {
+    certificates_.emplace(certificate.checkpoint.position.batch_number, certificate);
+  }
+  for (const Checkpoint& checkpoint : stored.checkpoints) {
+    const std::uint64_t batch_number = checkpoint.position.batch_number;
+    if (!certificates_.contains(batch_number)) uncertified_.emplace(batch_number, checkpoint);
+  }
+}
+
+void Checkpointer::apply_batch(const DigestedBatch& batch) {
+  const std::uint64_t interval_count = table_.get_log_size() / interval_bytes_;
+  table_.apply_batch(batch);
+  if (table_.get_log_size() / interval_bytes_ != interval_count) create_checkpoint();
+}
+
+void Checkpointer::create_checkpoint() {
+  ByteVector table = table_.encode_table();
+  const Checkpoint checkpoint{table_.get_tip().position, crypto::compute_digest({table})};
+  store_->save_checkpoint(checkpoint, std::move(table));
+  if (certificates_.contains(checkpoint.position.batch_number)) return;
+  uncertified_.insert_or_assign(checkpoint.position.batch_number, checkpoint);
+  broadcast_vote(checkpoint);
+}
+
+CheckpointVote Checkpointer::make_vote(const Checkpoint& checkpoint) const {
+  return {checkpoint, authenticator_->sign_checkpoint(checkpoint)};
+}
+
+void Checkpointer::broadcast_vote(const Checkpoint& checkpoint) {
+  const ByteSpan message = encode_message<PeerMessage>(make_vote(checkpoint), message_buffer_);
+  for (const ReplicaId peer : kReplicaIds) {
+    if (peer != id_) send_(peer, message);
+  }
+}
+
+bool Checkpointer::handle_message(ReplicaId source, ByteSpan message) {
+  const auto decoded = decode_message<PeerMessage>(message);
+  if (!decoded) return false;
+  if (const auto* vote = std::get_if<CheckpointVote>(&*decoded)) {
+    if (consume_budget(source) && handle_vote(source, *vote)) {
+      send_(source, encode_message<PeerMessage>(CheckpointVoteReply{make_vote(vote->checkpoint)},
+                                                message_buffer_));
+    }
+  } else if (const auto* reply = std::get_if<CheckpointVoteReply>(&*decoded)) {
+    if (consume_budget(source)) handle_vote(source, reply->vote);
+  } else if (const auto* query = std::get_if<CheckpointQuery>(&*decoded)) {
+    handle_query(source, *query);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+bool Checkpointer::handle_vote(ReplicaId source, const CheckpointVote& vote) {
+  const std::uint64_t batch_number = vote.checkpoint.position.batch_number;
+  if (const auto certified = certificates_.find(batch_number); certified != certificates_.end()) {
+    return certified->second.checkpoint == vote.checkpoint;
+  }
+  const auto own = uncertified_.find(batch_number);
+  if (own == uncertified_.end() || own->second != vote.checkpoint ||
+      !authenticator_->verify_checkpoint(source, vote.checkpoint, vote.signature)) {
+    return false;
+  }
+  CheckpointCertificate certificate{
+      vote.checkpoint, {id_, source}, {make_vote(vote.checkpoint).signature, vote.signature}};
+  if (source < id_) {
+    std::ranges::reverse(certificate.signers);
+    std::ranges::reverse(certificate.signatures);
+  }
+  uncertified_.erase(own);
+  certificates_.emplace(batch_number, certificate);
+  store_->save_certificate(certificate);
+  return true;
+}
+
+void Checkpointer::handle_query(ReplicaId source, const CheckpointQuery& query) {
+  const auto found = certificates_.upper_bound(query.batch_number);
+  if (found == certificates_.end()) return;
+  send_(source, encode_message<PeerMessage>(found->second, message_buffer_));
+}
+
+bool Checkpointer::consume_budget(ReplicaId source) {
+  if (source == id_ || message_counts_[source] == kMaxMessagesPerPeer) return false;
+  ++message_counts_[source];
+  return true;
+}
+
+void Checkpointer::run_timers(MonotonicTime now) {
+  if (now < next_resend_time_) return;
+  next_resend_time_ = now + kResendInterval;
+  message_counts_ = {};
+  // Round robin, so that checkpoints that no peer can sign do not starve the others.
+  for (std::size_t count = std::min(uncertified_.size(), kMaxResentVotes); count > 0; --count) {
+    auto next = uncertified_.upper_bound(last_resent_batch_number_);
+    if (next == uncertified_.end()) next = uncertified_.begin();
+    last_resent_batch_number_ = next->first;
+    broadcast_vote(next->second);
+  }
+}
+
+std::uint64_t Checkpointer::get_certified_batch_number() const {
+  return certificates_.empty() ? 0 : certificates_.rbegin()->first;
+}
+
+}  // namespace slotlog::consensus

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/time.h"
+#include "protocol/authenticator.h"
+#include "protocol/checkpoint_store.h"
+#include "protocol/peer_messages.h"
+
+namespace slotlog::consensus {
+
+// Signs a checkpoint at each batch that takes the log's size across a multiple of the interval,
+// and collects a second signature for every one of them. It has no I/O, thread or clock, and runs
+// off the ordering thread: a checkpoint takes about 1 ms per MB of session table.
+//
+// A vote for a checkpoint that this replica has not reached is dropped. The replica sends its own
+// vote when it gets there and the peer replies, so no state is kept on a peer's behalf.
+class Checkpointer {
+ public:
+  // Sends an encoded PeerMessage, which may be lost.
+  using Send = std::function<void(protocol::ReplicaId, ByteSpan)>;
+
+  // The period of resends, and of each peer's message budget.
+  static constexpr Duration kResendInterval = std::chrono::milliseconds(50);
+
+  // The references must outlive this object. All replicas use the same `interval_bytes`.
+  Checkpointer(protocol::ReplicaId id, std::uint64_t interval_bytes,
+               const protocol::Authenticator& authenticator, protocol::CheckpointStore& store,
+               protocol::StoredCheckpoints stored, Send send);
+
+  [[nodiscard]] std::uint64_t get_next_batch_number() const {
+    return table_.get_tip().position.batch_number + 1;
+  }
+  // `batch` is the committed batch get_next_batch_number().
+  void apply_batch(const protocol::DigestedBatch& batch);
+
+  // Handles an encoded CheckpointVote, CheckpointVoteReply or CheckpointQuery. Returns false for
+  // any other message.
+  bool handle_message(protocol::ReplicaId source, ByteSpan message);
+
+  // Call at least every kResendInterval.
+  void run_timers(MonotonicTime now);
+
+  // The batch number of the highest certificate; 0 if there is none.
+  [[nodiscard]] std::uint64_t get_certified_batch_number() const;
+
+ private:
+  void create_checkpoint();
+  [[nodiscard]] protocol::CheckpointVote make_vote(const protocol::Checkpoint& checkpoint) const;
+  void broadcast_vote(const protocol::Checkpoint& checkpoint);
+  // Returns whether `vote` names one of this replica's checkpoints.
+  bool handle_vote(protocol::ReplicaId source, const protocol::CheckpointVote& vote);
+  void handle_query(protocol::ReplicaId source, const protocol::CheckpointQuery& query);
+  [[nodiscard]] bool consume_budget(protocol::ReplicaId source);
+
+  protocol::ReplicaId id_;
+  std::uint64_t interval_bytes_;
+  const protocol::Authenticator* authenticator_;
+  protocol::CheckpointStore* store_;
+  Send send_;
+  protocol::SessionTable table_;
+  // Both are keyed by batch number. Each checkpoint is in exactly one.
+  std::map<std::uint64_t, protocol::Checkpoint> uncertified_;
+  std::map<std::uint64_t, protocol::CheckpointCertificate> certificates_;
+  MonotonicTime next_resend_time_{};
+  std::uint64_t last_resent_batch_number_ = 0;
+  protocol::PerReplica<std::uint32_t> message_counts_;
+  ByteVector message_buffer_;
+};
+
+}  // namespace slotlog::consensus

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "protocol/store.h"
+
+namespace slotlog::storage {
+
+// Reads the committed log from segments and from the write-ahead buffer, without delaying their
+// writers. Each reader belongs to one thread, caches about 1 MiB, and is fastest when it reads
+// sequentially: use one per subscriber or peer. A read of a segment blocks on the disk.
+//
+// A read that finds damage returns nothing and schedules a repair, so the caller retries later.
+class LogReader : public protocol::CommittedLog {
+ public:
+  // The index of the last committed entry; 0 for an empty log. One atomic load.
+  [[nodiscard]] virtual protocol::LogIndex get_committed_index() const = 0;
+
+  // The number of the batch that holds `index`. Nothing if it is not committed or is damaged.
+  virtual std::optional<std::uint64_t> find_batch_number(protocol::LogIndex index) = 0;
+
+  // Like read_batches() for one batch. Computes the digests if the batch has left the buffer.
+  virtual std::optional<protocol::DigestedBatch> read_digested_batch(
+      std::uint64_t batch_number) = 0;
+};
+
+}  // namespace slotlog::storage
