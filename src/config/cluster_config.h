@@ -10,12 +10,17 @@
 #include "crypto/signature.h"
 #include "link/endpoint.h"
 #include "link/identity.h"
+#include "protocol/ids.h"
 
 namespace slotlog::config {
 
 // The number of replicas, and of memory nodes.
-inline constexpr std::uint32_t kNodeCount = 3;
-inline constexpr std::uint32_t kMaxFirmCount = 10'000;
+inline constexpr std::uint32_t kNodeCount = protocol::kReplicaCount;
+static_assert(kNodeCount == protocol::kMemnodeCount);
+
+inline constexpr std::array<link::Role, link::kRoleCount> kRoles{
+    link::Role::kReplica, link::Role::kMemnode, link::Role::kFirm, link::Role::kSubscriber,
+    link::Role::kOperator};
 
 using NodeAddresses = std::array<std::optional<link::NetworkEndpoint>, kNodeCount>;
 
@@ -34,6 +39,7 @@ struct ClusterConfig {
   // Indexed by role, then by id.
   std::array<std::vector<crypto::PublicKey>, link::kRoleCount> public_keys;
 
+  [[nodiscard]] protocol::ClusterId get_cluster_id() const { return {cluster_id, generation}; }
   [[nodiscard]] const std::vector<crypto::PublicKey>& get_public_keys(link::Role role) const;
   [[nodiscard]] std::optional<crypto::PublicKey> find_public_key(
       const link::PeerIdentity& identity) const;
@@ -46,6 +52,16 @@ struct ClusterConfig {
 
   bool operator==(const ClusterConfig&) const = default;
 };
+
+[[nodiscard]] constexpr bool is_node(link::Role role) {
+  return role == link::Role::kReplica || role == link::Role::kMemnode;
+}
+
+// Whether any role connects over the network.
+[[nodiscard]] bool uses_network(const Settings& settings);
+
+// Every identity that has a public key.
+[[nodiscard]] std::vector<link::PeerIdentity> list_identities(const ClusterConfig& config);
 
 // The three memory nodes, then the three replicas.
 [[nodiscard]] std::vector<link::PeerIdentity> list_nodes();

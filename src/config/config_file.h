@@ -8,6 +8,8 @@
 
 namespace slotlog::config {
 
+inline constexpr std::int64_t kConfigFormatVersion = 1;
+
 // Reads and validates `directory`/cluster.toml. Throws InputError naming the file, key and line.
 [[nodiscard]] ClusterConfig load_cluster_config(const std::filesystem::path& directory);
 
@@ -17,5 +19,9 @@ void save_cluster_config(const ClusterConfig& config);
 // The text conversions behind the two functions above. Parsing leaves `directory` empty.
 [[nodiscard]] ClusterConfig parse_cluster_config(std::string_view text);
 [[nodiscard]] std::string format_cluster_config(const ClusterConfig& config);
+
+// Applies "key=value", where the value is TOML except that a string needs no quotes. Throws
+// InputError.
+void apply_setting(Settings& settings, std::string_view assignment);
 
 }  // namespace slotlog::config

@@ -4,6 +4,7 @@
 
 #include "config/cluster_config.h"
 #include "crypto/signature.h"
+#include "protocol/authenticator.h"
 
 namespace slotlog::config {
 
@@ -17,5 +18,9 @@ void write_key_file(const std::filesystem::path& path, const crypto::SecretKey& 
 // or a key that differs from the one in cluster.toml.
 [[nodiscard]] crypto::SecretKey load_secret_key(const ClusterConfig& config,
                                                 const link::PeerIdentity& identity);
+
+// `own_key` with the public keys of the replicas and the firms.
+[[nodiscard]] protocol::Ed25519Keyring make_keyring(const ClusterConfig& config,
+                                                    const crypto::SecretKey& own_key);
 
 }  // namespace slotlog::config

@@ -20,8 +20,8 @@ namespace slotlog::config {
                                                        const link::PeerIdentity& node);
 
 // The file that outlives the node's process: a replica's write-ahead buffer or a memory node's
-// state. With Durability::kMemory it is /dev/shm/slotlog-<cluster id>-replica-0, with kDisk it is
-// in the data directory.
+// state. With Durability::kMemory it is /dev/shm/slotlog-<cluster id>-<hash of DIR>-replica-0, with
+// kDisk it is in the data directory.
 [[nodiscard]] std::filesystem::path get_live_state_path(const ClusterConfig& config,
                                                         const link::PeerIdentity& node);
 

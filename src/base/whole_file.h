@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/bytes.h"
+
+// Small files that are read or replaced as a unit. Failures throw std::system_error.
+namespace slotlog {
+
+// Returns nothing if `path` does not exist.
+std::optional<ByteVector> read_whole_file(const std::filesystem::path& path);
+
+// After a crash or power loss, `path` has either its old contents or `contents`.
+void replace_file_durably(const std::filesystem::path& path, ByteSpan contents);
+
+// Calls fsync on a file, or on a directory to make its entries durable.
+void sync_path(const std::filesystem::path& path);
+
+}  // namespace slotlog

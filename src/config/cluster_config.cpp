@@ -1,0 +1,164 @@
+#include "config/cluster_config.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "base/errors.h"
+#include "config/settings_table.h"
+
+namespace slotlog::config {
+namespace {
+
+using link::Role;
+
+template <class Value>
+void check_setting(const SettingSpec& spec, const Value& value) {
+  if constexpr (std::is_same_v<Value, Duration>) {
+    check_setting(spec, static_cast<std::uint64_t>(value / std::chrono::microseconds(1)));
+  } else if constexpr (std::is_same_v<Value, std::uint64_t>) {
+    if (value < spec.minimum || value > spec.maximum) {
+      throw InputError(fmt::format("{} is {}, expected a value from {} to {}", spec.key, value,
+                                   spec.minimum, spec.maximum));
+    }
+  } else if constexpr (std::is_same_v<Value, std::filesystem::path>) {
+    if (value.empty()) throw InputError(fmt::format("{} is empty, expected a path", spec.key));
+  }
+}
+
+void check_settings(const Settings& settings) {
+  visit_settings(settings,
+                 [](const SettingSpec& spec, const auto& value) { check_setting(spec, value); });
+  if (settings.checkpoint_interval_bytes > settings.write_ahead_buffer_bytes / 4) {
+    throw InputError(
+        fmt::format("checkpoint_interval_bytes is {}, expected at most {}, a quarter of "
+                    "write_ahead_buffer_bytes",
+                    settings.checkpoint_interval_bytes, settings.write_ahead_buffer_bytes / 4));
+  }
+}
+
+void check_key_count(const ClusterConfig& config, Role role, std::size_t minimum,
+                     std::size_t maximum) {
+  const std::size_t count = config.get_public_keys(role).size();
+  if (count >= minimum && count <= maximum) return;
+  throw InputError(fmt::format(
+      "{}_keys has {} keys, expected {}", link::get_role_name(role), count,
+      minimum == maximum ? fmt::to_string(minimum) : fmt::format("{} to {}", minimum, maximum)));
+}
+
+// One key under two identities could supply both signatures of a certificate.
+void check_keys_are_distinct(const ClusterConfig& config) {
+  std::map<crypto::PublicKey, link::PeerIdentity> owners;
+  for (const link::PeerIdentity& identity : list_identities(config)) {
+    const auto [owner, is_new] =
+        owners.emplace(config.get_public_keys(identity.role)[identity.id], identity);
+    if (!is_new) {
+      throw InputError(fmt::format("{} and {} have the same public key",
+                                   link::format_identity(owner->second),
+                                   link::format_identity(identity)));
+    }
+  }
+}
+
+void check_addresses(const ClusterConfig& config) {
+  std::map<std::string, link::PeerIdentity> owners;
+  for (const link::PeerIdentity& node : list_nodes()) {
+    const auto& address = config.get_address(node);
+    if (!address) {
+      if (!uses_network(config.settings)) continue;
+      throw InputError(fmt::format("a transport is \"network\", but {}_addresses is missing",
+                                   link::get_role_name(node.role)));
+    }
+    const std::string text = link::format_endpoint(*address);
+    if (address->port == 0) throw InputError(fmt::format("address {} has port 0", text));
+    const auto [owner, is_new] = owners.emplace(text, node);
+    if (!is_new) {
+      throw InputError(fmt::format("{} and {} have the same address {}",
+                                   link::format_identity(owner->second),
+                                   link::format_identity(node), text));
+    }
+  }
+}
+
+}  // namespace
+
+const std::vector<crypto::PublicKey>& ClusterConfig::get_public_keys(Role role) const {
+  return public_keys.at(static_cast<std::size_t>(role));
+}
+
+std::optional<crypto::PublicKey> ClusterConfig::find_public_key(
+    const link::PeerIdentity& identity) const {
+  if (static_cast<std::size_t>(identity.role) >= public_keys.size()) return std::nullopt;
+  const auto& keys = get_public_keys(identity.role);
+  if (identity.id >= keys.size()) return std::nullopt;
+  return keys[identity.id];
+}
+
+std::uint32_t ClusterConfig::get_firm_count() const {
+  return static_cast<std::uint32_t>(get_public_keys(Role::kFirm).size());
+}
+
+const std::optional<link::NetworkEndpoint>& ClusterConfig::get_address(
+    const link::PeerIdentity& node) const {
+  return (node.role == Role::kReplica ? replica_addresses : memnode_addresses).at(node.id);
+}
+
+Transport ClusterConfig::get_transport(Role role) const {
+  switch (role) {
+    case Role::kFirm:
+      return settings.firm_transport;
+    case Role::kSubscriber:
+      return settings.subscriber_transport;
+    case Role::kOperator:
+      return settings.operator_transport;
+    case Role::kReplica:
+    case Role::kMemnode:
+      break;
+  }
+  return settings.node_transport;
+}
+
+bool uses_network(const Settings& settings) {
+  return settings.node_transport == Transport::kNetwork ||
+         settings.firm_transport == Transport::kNetwork ||
+         settings.subscriber_transport == Transport::kNetwork ||
+         settings.operator_transport == Transport::kNetwork;
+}
+
+std::vector<link::PeerIdentity> list_nodes() {
+  std::vector<link::PeerIdentity> nodes;
+  for (const Role role : {Role::kMemnode, Role::kReplica}) {
+    for (std::uint32_t id = 0; id < kNodeCount; ++id) nodes.push_back({role, id});
+  }
+  return nodes;
+}
+
+std::vector<link::PeerIdentity> list_identities(const ClusterConfig& config) {
+  std::vector<link::PeerIdentity> identities;
+  for (const Role role : kRoles) {
+    for (std::uint32_t id = 0; id < config.get_public_keys(role).size(); ++id) {
+      identities.push_back({role, id});
+    }
+  }
+  return identities;
+}
+
+void check_identity(const ClusterConfig& config, const link::PeerIdentity& identity) {
+  const std::size_t count = config.get_public_keys(identity.role).size();
+  if (identity.id < count) return;
+  throw InputError(fmt::format("unknown {0} {1}: this cluster has {0} ids 0 to {2}",
+                               link::get_role_name(identity.role), identity.id, count - 1));
+}
+
+void check_cluster_config(const ClusterConfig& config) {
+  if (config.generation == 0) throw InputError("generation is 0, expected at least 1");
+  check_settings(config.settings);
+  for (const Role role : kRoles) {
+    check_key_count(config, role, is_node(role) ? kNodeCount : 1,
+                    is_node(role) ? kNodeCount : protocol::kMaxFirmCount);
+  }
+  check_keys_are_distinct(config);
+  check_addresses(config);
+}
+
+}  // namespace slotlog::config

@@ -1,0 +1,71 @@
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "base/hex.h"
+#include "config/config_file.h"
+#include "config/settings_table.h"
+
+namespace slotlog::config {
+namespace {
+
+std::string quote_string(const std::string& text) {
+  std::ostringstream output;
+  output << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
+  return output.str();
+}
+
+template <class Value>
+std::string format_setting(const SettingSpec& spec, const Value& value) {
+  std::string comment(spec.comment);
+  std::string text;
+  if constexpr (std::is_enum_v<Value>) {
+    const auto names = get_value_names(value);
+    comment += fmt::format(" ({})", fmt::join(names, ", "));
+    text = fmt::format("\"{}\"", names.at(static_cast<std::size_t>(value)));
+  } else if constexpr (std::is_same_v<Value, std::filesystem::path>) {
+    text = quote_string(value.string());
+  } else if constexpr (std::is_same_v<Value, Duration>) {
+    text = fmt::to_string(value / std::chrono::microseconds(1));
+  } else {
+    text = fmt::to_string(value);
+  }
+  return fmt::format("# {}\n{} = {}\n", comment, spec.key, text);
+}
+
+std::string format_addresses(std::string_view key, const NodeAddresses& addresses) {
+  std::vector<std::string> elements;
+  for (const auto& address : addresses) {
+    if (address) elements.push_back(quote_string(link::format_endpoint(*address)));
+  }
+  return elements.empty() ? "" : fmt::format("\n{} = [{}]\n", key, fmt::join(elements, ", "));
+}
+
+std::string format_public_keys(const ClusterConfig& config, link::Role role) {
+  std::string text = fmt::format("{}_keys = [\n", link::get_role_name(role));
+  std::size_t id = 0;
+  for (const crypto::PublicKey& key : config.get_public_keys(role)) {
+    text += fmt::format("  \"{}\", # {}\n", encode_hex(key), id++);
+  }
+  return text + "]\n";
+}
+
+}  // namespace
+
+std::string format_cluster_config(const ClusterConfig& config) {
+  std::string text = fmt::format(
+      "# A slotlog cluster. This file holds no secret. See docs/configuration.md.\n"
+      "format_version = {}\ncluster_id = \"{}\"\ngeneration = {}\n\n",
+      kConfigFormatVersion, encode_hex(config.cluster_id), config.generation);
+  visit_settings(config.settings, [&text](const SettingSpec& spec, const auto& value) {
+    text += format_setting(spec, value);
+  });
+  text += format_addresses("replica_addresses", config.replica_addresses);
+  text += format_addresses("memnode_addresses", config.memnode_addresses);
+  text += "\n# Ed25519 public keys. The index in each array is the id.\n";
+  for (const link::Role role : kRoles) text += format_public_keys(config, role);
+  return text;
+}
+
+}  // namespace slotlog::config

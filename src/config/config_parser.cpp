@@ -1,0 +1,187 @@
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <set>
+#include <sstream>
+
+#include "base/errors.h"
+#include "base/hex.h"
+#include "config/config_file.h"
+#include "config/settings_table.h"
+
+namespace slotlog::config {
+namespace {
+
+// Hands out the values of a table and remembers which keys were asked for.
+class TableReader {
+ public:
+  explicit TableReader(toml::table table) : table_(std::move(table)) {}
+
+  const toml::node* find_value(std::string_view key) {
+    known_keys_.emplace(key);
+    return table_.get(key);
+  }
+
+  const toml::node& get_value(std::string_view key) {
+    const toml::node* node = find_value(key);
+    if (node == nullptr) throw InputError(fmt::format("the required key {} is missing", key));
+    return *node;
+  }
+
+  void refuse_unknown_keys() const {
+    for (const auto& [key, node] : table_) {
+      if (known_keys_.contains(key.str())) continue;
+      throw InputError(fmt::format("line {}: unknown key '{}'; the keys are {}",
+                                   node.source().begin.line, key.str(),
+                                   fmt::join(known_keys_, ", ")));
+    }
+  }
+
+ private:
+  toml::table table_;
+  std::set<std::string, std::less<>> known_keys_;
+};
+
+[[noreturn]] void refuse_value(std::string_view key, const toml::node& node,
+                               std::string_view expected) {
+  constexpr std::size_t kMaxQuotedSize = 80;
+  std::ostringstream value;
+  node.visit([&value](const auto& concrete_node) { value << concrete_node; });
+  throw InputError(fmt::format("line {}: {} is {}, expected {}", node.source().begin.line, key,
+                               value.str().substr(0, kMaxQuotedSize), expected));
+}
+
+std::uint64_t read_integer(const SettingSpec& spec, const toml::node& node) {
+  const auto value = node.value_exact<std::int64_t>();
+  if (!value || std::cmp_less(*value, spec.minimum) || std::cmp_greater(*value, spec.maximum)) {
+    refuse_value(spec.key, node,
+                 fmt::format("an integer from {} to {}", spec.minimum, spec.maximum));
+  }
+  return *value;
+}
+
+template <class Value>
+void read_setting(const SettingSpec& spec, const toml::node& node, Value& value) {
+  if constexpr (std::is_enum_v<Value>) {
+    const auto names = get_value_names(value);
+    const auto match = std::ranges::find(names, node.value_or(std::string_view()));
+    if (match == names.end()) {
+      refuse_value(spec.key, node, fmt::format("\"{}\"", fmt::join(names, "\" or \"")));
+    }
+    value = static_cast<Value>(match - names.begin());
+  } else if constexpr (std::is_same_v<Value, std::filesystem::path>) {
+    value = node.value_or(std::string_view());
+    if (value.empty()) refuse_value(spec.key, node, "a path in quotes");
+  } else if constexpr (std::is_same_v<Value, Duration>) {
+    value = std::chrono::microseconds(read_integer(spec, node));
+  } else {
+    value = read_integer(spec, node);
+  }
+}
+
+void read_settings(TableReader& reader, Settings& settings) {
+  visit_settings(settings, [&reader](const SettingSpec& spec, auto& value) {
+    if (const toml::node* node = reader.find_value(spec.key)) read_setting(spec, *node, value);
+  });
+}
+
+void read_hex(std::string_view key, const toml::node& node, MutableByteSpan output) {
+  if (!decode_hex(node.value_or(std::string_view()), output)) {
+    refuse_value(key, node, fmt::format("{} hexadecimal digits in quotes", 2 * output.size()));
+  }
+}
+
+std::vector<crypto::PublicKey> read_public_keys(TableReader& reader, link::Role role) {
+  const std::string key = fmt::format("{}_keys", link::get_role_name(role));
+  const toml::node& node = reader.get_value(key);
+  if (!node.is_array()) refuse_value(key, node, "an array of public keys");
+  std::vector<crypto::PublicKey> keys;
+  for (const toml::node& element : *node.as_array()) {
+    const std::string element_key = fmt::format("{}[{}]", key, keys.size());
+    read_hex(element_key, element, keys.emplace_back());
+  }
+  return keys;
+}
+
+link::NetworkEndpoint read_address(std::string_view key, const toml::node& node) {
+  try {
+    const link::Endpoint endpoint = link::parse_endpoint(node.value_or(std::string_view()));
+    if (const auto* address = std::get_if<link::NetworkEndpoint>(&endpoint)) return *address;
+  } catch (const InputError&) {
+    // Reported below, with the key and the line.
+  }
+  refuse_value(key, node, R"("HOST:PORT" or "[IPV6]:PORT")");
+}
+
+NodeAddresses read_addresses(TableReader& reader, std::string_view key) {
+  NodeAddresses addresses;
+  const toml::node* node = reader.find_value(key);
+  if (node == nullptr) return addresses;
+  const toml::array* array = node->as_array();
+  if (array == nullptr || array->size() != kNodeCount) {
+    refuse_value(key, *node, fmt::format("an array of {} addresses", kNodeCount));
+  }
+  for (std::size_t id = 0; id < kNodeCount; ++id) {
+    addresses[id] = read_address(fmt::format("{}[{}]", key, id), (*array)[id]);
+  }
+  return addresses;
+}
+
+toml::table parse_table(std::string_view text) {
+  if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF") ||
+      text.find('\0') != std::string_view::npos) {
+    throw InputError("the file is UTF-16 or binary, expected UTF-8");
+  }
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    throw InputError(fmt::format("line {}, column {}: {}", error.source().begin.line,
+                                 error.source().begin.column, error.description()));
+  }
+}
+
+}  // namespace
+
+ClusterConfig parse_cluster_config(std::string_view text) {
+  TableReader reader(parse_table(text));
+  const toml::node& version = reader.get_value("format_version");
+  if (version.value_exact<std::int64_t>() != kConfigFormatVersion) {
+    refuse_value("format_version", version,
+                 fmt::format("{}, the version that this program reads", kConfigFormatVersion));
+  }
+  ClusterConfig config;
+  read_hex("cluster_id", reader.get_value("cluster_id"), config.cluster_id);
+  config.generation =
+      read_integer({.key = "generation", .minimum = 1}, reader.get_value("generation"));
+  read_settings(reader, config.settings);
+  config.replica_addresses = read_addresses(reader, "replica_addresses");
+  config.memnode_addresses = read_addresses(reader, "memnode_addresses");
+  for (const link::Role role : kRoles) {
+    config.public_keys[static_cast<std::size_t>(role)] = read_public_keys(reader, role);
+  }
+  reader.refuse_unknown_keys();
+  check_cluster_config(config);
+  return config;
+}
+
+void apply_setting(Settings& settings, std::string_view assignment) {
+  const std::size_t separator = assignment.find('=');
+  if (separator == std::string_view::npos) {
+    throw InputError(fmt::format("setting '{}': expected KEY=VALUE", assignment));
+  }
+  const std::string_view value = assignment.substr(separator + 1);
+  const bool is_bare_string =
+      value.find_first_not_of("0123456789_") != std::string_view::npos && !value.starts_with('"');
+  try {
+    TableReader reader(
+        parse_table(is_bare_string ? fmt::format("{}='{}'", assignment.substr(0, separator), value)
+                                   : std::string(assignment)));
+    read_settings(reader, settings);
+    reader.refuse_unknown_keys();
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("setting '{}': {}", assignment, error.what()));
+  }
+}
+
+}  // namespace slotlog::config

@@ -1,0 +1,66 @@
+#include "config/key_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <cstring>
+#include <fstream>
+
+#include "base/errors.h"
+#include "base/file_descriptor.h"
+#include "base/hex.h"
+#include "config/layout.h"
+
+namespace slotlog::config {
+namespace {
+
+// A key file is this word, a space and the Ed25519 seed in hexadecimal.
+constexpr std::string_view kKeyFormat = "slotlog-secret-key-v1";
+
+}  // namespace
+
+void write_key_file(const std::filesystem::path& path, const crypto::SecretKey& key) {
+  const std::string text = fmt::format("{} {}\n", kKeyFormat, encode_hex(key.get_seed()));
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file.is_open() || ::write(file.get(), text.data(), text.size()) != std::ssize(text)) {
+    throw_system_error(fmt::format("writing {}", path.string()));
+  }
+}
+
+crypto::SecretKey read_key_file(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  if (!file) {
+    throw InputError(
+        fmt::format("cannot read the secret key {}: {}", path.string(), std::strerror(errno)));
+  }
+  std::string format_name;
+  std::string seed_text;
+  crypto::KeySeed seed;
+  file >> format_name >> seed_text;
+  if (format_name != kKeyFormat || !decode_hex(seed_text, seed)) {
+    throw InputError(fmt::format("{} is not a key file: expected \"{}\" and {} hexadecimal digits",
+                                 path.string(), kKeyFormat, 2 * seed.size()));
+  }
+  return crypto::SecretKey(seed);
+}
+
+crypto::SecretKey load_secret_key(const ClusterConfig& config, const link::PeerIdentity& identity) {
+  check_identity(config, identity);
+  const std::filesystem::path path = get_key_path(config.directory, identity);
+  crypto::SecretKey key = read_key_file(path);
+  if (key.get_public_key() != config.find_public_key(identity)) {
+    throw InputError(fmt::format("wrong key: {} does not match the public key of {} in {}",
+                                 path.string(), link::format_identity(identity),
+                                 get_config_path(config.directory).string()));
+  }
+  return key;
+}
+
+protocol::Ed25519Keyring make_keyring(const ClusterConfig& config,
+                                      const crypto::SecretKey& own_key) {
+  const auto& keys = config.get_public_keys(link::Role::kReplica);
+  return {
+      own_key, {{keys.at(0), keys.at(1), keys.at(2)}}, config.get_public_keys(link::Role::kFirm)};
+}
+
+}  // namespace slotlog::config

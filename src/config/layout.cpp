@@ -1,0 +1,54 @@
+#include "config/layout.h"
+
+#include <fmt/format.h>
+
+#include "base/hex.h"
+#include "crypto/digest.h"
+
+namespace slotlog::config {
+namespace {
+
+std::filesystem::path get_runtime_path(const ClusterConfig& config, const link::PeerIdentity& node,
+                                       const char* extension) {
+  return config.directory / config.settings.socket_directory /
+         (link::format_identity(node) + extension);
+}
+
+}  // namespace
+
+std::filesystem::path get_config_path(const std::filesystem::path& directory) {
+  return directory / "cluster.toml";
+}
+
+std::filesystem::path get_key_path(const std::filesystem::path& directory,
+                                   const link::PeerIdentity& identity) {
+  return directory / "keys" / (link::format_identity(identity) + ".key");
+}
+
+std::filesystem::path get_data_directory(const ClusterConfig& config,
+                                         const link::PeerIdentity& node) {
+  return config.directory / link::format_identity(node) / "data";
+}
+
+std::filesystem::path get_live_state_path(const ClusterConfig& config,
+                                          const link::PeerIdentity& node) {
+  if (config.settings.durability == Durability::kDisk) {
+    return get_data_directory(config, node) / "live-state";
+  }
+  // A copy of the cluster directory must not adopt the original's files.
+  const crypto::Digest directory_digest =
+      crypto::compute_digest({std::as_bytes(std::span(config.directory.native()))});
+  return config.directory / config.settings.shared_memory_directory /
+         fmt::format("slotlog-{}-{}-{}", encode_hex(config.cluster_id),
+                     encode_hex(ByteSpan(directory_digest).first(4)), link::format_identity(node));
+}
+
+std::filesystem::path get_socket_path(const ClusterConfig& config, const link::PeerIdentity& node) {
+  return get_runtime_path(config, node, ".sock");
+}
+
+std::filesystem::path get_lock_path(const ClusterConfig& config, const link::PeerIdentity& node) {
+  return get_runtime_path(config, node, ".lock");
+}
+
+}  // namespace slotlog::config

@@ -1,0 +1,47 @@
+#include "config/link_setup.h"
+
+#include <memory>
+
+#include "config/key_file.h"
+#include "config/layout.h"
+#include "protocol/limits.h"
+
+namespace slotlog::config {
+
+link::Credentials load_credentials(const ClusterConfig& config,
+                                   const link::PeerIdentity& identity) {
+  return make_credentials(config, identity, load_secret_key(config, identity));
+}
+
+link::Credentials make_credentials(const ClusterConfig& config, const link::PeerIdentity& identity,
+                                   const crypto::SecretKey& secret_key) {
+  // Shared, because every connector copies the credentials.
+  const auto shared_config = std::make_shared<const ClusterConfig>(config);
+  return {.cluster = {config.cluster_id, config.generation, protocol::kWireVersion},
+          .identity = identity,
+          .secret_key = secret_key,
+          .find_public_key = [shared_config](const link::PeerIdentity& peer) {
+            return shared_config->find_public_key(peer);
+          }};
+}
+
+link::Endpoint get_connect_endpoint(const ClusterConfig& config, link::Role dialer_role,
+                                    const link::PeerIdentity& node) {
+  check_identity(config, node);
+  if (config.get_transport(dialer_role) == Transport::kNetwork) {
+    return config.get_address(node).value();
+  }
+  return link::UnixEndpoint{get_socket_path(config, node)};
+}
+
+std::vector<link::Endpoint> prepare_listen_endpoints(const ClusterConfig& config,
+                                                     const link::PeerIdentity& node) {
+  check_identity(config, node);
+  const std::filesystem::path socket_path = get_socket_path(config, node);
+  std::filesystem::create_directories(socket_path.parent_path());
+  std::vector<link::Endpoint> endpoints{link::UnixEndpoint{socket_path}};
+  if (const auto& address = config.get_address(node)) endpoints.emplace_back(*address);
+  return endpoints;
+}
+
+}  // namespace slotlog::config

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <limits>
+#include <string_view>
+
+#include "config/settings.h"
+
+namespace slotlog::config {
+
+// How one member of Settings appears in cluster.toml. The bounds apply to integers, and to
+// durations, which the file gives in microseconds.
+struct SettingSpec {
+  std::string_view key;
+  std::string_view comment;
+  std::uint64_t minimum = 0;
+  std::uint64_t maximum = std::numeric_limits<std::int64_t>::max();
+};
+
+// The spelling of each enumerator, in order of value.
+constexpr std::array<std::string_view, 2> get_value_names(Transport /*value*/) {
+  return {"shm", "network"};
+}
+constexpr std::array<std::string_view, 2> get_value_names(Durability /*value*/) {
+  return {"memory", "disk"};
+}
+constexpr std::array<std::string_view, 2> get_value_names(PairPath /*value*/) {
+  return {"unsigned", "signed"};
+}
+constexpr std::array<std::string_view, 3> get_value_names(link::IdleMode /*value*/) {
+  return {"adaptive", "spin", "sleep"};
+}
+
+// Calls visit(spec, member) for each setting, in file order. Parsing, formatting and range checks
+// all derive from this list.
+template <class SettingsType, class Visitor>
+void visit_settings(SettingsType& settings, const Visitor& visit) {
+  constexpr std::uint64_t kKibibyte = 1024;
+  constexpr std::uint64_t kTebibyte = kMebibyte * kMebibyte;
+  constexpr std::uint64_t kMinuteUs = 60'000'000;
+  visit({"node_transport", "Links among replicas and memory nodes"}, settings.node_transport);
+  visit({"firm_transport", "Links from firms"}, settings.firm_transport);
+  visit({"subscriber_transport", "Links from subscribers"}, settings.subscriber_transport);
+  visit({"operator_transport", "Links from `slotlog status`"}, settings.operator_transport);
+  visit({"socket_directory", "Unix sockets and lock files; relative to this file"},
+        settings.socket_directory);
+  visit({"durability", "With \"disk\", every vote waits for fdatasync"}, settings.durability);
+  visit({"write_ahead_buffer_bytes", "Preallocated by each replica", kMebibyte, kTebibyte},
+        settings.write_ahead_buffer_bytes);
+  visit({"shared_memory_directory", "A tmpfs for write-ahead buffers and memory-node state"},
+        settings.shared_memory_directory);
+  visit({"segment_bytes", "The size at which a segment file is closed", 4 * kKibibyte, kTebibyte},
+        settings.segment_bytes);
+  visit({"checkpoint_interval_bytes",
+         "At most a quarter of write_ahead_buffer_bytes; equal on all replicas", 4 * kKibibyte},
+        settings.checkpoint_interval_bytes);
+  visit({"pair_path", "How two replicas commit without the third"}, settings.pair_path);
+  visit({"minimum_failure_timeout_us", "The floor of the adaptive failure timeout", 50, kMinuteUs},
+        settings.minimum_failure_timeout);
+  visit({"idle_mode", "What a polling thread does without work"}, settings.idle_mode);
+  visit({"ingress_thread_count", "Per replica; 0 chooses from the core count", 0, 64},
+        settings.ingress_thread_count);
+  visit({"client_resend_timeout_us", "A client resends unacknowledged orders, signed, after this",
+         100, kMinuteUs},
+        settings.client_resend_timeout);
+  visit({"client_grace_period_us", "A client refuses new orders after this without a live view",
+         1000, kMinuteUs},
+        settings.client_grace_period);
+}
+
+}  // namespace slotlog::config
