@@ -1,0 +1,1 @@
+slotlog_add_library(client slotlog_base slotlog_protocol)

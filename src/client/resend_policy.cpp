@@ -1,0 +1,44 @@
+#include "client/resend_policy.h"
+
+#include <algorithm>
+
+namespace slotlog::client {
+
+ResendPolicy::ResendPolicy(Duration minimum_timeout, std::uint32_t seed)
+    : minimum_timeout_(minimum_timeout),
+      maximum_timeout_(std::max(minimum_timeout, kMaxTimeout)),
+      random_(seed) {}
+
+void ResendPolicy::record_latency(Duration latency) {
+  // TCP's estimator. The clamp keeps one order that waited through an outage from setting it.
+  const Duration error = std::min(latency, 2 * get_timeout()) - mean_latency_;
+  mean_latency_ += error / 8;
+  latency_deviation_ += (std::chrono::abs(error) - latency_deviation_) / 4;
+}
+
+Duration ResendPolicy::get_timeout() const {
+  return std::clamp(2 * mean_latency_ + 4 * latency_deviation_, minimum_timeout_, maximum_timeout_);
+}
+
+Duration ResendPolicy::draw_backoff(unsigned attempt_count) {
+  constexpr unsigned kMaxDoublingCount = 16;
+  const Duration backoff =
+      std::min(get_timeout() * (1 << std::min(attempt_count, kMaxDoublingCount)), maximum_timeout_);
+  return backoff + draw_up_to(backoff / 2);
+}
+
+Duration ResendPolicy::draw_jitter() { return draw_up_to(get_timeout() / 2); }
+
+bool ResendPolicy::acquire_signature(MonotonicTime now) {
+  if (budget_refill_time_ > now + (kSigningBurst - 1) * kSigningInterval) return false;
+  budget_refill_time_ = std::max(budget_refill_time_, now) + kSigningInterval;
+  ++signature_count_;
+  return true;
+}
+
+Duration ResendPolicy::draw_up_to(Duration limit) {
+  constexpr int kStepCount = 1024;
+  return limit * (1 + static_cast<int>(random_() % kStepCount)) / kStepCount;
+}
+
+}  // namespace slotlog::client

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <random>
+
+#include "base/time.h"
+
+namespace slotlog::client {
+
+// The resend timeout and the signing budget that the sessions of one client share.
+class ResendPolicy {
+ public:
+  // Bounds the adapted timeout and the backoff, unless `minimum_timeout` is higher.
+  static constexpr Duration kMaxTimeout = std::chrono::seconds(1);
+  // A signature costs the client about 30 us and each replica about 80 us. This rate keeps both
+  // small when a stall makes hundreds of sessions time out together.
+  static constexpr Duration kSigningInterval = std::chrono::microseconds(500);
+  static constexpr int kSigningBurst = 8;
+
+  ResendPolicy(Duration minimum_timeout, std::uint32_t seed);
+
+  // `latency` runs from an order's first transmission to its commit.
+  void record_latency(Duration latency);
+  [[nodiscard]] Duration get_timeout() const;
+  // get_timeout() doubled `attempt_count` times, plus a random 0 to 50%.
+  [[nodiscard]] Duration draw_backoff(unsigned attempt_count);
+  // A random 0 to 50% of get_timeout().
+  [[nodiscard]] Duration draw_jitter();
+
+  // Takes one signature from the budget. Returns false if it is exhausted.
+  [[nodiscard]] bool acquire_signature(MonotonicTime now);
+  [[nodiscard]] std::uint64_t get_signature_count() const { return signature_count_; }
+
+ private:
+  Duration draw_up_to(Duration limit);
+
+  Duration minimum_timeout_;
+  Duration maximum_timeout_;
+  Duration mean_latency_{};
+  Duration latency_deviation_{};
+  // The time at which the signing budget is full again.
+  MonotonicTime budget_refill_time_{};
+  std::uint64_t signature_count_ = 0;
+  std::minstd_rand random_;
+};
+
+}  // namespace slotlog::client

@@ -1,0 +1,165 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "client/order_window.h"
+#include "client/resend_policy.h"
+#include "protocol/authenticator.h"
+#include "protocol/client_messages.h"
+#include "slotlog/client.h"
+
+namespace slotlog::client {
+
+// The resolution of one accepted order.
+struct OrderResult {
+  std::uint64_t sequence = 0;
+  // 0 if the session ended before the order was resolved.
+  protocol::LogIndex index{};
+  std::uint64_t user_data = 0;
+  std::size_t payload_size = 0;
+};
+
+// The outputs of a Session. No method may call back into it.
+class SessionEnvironment {
+ public:
+  virtual ~SessionEnvironment() = default;
+
+  // `request` is an encoded ClientRequest. It may be lost.
+  virtual void send_request(protocol::ReplicaId replica, ByteSpan request) = 0;
+  // Sends an Attach for the session's slot, signed if the link requires it.
+  virtual void send_attach(protocol::ReplicaId replica) = 0;
+  // Called once per accepted order, in sequence order.
+  virtual void report_result(const OrderResult& result) = 0;
+  virtual void count_false_acknowledgment(protocol::ReplicaId replica) = 0;
+};
+
+struct SessionParameters {
+  protocol::SessionSlot slot{};
+  // Random, and different for each Session that ever uses the slot.
+  std::array<std::byte, protocol::kSessionNonceSize> nonce{};
+  bool fetches_history = false;
+};
+
+// The client's side of one session, with no I/O, threads or clock. It acts only on what two
+// replicas report.
+//
+// It learns the slot's generation, opens the next one, and accepts orders once that open has
+// committed with its own nonce. If another open wins, it tries the generation after that. Once
+// open, it never opens again: a higher generation ends it.
+class Session {
+ public:
+  // The references must outlive the session. `authenticator` holds the firm's key.
+  Session(const SessionParameters& parameters, const protocol::Authenticator& authenticator,
+          ResendPolicy& policy, SessionEnvironment& environment);
+
+  // Call for each new link to `replica`, the first included. Attaches and resends.
+  void handle_connect(protocol::ReplicaId replica, MonotonicTime now);
+  void handle_disconnect(protocol::ReplicaId replica);
+
+  // Returns whether the acknowledgment matches a pending entry.
+  bool handle_response(protocol::ReplicaId replica, const protocol::Acknowledgment& acknowledgment,
+                       MonotonicTime now);
+  void handle_response(protocol::ReplicaId replica, const protocol::AttachResult& result,
+                       MonotonicTime now);
+  void handle_response(protocol::ReplicaId replica, const protocol::SessionState& state,
+                       MonotonicTime now);
+
+  // Call after handling the available responses. Does nothing before get_deadline().
+  void handle_timers(MonotonicTime now);
+  // Cancels the backoff. Call when the cluster becomes available.
+  void restart_timers(MonotonicTime now);
+  // MonotonicTime::min() while new orders await digest_new_orders() or handle_timers().
+  [[nodiscard]] MonotonicTime get_deadline() const {
+    return has_new_orders() ? MonotonicTime::min() : std::min(resend_deadline_, probe_deadline_);
+  }
+
+  // What submit_order() would return. Never kUnavailable.
+  [[nodiscard]] SubmitStatus check_order(std::size_t payload_size) const;
+  SubmitStatus submit_order(ByteSpan payload, std::uint64_t user_data);
+  // Hashes the orders submitted since the last call and starts their timers. This is separate from
+  // submit_order() so that it overlaps with the replicas' work.
+  void digest_new_orders(MonotonicTime now);
+
+  void request_close();
+  // Ends the session as kRejected.
+  void reject_session();
+
+  [[nodiscard]] SessionStatus get_status() const;
+  [[nodiscard]] bool has_ended() const { return phase_ >= Phase::kClosed; }
+  // Whether a response would let the session make progress.
+  [[nodiscard]] bool is_awaiting_response() const {
+    return phase_ < Phase::kOpen || !window_.is_empty();
+  }
+  // The generation is 0 until the open has committed.
+  [[nodiscard]] protocol::SessionId get_id() const;
+  [[nodiscard]] std::size_t get_outstanding_count() const { return outstanding_count_; }
+  [[nodiscard]] std::span<const CommittedOrder> get_history() const { return history_; }
+
+ private:
+  enum class Phase : std::uint8_t {
+    kQuerying,
+    kOpening,
+    kFetchingHistory,
+    kOpen,
+    kClosing,  // The close entry is in the window.
+    kClosed,
+    kSuperseded,
+    kRejected,
+  };
+  enum class Binding : std::uint8_t { kDisconnected, kRequested, kAttached, kLost, kRejected };
+
+  [[nodiscard]] bool has_new_orders() const { return digested_count_ < window_.get_size(); }
+  [[nodiscard]] std::size_t count_bindings(Binding binding) const;
+
+  // session_orders.cpp
+  void send_entry(protocol::EntryType type, ByteSpan payload, std::uint64_t user_data);
+  void commit_acknowledged_entries(MonotonicTime now);
+  void commit_oldest_entry(protocol::LogIndex index, MonotonicTime now);
+  void pop_oldest_entry(protocol::LogIndex index);
+  void handle_resend_timeout(MonotonicTime now);
+  void resend_signed();
+
+  // session_lifecycle.cpp
+  void attach_replica(protocol::ReplicaId replica);
+  void send_query(protocol::ReplicaId replica);
+  void send_queries();
+  void schedule_probe(MonotonicTime now);
+  void handle_probe_timeout(MonotonicTime now);
+  void send_open(std::uint64_t generation);
+  void handle_foreign_open(protocol::ReplicaId replica);
+  void handle_committed_open(MonotonicTime now);
+  void handle_history(protocol::ReplicaId replica, ByteSpan history);
+  void send_close_if_requested();
+  void end_session(Phase phase);
+
+  // The members that every order touches come first.
+  SessionEnvironment* environment_;
+  ResendPolicy* policy_;
+  Phase phase_ = Phase::kQuerying;
+  bool is_close_requested_ = false;
+  protocol::PerReplica<Binding> bindings_;
+  std::uint32_t digested_count_ = 0;
+  std::uint32_t outstanding_count_ = 0;
+  // Consecutive resend timeouts without a commit.
+  unsigned resend_count_ = 0;
+  MonotonicTime resend_deadline_ = MonotonicTime::max();
+  // Set while a connected replica has not confirmed the attachment.
+  MonotonicTime probe_deadline_ = MonotonicTime::max();
+  MonotonicTime last_resend_time_{};
+  OrderWindow window_;
+
+  const protocol::Authenticator* authenticator_;
+  SessionParameters parameters_;
+  std::uint64_t opened_generation_ = 0;
+  unsigned probe_count_ = 0;
+  MonotonicTime last_probe_time_{};
+  bool defers_next_attach_ = false;
+  // The highest generation that each replica reported, plus 1. 0 before its first report.
+  protocol::PerReplica<std::uint64_t> next_generations_;
+  protocol::PerReplica<bool> has_foreign_open_;
+  protocol::PerReplica<std::optional<protocol::Digest>> history_digests_;
+  std::vector<CommittedOrder> history_;
+};
+
+}  // namespace slotlog::client

@@ -1,0 +1,219 @@
+// The part of Session that attaches, opens, closes and detects a successor.
+
+#include <algorithm>
+
+#include "client/availability.h"
+#include "client/session.h"
+#include "protocol/codec.h"
+
+namespace slotlog::client {
+namespace {
+
+using protocol::Acknowledgment;
+using protocol::EntryType;
+using protocol::kReplicaIds;
+using protocol::ReplicaId;
+
+// The probe backoff is forgotten after this long without a probe. Until then, two processes that
+// keep taking the slot from each other do so ever less often, and one completes its open.
+constexpr Duration kProbeBackoffLifetime = 4 * ResendPolicy::kMaxTimeout;
+
+template <class Message>
+void send_message(SessionEnvironment& environment, ReplicaId replica, const Message& message) {
+  ByteVector buffer;
+  environment.send_request(replica,
+                           protocol::encode_message<protocol::ClientRequest>(message, buffer));
+}
+
+}  // namespace
+
+Session::Session(const SessionParameters& parameters, const protocol::Authenticator& authenticator,
+                 ResendPolicy& policy, SessionEnvironment& environment)
+    : environment_(&environment),
+      policy_(&policy),
+      authenticator_(&authenticator),
+      parameters_(parameters) {}
+
+SessionStatus Session::get_status() const {
+  if (phase_ == Phase::kClosed) return SessionStatus::kClosed;
+  if (phase_ == Phase::kSuperseded) return SessionStatus::kSuperseded;
+  if (phase_ == Phase::kRejected) return SessionStatus::kRejected;
+  if (is_close_requested_) return SessionStatus::kClosing;
+  return phase_ == Phase::kOpen ? SessionStatus::kOpen : SessionStatus::kOpening;
+}
+
+protocol::SessionId Session::get_id() const {
+  return protocol::make_session_id(parameters_.slot, opened_generation_);
+}
+
+std::size_t Session::count_bindings(Binding binding) const {
+  return std::ranges::count(bindings_.values, binding);
+}
+
+void Session::handle_connect(ReplicaId replica, MonotonicTime now) {
+  if (has_ended()) return;
+  attach_replica(replica);
+  schedule_probe(now);
+  if (phase_ == Phase::kQuerying) resend_deadline_ = now + policy_->draw_backoff(0);
+}
+
+void Session::handle_disconnect(ReplicaId replica) { bindings_[replica] = Binding::kDisconnected; }
+
+void Session::attach_replica(ReplicaId replica) {
+  if (bindings_[replica] != Binding::kRejected) bindings_[replica] = Binding::kRequested;
+  environment_->send_attach(replica);
+  send_query(replica);
+  for (std::size_t offset = 0; offset < window_.get_size(); ++offset) {
+    environment_->send_request(replica, window_.get_message(offset));
+  }
+}
+
+void Session::send_query(ReplicaId replica) {
+  // A successor takes the acknowledgments along with the slot. The history replaces them.
+  // While opening, any answer may arrive after the open, and must not pass for an empty history.
+  const bool includes_history = phase_ < Phase::kOpen
+                                    ? parameters_.fetches_history
+                                    : outstanding_count_ > 0 && bindings_[replica] == Binding::kLost;
+  send_message(*environment_, replica, protocol::SessionQuery{parameters_.slot, includes_history});
+}
+
+void Session::send_queries() {
+  for (const ReplicaId replica : kReplicaIds) {
+    if (bindings_[replica] != Binding::kDisconnected) send_query(replica);
+  }
+}
+
+void Session::handle_response(ReplicaId replica, const protocol::AttachResult& result,
+                              MonotonicTime now) {
+  if (result.slot != parameters_.slot || bindings_[replica] == Binding::kDisconnected) return;
+  if (result.status == protocol::AttachStatus::kAttached) {
+    bindings_[replica] = Binding::kAttached;
+  } else if (result.status == protocol::AttachStatus::kSuperseded) {
+    const bool is_new_loss = std::exchange(bindings_[replica], Binding::kLost) != Binding::kLost;
+    if (is_new_loss && count_bindings(Binding::kLost) == 2) defers_next_attach_ = true;
+    schedule_probe(now);
+  } else {
+    bindings_[replica] = Binding::kRejected;
+    if (count_bindings(Binding::kRejected) >= 2) reject_session();
+  }
+}
+
+void Session::schedule_probe(MonotonicTime now) {
+  if (probe_deadline_ != MonotonicTime::max()) return;
+  if (now - last_probe_time_ > kProbeBackoffLifetime) probe_count_ = 0;
+  probe_deadline_ = now + policy_->draw_backoff(probe_count_);
+}
+
+void Session::handle_probe_timeout(MonotonicTime now) {
+  probe_deadline_ = MonotonicTime::max();
+  // An open session that lost two replicas probably has a successor. It asks before it takes the
+  // slot back, so that it normally ends without disturbing the successor.
+  const bool is_query_only = std::exchange(defers_next_attach_, false) && opened_generation_ > 0;
+  if (count_bindings(Binding::kAttached) + count_bindings(Binding::kDisconnected) ==
+      protocol::kReplicaCount) {
+    return;
+  }
+  for (const ReplicaId replica : kReplicaIds) {
+    const Binding binding = bindings_[replica];
+    if (binding == Binding::kAttached || binding == Binding::kDisconnected) continue;
+    if (is_query_only) {
+      send_query(replica);
+    } else {
+      attach_replica(replica);
+    }
+  }
+  last_probe_time_ = now;
+  probe_deadline_ = now + policy_->draw_backoff(++probe_count_);
+}
+
+void Session::handle_response(ReplicaId replica, const protocol::SessionState& state,
+                              MonotonicTime now) {
+  if (get_slot(state.session) != parameters_.slot || has_ended()) return;
+  next_generations_[replica] =
+      std::max(next_generations_[replica], get_generation(state.session) + 1);
+  if (phase_ == Phase::kFetchingHistory && state.session == get_id()) {
+    handle_history(replica, state.history);
+  } else if (outstanding_count_ > 0) {
+    protocol::visit_list<Acknowledgment>(state.history, [&](const Acknowledgment& acknowledgment) {
+      handle_response(replica, acknowledgment, now);
+    });
+  }
+
+  // A correct replica has committed the generation before this one, so an open of it cannot wait
+  // for ever. If it is too low, later reports raise it.
+  const std::uint64_t next_generation = get_quorum_value(next_generations_);
+  const bool is_overtaken = next_generation > get_generation(window_.get_session()) + 1;
+  if ((phase_ == Phase::kQuerying && next_generation > 0) ||
+      (phase_ == Phase::kOpening && is_overtaken)) {
+    send_open(next_generation);
+  } else if (is_overtaken && !has_ended()) {
+    end_session(Phase::kSuperseded);
+  }
+}
+
+void Session::send_open(std::uint64_t generation) {
+  phase_ = Phase::kOpening;
+  window_.restart(protocol::make_session_id(parameters_.slot, generation));
+  digested_count_ = 0;
+  resend_count_ = 0;
+  has_foreign_open_ = {};
+  send_entry(EntryType::kSessionOpen, parameters_.nonce, 0);
+}
+
+void Session::handle_foreign_open(ReplicaId replica) {
+  has_foreign_open_[replica] = true;
+  if (get_quorum_value(has_foreign_open_)) send_open(get_generation(window_.get_session()) + 1);
+}
+
+void Session::handle_committed_open(MonotonicTime now) {
+  opened_generation_ = get_generation(window_.get_session());
+  phase_ = parameters_.fetches_history ? Phase::kFetchingHistory : Phase::kOpen;
+  if (phase_ == Phase::kFetchingHistory) {
+    send_queries();
+    resend_deadline_ = now + policy_->draw_backoff(0);
+  }
+}
+
+// Between this session's open and its first order, all correct replicas hold the same history.
+void Session::handle_history(ReplicaId replica, ByteSpan history) {
+  history_digests_[replica] = crypto::compute_digest({history});
+  if (std::ranges::count(history_digests_.values, history_digests_[replica]) < 2) return;
+  protocol::visit_list<Acknowledgment>(history, [&](const Acknowledgment& order) {
+    history_.push_back({get_generation(order.session), order.sequence, get_value(order.index)});
+  });
+  phase_ = Phase::kOpen;
+  resend_count_ = 0;
+  resend_deadline_ = MonotonicTime::max();
+  send_close_if_requested();
+}
+
+void Session::request_close() {
+  is_close_requested_ = true;
+  if (phase_ == Phase::kQuerying) end_session(Phase::kClosed);
+  send_close_if_requested();
+}
+
+void Session::send_close_if_requested() {
+  if (!is_close_requested_ || phase_ != Phase::kOpen || !window_.has_capacity(0)) return;
+  phase_ = Phase::kClosing;
+  send_entry(EntryType::kSessionClose, {}, 0);
+}
+
+void Session::reject_session() {
+  if (!has_ended()) end_session(Phase::kRejected);
+}
+
+void Session::end_session(Phase phase) {
+  phase_ = phase;
+  while (!window_.is_empty()) pop_oldest_entry(protocol::LogIndex{});
+  window_.release_memory();
+  resend_deadline_ = MonotonicTime::max();
+  probe_deadline_ = MonotonicTime::max();
+  for (const ReplicaId replica : kReplicaIds) {
+    if (std::exchange(bindings_[replica], Binding::kDisconnected) == Binding::kAttached) {
+      send_message(*environment_, replica, protocol::Detach{parameters_.slot});
+    }
+  }
+}
+
+}  // namespace slotlog::client

@@ -1,0 +1,184 @@
+// The part of Session that sends, acknowledges and resends log entries.
+
+#include <algorithm>
+
+#include "client/availability.h"
+#include "client/session.h"
+#include "protocol/codec.h"
+
+namespace slotlog::client {
+namespace {
+
+using protocol::EntryType;
+using protocol::kReplicaIds;
+using protocol::LogIndex;
+using protocol::ReplicaId;
+
+static_assert(kMaxOrderSize == protocol::kMaxPayloadSize);
+
+// After this many timeouts without a commit, a confirmed attachment is no longer trusted: the
+// notice that another link took the slot may have been lost.
+constexpr unsigned kResendCountBeforeAttach = 4;
+
+// The index that two replicas acknowledged, or 0.
+LogIndex find_agreed_index(const PendingOrder& order) {
+  const auto& [first, second, third] = order.acknowledged_indexes.values;
+  if (first != LogIndex{} && (first == second || first == third)) return first;
+  return second == third ? second : LogIndex{};
+}
+
+}  // namespace
+
+SubmitStatus Session::check_order(std::size_t payload_size) const {
+  if (payload_size == 0) return SubmitStatus::kEmptyOrder;
+  if (payload_size > kMaxOrderSize) return SubmitStatus::kOversizedOrder;
+  if (is_close_requested_ || has_ended()) return SubmitStatus::kSessionEnded;
+  return phase_ == Phase::kOpen && window_.has_capacity(payload_size) ? SubmitStatus::kAccepted
+                                                                      : SubmitStatus::kBackPressure;
+}
+
+SubmitStatus Session::submit_order(ByteSpan payload, std::uint64_t user_data) {
+  const SubmitStatus status = check_order(payload.size());
+  if (status == SubmitStatus::kAccepted) {
+    send_entry(EntryType::kOrder, payload, user_data);
+    ++outstanding_count_;
+  }
+  return status;
+}
+
+void Session::send_entry(EntryType type, ByteSpan payload, std::uint64_t user_data) {
+  const ByteSpan message = window_.push_order(type, payload, user_data);
+  for (const ReplicaId replica : kReplicaIds) {
+    if (bindings_[replica] != Binding::kDisconnected) environment_->send_request(replica, message);
+  }
+}
+
+void Session::digest_new_orders(MonotonicTime now) {
+  if (!has_new_orders()) return;
+  if (digested_count_ == 0) resend_deadline_ = now + policy_->get_timeout();
+  for (; has_new_orders(); ++digested_count_) {
+    PendingOrder& order = window_.get_pending(digested_count_);
+    order.digest = protocol::compute_order_digest(window_.get_order(digested_count_));
+    order.send_time = now;
+  }
+}
+
+bool Session::handle_response(ReplicaId replica, const protocol::Acknowledgment& acknowledgment,
+                              MonotonicTime now) {
+  const std::uint64_t offset = acknowledgment.sequence - window_.get_first_sequence();
+  if (acknowledgment.session != window_.get_session() || offset >= window_.get_size()) return false;
+  digest_new_orders(now);
+  PendingOrder& order = window_.get_pending(offset);
+  if (acknowledgment.digest != order.digest) {
+    if (order.type == EntryType::kSessionOpen) {
+      handle_foreign_open(replica);
+    } else {
+      environment_->count_false_acknowledgment(replica);
+    }
+    return false;
+  }
+  order.acknowledged_indexes[replica] = acknowledgment.index;
+  if (offset == 0) commit_acknowledged_entries(now);
+  return true;
+}
+
+void Session::commit_acknowledged_entries(MonotonicTime now) {
+  while (digested_count_ > 0) {
+    const LogIndex index = find_agreed_index(window_.get_pending(0));
+    if (index == LogIndex{}) return;
+    commit_oldest_entry(index, now);
+  }
+}
+
+void Session::commit_oldest_entry(LogIndex index, MonotonicTime now) {
+  const PendingOrder& order = window_.get_pending(0);
+  for (const ReplicaId replica : kReplicaIds) {
+    const LogIndex acknowledged = order.acknowledged_indexes[replica];
+    if (acknowledged != index && acknowledged != LogIndex{}) {
+      environment_->count_false_acknowledgment(replica);
+    }
+  }
+  const EntryType type = order.type;
+  if (type == EntryType::kOrder) policy_->record_latency(now - order.send_time);
+  pop_oldest_entry(index);
+
+  // The timer follows each order's own age, so a replica cannot delay every order of a window by
+  // one more timeout.
+  resend_count_ = 0;
+  resend_deadline_ = digested_count_ == 0
+                         ? MonotonicTime::max()
+                         : std::max(window_.get_pending(0).send_time, last_resend_time_) +
+                               policy_->get_timeout();
+
+  if (type == EntryType::kSessionOpen) handle_committed_open(now);
+  if (type == EntryType::kSessionClose) end_session(Phase::kClosed);
+  if (is_close_requested_) send_close_if_requested();
+}
+
+void Session::pop_oldest_entry(LogIndex index) {
+  const PendingOrder& order = window_.get_pending(0);
+  if (order.type == EntryType::kOrder) {
+    --outstanding_count_;
+    environment_->report_result(
+        {window_.get_first_sequence(), index, order.user_data, order.payload_size});
+  }
+  window_.pop_order();
+  if (digested_count_ > 0) --digested_count_;
+}
+
+void Session::handle_timers(MonotonicTime now) {
+  digest_new_orders(now);
+  if (now >= probe_deadline_) handle_probe_timeout(now);
+  if (now >= resend_deadline_) handle_resend_timeout(now);
+}
+
+void Session::restart_timers(MonotonicTime now) {
+  resend_count_ = 0;
+  if (resend_deadline_ != MonotonicTime::max()) resend_deadline_ = now + policy_->draw_backoff(0);
+}
+
+void Session::handle_resend_timeout(MonotonicTime now) {
+  // Two replicas report this generation, but neither acknowledgment arrived. No order was sent
+  // under it, so the next generation is safe whichever open won.
+  const std::uint64_t next_generation = get_quorum_value(next_generations_);
+  if (phase_ == Phase::kOpening && next_generation > get_generation(window_.get_session())) {
+    send_open(next_generation);
+    return;
+  }
+  if (!window_.is_empty() && !policy_->acquire_signature(now)) {
+    resend_deadline_ = now + policy_->draw_jitter();
+    return;
+  }
+  last_resend_time_ = now;
+  resend_deadline_ = now + policy_->draw_backoff(++resend_count_);
+  if (resend_count_ % kResendCountBeforeAttach == 0) {
+    for (const ReplicaId replica : kReplicaIds) {
+      if (bindings_[replica] == Binding::kAttached) environment_->send_attach(replica);
+    }
+  }
+  if (!window_.is_empty()) resend_signed();
+  if (phase_ < Phase::kOpen || resend_count_ > 1) send_queries();
+}
+
+void Session::resend_signed() {
+  // Reused, so that resends allocate only until the buffers have grown.
+  thread_local std::vector<protocol::Digest> digests;
+  thread_local ByteVector orders;
+  thread_local ByteVector buffer;
+  digests.clear();
+  orders.clear();
+  for (std::size_t offset = 0; offset < window_.get_size(); ++offset) {
+    digests.push_back(window_.get_pending(offset).digest);
+    protocol::append_value(orders, window_.get_order(offset));
+  }
+  const ByteSpan message = protocol::encode_message<protocol::ClientRequest>(
+      protocol::SignedOrders{window_.get_session(), window_.get_first_sequence(),
+                             static_cast<std::uint32_t>(digests.size()), orders,
+                             authenticator_->sign_orders(digests)},
+      buffer);
+  for (const ReplicaId replica : kReplicaIds) {
+    if (bindings_[replica] != Binding::kDisconnected) environment_->send_request(replica, message);
+  }
+}
+
+}  // namespace slotlog::client
