@@ -54,7 +54,9 @@ void Session::handle_connect(ReplicaId replica, MonotonicTime now) {
   if (has_ended()) return;
   attach_replica(replica);
   schedule_probe(now);
-  if (phase_ == Phase::kQuerying) resend_deadline_ = now + policy_->draw_backoff(0);
+  if (phase_ == Phase::kQuerying) {
+    resend_deadline_ = std::min(resend_deadline_, now + policy_->draw_backoff(0));
+  }
 }
 
 void Session::handle_disconnect(ReplicaId replica) { bindings_[replica] = Binding::kDisconnected; }
