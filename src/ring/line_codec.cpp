@@ -20,8 +20,9 @@
 namespace slotlog::ring {
 namespace {
 
+// Packing runs back to front where a line takes several stores, so that the polled word is last.
 void pack_scalar(const std::byte* payload, std::size_t line_count, Word tag, Word* words) {
-  for (std::size_t index = 0; index < line_count * kWordsPerLine; ++index) {
+  for (std::size_t index = line_count * kWordsPerLine; index-- > 0;) {
     Word word = 0;
     std::memcpy(&word, payload + index * kWordPayloadSize, sizeof word);
     store_word(words + index, (word & kPayloadMask) | tag);
@@ -78,10 +79,11 @@ constexpr std::size_t kLanePayloadSize = 2 * kWordPayloadSize;
   const __m256i payload_mask = _mm256_set1_epi64x(kPayloadMask);
   const __m256i tags = _mm256_set1_epi64x(static_cast<long long>(tag));
   auto* vectors = reinterpret_cast<volatile __m256i*>(words);
-  for (std::size_t index = 0; index < 2 * line_count; ++index, payload += 2 * kLanePayloadSize) {
+  for (std::size_t index = 2 * line_count; index-- > 0;) {
+    const std::byte* source = payload + index * 2 * kLanePayloadSize;
     const __m256i lanes =
-        _mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(payload + kLanePayloadSize),
-                            reinterpret_cast<const __m128i*>(payload));
+        _mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(source + kLanePayloadSize),
+                            reinterpret_cast<const __m128i*>(source));
     vectors[index] = (_mm256_shuffle_epi8(lanes, indexes) & payload_mask) | tags;
   }
 }

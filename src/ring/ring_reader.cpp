@@ -99,7 +99,7 @@ ReadResult RingReader::handle_tag_mismatch(std::size_t line_count) {
   // The missing words have landed since the copy: retry on the next call.
   if (mismatch == nullptr) return refuse_torn(head, ~head_word);
   const Word lap = value & kLapMask;
-  if (value == 0 || lap == expected_lap - kOneLap) return refuse_torn(mismatch, value);
+  if (value == 0) return refuse_torn(mismatch, value);
   // A later lap is overwriting the record, and its head line lands last.
   if (lap == expected_lap + kOneLap) return refuse_torn(head, head_word);
   // A word of the right lap and the wrong kind: the length reaches into the next record.
@@ -181,6 +181,7 @@ Refusal RingReader::classify_foreign_word(Word head_word) const {
   if (kind != kHeadKind && kind != kBodyKind) return Refusal::kMalformed;
   const Word lap = head_word & kLapMask;
   const Word expected_lap = layout_.get_lap_bits(position_);
+  if (lap == expected_lap - kOneLap) return Refusal::kOverrun;  // See is_idle().
   if (lap != expected_lap) return is_after(lap, expected_lap) ? Refusal::kOverrun : Refusal::kStale;
   // The expected tag with another incarnation: a replay from a whole tag period ago, or a forgery.
   const bool is_older = is_after(position_ << (64 - kKindShift), head_word << (64 - kKindShift));

@@ -1,0 +1,1 @@
+slotlog_add_unit_test(ring slotlog_ring)
