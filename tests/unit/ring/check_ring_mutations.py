@@ -13,6 +13,7 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[3]
 COMPILER = [os.environ.get("CXX", "c++"), "-std=c++20", "-O1", "-w"]
 LIBRARIES = ["-lgmock_main", "-lgmock", "-lgtest", "-lxxhash", "-pthread"]
+INCLUDE_DIRECTORIES = ["src", "include", "tests"]
 TEST_TIMEOUT_SECONDS = 90
 
 
@@ -109,7 +110,7 @@ def build_tests(mutation: Mutation, directory: Path) -> Path:
         REPOSITORY / "src/base/errors.cpp",
         REPOSITORY / "src/base/mapping.cpp",
     ]
-    includes = [f"-I{path}" for path in (directory, REPOSITORY / "src", REPOSITORY / "tests")]
+    includes = [f"-I{directory}", *(f"-I{REPOSITORY / name}" for name in INCLUDE_DIRECTORIES)]
     program = directory / "ring_test"
     subprocess.run(
         [*COMPILER, *includes, *map(str, sources), *LIBRARIES, "-o", str(program)], check=True

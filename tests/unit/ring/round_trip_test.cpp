@@ -28,7 +28,7 @@ TEST_P(RingRoundTrip, DeliversEverySizeOverManyLaps) {
     ASSERT_EQ((ring.writer.get_position() - position) * ring.geometry.slot_size,
               get_record_footprint(size, ring.geometry.slot_size));
     ASSERT_TRUE(ring.reader.has_data());
-    ASSERT_EQ(ring.read_records(), std::vector{body}) << "size " << size;
+    ASSERT_THAT(ring.read_records(), ElementsAre(body)) << "size " << size;
     ASSERT_FALSE(ring.reader.has_data());
   }
   EXPECT_EQ(ring.counters.get_counts(), RefusalCounts{});
@@ -65,7 +65,7 @@ TEST(Ring, DeliversEverySizeAcrossTheRingEnd) {
     const std::size_t slots_before_end = 1 + size % get_line_count(size);
     TestRing ring({.slot_count = 128, .start_incarnation = 128 - slots_before_end});
     ring.writer.write_record(make_body(size, size));
-    ASSERT_EQ(ring.read_records(), std::vector{make_body(size, size)}) << "size " << size;
+    ASSERT_THAT(ring.read_records(), ElementsAre(make_body(size, size))) << "size " << size;
   }
 }
 
@@ -79,7 +79,7 @@ TEST(Ring, GathersPartsAcrossChecksumChunks) {
     const ByteSpan bytes(body);
     ASSERT_TRUE(ring.writer.write_parts(
         std::array{bytes.first(7), ByteSpan{}, bytes.subspan(7, 6000), bytes.subspan(6007)}));
-    ASSERT_EQ(ring.read_records(), std::vector{body});
+    ASSERT_THAT(ring.read_records(), ElementsAre(body));
   }
   EXPECT_FALSE(ring.writer.write_record(ByteVector(max_size + 1)));
   EXPECT_FALSE(ring.reader.has_data());

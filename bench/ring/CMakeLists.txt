@@ -1,0 +1,4 @@
+add_executable(ring_benchmark ring_benchmark.cpp)
+target_include_directories(ring_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/experiments)
+target_link_libraries(ring_benchmark PRIVATE slotlog_ring benchmark::benchmark_main)
+slotlog_set_warnings(ring_benchmark)
