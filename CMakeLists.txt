@@ -9,6 +9,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 option(SLOTLOG_BUILD_TESTS "Build the tests, benchmarks and test tools" ${PROJECT_IS_TOP_LEVEL})
 
+include(cmake/code_generation.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
@@ -26,3 +27,7 @@ foreach(component_list IN LISTS component_lists)
   cmake_path(GET component_list PARENT_PATH component_directory)
   add_subdirectory(${component_directory})
 endforeach()
+
+if(TARGET slotlog_client)
+  include(cmake/install.cmake)
+endif()
