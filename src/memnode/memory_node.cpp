@@ -1,0 +1,160 @@
+#include "memnode/memory_node.h"
+
+#include <algorithm>
+
+#include "memnode/registers.h"
+#include "protocol/codec.h"
+#include "protocol/view.h"
+
+namespace slotlog::memnode {
+
+using namespace protocol;
+
+MemoryNode::MemoryNode(MemnodeId id, const StartNonce& start_nonce,
+                       const std::optional<NodeState>& stored_state,
+                       const Authenticator& authenticator, Environment& environment)
+    : authenticator_(&authenticator),
+      environment_(&environment),
+      state_(stored_state.value_or(NodeState{})),
+      encode_buffer_(1 + get_encoded_size(RegisterAnswer{})) {
+  if (!stored_state) rejoin_.emplace(id, start_nonce, authenticator);
+}
+
+bool MemoryNode::can_accept_message(ReplicaId source) const {
+  return replicas_[source].pending_answers.size() < kMaxPendingAnswers;
+}
+
+void MemoryNode::handle_replica_message(ReplicaId source, ByteSpan message, MonotonicTime now) {
+  if (!is_ready() || !can_accept_message(source)) return;
+  const auto handler = [&](const auto& request) { handle_request(source, request, now); };
+  if (!dispatch_message<MemnodeRequest>(message, handler)) {
+    ++replicas_[source].counters.malformed_messages;
+  }
+}
+
+void MemoryNode::handle_request(ReplicaId source, const MatchVote& vote, MonotonicTime /*now*/) {
+  ReplicaContext& voter = replicas_[source];
+  const View view = vote.subject.view;
+  if (is_full_view(view) || !is_member(view, source)) {
+    ++voter.counters.malformed_messages;
+    return;
+  }
+  if (vote.epoch != state_.registers[source].epoch) {
+    ++voter.counters.refused_requests;
+    queue_register_answer(source, vote.id);
+    return;
+  }
+  ++voter.counters.votes;
+  voter.votes.record_vote(vote.subject);
+  if (vote.id.nonce != voter.latest_vote_id.nonce ||
+      vote.id.counter > voter.latest_vote_id.counter) {
+    voter.latest_vote_id = vote.id;
+  }
+  ReplicaContext& partner = replicas_[get_third_replica(source, get_non_member(view))];
+  if (get_rank(vote.subject) <= get_rank(state_.matched)) {
+    voter.needs_match_answer = true;
+  } else if (partner.votes.has_vote(vote.subject)) {
+    state_.matched = vote.subject;
+    has_unsaved_state_ = true;
+    voter.needs_match_answer = true;
+    partner.needs_match_answer = true;
+  }
+}
+
+void MemoryNode::handle_request(ReplicaId source, const RegisterRead& read, MonotonicTime /*now*/) {
+  ++replicas_[source].counters.register_requests;
+  queue_register_answer(source, read.id);
+}
+
+void MemoryNode::handle_request(ReplicaId source, const RegisterWrite& write, MonotonicTime now) {
+  ++replicas_[source].counters.register_requests;
+  Register& stored = state_.registers[source];
+  const Register previous = stored;
+  if (write.value.epoch > stored.epoch) raise_epoch(source, write.value.epoch, now);
+  if (write.value.epoch == stored.epoch) {
+    merge_register(stored, write.value);
+  } else {
+    ++replicas_[source].counters.refused_requests;
+  }
+  has_unsaved_state_ = has_unsaved_state_ || stored != previous;
+  queue_register_answer(source, write.id);
+}
+
+void MemoryNode::raise_epoch(ReplicaId owner, Epoch epoch, MonotonicTime now) {
+  ReplicaContext& context = replicas_[owner];
+  const MonotonicTime refill_time = std::max(context.raise_refill_time, now) + kRaiseInterval;
+  if (refill_time > now + kRaiseBurst * kRaiseInterval) return;
+  context.raise_refill_time = refill_time;
+  context.votes.clear_votes();
+  Register& stored = state_.registers[owner];
+  clear_invalid_fields(stored, *authenticator_);
+  stored.epoch = std::min(epoch, Epoch{get_value(stored.epoch) + kMaxEpochRaise});
+}
+
+void MemoryNode::queue_register_answer(ReplicaId replica, const RequestId& id) {
+  replicas_[replica].pending_answers.push_back(id);
+}
+
+void MemoryNode::handle_node_message(MemnodeId source, ByteSpan message) {
+  // Memory nodes do not lie, and links refuse another wire version, so none is malformed.
+  static_cast<void>(dispatch_message<NodeMessage>(
+      message, [&](const auto& decoded) { handle_join_message(source, decoded); }));
+}
+
+void MemoryNode::handle_join_message(MemnodeId source, const JoinRequest& request) {
+  if (!is_ready()) return;
+  if (request.epoch > state_.node_epochs[source]) {
+    state_.node_epochs[source] = request.epoch;
+    has_unsaved_state_ = true;
+  }
+  pending_joins_[source] = request.id;
+}
+
+void MemoryNode::handle_join_message(MemnodeId source, const JoinAnswer& answer) {
+  if (!rejoin_) return;
+  rejoin_->handle_answer(source, answer);
+  if (const auto state = rejoin_->get_result()) {
+    state_ = *state;
+    has_unsaved_state_ = true;
+    rejoin_.reset();
+  }
+}
+
+void MemoryNode::finish_pass(MonotonicTime now) {
+  if (rejoin_) {
+    rejoin_->send_requests(now, *environment_);
+    return;
+  }
+  if (std::exchange(has_unsaved_state_, false)) environment_->save_state(state_);
+  for (const ReplicaId replica : kReplicaIds) send_answers(replica);
+  for (const MemnodeId node : kMemnodeIds) send_join_answer(node);
+}
+
+void MemoryNode::send_answers(ReplicaId replica) {
+  ReplicaContext& context = replicas_[replica];
+  if (std::exchange(context.needs_match_answer, false)) {
+    MatchAnswer answer{context.latest_vote_id, state_.node_epochs, {}, state_.matched};
+    for (const ReplicaId owner : kReplicaIds) {
+      answer.seal_views[owner] = state_.registers[owner].seal.view;
+    }
+    environment_->send_to_replica(replica, encode_message<MemnodeResponse>(answer, encode_buffer_));
+  }
+  for (const RequestId& id : context.pending_answers) {
+    const RegisterAnswer answer{id, state_.node_epochs, state_.registers, state_.matched};
+    environment_->send_to_replica(replica, encode_message<MemnodeResponse>(answer, encode_buffer_));
+  }
+  context.pending_answers.clear();
+}
+
+void MemoryNode::send_join_answer(MemnodeId node) {
+  if (const auto id = std::exchange(pending_joins_[node], std::nullopt)) {
+    environment_->send_to_node(
+        node, encode_message<NodeMessage>(JoinAnswer{*id, state_}, encode_buffer_));
+  }
+}
+
+MonotonicTime MemoryNode::get_next_deadline() const {
+  return rejoin_ ? rejoin_->get_next_deadline() : MonotonicTime::max();
+}
+
+}  // namespace slotlog::memnode

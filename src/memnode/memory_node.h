@@ -1,0 +1,89 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <optional>
+
+#include "base/time.h"
+#include "memnode/environment.h"
+#include "memnode/rejoin.h"
+#include "memnode/vote_window.h"
+
+namespace slotlog::memnode {
+
+// One pass answers at most this many register requests of one replica.
+inline constexpr std::size_t kMaxPendingAnswers = 8;
+
+// A raise costs up to six signature verifications. So each replica gets a burst of kRaiseBurst
+// raises, and then one per kRaiseInterval. The others are refused.
+inline constexpr int kRaiseBurst = 4;
+inline constexpr Duration kRaiseInterval = std::chrono::milliseconds(100);
+
+struct ReplicaCounters {
+  std::uint64_t votes = 0;
+  std::uint64_t register_requests = 0;
+  // Requests with a superseded epoch, and raises above the rate limit.
+  std::uint64_t refused_requests = 0;
+  std::uint64_t malformed_messages = 0;
+};
+
+// The trusted memory, with no I/O, thread or clock. One pass of its driver is any number of
+// handle_*() calls and then finish_pass(), which saves the state before it answers from it.
+class MemoryNode {
+ public:
+  // Without `stored_state` the node is blank, and answers nothing until it has rejoined.
+  // `start_nonce` is fresh and random. The references must outlive this object.
+  MemoryNode(protocol::MemnodeId id, const protocol::StartNonce& start_nonce,
+             const std::optional<NodeState>& stored_state,
+             const protocol::Authenticator& authenticator, Environment& environment);
+
+  // False if a message from `source` could be dropped, and should wait for the next pass.
+  [[nodiscard]] bool can_accept_message(protocol::ReplicaId source) const;
+  // `message` holds arbitrary bytes.
+  void handle_replica_message(protocol::ReplicaId source, ByteSpan message, MonotonicTime now);
+  void handle_node_message(protocol::MemnodeId source, ByteSpan message);
+  void finish_pass(MonotonicTime now);
+
+  // Without input, the next pass is due at this time.
+  [[nodiscard]] MonotonicTime get_next_deadline() const;
+  [[nodiscard]] bool is_ready() const { return !rejoin_; }
+  // Requires is_ready().
+  [[nodiscard]] const NodeState& get_state() const { return state_; }
+  [[nodiscard]] const ReplicaCounters& get_counters(protocol::ReplicaId replica) const {
+    return replicas_[replica].counters;
+  }
+
+ private:
+  struct ReplicaContext {
+    VoteWindow votes;
+    protocol::RequestId latest_vote_id;
+    bool needs_match_answer = false;
+    boost::container::static_vector<protocol::RequestId, kMaxPendingAnswers> pending_answers;
+    // When the replica's whole burst of raises is available again.
+    MonotonicTime raise_refill_time;
+    ReplicaCounters counters;
+  };
+
+  void handle_request(protocol::ReplicaId source, const protocol::MatchVote& vote,
+                      MonotonicTime now);
+  void handle_request(protocol::ReplicaId source, const protocol::RegisterRead& read,
+                      MonotonicTime now);
+  void handle_request(protocol::ReplicaId source, const protocol::RegisterWrite& write,
+                      MonotonicTime now);
+  void raise_epoch(protocol::ReplicaId owner, protocol::Epoch epoch, MonotonicTime now);
+  void queue_register_answer(protocol::ReplicaId replica, const protocol::RequestId& id);
+  void handle_join_message(protocol::MemnodeId source, const JoinRequest& request);
+  void handle_join_message(protocol::MemnodeId source, const JoinAnswer& answer);
+  void send_answers(protocol::ReplicaId replica);
+  void send_join_answer(protocol::MemnodeId node);
+
+  const protocol::Authenticator* authenticator_;
+  Environment* environment_;
+  NodeState state_;
+  bool has_unsaved_state_ = false;
+  std::optional<Rejoin> rejoin_;
+  protocol::PerReplica<ReplicaContext> replicas_;
+  protocol::PerMemnode<std::optional<protocol::RequestId>> pending_joins_;
+  ByteVector encode_buffer_;
+};
+
+}  // namespace slotlog::memnode
