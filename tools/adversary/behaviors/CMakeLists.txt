@@ -1,0 +1,2 @@
+slotlog_add_library(adversary_behaviors slotlog_consensus slotlog_protocol)
+target_include_directories(slotlog_adversary_behaviors PUBLIC ${PROJECT_SOURCE_DIR}/tools)

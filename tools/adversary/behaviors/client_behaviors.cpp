@@ -1,0 +1,63 @@
+// Lies to clients.
+#include "adversary/behaviors/behavior.h"
+
+namespace slotlog::adversary {
+namespace {
+
+using namespace protocol;
+
+// Acknowledges each order twice on arrival, then again with a wrong index or digest, and misreports
+// session states.
+class SendFalseAcknowledgments final : public Behavior {
+ public:
+  using Behavior::Behavior;
+
+  Verdict filter_order(const Order& order, const Digest& digest) override {
+    const Acknowledgment early{order.session, order.sequence, digest,
+                               context_.status.committed.next_index};
+    context_.record_injection();
+    context_.environment.send_acknowledgment(early);
+    context_.environment.send_acknowledgment(early);
+    return Verdict::kPass;
+  }
+
+  Verdict filter_acknowledgment(Acknowledgment& acknowledgment) override {
+    if (context_.random.draw_chance(50)) {
+      acknowledgment.index = LogIndex{get_value(acknowledgment.index) + 1};
+    } else {
+      acknowledgment.digest[0] ^= std::byte{1};
+    }
+    return Verdict::kPass;
+  }
+
+  Verdict filter_session_state(SessionState& state) override {
+    state.session = SessionId{get_value(state.session) + context_.random.draw_below(3)};
+    state.next_sequence += context_.random.draw_below(3);
+    state.is_open = context_.random.draw_chance(50);
+    if (context_.random.draw_chance(50)) state.history = {};
+    return Verdict::kPass;
+  }
+};
+
+// Takes part in agreement, and hides the results from clients and peers.
+class WithholdAcknowledgments final : public Behavior {
+ public:
+  using Behavior::Behavior;
+
+  Verdict filter_acknowledgment(Acknowledgment& /*acknowledgment*/) override {
+    return Verdict::kDrop;
+  }
+  Verdict filter_session_state(SessionState& /*state*/) override { return Verdict::kDrop; }
+  Verdict filter_peer_output(ReplicaId /*destination*/, PeerMessage& message) override {
+    return std::holds_alternative<Committed>(message) ? Verdict::kDrop : Verdict::kPass;
+  }
+};
+
+}  // namespace
+
+std::vector<BehaviorType> list_client_behaviors() {
+  return {define_behavior<SendFalseAcknowledgments>("false-acknowledgments"),
+          define_behavior<WithholdAcknowledgments>("withhold-acknowledgments")};
+}
+
+}  // namespace slotlog::adversary

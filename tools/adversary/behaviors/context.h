@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <boost/circular_buffer.hpp>
+
+#include "adversary/behaviors/options.h"
+#include "adversary/behaviors/random.h"
+#include "consensus/environment.h"
+#include "consensus/status.h"
+#include "protocol/authenticator.h"
+#include "protocol/batch_record.h"
+#include "protocol/memnode_messages.h"
+#include "protocol/peer_messages.h"
+
+namespace slotlog::adversary {
+
+// What the behaviors of one replica share. Its send functions bypass every behavior, and count as
+// an injection.
+struct Context {
+  Options options;
+  protocol::ReplicaId id{};
+  const protocol::Authenticator& authenticator;
+  consensus::Environment& environment;
+  Random random{options.seed};
+
+  // These describe the honest core at the start of the current pass.
+  MonotonicTime now;
+  consensus::Status status;
+  // The distinct values of `status.committed` in the latest passes, oldest first.
+  boost::circular_buffer<protocol::LogTip> committed_tips{1024};
+  // The value of the honest core's latest register write.
+  protocol::Register intended_register = options.initial_register;
+  // The session of the latest order that a client sent, and that order's sequence.
+  protocol::SessionId latest_session{};
+  std::uint64_t latest_sequence = 0;
+  // The register epoch in each node's latest register answer.
+  protocol::PerMemnode<protocol::Epoch> register_epochs;
+  ByteVector encode_buffer;
+
+  void record_injection();
+  [[nodiscard]] std::array<protocol::ReplicaId, 2> list_peers() const;
+
+  void send_to_replica(protocol::ReplicaId replica, const protocol::PeerMessage& message);
+  void send_to_peers(const protocol::PeerMessage& message);
+  void send_to_memnode(protocol::MemnodeId node, const protocol::MemnodeRequest& request);
+  void send_vote_to_memnodes(const protocol::RankedPosition& subject);
+  void send_view_request(protocol::View view);
+
+  // The first of `committed_tips` at or above `batch_number`, or else the last.
+  [[nodiscard]] const protocol::LogTip& find_committed_tip(std::uint64_t batch_number) const;
+  protocol::RequestId draw_request_id();
+  // A position near the committed one, with a digest that names no log.
+  protocol::Position draw_false_position();
+  [[nodiscard]] protocol::Certify make_certify(const protocol::RankedPosition& subject) const;
+};
+
+}  // namespace slotlog::adversary

@@ -1,0 +1,158 @@
+#include "adversary/behaviors/interceptor.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace slotlog::adversary {
+namespace {
+
+using namespace protocol;
+
+std::vector<BehaviorType> list_behavior_types() {
+  std::vector<BehaviorType> types;
+  for (const auto& group : {list_vote_behaviors(), list_order_behaviors(), list_client_behaviors(),
+                            list_view_behaviors(), list_register_behaviors(),
+                            list_catch_up_behaviors(), list_message_behaviors()}) {
+    types.insert(types.end(), group.begin(), group.end());
+  }
+  return types;
+}
+
+std::unique_ptr<Behavior> create_behavior(const std::string& name, Context& context) {
+  const std::vector<BehaviorType> types = list_behavior_types();
+  const auto type = std::ranges::find(types, name, &BehaviorType::name);
+  if (type == types.end()) throw InputError("unknown behavior '" + name + "'");
+  return type->create(context);
+}
+
+}  // namespace
+
+std::vector<std::string> list_behavior_names() {
+  std::vector<std::string> names;
+  for (const BehaviorType& type : list_behavior_types()) names.emplace_back(type.name);
+  return names;
+}
+
+Interceptor::Interceptor(Options options, ReplicaId id, const Authenticator& authenticator,
+                         consensus::Environment& environment)
+    : context_{std::move(options), id, authenticator, environment} {
+  for (const std::string& name : context_.options.behaviors) {
+    behaviors_.push_back(create_behavior(name, context_));
+  }
+}
+
+template <class Filter, class... Arguments>
+bool Interceptor::apply_filters(Filter filter, Arguments&... arguments) {
+  if (!is_active_) return true;
+  const bool is_passed = std::ranges::all_of(behaviors_, [&](const auto& behavior) {
+    return std::invoke(filter, behavior, arguments...) == Verdict::kPass;
+  });
+  if (!is_passed) context_.record_injection();
+  return is_passed;
+}
+
+template <class Variant, class Filter, class Id>
+std::optional<ByteSpan> Interceptor::filter_message(Filter filter, Id node, ByteSpan message,
+                                                    ByteVector& buffer) {
+  auto decoded = is_active_ ? decode_message<Variant>(message) : std::nullopt;
+  if (!decoded) return message;
+  if (!apply_filters(filter, node, *decoded)) return std::nullopt;
+  const ByteSpan result = encode_message<Variant>(*decoded, buffer);
+  if (!std::ranges::equal(result, message)) context_.record_injection();
+  return result;
+}
+
+void Interceptor::begin_pass(MonotonicTime now, const consensus::Status& status) {
+  context_.now = now;
+  context_.status = status;
+  if (context_.committed_tips.empty() || context_.committed_tips.back() != status.committed) {
+    context_.committed_tips.push_back(status.committed);
+  }
+}
+
+bool Interceptor::filter_order(const Order& order, const Digest& digest) {
+  context_.latest_session = order.session;
+  context_.latest_sequence = order.sequence;
+  return apply_filters(&Behavior::filter_order, order, digest);
+}
+
+bool Interceptor::filter_signed_orders(const SignedOrders& orders) {
+  return apply_filters(&Behavior::filter_signed_orders, orders);
+}
+
+std::optional<ByteSpan> Interceptor::filter_peer_message(ReplicaId source, ByteSpan message) {
+  return filter_message<PeerMessage>(&Behavior::filter_peer_input, source, message, input_buffer_);
+}
+
+std::optional<ByteSpan> Interceptor::filter_memnode_message(MemnodeId source, ByteSpan message) {
+  const auto response = decode_message<MemnodeResponse>(message);
+  if (const auto* answer = response ? std::get_if<RegisterAnswer>(&*response) : nullptr) {
+    context_.register_epochs[source] = answer->registers[context_.id].epoch;
+  }
+  return filter_message<MemnodeResponse>(&Behavior::filter_memnode_input, source, message,
+                                         input_buffer_);
+}
+
+void Interceptor::finish_pass() {
+  if (!is_active_) return;
+  const bool is_attack_due = context_.now >= next_attack_time_;
+  if (is_attack_due) next_attack_time_ = context_.now + context_.options.attack_interval;
+  for (const auto& behavior : behaviors_) {
+    if (is_attack_due) behavior->run_attack();
+    behavior->finish_pass();
+  }
+}
+
+MonotonicTime Interceptor::get_next_deadline() const {
+  if (!is_active_) return MonotonicTime::max();
+  MonotonicTime deadline = next_attack_time_;
+  for (const auto& behavior : behaviors_) {
+    deadline = std::min(deadline, behavior->get_next_deadline());
+  }
+  return deadline;
+}
+
+void Interceptor::send_to_replica(ReplicaId replica, ByteSpan message) {
+  if (const auto result = filter_message<PeerMessage>(&Behavior::filter_peer_output, replica,
+                                                      message, output_buffer_)) {
+    context_.environment.send_to_replica(replica, *result);
+  }
+}
+
+void Interceptor::send_to_memnode(MemnodeId node, ByteSpan message) {
+  const auto request = decode_message<MemnodeRequest>(message);
+  if (const auto* write = request ? std::get_if<RegisterWrite>(&*request) : nullptr) {
+    context_.intended_register = write->value;
+  }
+  if (const auto result = filter_message<MemnodeRequest>(&Behavior::filter_memnode_output, node,
+                                                         message, output_buffer_)) {
+    context_.environment.send_to_memnode(node, *result);
+  }
+}
+
+void Interceptor::send_acknowledgment(const Acknowledgment& acknowledgment) {
+  Acknowledgment result = acknowledgment;
+  if (!apply_filters(&Behavior::filter_acknowledgment, result)) return;
+  if (result != acknowledgment) context_.record_injection();
+  context_.environment.send_acknowledgment(result);
+}
+
+void Interceptor::send_session_state(const SessionState& state) {
+  SessionState result = state;
+  if (apply_filters(&Behavior::filter_session_state, result)) {
+    context_.environment.send_session_state(result);
+  }
+}
+
+void Interceptor::request_verification(consensus::VerificationId id, const SignedOrders& orders) {
+  context_.environment.request_verification(id, orders);
+}
+
+void Interceptor::forward_to_log_service(ReplicaId source, ByteSpan message) {
+  context_.environment.forward_to_log_service(source, message);
+}
+
+void Interceptor::report_event(std::string_view text) { context_.environment.report_event(text); }
+
+}  // namespace slotlog::adversary

@@ -1,0 +1,133 @@
+// Attempts to commit an order that its client did not send, or to keep one from committing.
+#include "adversary/behaviors/behavior.h"
+#include "adversary/behaviors/message_fields.h"
+#include "adversary/behaviors/sample_pool.h"
+
+namespace slotlog::adversary {
+namespace {
+
+using namespace protocol;
+
+// Replaces the list by itself and `extra`, unless that exceeds a batch.
+void append_descriptors(ByteSpan& descriptors, ByteSpan extra, ByteVector& buffer) {
+  buffer.assign(descriptors.begin(), descriptors.end());
+  buffer.insert(buffer.end(), extra.begin(), extra.end());
+  if (is_descriptor_list(buffer)) descriptors = buffer;
+}
+
+// Invents the next order of a live session. Echoes or proposes it, and forwards its bytes under the
+// replica's own signature.
+class ForgeOrder final : public Behavior {
+ public:
+  using Behavior::Behavior;
+
+  Verdict filter_peer_output(ReplicaId destination, PeerMessage& message) override {
+    ByteSpan* descriptors = find_descriptors(message);
+    if (descriptors == nullptr) return Verdict::kPass;
+    const std::array payload{std::byte{0xF0}};
+    const Order order{context_.latest_session, context_.latest_sequence + 1, EntryType::kOrder,
+                      payload};
+    const std::array<Digest, 1> digests{compute_order_digest(order)};
+    ByteVector encoded;
+    if (std::exchange(is_forward_due_[destination], false)) {
+      append_value(encoded, order);
+      context_.send_to_replica(destination,
+                               SignedOrders{order.session, order.sequence, 1, encoded,
+                                            context_.authenticator.sign_orders(digests)});
+      encoded.clear();
+    }
+    append_value(encoded, OrderDescriptor{order.session, order.sequence, digests[0]});
+    append_descriptors(*descriptors, encoded, buffer_);
+    return Verdict::kPass;
+  }
+
+  void run_attack() override { is_forward_due_.values.fill(true); }
+
+ private:
+  PerReplica<bool> is_forward_due_;
+  ByteVector buffer_;
+};
+
+// Changes the last byte of an order's digest, or of its bytes under the client's signature.
+class AlterOrder final : public Behavior {
+ public:
+  using Behavior::Behavior;
+
+  Verdict filter_peer_output(ReplicaId /*destination*/, PeerMessage& message) override {
+    if (ByteSpan* descriptors = find_descriptors(message)) alter_last_byte(*descriptors);
+    if (auto* orders = std::get_if<SignedOrders>(&message)) alter_last_byte(orders->orders);
+    if (auto* response = std::get_if<FetchResponse>(&message)) alter_last_byte(response->records);
+    return Verdict::kPass;
+  }
+
+ private:
+  void alter_last_byte(ByteSpan& bytes) {
+    if (bytes.empty()) return;
+    buffer_.assign(bytes.begin(), bytes.end());
+    buffer_.back() ^= std::byte{1};
+    bytes = buffer_;
+  }
+
+  ByteVector buffer_;
+};
+
+// Echoes or proposes earlier orders again, and forwards their signed resends again.
+class ReplayOrder final : public Behavior {
+ public:
+  using Behavior::Behavior;
+
+  Verdict filter_signed_orders(const SignedOrders& orders) override {
+    signed_orders_.offer_sample(encode_message<PeerMessage>(orders, buffer_), context_.random);
+    return Verdict::kPass;
+  }
+
+  Verdict filter_peer_output(ReplicaId /*destination*/, PeerMessage& message) override {
+    ByteSpan* descriptors = find_descriptors(message);
+    if (descriptors == nullptr) return Verdict::kPass;
+    const ByteSpan first = descriptors->first(kOrderDescriptorSize);
+    append_descriptors(*descriptors, descriptors_.draw_sample(context_.random), buffer_);
+    descriptors_.offer_sample(first, context_.random);
+    return Verdict::kPass;
+  }
+
+  void run_attack() override {
+    const ByteSpan sample = signed_orders_.draw_sample(context_.random);
+    if (const auto message = decode_message<PeerMessage>(sample)) context_.send_to_peers(*message);
+  }
+
+ private:
+  SamplePool descriptors_;
+  SamplePool signed_orders_;
+  ByteVector buffer_;
+};
+
+// Ignores one firm's orders, so it never proposes them as leader and never echoes them as follower.
+class CensorFirm final : public Behavior {
+ public:
+  using Behavior::Behavior;
+
+  Verdict filter_order(const Order& order, const Digest& /*digest*/) override {
+    return filter_session(order.session);
+  }
+  Verdict filter_signed_orders(const SignedOrders& orders) override {
+    return filter_session(orders.session);
+  }
+  Verdict filter_peer_input(ReplicaId /*source*/, PeerMessage& message) override {
+    const auto* orders = std::get_if<SignedOrders>(&message);
+    return orders != nullptr ? filter_session(orders->session) : Verdict::kPass;
+  }
+
+ private:
+  [[nodiscard]] Verdict filter_session(SessionId session) const {
+    return get_firm(session) == context_.options.censored_firm ? Verdict::kDrop : Verdict::kPass;
+  }
+};
+
+}  // namespace
+
+std::vector<BehaviorType> list_order_behaviors() {
+  return {define_behavior<ForgeOrder>("forge-order"), define_behavior<AlterOrder>("alter-order"),
+          define_behavior<ReplayOrder>("replay-order"), define_behavior<CensorFirm>("censor-firm")};
+}
+
+}  // namespace slotlog::adversary
