@@ -1,0 +1,62 @@
+#!/usr/bin/env python3
+"""Checks that each directory of src/ includes only the directories below it."""
+
+import re
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+SOURCE_DIRECTORY = Path(__file__).parents[1] / "src"
+
+# Direct dependencies. A directory may also include what its dependencies may include.
+DEPENDENCIES = {
+    "base": [],
+    "ring": ["base"],
+    "crypto": ["base"],
+    "link": ["ring", "crypto"],
+    "protocol": ["crypto"],
+    "consensus": ["protocol"],
+    "storage": ["protocol"],
+    "config": ["link", "protocol"],
+    "memnode": ["config"],
+    "client": ["config"],
+    "replica": ["config", "consensus", "storage"],
+    "admin": ["memnode", "storage"],
+    "bench": ["admin", "client"],
+    "cli": ["bench", "replica"],
+}
+
+# A simulator drives these directories, so they must have no I/O, threads or clock of their own.
+DETERMINISTIC_DIRECTORIES = ("consensus", "protocol")
+NONDETERMINISM = re.compile(
+    r"#include <(thread|mutex|filesystem|fstream|iostream|unistd\.h|sys/.*|spdlog/.*)>"
+    r"|_clock::now|random_device|fill_random")
+
+
+def get_allowed_directories(directory: str) -> set[str]:
+    return {directory}.union(*map(get_allowed_directories, DEPENDENCIES[directory]))
+
+
+def check_file(path: Path) -> Iterator[str]:
+    directory = path.relative_to(SOURCE_DIRECTORY).parts[0]
+    if directory not in DEPENDENCIES:
+        yield f"{path}: {directory} is missing from DEPENDENCIES in {__file__}"
+        return
+    allowed_directories = get_allowed_directories(directory) | {"slotlog"}
+    for line_number, line in enumerate(path.read_text().splitlines(), start=1):
+        include = re.match(r'#include "([^"/]*)', line)
+        if include and include[1] not in allowed_directories:
+            yield f"{path}:{line_number}: {directory} may not depend on {include[1]}"
+        if directory in DETERMINISTIC_DIRECTORIES and NONDETERMINISM.search(line):
+            yield f"{path}:{line_number}: {directory} may not use I/O, threads or a clock"
+
+
+def main() -> int:
+    paths = sorted([*SOURCE_DIRECTORY.rglob("*.h"), *SOURCE_DIRECTORY.rglob("*.cpp")])
+    errors = [error for path in paths for error in check_file(path)]
+    print("\n".join(errors) or f"The includes of {len(paths)} files follow the dependency order.")
+    return 1 if errors else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

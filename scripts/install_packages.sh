@@ -1,0 +1,39 @@
+#!/usr/bin/env bash
+# Installs the missing Debian 12 packages for `build` or for `test`. Needs root or sudo only then.
+set -euo pipefail
+
+build_packages=(
+  cmake g++ make ninja-build pkg-config
+  libbenchmark-dev libboost1.81-dev libcli11-dev libfccp-dev libfmt-dev libgmock-dev libgtest-dev
+  librapidcheck-dev libsodium-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
+  nlohmann-json3-dev python3
+)
+test_packages=(
+  clang clang-format clang-tidy flake8 iproute2 libclang-rt-dev lld llvm mypy python3-pytest
+  python3-pytest-xdist shellcheck spin
+)
+
+case ${1:-} in
+  build) packages=("${build_packages[@]}") ;;
+  test) packages=("${build_packages[@]}" "${test_packages[@]}") ;;
+  *) echo "usage: $0 build|test" >&2; exit 2 ;;
+esac
+
+if ! command -v dpkg-query > /dev/null; then
+  echo "This is not Debian; assuming that equivalents are installed for: ${packages[*]}" >&2
+  exit 0
+fi
+
+missing_packages=()
+for package in "${packages[@]}"; do
+  if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2> /dev/null) != installed* ]]; then
+    missing_packages+=("$package")
+  fi
+done
+((${#missing_packages[@]} > 0)) || exit 0
+
+echo "Installing ${missing_packages[*]}" >&2
+apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -q)
+((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
+"${apt_get[@]}" update
+"${apt_get[@]}" install -y --no-install-recommends "${missing_packages[@]}"

@@ -1,0 +1,1 @@
+"""Drives real slotlog processes through the command line. It shares no code with them."""

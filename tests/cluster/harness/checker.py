@@ -1,0 +1,95 @@
+"""Checks what clients sent and got back against what each replica delivered."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+# One line of `slotlog tail --json`.
+Entry = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Submission:
+    """One order. Its payload is unique within a test."""
+
+    payload: bytes
+    status: str  # "committed", "refused" or "unknown"
+    index: int | None = None
+
+
+@dataclass(frozen=True)
+class Session:
+    """The orders of one client process, in submission order."""
+
+    firm: int
+    submissions: list[Submission]
+
+
+def find_violations(sessions: list[Session], logs: dict[int, list[Entry]]) -> list[str]:
+    """Describes each broken promise. `logs` holds the logs of correct replicas by id.
+
+    Each log must have been read after its replica caught up with the acknowledged orders.
+    """
+    violations = list(_check_agreement(logs))
+    for replica, log in logs.items():
+        orders = [entry for entry in log if entry["type"] == "order"]
+        indexes = {bytes.fromhex(order["payload_hex"]): order["index"] for order in orders}
+        findings = [*_check_sequence(log), *_check_origins(sessions, orders)]
+        for session in sessions:
+            findings += [*_check_outcomes(session, indexes), *_check_order(session, indexes)]
+        violations += [f"{finding} on replica {replica}" for finding in findings]
+    return violations
+
+
+def _check_agreement(logs: dict[int, list[Entry]]) -> Iterator[str]:
+    longest_replica = max(logs, key=lambda replica: len(logs[replica]))
+    for replica, log in logs.items():
+        for entry, other_entry in zip(log, logs[longest_replica]):
+            if entry != other_entry:
+                yield (f"divergence: replicas {replica} and {longest_replica} differ at index "
+                       f"{entry['index']}")
+                break
+
+
+def _check_sequence(log: list[Entry]) -> Iterator[str]:
+    previous: Entry = {"index": 0, "timestamp_ns": 0}
+    for entry in log:
+        if entry["index"] != previous["index"] + 1:
+            yield f"gap: index {entry['index']} follows index {previous['index']}"
+        if entry["timestamp_ns"] < previous["timestamp_ns"]:
+            yield f"timestamp: it decreases at index {entry['index']}"
+        previous = entry
+
+
+def _check_origins(sessions: list[Session], orders: list[Entry]) -> Iterator[str]:
+    submitted = {(session.firm, submission.payload.hex())
+                 for session in sessions for submission in session.submissions}
+    delivered = set()
+    for order in orders:
+        key = (order["firm"], order["payload_hex"])
+        if key not in submitted:
+            yield f"forgery: firm {order['firm']} never sent the order at index {order['index']}"
+        if key in delivered:
+            yield f"duplicate: the order at index {order['index']} was delivered before"
+        delivered.add(key)
+
+
+def _check_outcomes(session: Session, indexes: dict[bytes, int]) -> Iterator[str]:
+    for submission in session.submissions:
+        index = indexes.get(submission.payload)
+        if submission.status == "committed" and index != submission.index:
+            yield f"loss: the order acknowledged at index {submission.index} is at index {index}"
+        if submission.status == "refused" and index is not None:
+            yield f"refusal: a refused order was delivered at index {index}"
+
+
+def _check_order(session: Session, indexes: dict[bytes, int]) -> Iterator[str]:
+    """The delivered orders must be a prefix of the session's sent orders, in the same order."""
+    previous_index: int | None = 0
+    for submission in session.submissions:
+        if submission.status == "refused":
+            continue
+        index = indexes.get(submission.payload)
+        if index is not None and (previous_index is None or index < previous_index):
+            yield f"reordering: the order at index {index} overtook its predecessor"
+        previous_index = index

@@ -1,0 +1,62 @@
+"""A background process whose output goes to files."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+
+
+class Process:
+    def __init__(self, command: list[str], log_prefix: Path) -> None:
+        self.name = log_prefix.name
+        self.stdout_path = log_prefix.with_suffix(".stdout")
+        self.stderr_path = log_prefix.with_suffix(".stderr")
+        # setpriv ends the process if pytest itself is killed.
+        command = ["setpriv", "--pdeathsig", "KILL", *command]
+        with self.stdout_path.open("wb") as stdout, self.stderr_path.open("wb") as stderr:
+            self._process = subprocess.Popen(
+                command, stdin=subprocess.PIPE, stdout=stdout, stderr=stderr, bufsize=0)
+        assert self._process.stdin is not None
+        self.stdin = self._process.stdin
+        self.pid = self._process.pid
+
+    def is_running(self) -> bool:
+        return self._process.poll() is None
+
+    def read_stdout(self) -> str:
+        return self.stdout_path.read_text()
+
+    def read_stderr(self) -> str:
+        return self.stderr_path.read_text(errors="replace")
+
+    def send_signal(self, signal_number: int) -> None:
+        self._process.send_signal(signal_number)
+
+    def pause(self) -> None:
+        """Sends SIGSTOP and waits until every thread has stopped."""
+        self.send_signal(signal.SIGSTOP)
+        wait_until(lambda: os.waitid(os.P_PID, self.pid, os.WSTOPPED | os.WNOHANG),
+                   f"{self.name} is stopped")
+
+    def resume(self) -> None:
+        self.send_signal(signal.SIGCONT)
+
+    def kill(self) -> None:
+        self._process.kill()
+        self.wait_for_exit()
+
+    def terminate(self) -> int:
+        """Requests a clean shutdown and returns the exit status."""
+        self.send_signal(signal.SIGTERM)
+        self.resume()
+        return self.wait_for_exit()
+
+    def wait_for_exit(self, timeout_seconds: float = TIMEOUT_SECONDS) -> int:
+        return self._process.wait(timeout_seconds)
+
+    def get_cpu_seconds(self) -> float:
+        fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
+        user_ticks, system_ticks = int(fields[11]), int(fields[12])
+        return (user_ticks + system_ticks) / os.sysconf("SC_CLK_TCK")
