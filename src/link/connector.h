@@ -30,16 +30,15 @@ struct ConnectorOptions {
 
 // Keeps one link to one acceptor: dials at construction, retries every failure, and dials again
 // when the link closes or is destroyed. All connectors of a process share one dialer thread, so no
-// method blocks. A link may outlive its connector. Do not fork while a connector exists.
+// method blocks. A link may outlive its connector. A forked child cannot use its parent's.
 //
 //   if (auto link = connector.take_link()) adopt(std::move(link));  // Replaces the closed link.
 class Connector {
  public:
   // Throws InputError if the key directory has no key for `options.peer`.
   Connector(Credentials credentials, ConnectorOptions options);
-  Connector(Connector&&) noexcept;
-  Connector& operator=(Connector&&) noexcept;
-  ~Connector();
+  Connector(Connector&&) noexcept = default;
+  Connector& operator=(Connector&&) noexcept = default;
 
   // Returns a newly established link, or null. Thread-safe; one atomic load if there is none.
   [[nodiscard]] std::unique_ptr<Link> take_link();
@@ -49,7 +48,8 @@ class Connector {
 
  private:
   class Worker;
-  std::unique_ptr<Worker> worker_;
+  // Destroying this pointer stops the worker, which the dialer thread then frees.
+  std::shared_ptr<Worker> worker_;
 };
 
 }  // namespace slotlog::link

@@ -22,8 +22,11 @@ enum class IdleMode : std::uint8_t {
 
 struct IdleOptions {
   IdleMode mode = IdleMode::kAdaptive;
-  // How long kAdaptive keeps polling after the last pass that found work.
+  // The longest that kAdaptive keeps polling after the last pass that found work.
   Duration spin_duration = std::chrono::milliseconds(2);
+  // The polling time that each pass with work earns. A loaded thread therefore never sleeps, and a
+  // thread that sees only heartbeats uses little CPU.
+  Duration spin_per_busy_pass = std::chrono::microseconds(50);
 };
 
 // Decides what a polling thread does between passes. See Poller for the loop.
@@ -37,8 +40,21 @@ class IdleStrategy {
   void finish_pass(std::size_t work_count, MonotonicTime deadline = MonotonicTime::max());
 
  private:
+  void note_work();
+  [[nodiscard]] bool spin_once();
+  void yield_core(MonotonicTime now);
+
   Poller* poller_;
   IdleOptions options_;
+  bool is_armed_ = false;
+  Duration spin_budget_{};
+  // Consecutive passes without work: when the first ended, and when the latest did.
+  bool is_spinning_ = false;
+  MonotonicTime spin_start_;
+  MonotonicTime last_spin_time_;
+  // Until this time, other threads are assumed to need the core.
+  MonotonicTime contention_end_;
+  long preemption_count_ = 0;
 };
 
 }  // namespace slotlog::link

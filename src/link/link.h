@@ -1,62 +1,144 @@
 #pragma once
 
-#include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 
 #include "base/bytes.h"
+#include "link/connection.h"
 #include "link/identity.h"
 #include "link/ring_sizes.h"
-
-namespace slotlog::ring {
-class RingReader;
-class RingWriter;
-struct RefusalCounters;
-}  // namespace slotlog::ring
+#include "ring/ring_reader.h"
+#include "ring/ring_writer.h"
 
 namespace slotlog::link {
+
+class Poller;
+
+// What a handshake established.
+struct LinkParameters {
+  PeerIdentity peer;
+  ChannelBinding channel_binding{};
+  std::size_t inbound_ring_bytes = 0;
+  std::size_t outbound_ring_bytes = 0;
+};
 
 // An authenticated connection: one ring in each direction. Records arrive whole and in order, but
 // some are lost if the reader falls a ring behind. No method blocks or throws.
 //
-// One thread uses a link at a time. Listener and Connector hand it over as a std::unique_ptr, and
-// destroying it closes the connection.
-class Link {
+// One thread uses a link at a time, and adds it to its Poller. Listener and Connector hand it over
+// as a std::unique_ptr. Destroying it closes the connection.
+class alignas(ring::kLineSize) Link {
  public:
+  Link(const Link&) = delete;
+  Link& operator=(const Link&) = delete;
   virtual ~Link();
 
-  // Writes one record. Returns false, and writes nothing, only if it is empty or longer than
+  // Writes one record. Returns false, and writes nothing, only if it is longer than
   // get_max_send_bytes(). Sending on a closed link is harmless.
-  bool send(ByteSpan record);
+  bool send(ByteSpan record) {
+    needs_flush_ = true;
+    return writer_.write_record(record);
+  }
+  bool send(ByteSpan prefix, ByteSpan suffix) {
+    needs_flush_ = true;
+    return writer_.write_record(prefix, suffix);
+  }
 
   // Must follow the last send() of a polling pass: transmits, and wakes a sleeping reader. Free if
   // nothing was sent. With several links, send on all of them first and then flush them all.
-  void flush();
+  void flush() {
+    if (!needs_flush_) return;
+    needs_flush_ = false;
+    transmit_output();
+  }
 
-  // An inline check for an idle ring. If false, receive() would return nothing.
-  [[nodiscard]] bool has_input() const;
+  // One load from the ring. If false, receive() would return nothing.
+  [[nodiscard]] bool has_input() const { return reader_.has_data(); }
   // Starts loading the cache line that has_input() reads.
-  void prefetch_input() const;
+  void prefetch_input() const { reader_.prefetch_head(); }
+  // Starts loading the rest of a short record. Use it when has_input() is true.
+  void prefetch_body() const { reader_.prefetch_body(); }
 
-  // Copies the next valid record into `scratch` and returns that prefix of it. Refused records are
-  // counted and skipped. A record longer than `scratch` is refused as malformed.
-  [[nodiscard]] std::optional<ByteSpan> receive(MutableByteSpan scratch);
+  // Copies the next valid record into `buffer`; the result is valid until the buffer's next use.
+  // Refused and lost records are counted and skipped.
+  [[nodiscard]] std::optional<ByteSpan> receive(ring::ReadBuffer& buffer) {
+    const ring::ReadResult result = reader_.read_record(buffer);
+    if (has_deferred_input_) [[unlikely]] {
+      resume_input();
+    }
+    if (result.status == ring::ReadStatus::kRecord) return result.record;
+    return has_input() ? retry_receive(buffer) : std::nullopt;
+  }
 
-  // Whether the peer has disconnected. One atomic load. Records that arrived remain readable.
-  [[nodiscard]] bool is_closed() const;
+  // Whether the connection has ended. One atomic load. Records in the ring remain readable.
+  [[nodiscard]] bool is_closed() const { return connection_->is_closed(); }
 
-  [[nodiscard]] const PeerIdentity& get_peer() const;
-  [[nodiscard]] const ChannelBinding& get_channel_binding() const;
-  [[nodiscard]] std::size_t get_max_send_bytes() const;
+  [[nodiscard]] const PeerIdentity& get_peer() const { return parameters_.peer; }
+  [[nodiscard]] const ChannelBinding& get_channel_binding() const {
+    return parameters_.channel_binding;
+  }
+  [[nodiscard]] std::size_t get_max_send_bytes() const { return writer_.get_max_record_size(); }
   // How many bytes of ring one record consumes, and the outbound ring's size. A sender that keeps
   // the sum for its unconfirmed records below that size loses none.
-  [[nodiscard]] std::size_t get_record_footprint(std::size_t record_bytes) const;
-  [[nodiscard]] std::size_t get_send_ring_bytes() const;
-  // A change in the overrun count means that records were lost.
-  [[nodiscard]] const ring::RefusalCounters& get_refusal_counters() const;
+  [[nodiscard]] std::size_t get_record_footprint(std::size_t record_bytes) const {
+    return ring::get_record_footprint(record_bytes);
+  }
+  [[nodiscard]] std::size_t get_send_ring_bytes() const { return parameters_.outbound_ring_bytes; }
 
-  // For fault injection: the outbound ring's writer, and a way to transmit what it wrote.
+  // Any thread may read the counters. A rise in `lost_slots` means that records were lost.
+  [[nodiscard]] const ring::RefusalCounters& get_refusal_counters() const { return *counters_; }
+  // Counts into `counters`, which must outlive the link. Call it before the first receive().
+  void set_refusal_counters(ring::RefusalCounters& counters);
+
+  // For fault injection: the outbound ring, and a way to deliver slots that were written to its
+  // memory directly.
   [[nodiscard]] ring::RingWriter& get_ring_writer();
+  [[nodiscard]] ring::Geometry get_send_geometry() const;
+  [[nodiscard]] MutableByteSpan get_send_ring_memory() const;
+  virtual void flush_raw_slots(ring::Position position, std::size_t slot_count) = 0;
+
+ protected:
+  // Each of the connection's regions starts with its ring.
+  Link(Connection::Handle connection, const LinkParameters& parameters);
+
+  [[nodiscard]] Connection& get_connection() const { return *connection_; }
+  [[nodiscard]] const ring::RingReader& get_reader() const { return reader_; }
+  [[nodiscard]] const ring::RingWriter& get_writer() const { return writer_; }
+  // While set, every receive() calls resume_input().
+  void set_deferred_input(bool has_deferred_input) { has_deferred_input_ = has_deferred_input; }
+  // While set, the poller also calls handle_socket_event() when the socket is writable.
+  void set_write_interest(bool has_write_interest);
+
+ private:
+  friend class Poller;
+
+  // The transport's part.
+  virtual void transmit_output() = 0;
+  virtual void resume_input() {}
+  virtual void handle_socket_event(std::uint32_t epoll_events) = 0;
+  // Whether input arrives only through handle_socket_event().
+  [[nodiscard]] virtual bool needs_socket_polling() const = 0;
+  // While set, the peer makes the socket readable after it writes.
+  virtual void set_reader_sleeping(bool /*is_sleeping*/) {}
+
+  std::optional<ByteSpan> retry_receive(ring::ReadBuffer& buffer);
+
+  // What an idle poll reads lies in the object's first cache line.
+  bool needs_flush_ = false;
+  bool has_deferred_input_ = false;
+  bool has_write_interest_ = false;
+  Connection::Handle connection_;
+  ring::RingReader reader_;
+  ring::RingWriter writer_;
+
+  Poller* poller_ = nullptr;
+  LinkParameters parameters_;
+  ring::RefusalCounters own_counters_;
+  ring::RefusalCounters* counters_ = &own_counters_;
 };
+
+// The geometry of a link's ring of `ring_bytes`, which must be valid.
+[[nodiscard]] ring::Geometry make_link_geometry(std::size_t ring_bytes);
 
 }  // namespace slotlog::link

@@ -2,10 +2,12 @@
 
 #include <atomic>
 #include <cstddef>
-#include <memory>
+#include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/time.h"
+#include "link/epoll.h"
 
 namespace slotlog::link {
 
@@ -21,7 +23,7 @@ class Link;
 //   }
 class Poller {
  public:
-  Poller();
+  Poller() = default;
   Poller(const Poller&) = delete;
   Poller& operator=(const Poller&) = delete;
   ~Poller();
@@ -33,7 +35,9 @@ class Poller {
 
   // Moves data between the sockets and the rings of this poller's network links. Call it once per
   // pass. It makes no system call if all links use shared memory.
-  void poll_network();
+  void poll_network() {
+    if (network_link_count_ > 0) dispatch_events(epoll_.poll_events());
+  }
 
   // Call from any thread after publishing work for the polling thread. Ends its current or next
   // sleep. Costs one memory fence, and a system call only if the poller is armed.
@@ -46,8 +50,25 @@ class Poller {
   void sleep_until(MonotonicTime deadline);
 
  private:
-  class State;
-  std::unique_ptr<State> state_;
+  friend class Link;
+
+  struct Entry {
+    Link* link = nullptr;
+    bool needs_socket_polling = false;
+  };
+
+  // Calls no virtual function of `link`, which may be in its destructor.
+  void forget_link(Link& link);
+  void update_interest(Link& link);
+  void skip_next_sleep() { is_armed_.store(false, std::memory_order_relaxed); }
+  void dispatch_events(std::span<const epoll_event> events);
+  [[nodiscard]] static std::uint32_t get_interest(const Link& link);
+
+  Epoll epoll_;
+  std::vector<Entry> entries_;
+  std::size_t network_link_count_ = 0;
+  // Alone in its cache line, which producers read on every wake().
+  alignas(64) std::atomic<bool> is_armed_ = false;
 };
 
 }  // namespace slotlog::link

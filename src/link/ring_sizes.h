@@ -10,6 +10,8 @@ namespace slotlog::link {
 inline constexpr std::size_t kMinRingBytes = std::size_t{4} << 10;
 inline constexpr std::size_t kMaxRingBytes = std::size_t{64} << 20;
 
+[[nodiscard]] bool is_valid_ring_size(std::size_t ring_bytes);
+
 // No link carries a longer record, so a scratch buffer of this size suits every link.
 inline constexpr std::size_t kMaxRecordBytes = std::size_t{136} << 10;
 

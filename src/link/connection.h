@@ -1,0 +1,55 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+
+#include "base/file_descriptor.h"
+#include "base/mapping.h"
+
+namespace slotlog::link {
+
+class ConnectionMonitor;
+
+// The kernel resources of one link. A background thread frees them, because unmapping a large ring
+// takes milliseconds that a polling thread cannot spare.
+class Connection {
+ public:
+  struct Hooks {
+    // Called once, on whichever thread closes the connection.
+    std::function<void()> on_closed;
+    // Destroyed when the resources are freed.
+    std::shared_ptr<void> reservation;
+  };
+  struct Releaser {
+    void operator()(Connection* connection) const;
+  };
+  using Handle = std::unique_ptr<Connection, Releaser>;
+
+  static Handle create_handle(FileDescriptor socket, Mapping inbound_region,
+                              Mapping outbound_region, Hooks hooks);
+
+  // Makes the background thread close the connection when the peer hangs up.
+  void watch_for_hang_up();
+
+  // Thread-safe and idempotent. The descriptor and the regions remain valid.
+  void close();
+
+  [[nodiscard]] bool is_closed() const { return is_closed_.load(std::memory_order_acquire); }
+  [[nodiscard]] int get_socket() const { return socket_.get(); }
+  [[nodiscard]] MutableByteSpan get_inbound_region() const { return inbound_region_.get_bytes(); }
+  [[nodiscard]] MutableByteSpan get_outbound_region() const { return outbound_region_.get_bytes(); }
+
+ private:
+  friend class ConnectionMonitor;
+  Connection() = default;
+
+  std::atomic<bool> is_closed_ = false;
+  FileDescriptor socket_;
+  Mapping inbound_region_;
+  Mapping outbound_region_;
+  Hooks hooks_;
+  ConnectionMonitor* monitor_ = nullptr;
+};
+
+}  // namespace slotlog::link

@@ -1,0 +1,82 @@
+#include "link/poller.h"
+
+#include <algorithm>
+
+#include "link/link.h"
+
+namespace slotlog::link {
+
+Poller::~Poller() {
+  for (const Entry& entry : entries_) entry.link->poller_ = nullptr;
+}
+
+void Poller::add_link(Link& link) {
+  if (link.poller_ != nullptr) link.poller_->remove_link(link);
+  Connection& connection = link.get_connection();
+  if (!epoll_.add_descriptor(connection.get_socket(), get_interest(link), &link))
+    connection.close();
+  entries_.push_back({&link, link.needs_socket_polling()});
+  if (link.needs_socket_polling()) ++network_link_count_;
+  link.poller_ = this;
+  // The new link's writer has not been told about a sleep that is already being prepared.
+  skip_next_sleep();
+}
+
+void Poller::remove_link(Link& link) {
+  link.set_reader_sleeping(false);
+  forget_link(link);
+}
+
+void Poller::forget_link(Link& link) {
+  const auto entry = std::ranges::find(entries_, &link, &Entry::link);
+  if (entry == entries_.end()) return;
+  epoll_.remove_descriptor(link.get_connection().get_socket());
+  if (entry->needs_socket_polling) --network_link_count_;
+  entries_.erase(entry);
+  link.poller_ = nullptr;
+}
+
+std::uint32_t Poller::get_interest(const Link& link) {
+  return EPOLLIN | (link.has_write_interest_ ? std::uint32_t{EPOLLOUT} : 0);
+}
+
+void Poller::update_interest(Link& link) {
+  epoll_.modify_descriptor(link.get_connection().get_socket(), get_interest(link), &link);
+}
+
+void Poller::dispatch_events(std::span<const epoll_event> events) {
+  for (const epoll_event& event : events) {
+    Link& link = *static_cast<Link*>(event.data.ptr);
+    link.handle_socket_event(event.events);
+    if (link.is_closed()) epoll_.remove_descriptor(link.get_connection().get_socket());
+  }
+  // An event may have been a wake-up whose record the current pass has already gone past.
+  if (!events.empty() && is_armed_.load(std::memory_order_relaxed)) skip_next_sleep();
+}
+
+// The fences here, in arm() and in a link's flush pair up: either the producer sees the flag, or
+// the polling thread's next pass sees the work.
+void Poller::wake() {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (is_armed_.load(std::memory_order_relaxed) && is_armed_.exchange(false)) {
+    epoll_.interrupt_wait();
+  }
+}
+
+void Poller::arm() {
+  is_armed_.store(true, std::memory_order_relaxed);
+  for (const Entry& entry : entries_) entry.link->set_reader_sleeping(true);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+void Poller::disarm() {
+  is_armed_.store(false, std::memory_order_relaxed);
+  for (const Entry& entry : entries_) entry.link->set_reader_sleeping(false);
+}
+
+void Poller::sleep_until(MonotonicTime deadline) {
+  if (is_armed_.load(std::memory_order_relaxed)) dispatch_events(epoll_.wait_for_events(deadline));
+  disarm();
+}
+
+}  // namespace slotlog::link

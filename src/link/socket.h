@@ -1,0 +1,64 @@
+#pragma once
+
+#include <sys/socket.h>
+#include <sys/types.h>
+
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "link/endpoint.h"
+
+// Every socket here is non-blocking and close-on-exec. Failures throw std::system_error.
+namespace slotlog::link {
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t length = 0;
+};
+
+// Resolves the host, which may block. Successive values of `attempt` cycle through its addresses.
+[[nodiscard]] SocketAddress resolve_endpoint(const NetworkEndpoint& endpoint,
+                                             std::size_t attempt = 0);
+[[nodiscard]] bool is_numeric_host(const std::string& host);
+
+// The returned socket becomes writable when the connection is established or has failed.
+[[nodiscard]] FileDescriptor start_tcp_connect(const SocketAddress& address);
+[[nodiscard]] FileDescriptor connect_unix_socket(const UnixEndpoint& endpoint);
+
+[[nodiscard]] uid_t get_peer_user_id(int unix_socket);
+
+// A best-effort setsockopt, for options that older kernels lack or that only tune.
+void try_set_socket_option(int socket, int level, int name, int value);
+
+// Raises this process's soft limit on open descriptors to the hard limit. Each link uses one.
+void raise_descriptor_limit();
+
+class ListeningSocket {
+ public:
+  struct Accepted {
+    // Closed if no connection could be accepted; errno says why.
+    FileDescriptor socket;
+    // Whom the connection counts against before authentication: a Unix user or an IP address.
+    std::string source;
+  };
+
+  explicit ListeningSocket(Endpoint endpoint);
+  ListeningSocket(const ListeningSocket&) = delete;
+  ListeningSocket& operator=(const ListeningSocket&) = delete;
+  // Removes the socket file.
+  ~ListeningSocket();
+
+  [[nodiscard]] Accepted accept_connection();
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+  [[nodiscard]] const Endpoint& get_endpoint() const { return endpoint_; }
+
+ private:
+  void bind_unix_socket(const UnixEndpoint& endpoint);
+  void bind_tcp_socket(NetworkEndpoint& endpoint);
+
+  Endpoint endpoint_;
+  FileDescriptor lock_file_;
+  FileDescriptor socket_;
+};
+
+}  // namespace slotlog::link

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "link/tls_context.h"
+
+namespace slotlog::link {
+
+// A TLS session over a non-blocking socket that it does not own. Encryption and system calls are
+// separate steps with bounded buffers between them, so that one call moves many TLS records.
+class TlsStream {
+ public:
+  enum class Status : std::uint8_t { kDone, kPending, kFailed };
+
+  // The most plaintext that fits one TLS record.
+  static constexpr std::size_t kMaxWriteBytes = 16384;
+
+  TlsStream(int socket, const TlsContext& context);
+
+  // Processes the buffered part of the TLS handshake.
+  [[nodiscard]] Status advance_handshake();
+  void export_secret(std::string_view label, MutableByteSpan output) const;
+  // The Ed25519 key that the acceptor proved.
+  [[nodiscard]] std::optional<crypto::PublicKey> get_acceptor_key() const;
+
+  // Whether the output buffer has room for a write of kMaxWriteBytes.
+  [[nodiscard]] bool has_write_capacity() const;
+  // Encrypts at most kMaxWriteBytes into the output buffer, which must have capacity.
+  [[nodiscard]] bool write_plaintext(ByteSpan plaintext);
+  // Sends the output buffer. kPending means that the socket is full.
+  [[nodiscard]] Status send_ciphertext();
+
+  // One receive call into the input buffer. kPending means that nothing was added.
+  [[nodiscard]] Status receive_ciphertext();
+  // Decrypts buffered input until `buffer` has `filled_size == buffer.size()` bytes. kPending means
+  // that the input ran out; the next call continues.
+  [[nodiscard]] Status read_plaintext(MutableByteSpan buffer, std::size_t& filled_size);
+
+ private:
+  [[nodiscard]] Status classify_error() const;
+
+  int socket_;
+  OpenSslPointer<SSL, SSL_free> session_;
+  // The socket's end of a BIO pair whose other end belongs to the session.
+  OpenSslPointer<BIO, BIO_free> ciphertext_;
+};
+
+}  // namespace slotlog::link
