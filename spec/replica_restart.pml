@@ -1,0 +1,228 @@
+/* One replica's start-up, shutdown and epochs, under kill -9 at every step, power loss, a wiped
+ * disk, and a disk restored from a backup that was taken at any step.
+ *
+ * The protocol state is a version number that grows with every message that the replica sends.
+ * Property: a replica that acts as intact has the version of the last message that it ever sent.
+ * The agreement model covers what a recovering replica may do. */
+
+#ifndef START_LIMIT
+#define START_LIMIT 4
+#endif
+#ifndef BACKUP_LIMIT
+#define BACKUP_LIMIT 2
+#endif
+
+/* Values of GOAL. */
+#define INTACT_FROM_BUFFER 1
+#define INTACT_FROM_RECORD 2
+#define REJOINED 3
+
+#include "property.pml"
+
+#define NODE_COUNT 3
+#define LOST_VERSION 0
+
+typedef Disk {
+  bit is_present;
+  bit is_marked_recovering;
+  byte epoch;
+  bit has_record;  /* the shutdown record */
+  byte record_epoch;
+  byte record_version
+}
+
+typedef Buffer {
+  bit is_complete;
+  bit is_marked_recovering;
+  byte epoch;
+  byte version
+}
+
+mtype = {
+  STOPPED, READING_EPOCH, MARKING, STORING_EPOCH, LOADING_BUFFER, REMOVING_RECORD, RAISING_EPOCH,
+  RUNNING, UNMARKING, REMOVING_BUFFER
+}
+
+Disk disk, backup;
+Buffer buffer;
+byte node_epochs[NODE_COUNT];
+byte sent_version = 1;  /* history variable */
+byte start_count, backup_count;
+
+/* The process's own memory. */
+mtype phase = STOPPED;
+byte answered_nodes, read_epoch, epoch;
+bit is_recovering, has_sent;
+
+hidden byte intact_state_is_current;
+
+#define HAS_ANSWERED(node) ((answered_nodes >> (node)) & 1)
+#define HAS_QUORUM (HAS_ANSWERED(0) + HAS_ANSWERED(1) + HAS_ANSWERED(2) >= 2)
+
+#define COPY_DISK(target, source) \
+  target.is_present = source.is_present; \
+  target.is_marked_recovering = source.is_marked_recovering; \
+  target.epoch = source.epoch; \
+  target.has_record = source.has_record; \
+  target.record_epoch = source.record_epoch; \
+  target.record_version = source.record_version
+
+inline remove_record() {
+  disk.has_record = false;
+  disk.record_epoch = 0;
+  disk.record_version = LOST_VERSION
+}
+
+inline remove_buffer() {
+  buffer.is_complete = false;
+  buffer.is_marked_recovering = false;
+  buffer.epoch = 0;
+  buffer.version = LOST_VERSION
+}
+
+inline stop_process() {
+  phase = STOPPED;
+  answered_nodes = 0;
+  read_epoch = 0;
+  epoch = 0;
+  is_recovering = false;
+  has_sent = false
+}
+
+inline read_node_epoch(node) {
+  answered_nodes = answered_nodes | 1 << node;
+#ifndef VARIANT_NO_EPOCH_READ
+  read_epoch = MAX(read_epoch, node_epochs[node])
+#endif
+}
+
+inline raise_node_epoch(node) {
+  answered_nodes = answered_nodes | 1 << node;
+  node_epochs[node] = MAX(node_epochs[node], epoch)
+}
+
+#ifdef VARIANT_RECORD_JUDGED_BY_DISK_EPOCH
+#define RECORD_EPOCH disk.epoch
+#else
+#define RECORD_EPOCH disk.record_epoch
+#endif
+#ifdef VARIANT_MARK_ONLY_ON_DISK
+#define IS_MARKED disk.is_marked_recovering
+#else
+#define IS_MARKED (disk.is_marked_recovering || buffer.is_marked_recovering)
+#endif
+#ifdef VARIANT_OLD_DISK_IS_INTACT
+#define REQUIRED_EPOCH 0
+#else
+#define REQUIRED_EPOCH read_epoch
+#endif
+#define IS_INTACT \
+  (disk.is_present && !IS_MARKED && disk.epoch >= REQUIRED_EPOCH && \
+   (buffer.is_complete -> buffer.epoch >= REQUIRED_EPOCH \
+                        : (disk.has_record && RECORD_EPOCH >= REQUIRED_EPOCH)))
+
+inline classify_state() {
+  is_recovering = !IS_INTACT;
+  MARK_GOAL(INTACT_FROM_BUFFER + !buffer.is_complete, !is_recovering && sent_version > 1);
+  epoch = MAX(read_epoch, disk.epoch) + 1;
+  answered_nodes = 0;
+  phase = (is_recovering -> MARKING : STORING_EPOCH)
+}
+
+/* A recovering replica starts with an empty buffer. An intact one keeps a buffer that survived,
+ * and otherwise moves the shutdown record into a new one. */
+inline load_buffer() {
+  if
+  :: is_recovering -> buffer.version = LOST_VERSION
+  :: !is_recovering && !buffer.is_complete -> buffer.version = disk.record_version
+  :: else
+  fi;
+  buffer.is_complete = true;
+  buffer.is_marked_recovering = is_recovering;
+  buffer.epoch = epoch
+}
+
+inline send_message() {
+  CHECK(intact_state_is_current, buffer.version == sent_version);
+  sent_version++;
+  buffer.version = sent_version;
+  has_sent = true
+}
+
+/* The record carries the epoch that this run raised on two nodes. */
+inline write_record() {
+  disk.has_record = true;
+  disk.record_epoch = epoch;
+  disk.record_version = buffer.version
+}
+
+active proctype run_replica() {
+  d_step {
+    disk.is_present = true;
+    disk.has_record = true;  /* the genesis record */
+    disk.record_version = sent_version
+  }
+  do
+  :: d_step {
+      phase == STOPPED && start_count < START_LIMIT -> start_count++; phase = READING_EPOCH
+    }
+  :: d_step { phase == READING_EPOCH && !HAS_QUORUM -> read_node_epoch(0) }
+  :: d_step { phase == READING_EPOCH && !HAS_QUORUM -> read_node_epoch(1) }
+  :: d_step { phase == READING_EPOCH && !HAS_QUORUM -> read_node_epoch(2) }
+#ifdef VARIANT_ACCEPT_OLD_ANSWER
+  /* The link repeats node 0's answer to the first start, which showed epoch 0. */
+  :: d_step { phase == READING_EPOCH && start_count > 1 -> answered_nodes = answered_nodes | 1 }
+#endif
+  :: d_step { phase == READING_EPOCH && HAS_QUORUM -> classify_state() }
+  :: d_step { phase == MARKING -> disk.is_marked_recovering = true; phase = STORING_EPOCH }
+  :: d_step {
+      phase == STORING_EPOCH -> disk.is_present = true; disk.epoch = epoch; phase = LOADING_BUFFER
+    }
+  :: d_step { phase == LOADING_BUFFER -> load_buffer(); phase = REMOVING_RECORD }
+  :: d_step {
+      phase == REMOVING_RECORD ->
+#ifndef VARIANT_KEEP_RECORD
+      remove_record();
+#endif
+      phase = RAISING_EPOCH
+    }
+  :: d_step { phase == RAISING_EPOCH -> raise_node_epoch(0) }
+  :: d_step { phase == RAISING_EPOCH -> raise_node_epoch(1) }
+  :: d_step { phase == RAISING_EPOCH -> raise_node_epoch(2) }
+  :: d_step { phase == RAISING_EPOCH && HAS_QUORUM -> answered_nodes = 0; phase = RUNNING }
+  :: d_step { phase == RUNNING && !is_recovering && !has_sent -> send_message() }
+  /* Rejoining through a full view supersedes everything that the replica sent before. */
+  :: d_step {
+      phase == RUNNING && is_recovering ->
+      sent_version++;
+      buffer.version = sent_version;
+      buffer.is_marked_recovering = false;
+      phase = UNMARKING
+    }
+  :: d_step {
+      phase == UNMARKING ->
+      MARK_GOAL(REJOINED, true);
+      disk.is_marked_recovering = false;
+      is_recovering = false;
+      phase = RUNNING
+    }
+  :: d_step { phase == RUNNING -> write_record(); phase = REMOVING_BUFFER }
+  :: d_step { phase == REMOVING_BUFFER -> remove_buffer(); stop_process() }
+  od
+}
+
+active proctype inject_faults() {
+  do
+  :: d_step { phase != STOPPED -> stop_process() }
+  :: d_step { phase == STOPPED && start_count > 0 -> remove_buffer() }
+  :: d_step {
+      phase == STOPPED && start_count > 0 ->
+      remove_record();
+      disk.is_present = false;
+      disk.is_marked_recovering = false;
+      disk.epoch = 0
+    }
+  :: d_step { backup_count < BACKUP_LIMIT -> backup_count++; COPY_DISK(backup, disk) }
+  :: d_step { phase == STOPPED && backup_count > 0 -> COPY_DISK(disk, backup) }
+  od
+}
