@@ -122,8 +122,8 @@ class Client {
 
   // One non-blocking pass over links and timers. Returns a work count, 0 if nothing happened.
   std::size_t poll();
-  // Polls until a pass finds work, `timeout` expires or wake() is called. Spins or sleeps according
-  // to the cluster's idle mode. Returns the work count.
+  // Polls until there is an outcome, a status or is_available() changes, `timeout` expires or
+  // wake() is called. Spins or sleeps according to the cluster's idle mode. Returns the work count.
   std::size_t wait(std::chrono::nanoseconds timeout);
   // Ends the current or next wait(). Thread-safe.
   void wake();

@@ -1,1 +1,1 @@
-slotlog_add_library(client slotlog_base slotlog_protocol)
+slotlog_add_library(client slotlog_base slotlog_config slotlog_link slotlog_protocol)

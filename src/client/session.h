@@ -80,6 +80,7 @@ class Session {
   // Hashes the orders submitted since the last call and starts their timers. This is separate from
   // submit_order() so that it overlaps with the replicas' work.
   void digest_new_orders(MonotonicTime now);
+  [[nodiscard]] bool has_new_orders() const { return digested_count_ < window_.get_size(); }
 
   void request_close();
   // Ends the session as kRejected.
@@ -109,7 +110,6 @@ class Session {
   };
   enum class Binding : std::uint8_t { kDisconnected, kRequested, kAttached, kLost, kRejected };
 
-  [[nodiscard]] bool has_new_orders() const { return digested_count_ < window_.get_size(); }
   [[nodiscard]] std::size_t count_bindings(Binding binding) const;
 
   // session_orders.cpp

@@ -1,0 +1,121 @@
+#include "slotlog/client.h"
+
+#include <fmt/format.h>
+
+#include "client/client_implementation.h"
+#include "client/session_identity.h"
+
+namespace slotlog {
+namespace {
+
+std::string describe_replicas(const ClientStatistics& statistics) {
+  std::vector<std::string> problems;
+  for (std::size_t replica = 0; replica < statistics.replicas.size(); ++replica) {
+    const ReplicaStatistics& state = statistics.replicas[replica];
+    if (state.is_live) continue;
+    const std::string_view fallback = state.link_count > 0 ? "no live view" : "connecting";
+    problems.push_back(fmt::format("replica-{}: {}", replica,
+                                   state.connect_error.empty() ? fallback : state.connect_error));
+  }
+  return fmt::format("{}", fmt::join(problems, "; "));
+}
+
+}  // namespace
+
+std::string_view describe_status(SubmitStatus status) {
+  switch (status) {
+    case SubmitStatus::kAccepted:
+      return "accepted";
+    case SubmitStatus::kBackPressure:
+      return "back pressure: the session is opening or its window is full";
+    case SubmitStatus::kUnavailable:
+      return "unavailable: fewer than two replicas report a live view";
+    case SubmitStatus::kSessionEnded:
+      return "the session has ended";
+    case SubmitStatus::kEmptyOrder:
+      return "empty order: the payload must have 1 to 4096 bytes";
+    case SubmitStatus::kOversizedOrder:
+      return "oversized order: the payload must have 1 to 4096 bytes";
+  }
+  return "invalid status";
+}
+
+Client::Client(const ClientOptions& options)
+    : implementation_(std::make_unique<Implementation>(options)) {}
+Client::Client(Client&&) noexcept = default;
+Client& Client::operator=(Client&&) noexcept = default;
+Client::~Client() = default;
+
+SessionHandle Client::open_session(const SessionOptions& options) {
+  return implementation_->open_session(options);
+}
+
+void Client::close_session(SessionHandle session) { implementation_->close_session(session); }
+
+SubmitStatus Client::submit(SessionHandle session, std::span<const std::byte> payload,
+                            std::uint64_t user_data) {
+  return implementation_->submit_order(session, payload, user_data);
+}
+
+void Client::flush() { implementation_->flush_links(); }
+
+std::size_t Client::poll() { return implementation_->run_pass(std::chrono::steady_clock::now()); }
+
+std::size_t Client::wait(std::chrono::nanoseconds timeout) {
+  return implementation_->wait_for_event(timeout);
+}
+
+void Client::wake() { implementation_->request_wake(); }
+
+std::span<const Outcome> Client::get_outcomes() const {
+  return implementation_->get_context().outcomes;
+}
+
+bool Client::is_available() const { return implementation_->is_available(); }
+
+SessionStatus Client::get_status(SessionHandle session) const {
+  return implementation_->get_linked_session(session).get_session().get_status();
+}
+
+std::string Client::explain_refusal(SessionHandle session) const {
+  const SessionIdentity identity = get_identity(session);
+  const SessionStatus status = get_status(session);
+  if (status == SessionStatus::kClosing || status == SessionStatus::kClosed) {
+    return "the session was closed";
+  }
+  if (status == SessionStatus::kSuperseded) {
+    return fmt::format("superseded: another process opened session number {} of firm {}",
+                       identity.number, identity.firm);
+  }
+  if (status == SessionStatus::kRejected) {
+    const std::string& rejection =
+        implementation_->get_linked_session(session).get_group().get_rejection();
+    return fmt::format("two replicas rejected firm {}: {}", identity.firm,
+                       rejection.empty() ? "unknown firm or wrong key" : rejection);
+  }
+  if (!is_available()) {
+    return fmt::format("{} ({})", describe_status(SubmitStatus::kUnavailable),
+                       describe_replicas(get_statistics()));
+  }
+  return status == SessionStatus::kOpening ? "the session's open has not committed" : "";
+}
+
+SessionIdentity Client::get_identity(SessionHandle session) const {
+  return client::make_identity(implementation_->get_linked_session(session).get_session().get_id());
+}
+
+std::size_t Client::get_outstanding_count(SessionHandle session) const {
+  return implementation_->get_linked_session(session).get_session().get_outstanding_count();
+}
+
+std::span<const CommittedOrder> Client::get_history(SessionHandle session) const {
+  return implementation_->get_linked_session(session).get_session().get_history();
+}
+
+std::uint64_t Client::get_cluster_generation() const {
+  return implementation_->get_context().config.generation;
+}
+
+ClientStatistics Client::get_statistics() const { return implementation_->get_statistics(); }
+
+}  // namespace slotlog

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "client/availability.h"
+#include "client/resend_policy.h"
+#include "config/cluster_config.h"
+#include "link/poller.h"
+#include "link/ring_sizes.h"
+#include "slotlog/client.h"
+
+namespace slotlog::client {
+
+// What the link groups and sessions of one Client share.
+struct ClientContext {
+  ClientContext(config::ClusterConfig cluster_config, std::uint32_t seed)
+      : config(std::move(cluster_config)),
+        resend_policy(config.settings.client_resend_timeout, seed),
+        availability(config.settings.client_grace_period) {}
+
+  config::ClusterConfig config;
+  link::Poller poller;
+  ResendPolicy resend_policy;
+  Availability availability;
+  ByteVector receive_buffer = ByteVector(link::kMaxRecordBytes);
+  protocol::PerReplica<std::uint64_t> false_acknowledgment_counts;
+
+  // The results of the current pass.
+  std::vector<Outcome> outcomes;
+  std::size_t status_change_count = 0;
+};
+
+}  // namespace slotlog::client

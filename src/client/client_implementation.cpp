@@ -1,0 +1,216 @@
+#include "client/client_implementation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <random>
+
+#include "client/deadline.h"
+#include "config/config_file.h"
+#include "config/layout.h"
+#include "config/link_setup.h"
+
+namespace slotlog {
+namespace {
+
+using client::LinkedSession;
+using client::LinkGroup;
+using Clock = std::chrono::steady_clock;
+
+// Every group is maintained once per period, which is therefore the resolution of the timers.
+constexpr Duration kMaintenancePeriod = std::chrono::milliseconds(4);
+
+}  // namespace
+
+Client::Implementation::Implementation(const ClientOptions& options)
+    : context_(config::load_cluster_config(options.cluster_directory), std::random_device()()),
+      idle_strategy_(context_.poller, {.mode = context_.config.settings.idle_mode}),
+      shares_links_(context_.config.get_transport(link::Role::kFirm) ==
+                        config::Transport::kNetwork &&
+                    !options.uses_connection_per_session) {}
+
+SessionHandle Client::Implementation::open_session(const SessionOptions& options) {
+  const link::PeerIdentity firm{link::Role::kFirm, options.firm};
+  const link::Credentials credentials = config::load_credentials(context_.config, firm);
+  check_session_number(options);
+  client::SessionNumberLock number_lock(config::get_key_path(context_.config.directory, firm),
+                                        options.number);
+  const auto handle = static_cast<SessionHandle>(sessions_.size());
+  LinkGroup& group = choose_group(credentials);
+  sessions_.push_back(std::make_unique<LinkedSession>(
+      context_, group, handle, credentials, std::move(number_lock), options.fetches_history));
+  group.add_session(*sessions_.back());
+  polled_groups_.reserve(groups_.capacity());
+  submitting_sessions_.reserve(sessions_.capacity());
+  schedule_polling(group);
+  return handle;
+}
+
+void Client::Implementation::check_session_number(const SessionOptions& options) const {
+  if (!options.number) return;
+  if (*options.number >= protocol::kSessionsPerFirm) {
+    throw InputError(fmt::format("session number {} is outside the range 0 to {}", *options.number,
+                                 protocol::kSessionsPerFirm - 1));
+  }
+  const auto slot = protocol::make_session_slot(protocol::FirmId{options.firm}, *options.number);
+  for (const auto& linked : sessions_) {
+    if (linked->get_slot() == slot && !linked->get_session().has_ended()) {
+      throw InputError(fmt::format("this client already has session number {} of firm {} open",
+                                   *options.number, options.firm));
+    }
+  }
+}
+
+LinkGroup& Client::Implementation::choose_group(const link::Credentials& credentials) {
+  if (!shares_links_ || groups_.empty()) {
+    groups_.push_back(std::make_unique<LinkGroup>(context_, credentials, shares_links_));
+  }
+  return *groups_.back();
+}
+
+LinkedSession& Client::Implementation::get_linked_session(SessionHandle handle) const {
+  const std::uint32_t index = protocol::get_value(handle);
+  if (index >= sessions_.size()) [[unlikely]] {
+    throw InputError(fmt::format("session handle {} does not belong to this client", index));
+  }
+  return *sessions_[index];
+}
+
+void Client::Implementation::schedule_polling(LinkGroup& group) {
+  if (!group.exchange_is_polled(true)) polled_groups_.push_back(&group);
+}
+
+void Client::Implementation::close_session(SessionHandle handle) {
+  LinkedSession& linked = get_linked_session(handle);
+  linked.get_session().request_close();
+  linked.publish_status();
+  linked.get_group().begin_transition();
+  schedule_polling(linked.get_group());
+}
+
+SubmitStatus Client::Implementation::submit_order(SessionHandle handle, ByteSpan payload,
+                                                  std::uint64_t user_data) {
+  LinkedSession& linked = get_linked_session(handle);
+  client::Session& session = linked.get_session();
+  const SubmitStatus status = session.check_order(payload.size());
+  if (status != SubmitStatus::kAccepted && status != SubmitStatus::kBackPressure) return status;
+  if (is_refusing_) return SubmitStatus::kUnavailable;
+  if (status == SubmitStatus::kBackPressure ||
+      !linked.get_group().reserve_capacity(payload.size())) {
+    return SubmitStatus::kBackPressure;
+  }
+  if (!session.has_new_orders()) submitting_sessions_.push_back(&linked);
+  session.submit_order(payload, user_data);
+  schedule_polling(linked.get_group());
+  return SubmitStatus::kAccepted;
+}
+
+void Client::Implementation::flush_links() {
+  for (const LinkedSession* linked : submitting_sessions_) linked->get_group().flush_links();
+}
+
+std::size_t Client::Implementation::run_pass(MonotonicTime now) {
+  reserve_outcomes();
+  context_.status_change_count = 0;
+  std::size_t work_count = submitting_sessions_.size();
+  flush_links();
+  for (LinkedSession* linked : submitting_sessions_) linked->get_session().digest_new_orders(now);
+  submitting_sessions_.clear();
+
+  context_.poller.poll_network();
+  work_count += poll_busy_groups(now);
+  if (now >= next_maintenance_time_) work_count += maintain_due_groups(now);
+  update_availability(now);
+  return work_count + context_.status_change_count;
+}
+
+void Client::Implementation::reserve_outcomes() {
+  // Not done by open_session(), whose caller may be reading the outcomes.
+  const std::size_t max_outcome_count = sessions_.capacity() * protocol::kSessionWindow;
+  if (context_.outcomes.capacity() < max_outcome_count) context_.outcomes.resize(max_outcome_count);
+  context_.outcomes.clear();
+}
+
+std::size_t Client::Implementation::poll_busy_groups(MonotonicTime now) {
+  for (const LinkGroup* group : polled_groups_) group->prefetch_input();
+  std::size_t work_count = 0;
+  std::erase_if(polled_groups_, [&](LinkGroup* group) {
+    work_count += group->poll_links(now);
+    return !group->is_busy() && group->exchange_is_polled(false);
+  });
+  return work_count;
+}
+
+// A spinning thread visits one group at a time, so that no pass is long. After a sleep or a pause
+// it visits all of them before it judges availability.
+std::size_t Client::Implementation::maintain_due_groups(MonotonicTime now) {
+  if (groups_.empty()) return 0;
+  const Duration step = kMaintenancePeriod / static_cast<int>(groups_.size());
+  next_maintenance_time_ = std::max(next_maintenance_time_, now - kMaintenancePeriod + step);
+  std::size_t work_count = 0;
+  for (; next_maintenance_time_ <= now; next_maintenance_time_ += step) {
+    LinkGroup& group = *groups_[next_maintained_group_];
+    next_maintained_group_ = (next_maintained_group_ + 1) % groups_.size();
+    work_count += group.maintain_group(now);
+    if (group.is_busy()) schedule_polling(group);
+  }
+  return work_count;
+}
+
+void Client::Implementation::update_availability(MonotonicTime now) {
+  last_pass_time_ = now;
+  if (start_up_deadline_ == MonotonicTime::max() && !sessions_.empty()) {
+    start_up_deadline_ = now + context_.config.settings.client_grace_period;
+  }
+  const bool is_available = context_.availability.is_available(now);
+  if (is_available != is_available_) {
+    is_available_ = is_available;
+    ++context_.status_change_count;
+    if (is_available) {
+      for (const auto& group : groups_) group->restart_timers(now);
+    }
+  }
+  is_refusing_ = !is_available && now >= start_up_deadline_;
+}
+
+std::size_t Client::Implementation::wait_for_event(Duration timeout) {
+  MonotonicTime now = Clock::now();
+  const MonotonicTime deadline = client::compute_deadline(now, timeout);
+  std::size_t total_work_count = 0;
+  for (;; now = Clock::now()) {
+    const std::size_t work_count = run_pass(now);
+    total_work_count += work_count;
+    const bool is_woken = is_wake_requested_.load() && is_wake_requested_.exchange(false);
+    if (is_woken || !context_.outcomes.empty() || context_.status_change_count > 0) {
+      idle_strategy_.finish_pass(1);
+      return total_work_count;
+    }
+    idle_strategy_.finish_pass(work_count, std::min(deadline, now + kMaintenancePeriod));
+    if (now >= deadline) return total_work_count;
+  }
+}
+
+void Client::Implementation::request_wake() {
+  is_wake_requested_.store(true);
+  context_.poller.wake();
+}
+
+ClientStatistics Client::Implementation::get_statistics() const {
+  ClientStatistics statistics{.signed_resend_count = context_.resend_policy.get_signature_count()};
+  for (const protocol::ReplicaId replica : protocol::kReplicaIds) {
+    ReplicaStatistics& totals = statistics.replicas.emplace_back();
+    totals.is_live = context_.availability.is_live(replica, last_pass_time_);
+    totals.false_acknowledgment_count = context_.false_acknowledgment_counts[replica];
+    for (const auto& group : groups_) {
+      const client::ReplicaChannel& channel = group->get_channel(replica);
+      totals.link_count += channel.get_link() != nullptr;
+      client::add_refusals(totals.refused_records, channel.get_refused_records());
+      if (const auto failure = channel.get_connect_failure()) {
+        totals.connect_error = client::describe_failure(*failure);
+      }
+    }
+  }
+  return statistics;
+}
+
+}  // namespace slotlog

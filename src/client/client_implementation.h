@@ -1,0 +1,63 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "client/client_context.h"
+#include "client/link_group.h"
+#include "client/linked_session.h"
+#include "link/idle_strategy.h"
+#include "slotlog/client.h"
+
+namespace slotlog {
+
+// Owns the link groups and sessions, and schedules their polling.
+class Client::Implementation {
+ public:
+  explicit Implementation(const ClientOptions& options);
+
+  SessionHandle open_session(const SessionOptions& options);
+  void close_session(SessionHandle handle);
+  SubmitStatus submit_order(SessionHandle handle, ByteSpan payload, std::uint64_t user_data);
+  void flush_links();
+  std::size_t run_pass(MonotonicTime now);
+  std::size_t wait_for_event(Duration timeout);
+  void request_wake();
+
+  // Throws InputError for a handle that open_session() did not return.
+  [[nodiscard]] client::LinkedSession& get_linked_session(SessionHandle handle) const;
+  [[nodiscard]] const client::ClientContext& get_context() const { return context_; }
+  [[nodiscard]] bool is_available() const { return is_available_; }
+  [[nodiscard]] ClientStatistics get_statistics() const;
+
+ private:
+  void check_session_number(const SessionOptions& options) const;
+  client::LinkGroup& choose_group(const link::Credentials& credentials);
+  void schedule_polling(client::LinkGroup& group);
+
+  void reserve_outcomes();
+  std::size_t poll_busy_groups(MonotonicTime now);
+  std::size_t maintain_due_groups(MonotonicTime now);
+  void update_availability(MonotonicTime now);
+
+  client::ClientContext context_;
+  link::IdleStrategy idle_strategy_;
+  bool shares_links_;
+  bool is_available_ = false;
+  bool is_refusing_ = false;
+  std::atomic<bool> is_wake_requested_ = false;
+  // Until then, the absence of reports means that the links are still connecting.
+  MonotonicTime start_up_deadline_ = MonotonicTime::max();
+  MonotonicTime last_pass_time_{};
+
+  std::vector<std::unique_ptr<client::LinkGroup>> groups_;
+  std::vector<std::unique_ptr<client::LinkedSession>> sessions_;
+  std::vector<client::LinkGroup*> polled_groups_;
+  // Sessions with orders that are not yet flushed and hashed.
+  std::vector<client::LinkedSession*> submitting_sessions_;
+  std::size_t next_maintained_group_ = 0;
+  MonotonicTime next_maintenance_time_{};
+};
+
+}  // namespace slotlog

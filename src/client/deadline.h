@@ -1,0 +1,12 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace slotlog::client {
+
+// now + timeout, without overflow for a timeout such as Duration::max().
+constexpr MonotonicTime compute_deadline(MonotonicTime now, Duration timeout) {
+  return timeout < MonotonicTime::max() - now ? now + timeout : MonotonicTime::max();
+}
+
+}  // namespace slotlog::client

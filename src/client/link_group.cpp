@@ -1,0 +1,251 @@
+#include "client/link_group.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "client/linked_session.h"
+#include "protocol/codec.h"
+#include "ring/geometry.h"
+
+namespace slotlog::client {
+namespace {
+
+using protocol::kReplicaIds;
+using protocol::ReplicaId;
+
+constexpr std::size_t kMaxReadsPerPass = 64;
+// An attachment on a shared link costs a signature.
+constexpr std::size_t kMaxAttachesPerPass = 2;
+// Bounds the share of the thread that a replica can take by closing its links repeatedly.
+constexpr Duration kMinAdoptionInterval = std::chrono::milliseconds(20);
+constexpr Duration kAdoptionIntervalPerSession = std::chrono::microseconds(500);
+
+// A correct replica needs one credit per acknowledgment and one per heartbeat. Any other request
+// may be answered by a whole window of acknowledgments.
+constexpr std::int64_t kCreditPerOrder = 2;
+constexpr std::int64_t kCreditPerOtherRequest = 2 * protocol::kSessionWindow;
+constexpr std::int64_t kCreditPerMaintenance = 4;
+constexpr std::size_t kBytesPerCredit = 256;
+
+constexpr std::size_t kAcknowledgmentFootprint =
+    ring::get_record_footprint(1 + protocol::get_encoded_size(protocol::Acknowledgment{}));
+
+std::uint32_t get_order_footprint(std::size_t payload_size) {
+  return static_cast<std::uint32_t>(
+      ring::get_record_footprint(OrderWindow::kMessageOverhead + payload_size));
+}
+
+// Leaves room for heartbeats, queries and attachments.
+std::uint32_t get_usable_bytes(std::size_t ring_bytes) {
+  return static_cast<std::uint32_t>(ring_bytes - ring_bytes / 8);
+}
+
+}  // namespace
+
+LinkGroup::LinkGroup(ClientContext& context, const link::Credentials& credentials, bool is_shared)
+    : context_(&context),
+      is_shared_(is_shared),
+      link_firm_{credentials.identity.id},
+      connections_{
+          {{.channel = {context.config, credentials, ReplicaId{0}, is_shared, context.poller}},
+           {.channel = {context.config, credentials, ReplicaId{1}, is_shared, context.poller}},
+           {.channel = {context.config, credentials, ReplicaId{2}, is_shared, context.poller}}}} {
+  // Not the sizes that the replicas offer: a faulty one could throttle the client with a small ring.
+  const link::RingSizes sizes =
+      link::choose_default_ring_sizes({link::Role::kReplica, link::Role::kFirm, is_shared});
+  max_outstanding_ring_bytes_ = get_usable_bytes(sizes.to_acceptor_bytes);
+  max_outstanding_count_ = get_usable_bytes(sizes.to_dialer_bytes) / kAcknowledgmentFootprint;
+  max_read_credit_ = static_cast<std::int64_t>(2 * sizes.to_dialer_bytes / ring::kLineSize);
+  if (is_shared) {
+    sessions_by_slot_.resize(context.config.get_firm_count() * protocol::kSessionsPerFirm);
+  }
+}
+
+void LinkGroup::add_session(LinkedSession& session) {
+  sessions_.push_back(&session);
+  if (is_shared_) sessions_by_slot_[get_value(session.get_slot())] = &session;
+  begin_transition();
+}
+
+LinkedSession* LinkGroup::find_session(protocol::SessionSlot slot) const {
+  if (!is_shared_) return sessions_.front();
+  return get_value(slot) < sessions_by_slot_.size() ? sessions_by_slot_[get_value(slot)] : nullptr;
+}
+
+bool LinkGroup::reserve_capacity(std::size_t payload_size) {
+  const std::uint32_t ring_bytes = outstanding_ring_bytes_ + get_order_footprint(payload_size);
+  if (outstanding_count_ == max_outstanding_count_ || ring_bytes > max_outstanding_ring_bytes_) {
+    return false;
+  }
+  ++outstanding_count_;
+  outstanding_ring_bytes_ = ring_bytes;
+  return true;
+}
+
+void LinkGroup::release_capacity(std::size_t payload_size) {
+  --outstanding_count_;
+  outstanding_ring_bytes_ -= get_order_footprint(payload_size);
+}
+
+void LinkGroup::send_request(ReplicaId replica, ByteSpan request) {
+  Connection& connection = get_connection(replica);
+  connection.channel.get_link()->send(request);
+  const bool is_order =
+      request[0] == protocol::kMessageType<protocol::ClientRequest, protocol::Order>;
+  connection.read_credit += is_order ? kCreditPerOrder : kCreditPerOtherRequest;
+  needs_flush_ = true;
+}
+
+ByteSpan LinkGroup::get_channel_binding(ReplicaId replica) const {
+  return get_channel(replica).get_link()->get_channel_binding();
+}
+
+void LinkGroup::flush_links() {
+  if (!std::exchange(needs_flush_, false)) return;
+  for (const Connection& connection : connections_) {
+    if (link::Link* link = connection.channel.get_link()) link->flush();
+  }
+}
+
+void LinkGroup::prefetch_input() const {
+  for (const Connection& connection : connections_) {
+    if (const link::Link* link = connection.channel.get_link()) link->prefetch_input();
+  }
+}
+
+std::size_t LinkGroup::poll_links(MonotonicTime now) {
+  std::size_t work_count = 0;
+  for (const ReplicaId replica : kReplicaIds) {
+    const link::Link* link = get_channel(replica).get_link();
+    if (link != nullptr && link->has_input()) work_count += read_responses(replica, now);
+  }
+  if (is_in_transition_) work_count += attach_sessions(now);
+  flush_links();
+  return work_count;
+}
+
+template <class Response>
+void LinkGroup::route_response(ReplicaId replica, const Response& response, MonotonicTime now) {
+  if constexpr (std::is_same_v<Response, protocol::Liveness>) {
+    if (response.is_live) context_->availability.record_live_report(replica, now);
+  } else {
+    LinkedSession* linked = nullptr;
+    if constexpr (std::is_same_v<Response, protocol::AttachResult>) {
+      linked = find_session(response.slot);
+    } else {
+      linked = find_session(get_slot(response.session));
+    }
+    if (linked == nullptr) return;
+    if constexpr (std::is_same_v<Response, protocol::Acknowledgment>) {
+      // Under load a heartbeat may wait behind acknowledgments, which prove as much.
+      if (linked->get_session().handle_response(replica, response, now)) {
+        context_->availability.record_live_report(replica, now);
+      }
+    } else {
+      linked->get_session().handle_response(replica, response, now);
+    }
+    linked->publish_status();
+  }
+}
+
+std::size_t LinkGroup::read_responses(ReplicaId replica, MonotonicTime now) {
+  Connection& connection = get_connection(replica);
+  link::Link& link = *connection.channel.get_link();
+  std::size_t work_count = 0;
+  for (std::size_t read_count = 0; read_count < kMaxReadsPerPass; ++read_count) {
+    if (connection.read_credit <= 0) return work_count;
+    --connection.read_credit;
+    const std::optional<ByteSpan> record = link.receive(context_->receive_buffer);
+    if (!record) return work_count;
+    connection.read_credit -= static_cast<std::int64_t>(record->size() / kBytesPerCredit);
+    const bool is_valid =
+        protocol::dispatch_message<protocol::ClientResponse>(*record, [&](const auto& response) {
+          work_count += !std::is_same_v<decltype(response), const protocol::Liveness&>;
+          route_response(replica, response, now);
+        });
+    if (!is_valid) connection.channel.count_malformed_message();
+    if (!link.has_input()) return work_count;
+  }
+  return work_count + 1;
+}
+
+std::size_t LinkGroup::maintain_group(MonotonicTime now) {
+  std::size_t work_count = 0;
+  for (const ReplicaId replica : kReplicaIds) work_count += maintain_connection(replica, now);
+  work_count += attach_sessions(now);
+  detect_rejection();
+  maintain_sessions(now);
+  flush_links();
+  if (!is_shared_ && sessions_.front()->get_session().has_ended()) {
+    for (Connection& connection : connections_) connection.channel.close_channel();
+  }
+  return work_count;
+}
+
+std::size_t LinkGroup::maintain_connection(ReplicaId replica, MonotonicTime now) {
+  Connection& connection = get_connection(replica);
+  if (const link::Link* link = connection.channel.get_link()) {
+    connection.read_credit =
+        std::min(connection.read_credit + kCreditPerMaintenance, max_read_credit_);
+    const bool is_closed = link->is_closed();
+    const std::size_t work_count = read_responses(replica, now);
+    if (!is_closed || work_count > 0) return work_count;
+    for (LinkedSession* linked : sessions_) linked->get_session().handle_disconnect(replica);
+    connection.channel.drop_link();
+  }
+  if (now < connection.next_adoption_time || !connection.channel.adopt_link()) return 0;
+  connection.attached_count = 0;
+  connection.read_credit = max_read_credit_;
+  connection.next_adoption_time = now + kMinAdoptionInterval +
+                                  kAdoptionIntervalPerSession * static_cast<int>(sessions_.size());
+  return 1;
+}
+
+std::size_t LinkGroup::attach_sessions(MonotonicTime now) {
+  std::size_t attach_count = 0;
+  for (const ReplicaId replica : kReplicaIds) {
+    Connection& connection = get_connection(replica);
+    if (connection.channel.get_link() == nullptr) continue;
+    const std::size_t end =
+        std::min(sessions_.size(), connection.attached_count + kMaxAttachesPerPass);
+    for (; connection.attached_count < end; ++attach_count) {
+      sessions_[connection.attached_count++]->get_session().handle_connect(replica, now);
+    }
+  }
+  return attach_count;
+}
+
+void LinkGroup::detect_rejection() {
+  const auto is_disconnected = [](const Connection& connection) {
+    return connection.channel.get_link() == nullptr;
+  };
+  if (!rejection_.empty() || std::ranges::count_if(connections_, is_disconnected) < 2) return;
+  std::vector<std::string> reasons;
+  for (const ReplicaId replica : kReplicaIds) {
+    const auto failure = get_channel(replica).get_connect_failure();
+    if (failure && link::is_permanent(failure->reason)) {
+      reasons.push_back(fmt::format("replica-{}: {}", get_value(replica), describe_failure(*failure)));
+    }
+  }
+  if (reasons.size() >= 2) rejection_ = fmt::format("{}", fmt::join(reasons, "; "));
+}
+
+void LinkGroup::maintain_sessions(MonotonicTime now) {
+  is_in_transition_ = std::ranges::any_of(connections_, [&](const Connection& connection) {
+    return connection.channel.get_link() != nullptr && connection.attached_count < sessions_.size();
+  });
+  for (LinkedSession* linked : sessions_) {
+    Session& session = linked->get_session();
+    if (!rejection_.empty()) session.reject_session();
+    if (now >= session.get_deadline()) session.handle_timers(now);
+    linked->publish_status();
+    is_in_transition_ |= session.is_awaiting_response() && session.get_outstanding_count() == 0;
+  }
+}
+
+void LinkGroup::restart_timers(MonotonicTime now) {
+  for (LinkedSession* linked : sessions_) linked->get_session().restart_timers(now);
+}
+
+}  // namespace slotlog::client

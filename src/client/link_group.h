@@ -1,0 +1,105 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "client/client_context.h"
+#include "client/replica_channel.h"
+#include "protocol/client_messages.h"
+
+namespace slotlog::client {
+
+class LinkedSession;
+
+// One link to each replica, and the sessions that those three links carry.
+class LinkGroup {
+ public:
+  // The links authenticate with `credentials`. Unless `is_shared`, the group takes one session.
+  LinkGroup(ClientContext& context, const link::Credentials& credentials, bool is_shared);
+  LinkGroup(const LinkGroup&) = delete;
+  LinkGroup& operator=(const LinkGroup&) = delete;
+
+  // `session` must outlive the group's last use.
+  void add_session(LinkedSession& session);
+
+  // Accounts for an order about to be sent. Returns false if the outstanding orders, or their
+  // acknowledgments, could overrun a ring.
+  [[nodiscard]] bool reserve_capacity(std::size_t payload_size);
+  void release_capacity(std::size_t payload_size);
+
+  // The link to `replica` must be connected.
+  void send_request(protocol::ReplicaId replica, ByteSpan request);
+  [[nodiscard]] ByteSpan get_channel_binding(protocol::ReplicaId replica) const;
+  [[nodiscard]] protocol::FirmId get_link_firm() const { return link_firm_; }
+  void flush_links();
+
+  // Whether every pass should poll the group: it has outstanding orders or is attaching, opening or
+  // closing a session. Other groups are read only by maintain_group().
+  [[nodiscard]] bool is_busy() const { return outstanding_count_ > 0 || is_in_transition_; }
+  void begin_transition() { is_in_transition_ = true; }
+  // Whether the Client's list of polled groups holds this one. Returns the previous value.
+  bool exchange_is_polled(bool is_polled) { return std::exchange(is_polled_, is_polled); }
+
+  void prefetch_input() const;
+  // Handles a bounded number of responses. Returns a work count.
+  std::size_t poll_links(MonotonicTime now);
+  // The same, and replaces closed links and runs the sessions' timers. Call it every few
+  // milliseconds.
+  std::size_t maintain_group(MonotonicTime now);
+  void restart_timers(MonotonicTime now);
+
+  [[nodiscard]] const ReplicaChannel& get_channel(protocol::ReplicaId replica) const {
+    return get_connection(replica).channel;
+  }
+  // Why two replicas refused the links; empty if they did not.
+  [[nodiscard]] const std::string& get_rejection() const { return rejection_; }
+
+ private:
+  struct Connection {
+    // Bounds the time spent on a replica that floods its ring. Requests and the passage of time add
+    // credit, every read costs some, and a link without credit is not read.
+    std::int64_t read_credit = 0;
+    // sessions_[0, attached_count) know of the current link.
+    std::size_t attached_count = 0;
+    ReplicaChannel channel;
+    MonotonicTime next_adoption_time{};
+  };
+
+  [[nodiscard]] Connection& get_connection(protocol::ReplicaId replica) {
+    return connections_[get_value(replica)];
+  }
+  [[nodiscard]] const Connection& get_connection(protocol::ReplicaId replica) const {
+    return connections_[get_value(replica)];
+  }
+
+  // Returns a work count. Heartbeats are not work, so that an idle client sleeps.
+  std::size_t read_responses(protocol::ReplicaId replica, MonotonicTime now);
+  template <class Response>
+  void route_response(protocol::ReplicaId replica, const Response& response, MonotonicTime now);
+  [[nodiscard]] LinkedSession* find_session(protocol::SessionSlot slot) const;
+
+  std::size_t maintain_connection(protocol::ReplicaId replica, MonotonicTime now);
+  std::size_t attach_sessions(MonotonicTime now);
+  void detect_rejection();
+  void maintain_sessions(MonotonicTime now);
+
+  ClientContext* context_;
+  std::uint32_t outstanding_count_ = 0;
+  std::uint32_t outstanding_ring_bytes_ = 0;
+  std::uint32_t max_outstanding_count_ = 0;
+  std::uint32_t max_outstanding_ring_bytes_ = 0;
+  bool is_polled_ = false;
+  bool is_in_transition_ = false;
+  bool needs_flush_ = false;
+  bool is_shared_;
+  protocol::FirmId link_firm_;
+  std::vector<LinkedSession*> sessions_;
+  std::array<Connection, protocol::kReplicaCount> connections_;
+  std::int64_t max_read_credit_ = 0;
+  // Indexed by slot, in a shared group.
+  std::vector<LinkedSession*> sessions_by_slot_;
+  std::string rejection_;
+};
+
+}  // namespace slotlog::client

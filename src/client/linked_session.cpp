@@ -1,0 +1,70 @@
+#include "client/linked_session.h"
+
+#include "client/link_group.h"
+#include "protocol/codec.h"
+
+namespace slotlog::client {
+namespace {
+
+// A client signs but verifies nothing, so it needs no public keys.
+std::unique_ptr<protocol::Keyring> make_signing_keyring(const crypto::SecretKey& key) {
+  return std::make_unique<protocol::Ed25519Keyring>(key, protocol::PerReplica<crypto::PublicKey>{},
+                                                    std::vector<crypto::PublicKey>{});
+}
+
+SessionParameters make_parameters(protocol::SessionSlot slot, bool fetches_history) {
+  SessionParameters parameters{.slot = slot, .fetches_history = fetches_history};
+  crypto::fill_random(parameters.nonce);
+  return parameters;
+}
+
+}  // namespace
+
+LinkedSession::LinkedSession(ClientContext& context, LinkGroup& group, SessionHandle handle,
+                             const link::Credentials& credentials, SessionNumberLock number_lock,
+                             bool fetches_history)
+    : context_(&context),
+      group_(&group),
+      handle_(handle),
+      slot_(protocol::make_session_slot(protocol::FirmId{credentials.identity.id},
+                                        number_lock.get_number())),
+      number_lock_(std::move(number_lock)),
+      keyring_(make_signing_keyring(credentials.secret_key)),
+      authenticator_({credentials.cluster.id, credentials.cluster.generation}, *keyring_),
+      session_(make_parameters(slot_, fetches_history), authenticator_, context.resend_policy,
+               *this) {}
+
+void LinkedSession::publish_status() {
+  const SessionStatus status = session_.get_status();
+  if (std::exchange(published_status_, status) == status) return;
+  ++context_->status_change_count;
+  if (session_.has_ended()) number_lock_.release_lock();
+}
+
+void LinkedSession::send_request(protocol::ReplicaId replica, ByteSpan request) {
+  group_->send_request(replica, request);
+}
+
+void LinkedSession::send_attach(protocol::ReplicaId replica) {
+  protocol::Attach attach{slot_};
+  if (get_firm(slot_) != group_->get_link_firm()) {
+    attach.signature = authenticator_.sign_attach(slot_, group_->get_channel_binding(replica));
+  }
+  ByteVector buffer;
+  send_request(replica, protocol::encode_message<protocol::ClientRequest>(attach, buffer));
+}
+
+void LinkedSession::report_result(const OrderResult& result) {
+  group_->release_capacity(result.payload_size);
+  context_->outcomes.push_back({.session = handle_,
+                                .is_committed = result.index != protocol::LogIndex{},
+                                .sequence = result.sequence,
+                                .index = get_value(result.index),
+                                .user_data = result.user_data});
+}
+
+void LinkedSession::count_false_acknowledgment(protocol::ReplicaId replica) {
+  ++context_->false_acknowledgment_counts[replica];
+}
+
+}  // namespace slotlog::client

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string>
+
+#include "client/client_context.h"
+#include "client/session.h"
+#include "client/session_number_lock.h"
+#include "link/identity.h"
+
+namespace slotlog::client {
+
+class LinkGroup;
+
+// Connects one Session to the links of its group and to the Client's outcome list.
+class LinkedSession final : private SessionEnvironment {
+ public:
+  // `credentials` are those of the session's firm. `context` and `group` must outlive this object.
+  LinkedSession(ClientContext& context, LinkGroup& group, SessionHandle handle,
+                const link::Credentials& credentials, SessionNumberLock number_lock,
+                bool fetches_history);
+  LinkedSession(const LinkedSession&) = delete;
+  LinkedSession& operator=(const LinkedSession&) = delete;
+
+  [[nodiscard]] Session& get_session() { return session_; }
+  [[nodiscard]] const Session& get_session() const { return session_; }
+  [[nodiscard]] LinkGroup& get_group() const { return *group_; }
+  [[nodiscard]] protocol::SessionSlot get_slot() const { return slot_; }
+
+  // Call after anything that may have changed the session's status.
+  void publish_status();
+
+ private:
+  void send_request(protocol::ReplicaId replica, ByteSpan request) override;
+  void send_attach(protocol::ReplicaId replica) override;
+  void report_result(const OrderResult& result) override;
+  void count_false_acknowledgment(protocol::ReplicaId replica) override;
+
+  ClientContext* context_;
+  LinkGroup* group_;
+  SessionHandle handle_;
+  protocol::SessionSlot slot_;
+  SessionStatus published_status_ = SessionStatus::kOpening;
+  SessionNumberLock number_lock_;
+  // Allocated separately to keep the rarely used keys out of this object's cache lines.
+  std::unique_ptr<protocol::Keyring> keyring_;
+  protocol::Authenticator authenticator_;
+  Session session_;
+};
+
+}  // namespace slotlog::client

@@ -1,0 +1,73 @@
+#include "client/log_stream.h"
+
+#include <algorithm>
+
+#include "client/session_identity.h"
+#include "protocol/batch_record.h"
+
+namespace slotlog::client {
+namespace {
+
+using protocol::EntryType;
+
+static_assert(protocol::get_value(EntryKind::kOrder) == get_value(EntryType::kOrder) &&
+              protocol::get_value(EntryKind::kSessionOpen) == get_value(EntryType::kSessionOpen) &&
+              protocol::get_value(EntryKind::kSessionClose) == get_value(EntryType::kSessionClose));
+
+Entry make_entry(const protocol::Order& order, std::uint64_t index, std::uint64_t timestamp_ns) {
+  return {.index = index,
+          .timestamp_ns = timestamp_ns,
+          .session = make_identity(order.session),
+          .sequence = order.sequence,
+          .kind = static_cast<EntryKind>(order.type),
+          .payload = order.type == EntryType::kOrder ? order.payload : ByteSpan()};
+}
+
+}  // namespace
+
+protocol::Subscribe LogStream::restart_stream() {
+  stream_offset_ = 0;
+  byte_limit_ = window_bytes_;
+  return {++stream_id_, protocol::LogIndex{next_index_}, byte_limit_};
+}
+
+LogStream::Result LogStream::handle_data(const protocol::LogData& data,
+                                         std::vector<Entry>& entries) {
+  if (data.stream_id != stream_id_) return Result::kIgnored;
+  if (data.stream_offset != stream_offset_) return Result::kLost;
+  stream_offset_ += data.records.size();
+  committed_index_ = std::max(committed_index_.value_or(0), get_value(data.committed_index));
+  for (ByteSpan records = data.records; !records.empty();) {
+    if (!read_batch(records, entries)) return Result::kMalformed;
+  }
+  return Result::kAccepted;
+}
+
+bool LogStream::read_batch(ByteSpan& records, std::vector<Entry>& entries) {
+  const std::optional<protocol::BatchRecord> record = protocol::read_batch_record(records);
+  if (!record || get_value(record->header.first_index) > next_index_) return false;
+  const std::size_t initial_size = entries.size();
+  const std::uint64_t first_index = get_value(record->header.first_index);
+  std::uint64_t index = first_index;
+  const bool is_decoded =
+      protocol::visit_list<protocol::Order>(record->get_orders(), [&](const auto& order) {
+        if (index >= next_index_) {
+          entries.push_back(make_entry(order, index, record->header.timestamp_ns));
+        }
+        ++index;
+      });
+  if (!is_decoded || index - first_index != record->header.order_count) {
+    entries.resize(initial_size);
+    return false;
+  }
+  next_index_ = std::max(next_index_, index);
+  return true;
+}
+
+std::optional<protocol::Credit> LogStream::take_credit() {
+  if (stream_offset_ + window_bytes_ < byte_limit_ + window_bytes_ / 4) return std::nullopt;
+  byte_limit_ = stream_offset_ + window_bytes_;
+  return protocol::Credit{stream_id_, byte_limit_};
+}
+
+}  // namespace slotlog::client

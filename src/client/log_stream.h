@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/service_messages.h"
+#include "slotlog/subscriber.h"
+
+namespace slotlog::client {
+
+// The subscriber's side of the log stream, with no I/O or clock: turns LogData into entries with
+// consecutive indexes, and detects lost or invalid messages.
+class LogStream {
+ public:
+  // The replica may be `window_bytes` of records, plus one message, ahead of the subscriber.
+  LogStream(std::uint64_t from_index, std::uint64_t window_bytes)
+      : next_index_(from_index), window_bytes_(window_bytes) {}
+
+  enum class Result {
+    kAccepted,
+    kIgnored,    // The message belongs to an earlier stream.
+    kLost,       // An earlier message was lost. Restart the stream.
+    kMalformed,  // Restart the stream.
+  };
+
+  // Abandons the current stream. Returns the request for a new one that starts at the next index.
+  protocol::Subscribe restart_stream();
+  // Appends the message's new entries, which point into it. A malformed message may still yield
+  // the valid entries before its defect.
+  Result handle_data(const protocol::LogData& data, std::vector<Entry>& entries);
+  // Returns a request once a quarter of the window has been consumed.
+  std::optional<protocol::Credit> take_credit();
+
+  [[nodiscard]] std::uint64_t get_stream_id() const { return stream_id_; }
+  [[nodiscard]] std::uint64_t get_next_index() const { return next_index_; }
+  [[nodiscard]] std::optional<std::uint64_t> get_committed_index() const {
+    return committed_index_;
+  }
+
+ private:
+  bool read_batch(ByteSpan& records, std::vector<Entry>& entries);
+
+  std::uint64_t next_index_;
+  std::uint64_t window_bytes_;
+  std::uint64_t stream_id_ = 0;
+  std::uint64_t stream_offset_ = 0;
+  std::uint64_t byte_limit_ = 0;
+  std::optional<std::uint64_t> committed_index_;
+};
+
+}  // namespace slotlog::client

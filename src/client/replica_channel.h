@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "config/cluster_config.h"
+#include "link/connector.h"
+#include "link/poller.h"
+#include "protocol/ids.h"
+#include "slotlog/types.h"
+
+namespace slotlog::client {
+
+void add_refusals(RefusedRecords& total, const RefusedRecords& addend);
+
+// The successive links to one replica, with refusal counts that outlive each of them.
+class ReplicaChannel {
+ public:
+  // Starts to dial. `poller` must outlive the channel.
+  ReplicaChannel(const config::ClusterConfig& config, const link::Credentials& credentials,
+                 protocol::ReplicaId replica, bool carries_many_sessions, link::Poller& poller);
+
+  // Null while disconnected.
+  [[nodiscard]] link::Link* get_link() const { return link_.get(); }
+  // Returns true if the channel was disconnected and now has a link.
+  bool adopt_link();
+  // Destroys the link, after which the channel dials again.
+  void drop_link();
+  // Destroys the link and stops dialing.
+  void close_channel();
+
+  // Counts a record that passed the ring's checks but is not a valid message.
+  void count_malformed_message() { ++earlier_refusals_.malformed; }
+  [[nodiscard]] RefusedRecords get_refused_records() const;
+  // Why the latest attempt failed, if the channel is disconnected. Takes a lock.
+  [[nodiscard]] std::optional<link::ConnectFailure> get_connect_failure() const;
+
+ private:
+  std::unique_ptr<link::Link> link_;
+  std::optional<link::Connector> connector_;
+  link::Poller* poller_;
+  RefusedRecords earlier_refusals_;
+};
+
+// The failure's message, with the remedy if the user must act.
+[[nodiscard]] std::string describe_failure(const link::ConnectFailure& failure);
+
+}  // namespace slotlog::client

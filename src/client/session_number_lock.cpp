@@ -1,0 +1,52 @@
+#include "client/session_number_lock.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "base/errors.h"
+#include "protocol/ids.h"
+
+// Byte N of the key file stands for session number N. A key file may be read-only, which permits
+// only read locks, so a process takes a read lock and then tests for other holders.
+namespace slotlog::client {
+namespace {
+
+// Returns the lock type that fcntl leaves. A file system without locks reports every number free.
+int apply_lock(const FileDescriptor& file, int command, short type, std::uint32_t number) {
+  struct flock lock = {.l_type = type, .l_whence = SEEK_SET, .l_start = number, .l_len = 1};
+  return ::fcntl(file.get(), command, &lock) == 0 ? lock.l_type : F_UNLCK;
+}
+
+bool has_other_holder(const FileDescriptor& file, std::uint32_t number) {
+  return apply_lock(file, F_OFD_GETLK, F_WRLCK, number) != F_UNLCK;
+}
+
+bool acquire_number(const FileDescriptor& file, std::uint32_t number) {
+  // Two simultaneous processes may both withdraw. The loop then sees the number free again.
+  while (!has_other_holder(file, number)) {
+    apply_lock(file, F_OFD_SETLK, F_RDLCK, number);
+    if (!has_other_holder(file, number)) return true;
+    apply_lock(file, F_OFD_SETLK, F_UNLCK, number);
+  }
+  return false;
+}
+
+}  // namespace
+
+SessionNumberLock::SessionNumberLock(const std::filesystem::path& key_path,
+                                     std::optional<std::uint32_t> number)
+    : key_file_(::open(key_path.c_str(), O_RDONLY | O_CLOEXEC)) {
+  if (!key_file_.is_open()) throw_system_error("open " + key_path.string());
+  if (number) {
+    number_ = *number;
+    apply_lock(key_file_, F_OFD_SETLK, F_RDLCK, number_);
+    return;
+  }
+  for (; number_ < protocol::kSessionsPerFirm; ++number_) {
+    if (acquire_number(key_file_, number_)) return;
+  }
+  throw NoFreeSessionError(fmt::format("running processes use all {} session numbers of {}",
+                                       protocol::kSessionsPerFirm, key_path.stem().string()));
+}
+
+}  // namespace slotlog::client

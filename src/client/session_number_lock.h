@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "base/file_descriptor.h"
+
+namespace slotlog::client {
+
+// Marks one session number as in use for every process that reads the same key file, until the
+// object is destroyed or its process dies. It only avoids collisions: the log's session table is
+// what makes them safe.
+class SessionNumberLock {
+ public:
+  // Takes `number` even if it is in use, or else the lowest free number. Throws NoFreeSessionError.
+  SessionNumberLock(const std::filesystem::path& key_path, std::optional<std::uint32_t> number);
+
+  [[nodiscard]] std::uint32_t get_number() const { return number_; }
+  void release_lock() { key_file_ = FileDescriptor(); }
+
+ private:
+  FileDescriptor key_file_;
+  std::uint32_t number_ = 0;
+};
+
+}  // namespace slotlog::client
