@@ -6,9 +6,13 @@ namespace slotlog {
 
 std::string encode_hex(ByteSpan bytes) {
   std::string text(bytes.size() * 2, '\0');
-  const auto* input = reinterpret_cast<const unsigned char*>(bytes.data());
-  boost::algorithm::hex_lower(input, input + bytes.size(), text.data());
+  encode_hex(bytes, text.data());
   return text;
+}
+
+void encode_hex(ByteSpan bytes, char* output) {
+  const auto* input = reinterpret_cast<const unsigned char*>(bytes.data());
+  boost::algorithm::hex_lower(input, input + bytes.size(), output);
 }
 
 std::optional<ByteVector> decode_hex(std::string_view text) {

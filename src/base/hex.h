@@ -10,6 +10,8 @@ namespace slotlog {
 
 // Two lower-case digits per byte.
 std::string encode_hex(ByteSpan bytes);
+// The same into `output`, which has room for 2 * bytes.size() characters.
+void encode_hex(ByteSpan bytes, char* output);
 
 // Accepts either case. Empty for an odd length or a character that is not a hexadecimal digit.
 std::optional<ByteVector> decode_hex(std::string_view text);

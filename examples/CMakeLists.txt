@@ -1,0 +1,5 @@
+foreach(example IN ITEMS submit_orders follow_log)
+  add_executable(${example} ${example}.cpp)
+  target_link_libraries(${example} PRIVATE slotlog_client)
+  slotlog_set_warnings(${example})
+endforeach()

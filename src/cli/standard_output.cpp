@@ -1,0 +1,30 @@
+#include "cli/standard_output.h"
+
+#include <poll.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "base/errors.h"
+
+namespace slotlog::cli {
+
+bool write_standard_output(fmt::memory_buffer& text) {
+  for (std::size_t offset = 0; offset < text.size();) {
+    const ssize_t size = ::write(STDOUT_FILENO, text.data() + offset, text.size() - offset);
+    if (size >= 0) {
+      offset += static_cast<std::size_t>(size);
+    } else if (errno == EPIPE) {
+      return false;
+    } else if (errno == EAGAIN) {
+      pollfd request{.fd = STDOUT_FILENO, .events = POLLOUT};
+      ::poll(&request, 1, -1);
+    } else if (errno != EINTR) {
+      throw_system_error("write to stdout");
+    }
+  }
+  text.clear();
+  return true;
+}
+
+}  // namespace slotlog::cli

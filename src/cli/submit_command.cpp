@@ -1,0 +1,37 @@
+#include "cli/command.h"
+#include "cli/submit_pipeline.h"
+
+namespace slotlog::cli {
+namespace {
+
+class SubmitCommand final : public Command {
+ public:
+  void add_options(OptionParser& parser) override {
+    parser.add_cluster_directory(options_.client.cluster_directory);
+    parser.add_option("--firm", options_.session.firm, "The firm whose key submits").set_required();
+    parser.add_flag("--hex", options_.is_hex, "Each line is the payload in hexadecimal");
+    parser
+        .add_option("--timeout", options_.timeout_seconds,
+                    "How long an order may wait to be sent, and then to commit")
+        .set_range(0.001, 1e6)
+        .set_value_name("SECONDS");
+    parser.add_option("--session", options_.session.number,
+                      "Session number, 0 to 7; supersedes its current user. Default: the lowest "
+                      "that no process on this host uses");
+    parser.set_footer(
+        "Prints one JSON line per order: committed (with its index), refused (never sent) or\n"
+        "unknown (sent, unresolved at the timeout).\n"
+        "Example: echo 'BUY 100 ACME' | slotlog submit demo --firm 0");
+  }
+
+  ExitCode run() override { return SubmitPipeline(options_).run_to_end(); }
+
+ private:
+  SubmitOptions options_;
+};
+
+const bool kIsRegistered = register_command("submit", "Submit one order per line of stdin",
+                                            std::make_unique<SubmitCommand>());
+
+}  // namespace
+}  // namespace slotlog::cli

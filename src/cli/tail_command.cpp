@@ -1,0 +1,137 @@
+#include <fmt/compile.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/hex.h"
+#include "base/time.h"
+#include "cli/command.h"
+#include "cli/standard_output.h"
+#include "slotlog/subscriber.h"
+
+namespace slotlog::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::uint64_t kNoLastIndex = std::numeric_limits<std::uint64_t>::max();
+
+std::string_view get_kind_name(EntryKind kind) {
+  if (kind == EntryKind::kOrder) return "order";
+  return kind == EntryKind::kSessionOpen ? "session_open" : "session_close";
+}
+
+// Extends `text` by `size` characters and returns their start.
+char* extend_text(fmt::memory_buffer& text, std::size_t size) {
+  text.resize(text.size() + size);
+  return text.end() - size;
+}
+
+void append_json(fmt::memory_buffer& text, const Entry& entry) {
+  constexpr std::size_t kMaxFieldsLength = 256;
+  char* end = fmt::format_to(
+      extend_text(text, kMaxFieldsLength + 2 * entry.payload.size()),
+      FMT_COMPILE(R"({{"index": {}, "type": "{}", "timestamp_ns": {}, "firm": {}, )"
+                  R"("session": {}, "generation": {}, "sequence": {})"),
+      entry.index, get_kind_name(entry.kind), entry.timestamp_ns, entry.session.firm,
+      entry.session.number, entry.session.generation, entry.sequence);
+  if (entry.kind == EntryKind::kOrder) {
+    end = fmt::format_to(end, FMT_COMPILE(R"(, "payload_hex": ")"));
+    encode_hex(entry.payload, end);
+    end += 2 * entry.payload.size();
+    *end++ = '"';
+  }
+  end = fmt::format_to(end, FMT_COMPILE("}}\n"));
+  text.resize(end - text.data());
+}
+
+void append_text(fmt::memory_buffer& text, const Entry& entry) {
+  constexpr std::uint64_t kNanosecondsPerSecond = 1'000'000'000;
+  fmt::format_to(fmt::appender(text), FMT_COMPILE("{} {}.{:09} firm-{}/{} {}"), entry.index,
+                 entry.timestamp_ns / kNanosecondsPerSecond,
+                 entry.timestamp_ns % kNanosecondsPerSecond, entry.session.firm,
+                 entry.session.number, get_kind_name(entry.kind));
+  if (!entry.payload.empty()) text.push_back(' ');
+  for (const std::byte& value : entry.payload) {
+    const auto character = static_cast<char>(value);
+    if (character >= ' ' && character <= '~' && character != '\\') {
+      text.push_back(character);
+    } else {
+      text.append(std::string_view("\\x"));
+      encode_hex({&value, 1}, extend_text(text, 2));
+    }
+  }
+  text.push_back('\n');
+}
+
+class TailCommand final : public Command {
+ public:
+  void add_options(OptionParser& parser) override {
+    parser.add_cluster_directory(options_.cluster_directory);
+    parser.add_option("--replica", options_.replica, "The replica to read, 0 to 2").set_required();
+    parser.add_option("--from", options_.from_index, "The first index to print")
+        .set_value_name("INDEX");
+    parser.add_flag("--follow", follows_, "Keep printing new entries, across replica restarts");
+    parser.add_flag("--json", prints_json_, "Print one JSON object per entry");
+    parser.add_option("--subscriber", options_.subscriber_id, "Use the key subscriber-N");
+    parser
+        .add_option("--timeout", timeout_seconds_,
+                    "Without --follow, fail if the replica sends nothing for this long")
+        .set_range(0.001, 1e6)
+        .set_value_name("SECONDS");
+    parser.set_footer("Example: slotlog tail demo --replica 0 --follow");
+  }
+
+  ExitCode run() override {
+    Subscriber subscriber(options_);
+    std::uint64_t last_index = kNoLastIndex;
+    while (subscriber.get_next_index() <= last_index) {
+      const std::span<const Entry> entries = subscriber.wait(std::chrono::milliseconds(100));
+      if (!follows_ && last_index == kNoLastIndex) {
+        last_index = subscriber.get_committed_index().value_or(kNoLastIndex);
+      }
+      // A reader that has seen enough, such as `head`, is not an error.
+      if (!print_entries(entries, last_index)) break;
+      if (!entries.empty()) progress_time_ = Clock::now();
+      check_progress(subscriber);
+    }
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  bool print_entries(std::span<const Entry> entries, std::uint64_t last_index) {
+    for (const Entry& entry : entries) {
+      if (entry.index > last_index) break;
+      (prints_json_ ? append_json : append_text)(text_, entry);
+    }
+    return write_standard_output(text_);
+  }
+
+  void check_progress(const Subscriber& subscriber) {
+    const MonotonicTime now = Clock::now();
+    if (follows_ && subscriber.is_connected()) progress_time_ = now;
+    if (now - progress_time_ < std::chrono::duration<double>(timeout_seconds_)) return;
+    const std::string error = subscriber.get_connect_error();
+    const std::string message =
+        fmt::format("replica-{} has not sent index {} for {} s: {}", options_.replica,
+                    subscriber.get_next_index(), timeout_seconds_,
+                    error.empty() ? "it does not answer" : error);
+    if (!follows_) throw std::runtime_error(message);
+    spdlog::warn("{}", message);
+    progress_time_ = now;
+  }
+
+  SubscriberOptions options_;
+  bool follows_ = false;
+  bool prints_json_ = false;
+  double timeout_seconds_ = 10;
+  MonotonicTime progress_time_ = Clock::now();
+  fmt::memory_buffer text_;
+};
+
+const bool kIsRegistered =
+    register_command("tail", "Print a replica's committed log", std::make_unique<TailCommand>());
+
+}  // namespace
+}  // namespace slotlog::cli
