@@ -1,6 +1,7 @@
 // The part of Session that attaches, opens, closes and detects a successor.
 
 #include <algorithm>
+#include <utility>
 
 #include "client/availability.h"
 #include "client/session.h"

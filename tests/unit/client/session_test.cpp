@@ -1,0 +1,362 @@
+#include "client/session.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <memory>
+#include <random>
+
+#include "unit/client/fake_replicas.h"
+
+namespace slotlog::client {
+namespace {
+
+using namespace protocol;
+using namespace std::chrono_literals;
+
+constexpr SessionSlot kSlot{3};
+constexpr ReplicaId kFaultyReplica{2};
+constexpr Duration kResendTimeout = 10ms;
+
+class NullKeyring final : public Keyring {
+  [[nodiscard]] Signature sign_statement(ByteSpan) const override { return {}; }
+  [[nodiscard]] bool verify_replica(ReplicaId, ByteSpan, const Signature&) const override {
+    return true;
+  }
+  [[nodiscard]] bool verify_firm(FirmId, ByteSpan, const Signature&) const override { return true; }
+};
+
+struct Message {
+  ReplicaId replica;
+  ByteVector bytes;
+};
+
+// One client process, whose links are queues.
+struct Process final : SessionEnvironment {
+  Process(std::uint8_t nonce, bool fetches_history)
+      : policy(kResendTimeout, nonce + 1U),
+        session({kSlot, {std::byte{nonce}}, fetches_history}, authenticator, policy, *this) {}
+
+  void send_request(ReplicaId replica, ByteSpan request) override {
+    requests.push_back({replica, {request.begin(), request.end()}});
+  }
+  void send_attach(ReplicaId replica) override {
+    ByteVector buffer;
+    send_request(replica, encode_message<ClientRequest>(Attach{kSlot}, buffer));
+    ++attach_count;
+  }
+  void report_result(const OrderResult& result) override { results.push_back(result); }
+  void count_false_acknowledgment(ReplicaId replica) override { ++false_counts[replica]; }
+
+  SubmitStatus submit_order(std::size_t size = 8) {
+    return session.submit_order(ByteVector(size, std::byte{7}), 0);
+  }
+  [[nodiscard]] std::uint64_t get_generation() const {
+    return protocol::get_generation(session.get_id());
+  }
+
+  NullKeyring keyring;
+  Authenticator authenticator{{}, keyring};
+  ResendPolicy policy;
+  Session session;
+  std::deque<Message> requests;
+  std::deque<Message> responses;
+  std::vector<OrderResult> results;
+  PerReplica<int> false_counts;
+  int attach_count = 0;
+  bool is_paused = false;
+};
+
+class SessionTest : public testing::Test {
+ protected:
+  Process& start_process(bool fetches_history = false) {
+    processes_.push_back(
+        std::make_unique<Process>(static_cast<std::uint8_t>(processes_.size()), fetches_history));
+    for (const ReplicaId replica : kReplicaIds) {
+      processes_.back()->session.handle_connect(replica, now_);
+    }
+    return *processes_.back();
+  }
+
+  Process& open_process(bool fetches_history = false) {
+    Process& process = start_process(fetches_history);
+    run_for(1ms);
+    EXPECT_EQ(process.session.get_status(), SessionStatus::kOpen);
+    return process;
+  }
+
+  // Each step of 100 us delivers what was queued before it.
+  void run_for(Duration duration) {
+    for (const MonotonicTime end = now_ + duration; now_ < end; now_ += 100us) {
+      for (std::size_t link = 0; link < processes_.size(); ++link) {
+        if (!processes_[link]->is_paused) run_process(*processes_[link], link);
+      }
+    }
+  }
+
+  void run_process(Process& process, std::size_t link) {
+    for (const Message& message : std::exchange(process.responses, {})) {
+      EXPECT_TRUE(dispatch_message<ClientResponse>(message.bytes, [&](const auto& response) {
+        if constexpr (!std::is_same_v<decltype(response), const Liveness&>) {
+          process.session.handle_response(message.replica, response, now_);
+        }
+      }));
+    }
+    if (now_ >= process.session.get_deadline()) process.session.handle_timers(now_);
+    for (const Message& message : std::exchange(process.requests, {})) {
+      if (filter_request_(message)) replicas_.handle_request(message.replica, link, message.bytes);
+    }
+  }
+
+  void queue_response(ReplicaId replica, std::size_t link, ClientResponse response) {
+    if (!filter_response_(replica, response)) return;
+    ByteVector buffer;
+    encode_message<ClientResponse>(response, buffer);
+    processes_[link]->responses.push_back({replica, buffer});
+  }
+
+  // Passes the faulty replica's responses of one type through `mutate`.
+  template <class Response>
+  void mutate_responses(const std::function<void(Response&)>& mutate) {
+    filter_response_ = [mutate](ReplicaId replica, ClientResponse& response) {
+      auto* held = std::get_if<Response>(&response);
+      if (held != nullptr && replica == kFaultyReplica) mutate(*held);
+      return true;
+    };
+  }
+
+  void expect_results_match_log(const Process& process) {
+    std::uint64_t expected_sequence = 1;
+    for (const OrderResult& result : process.results) {
+      EXPECT_EQ(result.sequence, expected_sequence++);
+      if (result.index == LogIndex{}) continue;
+      const Acknowledgment& entry = replicas_.get_log().at(get_value(result.index) - 1);
+      EXPECT_EQ(entry.session, process.session.get_id());
+      EXPECT_EQ(entry.sequence, result.sequence);
+    }
+  }
+
+  // A filter returns false to drop the message.
+  std::function<bool(const Message&)> filter_request_ = [](const Message&) { return true; };
+  std::function<bool(ReplicaId, ClientResponse&)> filter_response_ = [](auto, auto&) {
+    return true;
+  };
+  FakeReplicas replicas_{1, std::bind_front(&SessionTest::queue_response, this)};
+  std::vector<std::unique_ptr<Process>> processes_;
+  MonotonicTime now_{1h};
+};
+
+TEST_F(SessionTest, OpensCommitsAndClosesWithoutASignature) {
+  Process& process = start_process();
+  EXPECT_EQ(process.submit_order(), SubmitStatus::kBackPressure);
+  run_for(1ms);
+  EXPECT_EQ(process.submit_order(0), SubmitStatus::kEmptyOrder);
+  EXPECT_EQ(process.submit_order(4097), SubmitStatus::kOversizedOrder);
+  EXPECT_EQ(process.submit_order(1), SubmitStatus::kAccepted);
+  EXPECT_EQ(process.submit_order(4096), SubmitStatus::kAccepted);
+  process.session.request_close();
+  EXPECT_EQ(process.submit_order(), SubmitStatus::kSessionEnded);
+  run_for(1s);
+  EXPECT_EQ(process.session.get_status(), SessionStatus::kClosed);
+  ASSERT_EQ(process.results.size(), 2U);
+  EXPECT_EQ(process.results[1].index, LogIndex{3});
+  EXPECT_EQ(replicas_.get_log().size(), 4U);
+  EXPECT_EQ(process.policy.get_signature_count(), 0U);
+}
+
+TEST_F(SessionTest, WindowBoundsOrdersAndBytesAndACloseWaitsForRoom) {
+  Process& process = open_process();
+  while (process.submit_order(4096) == SubmitStatus::kAccepted) {
+  }
+  EXPECT_EQ(process.session.get_outstanding_count(), kSessionWindowBytes / 4096);
+  run_for(1ms);
+  while (process.submit_order(1) == SubmitStatus::kAccepted) {
+  }
+  EXPECT_EQ(process.session.get_outstanding_count(), kSessionWindow);
+  process.session.request_close();
+  run_for(1ms);
+  EXPECT_EQ(process.session.get_status(), SessionStatus::kClosed);
+  expect_results_match_log(process);
+}
+
+TEST_F(SessionTest, RepeatedAcknowledgmentsOfOneReplicaDoNotCommit) {
+  Process& process = open_process();
+  filter_response_ = [](ReplicaId replica, auto&) { return replica == kFaultyReplica; };
+  process.submit_order();
+  run_for(1s);
+  EXPECT_TRUE(process.results.empty());
+}
+
+TEST_F(SessionTest, FalseIndexesAndDigestsAreCountedAndDoNotCommit) {
+  Process& process = open_process();
+  process.submit_order();
+  const Digest digest = compute_order_digest(
+      {process.session.get_id(), 1, EntryType::kOrder, ByteVector(8, std::byte{7})});
+  const auto acknowledge = [&](ReplicaId replica, const Digest& claimed, std::uint64_t index) {
+    process.session.handle_response(
+        replica, Acknowledgment{process.session.get_id(), 1, claimed, LogIndex{index}}, now_);
+  };
+  acknowledge(ReplicaId{0}, digest, 2);
+  acknowledge(kFaultyReplica, Digest{}, 2);
+  acknowledge(kFaultyReplica, digest, 9);
+  EXPECT_TRUE(process.results.empty());
+  acknowledge(ReplicaId{1}, digest, 2);
+  EXPECT_EQ(process.results.at(0).index, LogIndex{2});
+  EXPECT_EQ(process.false_counts, (PerReplica<int>{{0, 0, 2}}));
+}
+
+TEST_F(SessionTest, FalseGenerationsNeitherBlockNorSupersede) {
+  open_process().is_paused = true;
+  std::uint64_t expected_generation = 1;
+  for (const std::uint64_t claimed : {0ULL, 1000ULL, (1ULL << kGenerationBits) - 1}) {
+    mutate_responses<SessionState>(
+        [claimed](SessionState& state) { state.session = make_session_id(kSlot, claimed); });
+    Process& process = open_process();
+    EXPECT_EQ(process.get_generation(), ++expected_generation);
+    process.is_paused = true;
+  }
+}
+
+TEST_F(SessionTest, FalseAttachResultsDoNotEndTheSession) {
+  for (const AttachStatus status : {AttachStatus::kSuperseded, AttachStatus::kWrongKey}) {
+    mutate_responses<AttachResult>([status](AttachResult& result) { result.status = status; });
+    Process& process = open_process();
+    run_for(5s);
+    EXPECT_EQ(process.session.get_status(), SessionStatus::kOpen);
+    EXPECT_LT(process.attach_count, 20);
+    process.is_paused = true;
+  }
+}
+
+TEST_F(SessionTest, TwoRejectionsEndTheSession) {
+  Process& process = start_process();
+  for (const ReplicaId replica : {ReplicaId{0}, ReplicaId{1}}) {
+    process.session.handle_response(replica, AttachResult{kSlot, AttachStatus::kWrongKey}, now_);
+  }
+  EXPECT_EQ(process.session.get_status(), SessionStatus::kRejected);
+}
+
+TEST_F(SessionTest, CensoredOrdersCommitAfterOneSignedResend) {
+  Process& process = open_process();
+  filter_request_ = [](const Message& message) { return message.replica != kFaultyReplica; };
+  for (int count = 0; count < 100; ++count) process.submit_order();
+  run_for(kResendTimeout - 1ms);
+  EXPECT_TRUE(process.results.empty());
+  run_for(2ms);
+  EXPECT_EQ(process.results.size(), 100U);
+  EXPECT_EQ(process.policy.get_signature_count(), 1U);
+}
+
+TEST_F(SessionTest, ReconnectionResendsWithoutASignature) {
+  Process& process = open_process();
+  process.session.handle_disconnect(ReplicaId{1});
+  process.submit_order();
+  run_for(1ms);
+  process.session.handle_connect(ReplicaId{1}, now_);
+  run_for(1ms);
+  EXPECT_EQ(process.results.size(), 1U);
+  EXPECT_EQ(process.policy.get_signature_count(), 0U);
+}
+
+TEST_F(SessionTest, ResendsBackOffDuringAnOutage) {
+  Process& process = open_process();
+  filter_request_ = [](const Message&) { return false; };
+  process.submit_order();
+  run_for(10s);
+  EXPECT_LT(process.policy.get_signature_count(), 20U);
+  filter_request_ = [](const Message&) { return true; };
+  process.session.restart_timers(now_);
+  run_for(2 * kResendTimeout);
+  EXPECT_EQ(process.results.size(), 1U);
+}
+
+TEST_F(SessionTest, AnOpenThatCommitsFirstFromAnotherProcessIsSkipped) {
+  Process& process = start_process();
+  run_for(100us);
+  const ByteVector nonce(kSessionNonceSize, std::byte{0xFF});
+  ByteVector buffer;
+  const ByteSpan open = encode_message<ClientRequest>(
+      Order{make_session_id(kSlot, 1), 0, EntryType::kSessionOpen, nonce}, buffer);
+  for (const ReplicaId replica : kReplicaIds) replicas_.handle_request(replica, 0, open);
+  run_for(1ms);
+  EXPECT_EQ(process.get_generation(), 2U);
+  EXPECT_EQ(process.false_counts, PerReplica<int>{});
+}
+
+TEST_F(SessionTest, SuccessorLearnsExactlyWhatCommittedDespiteAFalseHistory) {
+  Process& first = open_process();
+  first.submit_order();
+  run_for(100us);
+  first.submit_order();
+  first.is_paused = true;
+  mutate_responses<SessionState>([](SessionState& state) { state.history = {}; });
+  const auto history = open_process(true).session.get_history();
+  EXPECT_EQ(std::vector(history.begin(), history.end()), (std::vector<CommittedOrder>{{1, 1, 2}}));
+}
+
+TEST_F(SessionTest, SupersededSessionResolvesItsOrdersAndLeavesTheSuccessorAttached) {
+  Process& first = open_process();
+  first.submit_order();
+  run_for(100us);
+  first.responses.clear();
+  first.submit_order();
+  first.is_paused = true;
+  Process& second = open_process();
+  first.is_paused = false;
+  run_for(1s);
+  EXPECT_EQ(first.session.get_status(), SessionStatus::kSuperseded);
+  ASSERT_EQ(first.results.size(), 2U);
+  EXPECT_EQ(first.results[0].index, LogIndex{2});
+  EXPECT_EQ(first.results[1].index, LogIndex{});
+  EXPECT_EQ(second.attach_count, 3);
+}
+
+TEST_F(SessionTest, SessionTakesItsSlotBackFromAProcessThatNeverOpened) {
+  Process& first = open_process();
+  Process& second = start_process();
+  run_for(100us);
+  second.is_paused = true;
+  first.submit_order();
+  run_for(1s);
+  EXPECT_EQ(first.results.at(0).index, LogIndex{2});
+}
+
+class SeededSessionTest : public SessionTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SeededSessionTest, ExactlyOneOfThreeCompetitorsSurvivesLossAndLies) {
+  std::minstd_rand random(GetParam());
+  filter_request_ = [&](const Message&) { return random() % 5 != 0; };
+  filter_response_ = [&](ReplicaId replica, ClientResponse& response) {
+    if (replica != kFaultyReplica) return random() % 5 != 0;
+    if (auto* state = std::get_if<SessionState>(&response)) {
+      state->session = make_session_id(kSlot, random() % 6);
+    } else if (auto* acknowledgment = std::get_if<Acknowledgment>(&response)) {
+      acknowledgment->index = LogIndex{get_value(acknowledgment->index) + random() % 2};
+      acknowledgment->digest[0] ^= static_cast<std::byte>(random() % 2);
+    }
+    return true;
+  };
+  for (int count = 0; count < 3; ++count) start_process(count == 0);
+  for (int round = 0; round < 200; ++round) {
+    for (const auto& process : processes_) process->submit_order(1 + random() % 4096);
+    run_for(5ms);
+  }
+  filter_request_ = [](const Message&) { return true; };
+  filter_response_ = [](ReplicaId replica, auto&) { return replica != kFaultyReplica; };
+  run_for(10s);
+  for (const auto& process : processes_) process->submit_order();
+  run_for(10s);
+
+  int open_count = 0;
+  for (const auto& process : processes_) {
+    open_count += process->session.get_status() == SessionStatus::kOpen;
+    EXPECT_EQ(process->session.get_outstanding_count(), 0U);
+    expect_results_match_log(*process);
+  }
+  EXPECT_EQ(open_count, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededSessionTest, testing::Range(1, 21));
+
+}  // namespace
+}  // namespace slotlog::client
