@@ -6,10 +6,14 @@
 #include "client/resend_policy.h"
 #include "config/cluster_config.h"
 #include "link/poller.h"
-#include "link/ring_sizes.h"
+#include "protocol/limits.h"
+#include "ring/ring_reader.h"
 #include "slotlog/client.h"
 
 namespace slotlog::client {
+
+// A SessionState with a full history is the longest response.
+inline constexpr std::size_t kMaxResponseSize = 64 * protocol::kSessionWindow;
 
 // What the link groups and sessions of one Client share.
 struct ClientContext {
@@ -22,7 +26,7 @@ struct ClientContext {
   link::Poller poller;
   ResendPolicy resend_policy;
   Availability availability;
-  ByteVector receive_buffer = ByteVector(link::kMaxRecordBytes);
+  ring::ReadBuffer receive_buffer{kMaxResponseSize};
   protocol::PerReplica<std::uint64_t> false_acknowledgment_counts;
 
   // The results of the current pass.

@@ -132,7 +132,8 @@ void Client::Implementation::reserve_outcomes() {
 }
 
 std::size_t Client::Implementation::poll_busy_groups(MonotonicTime now) {
-  for (const LinkGroup* group : polled_groups_) group->prefetch_input();
+  for (const LinkGroup* group : polled_groups_) group->prefetch_heads();
+  for (const LinkGroup* group : polled_groups_) group->prefetch_bodies();
   std::size_t work_count = 0;
   std::erase_if(polled_groups_, [&](LinkGroup* group) {
     work_count += group->poll_links(now);

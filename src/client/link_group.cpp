@@ -108,7 +108,14 @@ void LinkGroup::flush_links() {
   }
 }
 
-void LinkGroup::prefetch_input() const {
+void LinkGroup::prefetch_bodies() const {
+  for (const Connection& connection : connections_) {
+    const link::Link* link = connection.channel.get_link();
+    if (link != nullptr && link->has_input()) link->prefetch_body();
+  }
+}
+
+void LinkGroup::prefetch_heads() const {
   for (const Connection& connection : connections_) {
     if (const link::Link* link = connection.channel.get_link()) link->prefetch_input();
   }

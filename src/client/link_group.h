@@ -42,7 +42,9 @@ class LinkGroup {
   // Whether the Client's list of polled groups holds this one. Returns the previous value.
   bool exchange_is_polled(bool is_polled) { return std::exchange(is_polled_, is_polled); }
 
-  void prefetch_input() const;
+  // Called on all polled groups in turn, these overlap the cache misses of their rings.
+  void prefetch_heads() const;
+  void prefetch_bodies() const;
   // Handles a bounded number of responses. Returns a work count.
   std::size_t poll_links(MonotonicTime now);
   // The same, and replaces closed links and runs the sessions' timers. Call it every few

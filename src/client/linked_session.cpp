@@ -12,12 +12,6 @@ std::unique_ptr<protocol::Keyring> make_signing_keyring(const crypto::SecretKey&
                                                     std::vector<crypto::PublicKey>{});
 }
 
-SessionParameters make_parameters(protocol::SessionSlot slot, bool fetches_history) {
-  SessionParameters parameters{.slot = slot, .fetches_history = fetches_history};
-  crypto::fill_random(parameters.nonce);
-  return parameters;
-}
-
 }  // namespace
 
 LinkedSession::LinkedSession(ClientContext& context, LinkGroup& group, SessionHandle handle,
@@ -31,7 +25,7 @@ LinkedSession::LinkedSession(ClientContext& context, LinkGroup& group, SessionHa
       number_lock_(std::move(number_lock)),
       keyring_(make_signing_keyring(credentials.secret_key)),
       authenticator_({credentials.cluster.id, credentials.cluster.generation}, *keyring_),
-      session_(make_parameters(slot_, fetches_history), authenticator_, context.resend_policy,
+      session_({slot_, generate_nonce(), fetches_history}, authenticator_, context.resend_policy,
                *this) {}
 
 void LinkedSession::publish_status() {

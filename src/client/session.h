@@ -34,10 +34,19 @@ class SessionEnvironment {
   virtual void count_false_acknowledgment(protocol::ReplicaId replica) = 0;
 };
 
+using SessionNonce = std::array<std::byte, protocol::kSessionNonceSize>;
+
+// For callers outside the simulator.
+inline SessionNonce generate_nonce() {
+  SessionNonce nonce;
+  crypto::fill_random(nonce);
+  return nonce;
+}
+
 struct SessionParameters {
   protocol::SessionSlot slot{};
   // Random, and different for each Session that ever uses the slot.
-  std::array<std::byte, protocol::kSessionNonceSize> nonce{};
+  SessionNonce nonce{};
   bool fetches_history = false;
 };
 

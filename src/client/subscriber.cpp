@@ -25,6 +25,7 @@ constexpr Duration kSilenceTimeout = std::chrono::seconds(1);
 constexpr Duration kMinRestartInterval = std::chrono::milliseconds(10);
 constexpr Duration kConnectPollInterval = std::chrono::milliseconds(2);
 constexpr std::size_t kMaxReadsPerPoll = 64;
+constexpr std::size_t kBytesPerPoll = 64 * 1024;
 constexpr std::size_t kMaxReasonLength = 512;
 
 // With small batches, tags and headers make the ring bytes up to 2.5 times the record bytes. The
@@ -63,7 +64,7 @@ class Subscriber::Implementation {
                  config::load_credentials(config_, {link::Role::kSubscriber, options.subscriber_id}),
                  static_cast<protocol::ReplicaId>(options.replica), false, poller_),
         stream_(options.from_index, get_window_bytes()) {
-    entries_.resize(receive_buffer_.size() / protocol::kOrderHeaderSize);
+    entries_.resize(messages_.size() / protocol::kOrderHeaderSize);
   }
 
   std::span<const Entry> poll_entries(MonotonicTime now) {
@@ -110,16 +111,17 @@ class Subscriber::Implementation {
   [[nodiscard]] std::uint64_t get_cluster_generation() const { return config_.generation; }
 
  private:
-  // Copies messages into successive parts of the buffer. Returns whether more may be waiting.
+  // Returns whether more may be waiting.
   bool read_messages(link::Link& link, MonotonicTime now) {
-    MutableByteSpan free_space = receive_buffer_;
-    for (std::size_t count = 0;
-         count < kMaxReadsPerPoll && free_space.size() >= link::kMaxRecordBytes; ++count) {
-      const std::optional<ByteSpan> record = link.receive(free_space);
+    std::size_t byte_count = 0;
+    for (std::size_t count = 0; count < kMaxReadsPerPoll && byte_count < kBytesPerPoll; ++count) {
+      const std::optional<ByteSpan> record = link.receive(read_buffer_);
       if (!record) return false;
-      free_space = free_space.subspan(record->data() + record->size() - free_space.data());
+      const ByteSpan copy(messages_.data() + byte_count, record->size());
+      std::ranges::copy(*record, messages_.data() + byte_count);
+      byte_count += copy.size();
       if (!protocol::dispatch_message<protocol::SubscriberResponse>(
-              *record, [&](const auto& message) { handle_message(message, now); })) {
+              copy, [&](const auto& message) { handle_message(message, now); })) {
         channel_.count_malformed_message();
       }
     }
@@ -167,7 +169,9 @@ class Subscriber::Implementation {
   MonotonicTime restart_time_{};
   bool has_unread_input_ = false;
   std::string error_;
-  ByteVector receive_buffer_ = ByteVector(link::kMaxRecordBytes * 3 / 2);
+  ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
+  // The messages of one poll, which entries_ points into.
+  ByteVector messages_ = ByteVector(kBytesPerPoll + link::kMaxRecordBytes);
   ByteVector send_buffer_;
   std::vector<Entry> entries_;
 };

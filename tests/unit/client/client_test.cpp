@@ -1,0 +1,174 @@
+#include "slotlog/client.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "config/layout.h"
+#include "unit/client/mock_cluster.h"
+
+namespace slotlog::client {
+namespace {
+
+using namespace std::chrono_literals;
+using config::Transport;
+using protocol::ReplicaId;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+const ByteVector kPayload(100, std::byte{1});
+
+class ClientTest : public testing::TestWithParam<Transport> {
+ protected:
+  void run_step() {
+    cluster_.poll_cluster();
+    client_.wait(100us);
+    outcomes_.insert(outcomes_.end(), client_.get_outcomes().begin(), client_.get_outcomes().end());
+  }
+
+  void wait_until(const std::function<bool()>& condition) {
+    if (!run_until(condition, [&] { run_step(); })) throw std::runtime_error("timeout");
+  }
+
+  void wait_for_status(SessionHandle session, SessionStatus status) {
+    wait_until([&] { return client_.get_status(session) == status; });
+  }
+
+  SessionHandle open_session(std::uint32_t firm) {
+    const SessionHandle session = client_.open_session({.firm = firm});
+    wait_for_status(session, SessionStatus::kOpen);
+    return session;
+  }
+
+  void submit_order(SessionHandle session, std::uint64_t user_data = 0) {
+    wait_until(
+        [&] { return client_.submit(session, kPayload, user_data) == SubmitStatus::kAccepted; });
+  }
+
+  void commit_order(SessionHandle session) {
+    submit_order(session);
+    wait_until([&] { return client_.get_outstanding_count(session) == 0; });
+    EXPECT_TRUE(outcomes_.back().is_committed);
+  }
+
+  MockCluster cluster_{GetParam()};
+  Client client_{{.cluster_directory = cluster_.get_config().directory}};
+  std::vector<Outcome> outcomes_;
+};
+
+TEST_P(ClientTest, CommitsTheOrdersOfManyFirms) {
+  constexpr std::size_t kOrderCount = 3000;
+  for (std::uint32_t firm = 0; firm < MockCluster::kFirmCount; ++firm) {
+    client_.open_session({.firm = firm});
+  }
+  for (std::uint32_t number = 0; number < kOrderCount; ++number) {
+    submit_order(SessionHandle{number % MockCluster::kFirmCount}, number);
+  }
+  wait_until([&] { return outcomes_.size() == kOrderCount; });
+  for (const Outcome& outcome : outcomes_) {
+    const auto& entry = cluster_.get_replicas().get_log().at(outcome.index - 1);
+    EXPECT_EQ(get_value(get_firm(entry.session)), outcome.user_data % MockCluster::kFirmCount);
+    EXPECT_EQ(entry.sequence, 1 + outcome.user_data / MockCluster::kFirmCount);
+  }
+  EXPECT_EQ(cluster_.list_links(ReplicaId{0}).size(),
+            GetParam() == Transport::kNetwork ? 1 : MockCluster::kFirmCount);
+}
+
+TEST_P(ClientTest, UsesAConnectionPerSessionOnRequest) {
+  client_ = Client(
+      {.cluster_directory = cluster_.get_config().directory, .uses_connection_per_session = true});
+  commit_order(open_session(0));
+  commit_order(open_session(1));
+  EXPECT_EQ(cluster_.list_links(ReplicaId{0}).size(), 2U);
+}
+
+TEST_P(ClientTest, ReconnectsAndResends) {
+  const SessionHandle session = open_session(0);
+  submit_order(session);
+  for (const ReplicaId replica : protocol::kReplicaIds) cluster_.close_links(replica);
+  commit_order(session);
+  EXPECT_EQ(cluster_.get_replicas().get_log().size(), 3U);
+}
+
+TEST_P(ClientTest, RefusesWithTwoSilentReplicasAndResolvesAfterwards) {
+  const SessionHandle session = open_session(0);
+  cluster_.is_silent[ReplicaId{0}] = true;
+  commit_order(session);
+  submit_order(session);
+  cluster_.is_silent[ReplicaId{1}] = true;
+  wait_until([&] { return !client_.is_available(); });
+  EXPECT_EQ(client_.submit(session, kPayload), SubmitStatus::kUnavailable);
+  EXPECT_THAT(client_.explain_refusal(session), HasSubstr("replica-1: no live view"));
+  EXPECT_EQ(client_.get_outstanding_count(session), 1U);
+  cluster_.is_silent = {};
+  commit_order(session);
+  EXPECT_EQ(outcomes_.size(), 3U);
+}
+
+TEST_P(ClientTest, ReadsABoundedShareOfAFloodAndCountsIt) {
+  constexpr std::size_t kFloodCount = 200'000;
+  const SessionHandle session = open_session(0);
+  const MonotonicTime start = std::chrono::steady_clock::now();
+  for (std::size_t count = 0; count < kFloodCount; ++count) {
+    link::Link& link = *cluster_.list_links(ReplicaId{2}).at(0);
+    link.send(ByteVector(8, std::byte{0xFF}));
+    if (count % 50 != 0) continue;
+    link.flush();
+    client_.poll();
+  }
+  commit_order(session);
+  const ClientStatistics statistics = client_.get_statistics();
+  const std::uint64_t elapsed_ms = (std::chrono::steady_clock::now() - start) / 1ms;
+  EXPECT_GT(statistics.replicas[2].refused_records.malformed, 0U);
+  EXPECT_LT(statistics.replicas[2].refused_records.malformed, kFloodCount / 2 + 100 * elapsed_ms);
+  EXPECT_EQ(statistics.replicas[0].refused_records.malformed, 0U);
+}
+
+TEST_P(ClientTest, ReportsAChangedClusterGeneration) {
+  const SessionHandle session = open_session(0);
+  submit_order(session);
+  cluster_.set_generation(2);
+  wait_for_status(session, SessionStatus::kRejected);
+  EXPECT_FALSE(outcomes_.at(0).is_committed);
+  EXPECT_EQ(client_.submit(session, kPayload), SubmitStatus::kSessionEnded);
+  EXPECT_THAT(client_.explain_refusal(session), HasSubstr("slotlog recover"));
+}
+
+TEST_P(ClientTest, ChoosesFreeSessionNumbersAndReusesClosedOnes) {
+  for (std::uint32_t number = 0; number < protocol::kSessionsPerFirm; ++number) {
+    EXPECT_EQ(client_.get_identity(open_session(1)), (SessionIdentity{1, number, 1}));
+  }
+  EXPECT_THROW(client_.open_session({.firm = 1}), NoFreeSessionError);
+  client_.close_session(SessionHandle{5});
+  wait_for_status(SessionHandle{5}, SessionStatus::kClosed);
+  EXPECT_EQ(client_.get_identity(open_session(1)), (SessionIdentity{1, 5, 2}));
+}
+
+TEST_P(ClientTest, NamesTheCauseOfBadInput) {
+  const auto expect_error = [&](const SessionOptions& options, const std::string& text) {
+    EXPECT_THAT([&] { client_.open_session(options); }, ThrowsMessage<InputError>(HasSubstr(text)));
+  };
+  const auto get_key_path = [&](std::uint32_t firm) {
+    return config::get_key_path(cluster_.get_config().directory, {link::Role::kFirm, firm});
+  };
+  std::filesystem::rename(get_key_path(2), get_key_path(3));
+  client_.open_session({.firm = 0, .number = 1});
+  expect_error({.firm = 99}, "99");
+  expect_error({.firm = 2}, "firm-2");
+  expect_error({.firm = 3}, "firm-3");
+  expect_error({.firm = 0, .number = 8}, "session number 8");
+  expect_error({.firm = 0, .number = 1}, "already");
+  EXPECT_THROW(std::ignore = client_.submit(SessionHandle{1}, kPayload), InputError);
+}
+
+TEST_P(ClientTest, WakeEndsAWait) {
+  const std::jthread waker([&] { client_.wake(); });
+  client_.wait(Duration::max());
+}
+
+INSTANTIATE_TEST_SUITE_P(Transports, ClientTest,
+                         testing::Values(Transport::kSharedMemory, Transport::kNetwork),
+                         [](const auto& test) { return test.index == 0 ? "shm" : "network"; });
+
+}  // namespace
+}  // namespace slotlog::client

@@ -1,0 +1,69 @@
+#include "faulty_firm.h"
+
+#include "config/key_file.h"
+#include "config/link_setup.h"
+
+namespace slotlog::faulty_client {
+
+using protocol::kReplicaIds;
+using protocol::ReplicaId;
+
+FaultyFirm::FaultyFirm(const config::ClusterConfig& config, protocol::FirmId firm,
+                       ReplicaId omitted_replica)
+    : omitted_replica_(omitted_replica),
+      credentials_(config::load_credentials(config, {link::Role::kFirm, get_value(firm)})),
+      keyring_(config::make_keyring(config, credentials_.secret_key)),
+      authenticator_(config.get_cluster_id(), keyring_),
+      policy_(config.settings.client_resend_timeout, 1),
+      session_({.slot = make_session_slot(firm, 0), .nonce = client::generate_nonce()},
+               authenticator_, policy_, *this) {
+  for (const ReplicaId replica : kReplicaIds) {
+    channels_.emplace_back(config, credentials_, replica, false, poller_);
+  }
+}
+
+void FaultyFirm::poll_links(bool is_idle) {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  poller_.poll_network();
+  for (const ReplicaId replica : kReplicaIds) poll_link(replica, now);
+  session_.handle_timers(now);
+  for (const ReplicaId replica : kReplicaIds) {
+    if (link::Link* link = get_link(replica)) link->flush();
+  }
+  idle_strategy_.finish_pass(is_idle ? 0 : 1, now + std::chrono::milliseconds(1));
+}
+
+void FaultyFirm::poll_link(ReplicaId replica, MonotonicTime now) {
+  client::ReplicaChannel& channel = channels_[get_value(replica)];
+  if (channel.adopt_link()) session_.handle_connect(replica, now);
+  link::Link* link = channel.get_link();
+  if (link == nullptr) return;
+  while (const std::optional<ByteSpan> record = link->receive(read_buffer_)) {
+    std::ignore =
+        protocol::dispatch_message<protocol::ClientResponse>(*record, [&](const auto& response) {
+          if constexpr (!std::is_same_v<decltype(response), const protocol::Liveness&>) {
+            session_.handle_response(replica, response, now);
+          }
+        });
+  }
+  if (link->is_closed()) channel.drop_link();
+}
+
+void FaultyFirm::drop_links() {
+  for (client::ReplicaChannel& channel : channels_) channel.drop_link();
+}
+
+void FaultyFirm::send_request(ReplicaId replica, ByteSpan request) {
+  link::Link* link = get_link(replica);
+  if (link != nullptr && !(is_omitting_ && replica == omitted_replica_)) link->send(request);
+}
+
+void FaultyFirm::send_attach(ReplicaId replica) {
+  send_message(replica, protocol::Attach{get_slot(session_.get_id())});
+}
+
+void FaultyFirm::report_result(const client::OrderResult& result) {
+  committed_count_ += result.index != protocol::LogIndex{};
+}
+
+}  // namespace slotlog::faulty_client

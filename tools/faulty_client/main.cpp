@@ -1,0 +1,78 @@
+// A test-only firm that breaks the client protocol on a local test cluster.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/shutdown_signal.h"
+#include "behaviors.h"
+#include "cli/command.h"
+#include "config/config_file.h"
+
+namespace slotlog::faulty_client {
+namespace {
+
+class FaultyClientCommand final : public cli::Command {
+ public:
+  void add_options(cli::OptionParser& parser) override {
+    std::vector<std::string> names;
+    for (const Behavior& behavior : list_behaviors()) names.emplace_back(behavior.name);
+    parser.add_cluster_directory(directory_);
+    parser.add_option("--firm", firm_, "The firm whose key and session number 0 to use")
+        .set_required();
+    parser.add_option("--behavior", behavior_name_, "What to do once the session is open")
+        .set_choices(names)
+        .set_required();
+    parser.add_option("--omit", omitted_replica_, "The replica that some behaviors send nothing to")
+        .set_range(0, protocol::kReplicaCount - 1);
+    parser.add_option("--duration", duration_seconds_, "Exit after this many seconds")
+        .set_range(0, 3600);
+    parser.set_footer(
+        "Prints `injected` on stderr when it starts to misbehave, `committed` at its first commit,\n"
+        "and the number of its acknowledged orders on stdout when it exits.");
+  }
+
+  cli::ExitCode run() override {
+    install_shutdown_handler();
+    const Behavior& behavior = *std::ranges::find(list_behaviors(), behavior_name_, &Behavior::name);
+    FaultyFirm firm(config::load_cluster_config(directory_), protocol::FirmId{firm_},
+                    static_cast<protocol::ReplicaId>(omitted_replica_));
+    while (is_running() && firm.get_session().get_status() == SessionStatus::kOpening) {
+      firm.poll_links(true);
+    }
+    if (firm.get_session().get_status() != SessionStatus::kOpen) {
+      throw std::runtime_error("the session did not open");
+    }
+    for (std::uint64_t step = 1; is_running(); ++step) {
+      const bool had_no_commit = firm.get_committed_count() == 0;
+      firm.poll_links(!behavior.run_step(firm, step));
+      if (step == 1) fmt::print(stderr, "injected\n");
+      if (had_no_commit && firm.get_committed_count() > 0) fmt::print(stderr, "committed\n");
+    }
+    fmt::print("{}\n", firm.get_committed_count());
+    return cli::ExitCode::kSuccess;
+  }
+
+ private:
+  [[nodiscard]] bool is_running() const {
+    return !is_shutdown_requested() && std::chrono::steady_clock::now() - start_time_ <
+                                           std::chrono::duration<double>(duration_seconds_);
+  }
+
+  std::filesystem::path directory_;
+  std::uint32_t firm_ = 0;
+  std::string behavior_name_;
+  std::uint32_t omitted_replica_ = 0;
+  double duration_seconds_ = 10;
+  MonotonicTime start_time_ = std::chrono::steady_clock::now();
+};
+
+}  // namespace
+}  // namespace slotlog::faulty_client
+
+int main(int argument_count, char** arguments) {
+  slotlog::faulty_client::FaultyClientCommand command;
+  return slotlog::cli::run_program("A test-only firm that breaks the client protocol", command,
+                                   argument_count, arguments);
+}
