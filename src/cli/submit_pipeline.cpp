@@ -31,7 +31,8 @@ std::string_view trim_hex_line(std::string_view line) {
 
 SubmitPipeline::SubmitPipeline(const SubmitOptions& options)
     : options_(options),
-      timeout_(std::chrono::round<Duration>(std::chrono::duration<double>(options.timeout_seconds))),
+      timeout_(
+          std::chrono::round<Duration>(std::chrono::duration<double>(options.timeout_seconds))),
       client_(options.client),
       reader_(STDIN_FILENO, kMaxLineLength),
       wait_start_time_(std::chrono::steady_clock::now()) {}
@@ -97,7 +98,8 @@ bool SubmitPipeline::parse_next_line() {
     error = describe_status(SubmitStatus::kEmptyOrder);
   } else if (!options_.is_hex) {
     payload_ = std::as_bytes(std::span(text));
-  } else if (const auto output = std::span(decoded_payload_).first(size); decode_hex(text, output)) {
+  } else if (const auto output = std::span(decoded_payload_).first(size);
+             decode_hex(text, output)) {
     payload_ = output;
   } else {
     error = "invalid hex: expected an even number of the digits 0-9, a-f and A-F";
@@ -120,9 +122,9 @@ bool SubmitPipeline::submit_payload(MonotonicTime now) {
   } else {
     // An outage refuses the orders that arrive during it, but not one that was waiting before.
     is_payload_queued_ |= status == SubmitStatus::kBackPressure;
-    const bool may_wait = status != SubmitStatus::kSessionEnded &&
-                          (is_payload_queued_ ||
-                           client_.get_status(*session_) == SessionStatus::kOpening);
+    const bool may_wait =
+        status != SubmitStatus::kSessionEnded &&
+        (is_payload_queued_ || client_.get_status(*session_) == SessionStatus::kOpening);
     if (may_wait && now < wait_start_time_ + timeout_) return false;
     report_.add_refused_order(explain_refusal(status));
   }

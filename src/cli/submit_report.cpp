@@ -54,8 +54,8 @@ Duration SubmitReport::print_resolved_orders() {
 
 void SubmitReport::append_line(const Line& line) {
   if (line.status == Status::kCommitted) {
-    fmt::format_to(fmt::appender(text_), FMT_COMPILE("{{\"status\": \"committed\", \"index\": {}}}\n"),
-                   line.index);
+    fmt::format_to(fmt::appender(text_),
+                   FMT_COMPILE("{{\"status\": \"committed\", \"index\": {}}}\n"), line.index);
     return;
   }
   const bool is_refused = line.status == Status::kRefused;

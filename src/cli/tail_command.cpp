@@ -30,12 +30,12 @@ char* extend_text(fmt::memory_buffer& text, std::size_t size) {
 
 void append_json(fmt::memory_buffer& text, const Entry& entry) {
   constexpr std::size_t kMaxFieldsLength = 256;
-  char* end = fmt::format_to(
-      extend_text(text, kMaxFieldsLength + 2 * entry.payload.size()),
-      FMT_COMPILE(R"({{"index": {}, "type": "{}", "timestamp_ns": {}, "firm": {}, )"
-                  R"("session": {}, "generation": {}, "sequence": {})"),
-      entry.index, get_kind_name(entry.kind), entry.timestamp_ns, entry.session.firm,
-      entry.session.number, entry.session.generation, entry.sequence);
+  char* end =
+      fmt::format_to(extend_text(text, kMaxFieldsLength + 2 * entry.payload.size()),
+                     FMT_COMPILE(R"({{"index": {}, "type": "{}", "timestamp_ns": {}, "firm": {}, )"
+                                 R"("session": {}, "generation": {}, "sequence": {})"),
+                     entry.index, get_kind_name(entry.kind), entry.timestamp_ns, entry.session.firm,
+                     entry.session.number, entry.session.generation, entry.sequence);
   if (entry.kind == EntryKind::kOrder) {
     end = fmt::format_to(end, FMT_COMPILE(R"(, "payload_hex": ")"));
     encode_hex(entry.payload, end);

@@ -51,7 +51,8 @@ LinkGroup::LinkGroup(ClientContext& context, const link::Credentials& credential
           {{.channel = {context.config, credentials, ReplicaId{0}, is_shared, context.poller}},
            {.channel = {context.config, credentials, ReplicaId{1}, is_shared, context.poller}},
            {.channel = {context.config, credentials, ReplicaId{2}, is_shared, context.poller}}}} {
-  // Not the sizes that the replicas offer: a faulty one could throttle the client with a small ring.
+  // Not the sizes that the replicas offer: a faulty one could throttle the client with a small
+  // ring.
   const link::RingSizes sizes =
       link::choose_default_ring_sizes({link::Role::kReplica, link::Role::kFirm, is_shared});
   max_outstanding_ring_bytes_ = get_usable_bytes(sizes.to_acceptor_bytes);
@@ -204,8 +205,8 @@ std::size_t LinkGroup::maintain_connection(ReplicaId replica, MonotonicTime now)
   if (now < connection.next_adoption_time || !connection.channel.adopt_link()) return 0;
   connection.attached_count = 0;
   connection.read_credit = max_read_credit_;
-  connection.next_adoption_time = now + kMinAdoptionInterval +
-                                  kAdoptionIntervalPerSession * static_cast<int>(sessions_.size());
+  connection.next_adoption_time =
+      now + kMinAdoptionInterval + kAdoptionIntervalPerSession * static_cast<int>(sessions_.size());
   return 1;
 }
 
@@ -232,7 +233,8 @@ void LinkGroup::detect_rejection() {
   for (const ReplicaId replica : kReplicaIds) {
     const auto failure = get_channel(replica).get_connect_failure();
     if (failure && link::is_permanent(failure->reason)) {
-      reasons.push_back(fmt::format("replica-{}: {}", get_value(replica), describe_failure(*failure)));
+      reasons.push_back(
+          fmt::format("replica-{}: {}", get_value(replica), describe_failure(*failure)));
     }
   }
   if (reasons.size() >= 2) rejection_ = fmt::format("{}", fmt::join(reasons, "; "));

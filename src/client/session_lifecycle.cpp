@@ -74,9 +74,9 @@ void Session::attach_replica(ReplicaId replica) {
 void Session::send_query(ReplicaId replica) {
   // A successor takes the acknowledgments along with the slot. The history replaces them.
   // While opening, any answer may arrive after the open, and must not pass for an empty history.
-  const bool includes_history = phase_ < Phase::kOpen
-                                    ? parameters_.fetches_history
-                                    : outstanding_count_ > 0 && bindings_[replica] == Binding::kLost;
+  const bool includes_history =
+      phase_ < Phase::kOpen ? parameters_.fetches_history
+                            : outstanding_count_ > 0 && bindings_[replica] == Binding::kLost;
   send_message(*environment_, replica, protocol::SessionQuery{parameters_.slot, includes_history});
 }
 

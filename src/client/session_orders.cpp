@@ -105,10 +105,10 @@ void Session::commit_oldest_entry(LogIndex index, MonotonicTime now) {
   // The timer follows each order's own age, so a replica cannot delay every order of a window by
   // one more timeout.
   resend_count_ = 0;
-  resend_deadline_ = digested_count_ == 0
-                         ? MonotonicTime::max()
-                         : std::max(window_.get_pending(0).send_time, last_resend_time_) +
-                               policy_->get_timeout();
+  resend_deadline_ =
+      digested_count_ == 0
+          ? MonotonicTime::max()
+          : std::max(window_.get_pending(0).send_time, last_resend_time_) + policy_->get_timeout();
 
   if (type == EntryType::kSessionOpen) handle_committed_open(now);
   if (type == EntryType::kSessionClose) end_session(Phase::kClosed);

@@ -60,9 +60,10 @@ class Subscriber::Implementation {
       : replica_id_(options.replica),
         config_(load_checked_config(options)),
         idle_strategy_(poller_, {.mode = config_.settings.idle_mode}),
-        channel_(config_,
-                 config::load_credentials(config_, {link::Role::kSubscriber, options.subscriber_id}),
-                 static_cast<protocol::ReplicaId>(options.replica), false, poller_),
+        channel_(
+            config_,
+            config::load_credentials(config_, {link::Role::kSubscriber, options.subscriber_id}),
+            static_cast<protocol::ReplicaId>(options.replica), false, poller_),
         stream_(options.from_index, get_window_bytes()) {
     entries_.resize(messages_.size() / protocol::kOrderHeaderSize);
   }

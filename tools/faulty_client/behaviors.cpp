@@ -27,8 +27,9 @@ Order make_order(FaultyFirm& firm, std::uint64_t sequence, ByteSpan payload) {
 // The result points into `encoded_order`.
 SignedOrders sign_order(FaultyFirm& firm, const Order& order, ByteVector& encoded_order) {
   append_value(encoded_order, order);
+  const Digest digest = compute_order_digest(order);
   return {order.session, order.sequence, 1, encoded_order,
-          firm.get_authenticator().sign_orders(std::array{compute_order_digest(order)})};
+          firm.get_authenticator().sign_orders({&digest, 1})};
 }
 
 void broadcast_signed(FaultyFirm& firm, const Order& order) {

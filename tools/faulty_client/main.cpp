@@ -29,13 +29,15 @@ class FaultyClientCommand final : public cli::Command {
     parser.add_option("--duration", duration_seconds_, "Exit after this many seconds")
         .set_range(0, 3600);
     parser.set_footer(
-        "Prints `injected` on stderr when it starts to misbehave, `committed` at its first commit,\n"
+        "Prints `injected` on stderr when it starts to misbehave, `committed` at its first "
+        "commit,\n"
         "and the number of its acknowledged orders on stdout when it exits.");
   }
 
   cli::ExitCode run() override {
     install_shutdown_handler();
-    const Behavior& behavior = *std::ranges::find(list_behaviors(), behavior_name_, &Behavior::name);
+    const Behavior& behavior =
+        *std::ranges::find(list_behaviors(), behavior_name_, &Behavior::name);
     FaultyFirm firm(config::load_cluster_config(directory_), protocol::FirmId{firm_},
                     static_cast<protocol::ReplicaId>(omitted_replica_));
     while (is_running() && firm.get_session().get_status() == SessionStatus::kOpening) {

@@ -41,6 +41,9 @@ MockCluster::MockCluster(config::Transport transport) {
   for (const ReplicaId replica : kReplicaIds) {
     auto& address = config_.replica_addresses[get_value(replica)];
     address = link::NetworkEndpoint{"127.0.0.1", 0};
+    // The configuration requires these, but nothing dials them.
+    config_.memnode_addresses[get_value(replica)] =
+        link::NetworkEndpoint{"127.0.0.1", static_cast<std::uint16_t>(1 + get_value(replica))};
     start_listener(replica, config_);
     for (const link::Endpoint& endpoint : listeners_[replica]->get_endpoints()) {
       if (const auto* bound = std::get_if<link::NetworkEndpoint>(&endpoint)) address = *bound;
@@ -118,7 +121,8 @@ void MockCluster::poll_link(ReplicaId replica, FakeReplicas::LinkId link_id, boo
 void MockCluster::send_response(ReplicaId replica, FakeReplicas::LinkId link_id,
                                 const protocol::ClientResponse& response) {
   link::Link* link = links_[replica][link_id].get();
-  if (link != nullptr && !is_silent[replica]) send_message<protocol::ClientResponse>(*link, response);
+  if (link != nullptr && !is_silent[replica])
+    send_message<protocol::ClientResponse>(*link, response);
 }
 
 }  // namespace slotlog::client

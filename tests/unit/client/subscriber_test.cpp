@@ -28,7 +28,8 @@ class SubscriberTest : public testing::Test {
       stream_ = {subscribe->stream_id, 0, LogIndex{kEntryCount}, {}};
       next_index_ = get_value(subscribe->from_index);
     }
-    const std::uint64_t limit = std::visit([](const auto& held) { return held.byte_limit; }, request);
+    const std::uint64_t limit =
+        std::visit([](const auto& held) { return held.byte_limit; }, request);
     while (next_index_ <= kEntryCount && stream_.stream_offset < limit) send_batch(link);
   }
 
