@@ -8,6 +8,10 @@
 namespace slotlog::ring {
 namespace {
 
+// How many lines ahead the writer prefetches: as many as the last record had, within these bounds.
+constexpr std::size_t kMinPrefetchDistance = 16;
+constexpr std::size_t kMaxPrefetchDistance = 96;
+
 // Reads a list of spans as one byte sequence.
 class PartCursor {
  public:
@@ -57,21 +61,35 @@ bool RingWriter::write_parts(std::span<const ByteSpan> parts) {
   alignas(kLineSize) std::byte first_chunk[kChunkSize + kLineSize];
   checksum.add_chunk(
       cursor.copy_bytes(first_chunk + kHeaderSize, std::min(size, kChunkSize - kHeaderSize)));
-  pack_body_lines(first_chunk + kLinePayloadSize, 1, std::min(line_count, kChunkLineCount) - 1);
   for (std::size_t line = kChunkLineCount; line < line_count; line += kChunkLineCount) {
     alignas(kLineSize) std::byte chunk[kChunkSize + kLineSize];
     const std::size_t remaining_size = kHeaderSize + size - line * kLinePayloadSize;
     checksum.add_chunk(cursor.copy_bytes(chunk, std::min(remaining_size, kChunkSize)));
     pack_body_lines(chunk, line, std::min(line_count - line, kChunkLineCount));
   }
-  pad_last_slot(line_count);
-
-  // Safety needs no order, but a head line that lands last saves the reader a torn attempt.
+  // The header is staged before the first chunk's ring stores. Staged after them, its load would
+  // wait for their cache misses, and the head line's miss would start only then.
   encode_header({position_, length, checksum.get_value()}, first_chunk);
+  pack_body_lines(first_chunk + kLinePayloadSize, 1, std::min(line_count, kChunkLineCount) - 1);
+  pad_last_slot(line_count);
+  // Safety needs no order, but a head line that lands last saves the reader a torn attempt.
   get_line_codec().pack_lines(first_chunk, 1, layout_.get_lap_bits(position_) | kHeadKind,
                               words_ + layout_.get_word_index(position_));
   position_ += layout_.to_slots(line_count);
+  prefetch_next_lines(line_count);
   return true;
+}
+
+// The reader's cache still shares the lines from the previous lap. Acquiring them ahead of time
+// leaves one miss per write: the head line, which the reader polls and would take back at once.
+void RingWriter::prefetch_next_lines(std::size_t line_count) const {
+  const std::size_t head_line = layout_.get_line_index(position_);
+  const std::size_t line_mask = layout_.get_ring_line_count() - 1;
+  const std::size_t last_line = std::clamp(line_count, kMinPrefetchDistance, kMaxPrefetchDistance);
+  const std::size_t first_line = last_line - std::min(line_count, last_line) + 1;
+  for (std::size_t line = first_line; line <= last_line; ++line) {
+    prefetch_for_write(words_ + ((head_line + line) & line_mask) * kWordsPerLine);
+  }
 }
 
 // `first_line` counts from the record's head line.
