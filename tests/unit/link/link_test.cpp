@@ -1,0 +1,132 @@
+#include <algorithm>
+#include <random>
+
+#include "unit/link/link_fixture.h"
+
+namespace slotlog::link {
+namespace {
+
+using LinkTest = LinkFixture;
+INSTANTIATE_TEST_SUITE_P(Transports, LinkTest, list_test_transports());
+
+TEST_P(LinkTest, AuthenticatesBothEndsWithAFreshChannelBinding) {
+  const LinkPair first = connect_link_pair();
+  const LinkPair second = connect_link_pair();
+  EXPECT_EQ(first.dialer->get_peer(), kTestReplica);
+  EXPECT_EQ(first.acceptor->get_peer(), kTestFirm);
+  EXPECT_EQ(first.dialer->get_channel_binding(), first.acceptor->get_channel_binding());
+  EXPECT_NE(first.dialer->get_channel_binding(), second.dialer->get_channel_binding());
+}
+
+TEST_P(LinkTest, CarriesRecordsOfManySizesOverManyLaps) {
+  const auto [dialer, acceptor] = connect_link_pair();
+  for (std::size_t size = 8; size <= 4096; size += 7) {
+    expect_delivery(*dialer, *acceptor, make_record(size, size));
+    expect_delivery(*acceptor, *dialer, make_record(size + 1, size));
+  }
+  EXPECT_EQ(acceptor->get_refusal_counters().get_counts().lost_slots, 0);
+}
+
+TEST_P(LinkTest, CarriesTheLongestRecordAndRefusesALongerOne) {
+  const auto [dialer, acceptor] = connect_link_pair();
+  const std::size_t max_size = dialer->get_max_send_bytes();
+  EXPECT_GE(max_size, 72 << 10);
+  EXPECT_FALSE(dialer->send(make_record(0, max_size + 1)));
+  for (std::uint64_t sequence = 0; sequence < 5; ++sequence) {
+    expect_delivery(*dialer, *acceptor, make_record(sequence, max_size));
+  }
+}
+
+TEST_P(LinkTest, LosesNothingWithinOneRing) {
+  const auto [dialer, acceptor] = connect_link_pair({Role::kReplica, 1});
+  const std::size_t record_count =
+      dialer->get_send_ring_bytes() / dialer->get_record_footprint(kMaxRecordBytes);
+  for (std::uint64_t sequence = 0; sequence < record_count; ++sequence) {
+    dialer->send(make_record(sequence, kMaxRecordBytes));
+    dialer->flush();
+  }
+  for (std::uint64_t sequence = 0; sequence < record_count; ++sequence) {
+    ASSERT_TRUE(receive_record(*acceptor) == make_record(sequence, kMaxRecordBytes));
+  }
+}
+
+TEST_P(LinkTest, StoppedReaderCountsAnOverrunAndReachesTheNewestRecord) {
+  const auto [dialer, acceptor] = connect_link_pair();
+  std::mt19937 random(1);
+  std::uint64_t sent_count = 0;
+  for (int round = 1; round <= 3; ++round) {
+    std::uint64_t next_sequence = sent_count;
+    // More than the socket buffers hold.
+    for (; sent_count < round * 8'000U; ++sent_count) {
+      dialer->send(make_record(sent_count, 8 + random() % 4000));
+      dialer->flush();
+    }
+    while (next_sequence < sent_count) {
+      const ByteVector record = receive_record(*acceptor);
+      ASSERT_GE(get_sequence(record), next_sequence);
+      ASSERT_TRUE(record == make_record(get_sequence(record), record.size()));
+      next_sequence = get_sequence(record) + 1;
+    }
+  }
+  const ring::RefusalCounts counts = acceptor->get_refusal_counters().get_counts();
+  EXPECT_GT(counts.lost_slots, 0);
+  EXPECT_EQ(counts.malformed, 0);
+}
+
+TEST_P(LinkTest, CountsAForgedSlotAgainstItsSourceAndContinues) {
+  const auto [dialer, acceptor] = connect_link_pair();
+  ring::RefusalCounters counters;
+  acceptor->set_refusal_counters(counters);
+  dialer->get_ring_writer().write_record(make_record(1, 8));
+  dialer->get_send_ring_memory()[24] ^= std::byte{1};
+  dialer->flush_raw_slots(0, 1);
+  expect_delivery(*dialer, *acceptor, make_record(2, 8));
+  EXPECT_EQ(counters.get_counts().malformed, 1);
+}
+
+TEST_P(LinkTest, RecordsSentBeforeACloseRemainReadable) {
+  auto [dialer, acceptor] = connect_link_pair();
+  dialer->send(make_record(1, 100));
+  dialer->flush();
+  dialer.reset();
+  wait_for_close(*acceptor);
+  EXPECT_EQ(receive_record(*acceptor), make_record(1, 100));
+  EXPECT_TRUE(acceptor->send(make_record(2, 100)));
+  acceptor->flush();
+}
+
+TEST_P(LinkTest, ConnectorRedialsAndTheOldLinkCannotReachTheNewRings) {
+  start_listener();
+  Connector connector = make_connector();
+  LinkPair old_pair = take_link_pair(connector);
+  listener.reset();
+  old_pair.acceptor.reset();
+  wait_for_close(*old_pair.dialer);
+  EXPECT_EQ(wait_until([&] { return connector.get_last_failure(); })->reason,
+            FailureReason::kUnreachable);
+
+  start_listener();
+  const auto [dialer, acceptor] = take_link_pair(connector);
+  EXPECT_FALSE(connector.get_last_failure());
+  old_pair.dialer->send(make_record(1, 8));
+  old_pair.dialer->flush();
+  expect_delivery(*dialer, *acceptor, make_record(2, 8));
+}
+
+TEST_P(LinkTest, ManyFirmsAndAPeerAllConnectAtOnce) {
+  constexpr std::size_t kFirmCount = 600;
+  start_listener({.handshake_timeout = kTestTimeout});
+  std::vector<Connector> connectors;
+  for (std::uint32_t index = 0; index < kFirmCount; ++index) {
+    connectors.push_back(
+        make_connector(make_test_credentials({Role::kFirm, index % kUnknownTestId})));
+  }
+  connectors.push_back(make_connector(make_test_credentials({Role::kReplica, 1})));
+  std::vector<LinkPair> pairs;
+  pairs.reserve(connectors.size());
+  for (Connector& connector : connectors) pairs.push_back(take_link_pair(connector));
+  EXPECT_EQ(listener->get_failed_handshake_count(), 0);
+}
+
+}  // namespace
+}  // namespace slotlog::link
