@@ -1,0 +1,96 @@
+#include "base/file_io.h"
+
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include "base/errors.h"
+#include "base/whole_file.h"
+
+namespace slotlog {
+namespace {
+
+std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
+  return path.has_parent_path() ? path.parent_path() : ".";
+}
+
+}  // namespace
+
+File::File(std::filesystem::path path, int flags, mode_t mode)
+    : path_(std::move(path)),
+      descriptor_(::open(path_.c_str(), (flags & ~O_DIRECT) | O_CLOEXEC, mode)) {
+  if (!descriptor_.is_open()) throw_error("open");
+  is_direct_ = (flags & O_DIRECT) != 0 && ::fcntl(descriptor_.get(), F_SETFL, flags) == 0;
+}
+
+std::optional<File> File::open_existing(const std::filesystem::path& path, int flags) {
+  try {
+    return File(path, flags);
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::no_such_file_or_directory) return std::nullopt;
+    throw;
+  }
+}
+
+std::uint64_t File::get_size() const {
+  struct stat status {};
+  if (::fstat(descriptor_.get(), &status) != 0) throw_error("fstat");
+  return status.st_size;
+}
+
+ByteSpan File::read_at(std::uint64_t offset, MutableByteSpan output) const {
+  std::size_t size = 0;
+  while (size < output.size()) {
+    const ssize_t count = ::pread(descriptor_.get(), output.data() + size, output.size() - size,
+                                  static_cast<off_t>(offset + size));
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0) throw_error("pread");
+    size += count;
+    // A direct read that ends unaligned reached the end of the file, and cannot be continued.
+    if (count == 0 || (is_direct_ && size % kDirectIoAlignment != 0)) break;
+  }
+  return output.first(size);
+}
+
+void File::write_at(std::uint64_t offset, ByteSpan bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t count =
+        ::pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0) throw_error("pwrite");
+    offset += count;
+    bytes = bytes.subspan(count);
+  }
+}
+
+void File::set_size(std::uint64_t size) const {
+  if (::ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0) throw_error("ftruncate");
+}
+
+void File::sync_data() const {
+  if (::fdatasync(descriptor_.get()) != 0) throw_error("fdatasync");
+}
+
+bool File::try_lock() const {
+  if (::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return true;
+  if (errno != EWOULDBLOCK) throw_error("flock");
+  return false;
+}
+
+void File::throw_error(const char* operation) const {
+  throw_system_error(fmt::format("{} of {}", operation, path_.string()));
+}
+
+void create_directories_durably(const std::filesystem::path& directory) {
+  if (std::filesystem::is_directory(directory)) return;
+  const std::filesystem::path parent = get_parent_directory(directory);
+  create_directories_durably(parent);
+  std::filesystem::create_directory(directory);
+  sync_path(parent);
+}
+
+void remove_file_durably(const std::filesystem::path& path) {
+  if (std::filesystem::remove(path)) sync_path(get_parent_directory(path));
+}
+
+}  // namespace slotlog

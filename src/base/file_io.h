@@ -1,0 +1,50 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/file_descriptor.h"
+
+// File operations that complete or throw std::system_error naming the path.
+namespace slotlog {
+
+// The alignment of addresses, offsets and sizes in transfers of a file opened with O_DIRECT.
+inline constexpr std::size_t kDirectIoAlignment = 4096;
+
+class File {
+ public:
+  // `flags` are those of open(2). O_DIRECT is dropped on a file system that lacks it.
+  File(std::filesystem::path path, int flags, mode_t mode = 0600);
+  // Returns nothing if `path` does not exist.
+  static std::optional<File> open_existing(const std::filesystem::path& path, int flags);
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] std::uint64_t get_size() const;
+
+  // Returns the bytes read, which are fewer than `output` holds only at the end of the file.
+  [[nodiscard]] ByteSpan read_at(std::uint64_t offset, MutableByteSpan output) const;
+  void write_at(std::uint64_t offset, ByteSpan bytes) const;
+  void set_size(std::uint64_t size) const;
+  void sync_data() const;
+  // An exclusive flock, held until the file is closed and unmapped. False if it is taken.
+  [[nodiscard]] bool try_lock() const;
+
+ private:
+  [[noreturn]] void throw_error(const char* operation) const;
+
+  std::filesystem::path path_;
+  FileDescriptor descriptor_;
+  bool is_direct_ = false;
+};
+
+// These are durable when they return.
+void create_directories_durably(const std::filesystem::path& directory);
+// Does nothing if `path` does not exist.
+void remove_file_durably(const std::filesystem::path& path);
+
+}  // namespace slotlog

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/codec.h"
+
+// An envelope is a checksum, a type, a format version and a body. Every stored structure other than
+// batch records and the shared-memory buffer is one.
+namespace slotlog::storage {
+
+inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::size_t kEnvelopeHeaderSize = 16;
+
+// Four ASCII characters on disk.
+enum class EnvelopeType : std::uint32_t {
+  kDiskState = 0x5453'4C53,       // SLST
+  kShutdownRecord = 0x4453'4C53,  // SLSD
+  kBlockHeader = 0x4B42'4C53,     // SLBK
+  kTable = 0x4254'4C53,           // SLTB
+  kCheckpoint = 0x5043'4C53,      // SLCP
+  kBufferRoot = 0x5452'4C53,      // SLRT
+  kBufferView = 0x5756'4C53,      // SLVW
+};
+
+// Writes the header of `envelope`, whose body is in place.
+void write_envelope_header(EnvelopeType type, MutableByteSpan envelope);
+
+// Returns nothing if `envelope` is damaged. Throws InputError if it is undamaged and of another
+// format version, which must not be mistaken for damage and overwritten.
+std::optional<ByteSpan> get_envelope_body(EnvelopeType type, ByteSpan envelope);
+
+template <class Body>
+constexpr std::size_t get_envelope_size(const Body& body) {
+  return kEnvelopeHeaderSize + protocol::get_encoded_size(body);
+}
+
+// Writes get_envelope_size(body) bytes at the start of `output`.
+template <class Body>
+void write_envelope(EnvelopeType type, const Body& body, MutableByteSpan output) {
+  protocol::write_value(output.data() + kEnvelopeHeaderSize, body);
+  write_envelope_header(type, output.first(get_envelope_size(body)));
+}
+
+template <class Body>
+ByteVector encode_envelope(EnvelopeType type, const Body& body) {
+  ByteVector envelope(get_envelope_size(body));
+  write_envelope(type, body, envelope);
+  return envelope;
+}
+
+// ByteSpan fields of the result point into `envelope`.
+template <class Body>
+std::optional<Body> decode_envelope(EnvelopeType type, ByteSpan envelope) {
+  const auto body = get_envelope_body(type, envelope);
+  return body ? protocol::decode_value<Body>(*body) : std::nullopt;
+}
+
+// Decodes the envelope at the start of `input`. `Body` has a fixed size.
+template <class Body>
+std::optional<Body> decode_leading_envelope(EnvelopeType type, ByteSpan input) {
+  const std::size_t size = get_envelope_size(Body{});
+  return input.size() < size ? std::nullopt : decode_envelope<Body>(type, input.first(size));
+}
+
+}  // namespace slotlog::storage

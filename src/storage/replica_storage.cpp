@@ -1,0 +1,163 @@
+#include "storage/replica_storage.h"
+
+#include <fmt/format.h>
+
+#include "base/errors.h"
+#include "storage/checkpoint_files.h"
+#include "storage/committed_log_reader.h"
+#include "storage/generation.h"
+#include "storage/replica_lock.h"
+#include "storage/replica_store.h"
+#include "storage/segment_repairer.h"
+#include "storage/startup.h"
+
+namespace slotlog::storage {
+namespace {
+
+// Bounds both the log that only the buffer holds and the padding that small flushes write.
+constexpr Duration kFlushInterval = std::chrono::milliseconds(5);
+constexpr Duration kDiskRetryInterval = std::chrono::milliseconds(100);
+
+File claim_data_directory(const Options& options) {
+  if (options.buffer_bytes < kMinBufferBytes) {
+    throw InputError(fmt::format("write_ahead_buffer_bytes is {}, below the minimum of {}",
+                                 options.buffer_bytes, kMinBufferBytes));
+  }
+  File lock = acquire_replica_lock(options);
+  fence_other_generations(options);
+  return lock;
+}
+
+Inspection open_replica_files(const Options& options, SegmentCatalog& catalog) {
+  Inspection inspection = inspect_replica(options, catalog);
+  prepare_replica_files(options, inspection);
+  catalog.set_durable_point({inspection.durable_tip, inspection.pending_begin});
+  return inspection;
+}
+
+}  // namespace
+
+class ReplicaStorage::Components {
+ public:
+  explicit Components(Options storage_options)
+      : options(std::move(storage_options)),
+        lock(claim_data_directory(options)),
+        catalog(options.data_directory),
+        files(open_replica_files(options, catalog)),
+        writer(options, files.buffer->get_memory(), cursors, catalog, files.segment_end),
+        store(options, files.disk_state.value(), *files.buffer, cursors, files.table.get_tip()),
+        checkpoints(options),
+        repairer(options, catalog, writer, create_reader()) {
+    if (files.shutdown_record) restore_uncommitted_batches(*files.shutdown_record, store);
+    if (files.damage.empty()) return;
+    for (const auto handle : store.list_uncommitted_batches()) store.discard_batch(handle);
+  }
+
+  std::unique_ptr<LogReader> create_reader() {
+    return std::make_unique<CommittedLogReader>(files.buffer->get_memory(), cursors, catalog);
+  }
+
+  // Returns whether there is a backlog.
+  bool write_to_disk() {
+    const bool has_backlog = writer.write_batches();
+    store.remove_recovering_mark();
+    checkpoints.write_queued(cursors.durable_batch_number.load(std::memory_order_relaxed));
+    return has_backlog;
+  }
+
+  void set_disk_error(const std::string& error) {
+    {
+      const std::scoped_lock guard(disk_error_mutex);
+      if (std::exchange(disk_error, error) == error) return;
+    }
+    options.report_event(error.empty() ? "the disk accepts writes again"
+                                       : "writing to the disk failed and will be retried: " + error);
+  }
+
+  BufferCursors cursors;
+  Options options;
+  File lock;
+  SegmentCatalog catalog;
+  Inspection files;
+  SegmentWriter writer;
+  ReplicaStore store;
+  CheckpointWriter checkpoints;
+  SegmentRepairer repairer;
+  std::mutex disk_error_mutex;
+  std::string disk_error;
+};
+
+ReplicaStorage::ReplicaStorage(Options options)
+    : components_(std::make_unique<Components>(std::move(options))) {}
+
+ReplicaStorage::~ReplicaStorage() = default;
+
+protocol::StoredState ReplicaStorage::take_stored_state() {
+  Inspection& files = components_->files;
+  const BufferHeader& header = files.buffer->get_memory().get_header();
+  return {.damage = files.damage,
+          .disk_epoch = files.disk_state.value().epoch,
+          .buffer_epoch = header.epochs.get_value().current,
+          .view_record = header.view_record.get_value(),
+          .vote_record = header.vote_record.get_value(),
+          .table = std::move(files.table),
+          .uncommitted_batches = components_->store.list_uncommitted_batches()};
+}
+
+protocol::StoredCheckpoints ReplicaStorage::take_stored_checkpoints() {
+  CheckpointJournal journal = load_checkpoint_journal(components_->options);
+  return {std::move(components_->files.checkpoint_table), std::move(journal.checkpoints),
+          std::move(journal.certificates)};
+}
+
+protocol::Store& ReplicaStorage::get_store() { return components_->store; }
+
+void ReplicaStorage::sync_buffer() { components_->store.sync_buffer(); }
+
+Duration ReplicaStorage::poll_writer() {
+  try {
+    const bool has_backlog = components_->write_to_disk();
+    components_->set_disk_error({});
+    return has_backlog ? Duration::zero() : kFlushInterval;
+  } catch (const std::system_error& error) {
+    components_->set_disk_error(error.what());
+    return kDiskRetryInterval;
+  }
+}
+
+void ReplicaStorage::poll_repair(MonotonicTime now, const Send& send) {
+  components_->repairer.poll_repair(now, send);
+}
+
+bool ReplicaStorage::handle_repair_message(protocol::ReplicaId source, ByteSpan message,
+                                           const Send& send) {
+  return components_->repairer.handle_message(source, message, send);
+}
+
+std::unique_ptr<LogReader> ReplicaStorage::create_reader() const {
+  return components_->create_reader();
+}
+
+protocol::CheckpointStore& ReplicaStorage::get_checkpoint_store() {
+  return components_->checkpoints;
+}
+
+StorageStatus ReplicaStorage::get_status() const {
+  const protocol::LogIndex durable_index{
+      get_value(components_->catalog.get_durable_point().tip.next_index) - 1};
+  const std::scoped_lock guard(components_->disk_error_mutex);
+  return {.committed_index = std::max(durable_index, components_->cursors.committed_index.load()),
+          .durable_index = durable_index,
+          .disk_error = components_->disk_error,
+          .damaged_segment_count = components_->catalog.list_damaged_segments().size(),
+          .repaired_segment_count = components_->repairer.get_repaired_count()};
+}
+
+void ReplicaStorage::shut_down() {
+  sync_buffer();
+  while (components_->write_to_disk()) {
+  }
+  components_->store.retire_buffer(components_->cursors.durable_batch_number);
+}
+
+}  // namespace slotlog::storage

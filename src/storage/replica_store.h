@@ -1,0 +1,52 @@
+#pragma once
+
+#include <mutex>
+
+#include "storage/buffer_file.h"
+#include "storage/state_files.h"
+#include "storage/write_ahead_buffer.h"
+
+namespace slotlog::storage {
+
+// The core's Store: the write-ahead buffer, and the files that must change in step with it.
+class ReplicaStore final : public protocol::Store {
+ public:
+  // `disk_state` is what the disk holds. The references must outlive this object.
+  ReplicaStore(const Options& options, const DiskState& disk_state, BufferFile& file,
+               BufferCursors& cursors, const protocol::LogTip& committed);
+
+  void begin_epoch(protocol::Epoch epoch, bool is_recovering) override;
+  void confirm_epoch(protocol::Epoch epoch) override;
+  void finish_recovery() override;
+  void save_view_record(const protocol::ViewRecord& record) override;
+  void save_vote_record(const protocol::VoteRecord& record) override;
+  std::optional<protocol::BatchSpace> reserve_batch(std::size_t record_size,
+                                                    std::size_t order_count) override;
+  protocol::BatchHandle publish_batch() override;
+  [[nodiscard]] protocol::DigestedBatch get_batch(protocol::BatchHandle handle) const override;
+  void commit_batch(protocol::BatchHandle handle) override;
+  void discard_batch(protocol::BatchHandle handle) override;
+  [[nodiscard]] bool has_headroom() const override;
+
+  [[nodiscard]] std::vector<protocol::BatchHandle> list_uncommitted_batches() const;
+  // See ReplicaStorage::sync_buffer().
+  void sync_buffer();
+  // Completes finish_recovery() on the disk, if it is pending. Any thread.
+  void remove_recovering_mark();
+  // Replaces the buffer by a shutdown record. The segments hold every committed batch.
+  void retire_buffer(std::uint64_t committed_batch_number);
+
+ private:
+  [[nodiscard]] bool is_buffer_active() const { return header_->magic == kBufferMagic; }
+
+  WriteAheadBuffer buffer_;
+  BufferHeader* header_;
+  const Options* options_;
+
+  // Shared with the writer thread.
+  alignas(2 * kCacheLineSize) std::atomic<bool> is_mark_obsolete_ = false;
+  std::mutex disk_state_mutex_;
+  DiskState disk_state_;
+};
+
+}  // namespace slotlog::storage

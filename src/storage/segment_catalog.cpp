@@ -1,0 +1,76 @@
+#include "storage/segment_catalog.h"
+
+#include <algorithm>
+
+namespace slotlog::storage {
+
+SegmentCatalog::SegmentCatalog(const std::filesystem::path& data_directory)
+    : data_directory_(data_directory), segments_(list_segments(data_directory)) {
+  add_segment(SegmentId{});
+}
+
+std::filesystem::path SegmentCatalog::get_path(SegmentId id) const {
+  return get_segment_path(data_directory_, id);
+}
+
+SegmentId SegmentCatalog::find_segment(LogTarget target) const {
+  const std::scoped_lock lock(mutex_);
+  return *std::prev(std::partition_point(segments_.begin() + 1, segments_.end(), [&](SegmentId id) {
+    return !target.is_within({{id.first_batch_number - 1}, id.first_index});
+  }));
+}
+
+std::optional<SegmentId> SegmentCatalog::find_previous_segment(SegmentId id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = std::lower_bound(segments_.begin(), segments_.end(), id);
+  return found == segments_.begin() ? std::nullopt : std::optional(*std::prev(found));
+}
+
+std::optional<SegmentId> SegmentCatalog::find_next_segment(SegmentId id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = std::upper_bound(segments_.begin(), segments_.end(), id);
+  return found == segments_.end() ? std::nullopt : std::optional(*found);
+}
+
+void SegmentCatalog::add_segment(SegmentId id) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = std::lower_bound(segments_.begin(), segments_.end(), id);
+  if (found == segments_.end() || *found != id) segments_.insert(found, id);
+  damaged_segments_.erase(id);
+}
+
+void SegmentCatalog::remove_segment(SegmentId id) {
+  const std::scoped_lock lock(mutex_);
+  if (id != SegmentId{}) std::erase(segments_, id);
+  damaged_segments_.erase(id);
+}
+
+DurablePoint SegmentCatalog::get_durable_point() const {
+  const std::scoped_lock lock(mutex_);
+  return durable_point_;
+}
+
+void SegmentCatalog::set_durable_point(const DurablePoint& point) {
+  const std::scoped_lock lock(mutex_);
+  durable_point_ = point;
+}
+
+void SegmentCatalog::mark_damaged(SegmentId id) {
+  const std::scoped_lock lock(mutex_);
+  if (std::binary_search(segments_.begin(), segments_.end(), id)) damaged_segments_.insert(id);
+}
+
+std::vector<SegmentId> SegmentCatalog::list_damaged_segments() const {
+  const std::scoped_lock lock(mutex_);
+  return {damaged_segments_.begin(), damaged_segments_.end()};
+}
+
+void remove_segments_after(SegmentCatalog& catalog, SegmentId last, SegmentId end) {
+  for (auto id = catalog.find_next_segment(last); id && *id < end;
+       id = catalog.find_next_segment(last)) {
+    remove_file_durably(catalog.get_path(*id));
+    catalog.remove_segment(*id);
+  }
+}
+
+}  // namespace slotlog::storage

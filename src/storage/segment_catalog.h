@@ -1,0 +1,53 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "storage/segment_format.h"
+
+namespace slotlog::storage {
+
+// The end of the synced segments, and the offset in the write-ahead buffer where the log continues.
+struct DurablePoint {
+  protocol::LogTip tip;
+  std::uint64_t buffer_offset = 0;
+};
+
+// What the writer, the readers and the repairer know about the segment files. Thread-safe. No method
+// does I/O, and the ordering thread makes none.
+class SegmentCatalog {
+ public:
+  explicit SegmentCatalog(const std::filesystem::path& data_directory);
+
+  [[nodiscard]] std::filesystem::path get_path(SegmentId id) const;
+
+  // The segment that should hold `target`. The first segment of the log is listed even if its file
+  // is missing.
+  [[nodiscard]] SegmentId find_segment(LogTarget target) const;
+  [[nodiscard]] std::optional<SegmentId> find_previous_segment(SegmentId id) const;
+  [[nodiscard]] std::optional<SegmentId> find_next_segment(SegmentId id) const;
+
+  // These record that a file was created or replaced, or removed. Both clear its damage.
+  void add_segment(SegmentId id);
+  void remove_segment(SegmentId id);
+
+  [[nodiscard]] DurablePoint get_durable_point() const;
+  void set_durable_point(const DurablePoint& point);
+
+  void mark_damaged(SegmentId id);
+  [[nodiscard]] std::vector<SegmentId> list_damaged_segments() const;
+
+ private:
+  std::filesystem::path data_directory_;
+  mutable std::mutex mutex_;
+  // Sorted, and never empty.
+  std::vector<SegmentId> segments_;
+  std::set<SegmentId> damaged_segments_;
+  DurablePoint durable_point_;
+};
+
+// Durably removes the files of the segments after `last` and before `end`.
+void remove_segments_after(SegmentCatalog& catalog, SegmentId last,
+                           SegmentId end = {.first_batch_number = UINT64_MAX});
+
+}  // namespace slotlog::storage

@@ -1,0 +1,71 @@
+#include "storage/startup.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "storage/checkpoint_files.h"
+#include "storage/order_digests.h"
+
+namespace slotlog::storage {
+namespace {
+
+void mark_recovering(const Options& options, Inspection& inspection) {
+  DiskState state = inspection.disk_state.value_or(DiskState{options.owner});
+  if (!std::exchange(state.is_recovering, true)) write_disk_state(options.data_directory, state);
+  inspection.disk_state = state;
+  inspection.shutdown_record.reset();
+}
+
+void create_buffer(const Options& options, Inspection& inspection) {
+  inspection.buffer = BufferFile::create_empty(options);
+  BufferHeader& header = inspection.buffer->get_memory().get_header();
+  header.tail.set_value({0, inspection.durable_tip.position.batch_number});
+  if (const auto& record = inspection.shutdown_record) {
+    header.epochs.set_value({.current = record->epoch, .confirmed = record->epoch});
+    header.view_record.set_value(record->view_record);
+    header.vote_record.set_value(record->vote_record);
+  }
+}
+
+// Keeps only the committed entries that continue the segments.
+void clear_protocol_state(const Inspection& inspection) {
+  BufferHeader& header = inspection.buffer->get_memory().get_header();
+  BufferEpochs epochs = header.epochs.get_value();
+  epochs.is_recovering = 1;
+  header.epochs.set_value(epochs);
+  header.view_record.set_value({});
+  header.vote_record.set_value({});
+  header.tail.set_value({inspection.pending_begin, inspection.durable_tip.position.batch_number});
+  header.head = inspection.pending_end;
+}
+
+}  // namespace
+
+void prepare_replica_files(const Options& options, Inspection& inspection) {
+  const bool is_damaged = !inspection.damage.empty();
+  if (is_damaged) mark_recovering(options, inspection);
+  if (!inspection.buffer) create_buffer(options, inspection);
+  if (is_damaged) clear_protocol_state(inspection);
+  prune_checkpoints(options, UINT64_MAX);
+}
+
+void restore_uncommitted_batches(const ShutdownRecord& record, protocol::Store& store) {
+  std::vector<protocol::Digest> digests;
+  for (const ByteVector& bytes : record.uncommitted_batches) {
+    ByteSpan input = bytes;
+    const auto batch = protocol::read_batch_record(input);
+    if (!batch || !compute_order_digests(*batch, digests)) {
+      throw std::runtime_error("the shutdown record holds a malformed batch");
+    }
+    const auto space = store.reserve_batch(bytes.size(), digests.size());
+    if (!space) {
+      throw InputError(
+          "the uncommitted batches of the shutdown record exceed write_ahead_buffer_bytes");
+    }
+    std::ranges::copy(bytes, space->record.begin());
+    std::ranges::copy(digests, space->order_digests.begin());
+    store.publish_batch();
+  }
+}
+
+}  // namespace slotlog::storage

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "storage/inspection.h"
+
+namespace slotlog::storage {
+
+// Turns what inspect_replica() found into files that a replica can continue. It durably marks a
+// damaged replica as recovering before it changes anything else. Afterwards `inspection` has a disk
+// state, and a buffer whose entries are all valid.
+void prepare_replica_files(const Options& options, Inspection& inspection);
+
+// Publishes the batches of a shutdown record in `store`.
+void restore_uncommitted_batches(const ShutdownRecord& record, protocol::Store& store);
+
+}  // namespace slotlog::storage
