@@ -17,7 +17,7 @@ DEPENDENCIES = {
     "protocol": ["crypto"],
     "consensus": ["protocol"],
     "storage": ["protocol"],
-    "config": ["link", "protocol"],
+    "config": ["link", "storage"],
     "memnode": ["config"],
     "client": ["config"],
     "replica": ["config", "consensus", "storage"],

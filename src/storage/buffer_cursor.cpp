@@ -44,7 +44,8 @@ void BufferCursor::move_to(const DurablePoint& point) {
 
 std::optional<protocol::DigestedBatch> BufferCursor::peek_batch() {
   while (!is_overrun_) {
-    const bool is_copied = !remaining_.empty() && Entry(remaining_.data()).get_size() <= remaining_.size();
+    const bool is_copied =
+        !remaining_.empty() && Entry(remaining_.data()).get_size() <= remaining_.size();
     if (!is_copied && !copy_entries()) break;
     const Entry entry(remaining_.data());
     if (entry.get_state() == EntryState::kCommitted) return entry.get_batch();

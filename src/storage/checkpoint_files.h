@@ -44,7 +44,8 @@ class CheckpointWriter final : public protocol::CheckpointStore {
   void save_checkpoint(const protocol::Checkpoint& checkpoint, ByteVector table) override;
   void save_certificate(const protocol::CheckpointCertificate& certificate) override;
 
-  // Writes what is queued, up to `durable_batch_number`. After an exception, it can be called again.
+  // Writes what is queued, up to `durable_batch_number`. After an exception, it can be called
+  // again.
   void write_queued(std::uint64_t durable_batch_number);
 
  private:

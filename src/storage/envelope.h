@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <stdexcept>
 
 #include "protocol/codec.h"
 
@@ -37,6 +38,9 @@ constexpr std::size_t get_envelope_size(const Body& body) {
 // Writes get_envelope_size(body) bytes at the start of `output`.
 template <class Body>
 void write_envelope(EnvelopeType type, const Body& body, MutableByteSpan output) {
+  if (output.size() < get_envelope_size(body) || output.empty()) {
+    throw std::length_error("output is smaller than the envelope");
+  }
   protocol::write_value(output.data() + kEnvelopeHeaderSize, body);
   write_envelope_header(type, output.first(get_envelope_size(body)));
 }

@@ -66,9 +66,9 @@ void replay_segments(const SegmentCatalog& catalog, Inspection& inspection) {
 void check_log_length(Inspection& inspection, std::uint64_t committed_batch_number,
                       std::string_view source) {
   if (get_batch_count(inspection.table) == committed_batch_number) return;
-  add_damage(inspection, fmt::format("the valid log ends at batch {}, but the {} ends at batch {}",
-                                     get_batch_count(inspection.table), source,
-                                     committed_batch_number));
+  add_damage(inspection,
+             fmt::format("the valid log ends at batch {}, but the {} ends at batch {}",
+                         get_batch_count(inspection.table), source, committed_batch_number));
 }
 
 // Checks the entries of a surviving buffer in order, and applies those that extend the table.

@@ -8,10 +8,11 @@ namespace slotlog::storage {
 [[nodiscard]] inline bool compute_order_digests(const protocol::BatchRecord& record,
                                                 std::vector<protocol::Digest>& order_digests) {
   order_digests.clear();
-  return protocol::visit_list<protocol::Order>(record.get_orders(),
-                                               [&](const protocol::Order& order) {
-                                                 order_digests.push_back(compute_order_digest(order));
-                                               }) &&
+  return protocol::visit_list<protocol::Order>(
+             record.get_orders(),
+             [&](const protocol::Order& order) {
+               order_digests.push_back(compute_order_digest(order));
+             }) &&
          order_digests.size() == record.header.order_count;
 }
 

@@ -70,8 +70,9 @@ class ReplicaStorage::Components {
       const std::scoped_lock guard(disk_error_mutex);
       if (std::exchange(disk_error, error) == error) return;
     }
-    options.report_event(error.empty() ? "the disk accepts writes again"
-                                       : "writing to the disk failed and will be retried: " + error);
+    options.report_event(error.empty()
+                             ? "the disk accepts writes again"
+                             : "writing to the disk failed and will be retried: " + error);
   }
 
   BufferCursors cursors;

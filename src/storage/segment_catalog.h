@@ -13,8 +13,8 @@ struct DurablePoint {
   std::uint64_t buffer_offset = 0;
 };
 
-// What the writer, the readers and the repairer know about the segment files. Thread-safe. No method
-// does I/O, and the ordering thread makes none.
+// What the writer, the readers and the repairer know about the segment files. Thread-safe. No
+// method does I/O, and the ordering thread makes none.
 class SegmentCatalog {
  public:
   explicit SegmentCatalog(const std::filesystem::path& data_directory);

@@ -44,10 +44,9 @@ void SegmentRepairer::start_rewrite() {
   const SegmentId segment = damaged[started_count_++ % damaged.size()];
   const auto range = find_repair_range(*catalog_, segment);
   if (!range) return writer_->request_roll();
-  options_->report_event(fmt::format("{} is damaged; repairing batches {} to {}",
-                                     catalog_->get_path(segment).string(),
-                                     range->begin.position.batch_number + 1,
-                                     range->end.position.batch_number));
+  options_->report_event(
+      fmt::format("{} is damaged; repairing batches {} to {}", catalog_->get_path(segment).string(),
+                  range->begin.position.batch_number + 1, range->end.position.batch_number));
   rewrite_.emplace(options_->owner.cluster, *catalog_, *range);
   // A failure is a peer's or the local blocks'. Attempts cycle through all four combinations.
   if (failed_rewrite_count_ / 2 % 2 == 0) {

@@ -61,8 +61,9 @@ void write_shutdown_record(const std::filesystem::path& data_directory,
   for (const ByteVector& batch : record.uncommitted_batches) {
     batches.insert(batches.end(), batch.begin(), batch.end());
   }
-  const EncodedShutdownRecord encoded{record.owner,       record.epoch,       record.committed_batch_number,
-                                      record.view_record, record.vote_record, batches};
+  const EncodedShutdownRecord encoded{
+      record.owner,       record.epoch,       record.committed_batch_number,
+      record.view_record, record.vote_record, batches};
   create_directories_durably(data_directory);
   replace_file_durably(get_shutdown_record_path(data_directory),
                        encode_envelope(EnvelopeType::kShutdownRecord, encoded));

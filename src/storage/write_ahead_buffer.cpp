@@ -109,10 +109,9 @@ void WriteAheadBuffer::resolve_entry(std::uint64_t offset, Entry entry, EntrySta
 }
 
 void WriteAheadBuffer::skip_resolved_entries() {
-  oldest_uncommitted_ =
-      memory_.visit_entries(oldest_uncommitted_, head_, [](std::uint64_t, Entry entry) {
-        return entry.get_state() != EntryState::kUncommitted;
-      });
+  oldest_uncommitted_ = memory_.visit_entries(
+      oldest_uncommitted_, head_,
+      [](std::uint64_t, Entry entry) { return entry.get_state() != EntryState::kUncommitted; });
   // The writer then frees discarded entries even if nothing commits.
   commit_offset_ = std::max(commit_offset_, oldest_uncommitted_);
 }

@@ -1,0 +1,19 @@
+#include "config/storage_options.h"
+
+#include "config/layout.h"
+
+namespace slotlog::config {
+
+storage::Options make_storage_options(const ClusterConfig& config, protocol::ReplicaId id) {
+  const link::PeerIdentity node{link::Role::kReplica, get_value(id)};
+  return {.owner = {{config.cluster_id, config.generation}, id},
+          .firm_count = config.get_firm_count(),
+          .data_directory = get_data_directory(config, node),
+          .buffer_path = get_live_state_path(config, node),
+          .lock_path = get_lock_path(config, node),
+          .is_buffer_on_disk = config.settings.durability == Durability::kDisk,
+          .buffer_bytes = config.settings.write_ahead_buffer_bytes,
+          .segment_bytes = config.settings.segment_bytes};
+}
+
+}  // namespace slotlog::config

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "config/cluster_config.h"
+#include "storage/options.h"
+
+namespace slotlog::config {
+
+[[nodiscard]] storage::Options make_storage_options(const ClusterConfig& config,
+                                                    protocol::ReplicaId id);
+
+}  // namespace slotlog::config
