@@ -45,7 +45,13 @@ struct Committed {
   Position position;
 };
 
-// One member's signature for a position certificate. The leader's also marks the position.
+// The leader of a signed pair view is about to sign `subject`, so the follower can sign meanwhile.
+struct CertifyMark {
+  RankedPosition subject;
+};
+
+// One member's signature for a position certificate. In a view change, the leader's names the
+// start.
 struct Certify {
   RankedPosition subject;
   Signature signature{};
@@ -150,6 +156,7 @@ using PeerMessage =
     std::variant<Echo, Propose, Vote, Prepared, Committed, Certify, Ping, Pong, SignedOrders,
                  ViewRequest, SealCertificate, ViewState, PositionCertificate, FetchRequest,
                  FetchResponse, PositionQuery, PositionAnswer, CheckpointVote, CheckpointQuery,
-                 CheckpointCertificate, CheckpointVoteReply, RepairRequest, RepairResponse>;
+                 CheckpointCertificate, CheckpointVoteReply, RepairRequest, RepairResponse,
+                 CertifyMark>;
 
 }  // namespace slotlog::protocol

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "consensus/ledger.h"
+
+namespace slotlog::consensus {
+
+// Decides which orders a batch may contain: held, echoed by every member, and each the next of its
+// session in the voted log. A follower sends the echoes and the leader collects them.
+class Admission {
+ public:
+  using OrderList = std::vector<const PendingOrder*>;
+
+  Admission(Context& context, PendingOrders& pending, const Ledger& ledger);
+
+  // Holds the order, or acknowledges it again if it is committed.
+  void add_order(const Order& order, const Digest& digest, bool is_signed);
+  void acknowledge_again(SessionId session, std::uint64_t sequence);
+  void handle_echo(ReplicaId source, const Echo& echo);
+  void send_echoes(bool is_busy);
+
+  // Echoes count only in the view that they name, so a restarted peer's echoes are void.
+  void reset_view();
+  // Makes the log up to `start` the voted log.
+  void start_view(const Position& start);
+
+  [[nodiscard]] bool has_ready_orders() const { return !ready_slots_.empty(); }
+  // The leader's next batch, taken from the sessions in turn. Extends the voted log.
+  const OrderList& take_ready_orders();
+  // The held orders that `descriptors` name; nullptr if one is missing or the batch is too large.
+  const OrderList* find_orders(ByteSpan descriptors);
+  // Extends the voted log by the last result of find_orders(), if each order is next.
+  [[nodiscard]] bool admit_found_orders();
+  // Reverts the last take_ready_orders() or admit_found_orders().
+  void revert_batch();
+
+  // On the leader: a member that has not echoed the slot's next held order.
+  [[nodiscard]] std::optional<ReplicaId> find_missing_echo(SessionSlot slot) const;
+
+ private:
+  struct SlotState {
+    SessionCursor voted;
+    bool is_queued = false;
+  };
+
+  [[nodiscard]] bool is_echoing() const {
+    return context_.is_sealed_member() && !context_.is_leader();
+  }
+  [[nodiscard]] bool is_ready(const PendingOrder& version) const {
+    return version.is_held && version.echo_mask == member_echo_mask_;
+  }
+  template <class Predicate>
+  const PendingOrder* find_next(SessionSlot slot, const Predicate& predicate) const;
+  void queue_slot(SessionSlot slot);
+  void append_echo(PendingOrder& version);
+  void flush_echoes();
+  void repeat_echoes(bool is_busy);
+  void advance_voted(const PendingOrder& version);
+
+  Context& context_;
+  PendingOrders& pending_;
+  const Ledger& ledger_;
+
+  std::vector<SlotState> slots_;
+  // Each slot that may have a ready order, once.
+  boost::circular_buffer<SessionSlot> ready_slots_;
+  std::uint8_t member_echo_mask_ = 0;
+  OrderList batch_;
+  std::vector<std::pair<SessionSlot, SessionCursor>> undo_log_;
+
+  ByteVector echo_descriptors_;
+  MonotonicTime last_repeat_time_;
+};
+
+}  // namespace slotlog::consensus

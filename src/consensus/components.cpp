@@ -1,0 +1,206 @@
+#include "consensus/components.h"
+
+#include <fmt/format.h>
+
+namespace slotlog::consensus {
+namespace {
+
+std::string describe_view(View view) {
+  const std::string members =
+      is_full_view(view) ? "all replicas"
+                         : fmt::format("without replica {}", get_value(get_non_member(view)));
+  return fmt::format("view {} (leader {}, {})", get_value(view), get_value(get_leader(view)),
+                     members);
+}
+
+}  // namespace
+
+Core::Components::Components(const Settings& settings, const Authenticator& authenticator,
+                             Store& store, StoredState stored_state, Environment& environment)
+    : context(settings, authenticator, store, environment),
+      pending(stored_state.table.get_slot_count()),
+      ledger(context, pending, std::move(stored_state.table)),
+      startup(context, ledger, registers, stored_state) {}
+
+bool Core::Components::is_signed_pair() const {
+  return !is_full_view(context.get_view()) && context.settings.pair_path == PairPath::kSigned;
+}
+
+void Core::Components::finish_pass() {
+  if (context.phase == Phase::kStarting) {
+    if (!startup.advance_startup()) return;
+    registers.reset_view();
+    context.phase =
+        is_member(context.get_view(), context.get_id()) ? Phase::kDetached : Phase::kNonMember;
+    detector.note_activity();
+  }
+  if (context.phase == Phase::kViewChange) advance_view_change();
+  advance_log();
+  resends.advance_resends();
+  registers.repair_registers();
+  if (const auto ping_time_ns = detector.start_ping()) {
+    detector.set_memnode_round_trip(registers.get_round_trip());
+    context.send_to_peers(Ping{make_heartbeat(*ping_time_ns)});
+  }
+  detector.detect_silence();
+  if (context.phase == Phase::kActive) monitor.check_progress();
+  choose_views();
+}
+
+// Outputs that are further from a client's acknowledgment go first; their peers have more to do.
+void Core::Components::advance_log() {
+  admission.send_echoes(detector.is_busy());
+  if (context.phase == Phase::kActive) {
+    voting.propose_batches(monitor.get_commit_latency());
+    voting.advance_positions();
+  } else if (context.phase == Phase::kNonMember) {
+    standby.advance_log();
+  }
+  const bool commits_through_memnodes =
+      context.phase == Phase::kActive
+          ? !is_full_view(context.get_view())
+          : context.phase == Phase::kNonMember && !context.is_recovering;
+  if (commits_through_memnodes) pair_commit.advance_commit();
+  ledger.commit_reported();
+  catch_up.advance_fetch();
+  report_commits();
+  if (context.phase == Phase::kActive && is_signed_pair()) signed_path.advance_round();
+}
+
+// In a full view no peer waits for a report, so the heartbeats carry it.
+void Core::Components::report_commits() {
+  const Position& committed = ledger.get_committed();
+  if (std::exchange(reported_batch_number_, committed.batch_number) == committed.batch_number) {
+    return;
+  }
+  detector.note_activity();
+  if (context.phase == Phase::kActive && !is_full_view(context.get_view())) {
+    context.send_message(get_non_member(context.get_view()), Committed{committed});
+  }
+}
+
+void Core::Components::choose_views() {
+  selector.advance_selection();
+  if (!selector.is_leaving() && !is_full_view(context.get_view())) {
+    readmission.advance_readmission();
+  }
+  if (const std::optional<SealCertificate> seal = requests.assemble_seal()) enter_view(*seal);
+}
+
+void Core::Components::enter_view(const SealCertificate& seal) {
+  selector.enter_view(seal.view);
+  readmission.enter_view(seal.view);
+  context.view_record.seal = seal;
+  context.store.save_view_record(context.view_record);
+  if (!is_member(seal.view, context.get_id())) {
+    context.phase = Phase::kNonMember;
+  } else {
+    context.phase =
+        context.is_recovering && !is_full_view(seal.view) ? Phase::kDetached : Phase::kViewChange;
+  }
+  ++view_change_count_;
+  // The certificate precedes this view's other messages on each link.
+  context.send_to_peers(seal);
+  registers.reset_view();
+  if (context.phase == Phase::kViewChange) view_change.begin_attempt();
+  requests.reset_view();
+  admission.reset_view();
+  catch_up.reset_view();
+  voting.reset_view();
+  pair_commit.reset_view();
+  standby.reset_view();
+  detector.note_activity();
+  context.clock.request_pass();
+  context.environment.report_event("sealed " + describe_view(seal.view));
+}
+
+void Core::Components::advance_view_change() {
+  if (const std::optional<PositionCertificate> certificate = view_change.advance_attempt()) {
+    start_view(*certificate);
+  }
+}
+
+void Core::Components::start_view(const PositionCertificate& certificate) {
+  const Position& start = certificate.subject.position;
+  context.save_certificate(certificate);
+  if (std::exchange(context.is_recovering, false)) context.store.finish_recovery();
+  context.phase = Phase::kActive;
+  // A follower may lack the third signature when the first proposal reaches it.
+  if (context.is_leader() && is_full_view(context.get_view())) context.send_to_peers(certificate);
+  catch_up.reset_view();
+  ledger.get_tree().discard_branches(start, /*keeps_pinned=*/false);
+  admission.start_view(start);
+  voting.start_view(start);
+  if (is_signed_pair()) signed_path.start_view();
+  resends.start_view();
+  monitor.start_view();
+  context.environment.report_event(
+      fmt::format("started {} at batch {}", describe_view(context.get_view()), start.batch_number));
+}
+
+Heartbeat Core::Components::make_heartbeat(std::uint64_t ping_time_ns) const {
+  return {ping_time_ns,
+          context.get_view(),
+          context.phase == Phase::kActive && !selector.is_leaving(),
+          context.is_recovering,
+          standby.is_keeping_up(),
+          ledger.get_committed()};
+}
+
+void Core::Components::answer_session_query(const SessionQuery& query) {
+  const SessionTable& table = ledger.get_table();
+  if (!context.may_report_commits() || !table.has_slot(query.slot)) return;
+  const SessionCursor& cursor = table.get_cursor(query.slot);
+  const ByteVector history =
+      query.includes_history ? table.encode_history(query.slot) : ByteVector{};
+  context.environment.send_session_state({make_session_id(query.slot, cursor.generation),
+                                          cursor.next_sequence, cursor.is_open, history});
+}
+
+std::string_view Core::Components::get_unavailable_reason() const {
+  if (context.phase == Phase::kStarting) return "waiting for two memory nodes";
+  if (context.is_recovering) return "recovering: it needs both peers to be intact and working";
+  if (context.phase == Phase::kActive && !selector.is_leaving()) {
+    return ledger.get_committed().batch_number >= voting.get_start().batch_number
+               ? ""
+               : "the start position of the view has not committed";
+  }
+  if (context.phase == Phase::kNonMember) {
+    const bool is_pair_working = std::ranges::all_of(context.peers, [&](ReplicaId peer) {
+      const Heartbeat& state = detector.get_peer_state(peer);
+      return !detector.is_silent(peer) && state.is_working && state.view == context.get_view();
+    });
+    return is_pair_working ? "" : "the two members are not both working";
+  }
+  const bool has_intact_peer = std::ranges::any_of(context.peers, [&](ReplicaId peer) {
+    return !detector.is_silent(peer) && !detector.get_peer_state(peer).is_recovering;
+  });
+  return has_intact_peer ? "changing view: it needs a peer, two memory nodes and the certified data"
+                         : "each peer is unreachable or recovering";
+}
+
+Status Core::Components::get_status() const {
+  Status status;
+  status.view = context.get_view();
+  status.committed = ledger.get_table().get_tip();
+  status.unavailable_reason = get_unavailable_reason();
+  status.is_live = status.unavailable_reason.empty();
+  if (context.is_recovering) {
+    status.membership = Membership::kRecovering;
+    status.path = Path::kNone;
+  } else if (context.phase == Phase::kNonMember) {
+    status.membership = Membership::kNonMember;
+  }
+  if (status.is_live) {
+    status.path = is_full_view(status.view) ? Path::kFast
+                                            : (is_signed_pair() ? Path::kSigned : Path::kFastPair);
+  }
+  status.view_change_count = view_change_count_;
+  status.timeout = context.timeout;
+  status.peers = context.counters;
+  status.malformed_memnode_messages = malformed_memnode_messages_;
+  status.invalid_client_signatures = resends.get_invalid_client_count();
+  return status;
+}
+
+}  // namespace slotlog::consensus

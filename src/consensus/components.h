@@ -1,0 +1,68 @@
+#pragma once
+
+#include "consensus/core.h"
+#include "consensus/pair_commit.h"
+#include "consensus/pair_selector.h"
+#include "consensus/progress_monitor.h"
+#include "consensus/readmission.h"
+#include "consensus/signed_path.h"
+#include "consensus/signed_resends.h"
+#include "consensus/standby.h"
+#include "consensus/startup.h"
+#include "consensus/view_change.h"
+
+namespace slotlog::consensus {
+
+// Wires the components together: it routes messages (message_routing.cpp), and runs each pass and
+// the transitions between phases (components.cpp). Each component uses only those above it.
+class Core::Components {
+ public:
+  Components(const Settings& settings, const Authenticator& authenticator, Store& store,
+             StoredState stored_state, Environment& environment);
+
+  void route_peer_message(ReplicaId source, ByteSpan bytes);
+  void route_memnode_message(MemnodeId source, ByteSpan bytes);
+  void answer_session_query(const SessionQuery& query);
+  void finish_pass();
+
+  [[nodiscard]] std::string_view get_unavailable_reason() const;
+  [[nodiscard]] Status get_status() const;
+
+  Context context;
+  PendingOrders pending;
+  Ledger ledger;
+  FailureDetector detector{context};
+  RegisterClient registers{context};
+  Startup startup;
+  Admission admission{context, pending, ledger};
+  SignedResends resends{context, ledger, admission};
+  CatchUp catch_up{context, ledger, detector};
+  Voting voting{context, ledger, admission, registers};
+  SignedPath signed_path{context, ledger, voting, registers};
+  PairCommit pair_commit{context, ledger, registers, catch_up};
+  Standby standby{context, ledger, admission};
+  ProgressMonitor monitor{context, ledger, voting, detector};
+  ViewChange view_change{context, ledger, registers, catch_up};
+  ViewRequests requests{context};
+  PairSelector selector{context, detector, requests};
+  Readmission readmission{context, ledger, detector, requests};
+
+ private:
+  class PeerRouter;
+
+  [[nodiscard]] bool is_signed_pair() const;
+  [[nodiscard]] Heartbeat make_heartbeat(std::uint64_t ping_time_ns) const;
+  // `seal` is verified and above the current view.
+  void enter_view(const SealCertificate& seal);
+  void advance_view_change();
+  void start_view(const PositionCertificate& certificate);
+  void advance_log();
+  void report_commits();
+  void choose_views();
+
+  std::uint64_t reported_batch_number_ = 0;
+  std::uint64_t view_change_count_ = 0;
+  PerMemnode<std::uint64_t> malformed_memnode_messages_;
+};
+
+}  // namespace slotlog::consensus

@@ -1,0 +1,104 @@
+#include "consensus/failure_detector.h"
+
+#include <algorithm>
+
+namespace slotlog::consensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kBusyPeriod = 100ms;
+constexpr int kPingsPerTimeout = 4;
+constexpr std::size_t kRememberedPings = 64;
+// The time in which a peak round trip falls to 1/e.
+constexpr Duration kPeakDecayTime = 500ms;
+constexpr Duration kBackoffHalfLife = 1s;
+// Before the first measurement, the timeout is this multiple of its floor.
+constexpr int kInitialTimeoutFactor = 16;
+
+}  // namespace
+
+FailureDetector::FailureDetector(Context& context)
+    : context_(context),
+      ping_times_(kRememberedPings),
+      base_timeout_(kInitialTimeoutFactor * context.settings.min_timeout) {
+  std::memcpy(&ping_offset_, context.settings.start_nonce.data(), sizeof(ping_offset_));
+  ping_offset_ /= 2;
+  for (Peer& peer : peers_.values) peer.peak_round_trip = base_timeout_ / 2;
+  update_timeout();
+}
+
+void FailureDetector::note_activity() {
+  if (!is_busy()) busy_start_time_ = context_.get_time();
+  busy_end_time_ = context_.get_time() + kBusyPeriod;
+}
+
+void FailureDetector::note_failure() {
+  backoff_timeout_ = std::min(2 * context_.timeout, context_.settings.max_timeout);
+  backoff_time_ = context_.get_time();
+  update_timeout();
+}
+
+std::optional<std::uint64_t> FailureDetector::start_ping() {
+  Duration interval = context_.timeout / kPingsPerTimeout;
+  if (!is_busy()) interval = std::max(interval, context_.settings.idle_ping_interval);
+  if (!context_.clock.fire_timer(last_ping_time_, interval)) return std::nullopt;
+  if (context_.get_time() >= backoff_time_ + kBackoffHalfLife) {
+    backoff_timeout_ /= 2;
+    backoff_time_ = context_.get_time();
+  }
+  update_timeout();
+  ping_times_.push_back(ping_offset_ + last_ping_time_.time_since_epoch().count());
+  return ping_times_.back();
+}
+
+void FailureDetector::handle_pong(ReplicaId source, const Heartbeat& state) {
+  Peer& peer = peers_[source];
+  if (state.ping_time_ns <= peer.state.ping_time_ns ||
+      !std::ranges::binary_search(ping_times_, state.ping_time_ns)) {
+    return;
+  }
+  const MonotonicTime now = context_.get_time();
+  const MonotonicTime ping_time{Duration(state.ping_time_ns - ping_offset_)};
+  // One long pause of the peer says little about the next round trip.
+  const Duration round_trip = std::min(now - ping_time, context_.timeout);
+  if (peer.pong_time == MonotonicTime{}) {
+    peer.smoothed_round_trip = round_trip;
+  } else {
+    const Duration elapsed = std::min(now - peer.pong_time, kPeakDecayTime / 2);
+    peer.peak_round_trip -= peer.peak_round_trip * elapsed.count() / kPeakDecayTime.count();
+  }
+  peer.smoothed_round_trip += (round_trip - peer.smoothed_round_trip) / 8;
+  peer.peak_round_trip = std::max(peer.peak_round_trip, round_trip);
+  peer.state = state;
+  peer.pong_time = now;
+  peer.is_silent = false;
+}
+
+void FailureDetector::update_timeout() {
+  std::optional<Duration> measured;
+  for (const ReplicaId id : context_.peers) {
+    const Peer& peer = peers_[id];
+    const Duration estimate = 2 * peer.peak_round_trip + 4 * peer.smoothed_round_trip;
+    if (peer.is_silent || (measured && *measured <= estimate)) continue;
+    measured = estimate;
+    round_trip_ = peer.smoothed_round_trip;
+  }
+  if (measured) base_timeout_ = *measured + 2 * memnode_round_trip_;
+  const Settings& settings = context_.settings;
+  context_.timeout = std::max(
+      {std::min(base_timeout_, settings.max_timeout), backoff_timeout_, settings.min_timeout});
+}
+
+void FailureDetector::detect_silence() {
+  const Duration allowance = is_busy() ? Duration{} : 2 * context_.settings.idle_ping_interval;
+  for (const ReplicaId id : context_.peers) {
+    Peer& peer = peers_[id];
+    const MonotonicTime start_time = std::max(peer.pong_time, busy_start_time_);
+    if (!peer.is_silent && context_.clock.is_due(start_time + context_.timeout + allowance)) {
+      peer.is_silent = true;
+    }
+  }
+}
+
+}  // namespace slotlog::consensus

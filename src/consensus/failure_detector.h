@@ -1,0 +1,60 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "consensus/context.h"
+
+namespace slotlog::consensus {
+
+// Pings the peers, derives the failure timeout from their round trips, and finds silent ones.
+class FailureDetector {
+ public:
+  explicit FailureDetector(Context& context);
+
+  // Pings are frequent and the timeout is strict only for a while after this call.
+  void note_activity();
+  [[nodiscard]] bool is_busy() const { return context_.get_time() < busy_end_time_; }
+
+  // Doubles the timeout, which then decays.
+  void note_failure();
+  void set_memnode_round_trip(Duration round_trip) { memnode_round_trip_ = round_trip; }
+
+  // Returns the time to put in a Ping, when one is due.
+  std::optional<std::uint64_t> start_ping();
+  void handle_pong(ReplicaId source, const Heartbeat& state);
+  void detect_silence();
+
+  [[nodiscard]] bool is_silent(ReplicaId peer) const { return peers_[peer].is_silent; }
+  // The state in the peer's latest Pong.
+  [[nodiscard]] const Heartbeat& get_peer_state(ReplicaId peer) const { return peers_[peer].state; }
+  // The smoothed round trip of the faster peer, which a liar cannot inflate.
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
+
+ private:
+  struct Peer {
+    Heartbeat state;
+    MonotonicTime pong_time;
+    Duration smoothed_round_trip{};
+    // The highest recent round trip; it decays.
+    Duration peak_round_trip{};
+    bool is_silent = true;
+  };
+
+  void update_timeout();
+
+  Context& context_;
+  PerReplica<Peer> peers_;
+  // Random, and added to each ping time, so that an answer to an earlier start never matches.
+  std::uint64_t ping_offset_ = 0;
+  boost::circular_buffer<std::uint64_t> ping_times_;
+  MonotonicTime last_ping_time_;
+  MonotonicTime busy_start_time_;
+  MonotonicTime busy_end_time_;
+  Duration round_trip_{};
+  Duration memnode_round_trip_{};
+  Duration base_timeout_;
+  Duration backoff_timeout_{};
+  MonotonicTime backoff_time_;
+};
+
+}  // namespace slotlog::consensus

@@ -1,0 +1,108 @@
+#include "consensus/ledger.h"
+
+#include <algorithm>
+
+namespace slotlog::consensus {
+
+Ledger::Ledger(Context& context, PendingOrders& pending, SessionTable table)
+    : context_(context),
+      pending_(pending),
+      table_(std::move(table)),
+      tree_(context.store, table_.get_tip()) {}
+
+std::optional<LogTip> Ledger::append_orders(const LogTip& parent, std::uint64_t timestamp_ns,
+                                            std::span<const PendingOrder* const> orders) {
+  orders_.clear();
+  digests_.clear();
+  std::size_t record_size = kBatchHeaderSize;
+  for (const PendingOrder* order : orders) {
+    orders_.push_back(order->get_order());
+    digests_.push_back(order->descriptor.digest);
+    record_size += kOrderHeaderSize + order->payload.size();
+  }
+  const Position position = compute_position(parent.position, timestamp_ns, digests_);
+  if (const LogTip* stored = tree_.find_tip(position)) return *stored;
+
+  const auto space = context_.store.reserve_batch(record_size, orders.size());
+  if (!space) return std::nullopt;
+  const LogTip tip =
+      get_tip(write_batch_record(parent, position, timestamp_ns, orders_, space->record));
+  std::ranges::copy(digests_, space->order_digests.begin());
+  add_node(parent.position, tip);
+  return tip;
+}
+
+bool Ledger::append_batch(const Position& parent, const DigestedBatch& batch) {
+  if (tree_.contains(batch.record.header.position)) return true;
+  const auto space =
+      context_.store.reserve_batch(batch.record.bytes.size(), batch.order_digests.size());
+  if (!space) return false;
+  std::ranges::copy(batch.record.bytes, space->record.begin());
+  std::ranges::copy(batch.order_digests, space->order_digests.begin());
+  add_node(parent, get_tip(batch.record.header));
+  return true;
+}
+
+void Ledger::add_node(const Position& parent, const LogTip& tip) {
+  tree_.add_node(parent, tip, context_.store.publish_batch());
+  for (const ReplicaId peer : context_.peers) {
+    if (highest_reports_[peer].batch_number >= tip.position.batch_number &&
+        has_report(peer, tip.position)) {
+      mark_reported(peer, tip.position);
+    }
+  }
+}
+
+bool Ledger::commit_position(const Position& position) {
+  if (position.batch_number <= get_committed().batch_number) return true;
+  tree_.collect_path(position, path_);
+  handles_.clear();
+  for (const BatchTree::Node* node : path_) handles_.push_back(node->handle);
+  for (const BatchHandle handle : handles_) commit_batch(handle);
+  return !handles_.empty();
+}
+
+void Ledger::commit_batch(BatchHandle handle) {
+  const DigestedBatch batch = context_.store.get_batch(handle);
+  const bool may_acknowledge = context_.may_report_commits();
+  acknowledgments_.clear();
+  table_.apply_batch(batch, [&](const Acknowledgment& acknowledgment) {
+    const bool was_held =
+        pending_.remove_resolved(table_.get_cursor(get_slot(acknowledgment.session)),
+                                 acknowledgment.session, acknowledgment.sequence);
+    if (!was_held) ++commit_counts_.unheld_count;
+    // No client waits for the old orders that a replica fetches, and a resend gets an answer.
+    if (may_acknowledge && (was_held || context_.phase == Phase::kActive)) {
+      acknowledgments_.push_back(acknowledgment);
+    }
+  });
+  commit_counts_.order_count += batch.order_digests.size();
+  tree_.advance_root(table_.get_tip());
+  for (const Acknowledgment& acknowledgment : acknowledgments_) {
+    context_.environment.send_acknowledgment(acknowledgment);
+  }
+}
+
+void Ledger::add_commit_report(ReplicaId source, const Position& position) {
+  if (position.batch_number > highest_reports_[source].batch_number) {
+    highest_reports_[source] = position;
+  }
+  if (position.batch_number <= get_committed().batch_number) return;
+  reports_[source].put_position(position);
+  mark_reported(source, position);
+}
+
+void Ledger::mark_reported(ReplicaId source, const Position& position) {
+  const auto source_bit = static_cast<std::uint8_t>(1U << get_value(source));
+  for (BatchTree::Node* node = tree_.find_node(position);
+       node != nullptr && (node->reporter_mask & source_bit) == 0;
+       node = tree_.find_node(node->parent)) {
+    if (node->reporter_mask != 0 &&
+        node->tip.position.batch_number > reported_by_both_.batch_number) {
+      reported_by_both_ = node->tip.position;
+    }
+    node->reporter_mask |= source_bit;
+  }
+}
+
+}  // namespace slotlog::consensus

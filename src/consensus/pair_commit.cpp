@@ -1,0 +1,77 @@
+#include "consensus/pair_commit.h"
+
+namespace slotlog::consensus {
+namespace {
+
+constexpr Duration kMinQueryInterval = std::chrono::microseconds(10);
+
+}  // namespace
+
+void PairCommit::reset_view() {
+  committable_.reset();
+  certificates_ = {};
+}
+
+void PairCommit::handle_certificate(ReplicaId source, const PositionCertificate& certificate) {
+  // Stays fixed until it is written, so that a fetch can reach it.
+  std::optional<PositionCertificate>& kept = certificates_[source];
+  if (certificate.subject.view == context_.get_view() &&
+      (!kept || kept->subject.position.batch_number <= ledger_.get_committed().batch_number ||
+       ledger_.get_tree().contains(certificate.subject.position))) {
+    kept = certificate;
+  }
+}
+
+void PairCommit::advance_commit() {
+  if (committable_ && ledger_.commit_position(*committable_)) committable_.reset();
+  if (const std::optional<Position>& newest = registers_.get_committable()) {
+    if (!ledger_.commit_position(*newest) && !committable_) committable_ = newest;
+  }
+  if (committable_) catch_up_.require_position(*committable_);
+  if (context_.phase == Phase::kNonMember && is_one_report_missing()) query_memnodes();
+}
+
+bool PairCommit::is_one_report_missing() {
+  const auto [lower, higher] =
+      std::minmax({ledger_.get_highest_report(context_.peers[0]).batch_number,
+                   ledger_.get_highest_report(context_.peers[1]).batch_number});
+  if (lower >= awaited_number_) {
+    awaited_number_ = higher;
+    wait_time_ = context_.get_time();
+  }
+  return higher > std::max(lower, ledger_.get_committed().batch_number) &&
+         context_.clock.is_due(wait_time_ + context_.timeout / 16);
+}
+
+void PairCommit::query_memnodes() {
+  const Duration interval =
+      registers_.has_quorum_for_last_request() ? kMinQueryInterval : context_.timeout / 4;
+  if (committable_ || !context_.clock.fire_timer(last_query_time_, interval)) return;
+  if (context_.settings.pair_path == PairPath::kUnsigned) return registers_.send_read();
+  for (const ReplicaId peer : context_.peers) store_certificate(peer);
+  if (context_.view_record.certificate.subject.position.batch_number >
+      ledger_.get_committed().batch_number) {
+    registers_.send_write();
+  }
+}
+
+void PairCommit::store_certificate(ReplicaId source) {
+  std::optional<PositionCertificate>& certificate = certificates_[source];
+  if (!certificate) return;
+  const Position& position = certificate->subject.position;
+  if (position.batch_number <= ledger_.get_committed().batch_number ||
+      get_rank(certificate->subject) <= get_rank(context_.view_record.certificate.subject)) {
+    return certificate.reset();
+  }
+  if (verified_certificate_ != *certificate && !context_.verify_from(source, [&] {
+        return context_.authenticator.verify_certificate(*certificate);
+      })) {
+    return certificate.reset();
+  }
+  verified_certificate_ = *certificate;
+  if (!ledger_.get_tree().contains(position)) return catch_up_.require_position(position);
+  ledger_.get_tree().pin_path(position);
+  context_.save_certificate(*certificate);
+}
+
+}  // namespace slotlog::consensus

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "consensus/catch_up.h"
+#include "consensus/register_client.h"
+
+namespace slotlog::consensus {
+
+// Commits what the memory nodes show for a pair view. The non-member asks them only while one
+// member's commit reports lag, so a member that withholds acknowledgments blocks no client.
+class PairCommit {
+ public:
+  PairCommit(Context& context, Ledger& ledger, RegisterClient& registers, CatchUp& catch_up)
+      : context_(context), ledger_(ledger), registers_(registers), catch_up_(catch_up) {}
+
+  void reset_view();
+  // A member's certificate, on the non-member.
+  void handle_certificate(ReplicaId source, const PositionCertificate& certificate);
+  // Requires a pair view, and Phase::kActive or a non-member that is not recovering.
+  void advance_commit();
+
+ private:
+  bool is_one_report_missing();
+  void query_memnodes();
+  void store_certificate(ReplicaId source);
+
+  Context& context_;
+  Ledger& ledger_;
+  RegisterClient& registers_;
+  CatchUp& catch_up_;
+
+  // Stays fixed until it commits, so that a fetch can reach it.
+  std::optional<Position> committable_;
+  PerReplica<std::optional<PositionCertificate>> certificates_;
+  PositionCertificate verified_certificate_;
+  // The lower report has been below `awaited_number_`, which the other reached, since `wait_time_`.
+  std::uint64_t awaited_number_ = 0;
+  MonotonicTime wait_time_;
+  MonotonicTime last_query_time_;
+};
+
+}  // namespace slotlog::consensus

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "consensus/failure_detector.h"
+#include "consensus/view_requests.h"
+
+namespace slotlog::consensus {
+
+// Decides when to leave a view, and with which peer to form a pair. Only liveness depends on it.
+//
+// It prefers the responsive peer whose pair failed least recently. Each pair with a liar that fails
+// becomes the most recent failure, so the two correct replicas end up together.
+class PairSelector {
+ public:
+  PairSelector(Context& context, FailureDetector& detector, ViewRequests& requests)
+      : context_(context), detector_(detector), requests_(requests) {}
+
+  // Called before the context takes the seal certificate of `view`.
+  void enter_view(View view);
+  void advance_selection();
+
+  [[nodiscard]] bool is_leaving() const { return is_leaving_; }
+
+ private:
+  void check_reasons();
+  void begin_leaving(const Suspicion& suspicion);
+  [[nodiscard]] bool is_candidate(ReplicaId peer) const;
+  [[nodiscard]] std::optional<ReplicaId> choose_partner() const;
+  View choose_view(ReplicaId partner);
+
+  Context& context_;
+  FailureDetector& detector_;
+  ViewRequests& requests_;
+
+  bool is_leaving_ = false;
+  // Another member's request, which proves to the chosen partner that the view is over.
+  std::optional<ViewRequest> departure_;
+  std::optional<ReplicaId> partner_;
+  MonotonicTime request_time_;
+  // When the pair of this replica and the peer last failed.
+  PerReplica<MonotonicTime> failure_times_;
+};
+
+}  // namespace slotlog::consensus

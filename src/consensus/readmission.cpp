@@ -1,0 +1,71 @@
+#include "consensus/readmission.h"
+
+namespace slotlog::consensus {
+
+void Readmission::enter_view(View view) {
+  const MonotonicTime now = context_.get_time();
+  probation_start_time_ = now;
+  samples_.fill(ledger_.get_committed().batch_number);
+  const Settings& settings = context_.settings;
+  for (const ReplicaId peer : context_.peers) {
+    Record& record = records_[peer];
+    const bool was_member = is_member(context_.get_view(), peer);
+    if (!was_member && is_member(view, peer)) record.admission_time = now;
+    if (!was_member || is_member(view, peer)) continue;
+    // Each tenth of the longest probation as a member halves it.
+    const std::int64_t halvings = 10 * (now - record.admission_time) / settings.max_probation;
+    const Duration doubled{(2 * record.probation.count()) >> std::min<std::int64_t>(halvings, 62)};
+    record.probation = std::min(doubled, settings.max_probation);
+    record.probation = std::max(record.probation, settings.min_probation);
+  }
+}
+
+void Readmission::advance_readmission() {
+  if (context_.phase == Phase::kActive) advance_member();
+  if (context_.phase == Phase::kNonMember) advance_non_member();
+}
+
+bool Readmission::has_passed_probation(ReplicaId candidate) {
+  const MonotonicTime now = context_.get_time();
+  if (now - last_sample_time_ >= context_.timeout / 2) {
+    samples_ = {samples_[1], ledger_.get_committed().batch_number};
+    last_sample_time_ = now;
+  }
+  const Heartbeat& state = detector_.get_peer_state(candidate);
+  if (detector_.is_silent(candidate) || !state.is_keeping_up || state.view != context_.get_view() ||
+      state.committed.batch_number < samples_[0]) {
+    probation_start_time_ = now;
+    return false;
+  }
+  return context_.clock.is_due(probation_start_time_ + std::max(records_[candidate].probation,
+                                                                context_.settings.min_probation));
+}
+
+void Readmission::advance_member() {
+  const View view = context_.get_view();
+  if (!has_passed_probation(get_non_member(view))) return;
+  const ReplicaId leader = get_leader(view);
+  const std::optional<View> requested = requests_.get_requested_view();
+  if (context_.is_leader()) {
+    requests_.request_view(requested ? *requested
+                                     : find_next_full_view(requests_.get_floor(), leader));
+  } else if (requested) {
+    requests_.request_view(*requested);
+  } else if (const ViewRequest* request = requests_.find_full_request(leader);
+             request != nullptr && get_leader(request->view) == leader &&
+             requests_.verify_full_request(leader)) {
+    requests_.request_view(request->view);
+  }
+}
+
+void Readmission::advance_non_member() {
+  const auto [first, second] = context_.peers;
+  const ViewRequest* request = requests_.find_full_request(first);
+  const ViewRequest* other = requests_.find_full_request(second);
+  if (request != nullptr && other != nullptr && request->view == other->view &&
+      requests_.verify_full_request(first) && requests_.verify_full_request(second)) {
+    requests_.request_view(request->view);
+  }
+}
+
+}  // namespace slotlog::consensus

@@ -1,0 +1,81 @@
+#include "consensus/standby.h"
+
+namespace slotlog::consensus {
+namespace {
+
+constexpr std::size_t kMaxUncommittedBatches = 3 * kPipelineDepth;
+constexpr std::size_t kMaxBufferedBytes = std::size_t{8} << 20;
+// One faulty client that skips this replica must not keep it out of the view.
+constexpr std::uint64_t kMaxUnheldDivisor = 16;
+
+}  // namespace
+
+void Standby::reset_view() {
+  next_parent_number_ = 0;
+  has_followed_view_ = false;
+  buffered_.clear();
+  buffered_bytes_ = 0;
+}
+
+void Standby::handle_proposal(ReplicaId source, const Propose& proposal) {
+  if (proposal.view != context_.get_view() || source != get_leader(proposal.view) ||
+      proposal.parent.batch_number < next_parent_number_) {
+    return;
+  }
+  next_parent_number_ = proposal.parent.batch_number + 1;
+  if (buffered_.empty() &&
+      apply_proposal(proposal.parent, proposal.timestamp_ns, proposal.descriptors)) {
+    return;
+  }
+  buffered_.push_back({proposal.parent, proposal.timestamp_ns,
+                       ByteVector(proposal.descriptors.begin(), proposal.descriptors.end())});
+  buffered_bytes_ += proposal.descriptors.size();
+  while (buffered_bytes_ > kMaxBufferedBytes) drop_front();
+}
+
+bool Standby::apply_proposal(const Position& parent, std::uint64_t timestamp_ns,
+                             ByteSpan descriptors) {
+  const std::uint64_t committed = ledger_.get_committed().batch_number;
+  if (parent.batch_number < committed) return true;
+  if (parent.batch_number - committed >= kMaxUncommittedBatches) return false;
+  const LogTip* found = ledger_.get_tree().find_tip(parent);
+  const Admission::OrderList* orders =
+      found == nullptr ? nullptr : admission_.find_orders(descriptors);
+  if (orders == nullptr) return false;
+  const LogTip tip = *found;
+  if (!std::exchange(has_followed_view_, true)) {
+    ledger_.get_tree().discard_branches(parent, /*keeps_pinned=*/true);
+  }
+  return ledger_.append_orders(tip, timestamp_ns, *orders).has_value();
+}
+
+void Standby::drop_front() {
+  buffered_bytes_ -= buffered_.front().descriptors.size();
+  buffered_.pop_front();
+}
+
+void Standby::advance_log() {
+  while (!buffered_.empty()) {
+    const BufferedProposal& front = buffered_.front();
+    if (!apply_proposal(front.parent, front.timestamp_ns, front.descriptors)) break;
+    drop_front();
+    ledger_.commit_reported();
+  }
+  update_hold_ratio();
+}
+
+void Standby::update_hold_ratio() {
+  if (context_.get_time() - window_start_time_ < context_.timeout) return;
+  const Ledger::CommitCounts& counts = ledger_.get_commit_counts();
+  holds_orders_ = (counts.unheld_count - window_start_counts_.unheld_count) * kMaxUnheldDivisor <=
+                  counts.order_count - window_start_counts_.order_count;
+  window_start_counts_ = counts;
+  window_start_time_ = context_.get_time();
+}
+
+bool Standby::is_keeping_up() const {
+  return context_.phase == Phase::kNonMember && holds_orders_ && context_.store.has_headroom() &&
+         context_.is_timestamp_plausible(ledger_.get_table().get_tip().timestamp_ns);
+}
+
+}  // namespace slotlog::consensus

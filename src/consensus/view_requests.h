@@ -1,0 +1,57 @@
+#pragma once
+
+#include "consensus/context.h"
+
+namespace slotlog::consensus {
+
+// Signs, keeps and verifies view requests, and combines them into seal certificates.
+class ViewRequests {
+ public:
+  explicit ViewRequests(Context& context) : context_(context) {}
+
+  // Forgets this replica's current request; it stays valid in the hands of peers.
+  void reset_view();
+  void handle_request(ReplicaId source, const ViewRequest& request);
+
+  // Requests `view`, and repeats the request periodically. True when it was sent.
+  bool request_view(View view);
+  [[nodiscard]] std::optional<View> get_requested_view() const;
+  // A new request goes above this view, so that a liar cannot end it with an earlier request.
+  [[nodiscard]] View get_floor() const { return std::max(context_.get_view(), highest_signed_); }
+
+  // The peer's unverified request for a pair view with this replica, above the current view.
+  [[nodiscard]] const ViewRequest* find_offer(ReplicaId peer) const;
+  // The peer's unverified request for a full view above the current view.
+  [[nodiscard]] const ViewRequest* find_full_request(ReplicaId peer) const;
+  // A verified request by which another member of the current view asks for a higher pair view.
+  const ViewRequest* find_departure();
+
+  bool verify_offer(ReplicaId peer) { return verify_entry(offers_[peer]); }
+  bool verify_full_request(ReplicaId peer) { return verify_entry(full_requests_[peer]); }
+
+  // The seal certificate of the requested view, once every member has signed.
+  std::optional<SealCertificate> assemble_seal();
+  [[nodiscard]] bool verify_seal(const SealCertificate& seal) const;
+
+ private:
+  struct Entry {
+    ViewRequest request;
+    ReplicaId source{};
+    bool is_verified = false;
+  };
+
+  [[nodiscard]] const ViewRequest* find_current(const Entry& entry) const;
+  bool verify_entry(Entry& entry);
+
+  Context& context_;
+  // By source: its own requests, and the last request that it forwarded.
+  PerReplica<Entry> offers_;
+  PerReplica<Entry> full_requests_;
+  PerReplica<Entry> forwarded_;
+
+  std::optional<ViewRequest> own_request_;
+  View highest_signed_{};
+  MonotonicTime last_send_time_;
+};
+
+}  // namespace slotlog::consensus
