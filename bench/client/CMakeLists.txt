@@ -1,0 +1,3 @@
+add_executable(client_benchmark client_benchmark.cpp)
+target_link_libraries(client_benchmark PRIVATE slotlog_client benchmark::benchmark_main)
+slotlog_set_warnings(client_benchmark)

@@ -1,0 +1,80 @@
+"""A faulty firm causes no view change and does not stop the other firms."""
+
+import pytest
+
+from harness.cluster import REPLICA_IDS, Cluster
+from harness.load import Load
+from harness.process import Process
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+
+FAULTY_FIRM = 4
+# A loaded test machine must not cause a view change of its own.
+FAILURE_TIMEOUT_SECONDS = 1
+# Orders that a load firm sends in two failure timeouts, at most 2,000 per second.
+OBSERVED_ORDER_COUNT = 4000 * FAILURE_TIMEOUT_SECONDS
+
+BEHAVIORS = ["equivocate", "equivocate-signed", "skip-sequence", "skip-generation", "full-window",
+             "order-flood", "bad-signature-flood", "query-flood", "other-firm", "random-messages",
+             "reconnect"]
+
+
+def start_cluster(cluster: Cluster) -> None:
+    cluster.start(minimum_failure_timeout_us=FAILURE_TIMEOUT_SECONDS * 1_000_000,
+                  client_grace_period_us=30_000_000)
+
+
+def start_faulty_client(cluster: Cluster, behavior: str, *arguments: object) -> Process:
+    process = cluster.start_process(behavior, [
+        cluster.bin_directory / "slotlog-faulty-client", cluster.directory, "--firm", FAULTY_FIRM,
+        "--behavior", behavior, "--duration", TIMEOUT_SECONDS, *arguments])
+    wait_until(lambda: "injected" in process.read_stderr(), f"{behavior} is injected")
+    return process
+
+
+def get_views(cluster: Cluster) -> list[int]:
+    return [replica["view"] for replica in cluster.get_status()["replicas"]]
+
+
+def run_beside_load(cluster: Cluster, behavior: str, *arguments: object) -> int:
+    """Returns the number of the faulty firm's acknowledged orders."""
+    views = get_views(cluster)
+    load = Load(cluster)
+    load.wait_for_commits()
+    process = start_faulty_client(cluster, behavior, *arguments)
+    load.submitters[0].wait_for_commits(OBSERVED_ORDER_COUNT)
+    assert process.terminate() == 0
+    load.finish()
+    assert load.count_outcomes("refused") == 0
+    assert get_views(cluster) == views
+    return int(process.read_stdout())
+
+
+@pytest.mark.parametrize("behavior", BEHAVIORS)
+def test_faulty_firm_causes_no_view_change(cluster: Cluster, behavior: str) -> None:
+    start_cluster(cluster)
+    run_beside_load(cluster, behavior)
+    cluster.commit_orders(10, firm=FAULTY_FIRM)
+
+
+@pytest.mark.parametrize("omits_leader", [True, False])
+def test_firm_that_omits_a_replica_delays_only_itself(cluster: Cluster, omits_leader: bool) -> None:
+    start_cluster(cluster)
+    omitted_replica = (cluster.find_leader() + (0 if omits_leader else 1)) % len(REPLICA_IDS)
+    run_beside_load(cluster, "omit-replica", "--omit", omitted_replica)
+    cluster.check_promises()
+    assert run_beside_load(cluster, "censored", "--omit", omitted_replica) > 0
+
+
+def test_half_written_order_is_never_delivered(cluster: Cluster) -> None:
+    start_cluster(cluster)
+    process = start_faulty_client(cluster, "half-written-order")
+
+    def is_counted() -> bool:
+        return all(replica["refused_slots"].get(f"firm-{FAULTY_FIRM}", {}).get("torn")
+                   for replica in cluster.get_status()["replicas"])
+
+    wait_until(is_counted, "every replica counts the torn record")
+    cluster.commit_orders(100)
+    process.kill()
+    cluster.commit_orders(100, firm=FAULTY_FIRM, payload_size=4096)
+    cluster.check_promises()

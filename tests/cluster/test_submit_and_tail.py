@@ -1,0 +1,137 @@
+"""The input and output handling of `submit` and `tail`, and the sessions behind them."""
+
+import json
+import subprocess
+
+import pytest
+
+from harness.cluster import REPLICAS, Cluster
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+
+on_shared_memory = pytest.mark.parametrize("transport", ["shm"])
+
+
+def submit_text(cluster: Cluster, text: str, *arguments: object) -> tuple[int, list[str]]:
+    """Returns the exit status, and each order's reason or else its status."""
+    result = cluster.run_command("submit", "--firm", 0, *arguments, stdin=text)
+    outcomes = map(json.loads, result.stdout.splitlines())
+    return result.returncode, [outcome.get("reason", outcome["status"]) for outcome in outcomes]
+
+
+def read_payloads(cluster: Cluster, order_count: int) -> list[bytes]:
+    def read_orders() -> list[bytes]:
+        return [bytes.fromhex(entry["payload_hex"]) for entry in cluster.read_log(0)
+                if entry["type"] == "order"]
+
+    wait_until(lambda: len(read_orders()) >= order_count, f"replica 0 has {order_count} orders")
+    return read_orders()
+
+
+@on_shared_memory
+def test_invalid_lines_are_refused_in_input_order(cluster: Cluster) -> None:
+    cluster.start()
+    lines = ["first\r\n", "\r\n", "x" * 4096 + "\r\n", "x" * 4097 + "\n", "y" * 3_000_000 + "\n",
+             " last "]
+    exit_status, outcomes = submit_text(cluster, "".join(lines))
+    assert exit_status == 2
+    assert [outcome.split()[0] for outcome in outcomes] == [
+        "committed", "empty", "committed", "oversized", "oversized", "committed"]
+
+    exit_status, outcomes = submit_text(cluster, "\ufeff00fF\r\nabc\nzz\n  0a \n", "--hex")
+    assert exit_status == 2
+    assert [outcome.split()[0] for outcome in outcomes] == [
+        "committed", "invalid", "invalid", "committed"]
+    assert read_payloads(cluster, 5) == [b"first", b"x" * 4096, b" last ", b"\x00\xff", b"\n"]
+    assert "firm-0/0 order \\x00\\xff\n" in cluster.read_output("tail", "--replica", 0)
+
+
+@on_shared_memory
+def test_commands_time_out_without_a_cluster(cluster: Cluster) -> None:
+    cluster.initialize()
+    assert submit_text(cluster, "") == (0, [])
+    exit_status, outcomes = submit_text(cluster, "order\n" * 1000, "--timeout", 0.2)
+    assert exit_status == 1
+    assert len(outcomes) == 1000 and all("unavailable" in outcome for outcome in outcomes)
+    result = cluster.run_command("tail", "--replica", 1, "--timeout", 0.2)
+    assert result.returncode == 1 and "replica-1" in result.stderr
+    assert cluster.run_command("tail", "--replica", 3).returncode == 2
+
+
+@on_shared_memory
+def test_commands_end_when_stdout_closes(cluster: Cluster) -> None:
+    cluster.start()
+    for arguments, expected_status in [(["submit", "--firm", "0"], 1),
+                                       (["tail", "--replica", "0", "--follow"], 0)]:
+        with subprocess.Popen([cluster.program, *arguments, cluster.directory],
+                              stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+            assert process.stdin and process.stdout
+            process.stdout.close()
+            cluster.commit_orders(1, firm=1)
+            if arguments[0] == "submit":
+                process.stdin.write(b"order\n")
+                process.stdin.flush()
+            assert process.wait(TIMEOUT_SECONDS) == expected_status
+
+
+def test_tail_starts_at_any_index_and_follows_across_a_restart(cluster: Cluster) -> None:
+    cluster.start()
+    cluster.commit_orders(300)
+    read_payloads(cluster, 300)
+    output = cluster.read_output("tail", "--replica", 0, "--from", 150, "--json")
+    assert json.loads(output.splitlines()[0]) == cluster.read_log(0)[149]
+    assert cluster.read_output("tail", "--replica", 0, "--from", 10_000) == ""
+
+    tail = cluster.start_command("tail", "--replica", 0, "--from", 400, "--follow", "--json")
+    cluster.commit_orders(300)
+    cluster.kill_nodes(REPLICAS[0])
+    cluster.commit_orders(300)
+    cluster.start_nodes(REPLICAS[0])
+    wait_until(lambda: '"index": 904,' in tail.read_stdout(), "tail prints the last order")
+    indexes = [json.loads(line)["index"] for line in tail.read_stdout().splitlines()[:505]]
+    assert indexes == list(range(400, 905))
+
+
+def test_more_processes_than_session_numbers_share_one_firm(cluster: Cluster) -> None:
+    cluster.start(client_grace_period_us=30_000_000)
+    submitters = [cluster.start_submitter(0) for _ in range(12)]
+    for submitter in submitters:
+        submitter.send_orders(20, payload_size=64)
+        submitter.process.stdin.close()
+    assert [submitter.finish() for submitter in submitters] == [0] * 12
+    cluster.check_promises()
+
+
+def test_restarted_client_learns_what_committed(cluster: Cluster) -> None:
+    cluster.start()
+    submitter = cluster.start_submitter(0)
+    submitter.start_stream()
+    submitter.wait_for_commits()
+    submitter.abort()
+
+    example = cluster.start_process(
+        "example", [cluster.bin_directory / "submit_orders", cluster.directory, "resumed"])
+    assert example.wait_for_exit() == 0
+    wait_until(lambda: b"resumed" in read_payloads(cluster, 1), "replica 0 has the new order")
+    payloads = read_payloads(cluster, 1)
+    assert payloads[-1] == b"resumed"
+    assert f"resumed after generation 1, order {len(payloads) - 1}\n" in example.read_stdout()
+
+
+def test_thawed_writer_is_superseded_and_commits_nothing(cluster: Cluster) -> None:
+    cluster.start(client_grace_period_us=30_000_000)
+    old_writer = cluster.start_submitter(0, "--session", 3)
+    old_writer.send_orders(10)
+    old_writer.wait_for_outcomes()
+    old_writer.process.pause()
+    old_writer.send_orders(10, payload_size=64)
+
+    new_writer = cluster.start_submitter(0, "--session", 3)
+    new_writer.start_stream()
+    new_writer.wait_for_commits()
+    old_writer.process.resume()
+    assert old_writer.finish() == 1
+    assert all("superseded" in outcome["reason"] for outcome in old_writer.read_outcomes()[10:])
+    new_writer.wait_for_commits()
+    assert new_writer.finish() == 0
+    cluster.check_promises()
+    assert sum(entry["generation"] == 1 for entry in cluster.read_log(0)) == 11
