@@ -57,7 +57,7 @@ ExitCode SubmitPipeline::run_to_end() {
   spdlog::error("of {} orders, {} were refused and {} are unknown; {}", report_.get_next_number(),
                 report_.get_refused_count(), report_.get_unknown_count(),
                 report_.get_first_reason());
-  return has_invalid_line_ ? ExitCode::kBadInput : ExitCode::kFailure;
+  return ExitCode::kFailure;
 }
 
 void SubmitPipeline::open_session() {
@@ -104,10 +104,7 @@ bool SubmitPipeline::parse_next_line() {
   } else {
     error = "invalid hex: expected an even number of the digits 0-9, a-f and A-F";
   }
-  if (!error.empty()) {
-    has_invalid_line_ = true;
-    report_.add_refused_order(std::string(error));
-  }
+  if (!error.empty()) report_.add_refused_order(std::string(error));
   is_payload_queued_ = false;
   return true;
 }

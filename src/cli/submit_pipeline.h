@@ -62,7 +62,6 @@ class SubmitPipeline {
   // behind a stalled session thus time out together.
   MonotonicTime wait_start_time_;
   Duration output_duration_{};
-  bool has_invalid_line_ = false;
 };
 
 }  // namespace slotlog::cli

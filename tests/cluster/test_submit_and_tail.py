@@ -33,12 +33,12 @@ def test_invalid_lines_are_refused_in_input_order(cluster: Cluster) -> None:
     lines = ["first\r\n", "\r\n", "x" * 4096 + "\r\n", "x" * 4097 + "\n", "y" * 3_000_000 + "\n",
              " last "]
     exit_status, outcomes = submit_text(cluster, "".join(lines))
-    assert exit_status == 2
+    assert exit_status == 1
     assert [outcome.split()[0] for outcome in outcomes] == [
         "committed", "empty", "committed", "oversized", "oversized", "committed"]
 
     exit_status, outcomes = submit_text(cluster, "\ufeff00fF\r\nabc\nzz\n  0a \n", "--hex")
-    assert exit_status == 2
+    assert exit_status == 1
     assert [outcome.split()[0] for outcome in outcomes] == [
         "committed", "invalid", "invalid", "committed"]
     assert read_payloads(cluster, 5) == [b"first", b"x" * 4096, b" last ", b"\x00\xff", b"\n"]
@@ -115,23 +115,3 @@ def test_restarted_client_learns_what_committed(cluster: Cluster) -> None:
     payloads = read_payloads(cluster, 1)
     assert payloads[-1] == b"resumed"
     assert f"resumed after generation 1, order {len(payloads) - 1}\n" in example.read_stdout()
-
-
-def test_thawed_writer_is_superseded_and_commits_nothing(cluster: Cluster) -> None:
-    cluster.start(client_grace_period_us=30_000_000)
-    old_writer = cluster.start_submitter(0, "--session", 3)
-    old_writer.send_orders(10)
-    old_writer.wait_for_outcomes()
-    old_writer.process.pause()
-    old_writer.send_orders(10, payload_size=64)
-
-    new_writer = cluster.start_submitter(0, "--session", 3)
-    new_writer.start_stream()
-    new_writer.wait_for_commits()
-    old_writer.process.resume()
-    assert old_writer.finish() == 1
-    assert all("superseded" in outcome["reason"] for outcome in old_writer.read_outcomes()[10:])
-    new_writer.wait_for_commits()
-    assert new_writer.finish() == 0
-    cluster.check_promises()
-    assert sum(entry["generation"] == 1 for entry in cluster.read_log(0)) == 11

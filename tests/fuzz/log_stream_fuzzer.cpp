@@ -13,9 +13,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::vector<Entry> entries;
   stream.handle_data({stream.restart_stream().stream_id, 0, {}, records}, entries);
   for (const Entry& entry : entries) {
-    const bool is_inside =
-        entry.payload.empty() || (entry.payload.data() >= records.data() &&
-                                  &entry.payload.back() <= &records.back());
+    const bool is_inside = entry.payload.empty() || (entry.payload.data() >= records.data() &&
+                                                     &entry.payload.back() <= &records.back());
     if (entry.index != expected_index++ || !is_inside) std::abort();
   }
   if (stream.get_next_index() != expected_index) std::abort();
