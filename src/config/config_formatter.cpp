@@ -24,8 +24,8 @@ std::string format_setting(const SettingSpec& spec, const Value& value) {
     const auto names = get_value_names(value);
     comment += fmt::format(" ({})", fmt::join(names, ", "));
     text = fmt::format("\"{}\"", names.at(static_cast<std::size_t>(value)));
-  } else if constexpr (std::is_same_v<Value, std::filesystem::path>) {
-    text = quote_string(value.string());
+  } else if constexpr (std::is_convertible_v<Value, std::string>) {
+    text = quote_string(value);
   } else if constexpr (std::is_same_v<Value, Duration>) {
     text = fmt::to_string(value / std::chrono::microseconds(1));
   } else {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string>
 
 #include "base/time.h"
 #include "link/idle_strategy.h"
@@ -39,6 +40,10 @@ struct Settings {
   link::IdleMode idle_mode = link::IdleMode::kAdaptive;
   // 0 chooses from the number of available cores.
   std::uint64_t ingress_thread_count = 0;
+
+  std::string metrics_host = "127.0.0.1";
+  // Replica N serves metrics on this port plus N. With 0, it takes any free port.
+  std::uint64_t metrics_base_port = 0;
 
   Duration client_resend_timeout = std::chrono::milliseconds(20);
   // A client refuses new orders once fewer than two replicas reported a live view for this long.

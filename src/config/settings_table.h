@@ -61,6 +61,10 @@ void visit_settings(SettingsType& settings, const Visitor& visit) {
   visit({"idle_mode", "What a polling thread does without work"}, settings.idle_mode);
   visit({"ingress_thread_count", "Per replica; 0 chooses from the core count", 0, 64},
         settings.ingress_thread_count);
+  visit({"metrics_host", "Where each replica serves unauthenticated metrics"},
+        settings.metrics_host);
+  visit({"metrics_base_port", "Replica N adds N; 0 takes any free port", 0, 65533},
+        settings.metrics_base_port);
   visit({"client_resend_timeout_us", "A client resends unacknowledged orders, signed, after this",
          100, kMinuteUs},
         settings.client_resend_timeout);

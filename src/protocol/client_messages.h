@@ -64,6 +64,8 @@ struct SessionState {
 struct Liveness {
   bool is_live = false;
   bool is_recovering = false;
+
+  bool operator==(const Liveness&) const = default;
 };
 
 using ClientResponse = std::variant<Acknowledgment, Liveness, AttachResult, SessionState>;

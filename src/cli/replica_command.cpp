@@ -1,0 +1,35 @@
+#include "base/shutdown_signal.h"
+#include "cli/command.h"
+#include "config/config_file.h"
+#include "replica/replica.h"
+
+namespace slotlog::cli {
+namespace {
+
+class ReplicaCommand final : public Command {
+ public:
+  void add_options(OptionParser& parser) override {
+    parser.add_cluster_directory(directory_);
+    parser.add_option("--id", id_, "The replica to run")
+        .set_required()
+        .set_range(0, config::kNodeCount - 1);
+    parser.set_footer("SIGINT or SIGTERM moves the write-ahead buffer to the disk and exits.");
+  }
+
+  ExitCode run() override {
+    install_shutdown_handler();
+    replica::run_replica(config::load_cluster_config(directory_),
+                         static_cast<protocol::ReplicaId>(id_));
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  std::filesystem::path directory_;
+  std::uint32_t id_ = 0;
+};
+
+const bool kIsRegistered = register_command("replica", "Run one replica in the foreground",
+                                            std::make_unique<ReplicaCommand>());
+
+}  // namespace
+}  // namespace slotlog::cli

@@ -1,0 +1,85 @@
+#include "replica/channels.h"
+
+#include <bit>
+
+namespace slotlog::replica {
+namespace {
+
+constexpr std::size_t kKibibyte = 1024;
+constexpr std::size_t kMebibyte = 1024 * kKibibyte;
+
+// One cell holds a DigestedOrder with a payload of up to 198 bytes.
+constexpr MessageQueue::Geometry kRequestQueue{256 * kKibibyte, 256, kMaxIngressRequestSize};
+// Together, the response queues hold the acknowledgments of a full pipeline.
+constexpr std::size_t kTotalResponseBytes =
+    protocol::kPipelineDepth * protocol::kMaxBatchOrderCount * kCacheLineSize;
+constexpr std::size_t kMaxResponseSize = 32 * kKibibyte;
+
+constexpr MessageQueue::Geometry kAttachQueue{2 * kMaxOutstandingAttachChecks * 128, 128, 124};
+constexpr MessageQueue::Geometry kOrdersCheckQueue{2 * kMebibyte, kCacheLineSize,
+                                                   protocol::kMaxClientMessageSize};
+constexpr MessageQueue::Geometry kOrdersVerdictQueue{256 * kKibibyte, kCacheLineSize,
+                                                     9 * kKibibyte};
+constexpr MessageQueue::Geometry kPeerDataQueue{kMebibyte, kCacheLineSize,
+                                                protocol::kMaxPeerMessageSize};
+constexpr MessageQueue::Geometry kEventQueue{64 * kKibibyte, kCacheLineSize, kKibibyte};
+
+constexpr bool can_hold_verifications(const MessageQueue::Geometry& geometry) {
+  return geometry.capacity >= (consensus::kMaxOutstandingVerifications + 2) *
+                                  (geometry.max_message_size + geometry.cell_size);
+}
+static_assert(can_hold_verifications(kOrdersCheckQueue));
+static_assert(can_hold_verifications(kOrdersVerdictQueue));
+static_assert(protocol::get_encoded_size(AttachCheck{}) < kAttachQueue.max_message_size);
+
+protocol::ReplicaId get_later_replica(protocol::ReplicaId id, std::size_t distance) {
+  return protocol::kReplicaIds[(get_value(id) + distance) % protocol::kReplicaCount];
+}
+
+}  // namespace
+
+IngressChannel::IngressChannel(link::Poller& ingress_poller, std::size_t ingress_count)
+    : poller(&ingress_poller),
+      firm_links(ingress_poller),
+      requests(kRequestQueue),
+      responses(
+          {kTotalResponseBytes / std::bit_ceil(ingress_count), kCacheLineSize, kMaxResponseSize}),
+      attach_checks(kAttachQueue),
+      attach_verdicts(kAttachQueue) {}
+
+OrderingChannel::OrderingChannel(link::Poller& ordering_poller)
+    : poller(&ordering_poller), node_links(ordering_poller) {}
+
+VerifierChannel::VerifierChannel(link::Poller& verifier_poller)
+    : poller(&verifier_poller), checks(kOrdersCheckQueue), verdicts(kOrdersVerdictQueue) {}
+
+PeerChannel::PeerChannel(protocol::ReplicaId peer_id)
+    : peer(peer_id),
+      received(kPeerDataQueue),
+      log_requests(kPeerDataQueue),
+      maintenance_requests(kPeerDataQueue),
+      maintenance_messages(kPeerDataQueue) {}
+
+LogServiceChannel::LogServiceChannel(link::Poller& log_service_poller)
+    : poller(&log_service_poller),
+      peer_links(log_service_poller),
+      subscriber_links(log_service_poller) {}
+
+ControlChannel::ControlChannel(link::Poller& control_poller)
+    : poller(&control_poller), operator_links(control_poller), events(kEventQueue) {}
+
+Channels::Channels(protocol::ReplicaId own_id, std::uint32_t firm_count,
+                   const StagePollers& pollers)
+    : ordering(*pollers.ordering),
+      verifier(*pollers.verifier),
+      log_service(*pollers.log_service),
+      control(*pollers.control),
+      peers{PeerChannel(get_later_replica(own_id, 1)), PeerChannel(get_later_replica(own_id, 2))},
+      maintenance_poller(pollers.maintenance),
+      slots(firm_count) {
+  for (link::Poller* poller : pollers.ingress) {
+    ingress.push_back(std::make_unique<IngressChannel>(*poller, pollers.ingress.size()));
+  }
+}
+
+}  // namespace slotlog::replica

@@ -1,0 +1,168 @@
+#include "replica/ingress_stage.h"
+
+#include <bit>
+
+namespace slotlog::replica {
+
+using namespace protocol;
+using namespace std::chrono_literals;
+
+namespace {
+
+// The links whose cache misses overlap. Responses are delivered between groups.
+constexpr std::size_t kGroupSize = 64;
+constexpr std::size_t kResponsesPerDelivery = 128;
+
+// One visit reads this many records from a link, and more from one that carries many sessions.
+constexpr std::size_t kMinRecordShare = 8;
+constexpr std::size_t kMaxRecordShare = 256;
+constexpr std::size_t kBytesPerShare = 512;
+
+constexpr Duration kFailedReadWork = 200ns;
+constexpr Duration kBackPressureRetryDelay = 100us;
+constexpr Duration kLivenessInterval = 20ms;
+constexpr std::size_t kVisitsPerPass = 2;
+
+}  // namespace
+
+IngressStage::IngressStage(std::size_t ingress_index, Channels& channels, StatusBoard& board,
+                           LinkHook before_flush)
+    : channel_(channels.ingress[ingress_index].get()),
+      ordering_poller_(channels.ordering.poller),
+      slots_(&channels.slots),
+      board_(&board),
+      connections_(ingress_index, std::move(before_flush)),
+      limits_(static_cast<std::uint32_t>(board.get_firm_count())),
+      handler_(channels, *channel_, connections_, limits_, board) {}
+
+std::size_t IngressStage::run_pass(MonotonicTime now) {
+  now_ = now;
+  next_deadline_ = MonotonicTime::max();
+  handler_.set_time(now);
+  std::size_t work_count = adopt_links() + handler_.handle_attach_verdicts();
+
+  const std::size_t group_count = (connections_.get_links().size() + kGroupSize - 1) / kGroupSize;
+  if (std::exchange(is_blocked_, false)) ++first_group_;
+  work_count += deliver_responses();
+  for (std::size_t offset = 0; offset < group_count; ++offset) {
+    if (offset != 0) work_count += deliver_responses();
+    work_count += sweep_group((first_group_ + offset) % group_count * kGroupSize);
+  }
+  if (is_blocked_) request_pass(now + kBackPressureRetryDelay);
+
+  continue_liveness_round();
+  connections_.flush_responses();
+  return work_count;
+}
+
+std::size_t IngressStage::adopt_links() {
+  LinkLease link = channel_->firm_links.take_lease();
+  if (!link) return 0;
+  connections_.send_response(connections_.add_connection(std::move(link)), board_->get_liveness());
+  return 1;
+}
+
+// The first loop has no branch on ring contents, so the processor overlaps its cache misses.
+std::size_t IngressStage::sweep_group(std::size_t first_position) {
+  const auto remaining_links = connections_.get_links().subspan(first_position);
+  const auto links = remaining_links.first(std::min(kGroupSize, remaining_links.size()));
+  std::uint64_t ready_mask = 0;
+  for (std::size_t offset = 0; offset < links.size(); ++offset) {
+    ready_mask |= std::uint64_t{links[offset]->has_input()} << offset;
+  }
+  if (ready_mask == 0) return 0;
+  for (std::uint64_t mask = ready_mask; mask != 0; mask &= mask - 1) {
+    links[std::countr_zero(mask)]->prefetch_body();
+  }
+
+  const auto connections = connections_.get_connections().subspan(first_position);
+  const int rotation = static_cast<int>(first_group_ % kGroupSize);
+  std::size_t record_count = 0;
+  for (std::uint64_t mask = std::rotr(ready_mask, rotation); mask != 0; mask &= mask - 1) {
+    record_count += read_connection(*connections[(std::countr_zero(mask) + rotation) % kGroupSize]);
+  }
+  if (record_count != 0) ordering_poller_->wake();
+  return record_count;
+}
+
+std::size_t IngressStage::read_connection(Connection& connection) {
+  link::Link& link = *connection.link;
+  const std::size_t record_share =
+      std::min(kMinRecordShare + connection.proved_slots.size(), kMaxRecordShare);
+  std::size_t record_count = 0;
+  std::size_t byte_count = 0;
+  do {
+    if (now_ < connection.resume_time) {
+      request_pass(connection.resume_time);
+      break;
+    }
+    if (!handler_.can_handle_record()) {
+      is_blocked_ = true;
+      break;
+    }
+    const std::optional<ByteSpan> record = link.receive(read_buffer_);
+    if (!record) {
+      connection.resume_time = limits_.charge_waste(connection.firm, kFailedReadWork, now_);
+      if (link.has_input()) request_pass(connection.resume_time);
+      break;
+    }
+    link.prefetch_input();
+    handler_.handle_record(connection, *record);
+    byte_count += record->size();
+    ++record_count;
+  } while (record_count < record_share && byte_count < record_share * kBytesPerShare &&
+           link.has_input());
+  return record_count;
+}
+
+std::size_t IngressStage::deliver_responses() {
+  const std::size_t response_count = channel_->responses.consume_messages<IngressResponse>(
+      kResponsesPerDelivery, [this](const auto& response) { this->deliver_response(response); });
+  if (response_count != 0) connections_.flush_responses();
+  return response_count;
+}
+
+void IngressStage::deliver_response(const Acknowledgment& acknowledgment) {
+  const ConnectionId owner = slots_->get_owner(get_slot(acknowledgment.session));
+  if (Connection* connection = connections_.find_connection(owner)) {
+    connections_.send_response(*connection, acknowledgment);
+    limits_.record_acknowledgment(acknowledgment);
+  }
+}
+
+void IngressStage::deliver_response(const RoutedState& routed) {
+  if (Connection* connection = connections_.find_connection(routed.requester)) {
+    connections_.send_response(*connection, routed.state);
+  }
+}
+
+// A round is not work: it must not keep an idle thread spinning.
+void IngressStage::continue_liveness_round() {
+  const Liveness liveness = board_->get_liveness();
+  if (liveness != published_liveness_ || (unvisited_count_ == 0 && now_ >= next_round_time_)) {
+    published_liveness_ = liveness;
+    reported_liveness_ = {liveness.is_live && !board_->is_ordering_stalled(now_),
+                          liveness.is_recovering};
+    next_round_time_ = now_ + kLivenessInterval;
+    unvisited_count_ = connections_.get_links().size();
+  }
+  for (std::size_t count = 0; count < kVisitsPerPass && unvisited_count_ != 0; ++count) {
+    visit_connection(--unvisited_count_);
+  }
+  if (!connections_.get_links().empty()) {
+    request_pass(unvisited_count_ != 0 ? now_ : next_round_time_);
+  }
+}
+
+void IngressStage::visit_connection(std::size_t position) {
+  Connection& connection = *connections_.get_connections()[position];
+  if (connection.link->is_closed()) {
+    handler_.detach_all_slots(connection);
+    connections_.remove_connection(position);
+    return;
+  }
+  handler_.report_superseded_slots(connection);
+  connections_.send_response(connection, reported_liveness_);
+}
+
+}  // namespace slotlog::replica

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "replica/channels.h"
+#include "replica/node_links.h"
+#include "replica/stage_thread.h"
+#include "replica/subscriber_stream.h"
+#include "storage/replica_storage.h"
+
+namespace slotlog::replica {
+
+// Sends the committed log to subscribers and to peers that catch up. It has its own link to each
+// peer, so bulk data never delays a vote. It may block on the disk.
+class LogServiceStage final : public Stage {
+ public:
+  // The references must outlive this object.
+  LogServiceStage(const storage::ReplicaStorage& storage, Channels& channels);
+
+  std::size_t run_pass(MonotonicTime now) override;
+  [[nodiscard]] MonotonicTime get_next_deadline() const override { return next_deadline_; }
+
+ private:
+  std::size_t receive_from_peer(PeerChannel& channel, MonotonicTime now);
+  std::size_t send_to_peer(PeerChannel& channel);
+  std::size_t update_subscribers();
+
+  const storage::ReplicaStorage* storage_;
+  Channels* channels_;
+  NodeLinks links_;
+  protocol::PerReplica<std::unique_ptr<storage::LogReader>> readers_;
+  std::vector<SubscriberStream> subscribers_;
+  ring::ReadBuffer read_buffer_{protocol::kMaxPeerMessageSize};
+  MonotonicTime next_deadline_{};
+};
+
+}  // namespace slotlog::replica

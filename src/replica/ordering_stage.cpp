@@ -1,0 +1,159 @@
+#include "replica/ordering_stage.h"
+
+namespace slotlog::replica {
+
+using namespace protocol;
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr std::size_t kRequestsPerQueue = 128;
+constexpr std::size_t kLogMessagesPerPass = 1;
+constexpr Duration kMinPublishInterval = 1ms;
+// A longer time between two passes means that the thread slept or was descheduled.
+constexpr Duration kPauseThreshold = 200us;
+
+constexpr Duration kFailedReadWork = 500ns;
+constexpr Duration kMalformedMessageWork = 2us;
+constexpr Duration kInvalidMessageWork = 20us;
+
+}  // namespace
+
+OrderingStage::OrderingStage(Options options, Channels& channels, StatusBoard& board)
+    : channels_(&channels),
+      board_(&board),
+      sync_store_(std::move(options.sync_store)),
+      links_{.before_flush = std::move(options.before_flush)},
+      router_(channels, links_, /*holds_outputs=*/static_cast<bool>(sync_store_)),
+      core_(options.create_core(router_)) {}
+
+std::size_t OrderingStage::run_pass(MonotonicTime now) {
+  previous_pass_time_ = std::exchange(now_, now);
+  retry_time_ = MonotonicTime::max();
+  core_->set_time(now, std::chrono::system_clock::now());
+
+  std::size_t work_count = links_.update_links(channels_->ordering.node_links);
+  work_count += read_ingress_queues();
+  const ReadShare share = choose_read_share();
+  for (PeerChannel& channel : channels_->peers) work_count += read_peer(channel, share);
+  for (const MemnodeId node : kMemnodeIds) work_count += read_memnode(node, share);
+  work_count += read_verdicts();
+
+  core_->finish_pass();
+  if (sync_store_) sync_store_();
+  router_.finish_pass();
+  if (core_->is_live() != is_published_live_ || now >= publish_time_ + kMinPublishInterval) {
+    publish_status();
+  }
+  return work_count;
+}
+
+MonotonicTime OrderingStage::get_next_deadline() const {
+  const Duration publish_interval =
+      now_ == publish_time_ ? StatusBoard::kMaxPublishInterval : kMinPublishInterval;
+  return std::min({core_->get_next_deadline(), retry_time_, publish_time_ + publish_interval});
+}
+
+// The first pass after a pause drains the rings, so that the core suspects nobody whose answer is
+// waiting. Other passes read little, so that a flood delays a commit by microseconds.
+OrderingStage::ReadShare OrderingStage::choose_read_share() {
+  is_draining_ = !is_draining_ && now_ - previous_pass_time_ > kPauseThreshold;
+  return is_draining_ ? ReadShare{4096, 2 << 20} : ReadShare{32, 64 << 10};
+}
+
+std::size_t OrderingStage::read_peer(PeerChannel& channel, const ReadShare& share) {
+  const auto handle_message = [&](ByteSpan message) {
+    core_->handle_peer_message(channel.peer, message);
+  };
+  std::size_t work_count = channel.received.consume_bytes(kLogMessagesPerPass, handle_message);
+
+  const LinkLease& link = links_.replicas[channel.peer];
+  Peer& peer = peers_[channel.peer];
+  for (ReadShare used; link && link->has_input(); ++used.record_count) {
+    if (used.record_count == share.record_count || used.byte_count >= share.byte_count) break;
+    const bool is_paused = now_ < peer.resume_time;
+    const std::optional<ByteSpan> record = is_paused ? std::nullopt : link->receive(read_buffer_);
+    if (!record) {
+      if (!is_paused) peer.resume_time = peer.waste.charge_work(now_, kFailedReadWork);
+      if (link->has_input()) retry_time_ = std::min(retry_time_, peer.resume_time);
+      break;
+    }
+    link->prefetch_input();
+    handle_message(*record);
+    used.byte_count += record->size();
+    ++work_count;
+  }
+  return work_count;
+}
+
+std::size_t OrderingStage::read_memnode(MemnodeId node, const ReadShare& share) {
+  const LinkLease& link = links_.memnodes[node];
+  std::size_t record_count = 0;
+  while (link && record_count < share.record_count && link->has_input()) {
+    ++record_count;
+    const std::optional<ByteSpan> record = link->receive(read_buffer_);
+    if (!record) break;
+    core_->handle_memnode_message(node, *record);
+  }
+  return record_count;
+}
+
+std::size_t OrderingStage::read_ingress_queues() {
+  for (const auto& ingress : channels_->ingress) ingress->requests.prefetch_message();
+  for (const LinkLease& link : links_.replicas.values) {
+    if (link) link->prefetch_input();
+  }
+  std::size_t request_count = 0;
+  for (const auto& ingress : channels_->ingress) {
+    request_count += ingress->requests.consume_messages<IngressRequest>(
+        kRequestsPerQueue, [this](const auto& request) { this->handle_request(request); });
+  }
+  return request_count;
+}
+
+std::size_t OrderingStage::read_verdicts() {
+  return channels_->verifier.verdicts.consume_values<OrdersVerdict>(
+      consensus::kMaxOutstandingVerifications, [this](const OrdersVerdict& verdict) {
+        const ByteSpan bytes = verdict.order_digests;
+        core_->handle_verification(verdict.id, {reinterpret_cast<const Digest*>(bytes.data()),
+                                                bytes.size() / sizeof(Digest)});
+      });
+}
+
+void OrderingStage::handle_request(const DigestedOrder& request) {
+  core_->handle_order(request.order, request.digest);
+}
+
+void OrderingStage::handle_request(const SignedOrders& orders) {
+  core_->handle_signed_orders(orders);
+}
+
+void OrderingStage::handle_request(const RoutedQuery& request) {
+  router_.set_requester(request.requester);
+  core_->handle_session_query(request.query);
+  router_.set_requester({});
+}
+
+void OrderingStage::publish_status() {
+  const consensus::Status status = core_->get_status();
+  publish_time_ = now_;
+  is_published_live_ = status.is_live;
+  if (board_->publish_core_status(status, now_)) {
+    for (const auto& ingress : channels_->ingress) ingress->poller->wake();
+  }
+  for (const ReplicaId peer : kReplicaIds) charge_misbehavior(peers_[peer], status.peers[peer]);
+}
+
+// A peer that floods messages which no correct replica sends is read less. If it is a member, it
+// then misses the failure timeout and is replaced.
+void OrderingStage::charge_misbehavior(Peer& peer, const consensus::PeerCounters& counters) const {
+  const consensus::PeerCounters charged = std::exchange(peer.charged_counters, counters);
+  const Duration work =
+      kMalformedMessageWork *
+          static_cast<std::int64_t>(counters.malformed_messages - charged.malformed_messages) +
+      kInvalidMessageWork *
+          static_cast<std::int64_t>(counters.invalid_messages - charged.invalid_messages);
+  if (work > Duration::zero()) peer.resume_time = peer.waste.charge_work(now_, work);
+}
+
+}  // namespace slotlog::replica

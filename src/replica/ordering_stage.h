@@ -1,0 +1,71 @@
+#pragma once
+
+#include "replica/extensions.h"
+#include "replica/output_router.h"
+#include "replica/rate_limiter.h"
+#include "replica/stage_thread.h"
+#include "replica/status_board.h"
+
+namespace slotlog::replica {
+
+// Drives the consensus core: each pass gives it the waiting inputs and releases its outputs.
+class OrderingStage final : public Stage {
+ public:
+  struct Options {
+    std::function<std::unique_ptr<CoreInterface>(consensus::Environment&)> create_core;
+    // If set, makes the store durable. A pass releases no output before it has returned.
+    std::function<void()> sync_store;
+    LinkHook before_flush;
+  };
+
+  // The references must outlive this object.
+  OrderingStage(Options options, Channels& channels, StatusBoard& board);
+
+  std::size_t run_pass(MonotonicTime now) override;
+  [[nodiscard]] MonotonicTime get_next_deadline() const override;
+
+ private:
+  // How much of one link a pass reads.
+  struct ReadShare {
+    std::size_t record_count = 0;
+    std::size_t byte_count = 0;
+  };
+
+  struct Peer {
+    WasteLimiter waste;
+    // The peer's link is not read before this time.
+    MonotonicTime resume_time{};
+    consensus::PeerCounters charged_counters;
+  };
+
+  ReadShare choose_read_share();
+  std::size_t read_peer(PeerChannel& channel, const ReadShare& share);
+  std::size_t read_memnode(protocol::MemnodeId node, const ReadShare& share);
+  std::size_t read_ingress_queues();
+  std::size_t read_verdicts();
+  void handle_request(const DigestedOrder& request);
+  void handle_request(const protocol::SignedOrders& orders);
+  void handle_request(const RoutedQuery& request);
+  void publish_status();
+  void charge_misbehavior(Peer& peer, const consensus::PeerCounters& counters) const;
+
+  Channels* channels_;
+  StatusBoard* board_;
+  std::function<void()> sync_store_;
+  NodeLinks links_;
+  OutputRouter router_;
+  std::unique_ptr<CoreInterface> core_;
+  ring::ReadBuffer read_buffer_{protocol::kMaxPeerMessageSize};
+  protocol::PerReplica<Peer> peers_;
+
+  MonotonicTime now_{};
+  MonotonicTime previous_pass_time_{};
+  bool is_draining_ = false;
+  // The earliest time at which input that this pass left behind can be read.
+  MonotonicTime retry_time_{};
+
+  MonotonicTime publish_time_{};
+  bool is_published_live_ = false;
+};
+
+}  // namespace slotlog::replica

@@ -1,0 +1,99 @@
+#include "replica/output_router.h"
+
+#include <bit>
+
+namespace slotlog::replica {
+
+using namespace protocol;
+
+OutputRouter::OutputRouter(Channels& channels, NodeLinks& links, bool holds_outputs)
+    : channels_(&channels), links_(&links), holds_outputs_(holds_outputs) {}
+
+template <class Message>
+void OutputRouter::send_or_hold(const Message& message) {
+  if (holds_outputs_) {
+    append_value(held_outputs_, encode_message<Output>(message, buffer_));
+  } else {
+    send_output(message);
+  }
+}
+
+template <class Response>
+void OutputRouter::push_response(ConnectionId connection, const Response& response) {
+  if (connection == ConnectionId{}) return;
+  const std::size_t index = connection.get_ingress_index();
+  channels_->ingress[index]->responses.push_message<IngressResponse>(response);
+  ingress_wake_mask_ |= std::uint64_t{1} << index;
+}
+
+void OutputRouter::send_to_replica(ReplicaId replica, ByteSpan message) {
+  send_or_hold(ReplicaOutput{replica, message});
+}
+
+void OutputRouter::send_to_memnode(MemnodeId node, ByteSpan message) {
+  send_or_hold(MemnodeOutput{node, message});
+}
+
+void OutputRouter::send_acknowledgment(const Acknowledgment& acknowledgment) {
+  has_acknowledged_ = true;
+  send_or_hold(acknowledgment);
+}
+
+void OutputRouter::send_session_state(const SessionState& state) {
+  const bool has_requester = requester_ != ConnectionId{};
+  send_or_hold(RoutedState{
+      has_requester ? requester_ : channels_->slots.get_owner(get_slot(state.session)), state});
+}
+
+void OutputRouter::request_verification(consensus::VerificationId id, const SignedOrders& orders) {
+  channels_->verifier.checks.push_message<VerifierRequest>(OrdersCheck{id, orders});
+  has_verifier_input_ = true;
+}
+
+void OutputRouter::forward_to_log_service(ReplicaId source, ByteSpan message) {
+  has_log_service_input_ |= channels_->get_peer_channel(source).log_requests.push_bytes(message);
+}
+
+void OutputRouter::report_event(std::string_view text) {
+  const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
+  channels_->control.events.push_value(LogEvent{wall_time.count(), std::as_bytes(std::span(text))});
+}
+
+void OutputRouter::finish_pass() {
+  if (!held_outputs_.empty()) release_held_outputs();
+  links_->flush_links();
+  for (; ingress_wake_mask_ != 0; ingress_wake_mask_ &= ingress_wake_mask_ - 1) {
+    channels_->ingress[std::countr_zero(ingress_wake_mask_)]->poller->wake();
+  }
+  if (std::exchange(has_verifier_input_, false)) channels_->verifier.poller->wake();
+  if (std::exchange(has_acknowledged_, false)) {
+    has_log_service_input_ |= channels_->log_service.has_subscribers.load();
+  }
+  if (std::exchange(has_log_service_input_, false)) channels_->log_service.poller->wake();
+}
+
+void OutputRouter::release_held_outputs() {
+  visit_list<ByteSpan>(held_outputs_, [this](ByteSpan encoded) {
+    static_cast<void>(dispatch_message<Output>(
+        encoded, [this](const auto& output) { this->send_output(output); }));
+  });
+  held_outputs_.clear();
+}
+
+void OutputRouter::send_output(const ReplicaOutput& output) {
+  send_record(links_->replicas[output.replica], output.message);
+}
+
+void OutputRouter::send_output(const MemnodeOutput& output) {
+  send_record(links_->memnodes[output.node], output.message);
+}
+
+void OutputRouter::send_output(const Acknowledgment& acknowledgment) {
+  push_response(channels_->slots.get_owner(get_slot(acknowledgment.session)), acknowledgment);
+}
+
+void OutputRouter::send_output(const RoutedState& routed) {
+  push_response(routed.requester, routed);
+}
+
+}  // namespace slotlog::replica

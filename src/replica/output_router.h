@@ -1,0 +1,68 @@
+#pragma once
+
+#include "consensus/environment.h"
+#include "replica/channels.h"
+#include "replica/node_links.h"
+
+namespace slotlog::replica {
+
+// Carries the core's outputs to links and to other stages, without blocking.
+class OutputRouter final : public consensus::Environment {
+ public:
+  // With `holds_outputs`, nothing reaches a peer, memory node or client before finish_pass(). The
+  // references must outlive this object.
+  OutputRouter(Channels& channels, NodeLinks& links, bool holds_outputs);
+
+  void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
+  void send_to_memnode(protocol::MemnodeId node, ByteSpan message) override;
+  void send_acknowledgment(const protocol::Acknowledgment& acknowledgment) override;
+  void send_session_state(const protocol::SessionState& state) override;
+  void request_verification(consensus::VerificationId id,
+                            const protocol::SignedOrders& orders) override;
+  void forward_to_log_service(protocol::ReplicaId source, ByteSpan message) override;
+  void report_event(std::string_view text) override;
+
+  // While set, a SessionState goes to `requester` and not to the slot's owner.
+  void set_requester(ConnectionId requester) { requester_ = requester; }
+
+  // Releases held outputs, flushes the links and wakes each stage that has new input.
+  void finish_pass();
+
+ private:
+  struct ReplicaOutput {
+    protocol::ReplicaId replica{};
+    ByteSpan message;
+  };
+  struct MemnodeOutput {
+    protocol::MemnodeId node{};
+    ByteSpan message;
+  };
+  using Output = std::variant<ReplicaOutput, MemnodeOutput, protocol::Acknowledgment, RoutedState>;
+
+  template <class Message>
+  void send_or_hold(const Message& message);
+  void release_held_outputs();
+  void send_output(const ReplicaOutput& output);
+  void send_output(const MemnodeOutput& output);
+  void send_output(const protocol::Acknowledgment& acknowledgment);
+  void send_output(const RoutedState& routed);
+  template <class Response>
+  void push_response(ConnectionId connection, const Response& response);
+
+  Channels* channels_;
+  NodeLinks* links_;
+  bool holds_outputs_;
+  ConnectionId requester_;
+
+  // Bit n: ingress stage n has new responses.
+  std::uint64_t ingress_wake_mask_ = 0;
+  bool has_acknowledged_ = false;
+  bool has_verifier_input_ = false;
+  bool has_log_service_input_ = false;
+
+  // Encoded Outputs, each as a ByteSpan value.
+  ByteVector held_outputs_;
+  ByteVector buffer_;
+};
+
+}  // namespace slotlog::replica

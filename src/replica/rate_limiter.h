@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+// Token buckets whose tokens are time. Each gains one second per second, and starts full.
+namespace slotlog::replica {
+
+class RateLimiter {
+ public:
+  // Takes `cost` if the bucket, which holds at most `burst`, has that much.
+  [[nodiscard]] bool try_charge(MonotonicTime now, Duration cost, Duration burst) {
+    const MonotonicTime empty_time = std::max(empty_time_, now - burst) + cost;
+    if (empty_time > now) return false;
+    empty_time_ = empty_time;
+    return true;
+  }
+
+  void refund_charge(Duration cost) { empty_time_ -= cost; }
+
+ private:
+  MonotonicTime empty_time_{};
+};
+
+// Lets one source waste 2% of a thread's time, after a burst of 1 ms.
+class WasteLimiter {
+ public:
+  // Records `work` that the source caused in vain, and returns when to read its link again.
+  [[nodiscard]] MonotonicTime charge_work(MonotonicTime now, Duration work) {
+    empty_time_ = std::max(empty_time_, now - kBurst) + kFactor * work;
+    return empty_time_ <= now ? now : empty_time_ + kMinPause;
+  }
+
+ private:
+  static constexpr int kFactor = 50;
+  static constexpr Duration kBurst = kFactor * std::chrono::milliseconds(1);
+  static constexpr Duration kMinPause = std::chrono::microseconds(200);
+
+  MonotonicTime empty_time_{};
+};
+
+}  // namespace slotlog::replica

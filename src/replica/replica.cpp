@@ -1,0 +1,161 @@
+#include "replica/replica.h"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+#include "base/shutdown_signal.h"
+#include "config/key_file.h"
+#include "config/link_setup.h"
+#include "config/storage_options.h"
+#include "replica/ingress_stage.h"
+#include "replica/link_stage.h"
+#include "replica/log_service_stage.h"
+#include "replica/metrics_server.h"
+#include "replica/operator_stage.h"
+#include "replica/ordering_stage.h"
+#include "replica/storage_stages.h"
+#include "replica/thread_set.h"
+#include "replica/verifier_stage.h"
+
+namespace slotlog::replica {
+namespace {
+
+using protocol::ReplicaId;
+
+std::size_t count_available_cores() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return std::thread::hardware_concurrency();
+  return CPU_COUNT(&cores);
+}
+
+storage::Options make_storage_options(const config::ClusterConfig& config, ReplicaId id) {
+  storage::Options options = config::make_storage_options(config, id);
+  options.report_event = [](std::string_view text) { spdlog::info("{}", text); };
+  return options;
+}
+
+consensus::Settings make_core_settings(const config::Settings& source, ReplicaId id) {
+  consensus::Settings settings{.id = id};
+  crypto::fill_random(settings.start_nonce);
+  settings.pair_path = source.pair_path == config::PairPath::kSigned
+                           ? consensus::PairPath::kSigned
+                           : consensus::PairPath::kUnsigned;
+  settings.min_timeout = source.minimum_failure_timeout;
+  settings.max_timeout = std::max(settings.max_timeout, settings.min_timeout);
+  settings.max_staged_bytes =
+      std::max(settings.max_staged_bytes, 2 * source.checkpoint_interval_bytes);
+  return settings;
+}
+
+std::uint16_t get_metrics_port(const config::Settings& settings, ReplicaId id) {
+  const std::uint64_t base_port = settings.metrics_base_port;
+  return static_cast<std::uint16_t>(base_port == 0 ? 0 : base_port + get_value(id));
+}
+
+// Members are in dependency order. In particular, a stage's links outlive it.
+class Replica {
+ public:
+  Replica(const config::ClusterConfig& config, ReplicaId id, const Extensions& extensions);
+  ~Replica() { threads_.stop_threads(); }
+
+  void run_until_shutdown();
+
+ private:
+  OrderingStage::Options make_ordering_options(const config::Settings& settings,
+                                               const Extensions& extensions);
+  [[nodiscard]] StatusReport collect_status() const;
+
+  ReplicaId id_;
+  link::Credentials credentials_;
+  protocol::Ed25519Keyring keyring_;
+  protocol::Authenticator authenticator_;
+  storage::ReplicaStorage storage_;
+  StatusBoard board_;
+  ThreadSet threads_;
+  LinkRegistry registry_;
+  Channels channels_;
+  MetricsServer metrics_server_;
+
+  OrderingStage ordering_;
+  std::deque<IngressStage> ingress_;
+  VerifierStage verifier_;
+  LogServiceStage log_service_;
+  MaintenanceStage maintenance_;
+  WriterStage writer_;
+  OperatorStage operator_;
+  LinkStage links_;
+};
+
+Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Extensions& extensions)
+    : id_(id),
+      credentials_(config::load_credentials(config, {link::Role::kReplica, get_value(id)})),
+      keyring_(config::make_keyring(config, credentials_.secret_key)),
+      authenticator_(config.get_cluster_id(), keyring_),
+      storage_(replica::make_storage_options(config, id)),
+      board_(config.get_firm_count()),
+      threads_(choose_ingress_thread_count(config, id, count_available_cores()),
+               config.settings.idle_mode),
+      channels_(id, config.get_firm_count(), threads_.get_pollers()),
+      metrics_server_(config.settings.metrics_host, get_metrics_port(config.settings, id),
+                      [this] { return format_metrics(collect_status()); }),
+      ordering_(make_ordering_options(config.settings, extensions), channels_, board_),
+      verifier_(authenticator_, channels_),
+      log_service_(storage_, channels_),
+      maintenance_(id, config.settings.checkpoint_interval_bytes, authenticator_, storage_,
+                   channels_),
+      writer_(storage_),
+      operator_(channels_.control,
+                [this] {
+                  StatusReport report = collect_status();
+                  report.metrics_url = metrics_server_.get_url();
+                  return report;
+                }),
+      links_(config, credentials_, channels_, registry_) {
+  for (StageThread* thread : threads_.ingress) {
+    const std::size_t index = ingress_.size();
+    thread->add_stage(ingress_.emplace_back(index, channels_, board_, extensions.before_flush));
+  }
+  threads_.ordering->add_stage(ordering_);
+  threads_.verifier->add_stage(verifier_);
+  threads_.log_service->add_stage(log_service_);
+  threads_.maintenance->add_stage(maintenance_);
+  threads_.writer->add_stage(writer_);
+  threads_.control->add_stage(links_);
+  threads_.control->add_stage(operator_);
+}
+
+void Replica::run_until_shutdown() {
+  threads_.start_threads();
+  spdlog::info("replica-{} started; metrics at {}", get_value(id_), metrics_server_.get_url());
+  wait_for_shutdown();
+  threads_.stop_threads();
+  threads_.rethrow_failure();
+  storage_.shut_down();
+  spdlog::info("replica-{} shut down at index {}", get_value(id_),
+               get_value(storage_.get_status().committed_index));
+}
+
+OrderingStage::Options Replica::make_ordering_options(const config::Settings& settings,
+                                                      const Extensions& extensions) {
+  OrderingStage::Options options{.before_flush = extensions.before_flush};
+  options.create_core = [this, &settings, &extensions](consensus::Environment& environment) {
+    return extensions.create_core(make_core_settings(settings, id_), authenticator_,
+                                  storage_.get_store(), storage_.take_stored_state(), environment);
+  };
+  if (settings.durability == config::Durability::kDisk) {
+    options.sync_store = [this] { storage_.sync_buffer(); };
+  }
+  return options;
+}
+
+StatusReport Replica::collect_status() const {
+  return collect_report(id_, board_, registry_, storage_);
+}
+
+}  // namespace
+
+void run_replica(const config::ClusterConfig& config, ReplicaId id, const Extensions& extensions) {
+  std::make_unique<Replica>(config, id, extensions)->run_until_shutdown();
+}
+
+}  // namespace slotlog::replica

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "config/cluster_config.h"
+#include "protocol/ids.h"
+#include "replica/extensions.h"
+
+namespace slotlog::replica {
+
+// Runs replica `id` until a shutdown is requested (base/shutdown_signal.h), then moves its state to
+// the disk. Throws if it cannot start or a thread fails, and leaves its files as a crash does.
+void run_replica(const config::ClusterConfig& config, protocol::ReplicaId id,
+                 const Extensions& extensions = {});
+
+}  // namespace slotlog::replica

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "replica/channels.h"
+#include "replica/connection_table.h"
+#include "replica/firm_limits.h"
+#include "replica/status_board.h"
+
+namespace slotlog::replica {
+
+// Decides what each message of a firm link may do: it attaches session slots, and passes the
+// requests of attached slots to the ordering stage.
+class RequestHandler {
+ public:
+  // The references must outlive this object.
+  RequestHandler(Channels& channels, IngressChannel& channel, ConnectionTable& connections,
+                 FirmLimits& limits, StatusBoard& board);
+
+  void set_time(MonotonicTime now) { now_ = now; }
+
+  // False while the ordering stage or the verifier is behind. Records then wait in their rings.
+  [[nodiscard]] bool can_handle_record() {
+    return channel_->requests.has_room(kMaxIngressRequestSize) &&
+           attach_check_count_ < kMaxOutstandingAttachChecks;
+  }
+  // Requires can_handle_record(). `record` holds arbitrary bytes. May delay the connection's
+  // `resume_time`.
+  void handle_record(Connection& connection, ByteSpan record);
+  // Returns the number of verdicts.
+  std::size_t handle_attach_verdicts();
+
+  // Tells the client about each slot that another link has taken.
+  void report_superseded_slots(Connection& connection);
+  void detach_all_slots(const Connection& connection);
+
+ private:
+  void handle_request(Connection& connection, const protocol::Order& order);
+  void handle_request(Connection& connection, const protocol::SignedOrders& orders);
+  void handle_request(Connection& connection, const protocol::Attach& attach);
+  void handle_request(Connection& connection, const protocol::Detach& detach);
+  void handle_request(Connection& connection, const protocol::SessionQuery& query);
+
+  void attach_slot(Connection& connection, protocol::SessionSlot slot);
+  void refuse_attach(Connection& connection, protocol::AttachResult result, Duration work);
+  void report_if_superseded(Connection& connection, protocol::SessionSlot slot, bool& is_attached);
+  [[nodiscard]] bool check_attached(Connection& connection, protocol::SessionSlot slot);
+  [[nodiscard]] bool check_request_rate(Connection& connection, protocol::SessionSlot slot);
+  void drop_record(Connection& connection, DropReason reason);
+  void charge_waste(Connection& connection, Duration work);
+
+  SlotDirectory* slots_;
+  link::Poller* verifier_poller_;
+  IngressChannel* channel_;
+  ConnectionTable* connections_;
+  FirmLimits* limits_;
+  StatusBoard* board_;
+  MonotonicTime now_{};
+  std::size_t record_size_ = 0;
+  std::size_t attach_check_count_ = 0;
+};
+
+}  // namespace slotlog::replica

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "protocol/ids.h"
+
+namespace slotlog::replica {
+
+// Names one firm link for the life of the process. The default value names none.
+struct alignas(8) ConnectionId {
+  std::uint64_t bits = 0;
+
+  // `serial` is positive and unique within the ingress stage.
+  static constexpr ConnectionId make_id(std::size_t ingress_index, std::size_t table_index,
+                                        std::uint32_t serial) {
+    return {std::uint64_t{serial} << 32 | table_index << 8 | ingress_index};
+  }
+
+  [[nodiscard]] constexpr std::size_t get_ingress_index() const { return bits & 0xFF; }
+  [[nodiscard]] constexpr std::size_t get_table_index() const { return (bits >> 8) & 0xFF'FFFF; }
+  bool operator==(const ConnectionId&) const = default;
+};
+
+// The connection that each session slot is attached to. Ingress stages write it, and the ordering
+// stage reads it to route acknowledgments. A stale read only loses or misroutes a response within
+// one firm, so the accesses are relaxed.
+class SlotDirectory {
+ public:
+  explicit SlotDirectory(std::uint32_t firm_count)
+      : owners_(std::size_t{firm_count} * protocol::kSessionsPerFirm) {}
+
+  [[nodiscard]] std::size_t get_slot_count() const { return owners_.size(); }
+  [[nodiscard]] bool has_slot(protocol::SessionSlot slot) const {
+    return get_value(slot) < owners_.size();
+  }
+
+  [[nodiscard]] ConnectionId get_owner(protocol::SessionSlot slot) const {
+    return has_slot(slot) ? owners_[get_value(slot)].load(std::memory_order_relaxed)
+                          : ConnectionId{};
+  }
+
+  // Both require has_slot(slot).
+  void set_owner(protocol::SessionSlot slot, ConnectionId owner) {
+    owners_[get_value(slot)].store(owner, std::memory_order_relaxed);
+  }
+  void clear_owner(protocol::SessionSlot slot, ConnectionId expected_owner) {
+    owners_[get_value(slot)].compare_exchange_strong(expected_owner, {}, std::memory_order_relaxed);
+  }
+
+ private:
+  std::vector<std::atomic<ConnectionId>> owners_;
+};
+
+}  // namespace slotlog::replica

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <atomic>
+#include <exception>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "link/idle_strategy.h"
+#include "link/poller.h"
+
+namespace slotlog::replica {
+
+// One polled job of a replica. Several stages may share a thread.
+class Stage {
+ public:
+  virtual ~Stage() = default;
+
+  // Does a bounded amount of work. Returns 0 only if no input is left that it can handle now.
+  virtual std::size_t run_pass(MonotonicTime now) = 0;
+  // Without new input, the next pass is due at this time.
+  [[nodiscard]] virtual MonotonicTime get_next_deadline() const { return MonotonicTime::max(); }
+};
+
+// Runs stages in turn, and idles when none has work. An exception requests the process's shutdown.
+class StageThread {
+ public:
+  // `name` has at most 15 characters.
+  StageThread(std::string name, const link::IdleOptions& idle_options);
+  ~StageThread() { stop_thread(); }
+
+  // For the stages' links, and for producers to wake the thread.
+  [[nodiscard]] link::Poller& get_poller() { return poller_; }
+
+  // Precedes start_thread(). `stage` must exist until stop_thread() has returned.
+  void add_stage(Stage& stage) { stages_.push_back(&stage); }
+  void start_thread();
+  void stop_thread();
+  // Follows stop_thread(). Throws the exception that ended the thread, if any.
+  void rethrow_failure() const;
+
+ private:
+  void run_stages();
+
+  std::string name_;
+  link::IdleOptions idle_options_;
+  link::Poller poller_;
+  std::vector<Stage*> stages_;
+  std::atomic<bool> is_stop_requested_ = false;
+  std::exception_ptr failure_;
+  std::thread thread_;
+};
+
+}  // namespace slotlog::replica

@@ -1,0 +1,45 @@
+#include "replica/status_board.h"
+
+namespace slotlog::replica {
+namespace {
+
+constexpr Duration kStallTimeout = 4 * StatusBoard::kMaxPublishInterval;
+
+}  // namespace
+
+bool StatusBoard::publish_core_status(const consensus::Status& status, MonotonicTime now) {
+  publish_time_.store(now, std::memory_order_relaxed);
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) core_status_ = status;
+
+  const protocol::Liveness liveness{status.is_live,
+                                    status.membership == consensus::Membership::kRecovering};
+  if (liveness == get_liveness()) return false;
+  liveness_.store({liveness}, std::memory_order_relaxed);
+  return true;
+}
+
+consensus::Status StatusBoard::get_core_status(MonotonicTime now) const {
+  const std::lock_guard lock(mutex_);
+  consensus::Status status = core_status_;
+  if (is_ordering_stalled(now)) {
+    status.is_live = false;
+    status.path = consensus::Path::kNone;
+    status.unavailable_reason = "the ordering thread is stalled";
+  }
+  return status;
+}
+
+bool StatusBoard::is_ordering_stalled(MonotonicTime now) const {
+  return now - publish_time_.load(std::memory_order_relaxed) > kStallTimeout;
+}
+
+void StatusBoard::count_drop(protocol::FirmId firm, DropReason reason) {
+  drop_counts_[get_value(firm)][protocol::get_value(reason)].fetch_add(1,
+                                                                       std::memory_order_relaxed);
+}
+
+std::uint64_t StatusBoard::get_drop_count(protocol::FirmId firm, DropReason reason) const {
+  return drop_counts_[get_value(firm)][protocol::get_value(reason)].load(std::memory_order_relaxed);
+}
+
+}  // namespace slotlog::replica

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <vector>
+
+#include "consensus/status.h"
+#include "protocol/client_messages.h"
+#include "replica/message_queue.h"
+
+namespace slotlog::replica {
+
+// Why an ingress stage dropped a valid record of a firm.
+enum class DropReason : std::uint8_t {
+  kMalformed,    // Not a ClientRequest, or an Attach that proves no key.
+  kUnattached,   // Its session slot is not attached to the link.
+  kRateLimited,  // Its session slot has exceeded a rate limit.
+};
+inline constexpr std::size_t kDropReasonCount = 3;
+
+// What the polling stages publish for each other and for operators. No call makes the ordering
+// stage or an ingress stage wait.
+class StatusBoard {
+ public:
+  // The ordering stage publishes at least this often unless it is stalled.
+  static constexpr Duration kMaxPublishInterval = std::chrono::milliseconds(50);
+
+  explicit StatusBoard(std::uint32_t firm_count) : drop_counts_(firm_count) {}
+
+  // Ordering stage. Returns whether the liveness changed. A concurrent reader defers the update of
+  // get_core_status() to the next call.
+  bool publish_core_status(const consensus::Status& status, MonotonicTime now);
+
+  // The latest published status. It is not live if the ordering stage is stalled.
+  [[nodiscard]] consensus::Status get_core_status(MonotonicTime now) const;
+  [[nodiscard]] protocol::Liveness get_liveness() const {
+    return liveness_.load(std::memory_order_relaxed).value;
+  }
+  [[nodiscard]] bool is_ordering_stalled(MonotonicTime now) const;
+
+  void count_drop(protocol::FirmId firm, DropReason reason);
+  [[nodiscard]] std::uint64_t get_drop_count(protocol::FirmId firm, DropReason reason) const;
+  [[nodiscard]] std::size_t get_firm_count() const { return drop_counts_.size(); }
+
+ private:
+  struct alignas(2) AlignedLiveness {
+    protocol::Liveness value;
+  };
+
+  // Ingress stages read this line in every pass, so it is written only on a change.
+  alignas(kCacheLineSize) std::atomic<AlignedLiveness> liveness_{};
+  std::vector<std::array<std::atomic<std::uint64_t>, kDropReasonCount>> drop_counts_;
+
+  alignas(kCacheLineSize) std::atomic<MonotonicTime> publish_time_{};
+  mutable std::mutex mutex_;
+  consensus::Status core_status_;
+};
+
+}  // namespace slotlog::replica

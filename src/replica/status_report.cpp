@@ -1,0 +1,72 @@
+#include "replica/status_report.h"
+
+#include <algorithm>
+
+namespace slotlog::replica {
+namespace {
+
+using link::Role;
+
+void add_source(SourceCounts& table, const link::PeerIdentity& source,
+                SourceCounts::mapped_type counts) {
+  if (std::ranges::any_of(counts, [](const auto& count) { return count.second != 0; })) {
+    table.emplace(source, std::move(counts));
+  }
+}
+
+SourceCounts collect_refused_slots(const LinkRegistry& links) {
+  SourceCounts table;
+  for (const auto& [source, counts] : links.get_refusals()) {
+    add_source(table, source,
+               {{"torn", counts.torn},
+                {"stale", counts.stale},
+                {"overrun", counts.overrun},
+                {"malformed", counts.malformed}});
+  }
+  return table;
+}
+
+SourceCounts collect_refused_messages(const consensus::Status& core, const StatusBoard& board) {
+  SourceCounts table;
+  for (const protocol::ReplicaId peer : protocol::kReplicaIds) {
+    add_source(table, {Role::kReplica, get_value(peer)},
+               {{"malformed", core.peers[peer].malformed_messages},
+                {"invalid", core.peers[peer].invalid_messages}});
+  }
+  for (const protocol::MemnodeId node : protocol::kMemnodeIds) {
+    add_source(table, {Role::kMemnode, get_value(node)},
+               {{"malformed", core.malformed_memnode_messages[node]}});
+  }
+  for (std::uint32_t id = 0; id < board.get_firm_count(); ++id) {
+    const protocol::FirmId firm{id};
+    add_source(table, {Role::kFirm, id},
+               {{"malformed", board.get_drop_count(firm, DropReason::kMalformed)},
+                {"unattached", board.get_drop_count(firm, DropReason::kUnattached)},
+                {"rate_limited", board.get_drop_count(firm, DropReason::kRateLimited)}});
+  }
+  return table;
+}
+
+}  // namespace
+
+StatusReport collect_report(protocol::ReplicaId id, const StatusBoard& board,
+                            const LinkRegistry& links, const storage::ReplicaStorage& storage) {
+  const consensus::Status core = board.get_core_status(std::chrono::steady_clock::now());
+  return {.id = id,
+          .core = core,
+          .storage = storage.get_status(),
+          .refused_slots = collect_refused_slots(links),
+          .refused_messages = collect_refused_messages(core, board)};
+}
+
+std::string_view get_membership_name(consensus::Membership membership) {
+  constexpr std::array kNames{"member", "non_member", "recovering"};
+  return kNames.at(protocol::get_value(membership));
+}
+
+std::string_view get_path_name(consensus::Path path) {
+  constexpr std::array kNames{"fast", "fast_pair", "signed", "view_change", "none"};
+  return kNames.at(protocol::get_value(path));
+}
+
+}  // namespace slotlog::replica

@@ -1,0 +1,85 @@
+#include "replica/subscriber_stream.h"
+
+#include <limits>
+
+#include "protocol/codec.h"
+
+namespace slotlog::replica {
+
+using namespace protocol;
+
+namespace {
+
+constexpr std::size_t kRequestsPerPass = 16;
+constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+std::size_t SubscriberStream::run_pass(MonotonicTime now, ring::ReadBuffer& read_buffer) {
+  std::size_t work_count = read_requests(read_buffer);
+  if (!cursor_) return work_count;
+
+  // A stream's first message has no records.
+  const bool is_new = cursor_->heartbeat_time == MonotonicTime{};
+  const ByteSpan records = is_new ? ByteSpan() : read_records(*cursor_, now);
+  if (!records.empty() || now >= cursor_->heartbeat_time) send_records(*cursor_, records, now);
+  return work_count + (records.empty() ? 0 : 1);
+}
+
+MonotonicTime SubscriberStream::get_next_deadline() const {
+  return cursor_ ? cursor_->heartbeat_time : MonotonicTime::max();
+}
+
+std::size_t SubscriberStream::read_requests(ring::ReadBuffer& read_buffer) {
+  std::size_t request_count = 0;
+  for (; request_count < kRequestsPerPass && link_->has_input(); ++request_count) {
+    const std::optional<ByteSpan> record = link_->receive(read_buffer);
+    if (!record) break;
+    static_cast<void>(dispatch_message<SubscriberRequest>(
+        *record, [this](const auto& request) { this->handle_request(request); }));
+  }
+  return request_count;
+}
+
+void SubscriberStream::handle_request(const Subscribe& request) {
+  cursor_ = Cursor{.stream_id = request.stream_id,
+                   .next_index = std::max(request.from_index, LogIndex{1}),
+                   .byte_limit = request.byte_limit};
+}
+
+void SubscriberStream::handle_request(const Credit& credit) {
+  if (cursor_ && cursor_->stream_id == credit.stream_id) {
+    cursor_->byte_limit = std::max(cursor_->byte_limit, credit.byte_limit);
+  }
+}
+
+ByteSpan SubscriberStream::read_records(Cursor& cursor, MonotonicTime now) {
+  if (cursor.sent_bytes >= cursor.byte_limit || now < cursor.retry_time ||
+      reader_->get_committed_index() < cursor.next_index) {
+    return {};
+  }
+  if (!cursor.next_batch_number) {
+    cursor.next_batch_number = reader_->find_batch_number(cursor.next_index);
+  }
+  ByteSpan records;
+  if (cursor.next_batch_number) {
+    records = reader_->read_batches(*cursor.next_batch_number,
+                                    std::numeric_limits<std::uint64_t>::max(), kMaxBatchRecordSize);
+  }
+  if (records.empty()) cursor.retry_time = cursor.heartbeat_time;
+  return records;
+}
+
+void SubscriberStream::send_records(Cursor& cursor, ByteSpan records, MonotonicTime now) {
+  const LogData data{cursor.stream_id, cursor.sent_bytes, reader_->get_committed_index(), records};
+  link_->send(encode_message<SubscriberResponse>(data, buffer_));
+  link_->flush();
+  cursor.sent_bytes += records.size();
+  cursor.heartbeat_time = now + kHeartbeatInterval;
+  while (const auto record = read_batch_record(records)) {
+    cursor.next_index = get_tip(record->header).next_index;
+    cursor.next_batch_number = record->header.position.batch_number + 1;
+  }
+}
+
+}  // namespace slotlog::replica

@@ -1,0 +1,72 @@
+#include "replica/thread_set.h"
+
+#include <algorithm>
+
+namespace slotlog::replica {
+namespace {
+
+constexpr std::size_t kMaxAutomaticIngressThreads = 8;
+
+std::size_t count_replicas_on_host(const config::ClusterConfig& config, protocol::ReplicaId id) {
+  const auto& own_address = config.replica_addresses[get_value(id)];
+  return std::ranges::count_if(config.replica_addresses, [&](const auto& address) {
+    return !address || !own_address || address->host == own_address->host;
+  });
+}
+
+// A thread off the commit path never spins for ever.
+link::IdleMode limit_spinning(link::IdleMode mode) {
+  return mode == link::IdleMode::kSpin ? link::IdleMode::kAdaptive : mode;
+}
+
+}  // namespace
+
+// The rest of a replica's cores go to its ordering and storage threads, to memory nodes, and to the
+// engine or the clients.
+std::size_t choose_ingress_thread_count(const config::ClusterConfig& config, protocol::ReplicaId id,
+                                        std::size_t core_count) {
+  if (config.settings.ingress_thread_count != 0) return config.settings.ingress_thread_count;
+  const std::size_t core_share = core_count / count_replicas_on_host(config, id);
+  return std::min(core_share * 2 / 5, kMaxAutomaticIngressThreads);
+}
+
+ThreadSet::ThreadSet(std::size_t ingress_thread_count, link::IdleMode idle_mode)
+    : ordering(add_thread("ordering", idle_mode)),
+      verifier(add_thread("verifier", link::IdleMode::kSleep)),
+      log_service(add_thread("log-service", limit_spinning(idle_mode))),
+      maintenance(add_thread("maintenance", link::IdleMode::kSleep)),
+      writer(add_thread("writer", link::IdleMode::kSleep)),
+      control(add_thread("control", link::IdleMode::kSleep)) {
+  for (std::size_t index = 0; index < ingress_thread_count; ++index) {
+    ingress.push_back(add_thread("ingress-" + std::to_string(index), idle_mode));
+  }
+  if (ingress.empty()) ingress.push_back(ordering);
+}
+
+StageThread* ThreadSet::add_thread(std::string name, link::IdleMode idle_mode) {
+  return &threads_.emplace_back(std::move(name), link::IdleOptions{.mode = idle_mode});
+}
+
+StagePollers ThreadSet::get_pollers() const {
+  StagePollers pollers{.ordering = &ordering->get_poller(),
+                       .verifier = &verifier->get_poller(),
+                       .log_service = &log_service->get_poller(),
+                       .maintenance = &maintenance->get_poller(),
+                       .control = &control->get_poller()};
+  for (StageThread* thread : ingress) pollers.ingress.push_back(&thread->get_poller());
+  return pollers;
+}
+
+void ThreadSet::start_threads() {
+  for (StageThread& thread : threads_) thread.start_thread();
+}
+
+void ThreadSet::stop_threads() {
+  for (StageThread& thread : threads_) thread.stop_thread();
+}
+
+void ThreadSet::rethrow_failure() const {
+  for (const StageThread& thread : threads_) thread.rethrow_failure();
+}
+
+}  // namespace slotlog::replica

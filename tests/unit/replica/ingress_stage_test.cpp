@@ -1,0 +1,236 @@
+#include "replica/ingress_stage.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <deque>
+#include <thread>
+
+#include "link/connector.h"
+#include "link/listener.h"
+#include "replica/verifier_stage.h"
+
+namespace slotlog::replica {
+namespace {
+
+using namespace protocol;
+using namespace std::chrono_literals;
+using link::Role;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::uint32_t kFirmCount = 3;
+constexpr SessionSlot kSlot = make_session_slot(FirmId{1}, 0);
+constexpr SessionSlot kOtherSlot = make_session_slot(FirmId{2}, 0);
+constexpr link::PeerIdentity kReplica{Role::kReplica, 0};
+constexpr std::array<std::byte, 8> kPayload{};
+
+crypto::SecretKey make_key(const link::PeerIdentity& identity) {
+  return crypto::SecretKey(
+      {static_cast<std::byte>(identity.role), static_cast<std::byte>(identity.id)});
+}
+
+link::Credentials make_credentials(const link::PeerIdentity& identity) {
+  return {{}, identity, make_key(identity), [](const auto& peer) {
+            return make_key(peer).get_public_key();
+          }};
+}
+
+Ed25519Keyring make_keyring(const link::PeerIdentity& identity) {
+  std::vector<crypto::PublicKey> firm_keys;
+  for (std::uint32_t id = 0; id < kFirmCount; ++id)
+    firm_keys.push_back(make_key({Role::kFirm, id}).get_public_key());
+  return {make_key(identity), {}, firm_keys};
+}
+
+Order make_order(SessionSlot slot, std::uint64_t sequence) {
+  return {make_session_id(slot, 1), sequence, EntryType::kOrder, kPayload};
+}
+
+template <class Source>
+std::unique_ptr<link::Link> wait_for_link(Source& source) {
+  while (true) {
+    if (auto link = source.take_link()) return link;
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+// Two ingress stages and a verifier with real links, driven by the test's thread and clock.
+class IngressStageTest : public testing::Test {
+ protected:
+  IngressStageTest() {
+    for (std::size_t index = 0; index < 2; ++index)
+      stages_.emplace_back(index, channels_, board_, nullptr);
+    board_.publish_core_status({.is_live = true}, now_);
+  }
+
+  std::unique_ptr<link::Link> connect_firm(std::uint32_t firm, std::size_t stage_index = 0) {
+    link::Connector connector(make_credentials({Role::kFirm, firm}), {endpoint_, kReplica});
+    registry_.lend_link(wait_for_link(listener_), channels_.ingress[stage_index]->firm_links);
+    return wait_for_link(connector);
+  }
+
+  void send_request(link::Link& link, const ClientRequest& request) {
+    link.send(encode_message<ClientRequest>(request, buffer_));
+  }
+
+  static Attach sign_attach(const link::Link& link, SessionSlot slot, std::uint32_t signer) {
+    const Ed25519Keyring keyring = make_keyring({Role::kFirm, signer});
+    return {slot, Authenticator({}, keyring).sign_attach(slot, link.get_channel_binding())};
+  }
+
+  void run_until_idle() {
+    for (std::size_t work_count = 1; work_count != 0;) {
+      work_count = verifier_.run_pass(now_);
+      for (IngressStage& stage : stages_) work_count += stage.run_pass(now_);
+    }
+  }
+
+  // The sequences of the orders that reach the ordering stage.
+  std::vector<std::uint64_t> take_sequences() {
+    run_until_idle();
+    std::vector<std::uint64_t> sequences;
+    for (const auto& ingress : channels_.ingress) {
+      ingress->requests.consume_bytes(SIZE_MAX, [&](ByteSpan bytes) {
+        const auto request = std::get<DigestedOrder>(decode_message<IngressRequest>(bytes).value());
+        EXPECT_EQ(request.digest, compute_order_digest(request.order));
+        sequences.push_back(request.order.sequence);
+      });
+    }
+    return sequences;
+  }
+
+  template <class Response>
+  std::vector<Response> take_responses(link::Link& link) {
+    run_until_idle();
+    std::vector<Response> responses;
+    while (const auto record = link.receive(read_buffer_)) {
+      const ClientResponse response = decode_message<ClientResponse>(*record).value();
+      if (const auto* held = std::get_if<Response>(&response)) responses.push_back(*held);
+    }
+    return responses;
+  }
+
+  std::vector<AttachStatus> take_attach_statuses(link::Link& link) {
+    std::vector<AttachStatus> statuses;
+    for (const AttachResult& result : take_responses<AttachResult>(link))
+      statuses.push_back(result.status);
+    return statuses;
+  }
+
+  MonotonicTime now_{1h};
+  link::Endpoint endpoint_ =
+      link::UnixEndpoint{testing::TempDir() + "slotlog-ingress-" + std::to_string(getpid())};
+  link::Listener listener_{make_credentials(kReplica), {{endpoint_}, {Role::kFirm}}};
+  link::Poller poller_;
+  LinkRegistry registry_;
+  Channels channels_{ReplicaId{0},
+                     kFirmCount,
+                     {&poller_, {&poller_, &poller_}, &poller_, &poller_, &poller_, &poller_}};
+  StatusBoard board_{kFirmCount};
+  Ed25519Keyring keyring_ = make_keyring(kReplica);
+  Authenticator authenticator_{{}, keyring_};
+  VerifierStage verifier_{authenticator_, channels_};
+  std::deque<IngressStage> stages_;
+  ByteVector buffer_;
+  ring::ReadBuffer read_buffer_{kMaxClientMessageSize};
+};
+
+TEST_F(IngressStageTest, PassesOnlyOrdersOfAttachedSlots) {
+  const auto link = connect_firm(1);
+  send_request(*link, make_order(kSlot, 1));
+  send_request(*link, Attach{kSlot});
+  send_request(*link, make_order(kSlot, 2));
+  send_request(*link, make_order(kOtherSlot, 3));
+  send_request(*link, make_order(SessionSlot{0xFF'FFFF}, 4));
+  send_request(*link, Detach{kSlot});
+  send_request(*link, make_order(kSlot, 5));
+  EXPECT_THAT(take_sequences(), ElementsAre(2));
+  EXPECT_EQ(board_.get_drop_count(FirmId{1}, DropReason::kUnattached), 4U);
+}
+
+TEST_F(IngressStageTest, AttachesAnotherFirmsSlotOnlyWithItsSignatureForThisLink) {
+  const auto link = connect_firm(0);
+  const auto other_link = connect_firm(0);
+  send_request(*link, Attach{make_session_slot(FirmId{kFirmCount}, 0)});
+  send_request(*link, sign_attach(*link, kSlot, 0));
+  send_request(*link, sign_attach(*other_link, kSlot, 1));
+  send_request(*link, make_order(kSlot, 1));
+  send_request(*link, SessionQuery{kSlot});
+  send_request(*link, sign_attach(*link, kSlot, 1));
+  send_request(*link, make_order(kSlot, 2));
+  EXPECT_THAT(take_sequences(), ElementsAre(2));
+  EXPECT_THAT(take_attach_statuses(*link),
+              ElementsAre(AttachStatus::kUnknownFirm, AttachStatus::kWrongKey,
+                          AttachStatus::kWrongKey, AttachStatus::kAttached));
+}
+
+TEST_F(IngressStageTest, RefusesASupersededLinkOfAnotherStage) {
+  const auto old_link = connect_firm(1, 0);
+  const auto new_link = connect_firm(1, 1);
+  send_request(*old_link, Attach{kSlot});
+  EXPECT_THAT(take_attach_statuses(*old_link), ElementsAre(AttachStatus::kAttached));
+  send_request(*new_link, Attach{kSlot});
+  run_until_idle();
+
+  send_request(*old_link, make_order(kSlot, 1));
+  send_request(*old_link, Detach{kSlot});
+  send_request(*new_link, make_order(kSlot, 2));
+  EXPECT_THAT(take_sequences(), ElementsAre(2));
+  EXPECT_THAT(take_attach_statuses(*old_link), ElementsAre(AttachStatus::kSuperseded));
+}
+
+TEST_F(IngressStageTest, SendsAnAcknowledgmentOnlyToTheSlotsLink) {
+  const auto link = connect_firm(1);
+  const auto other_link = connect_firm(2);
+  send_request(*link, Attach{kSlot});
+  run_until_idle();
+  const Acknowledgment acknowledgment{make_session_id(kSlot, 1), 1, {}, LogIndex{9}};
+  for (const auto& ingress : channels_.ingress)
+    ingress->responses.push_message<IngressResponse>(acknowledgment);
+  EXPECT_THAT(take_responses<Acknowledgment>(*link), ElementsAre(acknowledgment));
+  EXPECT_THAT(take_responses<Acknowledgment>(*other_link), IsEmpty());
+}
+
+TEST_F(IngressStageTest, ReportsLivenessOnChangeAndWhenTheOrderingStageStalls) {
+  const auto link = connect_firm(1);
+  EXPECT_TRUE(take_responses<Liveness>(*link).at(0).is_live);
+  board_.publish_core_status({.is_live = false}, now_);
+  EXPECT_THAT(take_responses<Liveness>(*link), ElementsAre(Liveness{false}));
+  board_.publish_core_status({.is_live = true}, now_);
+  EXPECT_THAT(take_responses<Liveness>(*link), ElementsAre(Liveness{true}));
+  now_ += 20ms;
+  EXPECT_THAT(take_responses<Liveness>(*link), ElementsAre(Liveness{true}));
+  now_ += 1s;
+  EXPECT_THAT(take_responses<Liveness>(*link), ElementsAre(Liveness{false}));
+}
+
+TEST_F(IngressStageTest, PausesOnlyTheLinkThatSendsGarbage) {
+  const auto faulty_link = connect_firm(2);
+  const auto link = connect_firm(1);
+  constexpr std::size_t kGarbageCount = 10'000;
+  for (std::size_t count = 0; count < kGarbageCount; ++count) {
+    faulty_link->send(ByteVector(1000, std::byte{0xFF}));
+    run_until_idle();
+  }
+  send_request(*link, Attach{kSlot});
+  send_request(*link, make_order(kSlot, 1));
+  EXPECT_THAT(take_sequences(), ElementsAre(1));
+  const std::uint64_t read_count = board_.get_drop_count(FirmId{2}, DropReason::kMalformed);
+  EXPECT_GT(read_count, 0U);
+  EXPECT_LT(read_count, kGarbageCount / 4);
+}
+
+TEST_F(IngressStageTest, LeavesOrdersInTheRingWhileTheOrderingStageIsBehind) {
+  const auto link = connect_firm(1);
+  send_request(*link, Attach{kSlot});
+  constexpr std::size_t kOrderCount = 900;
+  for (std::uint64_t sequence = 1; sequence <= kOrderCount; ++sequence)
+    send_request(*link, make_order(kSlot, sequence));
+  const std::size_t first_count = take_sequences().size();
+  EXPECT_LT(first_count, kOrderCount);
+  EXPECT_EQ(first_count + take_sequences().size(), kOrderCount);
+}
+
+}  // namespace
+}  // namespace slotlog::replica

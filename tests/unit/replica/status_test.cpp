@@ -1,0 +1,57 @@
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "replica/status_report.h"
+#include "replica/thread_set.h"
+
+namespace slotlog::replica {
+namespace {
+
+using link::Role;
+using namespace std::chrono_literals;
+
+TEST(StatusTest, OmitsTheLeastSuspectFirmsToFit) {
+  StatusReport report;
+  for (std::uint32_t id = 0; id < 2000; ++id)
+    report.refused_slots[{Role::kFirm, id}] = {{"torn", 9}};
+  report.refused_slots[{Role::kFirm, 1999}] = {{"malformed", 1}};
+  report.refused_slots[{Role::kReplica, 2}] = {{"torn", 1}};
+
+  const std::string text = format_status_json(report, 4096);
+  const auto json = nlohmann::json::parse(text);
+  EXPECT_LE(text.size(), 4096U);
+  EXPECT_EQ(json["refused_slots"]["replica-2"]["torn"], 1);
+  EXPECT_EQ(json["refused_slots"]["firm-1999"]["malformed"], 1);
+  EXPECT_EQ(json["omitted_source_count"], 2001 - json["refused_slots"].size());
+}
+
+TEST(StatusTest, LabelsRefusalsWithSourceAndReason) {
+  StatusReport report;
+  report.refused_slots[{Role::kReplica, 2}] = {{"torn", 3}};
+  EXPECT_THAT(
+      format_metrics(report),
+      testing::HasSubstr("slotlog_refused_slots_total{source=\"replica-2\",reason=\"torn\"} 3\n"));
+}
+
+TEST(StatusTest, ReportsAStalledOrderingStageAsNotLive) {
+  constexpr MonotonicTime kStart{1h};
+  StatusBoard board(1);
+  EXPECT_TRUE(board.publish_core_status({.path = consensus::Path::kFast, .is_live = true}, kStart));
+  EXPECT_TRUE(board.get_core_status(kStart + StatusBoard::kMaxPublishInterval).is_live);
+  EXPECT_FALSE(board.get_core_status(kStart + 1s).is_live);
+  EXPECT_EQ(board.get_core_status(kStart + 1s).path, consensus::Path::kNone);
+}
+
+TEST(ThreadSetTest, DividesTheCoresAmongTheReplicasOfAHost) {
+  config::ClusterConfig config;
+  constexpr protocol::ReplicaId kId{0};
+  EXPECT_EQ(choose_ingress_thread_count(config, kId, 2), 0U);
+  EXPECT_EQ(choose_ingress_thread_count(config, kId, 32), 4U);
+  config.replica_addresses = {link::NetworkEndpoint{"a", 1}, link::NetworkEndpoint{"b", 1},
+                              link::NetworkEndpoint{"c", 1}};
+  EXPECT_EQ(choose_ingress_thread_count(config, kId, 8), 3U);
+}
+
+}  // namespace
+}  // namespace slotlog::replica
