@@ -1,0 +1,130 @@
+"""Each behavior of slotlog-adversary runs under load, as the leader and as a follower."""
+
+import re
+import signal
+import time
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness.cluster import NODES, REPLICA_IDS, Cluster
+from harness.load import LOAD_FIRMS, Load
+from harness.process import Process
+from harness.waiting import wait_until
+
+ADVERSARY_SOURCES = Path(__file__).parents[2] / "tools" / "adversary"
+# Read from the sources, because tests are collected before the program's path is known.
+BEHAVIORS = sorted(
+    name for path in ADVERSARY_SOURCES.rglob("*.cpp")
+    for name in re.findall(r'(?:define_behavior<\w+>\(|RingBehavior\{)\s*"([a-z-]+)"',
+                           path.read_text()))
+ATTACK_SECONDS = 0.5
+
+# The counter that must name the adversary, for each behavior that its receiver can attribute.
+# Omissions and lies that a correct replica could also have told have none.
+RING_EVIDENCE = {
+    "huge-length": "malformed",
+    "length-into-next-slot": "malformed",
+    "length-above-limit": "malformed",
+    "short-length": "malformed",
+    "bad-checksum": "malformed",
+    "random-slots": "malformed",
+    "stale-slots": "stale",
+    "half-written-slots": "torn",
+}
+MESSAGE_EVIDENCE = {
+    "malformed-messages": "malformed",
+    "large-record-flood": "malformed",
+    "reuse-signatures": "invalid",
+}
+
+
+def get_count(node: dict[str, Any], table: str, source: str, reason: str) -> int:
+    return int(node.get(table, {}).get(source, {}).get(reason, 0))
+
+
+def start_with_adversary(cluster: Cluster, replica_id: int, behavior: str) -> Process:
+    name = f"replica-{replica_id}"
+    cluster.initialize()
+    cluster.start_nodes(*(node for node in NODES if node != name))
+    cluster.nodes[name] = cluster.start_process(name, [
+        cluster.bin_directory / "slotlog-adversary", cluster.directory, "--id", replica_id,
+        "--behavior", behavior, "--censored-firm", LOAD_FIRMS[0]])
+    cluster.wait_for_full_view()
+    return cluster.nodes[name]
+
+
+def move_leadership(cluster: Cluster, expected_ids: tuple[int, ...]) -> None:
+    """Pauses leaders until the full view has an expected one."""
+    def has_expected_leader() -> bool:
+        cluster.wait_for_full_view()
+        leader_id = cluster.find_leader()
+        if leader_id in expected_ids:
+            return True
+        leader = cluster.nodes[f"replica-{leader_id}"]
+        leader.pause()
+        time.sleep(0.2)
+        leader.resume()
+        return False
+
+    wait_until(has_expected_leader, "the adversary has its role")
+
+
+def wait_for_evidence(cluster: Cluster, adversary_id: int, behavior: str) -> None:
+    source = f"replica-{adversary_id}"
+
+    def is_attributed() -> bool:
+        status = cluster.get_status()
+        peers = [node for node in status["replicas"] if node["id"] != adversary_id]
+        if behavior in RING_EVIDENCE:
+            return all(get_count(node, "refused_slots", source, RING_EVIDENCE[behavior]) > 0
+                       for node in peers + status["memnodes"])
+        return behavior not in MESSAGE_EVIDENCE or any(
+            get_count(node, "refused_messages", source, MESSAGE_EVIDENCE[behavior]) > 0
+            for node in peers)
+
+    wait_until(is_attributed, f"the counters name {source}")
+
+
+def check_no_false_accusation(cluster: Cluster, correct_ids: tuple[int, ...]) -> None:
+    for replica_id in correct_ids:
+        replica = cluster.get_replica_status(replica_id)
+        for peer_id in correct_ids:
+            assert f"replica-{peer_id}" not in replica["refused_messages"]
+            for reason in ("stale", "malformed"):
+                assert get_count(replica, "refused_slots", f"replica-{peer_id}", reason) == 0
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+def test_every_listed_behavior_is_tested(cluster: Cluster) -> None:
+    program = cluster.start_process("list", [cluster.bin_directory / "slotlog-adversary", "--list"])
+    assert program.wait_for_exit() == 0
+    assert sorted(program.read_stdout().split()) == BEHAVIORS
+    assert len(BEHAVIORS) >= 15
+    assert set(RING_EVIDENCE | MESSAGE_EVIDENCE) <= set(BEHAVIORS)
+
+
+@pytest.mark.parametrize("role", ["leader", "follower"])
+@pytest.mark.parametrize("behavior", BEHAVIORS)
+def test_promises_hold(cluster: Cluster, behavior: str, role: str) -> None:
+    adversary_id = 0 if role == "leader" else 2
+    correct_ids = tuple(replica_id for replica_id in REPLICA_IDS if replica_id != adversary_id)
+    adversary = start_with_adversary(cluster, adversary_id, behavior)
+    load = Load(cluster)
+    load.wait_for_commits()
+    move_leadership(cluster, (adversary_id,) if role == "leader" else correct_ids)
+    assert "injected" not in adversary.read_stderr()
+
+    adversary.send_signal(signal.SIGUSR1)
+    wait_until(lambda: "injected" in adversary.read_stderr(), "the adversary misbehaves")
+    end_time = time.monotonic() + ATTACK_SECONDS
+    while time.monotonic() < end_time:
+        load.wait_for_commits()
+    wait_for_evidence(cluster, adversary_id, behavior)
+
+    load.wait_for_commits()
+    load.finish()
+    cluster.check_promises(correct_ids)
+    check_no_false_accusation(cluster, correct_ids)
+    cluster.kill_nodes(f"replica-{adversary_id}")
