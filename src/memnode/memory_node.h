@@ -46,7 +46,7 @@ class MemoryNode {
   // Without input, the next pass is due at this time.
   [[nodiscard]] MonotonicTime get_next_deadline() const;
   [[nodiscard]] bool is_ready() const { return !rejoin_; }
-  // Requires is_ready().
+  // Genesis while the node is blank.
   [[nodiscard]] const NodeState& get_state() const { return state_; }
   [[nodiscard]] const ReplicaCounters& get_counters(protocol::ReplicaId replica) const {
     return replicas_[replica].counters;

@@ -1,0 +1,41 @@
+#include "base/node_file.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <thread>
+
+#include "base/errors.h"
+
+namespace slotlog {
+namespace {
+
+constexpr auto kLockTimeout = std::chrono::seconds(1);
+constexpr auto kLockRetryInterval = std::chrono::milliseconds(5);
+
+}  // namespace
+
+void lock_node_file(const File& file, std::string_view node_name) {
+  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
+  while (!file.try_lock()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw std::runtime_error(
+          fmt::format("{} is already running: another process holds the lock on {}", node_name,
+                      file.get_path().string()));
+    }
+    std::this_thread::sleep_for(kLockRetryInterval);
+  }
+}
+
+void check_file_owner(const File& file) {
+  struct stat status {};
+  if (::fstat(file.get_descriptor(), &status) != 0) {
+    throw_system_error("fstat of " + file.get_path().string());
+  }
+  if (status.st_uid != ::geteuid()) {
+    throw std::runtime_error(fmt::format("{} belongs to user {}, not to user {}",
+                                         file.get_path().string(), status.st_uid, ::geteuid()));
+  }
+}
+
+}  // namespace slotlog

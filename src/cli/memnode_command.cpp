@@ -1,0 +1,43 @@
+#include <thread>
+
+#include "base/shutdown_signal.h"
+#include "cli/command.h"
+#include "config/config_file.h"
+#include "memnode/server.h"
+
+namespace slotlog::cli {
+namespace {
+
+class MemnodeCommand final : public Command {
+ public:
+  void add_options(OptionParser& parser) override {
+    parser.add_cluster_directory(directory_);
+    parser.add_option("--id", id_, "The memory node to run")
+        .set_required()
+        .set_range(0, config::kNodeCount - 1);
+    parser.set_footer("SIGINT or SIGTERM writes the node's shutdown record and exits.");
+  }
+
+  ExitCode run() override {
+    install_shutdown_handler();
+    memnode::Server server(config::load_cluster_config(directory_), protocol::kMemnodeIds.at(id_));
+    const std::jthread signal_thread([&](const std::stop_token& token) {
+      // The thread also ends if the server throws.
+      const std::stop_callback callback(token, &request_shutdown);
+      wait_for_shutdown();
+      server.request_stop();
+    });
+    server.run_until_stopped();
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  std::filesystem::path directory_;
+  std::uint32_t id_ = 0;
+};
+
+const bool kIsRegistered = register_command("memnode", "Run one memory node in the foreground",
+                                            std::make_unique<MemnodeCommand>());
+
+}  // namespace
+}  // namespace slotlog::cli

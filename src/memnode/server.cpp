@@ -1,0 +1,199 @@
+#include "memnode/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "config/key_file.h"
+#include "config/layout.h"
+#include "config/link_setup.h"
+#include "link/idle_strategy.h"
+#include "protocol/service_messages.h"
+
+namespace slotlog::memnode {
+namespace {
+
+using namespace protocol;
+using link::Role;
+
+// One replica's share of a pass.
+constexpr std::size_t kMaxMessagesPerPass = 64;
+
+link::PeerIdentity make_identity(MemnodeId node) { return {Role::kMemnode, get_value(node)}; }
+
+StoreOptions make_store_options(const config::ClusterConfig& config, MemnodeId node) {
+  const link::PeerIdentity identity = make_identity(node);
+  return {{config.get_cluster_id(), node},
+          config::get_data_directory(config, identity),
+          config::get_live_state_path(config, identity),
+          config::get_lock_path(config, identity),
+          config.settings.durability == config::Durability::kDisk};
+}
+
+StartNonce generate_nonce() {
+  StartNonce nonce;
+  crypto::fill_random(nonce);
+  return nonce;
+}
+
+}  // namespace
+
+Server::Server(const config::ClusterConfig& config, MemnodeId id)
+    : id_(id),
+      credentials_(config::load_credentials(config, make_identity(id))),
+      keyring_(config::make_keyring(config, credentials_.secret_key)),
+      authenticator_(config.get_cluster_id(), keyring_),
+      store_(make_store_options(config, id)),
+      node_(id, generate_nonce(), store_.get_state(), authenticator_, *this),
+      idle_options_{.mode = config.settings.idle_mode},
+      listener_(credentials_,
+                {.endpoints = config::prepare_listen_endpoints(config, make_identity(id)),
+                 .allowed_roles = {Role::kReplica, Role::kMemnode, Role::kOperator},
+                 .on_link_ready = [this] { poller_.wake(); }}) {
+  if (node_.is_ready()) return;
+  spdlog::warn("memory node {} has no state, and rejoins once both others answer", get_value(id));
+  for (const MemnodeId node : kMemnodeIds) {
+    if (node == id) continue;
+    const link::PeerIdentity peer = make_identity(node);
+    connectors_[node].emplace(
+        credentials_, link::ConnectorOptions{
+                          .endpoint = config::get_connect_endpoint(config, Role::kMemnode, peer),
+                          .peer = peer,
+                          .on_attempt_finished = [this] { poller_.wake(); }});
+  }
+}
+
+void Server::run_until_stopped() {
+  link::IdleStrategy idle_strategy(poller_, idle_options_);
+  for (bool was_ready = false; !is_stop_requested_.load(std::memory_order_acquire);) {
+    const std::size_t work_count = run_pass();
+    if (node_.is_ready() && !std::exchange(was_ready, true)) {
+      spdlog::info("memory node {} is ready with node epoch {}", get_value(id_),
+                   get_value(node_.get_state().node_epochs[id_]));
+      connectors_ = {};
+      dialed_node_links_ = {};
+    }
+    idle_strategy.finish_pass(work_count, node_.get_next_deadline());
+  }
+  store_.shut_down();
+}
+
+void Server::request_stop() {
+  is_stop_requested_.store(true, std::memory_order_release);
+  poller_.wake();
+}
+
+std::size_t Server::run_pass() {
+  poller_.poll_network();
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  std::size_t work_count = adopt_links();
+  for (const MemnodeId node : kMemnodeIds) {
+    work_count += read_node_link(node, accepted_node_links_[node]);
+    work_count += read_node_link(node, dialed_node_links_[node]);
+  }
+  for (const ReplicaId replica : kReplicaIds) work_count += read_replica_link(replica, now);
+  node_.finish_pass(now);
+  for (LinkPointer& link : replica_links_.values) {
+    if (link) link->flush();
+    if (link && link->is_closed()) link.reset();
+  }
+  return work_count + answer_operators();
+}
+
+std::size_t Server::adopt_links() {
+  for (const MemnodeId node : kMemnodeIds) {
+    std::optional<link::Connector>& connector = connectors_[node];
+    if (LinkPointer link = connector ? connector->take_link() : nullptr) {
+      adopt_link(std::move(link), dialed_node_links_[node]);
+    }
+  }
+  LinkPointer link = listener_.take_link();
+  if (!link) return 0;
+  const auto [role, id] = link->get_peer();
+  if (role == Role::kReplica) {
+    link->set_refusal_counters(refusal_counters_.values.at(id));
+    adopt_link(std::move(link), replica_links_.values.at(id));
+  } else if (role == Role::kMemnode) {
+    adopt_link(std::move(link), accepted_node_links_.values.at(id));
+  } else {
+    adopt_link(std::move(link), operator_links_.emplace_back());
+  }
+  return 1;
+}
+
+void Server::adopt_link(LinkPointer link, LinkPointer& slot) {
+  poller_.add_link(*link);
+  slot = std::move(link);
+}
+
+std::size_t Server::read_replica_link(ReplicaId replica, MonotonicTime now) {
+  link::Link* link = replica_links_[replica].get();
+  std::size_t message_count = 0;
+  while (link != nullptr && link->has_input() && message_count < kMaxMessagesPerPass &&
+         node_.can_accept_message(replica)) {
+    const std::optional<ByteSpan> message = link->receive(read_buffer_);
+    if (!message) break;
+    node_.handle_replica_message(replica, *message, now);
+    ++message_count;
+  }
+  return message_count;
+}
+
+std::size_t Server::read_node_link(MemnodeId node, const LinkPointer& link) {
+  const auto message = link && link->has_input() ? link->receive(read_buffer_) : std::nullopt;
+  if (message) node_.handle_node_message(node, *message);
+  return message ? 1 : 0;
+}
+
+void Server::send_to_replica(ReplicaId replica, ByteSpan message) {
+  if (replica_links_[replica]) replica_links_[replica]->send(message);
+}
+
+void Server::send_to_node(MemnodeId node, ByteSpan message) {
+  const LinkPointer& link = (node_.is_ready() ? accepted_node_links_ : dialed_node_links_)[node];
+  if (!link) return;
+  link->send(message);
+  link->flush();
+}
+
+std::size_t Server::answer_operators() {
+  std::erase_if(operator_links_, [](const LinkPointer& link) { return link->is_closed(); });
+  std::size_t request_count = 0;
+  for (const LinkPointer& link : operator_links_) {
+    const std::optional<ByteSpan> message = link->receive(read_buffer_);
+    if (!message) continue;
+    ++request_count;
+    static_cast<void>(
+        dispatch_message<OperatorRequest>(*message, [&](const StatusRequest& request) {
+          const std::string json = format_status();
+          ByteVector buffer;
+          link->send(encode_message<OperatorResponse>(
+              StatusResponse{request.request_id, std::as_bytes(std::span(json))}, buffer));
+          link->flush();
+        }));
+  }
+  return request_count;
+}
+
+std::string Server::format_status() const {
+  nlohmann::ordered_json json{{"id", get_value(id_)},
+                              {"ready", node_.is_ready()},
+                              {"node_epoch", get_value(node_.get_state().node_epochs[id_])}};
+  if (!node_.is_ready()) json["reason"] = "no state: waiting for both other memory nodes";
+  for (const ReplicaId replica : kReplicaIds) {
+    const std::string source = link::format_identity({Role::kReplica, get_value(replica)});
+    const ReplicaCounters& counters = node_.get_counters(replica);
+    const ring::RefusalCounts slots = refusal_counters_[replica].get_counts();
+    json["requests"][source] = {{"votes", counters.votes},
+                                {"register_requests", counters.register_requests},
+                                {"refused", counters.refused_requests},
+                                {"malformed", counters.malformed_messages}};
+    json["refused_slots"][source] = {{"torn", slots.torn},
+                                     {"stale", slots.stale},
+                                     {"overrun", slots.overrun},
+                                     {"malformed", slots.malformed}};
+  }
+  return json.dump();
+}
+
+}  // namespace slotlog::memnode

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <atomic>
+
+#include "config/cluster_config.h"
+#include "link/connector.h"
+#include "link/listener.h"
+#include "link/poller.h"
+#include "memnode/memory_node.h"
+#include "memnode/state_store.h"
+
+namespace slotlog::memnode {
+
+// A MemoryNode with its files and links, on one thread.
+class Server final : private Environment {
+ public:
+  // Loads the state and listens. Throws if another copy of the node is running.
+  Server(const config::ClusterConfig& config, protocol::MemnodeId id);
+
+  // Serves until request_stop(), then writes the shutdown record.
+  void run_until_stopped();
+  // Any thread.
+  void request_stop();
+
+ private:
+  using LinkPointer = std::unique_ptr<link::Link>;
+
+  std::size_t run_pass();
+  std::size_t adopt_links();
+  void adopt_link(LinkPointer link, LinkPointer& slot);
+  std::size_t read_replica_link(protocol::ReplicaId replica, MonotonicTime now);
+  std::size_t read_node_link(protocol::MemnodeId node, const LinkPointer& link);
+  std::size_t answer_operators();
+  [[nodiscard]] std::string format_status() const;
+
+  void save_state(const NodeState& state) override { store_.save_state(state); }
+  void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
+  void send_to_node(protocol::MemnodeId node, ByteSpan message) override;
+
+  protocol::MemnodeId id_;
+  link::Credentials credentials_;
+  protocol::Ed25519Keyring keyring_;
+  protocol::Authenticator authenticator_;
+  StateStore store_;
+  MemoryNode node_;
+  link::IdleOptions idle_options_;
+  std::atomic<bool> is_stop_requested_ = false;
+  ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
+  protocol::PerReplica<ring::RefusalCounters> refusal_counters_;
+  link::Poller poller_;
+
+  // A peer's newest link replaces its previous one.
+  protocol::PerReplica<LinkPointer> replica_links_;
+  // A blank node sends its requests on links that it dials, and gets the answers on the same.
+  protocol::PerMemnode<LinkPointer> accepted_node_links_;
+  protocol::PerMemnode<LinkPointer> dialed_node_links_;
+  protocol::PerMemnode<std::optional<link::Connector>> connectors_;
+  std::vector<LinkPointer> operator_links_;
+  link::Listener listener_;
+};
+
+}  // namespace slotlog::memnode

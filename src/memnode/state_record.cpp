@@ -1,0 +1,57 @@
+#include "memnode/state_record.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "base/errors.h"
+#include "base/file_io.h"
+#include "base/whole_file.h"
+#include "memnode/genesis.h"
+
+namespace slotlog::memnode {
+namespace {
+
+constexpr std::size_t kChecksumSize = sizeof(std::uint64_t);
+
+std::uint64_t compute_checksum(ByteSpan bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+}  // namespace
+
+void write_state_record(const StateRecord& record, std::span<std::byte, kStateRecordSize> output) {
+  std::byte* end = protocol::write_value(output.data(), record);
+  protocol::write_value(end, compute_checksum({output.data(), end}));
+}
+
+std::optional<StateRecord> read_state_record(ByteSpan bytes, const StateOwner& owner) {
+  if (bytes.size() < sizeof(kStateFormatVersion) + kChecksumSize) return std::nullopt;
+  const ByteSpan body = bytes.first(bytes.size() - kChecksumSize);
+  if (protocol::decode_value<std::uint64_t>(bytes.last(kChecksumSize)) != compute_checksum(body)) {
+    return std::nullopt;
+  }
+  const auto version =
+      protocol::decode_value<std::uint32_t>(body.first(sizeof(kStateFormatVersion))).value_or(0);
+  if (version != kStateFormatVersion) {
+    throw InputError(fmt::format("the memory node's state has format version {}; expected {}",
+                                 version, kStateFormatVersion));
+  }
+  const auto record = protocol::decode_value<StateRecord>(body);
+  return record && record->owner == owner ? record : std::nullopt;
+}
+
+std::filesystem::path get_shutdown_record_path(const std::filesystem::path& data_directory) {
+  return data_directory / "shutdown-record";
+}
+
+void write_shutdown_record(const std::filesystem::path& data_directory, const StateRecord& record) {
+  std::array<std::byte, kStateRecordSize> bytes{};
+  write_state_record(record, bytes);
+  create_directories_durably(data_directory);
+  replace_file_durably(get_shutdown_record_path(data_directory), bytes);
+}
+
+void write_genesis_record(const std::filesystem::path& data_directory,
+                          const protocol::ClusterId& cluster, protocol::MemnodeId id) {
+  write_shutdown_record(data_directory, {.owner = {cluster, id}});
+}
+
+}  // namespace slotlog::memnode

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "memnode/node_state.h"
+#include "protocol/codec.h"
+
+// The format of a shutdown record, and of each slot of the live file.
+namespace slotlog::memnode {
+
+inline constexpr std::uint32_t kStateFormatVersion = 1;
+
+struct StateOwner {
+  protocol::ClusterId cluster;
+  protocol::MemnodeId node{};
+
+  bool operator==(const StateOwner&) const = default;
+};
+
+struct StateRecord {
+  std::uint32_t format_version = kStateFormatVersion;
+  StateOwner owner;
+  // Counts the saves since the node's last rejoin.
+  std::uint64_t sequence = 0;
+  NodeState state;
+};
+
+// The encoded record and its checksum.
+inline constexpr std::size_t kStateRecordSize =
+    protocol::get_encoded_size(StateRecord{}) + sizeof(std::uint64_t);
+
+void write_state_record(const StateRecord& record, std::span<std::byte, kStateRecordSize> output);
+
+// Returns nothing if `bytes` is damaged, or belongs to another node, cluster or generation. Throws
+// InputError for an undamaged record of another format version.
+std::optional<StateRecord> read_state_record(ByteSpan bytes, const StateOwner& owner);
+
+std::filesystem::path get_shutdown_record_path(const std::filesystem::path& data_directory);
+// Atomic and durable.
+void write_shutdown_record(const std::filesystem::path& data_directory, const StateRecord& record);
+
+}  // namespace slotlog::memnode

@@ -1,0 +1,112 @@
+#include "memnode/state_store.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/node_file.h"
+#include "base/whole_file.h"
+
+namespace slotlog::memnode {
+namespace {
+
+// The sequence and each slot have a page of their own, so a torn disk write damages only one.
+constexpr std::size_t kPageSize = 4096;
+constexpr std::size_t kLiveFileSize = 3 * kPageSize;
+static_assert(kStateRecordSize <= kPageSize);
+
+File open_locked_file(const std::filesystem::path& path, protocol::MemnodeId node) {
+  create_directories_durably(path.parent_path());
+  File file(path, O_RDWR | O_CREAT | O_NOFOLLOW);
+  check_file_owner(file);
+  lock_node_file(file, fmt::format("memory node {}", get_value(node)));
+  return file;
+}
+
+Mapping map_live_file(const File& file) {
+  if (const int error = ::posix_fallocate(file.get_descriptor(), 0, kLiveFileSize); error != 0) {
+    throw std::system_error(
+        error, std::generic_category(),
+        fmt::format("{} needs {} bytes", file.get_path().string(), kLiveFileSize));
+  }
+  return {file.get_descriptor(), kLiveFileSize, Mapping::Access::kReadWrite};
+}
+
+bool is_newer(const StateRecord& record, const std::optional<StateRecord>& other) {
+  const auto get_version = [](const StateRecord& value) {
+    return std::pair(value.state.node_epochs[value.owner.node], value.sequence);
+  };
+  return !other || get_version(record) > get_version(*other);
+}
+
+}  // namespace
+
+StateStore::StateStore(StoreOptions options)
+    : options_(std::move(options)),
+      lock_file_(open_locked_file(options_.lock_path, options_.owner.node)),
+      live_file_(open_locked_file(options_.live_path, options_.owner.node)),
+      mapping_(map_live_file(live_file_)),
+      record_(read_live_record()) {
+  const std::filesystem::path path = get_shutdown_record_path(options_.data_directory);
+  const auto shutdown_record =
+      read_state_record(read_whole_file(path).value_or(ByteVector{}), options_.owner);
+  const bool uses_shutdown_record = shutdown_record && is_newer(*shutdown_record, record_);
+  if (uses_shutdown_record || !record_) {
+    // An outdated slot must not become valid again when the complete sequence falls.
+    std::ranges::fill(mapping_.get_bytes().subspan(kPageSize), std::byte{});
+    record_ = shutdown_record;
+    write_live_record();
+  }
+  sync_live_file();
+  if (options_.is_on_disk) sync_path(options_.live_path.parent_path());
+  remove_file_durably(path);
+}
+
+std::optional<NodeState> StateStore::get_state() const {
+  return record_ ? std::optional(record_->state) : std::nullopt;
+}
+
+void StateStore::save_state(const NodeState& state) {
+  if (!record_) record_ = {.owner = options_.owner};
+  ++record_->sequence;
+  record_->state = state;
+  write_live_record();
+}
+
+void StateStore::shut_down() {
+  if (record_) write_shutdown_record(options_.data_directory, *record_);
+  remove_file_durably(options_.live_path);
+}
+
+std::span<std::byte, kStateRecordSize> StateStore::get_slot(std::uint64_t sequence) const {
+  return mapping_.get_bytes().subspan((1 + sequence % 2) * kPageSize).first<kStateRecordSize>();
+}
+
+std::uint64_t& StateStore::get_complete_sequence() const {
+  return *reinterpret_cast<std::uint64_t*>(mapping_.get_bytes().data());
+}
+
+std::optional<StateRecord> StateStore::read_live_record() const {
+  std::optional<StateRecord> newest;
+  for (const std::uint64_t slot_index : {0, 1}) {
+    const auto record = read_state_record(get_slot(slot_index), options_.owner);
+    if (record && record->sequence >= get_complete_sequence() && is_newer(*record, newest)) {
+      newest = record;
+    }
+  }
+  return newest;
+}
+
+void StateStore::write_live_record() {
+  if (!record_) return;
+  write_state_record(*record_, get_slot(record_->sequence));
+  sync_live_file();
+  std::atomic_ref(get_complete_sequence()).store(record_->sequence, std::memory_order_release);
+}
+
+void StateStore::sync_live_file() const {
+  if (options_.is_on_disk) live_file_.sync_data();
+}
+
+}  // namespace slotlog::memnode

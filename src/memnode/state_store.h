@@ -1,0 +1,48 @@
+#pragma once
+
+#include "base/file_io.h"
+#include "base/mapping.h"
+#include "memnode/state_record.h"
+
+namespace slotlog::memnode {
+
+struct StoreOptions {
+  StateOwner owner;
+  std::filesystem::path data_directory;
+  std::filesystem::path live_path;
+  std::filesystem::path lock_path;
+  // The live file is on a disk, and every save waits for fdatasync.
+  bool is_on_disk = false;
+};
+
+// A memory node's files. The live file has two slots, which saves overwrite alternately, and the
+// sequence of the last complete save. So a save that a crash interrupts falls back to its
+// predecessor, and a complete one that is damaged later makes the node blank.
+class StateStore {
+ public:
+  // Moves a shutdown record into the live file and durably removes it. Throws if another copy of
+  // the node is running.
+  explicit StateStore(StoreOptions options);
+
+  // Nothing if the node is blank.
+  [[nodiscard]] std::optional<NodeState> get_state() const;
+  // Makes no system call unless the live file is on a disk.
+  void save_state(const NodeState& state);
+  // Replaces the live file by a shutdown record. No other call may follow.
+  void shut_down();
+
+ private:
+  [[nodiscard]] std::span<std::byte, kStateRecordSize> get_slot(std::uint64_t sequence) const;
+  [[nodiscard]] std::uint64_t& get_complete_sequence() const;
+  [[nodiscard]] std::optional<StateRecord> read_live_record() const;
+  void write_live_record();
+  void sync_live_file() const;
+
+  StoreOptions options_;
+  File lock_file_;
+  File live_file_;
+  Mapping mapping_;
+  std::optional<StateRecord> record_;
+};
+
+}  // namespace slotlog::memnode
