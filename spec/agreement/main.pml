@@ -1,5 +1,6 @@
-/* Agreement between two correct replicas against a Byzantine third: full views, signed and unsigned
- * pair views, view change, and restart with an empty disk. See ../README.md for the abstractions. */
+/* Agreement between two correct replicas against a Byzantine third: full views, signed and
+ * unsigned pair views, view change, and restart with an empty disk. ../README.md lists the
+ * abstractions. */
 
 #define SIGNED 0
 #define UNSIGNED 1
