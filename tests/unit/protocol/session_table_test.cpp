@@ -1,0 +1,75 @@
+#include "protocol/session_table.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/protocol/test_orders.h"
+
+namespace slotlog::protocol {
+namespace {
+
+constexpr std::uint32_t kFirmCount = 2;
+constexpr SessionSlot kSlot = make_session_slot(FirmId{1}, 3);
+constexpr SessionId kFirst = make_session_id(kSlot, 1);
+constexpr SessionId kSecond = make_session_id(kSlot, 2);
+
+void commit_order(SessionTable& table, const Order& order) {
+  const ByteVector bytes = make_batch_record(table.get_tip(), 0, {&order, 1});
+  ByteSpan input = bytes;
+  const Digest digest = compute_order_digest(order);
+  table.apply_batch({*read_batch_record(input), {&digest, 1}});
+}
+
+SessionTable make_table(std::uint64_t order_count) {
+  SessionTable table(kFirmCount);
+  commit_order(table, make_open(kFirst));
+  for (std::uint64_t sequence = 1; sequence <= order_count; ++sequence) {
+    commit_order(table, make_order(kFirst, sequence));
+  }
+  return table;
+}
+
+TEST(SessionTableTest, KeepsExactlyTheLastWindowOfAcknowledgments) {
+  const std::uint64_t order_count = kSessionWindow + 10;
+  const SessionTable table = make_table(order_count);
+  for (std::uint64_t sequence = 1; sequence <= order_count + 1; ++sequence) {
+    const Acknowledgment* found = table.find_acknowledgment(kFirst, sequence);
+    ASSERT_EQ(found != nullptr, sequence > 10 && sequence <= order_count) << sequence;
+    if (found != nullptr) {
+      EXPECT_EQ(found->index, LogIndex{sequence + 1});
+    }
+  }
+}
+
+TEST(SessionTableTest, ClosedGenerationNeverReopens) {
+  SessionTable table = make_table(2);
+  commit_order(table, make_close(kFirst, 3));
+  const SessionCursor& cursor = table.get_cursor(kSlot);
+  EXPECT_FALSE(cursor.is_next(kFirst, 0));
+  EXPECT_FALSE(cursor.is_next(kFirst, 4));
+  EXPECT_TRUE(cursor.is_resolved(kFirst, 4));
+  EXPECT_TRUE(cursor.is_next(kSecond, 0));
+  EXPECT_FALSE(cursor.is_next(kSecond, 1));
+}
+
+TEST(SessionTableTest, HistoryOutlivesItsGeneration) {
+  SessionTable table = make_table(2);
+  commit_order(table, make_open(kSecond));
+  commit_order(table, make_order(kSecond, 1));
+  ASSERT_NE(table.find_acknowledgment(kFirst, 2), nullptr);
+  EXPECT_EQ(table.find_acknowledgment(kFirst, 2)->index, LogIndex{3});
+  EXPECT_EQ(table.encode_history(kSlot).size(), 3 * get_encoded_size(Acknowledgment{}));
+}
+
+TEST(SessionTableTest, DecodedTableContinuesLikeTheOriginal) {
+  SessionTable original = make_table(kSessionWindow + 3);
+  std::optional<SessionTable> decoded =
+      SessionTable::decode_table(original.encode_table(), kFirmCount);
+  ASSERT_TRUE(decoded);
+  commit_order(original, make_order(kFirst, kSessionWindow + 4));
+  commit_order(*decoded, make_order(kFirst, kSessionWindow + 4));
+  EXPECT_EQ(decoded->encode_table(), original.encode_table());
+  EXPECT_FALSE(SessionTable::decode_table(original.encode_table(), 1));
+}
+
+}  // namespace
+}  // namespace slotlog::protocol
