@@ -1,0 +1,88 @@
+// The faults of FaultInjector that stop or slow a process and keep its stored state.
+#include "simulation/campaign/fault_injector.h"
+
+namespace slotlog::simulation {
+
+using namespace std::chrono_literals;
+
+void FaultInjector::pause_node() {
+  Process& process = draw_node();
+  process.pause_process();
+  schedule_repair([&process] { process.resume_process(); });
+}
+
+void FaultInjector::kill_node() {
+  Process& process = draw_node();
+  process.kill_process();
+  schedule_restart(process);
+}
+
+void FaultInjector::kill_node_in_pass() {
+  Process& process = draw_node();
+  process.kill_after_effects(random_.draw_below(30));
+  schedule_restart(process);
+}
+
+// The backup, taken part of the way through a start, mixes two epochs.
+void FaultInjector::kill_node_in_start() {
+  ReplicaProcess& replica = draw_replica();
+  random_.draw_chance(50) ? replica.shut_down() : replica.kill_process();
+  replica.kill_after_effects(random_.draw_below(25));
+  replica.start_process();
+  schedule_repair([this, &replica] {
+    backups_[replica.get_address().index].push_back(replica.get_image());
+    schedule_restart(replica);
+  });
+}
+
+void FaultInjector::shut_down_node() {
+  if (random_.draw_chance(30)) {
+    MemnodeProcess& node = draw_memnode();
+    node.shut_down();
+    schedule_restart(node);
+    return;
+  }
+  ReplicaProcess& replica = draw_replica();
+  replica.shut_down();
+  backups_[replica.get_address().index].push_back(replica.get_image());
+  schedule_restart(replica);
+}
+
+void FaultInjector::kill_all_nodes() {
+  if (random_.draw_chance(70)) return;
+  const auto restart_process = [this](Process& process) {
+    process.kill_process();
+    schedule_restart(process);
+  };
+  for (Process& process : cluster_.replicas) restart_process(process);
+  for (Process& process : cluster_.memnodes) restart_process(process);
+}
+
+void FaultInjector::restart_client() {
+  CorrectClient& client = cluster_.clients[random_.draw_below(cluster_.clients.size())];
+  client.kill_process();
+  schedule_restart(client);
+}
+
+void FaultInjector::close_session() {
+  cluster_.clients[random_.draw_below(cluster_.clients.size())].close_session();
+}
+
+void FaultInjector::stall_disk() {
+  ReplicaProcess& replica = draw_replica();
+  cluster_.world.trace.print_line("{} has a stalled disk", format_address(replica.get_address()));
+  replica.set_disk_stalled(true);
+  schedule_repair(
+      [this, &replica] { schedule_repair([&replica] { replica.set_disk_stalled(false); }); });
+}
+
+void FaultInjector::step_clock() {
+  ReplicaProcess& replica = draw_replica();
+  const Duration offset = random_.draw_element(std::array<Duration, 4>{1h, -1h, 700ms, -700ms});
+  cluster_.world.trace.print_line("{} has a clock offset of {} ms",
+                                  format_address(replica.get_address()), offset / 1ms);
+  replica.set_clock_offset(offset);
+  schedule_repair([&replica] { replica.set_clock_offset({}); });
+}
+
+}  // namespace slotlog::simulation

@@ -1,0 +1,114 @@
+#include "simulation/campaign/run_plan.h"
+
+#include "adversary/behaviors/options.h"
+
+namespace slotlog::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+template <class Value>
+Value draw_choice(Random& random, std::initializer_list<Value> choices) {
+  return random.draw_element(choices);
+}
+
+Profile draw_profile(Random& random) {
+  const std::uint64_t percentile = random.draw_below(100);
+  if (percentile < 5) return Profile::kFaultyClients;
+  if (percentile < 40) return Profile::kCrashes;
+  return percentile < 75 ? Profile::kByzantine : Profile::kUnbounded;
+}
+
+void draw_workload(Random& random, ClusterParameters& parameters) {
+  parameters.correct_client_count = draw_choice(random, {1U, 2U, 3U});
+  parameters.faulty_client_count = draw_choice(random, {0U, 0U, 1U, 2U});
+  parameters.order_interval = draw_choice<Duration>(random, {400us, 1ms, 2ms, 5ms});
+  parameters.max_outstanding_orders = draw_choice(random, {1, 4, 4, 16});
+  if (random.draw_chance(3)) parameters.max_payload_size = protocol::kMaxPayloadSize;
+  if (random.draw_chance(2)) {
+    parameters.max_outstanding_orders = protocol::kSessionWindow;
+    parameters.order_interval = 5ms;
+  }
+}
+
+// The buffer and the staging bound are as small, relative to the uncommitted orders, as the limits
+// of a production configuration allow.
+void draw_storage(Random& random, ClusterParameters& parameters) {
+  constexpr std::size_t kOrderOverhead = 128;
+  const std::size_t uncommitted_bytes =
+      (parameters.get_firm_count() + 1) *
+      std::max<std::size_t>(parameters.max_outstanding_orders, 4) *
+      (parameters.max_payload_size + kOrderOverhead);
+  parameters.is_buffer_on_disk = random.draw_chance(20);
+  parameters.checkpoint_interval_bytes = uncommitted_bytes * draw_choice(random, {1, 4});
+  parameters.buffer_bytes = parameters.checkpoint_interval_bytes * draw_choice(random, {4, 64});
+  parameters.settings.max_staged_bytes =
+      parameters.checkpoint_interval_bytes * draw_choice(random, {2, 64});
+}
+
+void draw_links(Random& random, RunPlan& plan) {
+  plan.healthy_links.max_delay = draw_choice<Duration>(random, {10us, 40us, 150us});
+  plan.parameters.max_pass_delay = draw_choice<Duration>(random, {3us, 20us, 60us});
+  LinkConditions& links = plan.faulty_links = plan.healthy_links;
+  if (plan.profile == Profile::kFaultyClients) return;
+  links.loss_percent = draw_choice(random, {0, 0, 0, 1, 5, 15});
+  links.reorder_percent = draw_choice(random, {0, 0, 1, 10});
+  links.duplicate_percent = draw_choice(random, {0, 0, 2, 10});
+  links.max_reorder_delay = draw_choice<Duration>(random, {100us, 2ms, 30ms});
+}
+
+void draw_liar(Random& random, RunPlan& plan) {
+  plan.liar = random.draw_element(protocol::kReplicaIds);
+  plan.has_twin = random.draw_chance(35);
+  static const std::vector<std::string> kNames = adversary::list_behavior_names();
+  const std::uint64_t behavior_count = random.draw_between(plan.has_twin ? 0 : 1, 3);
+  for (std::uint64_t count = 0; count < behavior_count; ++count) {
+    plan.behaviors.push_back(random.draw_element(kNames));
+  }
+  // These two turn a missing safety check into a fork most often.
+  if (random.draw_chance(30)) plan.behaviors.emplace_back("sign-everything");
+  if (random.draw_chance(plan.has_twin ? 80 : 30)) plan.behaviors.emplace_back("ignore-registers");
+}
+
+}  // namespace
+
+RunPlan draw_run_plan(std::uint64_t seed) {
+  Random random(seed);
+  RunPlan plan{.profile = draw_profile(random)};
+  ClusterParameters& parameters = plan.parameters;
+  parameters.seed = random.draw_bits();
+  parameters.settings.pair_path =
+      draw_choice(random, {consensus::PairPath::kUnsigned, consensus::PairPath::kSigned});
+  parameters.settings.min_probation = draw_choice<Duration>(random, {1ms, 4ms});
+  draw_workload(random, parameters);
+  if (plan.profile == Profile::kFaultyClients) parameters.faulty_client_count = 3;
+  draw_storage(random, parameters);
+  draw_links(random, plan);
+  plan.fault_phase_duration = random.draw_duration(30ms, 150ms);
+  plan.mean_fault_interval = draw_choice<Duration>(random, {1ms, 3ms, 8ms, 20ms});
+  plan.max_fault_duration = draw_choice<Duration>(random, {3ms, 10ms, 40ms});
+  if (plan.profile == Profile::kByzantine ||
+      (plan.profile == Profile::kUnbounded && random.draw_chance(80))) {
+    draw_liar(random, plan);
+  }
+  if (random.draw_chance(25)) {
+    plan.ending = plan.liar ? Ending::kLiarReinstalled : Ending::kReplicaDown;
+  }
+  plan.leaves_memnode_down = random.draw_chance(25);
+  return plan;
+}
+
+std::string describe_plan(const RunPlan& plan) {
+  const ClusterParameters& parameters = plan.parameters;
+  const bool is_signed = parameters.settings.pair_path == consensus::PairPath::kSigned;
+  std::string text = fmt::format(
+      "{}, {} pair path, {} durability, {} correct and {} faulty clients, {} B buffer, {}% loss",
+      kProfileNames.at(protocol::get_value(plan.profile)), is_signed ? "signed" : "unsigned",
+      parameters.is_buffer_on_disk ? "disk" : "memory", parameters.correct_client_count,
+      parameters.faulty_client_count, parameters.buffer_bytes, plan.faulty_links.loss_percent);
+  if (!plan.liar) return text;
+  return text + fmt::format(", liar r{}{} [{}]", get_value(*plan.liar),
+                            plan.has_twin ? " with a twin" : "", fmt::join(plan.behaviors, " "));
+}
+
+}  // namespace slotlog::simulation

@@ -1,0 +1,121 @@
+#include "simulation/model/checker.h"
+
+#include <algorithm>
+
+#include "simulation/model/message_format.h"
+#include "simulation/model/violation.h"
+
+namespace slotlog::simulation {
+
+using namespace protocol;
+
+void Checker::record_submission(const Order& order) {
+  submitted_.insert(compute_order_digest(order));
+}
+
+void Checker::record_publication(ReplicaId replica, const Position& position) {
+  holders_[position.digest].insert(replica);
+}
+
+void Checker::check_commit(ReplicaId replica, const BatchPointer& batch) {
+  const Position& position = batch->header.position;
+  if (position.batch_number > batches_.size()) {
+    append_batch(batch);
+    return;
+  }
+  const StoredBatch& expected = *batches_[position.batch_number - 1];
+  if (batch->bytes != expected.bytes || batch->order_digests != expected.order_digests) {
+    throw Violation("P2: replica {} committed {} where a correct replica committed {}",
+                    get_value(replica), format_position(position),
+                    format_position(expected.header.position));
+  }
+}
+
+void Checker::append_batch(const BatchPointer& batch) {
+  const Position& position = batch->header.position;
+  const LogTip parent = batches_.empty() ? LogTip{} : get_tip(batches_.back()->header);
+  const BatchRecord record = batch->get_digested_batch().record;
+  std::vector<Digest> digests;
+  if (!verify_batch_record(record, parent, digests) || digests != batch->order_digests) {
+    throw Violation("P2: committed batch {} is not a valid successor of {}",
+                    format_position(position), format_position(parent.position));
+  }
+  std::set<ReplicaId> holders = holders_[position.digest];
+  if (byzantine_replica_) holders.insert(*byzantine_replica_);
+  if (holders.size() < 2) {
+    throw Violation("P4: batch {} committed on one replica alone", format_position(position));
+  }
+  batches_.push_back(batch);
+  auto digest = digests.begin();
+  visit_list<Order>(record.get_orders(),
+                    [&](const Order& order) { append_entry(order, *digest++); });
+}
+
+// Restates the session rules, so that it does not depend on the SessionTable under test.
+void Checker::append_entry(const Order& order, const Digest& digest) {
+  if (!submitted_.contains(digest)) {
+    throw Violation("P3: order {}/{} committed with bytes that its client never sent",
+                    format_session(order.session), order.sequence);
+  }
+  SlotState& slot = slots_[get_slot(order.session)];
+  const std::uint64_t generation = get_generation(order.session);
+  const bool is_next =
+      order.type == EntryType::kSessionOpen
+          ? generation > slot.generation
+          : slot.is_open && generation == slot.generation && order.sequence == slot.sequence + 1;
+  if (!is_next) {
+    throw Violation("P2: order {}/{} is a duplicate or follows a gap (generation {}, sequence {})",
+                    format_session(order.session), order.sequence, slot.generation, slot.sequence);
+  }
+  slot = {generation, order.sequence, order.type != EntryType::kSessionClose};
+  entries_.push_back(
+      {{order.session, order.sequence, digest, LogIndex{entries_.size() + 1}}, order.payload});
+}
+
+const Checker::Entry* Checker::find_entry(LogIndex index) const {
+  const std::uint64_t offset = get_value(index) - 1;
+  return offset < entries_.size() ? &entries_[offset] : nullptr;
+}
+
+void Checker::check_acknowledgment(ReplicaId replica, const Acknowledgment& acknowledgment) const {
+  const Entry* entry = find_entry(acknowledgment.index);
+  if (entry == nullptr || entry->acknowledgment != acknowledgment) {
+    throw Violation("P1: replica {} acknowledged {}/{} at index {}, where it is not committed",
+                    get_value(replica), format_session(acknowledgment.session),
+                    acknowledgment.sequence, get_value(acknowledgment.index));
+  }
+}
+
+void Checker::check_accepted_commit(const Order& order, LogIndex index) const {
+  const Entry* entry = find_entry(index);
+  if (entry == nullptr || entry->acknowledgment.session != order.session ||
+      entry->acknowledgment.sequence != order.sequence ||
+      !std::ranges::equal(entry->payload, order.payload)) {
+    throw Violation("P1: a client accepted {}/{} at index {}, where it is not committed",
+                    format_session(order.session), order.sequence, get_value(index));
+  }
+}
+
+void Checker::check_vote(ReplicaId replica, const RankedPosition& subject) {
+  views_.insert(subject.view);
+  const Digest& digest = subject.position.digest;
+  if (votes_[replica].try_emplace(get_rank(subject), digest).first->second != digest) {
+    throw Violation("replica {} supported two chains at batch {} of {}", get_value(replica),
+                    subject.position.batch_number, format_view(subject.view));
+  }
+}
+
+void Checker::check_checkpoint(ReplicaId replica, const Checkpoint& checkpoint) {
+  const std::uint64_t batch_number = checkpoint.position.batch_number;
+  if (checkpoints_.try_emplace(batch_number, checkpoint).first->second != checkpoint) {
+    throw Violation("P2: replica {} has a different checkpoint at batch {}", get_value(replica),
+                    batch_number);
+  }
+}
+
+Checker::SlotState Checker::get_slot_state(SessionSlot slot) const {
+  const auto found = slots_.find(slot);
+  return found == slots_.end() ? SlotState{} : found->second;
+}
+
+}  // namespace slotlog::simulation

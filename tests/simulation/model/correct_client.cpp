@@ -1,0 +1,135 @@
+#include "simulation/model/correct_client.h"
+
+#include "simulation/model/message_format.h"
+
+namespace slotlog::simulation {
+
+using namespace protocol;
+
+void CorrectClient::set_remaining_orders(std::uint64_t order_count) {
+  remaining_order_count_ = order_count;
+  request_pass();
+}
+
+void CorrectClient::close_session() {
+  if (!is_running()) return;
+  trace_event("closes its session");
+  memory_->is_close_requested = true;
+  request_pass();
+}
+
+void CorrectClient::handle_replica_start(ReplicaId replica) {
+  if (!is_running()) return;
+  memory_->new_links.push_back(replica);
+  request_pass();
+}
+
+bool CorrectClient::is_finished() const {
+  return is_running() && remaining_order_count_ == 0 && memory_->payloads.empty();
+}
+
+bool CorrectClient::is_available() const {
+  return is_running() && memory_->availability.is_available(get_time());
+}
+
+std::string CorrectClient::describe_state() const {
+  if (!is_running()) return "stopped";
+  return fmt::format("{} status={} available={} unresolved={} unsubmitted={}",
+                     format_session(memory_->session->get_id()),
+                     get_value(memory_->session->get_status()), is_available(),
+                     memory_->payloads.size(), remaining_order_count_);
+}
+
+void CorrectClient::create_state() {
+  const auto seed = static_cast<std::uint32_t>(world_.random.draw_bits());
+  memory_ = std::make_unique<Memory>(
+      Memory{.policy = client::ResendPolicy(world_.parameters.resend_timeout, seed),
+             .availability = client::Availability(world_.parameters.grace_period)});
+  open_session();
+}
+
+void CorrectClient::open_session() {
+  client::SessionParameters parameters{.slot = slot_};
+  world_.random.fill_bytes(parameters.nonce);
+  parameters.fetches_history = world_.random.draw_chance(30);
+  client::SessionEnvironment& environment = *this;
+  memory_->session =
+      std::make_unique<client::Session>(parameters, authenticator_, memory_->policy, environment);
+  memory_->new_links.assign(kReplicaIds.begin(), kReplicaIds.end());
+}
+
+void CorrectClient::run_pass(std::deque<Envelope>& inbox) {
+  if (std::exchange(memory_->is_close_requested, false)) memory_->session->request_close();
+  for (; !inbox.empty(); inbox.pop_front()) {
+    const ReplicaId replica = inbox.front().source.get_replica_id();
+    static_cast<void>(dispatch_message<ClientResponse>(
+        inbox.front().bytes, [&](const auto& response) { handle_response(replica, response); }));
+  }
+  if (memory_->session->has_ended()) open_session();
+  for (const ReplicaId replica : std::exchange(memory_->new_links, {})) {
+    memory_->session->handle_connect(replica, get_time());
+  }
+  if (get_time() >= memory_->next_order_time) submit_orders();
+  memory_->session->handle_timers(get_time());
+}
+
+MonotonicTime CorrectClient::get_next_deadline() const {
+  const bool can_submit = remaining_order_count_ > 0 && is_available() &&
+                          memory_->session->get_status() == SessionStatus::kOpen &&
+                          memory_->payloads.size() < world_.parameters.max_outstanding_orders;
+  return std::min(memory_->session->get_deadline(),
+                  can_submit ? memory_->next_order_time : MonotonicTime::max());
+}
+
+void CorrectClient::handle_response(ReplicaId replica, const Liveness& liveness) {
+  if (!liveness.is_live) return;
+  const bool was_available = is_available();
+  memory_->availability.record_live_report(replica, get_time());
+  if (!was_available && is_available()) memory_->session->restart_timers(get_time());
+}
+
+template <class Response>
+void CorrectClient::handle_response(ReplicaId replica, const Response& response) {
+  memory_->session->handle_response(replica, response, get_time());
+}
+
+void CorrectClient::submit_orders() {
+  const ClusterParameters& parameters = world_.parameters;
+  Random& random = world_.random;
+  memory_->next_order_time = get_time() + random.draw_duration({}, 2 * parameters.order_interval);
+  std::uint64_t burst_size =
+      random.draw_chance(20) ? random.draw_between(1, parameters.max_outstanding_orders) : 1;
+  for (; burst_size > 0 && remaining_order_count_ > 0 && is_available() &&
+         memory_->payloads.size() < parameters.max_outstanding_orders;
+       --burst_size) {
+    ByteVector payload(random.draw_between(1, parameters.max_payload_size));
+    random.fill_bytes(payload);
+    if (memory_->session->submit_order(payload, 0) != SubmitStatus::kAccepted) return;
+    memory_->payloads.push_back(std::move(payload));
+    --remaining_order_count_;
+  }
+}
+
+void CorrectClient::send_request(ReplicaId replica, ByteSpan request) {
+  const auto decoded = decode_message<ClientRequest>(request);
+  if (const auto* order = decoded ? std::get_if<Order>(&*decoded) : nullptr) {
+    world_.checker.record_submission(*order);
+  }
+  send_bytes(make_address(replica), request);
+}
+
+void CorrectClient::send_attach(ReplicaId replica) {
+  send_message<ClientRequest>(make_address(replica), Attach{slot_});
+}
+
+void CorrectClient::report_result(const client::OrderResult& result) {
+  const Order order{memory_->session->get_id(), result.sequence, EntryType::kOrder,
+                    memory_->payloads.front()};
+  if (result.index != LogIndex{}) {
+    world_.checker.check_accepted_commit(order, result.index);
+    ++committed_count_;
+  }
+  memory_->payloads.pop_front();
+}
+
+}  // namespace slotlog::simulation

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "client/availability.h"
+#include "client/session.h"
+#include "simulation/model/process.h"
+
+namespace slotlog::simulation {
+
+// One firm that submits random orders through the real session logic. When its process restarts or
+// its session ends, it opens the next generation.
+class CorrectClient final : public Process, private client::SessionEnvironment {
+ public:
+  CorrectClient(World& world, protocol::FirmId firm) : Process(world, make_address(firm)) {}
+
+  // The client submits this many more orders, at random intervals, and then stops.
+  void set_remaining_orders(std::uint64_t order_count);
+  void close_session();
+  void handle_replica_start(protocol::ReplicaId replica);
+
+  // Whether it has submitted all orders, and knows the outcome of those of its current session.
+  [[nodiscard]] bool is_finished() const;
+  [[nodiscard]] bool is_available() const;
+  [[nodiscard]] std::uint64_t get_committed_count() const { return committed_count_; }
+  [[nodiscard]] std::string describe_state() const;
+
+ private:
+  struct Memory {
+    client::ResendPolicy policy;
+    client::Availability availability;
+    std::unique_ptr<client::Session> session;
+    // The payloads of the session's unresolved orders, oldest first.
+    std::deque<ByteVector> payloads;
+    std::vector<protocol::ReplicaId> new_links;
+    bool is_close_requested = false;
+    MonotonicTime next_order_time;
+  };
+
+  void create_state() override;
+  void destroy_state() override { memory_.reset(); }
+  void run_pass(std::deque<Envelope>& inbox) override;
+  [[nodiscard]] MonotonicTime get_next_deadline() const override;
+
+  void open_session();
+  void handle_response(protocol::ReplicaId replica, const protocol::Liveness& liveness);
+  template <class Response>
+  void handle_response(protocol::ReplicaId replica, const Response& response);
+  void submit_orders();
+
+  void send_request(protocol::ReplicaId replica, ByteSpan request) override;
+  void send_attach(protocol::ReplicaId replica) override;
+  void report_result(const client::OrderResult& result) override;
+  void count_false_acknowledgment(protocol::ReplicaId /*replica*/) override {}
+
+  const protocol::SessionSlot slot_ = make_session_slot(protocol::FirmId{address_.index}, 0);
+  std::uint64_t remaining_order_count_ = 0;
+  std::uint64_t committed_count_ = 0;
+  std::unique_ptr<Memory> memory_;
+};
+
+}  // namespace slotlog::simulation

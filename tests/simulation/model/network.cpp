@@ -1,0 +1,76 @@
+#include "simulation/model/network.h"
+
+#include "simulation/model/message_format.h"
+
+namespace slotlog::simulation {
+
+void Network::add_receiver(Address address, Receiver receiver) {
+  receivers_[address] = std::move(receiver);
+}
+
+void Network::send_message(Address source, Address destination, ByteSpan message) {
+  transmit_message({source, destination, {message.begin(), message.end()}});
+  const Address twin{Role::kTwin, destination.index};
+  if (destination.role == Role::kReplica && receivers_.contains(twin)) {
+    transmit_message({source, twin, {message.begin(), message.end()}});
+  }
+}
+
+void Network::transmit_message(Envelope envelope) {
+  Link& link = get_link(envelope.source, envelope.destination);
+  if (link.blocks > 0 || random_->draw_chance(conditions_.loss_percent) ||
+      (filter_ && !filter_(envelope))) {
+    trace_message(envelope, "-x");
+    return;
+  }
+  const MonotonicTime now = scheduler_->get_time();
+  const Duration delay =
+      link.extra_delay + random_->draw_duration(conditions_.min_delay, conditions_.max_delay);
+  const auto draw_reorder_delay = [&] {
+    return delay + random_->draw_duration({}, conditions_.max_reorder_delay);
+  };
+  if (random_->draw_chance(conditions_.duplicate_percent)) {
+    schedule_delivery(draw_reorder_delay(), envelope);
+  }
+  if (random_->draw_chance(conditions_.reorder_percent)) {
+    schedule_delivery(draw_reorder_delay(), std::move(envelope));
+  } else {
+    link.last_arrival_time = std::max(link.last_arrival_time, now + delay);
+    schedule_delivery(link.last_arrival_time - now, std::move(envelope));
+  }
+}
+
+void Network::schedule_delivery(Duration delay, Envelope envelope) {
+  scheduler_->schedule_event(delay, [this, envelope = std::move(envelope)]() mutable {
+    deliver_message(std::move(envelope));
+  });
+}
+
+void Network::deliver_message(Envelope envelope) {
+  trace_message(envelope, "->");
+  const Receiver& receiver = receivers_.at(envelope.destination);
+  receiver(std::move(envelope));
+}
+
+void Network::unblock_link(Address source, Address destination) {
+  int& blocks = get_link(source, destination).blocks;
+  blocks = std::max(blocks - 1, 0);
+}
+
+void Network::set_extra_delay(Address source, Address destination, Duration delay) {
+  get_link(source, destination).extra_delay = delay;
+}
+
+void Network::heal_links() {
+  for (auto& [endpoints, link] : links_) link = {.last_arrival_time = link.last_arrival_time};
+  filter_ = nullptr;
+}
+
+void Network::trace_message(const Envelope& envelope, std::string_view arrow) const {
+  if (!trace_->is_enabled()) return;
+  trace_->print_line("{} {} {} {}", format_address(envelope.source), arrow,
+                     format_address(envelope.destination),
+                     format_message(envelope.source, envelope.destination, envelope.bytes));
+}
+
+}  // namespace slotlog::simulation

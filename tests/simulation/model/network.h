@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "adversary/behaviors/random.h"
+#include "protocol/codec.h"
+#include "simulation/model/address.h"
+#include "simulation/model/trace.h"
+
+namespace slotlog::simulation {
+
+using adversary::Random;
+
+struct Envelope {
+  Address source;
+  Address destination;
+  ByteVector bytes;
+};
+
+struct LinkConditions {
+  Duration min_delay = std::chrono::microseconds(5);
+  Duration max_delay = std::chrono::microseconds(20);
+  std::uint64_t loss_percent = 0;
+  // These messages, and every duplicate, take up to `max_reorder_delay` longer, and others pass
+  // them. A link delivers the rest in order.
+  std::uint64_t reorder_percent = 0;
+  std::uint64_t duplicate_percent = 0;
+  Duration max_reorder_delay{};
+};
+
+// Authenticated links between all processes. A message can outlive its sender and its receiver, and
+// then reaches the receiver's next incarnation.
+class Network {
+ public:
+  using Receiver = std::function<void(Envelope)>;
+  // Returns whether the message is sent on.
+  using Filter = std::function<bool(const Envelope&)>;
+
+  Network(Scheduler& scheduler, Random& random, const Trace& trace)
+      : scheduler_(&scheduler), random_(&random), trace_(&trace) {}
+
+  void add_receiver(Address address, Receiver receiver);
+  // A message to a replica also goes to its twin.
+  void send_message(Address source, Address destination, ByteSpan message);
+  // Delivers a message that a filter held back or copied, whatever the state of its link.
+  void deliver_message(Envelope envelope);
+
+  void set_conditions(const LinkConditions& conditions) { conditions_ = conditions; }
+  // One direction. Blocks nest.
+  void block_link(Address source, Address destination) { ++get_link(source, destination).blocks; }
+  void unblock_link(Address source, Address destination);
+  void set_extra_delay(Address source, Address destination, Duration delay);
+  void set_filter(Filter filter) { filter_ = std::move(filter); }
+  // Removes every block, extra delay and filter.
+  void heal_links();
+
+ private:
+  struct Link {
+    int blocks = 0;
+    Duration extra_delay{};
+    MonotonicTime last_arrival_time;
+  };
+
+  Link& get_link(Address source, Address destination) { return links_[{source, destination}]; }
+  void transmit_message(Envelope envelope);
+  void schedule_delivery(Duration delay, Envelope envelope);
+  void trace_message(const Envelope& envelope, std::string_view arrow) const;
+
+  Scheduler* scheduler_;
+  Random* random_;
+  const Trace* trace_;
+  LinkConditions conditions_;
+  std::map<Address, Receiver> receivers_;
+  std::map<std::pair<Address, Address>, Link> links_;
+  Filter filter_;
+};
+
+}  // namespace slotlog::simulation

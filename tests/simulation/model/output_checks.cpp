@@ -1,0 +1,81 @@
+#include "simulation/model/output_checks.h"
+
+#include "protocol/peer_messages.h"
+#include "protocol/view.h"
+#include "simulation/model/message_format.h"
+#include "simulation/model/violation.h"
+
+namespace slotlog::simulation {
+namespace {
+
+using namespace protocol;
+
+void check_intact(const Sender& sender, std::string_view message_name) {
+  if (sender.store.is_recovering()) {
+    throw Violation("replica {} sent {} while recovering", get_value(sender.id), message_name);
+  }
+}
+
+void check_support(const Sender& sender, const RankedPosition& subject) {
+  if (!is_member(subject.view, sender.id) || !sender.store.has_position(subject.position)) {
+    throw Violation("replica {} supported {} in {} without being a member that stores it",
+                    get_value(sender.id), format_position(subject.position),
+                    format_view(subject.view));
+  }
+  sender.checker.check_vote(sender.id, subject);
+}
+
+void check_vote(const Sender& sender, const RankedPosition& subject) {
+  check_intact(sender, "a vote");
+  check_support(sender, subject);
+}
+
+void check_message(const Sender& sender, const Vote& vote) { check_vote(sender, vote.subject); }
+void check_message(const Sender& sender, const Prepared& vote) { check_vote(sender, vote.subject); }
+void check_message(const Sender& sender, const MatchVote& vote) {
+  check_vote(sender, vote.subject);
+}
+void check_message(const Sender& sender, const Certify& certify) {
+  if (!is_full_view(certify.subject.view)) check_intact(sender, "a pair view's Certify");
+  check_support(sender, certify.subject);
+}
+void check_message(const Sender& sender, const Propose& /*propose*/) {
+  check_intact(sender, "Propose");
+}
+void check_message(const Sender& sender, const Committed& report) {
+  check_intact(sender, "Committed");
+  if (!sender.store.has_committed(report.position)) {
+    throw Violation("replica {} reported {} as committed before it was", get_value(sender.id),
+                    format_position(report.position));
+  }
+}
+template <class Message>
+void check_message(const Sender& /*sender*/, const Message& /*message*/) {}
+
+template <class Variant>
+void check_output(const Sender& sender, ByteSpan message) {
+  const auto handler = [&](const auto& decoded) { check_message(sender, decoded); };
+  if (!dispatch_message<Variant>(message, handler) || message.size() > kMaxPeerMessageSize) {
+    throw Violation("replica {} sent a malformed message", get_value(sender.id));
+  }
+}
+
+}  // namespace
+
+void check_peer_output(const Sender& sender, ByteSpan message) {
+  if (!sender.store.has_confirmed_epoch()) {
+    throw Violation("replica {} sent to a peer before it raised its epoch", get_value(sender.id));
+  }
+  check_output<PeerMessage>(sender, message);
+}
+
+void check_memnode_output(const Sender& sender, ByteSpan message) {
+  check_output<MemnodeRequest>(sender, message);
+}
+
+void check_client_output(const Sender& sender, const Acknowledgment& acknowledgment) {
+  check_intact(sender, "an acknowledgment");
+  sender.checker.check_acknowledgment(sender.id, acknowledgment);
+}
+
+}  // namespace slotlog::simulation

@@ -1,0 +1,244 @@
+#include "simulation/model/replica_process.h"
+
+#include "consensus/log_service.h"
+#include "simulation/model/message_format.h"
+#include "simulation/model/violation.h"
+
+namespace slotlog::simulation {
+namespace {
+
+using namespace protocol;
+using namespace std::chrono_literals;
+
+constexpr WallTime kWallTimeOrigin{std::chrono::hours(24 * 365 * 50)};
+constexpr Duration kMaxBackgroundDelay = 200us;
+constexpr Duration kMaxStorageRoundInterval = 3ms;
+
+}  // namespace
+
+void ReplicaProcess::shut_down() {
+  if (!is_running()) return;
+  trace_event("shuts down");
+  if (!is_disk_stalled_) memory_->store->write_shutdown_record();
+  kill_process();
+}
+
+void ReplicaProcess::cut_power() {
+  trace_event("loses power");
+  kill_process();
+  if (!world_.parameters.is_buffer_on_disk) image_.buffer.reset();
+}
+
+MachineImage& ReplicaProcess::stop_and_get_image() {
+  kill_process();
+  return image_;
+}
+
+void ReplicaProcess::start_misbehaving() {
+  trace_event(fmt::format("becomes Byzantine: {}", fmt::join(behaviors_, ", ")));
+  is_byzantine_ = true;
+  world_.checker.record_byzantine_replica(id_);
+  if (!is_running()) return;
+  memory_->interceptor->start_misbehaving();
+  request_pass();
+}
+
+void ReplicaProcess::reinstall_replica() {
+  trace_event("is reinstalled");
+  stop_and_get_image() = {.disk = {}};
+  is_byzantine_ = false;
+  behaviors_.clear();
+}
+
+std::optional<consensus::Status> ReplicaProcess::get_status() const {
+  return is_running() ? std::optional(memory_->core->get_status()) : std::nullopt;
+}
+
+void ReplicaProcess::create_state() {
+  const ClusterParameters& parameters = world_.parameters;
+  memory_ = std::make_unique<Memory>();
+  SimulatedStore::Observer& observer = *this;
+  memory_->store = std::make_unique<SimulatedStore>(image_, parameters, observer);
+  StoredState stored = memory_->store->load_state();
+  create_interceptor(stored);
+  consensus::Settings settings = parameters.settings;
+  settings.id = id_;
+  settings.start_nonce = world_.random.draw_bytes<StartNonce>();
+  memory_->core = std::make_unique<consensus::Core>(settings, authenticator_, *memory_->store,
+                                                    std::move(stored), *memory_->interceptor);
+  memory_->checkpointer = std::make_unique<consensus::Checkpointer>(
+      id_, parameters.checkpoint_interval_bytes, authenticator_, *memory_->store,
+      memory_->store->load_checkpoints(),
+      [this](ReplicaId peer, ByteSpan message) { send_bytes(make_address(peer), message); });
+  run_storage_round();
+  if (on_start_) on_start_();
+}
+
+// It changes nothing until the replica is Byzantine.
+void ReplicaProcess::create_interceptor(const StoredState& stored) {
+  const ViewRecord& record = stored.view_record;
+  adversary::Options options{
+      .behaviors = behaviors_,
+      .seed = world_.random.draw_bits(),
+      .initial_register = {stored.buffer_epoch, record.seal, record.certificate},
+      .on_first_injection = [this] { has_injected_ = true; }};
+  consensus::Environment& environment = *this;
+  memory_->interceptor = std::make_unique<adversary::Interceptor>(std::move(options), id_,
+                                                                  authenticator_, environment);
+  if (is_byzantine_) memory_->interceptor->start_misbehaving();
+}
+
+void ReplicaProcess::run_pass(std::deque<Envelope>& inbox) {
+  consensus::Core& core = *memory_->core;
+  core.set_time(get_time(), kWallTimeOrigin + get_time().time_since_epoch() + clock_offset_);
+  if (is_byzantine_) memory_->interceptor->begin_pass(get_time(), core.get_status());
+  for (; !inbox.empty(); inbox.pop_front()) handle_message(inbox.front());
+  for (const auto& [id, order_digests] : std::exchange(memory_->verifications, {})) {
+    --memory_->outstanding_verification_count;
+    core.handle_verification(id, order_digests);
+  }
+  core.finish_pass();
+  memory_->interceptor->finish_pass();
+  report_liveness();
+}
+
+MonotonicTime ReplicaProcess::get_next_deadline() const {
+  return std::min({memory_->core->get_next_deadline(), memory_->interceptor->get_next_deadline(),
+                   memory_->next_liveness_time});
+}
+
+void ReplicaProcess::handle_message(const Envelope& envelope) {
+  const Address source = envelope.source;
+  adversary::Interceptor& interceptor = *memory_->interceptor;
+  if (source.role == Role::kClient) {
+    static_cast<void>(dispatch_message<ClientRequest>(
+        envelope.bytes, [&](const auto& request) { handle_request(source, request); }));
+  } else if (source.is_replica()) {
+    const ReplicaId peer = source.get_replica_id();
+    const auto message = interceptor.filter_peer_message(peer, envelope.bytes);
+    if (message) memory_->core->handle_peer_message(peer, *message);
+  } else {
+    const MemnodeId node = source.get_memnode_id();
+    const auto message = interceptor.filter_memnode_message(node, envelope.bytes);
+    if (message) memory_->core->handle_memnode_message(node, *message);
+  }
+}
+
+bool ReplicaProcess::is_attached(Address client, SessionSlot slot) const {
+  return make_address(get_firm(slot)) == client && memory_->attached_slots.contains(slot);
+}
+
+void ReplicaProcess::handle_request(Address client, const Order& order) {
+  if (!is_attached(client, get_slot(order.session))) return;
+  const Digest digest = compute_order_digest(order);
+  if (memory_->interceptor->filter_order(order, digest)) memory_->core->handle_order(order, digest);
+}
+
+void ReplicaProcess::handle_request(Address client, const SignedOrders& orders) {
+  if (is_attached(client, get_slot(orders.session)) &&
+      memory_->interceptor->filter_signed_orders(orders)) {
+    memory_->core->handle_signed_orders(orders);
+  }
+}
+
+void ReplicaProcess::handle_request(Address client, const Attach& attach) {
+  if (make_address(get_firm(attach.slot)) != client) return;
+  memory_->attached_slots.insert(attach.slot);
+  send_message<ClientResponse>(client, AttachResult{attach.slot});
+}
+
+void ReplicaProcess::handle_request(Address client, const Detach& detach) {
+  if (is_attached(client, detach.slot)) memory_->attached_slots.erase(detach.slot);
+}
+
+void ReplicaProcess::handle_request(Address client, const SessionQuery& query) {
+  if (is_attached(client, query.slot)) memory_->core->handle_session_query(query);
+}
+
+void ReplicaProcess::report_liveness() {
+  const bool is_live = memory_->core->is_live();
+  if (is_live == memory_->is_live && get_time() < memory_->next_liveness_time) return;
+  memory_->is_live = is_live;
+  memory_->next_liveness_time = get_time() + world_.parameters.grace_period / 3;
+  for (std::uint32_t firm = 0; firm < world_.parameters.correct_client_count; ++firm) {
+    send_message<ClientResponse>(make_address(FirmId{firm}), Liveness{is_live});
+  }
+}
+
+// The writer thread and the checkpointer's thread.
+void ReplicaProcess::run_storage_round() {
+  SimulatedStore& store = *memory_->store;
+  consensus::Checkpointer& checkpointer = *memory_->checkpointer;
+  if (!is_disk_stalled_ && store.has_confirmed_epoch()) {
+    store.sync_disk();
+    while (checkpointer.get_next_batch_number() <= store.get_committed().size()) {
+      const BatchPointer& batch = store.get_committed()[checkpointer.get_next_batch_number() - 1];
+      checkpointer.apply_batch(batch->get_digested_batch());
+    }
+    checkpointer.run_timers(get_time());
+  }
+  run_in_background(world_.random.draw_duration(kMaxBackgroundDelay, kMaxStorageRoundInterval),
+                    [this] { run_storage_round(); });
+}
+
+Sender ReplicaProcess::get_sender() const { return {id_, *memory_->store, world_.checker}; }
+
+void ReplicaProcess::send_to_replica(ReplicaId replica, ByteSpan message) {
+  if (!is_byzantine_) check_peer_output(get_sender(), message);
+  send_bytes(make_address(replica), message);
+}
+
+void ReplicaProcess::send_to_memnode(MemnodeId node, ByteSpan message) {
+  if (!is_byzantine_) check_memnode_output(get_sender(), message);
+  send_bytes(make_address(node), message);
+}
+
+void ReplicaProcess::send_acknowledgment(const Acknowledgment& acknowledgment) {
+  if (!is_byzantine_) check_client_output(get_sender(), acknowledgment);
+  if (!memory_->attached_slots.contains(get_slot(acknowledgment.session))) return;
+  send_message<ClientResponse>(make_address(get_firm(acknowledgment.session)), acknowledgment);
+}
+
+void ReplicaProcess::send_session_state(const SessionState& state) {
+  if (!memory_->attached_slots.contains(get_slot(state.session))) return;
+  send_message<ClientResponse>(make_address(get_firm(state.session)), state);
+}
+
+void ReplicaProcess::request_verification(consensus::VerificationId id,
+                                          const SignedOrders& orders) {
+  if (++memory_->outstanding_verification_count > consensus::kMaxOutstandingVerifications) {
+    throw Violation("replica {} exceeded kMaxOutstandingVerifications", get_value(id_));
+  }
+  Verification result{id, authenticator_.verify_orders(orders).value_or(std::vector<Digest>{})};
+  run_in_background(world_.random.draw_duration({}, kMaxBackgroundDelay), [this, result] {
+    memory_->verifications.push_back(result);
+    request_pass();
+  });
+}
+
+void ReplicaProcess::forward_to_log_service(ReplicaId source, ByteSpan message) {
+  const auto send_response = [this, source](ByteSpan response) {
+    memory_->interceptor->send_to_replica(source, response);
+  };
+  run_in_background(world_.random.draw_duration({}, kMaxBackgroundDelay),
+                    [=, this, request = ByteVector(message.begin(), message.end())] {
+                      if (!consensus::serve_log_request(request, *memory_->store, send_response)) {
+                        memory_->checkpointer->handle_message(source, request);
+                      }
+                    });
+}
+
+void ReplicaProcess::observe_publication(const BatchPointer& batch) {
+  world_.checker.record_publication(id_, batch->header.position);
+}
+
+void ReplicaProcess::observe_commit(const BatchPointer& batch) {
+  if (world_.trace.is_enabled()) trace_event("commits " + format_position(batch->header.position));
+  if (!is_byzantine_) world_.checker.check_commit(id_, batch);
+}
+
+void ReplicaProcess::observe_checkpoint(const Checkpoint& checkpoint) {
+  if (!is_byzantine_) world_.checker.check_checkpoint(id_, checkpoint);
+}
+
+}  // namespace slotlog::simulation

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <set>
+
+#include "adversary/behaviors/interceptor.h"
+#include "consensus/checkpointer.h"
+#include "consensus/core.h"
+#include "simulation/model/output_checks.h"
+#include "simulation/model/process.h"
+
+namespace slotlog::simulation {
+
+// The real core, log service and checkpointer on a simulated machine. The checker sees everything
+// that the replica commits and sends, until it becomes Byzantine.
+class ReplicaProcess final : public Process,
+                             private consensus::Environment,
+                             private SimulatedStore::Observer {
+ public:
+  using Process::Process;
+
+  void shut_down();
+  void cut_power();
+  // Kills the process. The caller may then change or replace its disk and buffer.
+  MachineImage& stop_and_get_image();
+  [[nodiscard]] const MachineImage& get_image() const { return image_; }
+  void set_disk_stalled(bool is_stalled) { is_disk_stalled_ = is_stalled; }
+  void set_clock_offset(Duration offset) { clock_offset_ = offset; }
+
+  // Chooses the behaviors of later incarnations, which are correct until start_misbehaving().
+  void set_behaviors(std::vector<std::string> behaviors) { behaviors_ = std::move(behaviors); }
+  void start_misbehaving();
+  // Replaces a Byzantine replica by a correct one on an empty machine, which is not started.
+  void reinstall_replica();
+  [[nodiscard]] bool is_byzantine() const { return is_byzantine_; }
+  [[nodiscard]] bool has_injected() const { return has_injected_; }
+
+  // Nothing if the process is not running.
+  [[nodiscard]] std::optional<consensus::Status> get_status() const;
+  // Called at each start, so that clients can reconnect.
+  void set_start_listener(std::function<void()> listener) { on_start_ = std::move(listener); }
+
+ private:
+  struct Verification {
+    consensus::VerificationId id;
+    std::vector<protocol::Digest> order_digests;
+  };
+  struct Memory {
+    std::unique_ptr<SimulatedStore> store;
+    std::unique_ptr<adversary::Interceptor> interceptor;
+    std::unique_ptr<consensus::Core> core;
+    std::unique_ptr<consensus::Checkpointer> checkpointer;
+    std::set<protocol::SessionSlot> attached_slots;
+    std::vector<Verification> verifications;
+    std::size_t outstanding_verification_count = 0;
+    bool is_live = false;
+    MonotonicTime next_liveness_time;
+  };
+
+  void create_state() override;
+  void destroy_state() override { memory_.reset(); }
+  void run_pass(std::deque<Envelope>& inbox) override;
+  [[nodiscard]] MonotonicTime get_next_deadline() const override;
+
+  void create_interceptor(const protocol::StoredState& stored);
+  void handle_message(const Envelope& envelope);
+  void handle_request(Address client, const protocol::Order& order);
+  void handle_request(Address client, const protocol::SignedOrders& orders);
+  void handle_request(Address client, const protocol::Attach& attach);
+  void handle_request(Address client, const protocol::Detach& detach);
+  void handle_request(Address client, const protocol::SessionQuery& query);
+  [[nodiscard]] bool is_attached(Address client, protocol::SessionSlot slot) const;
+  void report_liveness();
+  void run_storage_round();
+  [[nodiscard]] Sender get_sender() const;
+
+  void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
+  void send_to_memnode(protocol::MemnodeId node, ByteSpan message) override;
+  void send_acknowledgment(const protocol::Acknowledgment& acknowledgment) override;
+  void send_session_state(const protocol::SessionState& state) override;
+  void request_verification(consensus::VerificationId id,
+                            const protocol::SignedOrders& orders) override;
+  void forward_to_log_service(protocol::ReplicaId source, ByteSpan message) override;
+  void report_event(std::string_view text) override { trace_event(text); }
+
+  void prepare_write() override { count_effect(); }
+  void observe_publication(const BatchPointer& batch) override;
+  void observe_commit(const BatchPointer& batch) override;
+  void observe_checkpoint(const protocol::Checkpoint& checkpoint) override;
+
+  const protocol::ReplicaId id_ = address_.get_replica_id();
+  MachineImage image_;
+  bool is_disk_stalled_ = false;
+  Duration clock_offset_{};
+  std::vector<std::string> behaviors_;
+  bool is_byzantine_ = false;
+  bool has_injected_ = false;
+  std::function<void()> on_start_;
+  std::unique_ptr<Memory> memory_;
+};
+
+}  // namespace slotlog::simulation

@@ -1,0 +1,257 @@
+#include "simulation/model/simulated_store.h"
+
+#include <algorithm>
+
+#include "simulation/model/message_format.h"
+#include "simulation/model/violation.h"
+
+namespace slotlog::simulation {
+namespace {
+
+using namespace protocol;
+using State = BufferEntry::State;
+
+std::size_t get_footprint(const StoredBatch& batch) {
+  return batch.bytes.size() + batch.order_digests.size() * sizeof(Digest);
+}
+
+}  // namespace
+
+SimulatedStore::SimulatedStore(MachineImage& image, const ClusterParameters& parameters,
+                               Observer& observer)
+    : image_(&image),
+      parameters_(&parameters),
+      observer_(&observer),
+      committed_(image.disk.log),
+      damage_(find_damage()) {
+  if (!damage_.empty()) return;
+  const Buffer& buffer = *find_buffer();
+  std::uint64_t next_handle = buffer.first_handle;
+  for (const auto& [batch, state] : buffer.entries) {
+    ++next_handle;
+    used_bytes_ += get_footprint(*batch);
+    if (state != State::kCommitted) continue;
+    min_commit_handle_ = next_handle;
+    if (batch->header.position.batch_number > committed_.size()) {
+      committed_.push_back(batch);
+      unsynced_bytes_ += get_footprint(*batch);
+    }
+  }
+}
+
+Buffer* SimulatedStore::find_buffer() const {
+  std::optional<Buffer>& buffer = image_->buffer ? image_->buffer : image_->disk.shutdown_record;
+  return buffer ? &*buffer : nullptr;
+}
+
+std::string SimulatedStore::find_damage() const {
+  const Buffer* buffer = find_buffer();
+  if (image_->disk.is_recovering) return "the disk is marked recovering";
+  if (buffer == nullptr) return "the buffer is lost";
+  if (buffer->is_recovering) return "the buffer is marked recovering";
+  if (image_->disk.epoch < buffer->epoch) return "the disk is older than the buffer";
+  if (image_->disk.log.size() < buffer->synced_batch_count) return "the disk lacks synced batches";
+  return {};
+}
+
+StoredState SimulatedStore::load_state() const {
+  StoredState state{.damage = damage_,
+                    .disk_epoch = image_->disk.epoch,
+                    .table = SessionTable(parameters_->get_firm_count())};
+  for (const BatchPointer& batch : committed_) state.table.apply_batch(batch->get_digested_batch());
+  const Buffer* buffer = find_buffer();
+  if (buffer != nullptr) state.buffer_epoch = buffer->epoch;
+  if (buffer == nullptr || !damage_.empty()) return state;
+  state.view_record = buffer->view_record;
+  state.vote_record = buffer->vote_record;
+  for (std::size_t offset = 0; offset < buffer->entries.size(); ++offset) {
+    if (buffer->entries[offset].state != State::kUncommitted) continue;
+    state.uncommitted_batches.push_back(BatchHandle{buffer->first_handle + offset});
+  }
+  return state;
+}
+
+StoredCheckpoints SimulatedStore::load_checkpoints() const {
+  const Disk& disk = image_->disk;
+  auto table = SessionTable::decode_table(disk.table, parameters_->get_firm_count());
+  if (!table || table->get_tip().position.batch_number > committed_.size()) {
+    table.emplace(parameters_->get_firm_count());
+  }
+  return {std::move(*table), disk.checkpoints, disk.certificates};
+}
+
+void SimulatedStore::begin_epoch(Epoch epoch, bool is_recovering) {
+  Disk& disk = image_->disk;
+  if (has_confirmed_epoch_) throw Violation("store: begin_epoch follows confirm_epoch");
+  if (!damage_.empty() && !is_recovering) throw Violation("store: intact although {}", damage_);
+  is_recovering_ = is_recovering_ || is_recovering;
+  observer_->prepare_write();
+  disk.is_recovering = is_recovering_;
+  observer_->prepare_write();
+  disk.epoch = epoch;
+  observer_->prepare_write();
+  if (!damage_.empty() && !has_begun_epoch_) {
+    image_->buffer = Buffer{.synced_batch_count = disk.log.size()};
+  } else if (!image_->buffer) {
+    image_->buffer = disk.shutdown_record;
+  }
+  find_buffer()->epoch = epoch;
+  find_buffer()->is_recovering = is_recovering_;
+  observer_->prepare_write();
+  disk.shutdown_record.reset();
+  has_begun_epoch_ = true;
+}
+
+Buffer& SimulatedStore::begin_write() {
+  if (!has_begun_epoch_) throw Violation("store: a write precedes begin_epoch");
+  if (reserved_) throw Violation("store: publish_batch does not follow reserve_batch");
+  observer_->prepare_write();
+  return *find_buffer();
+}
+
+void SimulatedStore::confirm_epoch(Epoch epoch) {
+  begin_write().confirmed_epoch = epoch;
+  has_confirmed_epoch_ = true;
+}
+
+void SimulatedStore::finish_recovery() {
+  begin_write().is_recovering = is_recovering_ = false;
+  if (parameters_->is_buffer_on_disk) image_->disk.is_recovering = false;
+}
+
+void SimulatedStore::save_view_record(const ViewRecord& record) {
+  begin_write().view_record = record;
+}
+
+void SimulatedStore::save_vote_record(const VoteRecord& record) {
+  begin_write().vote_record = record;
+}
+
+std::optional<BatchSpace> SimulatedStore::reserve_batch(std::size_t record_size,
+                                                        std::size_t order_count) {
+  begin_write();
+  auto batch = std::make_shared<StoredBatch>(
+      StoredBatch{{}, ByteVector(record_size), std::vector<Digest>(order_count)});
+  if (used_bytes_ + get_footprint(*batch) > parameters_->buffer_bytes) return std::nullopt;
+  reserved_ = std::move(batch);
+  return BatchSpace{reserved_->bytes, reserved_->order_digests};
+}
+
+BatchHandle SimulatedStore::publish_batch() {
+  const std::shared_ptr<StoredBatch> batch = std::exchange(reserved_, nullptr);
+  ByteSpan input = batch ? batch->bytes : ByteSpan{};
+  const auto record = read_batch_record(input);
+  if (!record || !input.empty()) throw Violation("store: the published record is malformed");
+  batch->header = record->header;
+  Buffer& buffer = begin_write();
+  buffer.entries.push_back({batch});
+  used_bytes_ += get_footprint(*batch);
+  observer_->observe_publication(batch);
+  return BatchHandle{buffer.first_handle + buffer.entries.size() - 1};
+}
+
+BufferEntry& SimulatedStore::find_uncommitted(BatchHandle handle) const {
+  Buffer* buffer = find_buffer();
+  const std::uint64_t offset = buffer == nullptr ? 0 : get_value(handle) - buffer->first_handle;
+  if (buffer == nullptr || offset >= buffer->entries.size() ||
+      buffer->entries[offset].state != State::kUncommitted) {
+    throw Violation("store: handle {} names no uncommitted batch", get_value(handle));
+  }
+  return buffer->entries[offset];
+}
+
+DigestedBatch SimulatedStore::get_batch(BatchHandle handle) const {
+  return find_uncommitted(handle).batch->get_digested_batch();
+}
+
+void SimulatedStore::commit_batch(BatchHandle handle) {
+  begin_write();
+  BufferEntry& entry = find_uncommitted(handle);
+  const Position& position = entry.batch->header.position;
+  if (position.batch_number != committed_.size() + 1 || get_value(handle) < min_commit_handle_) {
+    throw Violation("store: batch {} does not follow batch {} in the log and in the buffer",
+                    format_position(position), committed_.size());
+  }
+  entry.state = State::kCommitted;
+  min_commit_handle_ = get_value(handle) + 1;
+  committed_.push_back(entry.batch);
+  unsynced_bytes_ += get_footprint(*entry.batch);
+  observer_->observe_commit(entry.batch);
+}
+
+void SimulatedStore::discard_batch(BatchHandle handle) {
+  begin_write();
+  find_uncommitted(handle).state = State::kDiscarded;
+}
+
+bool SimulatedStore::has_headroom() const {
+  return unsynced_bytes_ <= parameters_->buffer_bytes / 2;
+}
+
+void SimulatedStore::sync_disk() {
+  if (!has_begun_epoch_) return;
+  Disk& disk = image_->disk;
+  while (disk.log.size() < committed_.size()) disk.log.push_back(committed_[disk.log.size()]);
+  disk.is_recovering = is_recovering_;
+  unsynced_bytes_ = 0;
+  free_entries();
+}
+
+void SimulatedStore::free_entries() {
+  Buffer& buffer = *find_buffer();
+  buffer.synced_batch_count = committed_.size();
+  while (!buffer.entries.empty() && buffer.entries.front().state != State::kUncommitted) {
+    used_bytes_ -= get_footprint(*buffer.entries.front().batch);
+    buffer.entries.pop_front();
+    ++buffer.first_handle;
+  }
+}
+
+void SimulatedStore::write_shutdown_record() {
+  if (!has_begun_epoch_) return;
+  sync_disk();
+  Buffer record = *find_buffer();
+  record.epoch = record.confirmed_epoch;
+  if (!is_recovering_) image_->disk.shutdown_record = std::move(record);
+  // A memory node may hold an unconfirmed epoch, against which only the buffer is intact.
+  if (is_recovering_ || has_confirmed_epoch_) image_->buffer.reset();
+}
+
+bool SimulatedStore::has_committed(const Position& position) const {
+  if (position.batch_number == 0) return position == Position{};
+  return position.batch_number <= committed_.size() &&
+         committed_[position.batch_number - 1]->header.position == position;
+}
+
+bool SimulatedStore::has_position(const Position& position) const {
+  if (has_committed(position)) return true;
+  const auto& entries = find_buffer()->entries;
+  return std::any_of(entries.rbegin(), entries.rend(), [&](const BufferEntry& entry) {
+    return entry.state == State::kUncommitted && entry.batch->header.position == position;
+  });
+}
+
+ByteSpan SimulatedStore::read_batches(std::uint64_t first_batch_number,
+                                      std::uint64_t last_batch_number, std::size_t max_bytes) {
+  read_buffer_.clear();
+  const std::uint64_t last = std::min<std::uint64_t>(last_batch_number, committed_.size());
+  for (std::uint64_t number = first_batch_number; number > 0 && number <= last; ++number) {
+    const ByteVector& bytes = committed_[number - 1]->bytes;
+    if (!read_buffer_.empty() && read_buffer_.size() + bytes.size() > max_bytes) break;
+    read_buffer_.insert(read_buffer_.end(), bytes.begin(), bytes.end());
+  }
+  return read_buffer_;
+}
+
+void SimulatedStore::save_checkpoint(const Checkpoint& checkpoint, ByteVector table) {
+  observer_->observe_checkpoint(checkpoint);
+  image_->disk.checkpoints.push_back(checkpoint);
+  image_->disk.table = std::move(table);
+}
+
+void SimulatedStore::save_certificate(const CheckpointCertificate& certificate) {
+  observer_->observe_checkpoint(certificate.checkpoint);
+  image_->disk.certificates.push_back(certificate);
+}
+
+}  // namespace slotlog::simulation

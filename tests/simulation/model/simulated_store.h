@@ -1,0 +1,84 @@
+#pragma once
+
+#include "protocol/checkpoint_store.h"
+#include "simulation/model/machine_image.h"
+#include "simulation/model/world.h"
+
+namespace slotlog::simulation {
+
+// One incarnation's view of a MachineImage. It throws Violation when the core breaks the contract.
+class SimulatedStore final : public protocol::Store,
+                             public protocol::CommittedLog,
+                             public protocol::CheckpointStore {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+
+    // Precedes each atomic write. The process may die in it.
+    virtual void prepare_write() = 0;
+    virtual void observe_publication(const BatchPointer& batch) = 0;
+    virtual void observe_commit(const BatchPointer& batch) = 0;
+    virtual void observe_checkpoint(const protocol::Checkpoint& checkpoint) = 0;
+  };
+
+  // The references must outlive this object.
+  SimulatedStore(MachineImage& image, const ClusterParameters& parameters, Observer& observer);
+
+  [[nodiscard]] protocol::StoredState load_state() const;
+  [[nodiscard]] protocol::StoredCheckpoints load_checkpoints() const;
+  // One round of the background writer.
+  void sync_disk();
+  void write_shutdown_record();
+
+  [[nodiscard]] const std::vector<BatchPointer>& get_committed() const { return committed_; }
+  // Whether the store holds this position as committed, or holds its last batch.
+  [[nodiscard]] bool has_position(const protocol::Position& position) const;
+  [[nodiscard]] bool has_committed(const protocol::Position& position) const;
+  // From begin_epoch(epoch, true) to finish_recovery().
+  [[nodiscard]] bool is_recovering() const { return is_recovering_; }
+  [[nodiscard]] bool has_confirmed_epoch() const { return has_confirmed_epoch_; }
+
+  void begin_epoch(protocol::Epoch epoch, bool is_recovering) override;
+  void confirm_epoch(protocol::Epoch epoch) override;
+  void finish_recovery() override;
+  void save_view_record(const protocol::ViewRecord& record) override;
+  void save_vote_record(const protocol::VoteRecord& record) override;
+  std::optional<protocol::BatchSpace> reserve_batch(std::size_t record_size,
+                                                    std::size_t order_count) override;
+  protocol::BatchHandle publish_batch() override;
+  [[nodiscard]] protocol::DigestedBatch get_batch(protocol::BatchHandle handle) const override;
+  void commit_batch(protocol::BatchHandle handle) override;
+  void discard_batch(protocol::BatchHandle handle) override;
+  [[nodiscard]] bool has_headroom() const override;
+
+  ByteSpan read_batches(std::uint64_t first_batch_number, std::uint64_t last_batch_number,
+                        std::size_t max_bytes) override;
+
+  void save_checkpoint(const protocol::Checkpoint& checkpoint, ByteVector table) override;
+  void save_certificate(const protocol::CheckpointCertificate& certificate) override;
+
+ private:
+  // The buffer, or the shutdown record that takes its place; null if there is neither.
+  [[nodiscard]] Buffer* find_buffer() const;
+  [[nodiscard]] std::string find_damage() const;
+  [[nodiscard]] BufferEntry& find_uncommitted(protocol::BatchHandle handle) const;
+  Buffer& begin_write();
+  void free_entries();
+
+  MachineImage* image_;
+  const ClusterParameters* parameters_;
+  Observer* observer_;
+  std::vector<BatchPointer> committed_;
+  std::string damage_;
+  bool has_begun_epoch_ = false;
+  bool has_confirmed_epoch_ = false;
+  bool is_recovering_ = false;
+  std::size_t used_bytes_ = 0;
+  std::size_t unsynced_bytes_ = 0;
+  std::uint64_t min_commit_handle_ = 0;
+  std::shared_ptr<StoredBatch> reserved_;
+  ByteVector read_buffer_;
+};
+
+}  // namespace slotlog::simulation

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "consensus/settings.h"
+#include "simulation/model/checker.h"
+#include "simulation/model/network.h"
+
+namespace slotlog::simulation {
+
+// The constants of one simulated cluster. Timeouts are shorter than in production, so that a run
+// covers many of them.
+struct ClusterParameters {
+  std::uint64_t seed = 0;
+  bool is_traced = false;
+  // Firm ids go to the correct clients first.
+  std::uint32_t correct_client_count = 2;
+  std::uint32_t faulty_client_count = 0;
+
+  // Each replica replaces `id` and `start_nonce`.
+  consensus::Settings settings{.max_timeout = std::chrono::milliseconds(30),
+                               .idle_ping_interval = std::chrono::milliseconds(4),
+                               .min_censorship_timeout = std::chrono::milliseconds(8),
+                               .max_probation = std::chrono::milliseconds(50)};
+  // durability = "disk": write-ahead buffers and memory nodes survive a power loss.
+  bool is_buffer_on_disk = false;
+  std::size_t buffer_bytes = std::size_t{1} << 20;
+  std::uint64_t checkpoint_interval_bytes = 8192;
+
+  std::size_t max_payload_size = 64;
+  std::size_t max_outstanding_orders = 8;
+  // The mean time between two bursts of one client's orders.
+  Duration order_interval = std::chrono::microseconds(500);
+  Duration resend_timeout = std::chrono::milliseconds(3);
+  Duration grace_period = std::chrono::milliseconds(20);
+
+  // The longest time from an input to the pass that handles it.
+  Duration max_pass_delay = std::chrono::microseconds(10);
+
+  [[nodiscard]] std::uint32_t get_firm_count() const {
+    return correct_client_count + faulty_client_count;
+  }
+};
+
+// What all processes of one run share.
+struct World {
+  explicit World(const ClusterParameters& cluster_parameters) : parameters(cluster_parameters) {}
+
+  const ClusterParameters parameters;
+  Scheduler scheduler;
+  Random random{parameters.seed};
+  Trace trace{scheduler, parameters.is_traced};
+  Network network{scheduler, random, trace};
+  Checker checker;
+};
+
+}  // namespace slotlog::simulation
