@@ -35,9 +35,8 @@ config::ClusterConfig create_cluster(const std::filesystem::path& directory,
 // declare it before the LocalCluster that runs it.
 class TemporaryCluster {
  public:
-  explicit TemporaryCluster(
-      const ClusterPlan& plan,
-      const std::filesystem::path& parent_directory = std::filesystem::temp_directory_path());
+  explicit TemporaryCluster(const ClusterPlan& plan, const std::filesystem::path& parent_directory =
+                                                         std::filesystem::temp_directory_path());
   TemporaryCluster(const TemporaryCluster&) = delete;
   TemporaryCluster& operator=(const TemporaryCluster&) = delete;
   ~TemporaryCluster();

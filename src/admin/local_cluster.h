@@ -45,10 +45,15 @@ class LocalCluster {
 
  private:
   bool stop_role(link::Role role);
+  [[nodiscard]] bool are_nodes_listening() const;
+  [[nodiscard]] std::filesystem::path get_log_path(const link::PeerIdentity& node) const;
+  [[nodiscard]] std::string describe_exit(const link::PeerIdentity& node,
+                                          const ExitStatus& status) const;
 
   config::ClusterConfig config_;
   std::filesystem::path log_directory_;
   std::map<link::PeerIdentity, ChildProcess> processes_;
+  std::map<link::PeerIdentity, std::filesystem::file_time_type> old_socket_times_;
 };
 
 }  // namespace slotlog::admin

@@ -1,13 +1,12 @@
 #include "config/key_file.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <cstring>
 #include <fstream>
 
 #include "base/errors.h"
-#include "base/file_descriptor.h"
+#include "base/file_io.h"
 #include "base/hex.h"
 #include "config/layout.h"
 
@@ -21,10 +20,7 @@ constexpr std::string_view kKeyFormat = "slotlog-secret-key-v1";
 
 void write_key_file(const std::filesystem::path& path, const crypto::SecretKey& key) {
   const std::string text = fmt::format("{} {}\n", kKeyFormat, encode_hex(key.get_seed()));
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!file.is_open() || ::write(file.get(), text.data(), text.size()) != std::ssize(text)) {
-    throw_system_error(fmt::format("writing {}", path.string()));
-  }
+  File(path, O_WRONLY | O_CREAT | O_EXCL, 0600).write_at(0, std::as_bytes(std::span(text)));
 }
 
 crypto::SecretKey read_key_file(const std::filesystem::path& path) {

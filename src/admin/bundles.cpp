@@ -1,0 +1,33 @@
+#include "admin/bundles.h"
+
+#include "config/layout.h"
+
+namespace slotlog::admin {
+namespace {
+
+namespace fs = std::filesystem;
+
+void copy_into_bundle(const config::ClusterConfig& config, const fs::path& source,
+                      const fs::path& bundle) {
+  const fs::path target = bundle / source.lexically_relative(config.directory);
+  fs::create_directories(target.parent_path());
+  fs::copy(source, target, fs::copy_options::recursive | fs::copy_options::skip_existing);
+}
+
+}  // namespace
+
+fs::path write_bundles(const config::ClusterConfig& config) {
+  fs::path bundles_directory = config.directory / "bundles";
+  for (const link::PeerIdentity& identity : config::list_identities(config)) {
+    const bool is_node = config::is_node(identity.role);
+    const fs::path bundle =
+        bundles_directory / (is_node ? "host-" + config.get_address(identity).value().host
+                                     : link::format_identity(identity));
+    copy_into_bundle(config, config::get_config_path(config.directory), bundle);
+    copy_into_bundle(config, config::get_key_path(config.directory, identity), bundle);
+    if (is_node) copy_into_bundle(config, config::get_data_directory(config, identity), bundle);
+  }
+  return bundles_directory;
+}
+
+}  // namespace slotlog::admin

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+
+#include "config/cluster_config.h"
+
+namespace slotlog::admin {
+
+// Writes one cluster directory per key holder under DIR/bundles, and returns that path:
+// host-<name> for the nodes of each host, with their genesis records, and firm-N, subscriber-N and
+// operator-N. Each holds cluster.toml and only its own secret keys. The nodes must have addresses
+// and must never have run.
+std::filesystem::path write_bundles(const config::ClusterConfig& config);
+
+}  // namespace slotlog::admin

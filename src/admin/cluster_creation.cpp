@@ -1,0 +1,174 @@
+#include "admin/cluster_creation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <limits>
+
+#include "admin/local_address.h"
+#include "base/errors.h"
+#include "base/whole_file.h"
+#include "config/config_file.h"
+#include "config/key_file.h"
+#include "config/layout.h"
+#include "memnode/genesis.h"
+#include "storage/genesis.h"
+
+namespace slotlog::admin {
+namespace {
+
+namespace fs = std::filesystem;
+using config::ClusterConfig;
+using config::kNodeCount;
+using link::Role;
+
+constexpr std::uint16_t kPortCount = 2 * kNodeCount;
+
+bool is_host_name(const std::string& host) {
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 ||
+           std::string_view(".-_:%").find(static_cast<char>(character)) != std::string_view::npos;
+  };
+  // An IPv6 address has at least two colons; a single one introduces a port.
+  return !host.empty() && std::isalnum(static_cast<unsigned char>(host.back())) != 0 &&
+         std::ranges::all_of(host, is_allowed) && std::ranges::count(host, ':') != 1;
+}
+
+config::NodeAddresses make_addresses(const std::vector<std::string>& hosts, int first_port) {
+  if (hosts.size() != kNodeCount) {
+    throw InputError(fmt::format("expected {} hosts, got {}: '{}'", kNodeCount, hosts.size(),
+                                 fmt::join(hosts, ",")));
+  }
+  config::NodeAddresses addresses;
+  for (std::uint32_t id = 0; id < kNodeCount; ++id) {
+    if (!is_host_name(hosts[id])) {
+      throw InputError(fmt::format(
+          "invalid host '{}': expected a name or an IP address, without a port", hosts[id]));
+    }
+    addresses[id] = link::NetworkEndpoint{hosts[id], static_cast<std::uint16_t>(first_port + id)};
+  }
+  return addresses;
+}
+
+void assign_addresses(ClusterConfig& config, const ClusterPlan& plan) {
+  const int base_port = plan.base_port ? *plan.base_port : find_free_port_range(kPortCount);
+  constexpr int kMaxBasePort = std::numeric_limits<std::uint16_t>::max() - kPortCount + 1;
+  if (base_port == 0 || base_port > kMaxBasePort) {
+    throw InputError(fmt::format("base port is {}, expected 1 to {}", base_port, kMaxBasePort));
+  }
+  const std::vector<std::string> loopback_hosts(kNodeCount, "127.0.0.1");
+  const auto& replica_hosts = plan.replica_hosts.empty() ? loopback_hosts : plan.replica_hosts;
+  const auto& memnode_hosts = plan.memnode_hosts.empty() ? replica_hosts : plan.memnode_hosts;
+  config.replica_addresses = make_addresses(replica_hosts, base_port);
+  config.memnode_addresses =
+      make_addresses(memnode_hosts, base_port + static_cast<int>(kNodeCount));
+}
+
+// Adds the public keys to `config` and returns the secret keys in the order of list_identities.
+std::vector<crypto::SecretKey> generate_keys(ClusterConfig& config, std::uint32_t firm_count) {
+  if (firm_count == 0 || firm_count > protocol::kMaxFirmCount) {
+    throw InputError(
+        fmt::format("firm count is {}, expected 1 to {}", firm_count, protocol::kMaxFirmCount));
+  }
+  const std::array<std::uint32_t, link::kRoleCount> key_counts{kNodeCount, kNodeCount, firm_count,
+                                                               1, 1};
+  std::vector<crypto::SecretKey> secret_keys;
+  for (std::size_t role = 0; role < link::kRoleCount; ++role) {
+    for (std::uint32_t id = 0; id < key_counts[role]; ++id) {
+      secret_keys.push_back(crypto::SecretKey::generate_key());
+      config.public_keys[role].push_back(secret_keys.back().get_public_key());
+    }
+  }
+  return secret_keys;
+}
+
+void check_directory_is_empty(const fs::path& directory) {
+  if (directory.empty()) throw InputError("the cluster directory's name is empty");
+  if (!fs::exists(directory)) return;
+  if (!fs::is_directory(directory)) throw InputError(directory.string() + " is not a directory");
+  if (!fs::is_empty(directory)) throw InputError(directory.string() + " is not empty");
+}
+
+void write_cluster_files(const ClusterConfig& config,
+                         const std::vector<crypto::SecretKey>& secret_keys) {
+  const std::vector<link::PeerIdentity> identities = config::list_identities(config);
+  for (std::size_t index = 0; index < identities.size(); ++index) {
+    config::write_key_file(config::get_key_path(config.directory, identities[index]),
+                           secret_keys[index]);
+  }
+  // A second pass lets the file system commit all of the keys in one transaction.
+  for (const link::PeerIdentity& identity : identities) {
+    sync_path(config::get_key_path(config.directory, identity));
+  }
+  for (std::uint8_t id = 0; id < kNodeCount; ++id) {
+    storage::write_genesis(config::get_data_directory(config, {Role::kReplica, id}),
+                           {config.get_cluster_id(), protocol::ReplicaId{id}});
+    memnode::write_genesis_record(config::get_data_directory(config, {Role::kMemnode, id}),
+                                  config.get_cluster_id(), protocol::MemnodeId{id});
+  }
+  // Written last, so that an interrupted creation is not mistaken for a cluster.
+  config::save_cluster_config(config);
+}
+
+}  // namespace
+
+void ClusterPlan::set_transport(config::Transport transport) {
+  settings.node_transport = transport;
+  settings.firm_transport = transport;
+  settings.subscriber_transport = transport;
+  settings.operator_transport = transport;
+}
+
+void ClusterPlan::set_buffer_size(std::uint64_t byte_count) {
+  settings.write_ahead_buffer_bytes = byte_count;
+  settings.checkpoint_interval_bytes = std::min(settings.checkpoint_interval_bytes, byte_count / 4);
+  settings.segment_bytes = std::min(settings.segment_bytes, byte_count / 2);
+}
+
+ClusterConfig create_cluster(const fs::path& directory, const ClusterPlan& plan) {
+  check_directory_is_empty(directory);
+  ClusterConfig config{.settings = plan.settings};
+  crypto::fill_random(config.cluster_id);
+  if (config::uses_network(plan.settings)) assign_addresses(config, plan);
+  const std::vector<crypto::SecretKey> secret_keys = generate_keys(config, plan.firm_count);
+  config::check_cluster_config(config);
+
+  fs::create_directories(directory);
+  config.directory = fs::canonical(directory);
+  // Atomic, so that only one of two concurrent creations proceeds.
+  if (!fs::create_directory(config::get_key_path(config.directory, {}).parent_path())) {
+    throw InputError(directory.string() + " is not empty");
+  }
+  try {
+    write_cluster_files(config, secret_keys);
+  } catch (const std::exception&) {
+    std::error_code ignored;
+    for (const auto& entry : fs::directory_iterator(directory, ignored)) {
+      fs::remove_all(entry, ignored);
+    }
+    throw;
+  }
+  return config;
+}
+
+TemporaryCluster::TemporaryCluster(const ClusterPlan& plan, const fs::path& parent_directory) {
+  std::string directory = parent_directory / "slotlog-XXXXXX";
+  if (::mkdtemp(directory.data()) == nullptr) throw_system_error("creating " + directory);
+  try {
+    config_ = create_cluster(directory, plan);
+  } catch (const std::exception&) {
+    ::rmdir(directory.c_str());
+    throw;
+  }
+}
+
+TemporaryCluster::~TemporaryCluster() {
+  std::error_code ignored;
+  for (const link::PeerIdentity& node : config::list_nodes()) {
+    fs::remove(config::get_live_state_path(config_, node), ignored);
+  }
+  fs::remove_all(config_.directory, ignored);
+}
+
+}  // namespace slotlog::admin

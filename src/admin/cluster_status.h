@@ -1,0 +1,27 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string_view>
+
+#include "base/time.h"
+#include "config/cluster_config.h"
+
+namespace slotlog::admin {
+
+using Json = nlohmann::ordered_json;
+
+// Asks every node at once, with the operator's key, and returns the document that
+// `slotlog status --json` prints. A node that does not answer within `timeout` is unreachable.
+[[nodiscard]] Json query_cluster_status(const config::ClusterConfig& config, Duration timeout);
+
+// The entry of node `id`. `text` is untrusted: it counts only if it is a shallow JSON object, and
+// it cannot change "id" or "reachable".
+[[nodiscard]] Json parse_node_status(std::uint32_t id, std::string_view text);
+
+// Combines the entries of the nodes and decides "available".
+[[nodiscard]] Json make_cluster_status(Json memnodes, Json replicas);
+
+// The member `key` of a node's entry, or null. Its type is whatever the node sent.
+[[nodiscard]] Json get_field(const Json& node, const char* key);
+
+}  // namespace slotlog::admin

@@ -1,0 +1,96 @@
+#include "admin/status_table.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace slotlog::admin {
+namespace {
+
+using Row = std::vector<std::string>;
+
+// JSON escapes keep a faulty node's control characters off the terminal.
+std::string format_value(const Json& value) {
+  if (value.is_null()) return "-";
+  const std::string text =
+      value.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
+  return value.is_string() ? text.substr(1, text.size() - 2) : text;
+}
+
+std::string format_rows(const std::vector<Row>& rows) {
+  std::vector<std::size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (std::size_t column = 0; column + 1 < row.size(); ++column) {
+      text += fmt::format("{:{}}  ", row[column], widths[column]);
+    }
+    text += row.back() + "\n";
+  }
+  return text;
+}
+
+std::string format_name(std::string_view role, const Json& node) {
+  return fmt::format("{}-{}", role, format_value(node["id"]));
+}
+
+Row make_replica_row(const Json& replica) {
+  Row row{format_name("replica", replica)};
+  if (replica["reachable"] != true) return {row.front(), "unreachable"};
+  for (const char* key : {"state", "path", "view", "leader", "members", "committed_index",
+                          "durable_index", "view_change_count"}) {
+    row.push_back(format_value(get_field(replica, key)));
+  }
+  return row;
+}
+
+Row make_memnode_row(const Json& memnode) {
+  const char* state = get_field(memnode, "ready") == true ? "ready" : "not ready";
+  return {format_name("memnode", memnode), memnode["reachable"] == true ? state : "unreachable"};
+}
+
+// A node's reason for not serving, and each source from which it refused a record.
+std::string format_notes(std::string_view role, const Json& node) {
+  std::string text;
+  const Json reason = get_field(node, "reason");
+  if (reason.is_string() && reason != "") {
+    text += fmt::format("{}: {}\n", format_name(role, node), format_value(reason));
+  }
+  const Json refused_slots = get_field(node, "refused_slots");
+  for (const auto& [source, counts] : refused_slots.items()) {
+    std::vector<std::string> parts;
+    for (const auto& [kind, count] : counts.items()) {
+      if (count != 0) parts.push_back(format_value(count) + " " + format_value(kind));
+    }
+    if (parts.empty()) continue;
+    text += fmt::format("{} refused from {}: {}\n", format_name(role, node), format_value(source),
+                        fmt::join(parts, ", "));
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string format_status_table(const Json& status) {
+  std::vector<Row> rows{{"NODE", "STATE", "PATH", "VIEW", "LEADER", "MEMBERS", "COMMITTED",
+                         "DURABLE", "VIEW CHANGES"}};
+  std::string notes;
+  for (const Json& replica : status["replicas"]) {
+    rows.push_back(make_replica_row(replica));
+    notes += format_notes("replica", replica);
+  }
+  for (const Json& memnode : status["memnodes"]) {
+    rows.push_back(make_memnode_row(memnode));
+    notes += format_notes("memnode", memnode);
+  }
+  return fmt::format("The cluster is {}.\n\n{}{}{}",
+                     status["available"] == true ? "available" : "unavailable", format_rows(rows),
+                     notes.empty() ? "" : "\n", notes);
+}
+
+}  // namespace slotlog::admin

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "admin/cluster_status.h"
+
+namespace slotlog::admin {
+
+// Renders the result of query_cluster_status for a terminal, one row per node.
+[[nodiscard]] std::string format_status_table(const Json& status);
+
+}  // namespace slotlog::admin

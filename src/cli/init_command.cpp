@@ -1,0 +1,87 @@
+#include <fmt/format.h>
+
+#include "admin/bundles.h"
+#include "admin/cluster_creation.h"
+#include "base/errors.h"
+#include "cli/command.h"
+#include "config/config_file.h"
+
+namespace slotlog::cli {
+namespace {
+
+class InitCommand final : public Command {
+ public:
+  void add_options(OptionParser& parser) override {
+    parser.add_cluster_directory(directory_);
+    parser.add_option("--firms", plan_.firm_count, "Number of firms, with ids from 0")
+        .set_range(1, protocol::kMaxFirmCount);
+    parser.add_option("--transport", transport_, "Default: shm, or network with --hosts")
+        .set_choices({"shm", "network"});
+    parser
+        .add_option("--hosts", plan_.replica_hosts,
+                    "Hosts of the replicas (default: loopback). Also writes DIR/bundles, one "
+                    "directory per host and per firm that holds only its own secret keys")
+        .set_value_name("A,B,C");
+    parser
+        .add_option("--memnode-hosts", plan_.memnode_hosts,
+                    "Hosts of the memory nodes (default: those of the replicas)")
+        .set_value_name("D,E,F");
+    parser.add_option("--base-port", plan_.base_port,
+                      "First of six consecutive ports (default: a random free range)");
+    parser
+        .add_option("--buffer-size", buffer_size_,
+                    "Write-ahead buffer of each replica, such as 64MiB (default: 512MiB)")
+        .accept_size_units();
+    parser.add_option("--set", assignments_, "Any setting of cluster.toml; may be repeated")
+        .set_value_name("KEY=VALUE");
+    parser.set_footer(
+        "Examples:\n  slotlog init demo --firms 10\n"
+        "  slotlog init site --hosts 10.0.0.1,10.0.0.2,10.0.0.3 --set durability=disk");
+  }
+
+  ExitCode run() override {
+    complete_plan();
+    const config::ClusterConfig config = admin::create_cluster(directory_, plan_);
+    fmt::print(stderr, "Created a cluster of {} firms in {}.\n", plan_.firm_count,
+               directory_.string());
+    if (plan_.replica_hosts.empty()) {
+      fmt::print(stderr, "Start it with: slotlog up {}\n", directory_.string());
+    } else {
+      fmt::print(stderr,
+                 "Copy each directory in {} to its owner, then run `slotlog up` on each host.\n",
+                 admin::write_bundles(config).string());
+    }
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  void complete_plan() {
+    const bool has_hosts = !plan_.replica_hosts.empty();
+    if (!has_hosts && !plan_.memnode_hosts.empty()) {
+      throw InputError("--memnode-hosts requires --hosts");
+    }
+    if (transport_ == "network" || (!transport_ && has_hosts)) {
+      plan_.set_transport(config::Transport::kNetwork);
+    }
+    if (buffer_size_) plan_.set_buffer_size(*buffer_size_);
+    for (const std::string& assignment : assignments_) {
+      config::apply_setting(plan_.settings, assignment);
+    }
+    if (has_hosts && plan_.settings.node_transport != config::Transport::kNetwork) {
+      throw InputError("--hosts requires the network transport between nodes, not shm");
+    }
+  }
+
+  std::filesystem::path directory_;
+  admin::ClusterPlan plan_;
+  std::optional<std::string> transport_;
+  std::optional<std::uint64_t> buffer_size_;
+  std::vector<std::string> assignments_;
+};
+
+const bool kIsRegistered =
+    register_command("init", "Create a cluster directory: cluster.toml, keys and genesis state",
+                     std::make_unique<InitCommand>());
+
+}  // namespace
+}  // namespace slotlog::cli

@@ -1,0 +1,48 @@
+#include "admin/cluster_status.h"
+
+#include <gtest/gtest.h>
+
+namespace slotlog::admin {
+namespace {
+
+Json make_member(int view, const char* path) {
+  return {{"state", "member"}, {"view", view}, {"path", path}};
+}
+
+bool is_available(const std::vector<Json>& replicas, std::size_t ready_memnode_count) {
+  const std::vector<Json> memnodes(ready_memnode_count, Json{{"ready", true}});
+  return make_cluster_status(memnodes, replicas)["available"];
+}
+
+TEST(ClusterStatus, NeedsTwoMembersOfOneWorkingView) {
+  EXPECT_TRUE(is_available({make_member(9, "fast"), make_member(9, "fast")}, 0));
+  EXPECT_FALSE(is_available({make_member(9, "fast"), make_member(18, "fast")}, 3));
+  EXPECT_FALSE(is_available({make_member(9, "fast"), make_member(9, "view_change")}, 3));
+}
+
+TEST(ClusterStatus, NeedsTwoMemoryNodesForAPairView) {
+  for (const char* path : {"signed", "fast_pair"}) {
+    EXPECT_TRUE(is_available({make_member(3, path), make_member(3, path)}, 2));
+    EXPECT_FALSE(is_available({make_member(3, path), make_member(3, path)}, 1));
+  }
+}
+
+TEST(ClusterStatus, IgnoresTheIdThatANodeClaims) {
+  EXPECT_EQ(parse_node_status(2, R"({"id": 0, "view": 5})").dump(),
+            R"({"id":2,"reachable":true,"view":5})");
+}
+
+TEST(ClusterStatus, TreatsAMalformedAnswerAsUnreachable) {
+  for (const char* text : {"", "[1]", "{", "null"}) {
+    EXPECT_EQ(parse_node_status(0, text)["reachable"], false);
+  }
+}
+
+TEST(ClusterStatus, DropsDeeplyNestedValues) {
+  constexpr std::size_t kDepth = 60'000;
+  const std::string text = "{\"view\":" + std::string(kDepth, '[') + std::string(kDepth, ']') + "}";
+  EXPECT_LT(parse_node_status(0, text).dump().size(), 100U);
+}
+
+}  // namespace
+}  // namespace slotlog::admin
