@@ -9,7 +9,7 @@ from pathlib import Path
 SOURCE_DIRECTORY = Path(__file__).parents[1] / "src"
 
 # Direct dependencies. A directory may also include what its dependencies may include.
-DEPENDENCIES = {
+DEPENDENCIES: dict[str, list[str]] = {
     "base": [],
     "ring": ["base"],
     "crypto": ["base"],

@@ -12,8 +12,9 @@ rm -rf "$output_directory"
 mkdir -p "$output_directory/corpus"
 [[ ! -d $seed_corpus ]] || cp "$seed_corpus"/* "$output_directory/corpus"
 
-if ! "$fuzzer" -seed=1 -max_total_time="$2" -timeout=60 -artifact_prefix="$output_directory/" \
-  "$output_directory/corpus" > "$output_directory/log" 2>&1; then
+if ! "$fuzzer" -seed=1 -max_total_time="$2" -timeout=60 -print_funcs=0 \
+  -artifact_prefix="$output_directory/" "$output_directory/corpus" \
+  > "$output_directory/log" 2>&1; then
   tail -n 60 "$output_directory/log"
   echo "${name}_fuzzer failed; the input is in $output_directory"
   exit 1

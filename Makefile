@@ -1,0 +1,78 @@
+# `make run` and `make test` need nothing but Debian 12 and make. See docs/testing.md.
+
+SHELL := bash
+.SHELLFLAGS := -euo pipefail -c
+MAKEFLAGS += --no-print-directory
+# Each step uses all cores by itself.
+.NOTPARALLEL:
+
+JOBS ?= $(shell nproc)
+FUZZ_SECONDS ?= 15
+# A cluster test runs about ten processes.
+CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
+# The standard workload needs about 32 cores. Smaller machines get a proportional share.
+RUN_RATE ?= $(shell echo $$(( $(JOBS) >= 32 ? 1500000 : $(JOBS) * $(JOBS) * 1200 + 5000 )))
+
+PYTHON := /usr/bin/python3
+SOURCE_DIRECTORIES := $(wildcard bench examples experiments include scripts spec src tests tools)
+find_sources = $(sort $(shell find $(SOURCE_DIRECTORIES) -name '$(1)'))
+CXX_FILES = $(call find_sources,*.cpp) $(call find_sources,*.h)
+PYTHON_FILES = $(call find_sources,*.py) spec/check
+# The sanitizers of Clang 14 crash at start-up under the address randomization of recent kernels.
+WITHOUT_ASLR = $(shell setarch -R true 2> /dev/null && echo setarch -R)
+
+export UBSAN_OPTIONS := print_stacktrace=1
+export TSAN_OPTIONS := halt_on_error=1
+
+.PHONY: build run test lint tidy format test-release test-asan test-tsan fuzz model clean \
+        build-packages test-packages
+
+build: build-packages
+	cmake --preset release
+	cmake --build --preset release -j $(JOBS) --target slotlog
+
+run: build
+	build/release/bin/slotlog bench --rate $(RUN_RATE) --duration 5
+
+test: lint test-release tidy test-asan test-tsan fuzz model
+	@echo "All checks passed."
+
+lint: test-packages
+	@clang-format --dry-run -Werror $(CXX_FILES)
+	@$(PYTHON) -m flake8 $(PYTHON_FILES)
+	@$(PYTHON) -m mypy $(PYTHON_FILES)
+	shellcheck .ci/run $(call find_sources,*.sh)
+	$(PYTHON) scripts/check_dependencies.py
+
+tidy: test-packages
+	cmake --preset release
+	@printf '%s\n' $(call find_sources,*.cpp) \
+	  | xargs -P $(JOBS) -n 1 clang-tidy -p build/release --quiet 2>&1 \
+	  | sed '/ warnings\? generated\.$$/d'
+
+format: test-packages
+	@clang-format -i $(CXX_FILES)
+
+test-release: CLUSTER_TESTS :=
+test-asan test-tsan: CLUSTER_TESTS := -m smoke
+test-asan test-tsan: LAUNCHER = $(WITHOUT_ASLR)
+test-release test-asan test-tsan: test-%: test-packages
+	cmake --preset $*
+	cmake --build --preset $* -j $(JOBS)
+	$(LAUNCHER) ctest --preset $* -j $(JOBS)
+	$(LAUNCHER) $(PYTHON) -m pytest tests/cluster -n $(CLUSTER_JOBS) --bin-directory build/$*/bin $(CLUSTER_TESTS)
+
+fuzz: test-packages
+	cmake --preset fuzz
+	cmake --build --preset fuzz -j $(JOBS)
+	printf '%s\n' $(basename $(notdir $(wildcard tests/fuzz/*_fuzzer.cpp))) \
+	  | xargs -P $(JOBS) -I {} $(WITHOUT_ASLR) scripts/run_fuzzer.sh build/fuzz/bin/{} $(FUZZ_SECONDS)
+
+model: test-packages
+	$(PYTHON) spec/check -j $(JOBS)
+
+build-packages test-packages: %-packages:
+	@scripts/install_packages.sh $*
+
+clean:
+	rm -rf build

@@ -1,0 +1,46 @@
+// Reads the input as batch records, and also builds a valid record from it and damages one byte,
+// because random input never has a valid chain digest.
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "fuzz/fuzz_support.h"
+#include "protocol/batch_record.h"
+
+namespace slotlog::protocol {
+namespace {
+
+bool is_first_record_of_log(ByteSpan input) {
+  const std::optional<BatchRecord> record = read_batch_record(input);
+  std::vector<Digest> order_digests;
+  return record && verify_batch_record(*record, LogTip{}, order_digests) && input.empty();
+}
+
+void check_damaged_record(FuzzedDataProvider& provider) {
+  constexpr std::size_t kMaxOrderCount = 8;
+  const auto timestamp_ns = provider.ConsumeIntegral<std::uint64_t>();
+  std::vector<ByteVector> payloads(provider.ConsumeIntegralInRange<std::size_t>(1, kMaxOrderCount));
+  std::vector<Order> orders;
+  for (ByteVector& payload : payloads) {
+    payload.resize(provider.ConsumeIntegralInRange<std::size_t>(1, kMaxPayloadSize));
+    orders.push_back({.session = SessionId{provider.ConsumeIntegral<std::uint64_t>()},
+                      .sequence = orders.size() + 1,
+                      .payload = payload});
+  }
+  ByteVector record = make_batch_record(LogTip{}, timestamp_ns, orders);
+  fuzz::check_property(is_first_record_of_log(record), "a built record verifies");
+
+  const auto offset = provider.ConsumeIntegralInRange<std::size_t>(0, record.size() - 1);
+  record[offset] ^= std::byte{provider.ConsumeIntegralInRange<std::uint8_t>(1, 255)};
+  fuzz::check_property(!is_first_record_of_log(record), "a damaged record is refused");
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  is_first_record_of_log(fuzz::cast_to_bytes(data, size));
+  FuzzedDataProvider provider(data, size);
+  check_damaged_record(provider);
+  return 0;
+}
+
+}  // namespace slotlog::protocol
