@@ -52,8 +52,11 @@ struct Context {
   [[nodiscard]] bool may_report_commits() const {
     return phase != Phase::kStarting && !is_recovering;
   }
-  [[nodiscard]] bool is_timestamp_plausible(std::uint64_t timestamp_ns) const {
-    return timestamp_ns <= wall_time_ns + settings.max_clock_skew.count();
+  // A log whose timestamps are ahead of every clock continues with a constant timestamp.
+  [[nodiscard]] bool accepts_timestamp(std::uint64_t timestamp_ns,
+                                       std::uint64_t parent_timestamp_ns) const {
+    return timestamp_ns <=
+           std::max(parent_timestamp_ns, wall_time_ns + settings.max_clock_skew.count());
   }
 
   template <class Message>

@@ -66,6 +66,7 @@ void Ledger::commit_batch(BatchHandle handle) {
   const DigestedBatch batch = context_.store.get_batch(handle);
   const bool may_acknowledge = context_.may_report_commits();
   acknowledgments_.clear();
+  parent_timestamp_ns_ = table_.get_tip().timestamp_ns;
   table_.apply_batch(batch, [&](const Acknowledgment& acknowledgment) {
     const bool was_held =
         pending_.remove_resolved(table_.get_cursor(get_slot(acknowledgment.session)),

@@ -1,6 +1,11 @@
 #include "consensus/readmission.h"
 
 namespace slotlog::consensus {
+namespace {
+
+constexpr int kExclusionTimeouts = 4;
+
+}  // namespace
 
 void Readmission::enter_view(View view) {
   const MonotonicTime now = context_.get_time();
@@ -12,8 +17,11 @@ void Readmission::enter_view(View view) {
     const bool was_member = is_member(context_.get_view(), peer);
     if (!was_member && is_member(view, peer)) record.admission_time = now;
     if (!was_member || is_member(view, peer)) continue;
-    // Each tenth of the longest probation as a member halves it.
-    const std::int64_t halvings = 10 * (now - record.admission_time) / settings.max_probation;
+    // Each tenth of the longest probation as a member halves it. The timeouts that it took to
+    // exclude the peer do not count, or a liar would earn credit by stalling.
+    const Duration good_time =
+        std::max(now - record.admission_time - kExclusionTimeouts * context_.timeout, Duration{});
+    const std::int64_t halvings = 10 * good_time / settings.max_probation;
     const Duration doubled{(2 * record.probation.count()) >> std::min<std::int64_t>(halvings, 62)};
     record.probation = std::min(doubled, settings.max_probation);
     record.probation = std::max(record.probation, settings.min_probation);

@@ -75,7 +75,7 @@ void Standby::update_hold_ratio() {
 
 bool Standby::is_keeping_up() const {
   return context_.phase == Phase::kNonMember && holds_orders_ && context_.store.has_headroom() &&
-         context_.is_timestamp_plausible(ledger_.get_table().get_tip().timestamp_ns);
+         ledger_.is_clock_in_agreement();
 }
 
 }  // namespace slotlog::consensus

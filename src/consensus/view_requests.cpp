@@ -8,7 +8,10 @@ constexpr std::uint64_t kMaxViewJump = std::uint64_t{1} << 32;
 
 }  // namespace
 
-void ViewRequests::reset_view() { own_request_.reset(); }
+void ViewRequests::reset_view() {
+  own_request_.reset();
+  offers_ = full_requests_ = forwarded_ = {};
+}
 
 void ViewRequests::handle_request(ReplicaId source, const ViewRequest& request) {
   if (request.view <= context_.get_view() || request.signer == context_.get_id() ||

@@ -9,7 +9,8 @@ class ViewRequests {
  public:
   explicit ViewRequests(Context& context) : context_(context) {}
 
-  // Forgets this replica's current request; it stays valid in the hands of peers.
+  // Forgets every request. A peer repeats one that it still means, and an abandoned request for a
+  // far view must not end each view until then.
   void reset_view();
   void handle_request(ReplicaId source, const ViewRequest& request);
 

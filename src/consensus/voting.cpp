@@ -110,8 +110,7 @@ void Voting::handle_proposal(ReplicaId source, const Propose& proposal) {
       count_uncommitted() >= kMaxFollowerDepth || !ledger_.get_tree().contains(tip_.position)) {
     return;
   }
-  if (proposal.timestamp_ns > tip_.timestamp_ns &&
-      !context_.is_timestamp_plausible(proposal.timestamp_ns)) {
+  if (!context_.accepts_timestamp(proposal.timestamp_ns, tip_.timestamp_ns)) {
     return context_.raise_suspicion(source, "its timestamp is far ahead of this replica's clock");
   }
   const Admission::OrderList* orders = admission_.find_orders(proposal.descriptors);

@@ -57,8 +57,12 @@ void FaultInjector::schedule_next_fault() {
   const Duration limit = random_.draw_chance(30) ? 2ms : 2 * plan_.mean_fault_interval;
   cluster_.world.scheduler.schedule_event(random_.draw_duration({}, limit), [this] {
     if (!is_active_) return;
-    ++fault_count_;
-    (this->*random_.draw_element(enabled_faults_))();
+    const std::uint64_t batch_count = cluster_.world.checker.get_batch_count();
+    const bool has_progress = std::exchange(last_batch_count_, batch_count) != batch_count;
+    if (has_progress || !plan_.waits_for_progress || random_.draw_chance(20)) {
+      ++fault_count_;
+      (this->*random_.draw_element(enabled_faults_))();
+    }
     schedule_next_fault();
   });
 }

@@ -75,6 +75,7 @@ class FaultInjector {
   std::vector<Fault> enabled_faults_;
   bool is_active_ = false;
   std::uint64_t fault_count_ = 0;
+  std::uint64_t last_batch_count_ = 0;
   std::array<bool, protocol::kReplicaCount> is_damaged_{};
   std::array<std::vector<MachineImage>, protocol::kReplicaCount> backups_;
 };

@@ -80,12 +80,15 @@ RunPlan draw_run_plan(std::uint64_t seed) {
   parameters.settings.pair_path =
       draw_choice(random, {consensus::PairPath::kUnsigned, consensus::PairPath::kSigned});
   parameters.settings.min_probation = draw_choice<Duration>(random, {1ms, 4ms});
+  parameters.settings.max_timeout = draw_choice<Duration>(random, {2ms, 3ms, 6ms, 30ms});
+  parameters.settings.max_probation = 10 * parameters.settings.max_timeout;
   draw_workload(random, parameters);
   if (plan.profile == Profile::kFaultyClients) parameters.faulty_client_count = 3;
   draw_storage(random, parameters);
   draw_links(random, plan);
-  plan.fault_phase_duration = random.draw_duration(30ms, 150ms);
+  plan.fault_phase_duration = random.draw_duration(40ms, 200ms);
   plan.mean_fault_interval = draw_choice<Duration>(random, {1ms, 3ms, 8ms, 20ms});
+  plan.waits_for_progress = random.draw_chance(50);
   plan.max_fault_duration = draw_choice<Duration>(random, {3ms, 10ms, 40ms});
   if (plan.profile == Profile::kByzantine ||
       (plan.profile == Profile::kUnbounded && random.draw_chance(80))) {

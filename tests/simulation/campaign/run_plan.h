@@ -34,6 +34,8 @@ struct RunPlan {
   Duration fault_phase_duration{};
   Duration mean_fault_interval{};
   Duration max_fault_duration{};
+  // Most faults wait for a commit, so that the cluster is seldom stopped for the whole phase.
+  bool waits_for_progress = false;
 
   std::optional<protocol::ReplicaId> liar;
   std::vector<std::string> behaviors;
