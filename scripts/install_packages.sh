@@ -6,7 +6,7 @@ build_packages=(
   cmake g++ make ninja-build pkg-config
   libbenchmark-dev libboost1.81-dev libcli11-dev libfccp-dev libfmt-dev libgmock-dev libgtest-dev
   librapidcheck-dev libsodium-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
-  nlohmann-json3-dev python3
+  libcpp-httplib-dev nlohmann-json3-dev python3
 )
 test_packages=(
   clang clang-format clang-tidy flake8 iproute2 libclang-rt-dev lld llvm mypy python3-pytest

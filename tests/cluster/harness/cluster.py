@@ -90,7 +90,8 @@ class Cluster:
 
     def list_shared_memory_files(self, node: str = "") -> list[Path]:
         return [path for cluster_id in self._cluster_ids
-                for path in Path("/dev/shm").glob(f"slotlog-{cluster_id}-*{node}*")]
+                for path in Path("/dev/shm").glob(f"slotlog-{cluster_id}-*")
+                if node in path.name]
 
     def remove_shared_memory(self, node: str = "") -> None:
         for path in self.list_shared_memory_files(node):
