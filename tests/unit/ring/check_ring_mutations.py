@@ -12,7 +12,7 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[3]
 COMPILER = [os.environ.get("CXX", "c++"), "-std=c++20", "-O1", "-w"]
-LIBRARIES = ["-lgmock_main", "-lgmock", "-lgtest", "-lxxhash", "-pthread"]
+LIBRARIES = ["-lgmock_main", "-lgmock", "-lgtest", "-lfmt", "-lxxhash", "-pthread"]
 INCLUDE_DIRECTORIES = ["src", "include", "tests"]
 TEST_TIMEOUT_SECONDS = 90
 

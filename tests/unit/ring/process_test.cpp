@@ -36,10 +36,6 @@ void check_records_until(TestRing& ring, std::size_t size,
   }
 }
 
-[[noreturn]] void write_at_full_rate(TestRing& ring, std::size_t size) {
-  for (;;) ring.writer.write_record(make_body(ring.writer.get_position(), size));
-}
-
 void expect_no_writer_fault(const TestRing& ring) {
   EXPECT_EQ(ring.counters.get_counts().stale, 0);
   EXPECT_EQ(ring.counters.get_counts().malformed, 0);
@@ -47,7 +43,9 @@ void expect_no_writer_fault(const TestRing& ring) {
 
 TEST(RingProcess, ReaderStoppedForOneMillisecondCountsOverrunAndResumes) {
   TestRing ring(kGeometry);
-  const WriterProcess writer([&] { write_at_full_rate(ring, 64); });
+  const WriterProcess writer([&] {
+    for (;;) ring.writer.write_record(make_body(ring.writer.get_position(), 64));
+  });
   for (int pause = 0; pause < 20 && !HasFailure(); ++pause) {
     const std::uint64_t overruns = ring.counters.get_counts().overrun;
     std::this_thread::sleep_for(1ms);
@@ -61,7 +59,21 @@ TEST(RingProcess, ReaderStoppedForOneMillisecondCountsOverrunAndResumes) {
 
 TEST(RingProcess, LargeBodiesUnderConstantPollingAreTornAndNeverWrong) {
   TestRing ring({.slot_count = 128});
-  const WriterProcess writer([&] { write_at_full_rate(ring, 4096); });
+  // The writer tears records by lapping the reader, but only while both have a core. So it also
+  // lands the front half of some records early, as a network may.
+  const WriterProcess writer([&] {
+    for (std::size_t count = 0;; ++count) {
+      const Position position = ring.writer.get_position();
+      const ByteVector body = make_body(position, 4096);
+      if (count % 1000 == 0) {
+        const auto image = make_image(ring.geometry, position, make_header(position, body), body);
+        store_image(ring.memory, ring.geometry, position, std::span(image).first(image.size() / 2));
+        std::this_thread::sleep_for(100us);
+      }
+      ring.writer.write_record(body);
+      if (count % 1000 == 1) std::this_thread::sleep_for(100us);
+    }
+  });
   check_records_until(ring, 4096, [&](std::size_t record_count) {
     const RefusalCounts counts = ring.counters.get_counts();
     return counts.malformed > 0 || (record_count >= 20 && counts.torn >= 20);
