@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "ring/checksum.h"
 #include "ring/line_codec.h"
 

@@ -37,14 +37,6 @@ inline constexpr Word kBodyKind = Word{2} << kKindShift;
 inline Word load_word(const Word* word) { return __atomic_load_n(word, __ATOMIC_ACQUIRE); }
 inline void store_word(Word* word, Word value) { __atomic_store_n(word, value, __ATOMIC_RELEASE); }
 
-inline void prefetch_for_write(const Word* word) {
-#if defined(__x86_64__)
-  asm("prefetchw %0" : : "m"(*word));  // The builtin emits a read prefetch on baseline x86-64.
-#else
-  __builtin_prefetch(word, 1);
-#endif
-}
-
 // Maps positions to offsets and tags.
 class SlotLayout {
  public:

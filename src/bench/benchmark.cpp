@@ -1,0 +1,124 @@
+#include "bench/benchmark.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+#include <cstdio>
+#include <future>
+#include <list>
+
+#include "base/core_count.h"
+#include "base/shutdown_signal.h"
+
+namespace slotlog::bench {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using Generators = std::list<Generator>;
+
+// Low enough that an order seldom waits for its thread to finish another.
+constexpr double kTargetRatePerThread = 250'000;
+// The replicas of a local cluster need the other cores.
+constexpr std::size_t kCoresPerThread = 3;
+constexpr std::size_t kMinCoresForSpinning = 16;
+// Lets every thread see the start time before it arrives.
+constexpr Duration kStartDelay = std::chrono::milliseconds(20);
+constexpr Duration kProgressInterval = std::chrono::seconds(1);
+
+std::size_t choose_thread_count(const BenchmarkOptions& options, const Workload& workload) {
+  const auto for_rate =
+      static_cast<std::size_t>(std::ceil(workload.peak_rate / kTargetRatePerThread));
+  const std::size_t count =
+      options.thread_count
+          ? *options.thread_count
+          : std::min<std::size_t>(for_rate, count_available_cores() / kCoresPerThread);
+  return std::clamp<std::size_t>(count, 1, workload.firms.size());
+}
+
+// A thread that fails stops the others, and its future rethrows the exception.
+std::future<void> start_thread(Generator& generator) {
+  return std::async(std::launch::async, [&generator] {
+    try {
+      generator.run_load();
+    } catch (...) {
+      request_shutdown();
+      throw;
+    }
+  });
+}
+
+void start_run(SharedRunState& shared) {
+  while (shared.opening_count > 0 && !wait_for_shutdown(std::chrono::milliseconds(1))) {
+  }
+  const MonotonicTime start_time = Clock::now() + kStartDelay;
+  shared.start_time = start_time;
+  std::this_thread::sleep_until(start_time);
+  std::fputs("started\n", stderr);
+}
+
+void log_progress(const Generators& generators, const SharedRunState& shared) {
+  using Seconds = std::chrono::duration<double>;
+  OrderCounts counts;
+  for (const Generator& generator : generators) {
+    counts.committed += generator.get_committed_count();
+    counts.refused += generator.get_refused_count();
+  }
+  spdlog::info("{:.0f} s of {:.3g} s: {} committed, {} refused",
+               Seconds(Clock::now() - shared.start_time.load()).count(),
+               Seconds(shared.duration).count(), fmt::group_digits(counts.committed),
+               fmt::group_digits(counts.refused));
+}
+
+void run_generators(Generators& generators, SharedRunState& shared,
+                    const std::function<void()>& on_progress) {
+  std::vector<std::future<void>> threads(generators.size());
+  std::ranges::transform(generators, threads.begin(), start_thread);
+  start_run(shared);
+  MonotonicTime progress_time = Clock::now() + kProgressInterval;
+  for (std::future<void>& thread : threads) {
+    while (thread.wait_until(progress_time) == std::future_status::timeout) {
+      log_progress(generators, shared);
+      on_progress();
+      progress_time = Clock::now() + kProgressInterval;
+    }
+    thread.get();
+  }
+}
+
+Report measure_workload(const BenchmarkOptions& options, Workload workload,
+                        std::vector<SessionHistory>& histories) {
+  Report report{.thread_count = choose_thread_count(options, workload)};
+  spdlog::info("opening {} sessions; generator threads: {}", workload.firms.size(),
+               report.thread_count);
+  GeneratorOptions generator_options = options.generator;
+  generator_options.is_spinning &= count_available_cores() >= kMinCoresForSpinning;
+  SharedRunState shared(workload.duration, report.thread_count);
+  Generators generators;
+  for (auto& firms : partition_firms(std::move(workload.firms), report.thread_count)) {
+    generators.emplace_back(generator_options, std::move(firms), shared, generators.size());
+  }
+  run_generators(generators, shared, options.on_progress);
+
+  for (const Generator& generator : generators) generator.add_results(report, histories);
+  const Duration run_time = std::max(Clock::now() - shared.start_time.load(), Duration(1));
+  const Duration scheduled_time =
+      is_shutdown_requested() ? std::min(run_time, shared.duration) : shared.duration;
+  report.elapsed = std::max(scheduled_time, shared.commit_gaps.get_last_commit());
+  report.max_commit_gap = shared.commit_gaps.get_max_gap();
+  report.windows = shared.windows.take_summaries();
+  report.windows.resize(count_windows(scheduled_time));
+  return report;
+}
+
+}  // namespace
+
+Report run_benchmark(const BenchmarkOptions& options, Workload workload) {
+  std::vector<SessionHistory> histories;
+  Report report = measure_workload(options, std::move(workload), histories);
+  spdlog::info("verifying {} orders on each replica", fmt::group_digits(report.counts.committed));
+  report.replicas = verify_replicas(options.generator.client.cluster_directory, histories,
+                                    options.generator.seed, options.generator.timeout);
+  return report;
+}
+
+}  // namespace slotlog::bench

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <functional>
+
+#include "bench/generator.h"
+
+namespace slotlog::bench {
+
+struct BenchmarkOptions {
+  GeneratorOptions generator;
+  // By default, chosen from the workload's peak rate and the available cores.
+  std::optional<std::uint32_t> thread_count;
+  // Called about once a second during the run.
+  std::function<void()> on_progress = [] {};
+};
+
+// Runs `workload` against a running cluster and verifies the replicas' logs. Logs its progress, and
+// prints "started" on stderr at offset 0. A shutdown request (base/shutdown_signal.h) ends it early
+// with a partial report.
+[[nodiscard]] Report run_benchmark(const BenchmarkOptions& options, Workload workload);
+
+}  // namespace slotlog::bench

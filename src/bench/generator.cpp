@@ -1,0 +1,206 @@
+#include "bench/generator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+
+#include "base/shutdown_signal.h"
+
+namespace slotlog::bench {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// Bounds how long a burst of submissions keeps acknowledgments unread.
+constexpr std::size_t kMaxSubmissionsPerPass = 64;
+constexpr Duration kMaxWait = std::chrono::milliseconds(1);
+// A spinning generator sleeps only until this long before the next order, to absorb wake-up delay.
+constexpr Duration kWakeUpMargin = std::chrono::milliseconds(2);
+
+// An order's user_data is its Arrival, so the generator keeps no state per order.
+constexpr unsigned kSizeBits = std::bit_width(kMaxOrderSize);
+static_assert(kMaxWorkloadDuration.count() >> (64 - kSizeBits) == 0);
+
+std::uint64_t encode_arrival(const Arrival& arrival) {
+  return static_cast<std::uint64_t>(arrival.offset.count()) << kSizeBits | arrival.payload_size;
+}
+
+Arrival decode_arrival(std::uint64_t user_data) {
+  return {Duration(user_data >> kSizeBits),
+          static_cast<std::uint32_t>(user_data & ((1U << kSizeBits) - 1))};
+}
+
+}  // namespace
+
+Generator::Generator(const GeneratorOptions& options, std::vector<FirmLoad> firms,
+                     SharedRunState& shared, std::size_t thread_index)
+    : options_(options),
+      shared_(&shared),
+      thread_index_(thread_index),
+      client_(options.client),
+      payloads_(options.seed),
+      windows_(shared.windows) {
+  for (FirmLoad& load : firms) {
+    const SessionHandle handle = client_.open_session({.firm = load.firm});
+    sessions_.push_back(
+        {.source = std::move(load.source), .history = {.identity = {.firm = load.firm}}});
+    queue_next_arrival(handle);
+  }
+}
+
+void Generator::run_load() {
+  wait_for_sessions();
+  --shared_->opening_count;
+  while ((start_time_ = shared_->start_time) == MonotonicTime::max()) client_.wait(kMaxWait);
+
+  Duration now = get_offset();
+  while (!is_finished(now)) {
+    submit_due_orders(now);
+    poll_client(now);
+    now = get_offset();
+    record_outcomes(now);
+    if (now >= next_publication_) publish_progress(now);
+  }
+  resolve_remaining_orders(now);
+}
+
+// After a timeout the run starts anyway, and reports the orders of unopened sessions as refused.
+void Generator::wait_for_sessions() {
+  for (std::uint32_t index = 0; index < sessions_.size(); ++index) {
+    const SessionHandle handle{index};
+    const MonotonicTime deadline = Clock::now() + options_.timeout;
+    while (client_.get_status(handle) != SessionStatus::kOpen || !client_.is_available()) {
+      if (is_shutdown_requested()) return;
+      if (Clock::now() > deadline || client_.get_status(handle) > SessionStatus::kOpen) {
+        spdlog::warn("the session of firm {} did not open: {}",
+                     get_session(handle).history.identity.firm, client_.explain_refusal(handle));
+        return;
+      }
+      client_.wait(kMaxWait);
+    }
+  }
+}
+
+void Generator::submit_due_orders(Duration now) {
+  if (!has_unresolved_orders() && !queue_.empty()) unresolved_since_ = queue_.top().offset;
+  for (const QueueEntry& entry : blocked_) queue_.push(entry);
+  blocked_.clear();
+  for (std::size_t count = 0;
+       count < kMaxSubmissionsPerPass && !queue_.empty() && queue_.top().offset <= now;) {
+    const QueueEntry entry = queue_.top();
+    queue_.pop();
+    if (submit_order(entry.handle, now)) {
+      queue_next_arrival(entry.handle);
+      ++count;
+    } else {
+      blocked_.push_back(entry);
+    }
+  }
+}
+
+// Returns false under back pressure.
+bool Generator::submit_order(SessionHandle handle, Duration now) {
+  Session& session = get_session(handle);
+  SessionHistory& history = session.history;
+  const Arrival arrival = session.next_arrival.value_or(Arrival{});
+  if (history.sent_count == 0) history.identity = client_.get_identity(handle);
+  const SubmitStatus status = client_.submit(
+      handle,
+      payloads_.make_payload(history.identity, history.sent_count + 1, arrival.payload_size),
+      encode_arrival(arrival));
+  if (status == SubmitStatus::kBackPressure) return false;
+  if (status != SubmitStatus::kAccepted) {
+    ++counts_.refused;
+    return true;
+  }
+  ++history.sent_count;
+  if (session.outstanding_count++ == 0) session.unresolved_since = arrival.offset;
+  ++outstanding_count_;
+  submit_delay_.record_latency(now - arrival.offset);
+  return true;
+}
+
+void Generator::queue_next_arrival(SessionHandle handle) {
+  Session& session = get_session(handle);
+  session.next_arrival = session.source->take_arrival();
+  if (session.next_arrival) queue_.push({session.next_arrival->offset, handle});
+}
+
+void Generator::poll_client(Duration now) {
+  Duration idle_time = queue_.empty() ? kMaxWait : queue_.top().offset - now;
+  if (options_.is_spinning) {
+    idle_time = has_unresolved_orders() ? Duration::zero() : idle_time - kWakeUpMargin;
+  }
+  if (idle_time > Duration::zero()) {
+    client_.wait(std::min(idle_time, kMaxWait));
+  } else {
+    client_.poll();
+  }
+}
+
+void Generator::record_outcomes(Duration now) {
+  if (!has_unresolved_orders()) return;
+  shared_->commit_gaps.record_wait(thread_index_, unresolved_since_, now);
+  for (const Outcome& outcome : client_.get_outcomes()) {
+    Session& session = get_session(outcome.session);
+    --session.outstanding_count;
+    --outstanding_count_;
+    if (!outcome.is_committed) {
+      ++counts_.unknown;
+      continue;
+    }
+    const Arrival arrival = decode_arrival(outcome.user_data);
+    session.history.acknowledged.add_order(outcome.index, arrival.payload_size);
+    session.unresolved_since = arrival.offset;
+    session.latency.record_latency(now - arrival.offset);
+    windows_.record_latency(arrival.offset, now - arrival.offset);
+    ++counts_.committed;
+    last_commit_ = now;
+  }
+  if (last_commit_ == now) shared_->commit_gaps.record_commit(thread_index_, now);
+}
+
+void Generator::publish_progress(Duration now) {
+  next_publication_ = now + kWindowDuration;
+  published_committed_count_ = counts_.committed;
+  published_refused_count_ = counts_.refused;
+  Duration resolved_until = std::min(now, shared_->duration);
+  for (const Session& session : sessions_) {
+    if (session.outstanding_count > 0)
+      resolved_until = std::min(resolved_until, session.unresolved_since);
+    if (session.next_arrival)
+      resolved_until = std::min(resolved_until, session.next_arrival->offset);
+  }
+  windows_.flush_windows_before(resolved_until);
+}
+
+bool Generator::is_finished(Duration now) const {
+  if (is_shutdown_requested()) return true;
+  if (!has_unresolved_orders()) return queue_.empty();
+  return now > std::max({shared_->duration, last_commit_, unresolved_since_}) + options_.timeout;
+}
+
+void Generator::resolve_remaining_orders(Duration now) {
+  counts_.unknown += outstanding_count_;
+  for (Session& session : sessions_) {
+    for (auto arrival = session.next_arrival; arrival && arrival->offset <= now;
+         arrival = session.source->take_arrival()) {
+      ++counts_.refused;
+    }
+  }
+  windows_.flush_windows_before(std::min(now, shared_->duration) + kWindowDuration);
+}
+
+void Generator::add_results(Report& report, std::vector<SessionHistory>& histories) const {
+  report.counts.committed += counts_.committed;
+  report.counts.refused += counts_.refused;
+  report.counts.unknown += counts_.unknown;
+  report.submit_delay.add_histogram(submit_delay_);
+  for (const Session& session : sessions_) {
+    report.latency.add_histogram(session.latency);
+    report.firms[session.history.identity.firm] = summarize_histogram(session.latency);
+    histories.push_back(session.history);
+  }
+}
+
+}  // namespace slotlog::bench

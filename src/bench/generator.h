@@ -1,0 +1,118 @@
+#pragma once
+
+#include <atomic>
+#include <queue>
+
+#include "bench/commit_gap.h"
+#include "bench/latency_windows.h"
+#include "bench/payload_factory.h"
+#include "bench/report.h"
+#include "bench/workload.h"
+#include "slotlog/client.h"
+
+namespace slotlog::bench {
+
+struct GeneratorOptions {
+  ClientOptions client;
+  std::uint64_t seed = 1;
+  // How long to wait without progress for sessions to open, and for commits after the last order.
+  Duration timeout = std::chrono::seconds(10);
+  // Polls without sleeping while orders are due or outstanding. Needs a core per thread.
+  bool is_spinning = false;
+};
+
+// The state that a run's generators share.
+struct SharedRunState {
+  SharedRunState(Duration workload_duration, std::size_t thread_count)
+      : duration(workload_duration),
+        windows(count_windows(duration), thread_count),
+        commit_gaps(thread_count),
+        opening_count(thread_count) {}
+
+  const Duration duration;
+  WindowTable windows;
+  CommitGapTracker commit_gaps;
+  std::atomic<std::size_t> opening_count;  // Generators that are still opening their sessions.
+  std::atomic<MonotonicTime> start_time{MonotonicTime::max()};  // Set once all have finished.
+};
+
+// One thread's share of an open-loop run: a Client, and one session for each of its firms.
+class Generator {
+ public:
+  // Starts to open the sessions. Throws as Client::open_session does.
+  Generator(const GeneratorOptions& options, std::vector<FirmLoad> firms, SharedRunState& shared,
+            std::size_t thread_index);
+
+  // Waits for the sessions and for SharedRunState::start_time, then submits each order at its
+  // scheduled time. Returns when all are resolved, after the timeout, or on a shutdown request.
+  void run_load();
+
+  // For progress reports from another thread. Up to one window old.
+  [[nodiscard]] std::uint64_t get_committed_count() const { return published_committed_count_; }
+  [[nodiscard]] std::uint64_t get_refused_count() const { return published_refused_count_; }
+
+  // Call after run_load() has returned.
+  void add_results(Report& report, std::vector<SessionHistory>& histories) const;
+
+ private:
+  struct Session {
+    std::unique_ptr<ArrivalSource> source;
+    std::optional<Arrival> next_arrival;
+    std::uint64_t outstanding_count = 0;
+    // While orders are outstanding, none of them was scheduled before this.
+    Duration unresolved_since{};
+    SessionHistory history;
+    LatencyHistogram latency;
+  };
+
+  struct QueueEntry {
+    Duration offset{};
+    SessionHandle handle{};
+
+    bool operator>(const QueueEntry& other) const { return offset > other.offset; }
+  };
+
+  void wait_for_sessions();
+  void submit_due_orders(Duration now);
+  [[nodiscard]] bool submit_order(SessionHandle handle, Duration now);
+  void queue_next_arrival(SessionHandle handle);
+  void poll_client(Duration now);
+  void record_outcomes(Duration now);
+  void publish_progress(Duration now);
+  [[nodiscard]] bool is_finished(Duration now) const;
+  void resolve_remaining_orders(Duration now);
+
+  [[nodiscard]] bool has_unresolved_orders() const {
+    return outstanding_count_ > 0 || !blocked_.empty();
+  }
+  [[nodiscard]] Session& get_session(SessionHandle handle) {
+    return sessions_[static_cast<std::size_t>(handle)];
+  }
+  [[nodiscard]] Duration get_offset() const {
+    return std::chrono::steady_clock::now() - start_time_;
+  }
+
+  GeneratorOptions options_;
+  SharedRunState* shared_;
+  std::size_t thread_index_;
+  Client client_;
+  PayloadFactory payloads_;
+  MonotonicTime start_time_;
+
+  std::vector<Session> sessions_;  // Indexed by SessionHandle.
+  // Each session that has a next arrival is in one of these two.
+  std::priority_queue<QueueEntry, std::vector<QueueEntry>, std::greater<>> queue_;
+  std::vector<QueueEntry> blocked_;  // Under back pressure in the current pass.
+
+  std::uint64_t outstanding_count_ = 0;
+  Duration unresolved_since_{};  // When has_unresolved_orders() last became true.
+  Duration last_commit_{};
+  Duration next_publication_{};
+  OrderCounts counts_;
+  WindowRecorder windows_;
+  LatencyHistogram submit_delay_;
+  std::atomic<std::uint64_t> published_committed_count_ = 0;
+  std::atomic<std::uint64_t> published_refused_count_ = 0;
+};
+
+}  // namespace slotlog::bench

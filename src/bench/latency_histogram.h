@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/time.h"
+
+namespace slotlog::bench {
+
+// A log-linear histogram whose quantiles are within 0.8% of the exact value.
+class LatencyHistogram {
+ public:
+  void record_latency(Duration latency);
+  void add_histogram(const LatencyHistogram& other);
+
+  [[nodiscard]] std::uint64_t get_count() const { return count_; }
+  [[nodiscard]] Duration get_maximum() const { return maximum_; }
+  // `quantile` is in (0, 1]. Returns zero if the histogram is empty.
+  [[nodiscard]] Duration compute_quantile(double quantile) const;
+
+ private:
+  std::vector<std::uint64_t> bucket_counts_;
+  std::uint64_t count_ = 0;
+  Duration maximum_{};
+};
+
+// What the report keeps of a window's or a firm's histogram.
+struct LatencySummary {
+  std::uint64_t committed_count = 0;
+  Duration p50{};
+  Duration p99{};
+};
+
+[[nodiscard]] LatencySummary summarize_histogram(const LatencyHistogram& histogram);
+
+}  // namespace slotlog::bench

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "slotlog/types.h"
+
+namespace slotlog::bench {
+
+// Derives each order's bytes from the seed, its session and its sequence, so that verification can
+// derive them again instead of storing them.
+class PayloadFactory {
+ public:
+  explicit PayloadFactory(std::uint64_t seed);
+
+  // The result is valid until the next call. `size` is at most kMaxOrderSize.
+  [[nodiscard]] ByteSpan make_payload(const SessionIdentity& session, std::uint64_t sequence,
+                                      std::size_t size);
+
+ private:
+  std::uint64_t seed_;
+  ByteVector random_bytes_;
+  std::array<std::byte, kMaxOrderSize> payload_{};
+};
+
+}  // namespace slotlog::bench

@@ -1,0 +1,119 @@
+#include "bench/report.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "bench/latency_windows.h"
+
+namespace slotlog::bench {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double to_microseconds(Duration duration) {
+  return std::chrono::duration<double, std::micro>(duration).count();
+}
+
+double get_elapsed_seconds(const Report& report) {
+  return std::chrono::duration<double>(report.elapsed).count();
+}
+
+double compute_throughput(const Report& report) {
+  return static_cast<double>(report.counts.committed) / get_elapsed_seconds(report);
+}
+
+std::string_view get_verdict_name(Verdict verdict) {
+  switch (verdict) {
+    case Verdict::kVerified:
+      return "verified";
+    case Verdict::kUnreachable:
+      return "unreachable";
+    case Verdict::kIncomplete:
+      return "incomplete";
+    case Verdict::kMismatch:
+      break;
+  }
+  return "mismatch";
+}
+
+Json make_quantiles_json(const LatencyHistogram& histogram) {
+  return {{"p50", to_microseconds(histogram.compute_quantile(0.5))},
+          {"p99", to_microseconds(histogram.compute_quantile(0.99))},
+          {"p999", to_microseconds(histogram.compute_quantile(0.999))},
+          {"max", to_microseconds(histogram.get_maximum())}};
+}
+
+Json make_summary_json(const char* key, std::uint64_t value, const LatencySummary& summary) {
+  return {{key, value},
+          {"committed", summary.committed_count},
+          {"p50_us", to_microseconds(summary.p50)},
+          {"p99_us", to_microseconds(summary.p99)}};
+}
+
+std::string format_quantiles_row(std::string_view name, const LatencyHistogram& histogram) {
+  std::string row = fmt::format("{:<18}", name);
+  for (const double quantile : {0.5, 0.9, 0.99, 0.999}) {
+    row += fmt::format(" {:>10.1f}", to_microseconds(histogram.compute_quantile(quantile)));
+  }
+  return row + fmt::format(" {:>10.1f}\n", to_microseconds(histogram.get_maximum()));
+}
+
+}  // namespace
+
+bool Report::is_success() const {
+  return counts.committed == counts.get_submitted() && is_verified(replicas);
+}
+
+std::string format_json(const Report& report) {
+  Json json = {{"submitted", report.counts.get_submitted()},
+               {"committed", report.counts.committed},
+               {"refused", report.counts.refused},
+               {"unknown", report.counts.unknown},
+               {"throughput", compute_throughput(report)},
+               {"verified", is_verified(report.replicas)},
+               {"latency_us", make_quantiles_json(report.latency)},
+               {"max_commit_gap_us", to_microseconds(report.max_commit_gap)},
+               {"submit_delay_us", make_quantiles_json(report.submit_delay)},
+               {"elapsed_s", get_elapsed_seconds(report)},
+               {"generator_threads", report.thread_count},
+               {"replicas", Json::array()},
+               {"windows", Json::array()},
+               {"firms", Json::array()}};
+  for (std::size_t id = 0; const ReplicaVerdict& replica : report.replicas) {
+    json["replicas"].push_back(
+        {{"id", id++}, {"verdict", get_verdict_name(replica.verdict)}, {"reason", replica.reason}});
+  }
+  constexpr std::uint64_t kWindowMilliseconds = kWindowDuration / std::chrono::milliseconds(1);
+  for (std::size_t index = 0; const LatencySummary& window : report.windows) {
+    json["windows"].push_back(make_summary_json("start_ms", index++ * kWindowMilliseconds, window));
+  }
+  for (const auto& [firm, summary] : report.firms) {
+    json["firms"].push_back(make_summary_json("id", firm, summary));
+  }
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+std::string format_table(const Report& report) {
+  const OrderCounts& counts = report.counts;
+  std::string table = fmt::format(
+      "Orders        {} submitted: {} committed, {} refused, {} unknown\n"
+      "Throughput    {} orders/s over {:.2f} s, from {} firms\n"
+      "Commit gap    {:.1f} us at most\n\n"
+      "{:<18} {:>10} {:>10} {:>10} {:>10} {:>10}\n",
+      fmt::group_digits(counts.get_submitted()), fmt::group_digits(counts.committed),
+      fmt::group_digits(counts.refused), fmt::group_digits(counts.unknown),
+      fmt::group_digits(static_cast<std::uint64_t>(compute_throughput(report))),
+      get_elapsed_seconds(report), report.firms.size(), to_microseconds(report.max_commit_gap),
+      "Latency (us)", "p50", "p90", "p99", "p99.9", "max");
+  table += format_quantiles_row("  to commit", report.latency);
+  table += format_quantiles_row("  to submission", report.submit_delay);
+  table += fmt::format("\nVerification  {}\n", is_verified(report.replicas) ? "passed" : "FAILED");
+  for (std::size_t id = 0; const ReplicaVerdict& replica : report.replicas) {
+    table += fmt::format("  replica-{}   {}{}{}\n", id++, get_verdict_name(replica.verdict),
+                         replica.reason.empty() ? "" : ": ", replica.reason);
+  }
+  return table;
+}
+
+}  // namespace slotlog::bench

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "bench/latency_histogram.h"
+#include "bench/verification.h"
+
+namespace slotlog::bench {
+
+struct OrderCounts {
+  std::uint64_t committed = 0;
+  std::uint64_t refused = 0;  // Never sent.
+  std::uint64_t unknown = 0;  // Sent and unresolved.
+
+  [[nodiscard]] std::uint64_t get_submitted() const { return committed + refused + unknown; }
+};
+
+struct Report {
+  OrderCounts counts;
+  // The workload's duration, or the time of the last commit if that is later.
+  Duration elapsed{};
+  LatencyHistogram latency;
+  // From an order's scheduled time to its submission: the generator's lag plus back pressure.
+  LatencyHistogram submit_delay;
+  Duration max_commit_gap{};
+  std::vector<LatencySummary> windows;
+  std::map<std::uint32_t, LatencySummary> firms;
+  std::vector<ReplicaVerdict> replicas;
+  std::size_t thread_count = 0;
+
+  // Whether every order committed and was verified.
+  [[nodiscard]] bool is_success() const;
+};
+
+[[nodiscard]] std::string format_json(const Report& report);
+[[nodiscard]] std::string format_table(const Report& report);
+
+}  // namespace slotlog::bench

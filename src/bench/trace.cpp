@@ -1,0 +1,114 @@
+#include "bench/trace.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <limits>
+#include <map>
+#include <unordered_map>
+
+#define CSV_IO_NO_THREAD
+#pragma GCC diagnostic push
+#ifndef __clang__
+#pragma GCC diagnostic ignored "-Wstringop-truncation"
+#endif
+#include <libfccp/csv.h>  // Uses <limits> without including it.
+#pragma GCC diagnostic pop
+
+#include "base/errors.h"
+#include "bench/latency_windows.h"
+#include "slotlog/types.h"
+
+namespace slotlog::bench {
+namespace {
+
+using CsvReader = io::CSVReader<3, io::trim_chars<' ', '\t'>, io::double_quote_escape<',', '"'>,
+                                io::throw_on_overflow, io::single_and_empty_line_comment<'#'>>;
+using ArrivalsByFirm = std::map<std::uint32_t, std::vector<Arrival>>;
+
+class TraceSource final : public ArrivalSource {
+ public:
+  explicit TraceSource(std::vector<Arrival> arrivals) : arrivals_(std::move(arrivals)) {}
+
+  std::optional<Arrival> take_arrival() override {
+    if (next_index_ == arrivals_.size()) return std::nullopt;
+    return arrivals_[next_index_++];
+  }
+
+ private:
+  std::vector<Arrival> arrivals_;
+  std::size_t next_index_ = 0;
+};
+
+// The library's own integer parser reads an empty field as 0.
+std::uint64_t parse_field(const CsvReader& reader, std::string_view column, std::string_view text,
+                          std::uint64_t minimum, std::uint64_t maximum) {
+  std::uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end() || value < minimum || value > maximum) {
+    throw InputError(fmt::format(
+        "trace {}, line {}: {} is \"{}\"; expected an integer from {} to {}",
+        reader.get_truncated_file_name(), reader.get_file_line(), column, text, minimum, maximum));
+  }
+  return value;
+}
+
+ArrivalsByFirm read_rows(const std::filesystem::path& path, Duration duration) {
+  CsvReader reader(path.string());
+  reader.read_header(io::ignore_extra_column, "offset_ns", "firm_id", "payload_size");
+  ArrivalsByFirm arrivals;
+  for (char *offset_text{}, *firm_text{}, *size_text{};
+       reader.read_row(offset_text, firm_text, size_text);) {
+    if (*offset_text == '\0' && *firm_text == '\0' && *size_text == '\0') continue;
+    const Duration offset(
+        parse_field(reader, "offset_ns", offset_text, 0, kMaxWorkloadDuration.count() - 1));
+    const auto firm = static_cast<std::uint32_t>(
+        parse_field(reader, "firm_id", firm_text, 0, std::numeric_limits<std::int32_t>::max()));
+    const auto size = static_cast<std::uint32_t>(
+        parse_field(reader, "payload_size", size_text, 1, kMaxOrderSize));
+    if (offset < duration) arrivals[firm].push_back({offset, size});
+  }
+  return arrivals;
+}
+
+double compute_peak_rate(const ArrivalsByFirm& arrivals_by_firm) {
+  std::unordered_map<std::int64_t, double> window_counts;
+  double peak_count = 0;
+  for (const auto& [firm, arrivals] : arrivals_by_firm) {
+    for (const Arrival& arrival : arrivals) {
+      peak_count = std::max(peak_count, ++window_counts[arrival.offset / kWindowDuration]);
+    }
+  }
+  return peak_count / std::chrono::duration<double>(kWindowDuration).count();
+}
+
+}  // namespace
+
+Workload load_trace(const std::filesystem::path& path, Duration duration) {
+  ArrivalsByFirm arrivals_by_firm;
+  try {
+    arrivals_by_firm = read_rows(path, duration);
+  } catch (const io::error::can_not_open_file& error) {
+    throw InputError(fmt::format("trace: {}", error.what()));
+  } catch (const io::error::base& error) {
+    throw InputError(fmt::format(
+        "trace: {} Expected comma-separated UTF-8 with the header offset_ns,firm_id,payload_size",
+        error.what()));
+  }
+  if (arrivals_by_firm.empty()) {
+    throw InputError(fmt::format("trace {} has no orders to replay", path.string()));
+  }
+
+  Workload workload{.peak_rate = compute_peak_rate(arrivals_by_firm)};
+  for (auto& [firm, arrivals] : arrivals_by_firm) {
+    std::ranges::stable_sort(arrivals, {}, &Arrival::offset);
+    workload.duration = std::max(workload.duration, arrivals.back().offset + Duration(1));
+    const auto order_count = static_cast<double>(arrivals.size());
+    workload.firms.push_back(
+        {firm, order_count, std::make_unique<TraceSource>(std::move(arrivals))});
+  }
+  return workload;
+}
+
+}  // namespace slotlog::bench

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+
+namespace slotlog::bench {
+
+inline constexpr Duration kMaxWorkloadDuration = std::chrono::hours(24);
+
+struct Arrival {
+  Duration offset{};  // The scheduled time, from the start of the run.
+  std::uint32_t payload_size = 0;
+};
+
+// One firm's orders in scheduled order. A firm under back pressure stops reading its source, so a
+// backlog takes no memory.
+class ArrivalSource {
+ public:
+  virtual ~ArrivalSource() = default;
+  // Returns nothing after the last order.
+  virtual std::optional<Arrival> take_arrival() = 0;
+};
+
+struct FirmLoad {
+  std::uint32_t firm = 0;
+  double expected_order_count = 0;
+  std::unique_ptr<ArrivalSource> source;
+};
+
+struct Workload {
+  std::vector<FirmLoad> firms;  // In ascending order of id.
+  Duration duration{};          // Above every arrival's offset.
+  double peak_rate = 0;         // Orders per second.
+};
+
+// The defaults are the standard workload.
+struct PoissonOptions {
+  double rate = 1'500'000;
+  Duration duration = std::chrono::seconds(10);
+  std::uint32_t first_firm = 0;
+  std::uint32_t firm_count = 600;
+  std::optional<std::uint32_t> payload_size;  // By default, the standard mix of sizes.
+  std::uint64_t seed = 1;
+};
+
+// Returns Poisson arrivals with Zipf(1.0) shares. The first firm is the busiest.
+[[nodiscard]] Workload make_poisson_workload(const PoissonOptions& options);
+
+// Divides `firms` into `group_count` groups of about equal order counts.
+[[nodiscard]] std::vector<std::vector<FirmLoad>> partition_firms(std::vector<FirmLoad> firms,
+                                                                 std::size_t group_count);
+
+}  // namespace slotlog::bench

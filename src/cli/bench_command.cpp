@@ -1,0 +1,165 @@
+#include <spdlog/spdlog.h>
+
+#include "admin/cluster_creation.h"
+#include "admin/local_cluster.h"
+#include "base/shutdown_signal.h"
+#include "bench/benchmark.h"
+#include "bench/trace.h"
+#include "cli/command.h"
+#include "cli/standard_output.h"
+#include "config/config_file.h"
+
+namespace slotlog::cli {
+namespace {
+
+constexpr Duration kClusterStartTimeout = std::chrono::seconds(60);
+
+Duration to_duration(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
+class BenchCommand final : public Command {
+ public:
+  void add_options(OptionParser& parser) override {
+    parser.add_option("DIR", directory_, "A running cluster; by default, a temporary one");
+    add_workload_options(parser);
+    parser.add_option("--transport", transport_, "The temporary cluster's transport (default shm)")
+        .set_choices({"shm", "network"});
+    parser.add_option("--set", settings_, "Override settings of the temporary cluster")
+        .set_value_name("KEY=VALUE");
+    parser.add_flag("--connection-per-firm", options_.generator.client.uses_connection_per_session,
+                    "Over the network, give each firm its own connections");
+    parser
+        .add_option("--threads", options_.thread_count,
+                    "Generator threads (default: by rate and cores)")
+        .set_range(1, 1024);
+    parser
+        .add_option("--timeout", timeout_seconds_,
+                    "Stop waiting for sessions, final commits or a replica's log after this long "
+                    "without progress")
+        .set_range(0.001, 1e6)
+        .set_value_name("SECONDS");
+    parser.add_flag("--json", prints_json_, "Print the report as JSON");
+    parser.set_footer(
+        "Exits with 0 if every order committed and was verified.\n"
+        "Example: slotlog bench --rate 100000 --duration 5");
+  }
+
+  ExitCode run() override {
+    install_shutdown_handler();
+    const bench::Report report =
+        directory_ ? run_on_existing_cluster(*directory_) : run_on_temporary_cluster();
+    fmt::memory_buffer text;
+    text.append(prints_json_ ? bench::format_json(report) : bench::format_table(report));
+    return write_standard_output(text) && report.is_success() ? ExitCode::kSuccess
+                                                              : ExitCode::kFailure;
+  }
+
+ private:
+  void add_workload_options(OptionParser& parser) {
+    const Option trace =
+        parser.add_option("--trace", trace_, "Replay a CSV file: offset_ns,firm_id,payload_size")
+            .set_value_name("FILE");
+    parser.add_option("--rate", poisson_.rate, "Orders per second, as Poisson arrivals")
+        .set_range(0.001, 1e9)
+        .exclude_option(trace);
+    parser
+        .add_option("--duration", duration_seconds_,
+                    "How long to submit (default 10, or the whole trace)")
+        .set_range(0.001, std::chrono::duration<double>(bench::kMaxWorkloadDuration).count())
+        .set_value_name("SECONDS");
+    parser
+        .add_option("--firms", firm_count_,
+                    "Firms, with Zipf(1.0) shares (default 600, or all that DIR has if fewer)")
+        .set_range(1, protocol::kMaxFirmCount);
+    parser
+        .add_option("--first-firm", poisson_.first_firm,
+                    "The lowest firm id, to share a cluster between runs")
+        .set_range(0, protocol::kMaxFirmCount - 1)
+        .exclude_option(trace);
+    parser
+        .add_option("--size", poisson_.payload_size, "Payload size (default: a mix of 64 to 4096)")
+        .set_range(1, kMaxOrderSize)
+        .set_value_name("BYTES")
+        .exclude_option(trace);
+    parser.add_option("--seed", poisson_.seed, "Determines arrivals, sizes and payloads");
+  }
+
+  [[nodiscard]] bench::Workload make_workload(std::uint32_t default_firm_count) const {
+    bench::PoissonOptions poisson = poisson_;
+    poisson.firm_count = firm_count_.value_or(default_firm_count);
+    if (duration_seconds_) poisson.duration = to_duration(*duration_seconds_);
+    if (!trace_) return bench::make_poisson_workload(poisson);
+
+    bench::Workload workload = bench::load_trace(
+        *trace_, duration_seconds_ ? poisson.duration : bench::kMaxWorkloadDuration);
+    const std::uint32_t firm_limit = firm_count_.value_or(protocol::kMaxFirmCount);
+    if (workload.firms.back().firm >= firm_limit) {
+      throw InputError(fmt::format("trace {} has firm_id {}, but firm ids must be below {}",
+                                   trace_->string(), workload.firms.back().firm, firm_limit));
+    }
+    return workload;
+  }
+
+  [[nodiscard]] config::Transport get_transport() const {
+    return transport_ == "network" ? config::Transport::kNetwork : config::Transport::kSharedMemory;
+  }
+
+  bench::Report run_on_existing_cluster(const std::filesystem::path& directory) {
+    const config::ClusterConfig config = config::load_cluster_config(directory);
+    if (!settings_.empty()) throw InputError("--set applies only to a temporary cluster; omit DIR");
+    if (transport_ && get_transport() != config.get_transport(link::Role::kFirm)) {
+      throw InputError(fmt::format("--transport {} differs from the firms' transport in {}",
+                                   *transport_, directory.string()));
+    }
+    config::check_identity(config, {link::Role::kFirm, poisson_.first_firm});
+    bench::Workload workload =
+        make_workload(std::min(poisson_.firm_count, config.get_firm_count() - poisson_.first_firm));
+    config::check_identity(config, {link::Role::kFirm, workload.firms.back().firm});
+    return run_workload(config, std::move(workload));
+  }
+
+  bench::Report run_on_temporary_cluster() {
+    bench::Workload workload = make_workload(poisson_.firm_count);
+    admin::ClusterPlan plan{.firm_count = workload.firms.back().firm + 1};
+    plan.set_transport(get_transport());
+    for (const std::string& setting : settings_) config::apply_setting(plan.settings, setting);
+    const admin::TemporaryCluster cluster(plan);
+    spdlog::info("starting a temporary cluster in {}", cluster.get_config().directory.string());
+    admin::LocalCluster nodes(cluster.get_config());
+    if (!nodes.wait_until_ready(kClusterStartTimeout)) {
+      throw std::runtime_error("interrupted while the cluster was starting");
+    }
+    options_.on_progress = [&nodes] {
+      for (const std::string& exit : nodes.collect_exits()) spdlog::warn("{}", exit);
+    };
+    return run_workload(cluster.get_config(), std::move(workload));
+  }
+
+  bench::Report run_workload(const config::ClusterConfig& config, bench::Workload workload) {
+    bench::GeneratorOptions& generator = options_.generator;
+    generator.client.cluster_directory = config.directory;
+    generator.seed = poisson_.seed;
+    generator.timeout = to_duration(timeout_seconds_);
+    generator.is_spinning = config.settings.idle_mode != link::IdleMode::kSleep;
+    return bench::run_benchmark(options_, std::move(workload));
+  }
+
+  std::optional<std::filesystem::path> directory_;
+  std::optional<std::filesystem::path> trace_;
+  std::optional<double> duration_seconds_;
+  std::optional<std::uint32_t> firm_count_;
+  std::optional<std::string> transport_;
+  std::vector<std::string> settings_;
+  double timeout_seconds_ = 10;
+  bool prints_json_ = false;
+  bench::PoissonOptions poisson_;
+  bench::BenchmarkOptions options_;
+};
+
+const bool kIsRegistered =
+    register_command("bench", "Measure commit latency under load and verify the log",
+                     std::make_unique<BenchCommand>());
+
+}  // namespace
+}  // namespace slotlog::cli
