@@ -31,16 +31,17 @@ void PairCommit::advance_commit() {
   if (context_.phase == Phase::kNonMember && is_one_report_missing()) query_memnodes();
 }
 
+// A false report counts as missing, so the test is whether a reported batch stays uncommitted.
 bool PairCommit::is_one_report_missing() {
-  const auto [lower, higher] =
-      std::minmax({ledger_.get_highest_report(context_.peers[0]).batch_number,
-                   ledger_.get_highest_report(context_.peers[1]).batch_number});
-  if (lower >= awaited_number_) {
-    awaited_number_ = higher;
+  const std::uint64_t committed = ledger_.get_committed().batch_number;
+  const std::uint64_t reported =
+      std::max(ledger_.get_highest_report(context_.peers[0]).batch_number,
+               ledger_.get_highest_report(context_.peers[1]).batch_number);
+  if (committed >= awaited_number_) {
+    awaited_number_ = reported;
     wait_time_ = context_.get_time();
   }
-  return higher > std::max(lower, ledger_.get_committed().batch_number) &&
-         context_.clock.is_due(wait_time_ + context_.timeout / 16);
+  return reported > committed && context_.clock.is_due(wait_time_ + context_.timeout / 16);
 }
 
 void PairCommit::query_memnodes() {
