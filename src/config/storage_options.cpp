@@ -16,4 +16,12 @@ storage::Options make_storage_options(const ClusterConfig& config, protocol::Rep
           .segment_bytes = config.settings.segment_bytes};
 }
 
+protocol::PerReplica<storage::Options> make_storage_options(const ClusterConfig& config) {
+  protocol::PerReplica<storage::Options> options;
+  for (const protocol::ReplicaId id : protocol::kReplicaIds) {
+    options[id] = make_storage_options(config, id);
+  }
+  return options;
+}
+
 }  // namespace slotlog::config

@@ -46,22 +46,15 @@ std::optional<SessionTable> read_table_file(const std::filesystem::path& path,
   return bytes ? decode_table_file(*bytes, options) : std::nullopt;
 }
 
-void prune_journal(const Options& options, std::uint64_t batch_number) {
-  const CheckpointJournal journal = load_checkpoint_journal(options);
-  bool has_changed = !journal.damaged_offsets.empty();
-  ByteVector bytes;
-  const auto keep_record = [&](bool is_certified, const CheckpointCertificate& certificate) {
-    if (certificate.checkpoint.position.batch_number > batch_number) {
-      has_changed = true;
-      return;
-    }
-    const ByteVector record =
-        encode_journal_record({options.owner.cluster, is_certified, certificate});
-    bytes.insert(bytes.end(), record.begin(), record.end());
-  };
-  for (const Checkpoint& checkpoint : journal.checkpoints) keep_record(false, {checkpoint});
-  for (const auto& certificate : journal.certificates) keep_record(true, certificate);
-  if (has_changed) replace_file_durably(get_checkpoint_journal_path(options.data_directory), bytes);
+void remove_damaged_records(const Options& options) {
+  const std::filesystem::path path = get_checkpoint_journal_path(options.data_directory);
+  ByteVector bytes = read_whole_file(path).value_or(ByteVector{});
+  const auto offsets = decode_checkpoint_journal(bytes, options.owner.cluster).damaged_offsets;
+  for (auto offset = offsets.rbegin(); offset != offsets.rend(); ++offset) {
+    const auto record = bytes.begin() + static_cast<std::ptrdiff_t>(*offset);
+    bytes.erase(record, record + kJournalRecordSize);
+  }
+  if (!offsets.empty()) replace_file_durably(path, bytes);
 }
 
 }  // namespace
@@ -121,13 +114,24 @@ CheckpointJournal load_checkpoint_journal(const Options& options) {
   return bytes ? decode_checkpoint_journal(*bytes, options.owner.cluster) : CheckpointJournal{};
 }
 
-void prune_checkpoints(const Options& options, std::uint64_t batch_number) {
+void remove_damaged_checkpoints(const Options& options) {
   for (const std::filesystem::path& path : list_table_files(options.data_directory)) {
-    if (path > get_table_path(options, batch_number) || !read_table_file(path, options)) {
-      remove_file_durably(path);
+    if (!read_table_file(path, options)) remove_file_durably(path);
+  }
+  remove_damaged_records(options);
+}
+
+void copy_checkpoints(const std::filesystem::path& source_data_directory,
+                      const std::filesystem::path& target_data_directory) {
+  const std::filesystem::path directory = get_checkpoint_directory(target_data_directory);
+  create_directories_durably(directory);
+  auto paths = list_table_files(source_data_directory);
+  paths.insert(paths.begin(), get_checkpoint_journal_path(source_data_directory));
+  for (const std::filesystem::path& path : paths) {
+    if (const auto bytes = read_whole_file(path)) {
+      replace_file_durably(directory / path.filename(), *bytes);
     }
   }
-  prune_journal(options, batch_number);
 }
 
 void CheckpointWriter::save_checkpoint(const Checkpoint& checkpoint, ByteVector table) {

@@ -32,8 +32,10 @@ struct CheckpointJournal {
 CheckpointJournal decode_checkpoint_journal(ByteSpan bytes, const protocol::ClusterId& cluster);
 CheckpointJournal load_checkpoint_journal(const Options& options);
 
-// Durably removes damaged files and records, and everything above `batch_number`.
-void prune_checkpoints(const Options& options, std::uint64_t batch_number);
+// Both are durable.
+void remove_damaged_checkpoints(const Options& options);
+void copy_checkpoints(const std::filesystem::path& source_data_directory,
+                      const std::filesystem::path& target_data_directory);
 
 // Queues checkpoints on one thread and writes them on another.
 class CheckpointWriter final : public protocol::CheckpointStore {

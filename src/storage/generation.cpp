@@ -17,12 +17,14 @@ bool has_current_segments(const Options& options) {
   SegmentReader reader;
   for (auto id = segments.rbegin(); id != segments.rend(); ++id) {
     reader.open_segment(get_segment_path(options.data_directory, *id));
-    if (const auto header = reader.read_first_header()) {
+    if (const auto header = reader.read_header(0)) {
       return header->cluster == options.owner.cluster;
     }
   }
   return false;
 }
+
+}  // namespace
 
 bool is_current_generation(const Options& options) {
   const auto state = read_disk_state(options.data_directory);
@@ -41,9 +43,12 @@ bool is_current_generation(const Options& options) {
   return stored == current;
 }
 
-}  // namespace
-
-std::filesystem::path move_log_aside(const std::filesystem::path& data_directory) {
+void move_log_aside(const Options& options) {
+  const std::filesystem::path& data_directory = options.data_directory;
+  if (!std::filesystem::exists(get_segment_directory(data_directory)) &&
+      !std::filesystem::exists(get_checkpoint_directory(data_directory))) {
+    return;
+  }
   std::filesystem::path target;
   for (int number = 1; target.empty() || std::filesystem::exists(target); ++number) {
     target = data_directory / fmt::format("superseded-{}", number);
@@ -56,18 +61,9 @@ std::filesystem::path move_log_aside(const std::filesystem::path& data_directory
   }
   sync_path(target);
   sync_path(data_directory);
-  return target;
-}
-
-void fence_other_generations(const Options& options) {
-  if (is_current_generation(options)) return;
-  if (!std::filesystem::exists(get_segment_directory(options.data_directory)) &&
-      !std::filesystem::exists(get_checkpoint_directory(options.data_directory))) {
-    return;
-  }
   options.report_event(fmt::format(
       "moved a log that is not of generation {} to {}; delete it when it is no longer needed",
-      options.owner.cluster.generation, move_log_aside(options.data_directory).string()));
+      options.owner.cluster.generation, target.string()));
 }
 
 }  // namespace slotlog::storage

@@ -4,11 +4,12 @@
 
 namespace slotlog::storage {
 
-// Moves a data directory's log and checkpoints to a new subdirectory, which it returns.
-std::filesystem::path move_log_aside(const std::filesystem::path& data_directory);
+// Whether the data directory holds state or a log of the configured generation. Throws InputError
+// for the files of another cluster or of a later generation.
+[[nodiscard]] bool is_current_generation(const Options& options);
 
-// A log that operator recovery did not convert may contradict the current generation's, so this
-// moves it aside. Throws InputError for the files of another cluster or of a later generation.
-void fence_other_generations(const Options& options);
+// Moves the log and its checkpoints, if there are any, to a new subdirectory `superseded-N`. That is
+// for a log that operator recovery did not convert, which may contradict the current generation's.
+void move_log_aside(const Options& options);
 
 }  // namespace slotlog::storage

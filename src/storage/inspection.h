@@ -1,7 +1,7 @@
 #pragma once
 
 #include "storage/buffer_file.h"
-#include "storage/segment_writer.h"
+#include "storage/segment_sequence.h"
 #include "storage/state_files.h"
 
 namespace slotlog::storage {

@@ -24,7 +24,7 @@ File claim_data_directory(const Options& options) {
                                  options.buffer_bytes, kMinBufferBytes));
   }
   File lock = acquire_replica_lock(options);
-  fence_other_generations(options);
+  if (!is_current_generation(options)) move_log_aside(options);
   return lock;
 }
 

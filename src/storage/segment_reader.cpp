@@ -46,7 +46,7 @@ SegmentReader::SearchResult SegmentReader::find_block(LogTarget target) {
   return result;
 }
 
-std::optional<BlockHeader> SegmentReader::read_frame_header(std::uint64_t offset) {
+std::optional<BlockHeader> SegmentReader::read_header(std::uint64_t offset) {
   fill_cache(offset, kBlockAlignment);
   return decode_block_header(cache_, offset);
 }
@@ -57,7 +57,7 @@ std::uint64_t SegmentReader::find_frame(LogTarget target) {
   std::uint64_t high = align_up(get_file_size(), kFrameSize) / kFrameSize;
   while (high - low > 1) {
     const std::uint64_t middle = low + (high - low) / 2;
-    const auto header = read_frame_header(middle * kFrameSize);
+    const auto header = read_header(middle * kFrameSize);
     (header && !target.is_within(header->parent) ? low : high) = middle;
   }
   return low * kFrameSize;

@@ -26,11 +26,10 @@ class SegmentReader {
   std::optional<Block> read_next_records(std::uint64_t offset);
   // Finds the block that holds `target`.
   SearchResult find_block(LogTarget target);
-  // The header of the segment's first block, which costs one sector instead of one frame.
-  std::optional<BlockHeader> read_first_header() { return read_frame_header(0); }
+  // Reads one sector instead of a frame, and does not check the rest of the block.
+  std::optional<BlockHeader> read_header(std::uint64_t offset);
 
  private:
-  std::optional<BlockHeader> read_frame_header(std::uint64_t offset);
   [[nodiscard]] std::uint64_t find_frame(LogTarget target);
   [[nodiscard]] ByteSpan get_cached_bytes(std::uint64_t offset) const;
   void fill_cache(std::uint64_t offset, std::uint64_t size);

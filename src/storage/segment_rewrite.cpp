@@ -10,7 +10,7 @@ std::optional<protocol::LogTip> read_segment_parent(const SegmentCatalog& catalo
   if (id == SegmentId{}) return protocol::LogTip{};
   SegmentReader reader;
   reader.open_segment(catalog.get_path(id));
-  const auto header = reader.read_first_header();
+  const auto header = reader.read_header(0);
   if (!header || make_segment_id(header->parent) != id) return std::nullopt;
   return header->parent;
 }

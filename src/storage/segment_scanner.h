@@ -28,11 +28,11 @@ class SegmentScanner {
   // The end of the last valid block, and the log up to it.
   [[nodiscard]] std::uint64_t get_offset() const { return offset_; }
   [[nodiscard]] const std::optional<protocol::LogTip>& get_tip() const { return tip_; }
-  [[nodiscard]] bool is_at_end() const { return offset_ == reader_.get_file_size(); }
+  SegmentReader& get_reader() { return reader_; }
 
   // Whether the valid blocks fill the file and end where the segment `next` starts.
   [[nodiscard]] bool is_complete(SegmentId next) const {
-    return tip_ && make_segment_id(*tip_) == next && is_at_end();
+    return tip_ && make_segment_id(*tip_) == next && offset_ == reader_.get_file_size();
   }
 
  private:

@@ -46,7 +46,7 @@ void prepare_replica_files(const Options& options, Inspection& inspection) {
   if (is_damaged) mark_recovering(options, inspection);
   if (!inspection.buffer) create_buffer(options, inspection);
   if (is_damaged) clear_protocol_state(inspection);
-  prune_checkpoints(options, UINT64_MAX);
+  remove_damaged_checkpoints(options);
 }
 
 void restore_uncommitted_batches(const ShutdownRecord& record, protocol::Store& store) {

@@ -1,0 +1,119 @@
+#include "admin/cluster_recovery.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/whole_file.h"
+#include "config/config_file.h"
+#include "config/layout.h"
+#include "config/storage_options.h"
+#include "memnode/genesis.h"
+
+namespace slotlog::admin {
+namespace {
+
+using protocol::ReplicaId;
+using storage::RecoveryPlan;
+
+link::PeerIdentity get_identity(protocol::MemnodeId id) {
+  return {link::Role::kMemnode, get_value(id)};
+}
+
+std::vector<File> lock_memnodes(const config::ClusterConfig& config) {
+  std::vector<File> locks;
+  for (const protocol::MemnodeId id : protocol::kMemnodeIds) {
+    const std::filesystem::path path = config::get_lock_path(config, get_identity(id));
+    std::filesystem::create_directories(path.parent_path());
+    if (!locks.emplace_back(path, O_RDONLY | O_CREAT, 0644).try_lock()) {
+      throw std::runtime_error(
+          fmt::format("memnode {} is running; stop all six nodes before recovery", get_value(id)));
+    }
+  }
+  return locks;
+}
+
+protocol::PerReplica<storage::Options> make_replica_options(const config::ClusterConfig& config) {
+  auto replicas = config::make_storage_options(config);
+  for (storage::Options& options : replicas.values) {
+    options.report_event = [](std::string_view text) { spdlog::info("{}", text); };
+  }
+  return replicas;
+}
+
+std::string format_replica(ReplicaId id, const RecoveryPlan::Replica& replica) {
+  return fmt::format(
+      "replica-{}: committed through index {}; {}{}\n", get_value(id),
+      get_value(get_last_index(replica.committed)),
+      replica.damage.empty() ? "intact" : "not intact: " + replica.damage,
+      replica.is_divergent ? "; NOT a prefix of the kept log, and will be moved aside" : "");
+}
+
+std::string format_range(const protocol::LogTip& begin, const protocol::LogTip& end,
+                         std::string_view description) {
+  if (begin == end) return {};
+  return fmt::format("  indexes {} to {}: {}\n", get_value(begin.next_index),
+                     get_value(get_last_index(end)), description);
+}
+
+std::string format_loss(const RecoveryPlan& plan) {
+  if (plan.is_lossless) {
+    return "Lost: no acknowledged order, because two replicas are intact. This assumes that "
+           "neither was restored from a backup since it last started.\n";
+  }
+  return fmt::format(
+      "May be lost: any order acknowledged with an index above {0}. The next generation assigns "
+      "those indexes again, so an engine that applied an index above {0} must be rebuilt.\n",
+      get_value(get_last_index(plan.kept)));
+}
+
+}  // namespace
+
+ClusterRecovery::ClusterRecovery(config::ClusterConfig config, std::optional<ReplicaId> source)
+    : config_(std::move(config)),
+      is_source_chosen_(source.has_value()),
+      memnode_locks_(lock_memnodes(config_)),
+      logs_(make_replica_options(config_), source) {}
+
+std::string ClusterRecovery::format_report() const {
+  const RecoveryPlan& plan = logs_.get_plan();
+  std::string report;
+  for (const ReplicaId id : protocol::kReplicaIds) report += format_replica(id, plan.replicas[id]);
+  report += fmt::format("Kept: {} entries, from replica-{}.\n",
+                        get_value(get_last_index(plan.kept)), get_value(plan.source));
+  report += format_range({}, plan.committed_twice, "committed, proved by two replicas");
+  report += format_range(plan.committed_twice, plan.committed, "committed according to one replica");
+  report += format_range(plan.committed, plan.kept, "voted for, and possibly acknowledged");
+  return report + format_loss(plan) +
+         fmt::format("Generation {} starts at index {}. Links refuse generation {}.\n",
+                     config_.generation + 1, get_value(plan.kept.next_index), config_.generation);
+}
+
+std::string ClusterRecovery::find_obstacle() const {
+  const RecoveryPlan& plan = logs_.get_plan();
+  if (plan.has_divergence() && !is_source_chosen_) {
+    return "the committed logs diverge, so a replica lied; name the log to keep with --source";
+  }
+  if (plan.missing_batch_number) {
+    return fmt::format(
+        "batch {} is damaged on every replica; restore its segment from a backup, or remove each "
+        "replica's checkpoints directory to keep only the log before the damage",
+        *plan.missing_batch_number);
+  }
+  return {};
+}
+
+void ClusterRecovery::start_next_generation() {
+  const std::string report = format_report();
+  logs_.start_next_generation();
+  ++config_.generation;
+  for (const protocol::MemnodeId id : protocol::kMemnodeIds) {
+    memnode::write_genesis_record(config::get_data_directory(config_, get_identity(id)),
+                                  {config_.cluster_id, config_.generation}, id);
+    remove_file_durably(config::get_live_state_path(config_, get_identity(id)));
+  }
+  replace_file_durably(config_.directory / fmt::format("generation-{}.txt", config_.generation),
+                       std::as_bytes(std::span(report)));
+  config::save_cluster_config(config_);
+}
+
+}  // namespace slotlog::admin

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "base/file_io.h"
+#include "config/cluster_config.h"
+#include "storage/log_recovery.h"
+
+namespace slotlog::admin {
+
+// Operator recovery of a stopped cluster whose data directories are all under its directory.
+class ClusterRecovery {
+ public:
+  // Locks all six nodes and changes nothing. Throws if one is running.
+  ClusterRecovery(config::ClusterConfig config, std::optional<protocol::ReplicaId> source);
+
+  // What is kept and what may be lost, as lines of text.
+  [[nodiscard]] std::string format_report() const;
+  // Why recovery cannot proceed; empty if it can.
+  [[nodiscard]] std::string find_obstacle() const;
+
+  // Converts the replicas, resets the memory nodes, saves the report and, last, raises the
+  // generation in cluster.toml. No node starts in between, and the command can be repeated.
+  void start_next_generation();
+
+ private:
+  config::ClusterConfig config_;
+  bool is_source_chosen_;
+  std::vector<File> memnode_locks_;
+  storage::LogRecovery logs_;
+};
+
+}  // namespace slotlog::admin

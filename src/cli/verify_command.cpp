@@ -1,0 +1,102 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/hex.h"
+#include "cli/command.h"
+#include "config/config_file.h"
+#include "config/storage_options.h"
+#include "storage/verification.h"
+
+namespace slotlog::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using protocol::ReplicaId;
+
+void print_replica(ReplicaId id, const storage::ReplicaVerification& replica) {
+  if (!replica.skip_reason.empty()) {
+    return fmt::print("replica-{}: skipped: {}\n", get_value(id), replica.skip_reason);
+  }
+  fmt::print("replica-{}: {}, {} entries in {} batches, {} segments, {:.1f} MB, chain digest {}\n",
+             get_value(id), replica.damage.empty() ? "ok" : "DAMAGED",
+             get_value(get_last_index(replica.tip)), replica.tip.position.batch_number,
+             replica.segment_count, static_cast<double>(replica.byte_count) / 1e6,
+             encode_hex(ByteSpan(replica.tip.position.digest).first(8)));
+  for (const storage::Damage& damage : replica.damage) {
+    fmt::print("  {}: offset {}: {}\n", damage.path.string(), damage.offset, damage.reason);
+  }
+}
+
+void print_text(const storage::Verification& verification) {
+  for (const ReplicaId id : protocol::kReplicaIds) print_replica(id, verification.replicas[id]);
+  for (const auto& [replicas, batch_number] : verification.divergences) {
+    fmt::print("replica-{} and replica-{} DIVERGE at batch {}\n", get_value(replicas[0]),
+               get_value(replicas[1]), batch_number);
+  }
+  fmt::print("{}\n", verification.has_passed()
+                         ? "verified: every chain is valid, and the replicas agree"
+                         : "verification failed");
+}
+
+Json make_replica_json(ReplicaId id, const storage::ReplicaVerification& replica) {
+  Json damage = Json::array();
+  for (const auto& [path, offset, reason] : replica.damage) {
+    damage.push_back({{"path", path.string()}, {"offset", offset}, {"reason", reason}});
+  }
+  return {{"id", get_value(id)},
+          {"skip_reason", replica.skip_reason},
+          {"last_index", get_value(get_last_index(replica.tip))},
+          {"batch_count", replica.tip.position.batch_number},
+          {"chain_digest", encode_hex(replica.tip.position.digest)},
+          {"segment_count", replica.segment_count},
+          {"byte_count", replica.byte_count},
+          {"damage", damage}};
+}
+
+void print_json(const storage::Verification& verification) {
+  Json json{{"verified", verification.has_passed()},
+            {"replicas", Json::array()},
+            {"divergences", Json::array()}};
+  for (const ReplicaId id : protocol::kReplicaIds) {
+    json["replicas"].push_back(make_replica_json(id, verification.replicas[id]));
+  }
+  for (const auto& [replicas, batch_number] : verification.divergences) {
+    json["divergences"].push_back({{"replicas", {get_value(replicas[0]), get_value(replicas[1])}},
+                                   {"batch_number", batch_number}});
+  }
+  fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+class VerifyCommand final : public Command {
+ public:
+  void add_options(OptionParser& parser) override {
+    parser.add_cluster_directory(directory_);
+    parser.add_option("--threads", thread_count_, "The number of segments to check at once")
+        .set_range(1, 1024);
+    parser.add_flag("--json", prints_json_, "Print one JSON object");
+    parser.set_footer(
+        "Reads the data directories under DIR; the cluster may be running. Exits with 1 if a file "
+        "is damaged or two replicas diverge. A replica that is merely behind passes.");
+  }
+
+  ExitCode run() override {
+    const storage::Verification verification = storage::verify_replicas(
+        config::make_storage_options(config::load_cluster_config(directory_)), thread_count_);
+    (prints_json_ ? print_json : print_text)(verification);
+    return verification.has_passed() ? ExitCode::kSuccess : ExitCode::kFailure;
+  }
+
+ private:
+  std::filesystem::path directory_;
+  std::uint32_t thread_count_ = std::max(1U, std::thread::hardware_concurrency());
+  bool prints_json_ = false;
+};
+
+const bool kIsRegistered =
+    register_command("verify", "Recompute each replica's chain from disk and compare the replicas",
+                     std::make_unique<VerifyCommand>());
+
+}  // namespace
+}  // namespace slotlog::cli
