@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/node_file.h"
 #include "base/whole_file.h"
 #include "config/config_file.h"
 #include "config/layout.h"
@@ -24,10 +25,8 @@ std::vector<File> lock_memnodes(const config::ClusterConfig& config) {
   for (const protocol::MemnodeId id : protocol::kMemnodeIds) {
     const std::filesystem::path path = config::get_lock_path(config, get_identity(id));
     std::filesystem::create_directories(path.parent_path());
-    if (!locks.emplace_back(path, O_RDONLY | O_CREAT, 0644).try_lock()) {
-      throw std::runtime_error(
-          fmt::format("memnode {} is running; stop all six nodes before recovery", get_value(id)));
-    }
+    lock_node_file(locks.emplace_back(path, O_RDONLY | O_CREAT, 0644),
+                   fmt::format("memory node {}", get_value(id)));
   }
   return locks;
 }
@@ -81,7 +80,8 @@ std::string ClusterRecovery::format_report() const {
   report += fmt::format("Kept: {} entries, from replica-{}.\n",
                         get_value(get_last_index(plan.kept)), get_value(plan.source));
   report += format_range({}, plan.committed_twice, "committed, proved by two replicas");
-  report += format_range(plan.committed_twice, plan.committed, "committed according to one replica");
+  report +=
+      format_range(plan.committed_twice, plan.committed, "committed according to one replica");
   report += format_range(plan.committed, plan.kept, "voted for, and possibly acknowledged");
   return report + format_loss(plan) +
          fmt::format("Generation {} starts at index {}. Links refuse generation {}.\n",

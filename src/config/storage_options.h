@@ -8,6 +8,7 @@ namespace slotlog::config {
 [[nodiscard]] storage::Options make_storage_options(const ClusterConfig& config,
                                                     protocol::ReplicaId id);
 // Those of all three replicas.
-[[nodiscard]] protocol::PerReplica<storage::Options> make_storage_options(const ClusterConfig& config);
+[[nodiscard]] protocol::PerReplica<storage::Options> make_storage_options(
+    const ClusterConfig& config);
 
 }  // namespace slotlog::config

@@ -39,4 +39,9 @@ struct LogTip {
   bool operator==(const LogTip&) const = default;
 };
 
+// 0 for the empty log.
+constexpr LogIndex get_last_index(const LogTip& tip) {
+  return LogIndex{get_value(tip.next_index) - 1};
+}
+
 }  // namespace slotlog::protocol

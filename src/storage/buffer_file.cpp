@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 
 #include "base/errors.h"
+#include "base/node_file.h"
 #include "base/whole_file.h"
 #include "storage/replica_lock.h"
 
@@ -13,16 +13,6 @@ namespace {
 
 int get_open_flags(const Options& options) {
   return O_RDWR | O_NOFOLLOW | (options.is_buffer_on_disk ? O_DIRECT : 0);
-}
-
-// Every user can create files in /dev/shm.
-void check_file_owner(const File& file) {
-  struct stat status {};
-  if (::fstat(file.get_descriptor(), &status) != 0) throw_system_error("fstat of the buffer");
-  if (status.st_uid != ::geteuid()) {
-    throw std::runtime_error(fmt::format("write-ahead buffer {} belongs to user {}, not to user {}",
-                                         file.get_path().string(), status.st_uid, ::geteuid()));
-  }
 }
 
 void allocate_file(const File& file, std::uint64_t size) {

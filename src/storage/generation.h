@@ -8,8 +8,9 @@ namespace slotlog::storage {
 // for the files of another cluster or of a later generation.
 [[nodiscard]] bool is_current_generation(const Options& options);
 
-// Moves the log and its checkpoints, if there are any, to a new subdirectory `superseded-N`. That is
-// for a log that operator recovery did not convert, which may contradict the current generation's.
+// Moves the log and its checkpoints, if there are any, to a new subdirectory `superseded-N`. That
+// is for a log that operator recovery did not convert, which may contradict the current
+// generation's.
 void move_log_aside(const Options& options);
 
 }  // namespace slotlog::storage

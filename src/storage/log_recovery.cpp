@@ -33,7 +33,8 @@ LogRecovery::~LogRecovery() = default;
 std::optional<ReplicaId> LogRecovery::find_highest_claim() const {
   std::optional<ReplicaId> highest;
   const auto get_key = [&](ReplicaId id) {
-    return std::pair(get_rank(replicas_[id]->get_claim()), replicas_[id]->get_claimed_tip().next_index);
+    return std::pair(get_rank(replicas_[id]->get_claim()),
+                     replicas_[id]->get_claimed_tip().next_index);
   };
   for (const ReplicaId id : kReplicaIds) {
     if (replicas_[id]->get_damage().empty() && (!highest || get_key(id) > get_key(*highest))) {

@@ -2,27 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <thread>
+#include "base/node_file.h"
 
 namespace slotlog::storage {
-namespace {
-
-// A killed process holds its locks until the kernel has unmapped its memory.
-constexpr auto kLockTimeout = std::chrono::seconds(1);
-constexpr auto kLockRetryInterval = std::chrono::milliseconds(5);
-
-}  // namespace
 
 void lock_replica_file(const File& file, protocol::ReplicaId replica) {
-  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
-  while (!file.try_lock()) {
-    if (std::chrono::steady_clock::now() > deadline) {
-      throw std::runtime_error(
-          fmt::format("replica {} is already running: another process holds the lock on {}",
-                      get_value(replica), file.get_path().string()));
-    }
-    std::this_thread::sleep_for(kLockRetryInterval);
-  }
+  lock_node_file(file, fmt::format("replica {}", get_value(replica)));
 }
 
 File acquire_replica_lock(const Options& options) {

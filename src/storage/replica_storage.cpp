@@ -144,8 +144,8 @@ protocol::CheckpointStore& ReplicaStorage::get_checkpoint_store() {
 }
 
 StorageStatus ReplicaStorage::get_status() const {
-  const protocol::LogIndex durable_index{
-      get_value(components_->catalog.get_durable_point().tip.next_index) - 1};
+  const protocol::LogIndex durable_index =
+      get_last_index(components_->catalog.get_durable_point().tip);
   const std::scoped_lock guard(components_->disk_error_mutex);
   return {.committed_index = std::max(durable_index, components_->cursors.committed_index.load()),
           .durable_index = durable_index,

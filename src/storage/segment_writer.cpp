@@ -9,7 +9,8 @@ SegmentWriter::SegmentWriter(const Options& options, BufferMemory memory, Buffer
       catalog_(&catalog),
       segments_(options, catalog, catalog.get_durable_point().tip, end),
       staged_offset_(catalog.get_durable_point().buffer_offset) {
-  cursors.durable_batch_number.store(segments_.get_tip().position.batch_number, std::memory_order_relaxed);
+  cursors.durable_batch_number.store(segments_.get_tip().position.batch_number,
+                                     std::memory_order_relaxed);
   cursors.durable_offset.store(staged_offset_, std::memory_order_release);
 }
 

@@ -13,7 +13,8 @@ using namespace protocol;
 
 RankedPosition find_claim(const ViewRecord& view_record, const VoteRecord& vote_record) {
   return std::ranges::max(
-      {vote_record.voted, view_record.highest_signed, view_record.certificate.subject}, {}, get_rank);
+      {vote_record.voted, view_record.highest_signed, view_record.certificate.subject}, {},
+      get_rank);
 }
 
 RankedPosition find_claim(const Inspection& inspection) {

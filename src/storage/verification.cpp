@@ -167,7 +167,8 @@ void compare_replicas(const PerReplica<Options>& replicas, Verification& verific
       const std::uint64_t common_batch_count =
           std::min(verification.replicas[first].tip.position.batch_number,
                    verification.replicas[second].tip.position.batch_number);
-      if (const auto found = find_divergence(replicas[first], replicas[second], common_batch_count)) {
+      if (const auto found =
+              find_divergence(replicas[first], replicas[second], common_batch_count)) {
         verification.divergences.push_back({{first, second}, *found});
       }
     }

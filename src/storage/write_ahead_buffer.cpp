@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace slotlog::storage {
 namespace {
 
@@ -25,7 +27,7 @@ WriteAheadBuffer::WriteAheadBuffer(BufferMemory memory, BufferMirror* mirror,
       commit_offset_(reusable_tail_),
       head_(memory.get_header().head),
       write_limit_(head_),
-      committed_index_(protocol::LogIndex{get_value(committed.next_index) - 1}) {
+      committed_index_(get_last_index(committed)) {
   memory_.visit_entries(reusable_tail_, head_, [&](std::uint64_t offset, Entry entry) {
     if (entry.get_state() == EntryState::kCommitted) commit_offset_ = offset + entry.get_size();
     return true;
@@ -77,7 +79,7 @@ void WriteAheadBuffer::prefetch_space() {
   prefetched_offset_ = std::min(head_ + kPrefetchDistance, write_limit_);
   const std::byte* address = memory_.get_entry(begin).get_address();
   for (std::uint64_t size = 0; begin + size < prefetched_offset_; size += kCacheLineSize) {
-    __builtin_prefetch(address + size, 1);
+    prefetch_for_write(address + size);
   }
 }
 
