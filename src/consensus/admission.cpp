@@ -46,6 +46,23 @@ void Admission::acknowledge_again(SessionId session, std::uint64_t sequence) {
   }
 }
 
+void Admission::expedite_orders(const SignedOrders& orders, std::span<const Digest> order_digests) {
+  slots_[get_value(get_slot(orders.session))].expedited_end =
+      orders.first_sequence + orders.order_count;
+  if (!is_echoing()) return;
+  PendingOrders::List& list = pending_.get_list();
+  for (std::size_t offset = 0; offset < order_digests.size(); ++offset) {
+    PendingOrder* version = pending_.find_version(
+        orders.session, orders.first_sequence + offset, [&](const PendingOrder& other) {
+          return other.descriptor.digest == order_digests[offset];
+        });
+    if (version == nullptr) continue;
+    append_echo(*version);
+    list.splice(list.end(), list, list.iterator_to(*version));
+  }
+  flush_echoes();
+}
+
 void Admission::handle_echo(ReplicaId source, const Echo& echo) {
   if (echo.view != context_.get_view() || !context_.is_sealed_member() || !context_.is_leader() ||
       !is_member(echo.view, source)) {
@@ -150,6 +167,7 @@ void Admission::advance_voted(const PendingOrder& version) {
   SessionCursor& voted = slots_[get_value(slot)].voted;
   undo_log_.emplace_back(slot, voted);
   voted.advance_past(version.get_order());
+  if (version.descriptor.sequence == 0) slots_[get_value(slot)].expedited_end = 0;
 }
 
 const Admission::OrderList& Admission::take_ready_orders() {
@@ -160,7 +178,9 @@ const Admission::OrderList& Admission::take_ready_orders() {
   for (std::size_t turn_count = 0; !ready_slots_.empty();) {
     const SessionSlot slot = ready_slots_.front();
     const PendingOrder* version = find_next(slot, is_ready_version);
-    if (version == nullptr || turn_count == kOrdersPerTurn) {
+    if (version == nullptr ||
+        (turn_count >= kOrdersPerTurn &&
+         version->descriptor.sequence >= slots_[get_value(slot)].expedited_end)) {
       ready_slots_.pop_front();
       slots_[get_value(slot)].is_queued = false;
       if (version != nullptr) queue_slot(slot);

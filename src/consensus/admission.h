@@ -17,6 +17,9 @@ class Admission {
   // Holds the order, or acknowledges it again if it is committed.
   void add_order(const Order& order, const Digest& digest, bool is_signed);
   void acknowledge_again(SessionId session, std::uint64_t sequence);
+  // Speeds up held orders whose censorship timer runs, so that other clients' load or stuck orders
+  // cannot make it expire: the leader takes them in one turn, and a follower echoes them again.
+  void expedite_orders(const SignedOrders& orders, std::span<const Digest> order_digests);
   void handle_echo(ReplicaId source, const Echo& echo);
   void send_echoes(bool is_busy);
 
@@ -42,6 +45,8 @@ class Admission {
   struct SlotState {
     SessionCursor voted;
     bool is_queued = false;
+    // The end of the sequences that expedite_orders() named in this generation.
+    std::uint64_t expedited_end = 0;
   };
 
   [[nodiscard]] bool is_echoing() const {

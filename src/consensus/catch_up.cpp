@@ -14,8 +14,16 @@ constexpr Duration kServeInterval = 100us;
 }  // namespace
 
 CatchUp::CatchUp(Context& context, Ledger& ledger, const FailureDetector& detector)
-    : context_(context), ledger_(ledger), detector_(detector), source_(context.peers[0]) {
+    : context_(context), ledger_(ledger), detector_(detector), source_(context, detector) {
   std::memcpy(&request_id_, context.settings.start_nonce.data(), sizeof(request_id_));
+}
+
+// In a pair view the other member has the data, and a stalling non-member must not hold the fetch.
+void CatchUp::reset_view() {
+  required_.reset();
+  if (context_.phase == Phase::kViewChange && !is_member(context_.get_view(), source_.get_peer())) {
+    switch_source(/*has_failed=*/false);
+  }
 }
 
 bool CatchUp::has_unconfirmed_batches() const {
@@ -30,12 +38,9 @@ void CatchUp::advance_fetch() {
   }
   const std::optional<Position> target = choose_target();
   if (request_) {
-    if (detector_.is_silent(source_) ||
-        context_.clock.is_due(request_->response_time + 2 * context_.timeout +
-                              kMinResponseTimeout)) {
-      request_.reset();
-      request_budget_ = kMaxBatchRecordSize;
-      if (!detector_.is_silent(get_other_peer())) switch_source();
+    if (detector_.is_silent(source_.get_peer()) ||
+        context_.clock.is_due(request_->start_time + 2 * context_.timeout + kMinResponseTimeout)) {
+      finish_request(/*is_answered=*/false);
     }
   } else if (target) {
     send_request(*target);
@@ -69,9 +74,9 @@ std::optional<Position> CatchUp::choose_target() {
 }
 
 void CatchUp::send_request(const Position& target) {
-  if (detector_.is_silent(source_)) {
-    if (detector_.is_silent(get_other_peer())) return;
-    switch_source();
+  if (detector_.is_silent(source_.get_peer())) {
+    if (!source_.has_alternative()) return;
+    switch_source(/*has_failed=*/false);
   }
   if (staged_.empty()) {
     staged_.reset_base(ledger_.get_tree().get_root());
@@ -79,31 +84,32 @@ void CatchUp::send_request(const Position& target) {
   }
   const std::uint64_t first = staged_.get_tip().position.batch_number + 1;
   if (first > target.batch_number) return;
-  const std::size_t byte_limit =
-      has_unconfirmed_batches() ? context_.settings.max_staged_bytes : 2 * request_budget_;
+  const std::size_t byte_limit = has_unconfirmed_batches() ? context_.settings.max_staged_bytes
+                                                           : 2 * source_.get_request_budget();
   if (staged_.get_byte_count() >= byte_limit) {
     // A correct source has a checkpoint certificate within this many bytes.
     if (trusted_number_ <= staged_.get_base().position.batch_number &&
         context_.clock.is_due(last_response_time_ + 4 * context_.timeout + kMinResponseTimeout)) {
-      switch_source();
+      switch_source(/*has_failed=*/true);
     }
     return;
   }
-  request_ = Request{context_.get_time(), context_.get_time()};
-  context_.send_message(source_, FetchRequest{++request_id_, first, target,
-                                              static_cast<std::uint32_t>(request_budget_)});
+  request_ = Request{context_.get_time()};
+  context_.send_message(source_.get_peer(),
+                        FetchRequest{++request_id_, first, target,
+                                     static_cast<std::uint32_t>(source_.get_request_budget())});
 }
 
 void CatchUp::handle_response(ReplicaId source, const FetchResponse& response) {
-  if (!request_ || source != source_ || response.request_id != request_id_) return;
+  if (!request_ || source != source_.get_peer() || response.request_id != request_id_) return;
   last_response_time_ = context_.get_time();
   ByteSpan remaining = response.records;
   if (const auto first = read_batch_record(remaining)) {
     const std::uint64_t tip_number = staged_.get_tip().position.batch_number;
     // A repeated response is harmless; after a lost one the request starts again.
     if (first->header.position.batch_number <= tip_number) return;
-    if (first->header.position.batch_number > tip_number + 1) return request_.reset();
-    request_->response_time = context_.get_time();
+    if (first->header.position.batch_number > tip_number + 1)
+      return finish_request(/*is_answered=*/true);
   }
   const std::uint64_t first_number = staged_.get_tip().position.batch_number + 1;
   const bool follows_committed =
@@ -113,52 +119,45 @@ void CatchUp::handle_response(ReplicaId source, const FetchResponse& response) {
       !staged_.append_records(response.records, response.is_committed)) {
     // An uncommitted branch may have been abandoned since it was fetched.
     if (follows_committed && response.is_committed) context_.report_invalid(source);
-    return switch_source();
+    return switch_source(/*has_failed=*/true);
   }
   for (std::uint64_t number = staged_.get_tip().position.batch_number; number >= first_number;
        --number) {
     const Position& position = staged_.find_batch(number)->batch.record.header.position;
-    if (!ledger_.has_report(get_other_peer(), position)) continue;
-    handle_position(get_other_peer(), position);
+    if (!ledger_.has_report(source_.get_other_peer(), position)) continue;
+    handle_position(source_.get_other_peer(), position);
     break;
   }
-  if (response.is_last) finish_request();
+  if (response.is_last) finish_request(/*is_answered=*/true);
 }
 
-// The budget adapts so that one request occupies the link for a fraction of the timeout.
-void CatchUp::finish_request() {
+void CatchUp::finish_request(bool is_answered) {
   const Request request = *std::exchange(request_, std::nullopt);
-  if (request.byte_count == 0) {
-    if (!detector_.is_silent(get_other_peer())) switch_source();
-    start_time_ = context_.get_time() + context_.timeout / 16;
-    return;
-  }
-  const Duration allowed = context_.timeout / 2 + detector_.get_round_trip();
-  if (context_.get_time() - request.start_time > allowed) {
-    request_budget_ = std::max(request_budget_ / 2, kMaxBatchRecordSize);
-    if (request_budget_ == kMaxBatchRecordSize) prefers_other_source_ = true;
-  } else if (request.byte_count >= request_budget_) {
-    request_budget_ = std::min(request_budget_ * 2, kMaxFetchBytes);
-  }
+  source_.add_request(request.byte_count, context_.get_time() - request.start_time);
   last_query_time_ = {};
+  if (request.byte_count == 0 && is_answered) {
+    start_time_ = context_.get_time() + context_.timeout / 16;
+  }
+  if (request.byte_count == 0 ? source_.has_alternative() : source_.is_other_peer_faster()) {
+    switch_source(/*has_failed=*/false);
+  }
 }
 
-void CatchUp::switch_source() {
+void CatchUp::switch_source(bool has_failed) {
   staged_.discard_above(trusted_number_);
   request_.reset();
-  prefers_other_source_ = false;
-  source_ = get_other_peer();
+  source_.switch_peer(has_failed);
 }
 
 void CatchUp::query_evidence() {
-  const ReplicaId other = get_other_peer();
+  const ReplicaId other = source_.get_other_peer();
   const std::uint64_t tip_number = staged_.get_tip().position.batch_number;
   if (ledger_.get_highest_report(other).batch_number > tip_number) {
     context_.send_message(other, PositionQuery{tip_number});
   }
   if (!checkpoint_) {
     const std::uint64_t floor = std::max(proved_number_, ledger_.get_committed().batch_number);
-    context_.send_message(source_, CheckpointQuery{floor});
+    context_.send_message(source_.get_peer(), CheckpointQuery{floor});
   }
 }
 
@@ -166,12 +165,12 @@ bool CatchUp::confirm_position(const Position& position) {
   const StagedBatches::Batch* staged = staged_.find_batch(position.batch_number);
   if (staged == nullptr) return false;
   if (staged->batch.record.header.position == position) return true;
-  if (position.batch_number > trusted_number_) switch_source();
+  if (position.batch_number > trusted_number_) switch_source(/*has_failed=*/true);
   return false;
 }
 
 void CatchUp::handle_position(ReplicaId source, const Position& position) {
-  if (source == source_ || position.batch_number <= trusted_number_) return;
+  if (source == source_.get_peer() || position.batch_number <= trusted_number_) return;
   const StagedBatches::Batch* staged = staged_.find_batch(position.batch_number);
   if (staged == nullptr || !staged->is_committed) return;
   // A mismatch does not tell which peer lies; a certificate or a required position will.
@@ -182,7 +181,7 @@ void CatchUp::handle_position(ReplicaId source, const Position& position) {
 
 void CatchUp::handle_checkpoint(ReplicaId source, const CheckpointCertificate& certificate) {
   const Position& position = certificate.checkpoint.position;
-  if (source == source_ && !checkpoint_ && has_unconfirmed_batches() &&
+  if (source == source_.get_peer() && !checkpoint_ && has_unconfirmed_batches() &&
       position.batch_number > std::max(proved_number_, ledger_.get_committed().batch_number) &&
       context_.verify_from(
           source, [&] { return context_.authenticator.verify_certificate(certificate); })) {
@@ -191,7 +190,7 @@ void CatchUp::handle_checkpoint(ReplicaId source, const CheckpointCertificate& c
 }
 
 void CatchUp::apply_evidence() {
-  handle_position(get_other_peer(), ledger_.get_highest_report(get_other_peer()));
+  handle_position(source_.get_other_peer(), ledger_.get_highest_report(source_.get_other_peer()));
   if (checkpoint_ && confirm_position(*checkpoint_)) {
     proved_number_ = std::max(proved_number_, checkpoint_->batch_number);
     trusted_number_ = std::max(trusted_number_, proved_number_);
@@ -225,6 +224,7 @@ void CatchUp::store_batches() {
     if (position.batch_number > trusted_number_) return;
     if (byte_count >= kMaxStoredBytesPerPass) return context_.clock.request_pass();
     if (!ledger_.append_batch(staged_.get_base().position, batch)) {
+      ledger_.get_tree().discard_branches(staged_.get_base().position, /*keeps_pinned=*/true);
       return context_.clock.request_pass_at(context_.get_time() + context_.timeout / 8);
     }
     byte_count += batch.record.bytes.size();
@@ -236,7 +236,6 @@ void CatchUp::store_batches() {
     }
   }
   context_.clock.request_pass();
-  if (prefers_other_source_ && !request_ && !detector_.is_silent(get_other_peer())) switch_source();
 }
 
 void CatchUp::serve_uncommitted(ReplicaId requester, const FetchRequest& request) {

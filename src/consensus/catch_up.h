@@ -1,6 +1,6 @@
 #pragma once
 
-#include "consensus/failure_detector.h"
+#include "consensus/fetch_source.h"
 #include "consensus/ledger.h"
 #include "consensus/staged_batches.h"
 
@@ -15,7 +15,7 @@ class CatchUp {
 
   // Fetches up to `position`, which a certificate or the memory nodes vouch for.
   void require_position(const Position& position) { required_ = position; }
-  void reset_view() { required_.reset(); }
+  void reset_view();
 
   void handle_response(ReplicaId source, const FetchResponse& response);
   void handle_position(ReplicaId source, const Position& position);
@@ -28,13 +28,9 @@ class CatchUp {
  private:
   struct Request {
     MonotonicTime start_time;
-    MonotonicTime response_time;
     std::size_t byte_count = 0;
   };
 
-  [[nodiscard]] ReplicaId get_other_peer() const {
-    return get_third_replica(context_.get_id(), source_);
-  }
   [[nodiscard]] bool has_unconfirmed_batches() const;
   std::optional<Position> choose_target();
   void drop_obsolete_batches();
@@ -44,8 +40,8 @@ class CatchUp {
   void store_batches();
   void query_evidence();
   void send_request(const Position& target);
-  void finish_request();
-  void switch_source();
+  void finish_request(bool is_answered);
+  void switch_source(bool has_failed);
 
   Context& context_;
   Ledger& ledger_;
@@ -58,13 +54,10 @@ class CatchUp {
   std::uint64_t proved_number_ = 0;
   std::uint64_t trusted_number_ = 0;
 
-  ReplicaId source_;
+  FetchSource source_;
   std::uint64_t request_id_ = 0;
   std::optional<Request> request_;
   MonotonicTime last_response_time_;
-  // The source is slow. It is replaced when that discards nothing.
-  bool prefers_other_source_ = false;
-  std::size_t request_budget_ = kMaxBatchRecordSize;
   // A fetch starts only when commits have stopped at `stalled_number_` until `start_time_`.
   std::uint64_t stalled_number_ = 0;
   std::optional<MonotonicTime> start_time_;

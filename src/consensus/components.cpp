@@ -104,6 +104,7 @@ void Core::Components::enter_view(const SealCertificate& seal) {
   registers.reset_view();
   if (context.phase == Phase::kViewChange) view_change.begin_attempt();
   requests.reset_view();
+  ledger.reset_view();
   admission.reset_view();
   catch_up.reset_view();
   voting.reset_view();

@@ -46,10 +46,7 @@ bool Ledger::append_batch(const Position& parent, const DigestedBatch& batch) {
 void Ledger::add_node(const Position& parent, const LogTip& tip) {
   tree_.add_node(parent, tip, context_.store.publish_batch());
   for (const ReplicaId peer : context_.peers) {
-    if (highest_reports_[peer].batch_number >= tip.position.batch_number &&
-        has_report(peer, tip.position)) {
-      mark_reported(peer, tip.position);
-    }
+    if (has_report(peer, tip.position)) mark_reported(peer, tip.position);
   }
 }
 

@@ -47,6 +47,8 @@ class Ledger {
   [[nodiscard]] bool has_report(ReplicaId source, const Position& position) const {
     return reports_[source].contains(position);
   }
+  // Forgets the highest reports, which a liar may have inflated. Heartbeats repeat the true ones.
+  void reset_view() { highest_reports_ = {}; }
   void commit_reported() { commit_position(reported_by_both_); }
 
  private:

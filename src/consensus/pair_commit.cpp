@@ -10,6 +10,7 @@ constexpr Duration kMinQueryInterval = std::chrono::microseconds(10);
 void PairCommit::reset_view() {
   committable_.reset();
   certificates_ = {};
+  awaited_number_ = 0;
 }
 
 void PairCommit::handle_certificate(ReplicaId source, const PositionCertificate& certificate) {
@@ -28,11 +29,11 @@ void PairCommit::advance_commit() {
     if (!ledger_.commit_position(*newest) && !committable_) committable_ = newest;
   }
   if (committable_) catch_up_.require_position(*committable_);
-  if (context_.phase == Phase::kNonMember && is_one_report_missing()) query_memnodes();
+  if (context_.phase == Phase::kNonMember && is_report_unconfirmed()) query_memnodes();
 }
 
 // A false report counts as missing, so the test is whether a reported batch stays uncommitted.
-bool PairCommit::is_one_report_missing() {
+bool PairCommit::is_report_unconfirmed() {
   const std::uint64_t committed = ledger_.get_committed().batch_number;
   const std::uint64_t reported =
       std::max(ledger_.get_highest_report(context_.peers[0]).batch_number,
@@ -41,17 +42,25 @@ bool PairCommit::is_one_report_missing() {
     awaited_number_ = reported;
     wait_time_ = context_.get_time();
   }
-  return reported > committed && context_.clock.is_due(wait_time_ + context_.timeout / 16);
+  if (reported <= committed) return false;
+  if (context_.clock.is_due(wait_time_ + context_.timeout / 16)) {
+    assistance_end_time_ = context_.get_time() + 2 * context_.timeout;
+  }
+  return context_.get_time() < assistance_end_time_;
 }
 
 void PairCommit::query_memnodes() {
-  const Duration interval =
+  const std::uint64_t committed = ledger_.get_committed().batch_number;
+  if (committed != queried_number_) query_interval_ = {};
+  const Duration floor =
       registers_.has_quorum_for_last_request() ? kMinQueryInterval : context_.timeout / 4;
+  const Duration interval = std::max(query_interval_, floor);
   if (committable_ || !context_.clock.fire_timer(last_query_time_, interval)) return;
+  queried_number_ = committed;
+  query_interval_ = std::min(2 * interval, context_.settings.idle_ping_interval);
   if (context_.settings.pair_path == PairPath::kUnsigned) return registers_.send_read();
   for (const ReplicaId peer : context_.peers) store_certificate(peer);
-  if (context_.view_record.certificate.subject.position.batch_number >
-      ledger_.get_committed().batch_number) {
+  if (context_.view_record.certificate.subject.position.batch_number > committed) {
     registers_.send_write();
   }
 }

@@ -5,8 +5,8 @@
 
 namespace slotlog::consensus {
 
-// Commits what the memory nodes show for a pair view. The non-member asks them only while one
-// member's commit reports lag, so a member that withholds acknowledgments blocks no client.
+// Commits what the memory nodes show for a pair view. The non-member asks them only while the
+// members' commit reports disagree, so a member that withholds acknowledgments blocks no client.
 class PairCommit {
  public:
   PairCommit(Context& context, Ledger& ledger, RegisterClient& registers, CatchUp& catch_up)
@@ -19,7 +19,7 @@ class PairCommit {
   void advance_commit();
 
  private:
-  bool is_one_report_missing();
+  bool is_report_unconfirmed();
   void query_memnodes();
   void store_certificate(ReplicaId source);
 
@@ -32,9 +32,14 @@ class PairCommit {
   std::optional<Position> committable_;
   PerReplica<std::optional<PositionCertificate>> certificates_;
   PositionCertificate verified_certificate_;
-  // The lower report has been below `awaited_number_`, which the other reached, since `wait_time_`.
+  // One member reported `awaited_number_` at `wait_time_`.
   std::uint64_t awaited_number_ = 0;
   MonotonicTime wait_time_;
+  // Until this time, the non-member asks the nodes without waiting for the second report.
+  MonotonicTime assistance_end_time_;
+  // Doubles while commits stay at `queried_number_`, so a false report costs little.
+  Duration query_interval_{};
+  std::uint64_t queried_number_ = 0;
   MonotonicTime last_query_time_;
 };
 

@@ -4,6 +4,10 @@ namespace slotlog::consensus {
 namespace {
 
 constexpr int kExclusionTimeouts = 4;
+// After a repeated failure the probation dwarfs the few timeouts that the next failure can cost.
+constexpr int kRepeatProbationTimeouts = 64;
+// Far below what a peer accepts, so that a liar cannot lift one replica's requests out of range.
+constexpr std::uint64_t kMaxReadmissionJump = std::uint64_t{1} << 16;
 
 }  // namespace
 
@@ -23,7 +27,10 @@ void Readmission::enter_view(View view) {
         std::max(now - record.admission_time - kExclusionTimeouts * context_.timeout, Duration{});
     const std::int64_t halvings = 10 * good_time / settings.max_probation;
     const Duration doubled{(2 * record.probation.count()) >> std::min<std::int64_t>(halvings, 62)};
-    record.probation = std::min(doubled, settings.max_probation);
+    const bool is_repeated = halvings == 0 && record.probation > settings.min_probation;
+    record.probation = std::min(
+        is_repeated ? std::max(doubled, kRepeatProbationTimeouts * context_.timeout) : doubled,
+        settings.max_probation);
     record.probation = std::max(record.probation, settings.min_probation);
   }
 }
@@ -61,6 +68,7 @@ void Readmission::advance_member() {
     requests_.request_view(*requested);
   } else if (const ViewRequest* request = requests_.find_full_request(leader);
              request != nullptr && get_leader(request->view) == leader &&
+             get_value(request->view) - get_value(view) <= kMaxReadmissionJump &&
              requests_.verify_full_request(leader)) {
     requests_.request_view(request->view);
   }

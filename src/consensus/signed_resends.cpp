@@ -43,7 +43,7 @@ void SignedResends::add_resend(ReplicaId source, const SignedOrders& message) {
     return;
   }
   for (const ResendPointer& other : resends.by_source.values) {
-    if (other && other->is_verified && is_same_resend(other->message, message)) {
+    if (other && other->is_verified() && is_same_resend(other->message, message)) {
       kept = other;
       return;
     }
@@ -78,7 +78,7 @@ void SignedResends::handle_verification(VerificationId id, std::span<const Diges
   verifications_.erase(found);
 
   if (order_digests.size() == resend->message.order_count) {
-    resend->is_verified = true;
+    resend->order_digests.assign(order_digests.begin(), order_digests.end());
     const Digest* digest = order_digests.data();
     visit_list<Order>(resend->orders, [&](const Order& order) {
       admission_.add_order(order, *digest++, /*is_signed=*/true);
@@ -126,7 +126,7 @@ bool SignedResends::advance_slot(SessionSlot slot, SlotResends& resends,
   for (ResendPointer& resend : resends.by_source.values) {
     if (resend && is_resolved(resend->message)) resend.reset();
     is_kept = is_kept || resend;
-    if (resend && resend->is_verified && !resends.active) {
+    if (resend && resend->is_verified() && !resends.active) {
       resends.active = resend;
       resends.forward_time = {};
     }
@@ -139,6 +139,7 @@ bool SignedResends::advance_slot(SessionSlot slot, SlotResends& resends,
   if (!is_forwarded || !context_.store.has_headroom()) resends.start_time = now;
   if (now - resends.forward_time >= timeout / 6 && forwarded_bytes < kMaxForwardedBytesPerScan) {
     context_.send_to_peers(resends.active->message);
+    admission_.expedite_orders(resends.active->message, resends.active->order_digests);
     forwarded_bytes += resends.active->orders.size();
     resends.forward_time = now;
   }

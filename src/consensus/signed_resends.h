@@ -32,7 +32,10 @@ class SignedResends {
     ByteVector orders;
     // Points into `orders`.
     SignedOrders message;
-    bool is_verified = false;
+    // Empty until the signature is verified.
+    std::vector<Digest> order_digests;
+
+    [[nodiscard]] bool is_verified() const { return !order_digests.empty(); }
   };
   using ResendPointer = std::shared_ptr<Resend>;
 

@@ -19,7 +19,8 @@ void Standby::reset_view() {
 
 void Standby::handle_proposal(ReplicaId source, const Propose& proposal) {
   if (proposal.view != context_.get_view() || source != get_leader(proposal.view) ||
-      proposal.parent.batch_number < next_parent_number_) {
+      proposal.parent.batch_number < next_parent_number_ ||
+      proposal.parent.batch_number == UINT64_MAX) {
     return;
   }
   next_parent_number_ = proposal.parent.batch_number + 1;
@@ -37,7 +38,10 @@ bool Standby::apply_proposal(const Position& parent, std::uint64_t timestamp_ns,
                              ByteSpan descriptors) {
   const std::uint64_t committed = ledger_.get_committed().batch_number;
   if (parent.batch_number < committed) return true;
-  if (parent.batch_number - committed >= kMaxUncommittedBatches) return false;
+  // Batches that nothing vouches for must leave space for those that a view change requires.
+  if (parent.batch_number - committed >= kMaxUncommittedBatches || !context_.store.has_headroom()) {
+    return false;
+  }
   const LogTip* found = ledger_.get_tree().find_tip(parent);
   const Admission::OrderList* orders =
       found == nullptr ? nullptr : admission_.find_orders(descriptors);

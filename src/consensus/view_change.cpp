@@ -79,9 +79,13 @@ void ViewChange::try_signing() {
   if (base.view >= context_.get_view()) return;
   catch_up_.require_position(base.position);
   attempt_.needs_read = is_behind_a_member(base);
+  if (attempt_.needs_read && registers_.has_quorum_for_last_request() &&
+      context_.clock.fire_timer(attempt_.last_read_time, context_.timeout / 64)) {
+    registers_.send_write();
+  }
   std::optional<Position> start;
   if (context_.is_leader()) {
-    if (!attempt_.needs_read) start = choose_start(base);
+    start = choose_start(base);
   } else if (const auto& signature = attempt_.members[get_leader(context_.get_view())].signature) {
     start = signature->subject.position;
   }
@@ -156,7 +160,7 @@ bool ViewChange::is_behind_a_member(const RankedPosition& base) const {
   });
 }
 
-// The longest position that any member requires.
+// The longest position that any member requires, once all of them report the same base.
 std::optional<Position> ViewChange::choose_start(const RankedPosition& base) const {
   Position start = base.position;
   const auto include_member = [&](const Position& committed, const RankedPosition& prepared) {
@@ -167,7 +171,10 @@ std::optional<Position> ViewChange::choose_start(const RankedPosition& base) con
   };
   const bool has_all_states = is_true_of_members([&](ReplicaId peer) {
     const std::optional<ViewState>& state = attempt_.members[peer].state;
-    if (!state || state->unread_node != attempt_.unread_node) return false;
+    if (!state || state->unread_node != attempt_.unread_node ||
+        get_rank(get_higher(state->certificate.subject, state->matched)) != get_rank(base)) {
+      return false;
+    }
     include_member(state->committed, state->prepared);
     return true;
   });

@@ -33,6 +33,7 @@ class ViewChange {
     MonotonicTime start_time;
     MonotonicTime last_repeat_time;
     MonotonicTime naming_time;
+    MonotonicTime last_read_time;
     // The two other memory nodes are the ones whose answers count.
     std::optional<MemnodeId> unread_node;
     // The highest valid certificate held, shown or read.
