@@ -1,8 +1,8 @@
 #include "replica/replica.h"
 
-#include <sched.h>
 #include <spdlog/spdlog.h>
 
+#include "base/core_count.h"
 #include "base/shutdown_signal.h"
 #include "config/key_file.h"
 #include "config/link_setup.h"
@@ -21,12 +21,6 @@ namespace slotlog::replica {
 namespace {
 
 using protocol::ReplicaId;
-
-std::size_t count_available_cores() {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return std::thread::hardware_concurrency();
-  return CPU_COUNT(&cores);
-}
 
 storage::Options make_storage_options(const config::ClusterConfig& config, ReplicaId id) {
   storage::Options options = config::make_storage_options(config, id);

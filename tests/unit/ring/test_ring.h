@@ -40,12 +40,14 @@ struct TestRing {
   std::vector<ByteVector> read_records() {
     std::vector<ByteVector> records;
     const std::size_t poll_limit = 4 + 4 * geometry.slot_count / RingReader::kScanSlotsPerRead;
-    for (std::size_t empty_polls = 0; empty_polls < poll_limit;) {
+    for (std::size_t empty_polls = 0; empty_polls < poll_limit && !testing::Test::HasFailure();) {
+      const Position incarnation = reader.get_position();
       const ReadResult result = reader.read_record(buffer);
       empty_polls = result.status == ReadStatus::kEmpty ? empty_polls + 1 : 0;
       gap_count += result.status == ReadStatus::kGap ? 1 : 0;
       if (result.status == ReadStatus::kRecord) {
         records.emplace_back(result.record.begin(), result.record.end());
+        EXPECT_EQ(decode_header(buffer.get_payload()).incarnation, incarnation);
       }
     }
     return records;

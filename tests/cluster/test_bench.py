@@ -1,0 +1,68 @@
+"""The accounting of `slotlog bench`, with and without faults."""
+
+import json
+import signal
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.process import Process
+from harness.waiting import wait_until
+
+TRACE_HEADER = "offset_ns,firm_id,payload_size\n"
+
+
+def start_bench(cluster: Cluster, *arguments: object) -> Process:
+    bench = cluster.start_command("bench", "--json", *arguments)
+    wait_until(lambda: "started" in bench.read_stderr().splitlines(), "bench has started")
+    return bench
+
+
+def read_report(bench: Process, exit_status: int) -> dict[str, Any]:
+    assert bench.wait_for_exit() == exit_status, bench.read_stderr()
+    report: dict[str, Any] = json.loads(bench.read_stdout())
+    assert report["submitted"] == report["committed"] + report["refused"] + report["unknown"]
+    for rows in (report["windows"], report["firms"]):
+        assert sum(row["committed"] for row in rows) == report["committed"]
+    return report
+
+
+def test_trace_burst_beyond_the_session_window_commits(cluster: Cluster, tmp_path: Path) -> None:
+    trace = tmp_path / "trace.csv"
+    trace.write_text(TRACE_HEADER + "0,1,4096\n" * 100 + "0,5,1\n" * 1000 + "45000000,1,64\n")
+    cluster.start()
+    report = read_report(start_bench(cluster, "--trace", trace, "--threads", 2), 0)
+    assert [window["committed"] for window in report["windows"]] == [1100, 0, 0, 0, 1]
+    assert [(firm["id"], firm["committed"]) for firm in report["firms"]] == [(1, 101), (5, 1000)]
+    assert [replica["verdict"] for replica in report["replicas"]] == ["verified"] * 3
+
+
+def test_every_scheduled_order_is_reported_without_a_quorum(cluster: Cluster,
+                                                            tmp_path: Path) -> None:
+    trace = tmp_path / "trace.csv"
+    trace.write_text(TRACE_HEADER + "".join(f"{index * 10**6},0,64\n" for index in range(3000)))
+    cluster.start()
+    bench = start_bench(cluster, "--trace", trace, "--timeout", 3)
+    cluster.kill_nodes("replica-1", "replica-2")
+    report = read_report(bench, 1)
+    assert report["submitted"] == 3000 and report["refused"] > 0
+    assert [replica["verdict"] for replica in report["replicas"][1:]] == ["unreachable"] * 2
+
+
+def test_interrupt_prints_a_partial_report(cluster: Cluster) -> None:
+    cluster.start()
+    bench = start_bench(cluster, "--rate", 1000, "--duration", 100)
+    bench.send_signal(signal.SIGINT)
+    assert not read_report(bench, 1)["verified"]
+
+
+@pytest.mark.parametrize(("row", "cause"), [("0,0,4097", "payload_size"), ("0,9999,64", "9999")])
+def test_bad_trace_is_an_input_error(cluster: Cluster, tmp_path: Path, row: str,
+                                     cause: str) -> None:
+    trace = tmp_path / "trace.csv"
+    trace.write_text(TRACE_HEADER + row)
+    cluster.initialize()
+    result = cluster.run_command("bench", "--trace", trace)
+    assert result.returncode == 2 and cause in result.stderr
