@@ -24,7 +24,7 @@ namespace slotlog::bench {
 namespace {
 
 using CsvReader = io::CSVReader<3, io::trim_chars<' ', '\t'>, io::double_quote_escape<',', '"'>,
-                                io::throw_on_overflow, io::single_and_empty_line_comment<'#'>>;
+                                io::throw_on_overflow, io::empty_line_comment>;
 using ArrivalsByFirm = std::map<std::uint32_t, std::vector<Arrival>>;
 
 class TraceSource final : public ArrivalSource {

@@ -69,7 +69,7 @@ TEST(Trace, AcceptsFilesAsPeopleSaveThem) {
   for (const std::string_view text : {
            "offset_ns,firm_id,payload_size\n0,3,64\n900,3,4096\n",
            "\xEF\xBB\xBFoffset_ns,firm_id,payload_size\r\n0,3,64\r\n900,3,4096",
-           "\n# note\n offset_ns , firm_id,\tpayload_size\n\n 0, 3, 64 \n  \n900,3,4096\n,,\n",
+           "\n offset_ns , firm_id,\tpayload_size\n\n 0, 3, 64 \n  \n900,3,4096\n,,\n",
            "\"firm_id\",\"side\",\"offset_ns\",\"payload_size\"\n3,B,900,\"4096\"\n3,S,0,64\n",
        }) {
     EXPECT_THAT(take_rows(parse_trace(text)), ElementsAre(Row{0, 3, 64}, Row{900, 3, 4096}))
@@ -93,6 +93,7 @@ TEST(Trace, NamesTheCauseOfAnError) {
            {header + "0,0,4097\n", "from 1 to 4096"},
            {header + "0,,64\n", "firm_id is \"\""},
            {header + "-1,0,64\n", "offset_ns is \"-1\""},
+           {header + "#N/A,0,64\n", "offset_ns is \"#N/A\""},
            {header + "1e6,0,64\n", "offset_ns is \"1e6\""},
            {header + "1700000000000000000,0,64\n", "offset_ns"},
        }) {
