@@ -150,8 +150,10 @@ class Session {
   protocol::PerReplica<Binding> bindings_;
   std::uint32_t digested_count_ = 0;
   std::uint32_t outstanding_count_ = 0;
-  // Consecutive resend timeouts without a commit.
+  // Consecutive resend timeouts without a commit. The first count sets the backoff, and also
+  // restarts with each open and whenever the cluster becomes available.
   unsigned resend_count_ = 0;
+  unsigned stalled_timeout_count_ = 0;
   MonotonicTime resend_deadline_ = MonotonicTime::max();
   // Set while a connected replica has not confirmed the attachment.
   MonotonicTime probe_deadline_ = MonotonicTime::max();

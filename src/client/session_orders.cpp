@@ -105,6 +105,7 @@ void Session::commit_oldest_entry(LogIndex index, MonotonicTime now) {
   // The timer follows each order's own age, so a replica cannot delay every order of a window by
   // one more timeout.
   resend_count_ = 0;
+  stalled_timeout_count_ = 0;
   resend_deadline_ =
       digested_count_ == 0
           ? MonotonicTime::max()
@@ -151,7 +152,7 @@ void Session::handle_resend_timeout(MonotonicTime now) {
   }
   last_resend_time_ = now;
   resend_deadline_ = now + policy_->draw_backoff(++resend_count_);
-  if (resend_count_ % kResendCountBeforeAttach == 0) {
+  if (++stalled_timeout_count_ % kResendCountBeforeAttach == 0) {
     for (const ReplicaId replica : kReplicaIds) {
       if (bindings_[replica] == Binding::kAttached) environment_->send_attach(replica);
     }

@@ -81,7 +81,9 @@ void Core::Components::report_commits() {
 
 void Core::Components::choose_views() {
   selector.advance_selection();
-  if (!selector.is_leaving() && !is_full_view(context.get_view())) {
+  // Each view restarts the censorship timers, so a readmission would shield a censoring member.
+  const bool may_be_censoring = context.phase == Phase::kActive && resends.has_inherited_resend();
+  if (!selector.is_leaving() && !is_full_view(context.get_view()) && !may_be_censoring) {
     readmission.advance_readmission();
   }
   if (const std::optional<SealCertificate> seal = requests.assemble_seal()) enter_view(*seal);
@@ -167,11 +169,13 @@ std::string_view Core::Components::get_unavailable_reason() const {
                : "the start position of the view has not committed";
   }
   if (context.phase == Phase::kNonMember) {
-    const bool is_pair_working = std::ranges::all_of(context.peers, [&](ReplicaId peer) {
+    // One member suffices: a correct one stops working when its partner fails, and a liar that
+    // denies it to this replica and to the clients must not make them refuse orders.
+    const bool is_pair_working = std::ranges::any_of(context.peers, [&](ReplicaId peer) {
       const Heartbeat& state = detector.get_peer_state(peer);
       return !detector.is_silent(peer) && state.is_working && state.view == context.get_view();
     });
-    return is_pair_working ? "" : "the two members are not both working";
+    return is_pair_working ? "" : "neither member is working";
   }
   const bool has_intact_peer = std::ranges::any_of(context.peers, [&](ReplicaId peer) {
     return !detector.is_silent(peer) && !detector.get_peer_state(peer).is_recovering;

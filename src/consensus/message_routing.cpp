@@ -58,6 +58,8 @@ class Core::Components::PeerRouter {
     add_commit_report(ping.state);
     if (ping.state.view < context_.get_view()) {
       context_.send_message(source_, context_.view_record.seal);
+    } else if (!is_member(context_.get_view(), source_)) {
+      repeat_pair_certificate(ping.state.committed);
     } else if (context_.phase == Phase::kActive &&
                ping.state.committed.batch_number < core_.voting.get_voted().batch_number) {
       core_.voting.repeat_positions(source_);
@@ -124,6 +126,14 @@ class Core::Components::PeerRouter {
   void repeat_certificate(View view) {
     if (context_.phase == Phase::kActive && view == context_.get_view()) {
       context_.send_message(source_, context_.view_record.certificate);
+    }
+  }
+
+  // If the other member withholds its reports, the non-member commits only with a certificate.
+  void repeat_pair_certificate(const Position& committed) {
+    const RankedPosition& certified = context_.view_record.certificate.subject;
+    if (core_.is_signed_pair() && committed.batch_number < certified.position.batch_number) {
+      repeat_certificate(certified.view);
     }
   }
 

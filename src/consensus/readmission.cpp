@@ -3,7 +3,8 @@
 namespace slotlog::consensus {
 namespace {
 
-constexpr int kExclusionTimeouts = 4;
+// Covers the slowest exclusion, which is that for censorship.
+constexpr int kExclusionTimeouts = 32;
 // After a repeated failure the probation dwarfs the few timeouts that the next failure can cost.
 constexpr int kRepeatProbationTimeouts = 64;
 // Far below what a peer accepts, so that a liar cannot lift one replica's requests out of range.

@@ -96,7 +96,9 @@ void SignedResends::handle_verification(VerificationId id, std::span<const Diges
 }
 
 void SignedResends::start_view() {
-  for (auto& [slot, resends] : slots_) resends.start_time = context_.get_time();
+  view_start_time_ = context_.get_time();
+  for (auto& [slot, resends] : slots_) resends.start_time = view_start_time_;
+  has_inherited_resend_ = !slots_.empty();
 }
 
 // The leader's timer is the shorter, because only the leader knows whose echo is missing.
@@ -111,6 +113,7 @@ void SignedResends::advance_resends() {
   if (slots_.empty()) return;
   request_verifications();
   if (!context_.clock.fire_timer(last_scan_time_, context_.timeout / 2)) return;
+  has_inherited_resend_ = false;
   std::size_t forwarded_bytes = 0;
   for (auto entry = slots_.begin(); entry != slots_.end();) {
     const bool is_kept = advance_slot(entry->first, entry->second, forwarded_bytes);
@@ -137,6 +140,7 @@ bool SignedResends::advance_slot(SessionSlot slot, SlotResends& resends,
   const bool is_forwarded = resends.forward_time != MonotonicTime{};
   // A full disk is back pressure, not censorship.
   if (!is_forwarded || !context_.store.has_headroom()) resends.start_time = now;
+  has_inherited_resend_ = has_inherited_resend_ || resends.start_time == view_start_time_;
   if (now - resends.forward_time >= timeout / 6 && forwarded_bytes < kMaxForwardedBytesPerScan) {
     context_.send_to_peers(resends.active->message);
     admission_.expedite_orders(resends.active->message, resends.active->order_digests);

@@ -24,6 +24,8 @@ class SignedResends {
   void start_view();
   void advance_resends();
 
+  // A resend that this replica held when it started the view has not committed yet.
+  [[nodiscard]] bool has_inherited_resend() const { return has_inherited_resend_; }
   [[nodiscard]] std::uint64_t get_invalid_client_count() const { return invalid_client_count_; }
 
  private:
@@ -64,6 +66,8 @@ class SignedResends {
   std::uint64_t verification_count_ = 0;
   std::size_t next_queue_index_ = 0;
   MonotonicTime last_scan_time_;
+  MonotonicTime view_start_time_;
+  bool has_inherited_resend_ = false;
   std::uint64_t invalid_client_count_ = 0;
 };
 

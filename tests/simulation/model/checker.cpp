@@ -96,13 +96,15 @@ void Checker::check_accepted_commit(const Order& order, LogIndex index) const {
   }
 }
 
-void Checker::check_vote(ReplicaId replica, const RankedPosition& subject) {
+bool Checker::check_vote(ReplicaId replica, const RankedPosition& subject) {
   views_.insert(subject.view);
   const Digest& digest = subject.position.digest;
-  if (votes_[replica].try_emplace(get_rank(subject), digest).first->second != digest) {
+  const auto [recorded, is_new] = votes_[replica].try_emplace(get_rank(subject), digest);
+  if (recorded->second != digest) {
     throw Violation("replica {} supported two chains at batch {} of {}", get_value(replica),
                     subject.position.batch_number, format_view(subject.view));
   }
+  return is_new;
 }
 
 void Checker::check_checkpoint(ReplicaId replica, const Checkpoint& checkpoint) {

@@ -34,8 +34,8 @@ class Checker {
   void check_acknowledgment(protocol::ReplicaId replica,
                             const protocol::Acknowledgment& acknowledgment) const;
   void check_accepted_commit(const protocol::Order& order, protocol::LogIndex index) const;
-  // A correct replica supports one chain per view.
-  void check_vote(protocol::ReplicaId replica, const protocol::RankedPosition& subject);
+  // A correct replica supports one chain per view. Returns false if the vote is a repeat.
+  bool check_vote(protocol::ReplicaId replica, const protocol::RankedPosition& subject);
   void check_checkpoint(protocol::ReplicaId replica, const protocol::Checkpoint& checkpoint);
 
   [[nodiscard]] std::uint64_t get_batch_count() const { return batches_.size(); }

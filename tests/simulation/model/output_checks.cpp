@@ -1,5 +1,6 @@
 #include "simulation/model/output_checks.h"
 
+#include "adversary/behaviors/message_fields.h"
 #include "protocol/peer_messages.h"
 #include "protocol/view.h"
 #include "simulation/model/message_format.h"
@@ -16,13 +17,14 @@ void check_intact(const Sender& sender, std::string_view message_name) {
   }
 }
 
+// A repeated vote may name a batch that the replica has discarded for a higher view's commit.
 void check_support(const Sender& sender, const RankedPosition& subject) {
+  if (!sender.checker.check_vote(sender.id, subject)) return;
   if (!is_member(subject.view, sender.id) || !sender.store.has_position(subject.position)) {
     throw Violation("replica {} supported {} in {} without being a member that stores it",
                     get_value(sender.id), format_position(subject.position),
                     format_view(subject.view));
   }
-  sender.checker.check_vote(sender.id, subject);
 }
 
 void check_vote(const Sender& sender, const RankedPosition& subject) {
@@ -39,8 +41,8 @@ void check_message(const Sender& sender, const Certify& certify) {
   if (!is_full_view(certify.subject.view)) check_intact(sender, "a pair view's Certify");
   check_support(sender, certify.subject);
 }
-void check_message(const Sender& sender, const Propose& /*propose*/) {
-  check_intact(sender, "Propose");
+void check_message(const Sender& sender, const Propose& propose) {
+  check_vote(sender, {propose.view, adversary::compute_proposed_position(propose)});
 }
 void check_message(const Sender& sender, const Committed& report) {
   check_intact(sender, "Committed");

@@ -1,5 +1,7 @@
 #include "simulation/model/replica_process.h"
 
+#include <algorithm>
+
 #include "consensus/log_service.h"
 #include "simulation/model/message_format.h"
 #include "simulation/model/violation.h"
@@ -34,6 +36,11 @@ MachineImage& ReplicaProcess::stop_and_get_image() {
   return image_;
 }
 
+void ReplicaProcess::set_behaviors(std::vector<std::string> behaviors) {
+  behaviors_ = std::move(behaviors);
+  is_correct_ = false;
+}
+
 void ReplicaProcess::start_misbehaving() {
   trace_event(fmt::format("becomes Byzantine: {}", fmt::join(behaviors_, ", ")));
   is_byzantine_ = true;
@@ -47,6 +54,7 @@ void ReplicaProcess::reinstall_replica() {
   trace_event("is reinstalled");
   stop_and_get_image() = {.disk = {}};
   is_byzantine_ = false;
+  is_correct_ = true;
   behaviors_.clear();
 }
 
@@ -156,7 +164,9 @@ void ReplicaProcess::handle_request(Address client, const SessionQuery& query) {
 }
 
 void ReplicaProcess::report_liveness() {
-  const bool is_live = memory_->core->is_live();
+  const bool denies_liveness =
+      is_byzantine_ && std::ranges::count(behaviors_, "withhold-acknowledgments") > 0;
+  const bool is_live = memory_->core->is_live() && !denies_liveness;
   if (is_live == memory_->is_live && get_time() < memory_->next_liveness_time) return;
   memory_->is_live = is_live;
   memory_->next_liveness_time = get_time() + world_.parameters.grace_period / 3;
@@ -184,17 +194,17 @@ void ReplicaProcess::run_storage_round() {
 Sender ReplicaProcess::get_sender() const { return {id_, *memory_->store, world_.checker}; }
 
 void ReplicaProcess::send_to_replica(ReplicaId replica, ByteSpan message) {
-  if (!is_byzantine_) check_peer_output(get_sender(), message);
+  if (is_correct_) check_peer_output(get_sender(), message);
   send_bytes(make_address(replica), message);
 }
 
 void ReplicaProcess::send_to_memnode(MemnodeId node, ByteSpan message) {
-  if (!is_byzantine_) check_memnode_output(get_sender(), message);
+  if (is_correct_) check_memnode_output(get_sender(), message);
   send_bytes(make_address(node), message);
 }
 
 void ReplicaProcess::send_acknowledgment(const Acknowledgment& acknowledgment) {
-  if (!is_byzantine_) check_client_output(get_sender(), acknowledgment);
+  if (is_correct_) check_client_output(get_sender(), acknowledgment);
   if (!memory_->attached_slots.contains(get_slot(acknowledgment.session))) return;
   send_message<ClientResponse>(make_address(get_firm(acknowledgment.session)), acknowledgment);
 }
@@ -234,11 +244,11 @@ void ReplicaProcess::observe_publication(const BatchPointer& batch) {
 
 void ReplicaProcess::observe_commit(const BatchPointer& batch) {
   if (world_.trace.is_enabled()) trace_event("commits " + format_position(batch->header.position));
-  if (!is_byzantine_) world_.checker.check_commit(id_, batch);
+  if (is_correct_) world_.checker.check_commit(id_, batch);
 }
 
 void ReplicaProcess::observe_checkpoint(const Checkpoint& checkpoint) {
-  if (!is_byzantine_) world_.checker.check_checkpoint(id_, checkpoint);
+  if (is_correct_) world_.checker.check_checkpoint(id_, checkpoint);
 }
 
 }  // namespace slotlog::simulation

@@ -11,7 +11,7 @@
 namespace slotlog::simulation {
 
 // The real core, log service and checkpointer on a simulated machine. The checker sees everything
-// that the replica commits and sends, until it becomes Byzantine.
+// that the replica commits and sends, unless it has behaviors.
 class ReplicaProcess final : public Process,
                              private consensus::Environment,
                              private SimulatedStore::Observer {
@@ -26,8 +26,9 @@ class ReplicaProcess final : public Process,
   void set_disk_stalled(bool is_stalled) { is_disk_stalled_ = is_stalled; }
   void set_clock_offset(Duration offset) { clock_offset_ = offset; }
 
-  // Chooses the behaviors of later incarnations, which are correct until start_misbehaving().
-  void set_behaviors(std::vector<std::string> behaviors) { behaviors_ = std::move(behaviors); }
+  // Chooses the behaviors of later incarnations, which behave until start_misbehaving(). No promise
+  // covers the replica from now on: once it lies, it can disown a commit that only it has made.
+  void set_behaviors(std::vector<std::string> behaviors);
   void start_misbehaving();
   // Replaces a Byzantine replica by a correct one on an empty machine, which is not started.
   void reinstall_replica();
@@ -92,6 +93,7 @@ class ReplicaProcess final : public Process,
   bool is_disk_stalled_ = false;
   Duration clock_offset_{};
   std::vector<std::string> behaviors_;
+  bool is_correct_ = true;
   bool is_byzantine_ = false;
   bool has_injected_ = false;
   std::function<void()> on_start_;
