@@ -30,6 +30,11 @@ bool CatchUp::has_unconfirmed_batches() const {
   return !staged_.empty() && staged_.get_tip().position.batch_number > trusted_number_;
 }
 
+// A required position lets batches be stored, but only a commit frees their space in the store.
+bool CatchUp::has_unproved_batches() const {
+  return !staged_.empty() && staged_.get_tip().position.batch_number > proved_number_;
+}
+
 void CatchUp::advance_fetch() {
   if (!staged_.empty()) {
     drop_obsolete_batches();
@@ -45,7 +50,7 @@ void CatchUp::advance_fetch() {
   } else if (target) {
     send_request(*target);
   }
-  if (has_unconfirmed_batches() && context_.clock.fire_timer(last_query_time_, context_.timeout)) {
+  if (has_unproved_batches() && context_.clock.fire_timer(last_query_time_, context_.timeout)) {
     query_evidence();
   }
 }
@@ -170,18 +175,19 @@ bool CatchUp::confirm_position(const Position& position) {
 }
 
 void CatchUp::handle_position(ReplicaId source, const Position& position) {
-  if (source == source_.get_peer() || position.batch_number <= trusted_number_) return;
+  if (source == source_.get_peer() || position.batch_number <= proved_number_) return;
   const StagedBatches::Batch* staged = staged_.find_batch(position.batch_number);
   if (staged == nullptr || !staged->is_committed) return;
   // A mismatch does not tell which peer lies; a certificate or a required position will.
   if (staged->batch.record.header.position == position) {
-    proved_number_ = trusted_number_ = position.batch_number;
+    proved_number_ = position.batch_number;
+    trusted_number_ = std::max(trusted_number_, proved_number_);
   }
 }
 
 void CatchUp::handle_checkpoint(ReplicaId source, const CheckpointCertificate& certificate) {
   const Position& position = certificate.checkpoint.position;
-  if (source == source_.get_peer() && !checkpoint_ && has_unconfirmed_batches() &&
+  if (source == source_.get_peer() && !checkpoint_ && has_unproved_batches() &&
       position.batch_number > std::max(proved_number_, ledger_.get_committed().batch_number) &&
       context_.verify_from(
           source, [&] { return context_.authenticator.verify_certificate(certificate); })) {
@@ -191,6 +197,7 @@ void CatchUp::handle_checkpoint(ReplicaId source, const CheckpointCertificate& c
 
 void CatchUp::apply_evidence() {
   handle_position(source_.get_other_peer(), ledger_.get_highest_report(source_.get_other_peer()));
+  if (checkpoint_) ledger_.commit_position(*checkpoint_);
   if (checkpoint_ && confirm_position(*checkpoint_)) {
     proved_number_ = std::max(proved_number_, checkpoint_->batch_number);
     trusted_number_ = std::max(trusted_number_, proved_number_);
@@ -218,6 +225,8 @@ void CatchUp::drop_obsolete_batches() {
 }
 
 void CatchUp::store_batches() {
+  const Position& base = staged_.get_base().position;
+  if (base.batch_number <= proved_number_) ledger_.commit_position(base);
   for (std::size_t byte_count = 0; !staged_.empty();) {
     const DigestedBatch& batch = staged_.get_front().batch;
     const Position position = batch.record.header.position;

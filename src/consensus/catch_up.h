@@ -32,6 +32,7 @@ class CatchUp {
   };
 
   [[nodiscard]] bool has_unconfirmed_batches() const;
+  [[nodiscard]] bool has_unproved_batches() const;
   std::optional<Position> choose_target();
   void drop_obsolete_batches();
   // Compares a staged batch with `position`, and switches the source on a mismatch.

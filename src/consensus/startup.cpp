@@ -30,18 +30,15 @@ void Startup::add_seal(const SealCertificate& seal) {
 bool Startup::advance_startup() {
   Answers answers;
   Epoch read_epoch{};
-  std::size_t raised_count = 0;
   for (const MemnodeId node : kMemnodeIds) {
     const RegisterAnswer* answer = registers_.find_answer(node);
     if (answer == nullptr) continue;
     answers.push_back(answer);
-    const Epoch epoch = answer->registers[context_.get_id()].epoch;
-    read_epoch = std::max(read_epoch, epoch);
-    if (epoch == context_.epoch) ++raised_count;
+    read_epoch = std::max(read_epoch, answer->registers[context_.get_id()].epoch);
   }
   if (answers.size() >= 2 && (!has_begun_epoch_ || read_epoch > context_.epoch)) {
-    begin_epoch(answers, read_epoch);
-  } else if (has_begun_epoch_ && raised_count >= 2) {
+    complete_previous_raise(answers, read_epoch);
+  } else if (has_begun_epoch_ && is_epoch_raised(answers)) {
     finish_startup(answers);
     return true;
   }
@@ -49,11 +46,27 @@ bool Startup::advance_startup() {
   return false;
 }
 
+bool Startup::is_epoch_raised(const Answers& answers) const {
+  return std::ranges::count(answers, context_.epoch, [&](const RegisterAnswer* answer) {
+           return answer->registers[context_.get_id()].epoch;
+         }) >= 2;
+}
+
+// An epoch begins only when two nodes hold its predecessor. Otherwise interrupted starts could
+// leave an epoch on one node that exceeds the one a successor without their disk chooses, and that
+// node would refuse the successor for ever.
+void Startup::complete_previous_raise(const Answers& answers, Epoch read_epoch) {
+  has_begun_epoch_ = false;
+  const Epoch previous = std::max(read_epoch, std::min(disk_epoch_, buffer_epoch_));
+  if (previous > std::exchange(context_.epoch, previous)) last_request_time_ = {};
+  if (is_epoch_raised(answers)) begin_epoch(answers, read_epoch);
+}
+
 void Startup::send_request() {
-  if (has_begun_epoch_) {
-    registers_.send_write();
-  } else {
+  if (context_.epoch == Epoch{}) {
     registers_.send_read();
+  } else {
+    registers_.send_write();
   }
 }
 
@@ -81,7 +94,7 @@ std::string Startup::find_damage(const Answers& answers, Epoch read_epoch) {
 void Startup::begin_epoch(const Answers& answers, Epoch read_epoch) {
   damage_ = find_damage(answers, read_epoch);
   context_.is_recovering = !damage_.empty();
-  context_.epoch = Epoch{get_value(std::max({disk_epoch_, buffer_epoch_, read_epoch})) + 1};
+  context_.epoch = std::max({disk_epoch_, buffer_epoch_, Epoch{get_value(read_epoch) + 1}});
   context_.store.begin_epoch(context_.epoch, context_.is_recovering);
   disk_epoch_ = buffer_epoch_ = context_.epoch;
   has_begun_epoch_ = true;

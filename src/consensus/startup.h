@@ -20,6 +20,9 @@ class Startup {
   using Answers = std::vector<const RegisterAnswer*>;
 
   std::string find_damage(const Answers& answers, Epoch read_epoch);
+  // Whether two nodes hold the epoch in the context.
+  [[nodiscard]] bool is_epoch_raised(const Answers& answers) const;
+  void complete_previous_raise(const Answers& answers, Epoch read_epoch);
   void begin_epoch(const Answers& answers, Epoch read_epoch);
   void finish_startup(const Answers& answers);
   void send_request();
