@@ -135,7 +135,9 @@ void Session::handle_timers(MonotonicTime now) {
 
 void Session::restart_timers(MonotonicTime now) {
   resend_count_ = 0;
-  if (resend_deadline_ != MonotonicTime::max()) resend_deadline_ = now + policy_->draw_backoff(0);
+  if (resend_deadline_ == MonotonicTime::max()) return;
+  // Never later, or a cluster that keeps becoming available would postpone the resend for ever.
+  resend_deadline_ = std::min(resend_deadline_, now + policy_->draw_backoff(0));
 }
 
 void Session::handle_resend_timeout(MonotonicTime now) {
