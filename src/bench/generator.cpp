@@ -13,6 +13,7 @@ using Clock = std::chrono::steady_clock;
 
 // Bounds how long a burst of submissions keeps acknowledgments unread.
 constexpr std::size_t kMaxSubmissionsPerPass = 64;
+constexpr Duration kRetryInterval = std::chrono::microseconds(100);
 constexpr Duration kMaxWait = std::chrono::milliseconds(1);
 // A spinning generator sleeps only until this long before the next order, to absorb wake-up delay.
 constexpr Duration kWakeUpMargin = std::chrono::milliseconds(2);
@@ -81,10 +82,20 @@ void Generator::wait_for_sessions() {
   }
 }
 
+// Retrying every blocked session in every pass would slow the generator most under overload.
+void Generator::retry_blocked_sessions(Duration now) {
+  const bool retries_all = now >= next_retry_;
+  if (retries_all) next_retry_ = now + kRetryInterval;
+  std::erase_if(blocked_, [&](const QueueEntry& entry) {
+    const bool is_due = retries_all || !get_session(entry.handle).is_waiting_for_outcome;
+    if (is_due) queue_.push(entry);
+    return is_due;
+  });
+}
+
 void Generator::submit_due_orders(Duration now) {
   if (!has_unresolved_orders() && !queue_.empty()) unresolved_since_ = queue_.top().offset;
-  for (const QueueEntry& entry : blocked_) queue_.push(entry);
-  blocked_.clear();
+  retry_blocked_sessions(now);
   for (std::size_t count = 0;
        count < kMaxSubmissionsPerPass && !queue_.empty() && queue_.top().offset <= now;) {
     const QueueEntry entry = queue_.top();
@@ -108,7 +119,10 @@ bool Generator::submit_order(SessionHandle handle, Duration now) {
       handle,
       payloads_.make_payload(history.identity, history.sent_count + 1, arrival.payload_size),
       encode_arrival(arrival));
-  if (status == SubmitStatus::kBackPressure) return false;
+  if (status == SubmitStatus::kBackPressure) {
+    session.is_waiting_for_outcome = session.outstanding_count > 0;
+    return false;
+  }
   if (status != SubmitStatus::kAccepted) {
     ++counts_.refused;
     return true;
@@ -143,6 +157,7 @@ void Generator::record_outcomes(Duration now) {
   shared_->commit_gaps.record_wait(thread_index_, unresolved_since_, now);
   for (const Outcome& outcome : client_.get_outcomes()) {
     Session& session = get_session(outcome.session);
+    session.is_waiting_for_outcome = false;
     --session.outstanding_count;
     --outstanding_count_;
     if (!outcome.is_committed) {

@@ -59,6 +59,7 @@ class Generator {
     std::unique_ptr<ArrivalSource> source;
     std::optional<Arrival> next_arrival;
     std::uint64_t outstanding_count = 0;
+    bool is_waiting_for_outcome = false;  // Set by back pressure while orders are outstanding.
     // While orders are outstanding, none of them was scheduled before this.
     Duration unresolved_since{};
     SessionHistory history;
@@ -73,6 +74,7 @@ class Generator {
   };
 
   void wait_for_sessions();
+  void retry_blocked_sessions(Duration now);
   void submit_due_orders(Duration now);
   [[nodiscard]] bool submit_order(SessionHandle handle, Duration now);
   void queue_next_arrival(SessionHandle handle);
@@ -102,7 +104,8 @@ class Generator {
   std::vector<Session> sessions_;  // Indexed by SessionHandle.
   // Each session that has a next arrival is in one of these two.
   std::priority_queue<QueueEntry, std::vector<QueueEntry>, std::greater<>> queue_;
-  std::vector<QueueEntry> blocked_;  // Under back pressure in the current pass.
+  std::vector<QueueEntry> blocked_;  // Under back pressure.
+  Duration next_retry_{};
 
   std::uint64_t outstanding_count_ = 0;
   Duration unresolved_since_{};  // When has_unresolved_orders() last became true.

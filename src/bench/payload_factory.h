@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "base/bytes.h"
@@ -21,7 +20,8 @@ class PayloadFactory {
  private:
   std::uint64_t seed_;
   ByteVector random_bytes_;
-  std::array<std::byte, kMaxOrderSize> payload_{};
+  // Not an array: with a known bound, GCC expands memcpy to a slow `rep movs`.
+  ByteVector payload_ = ByteVector(kMaxOrderSize);
 };
 
 }  // namespace slotlog::bench
