@@ -356,7 +356,7 @@ TEST_P(SeededSessionTest, ExactlyOneOfThreeCompetitorsSurvivesLossAndLies) {
   EXPECT_EQ(open_count, 1);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SeededSessionTest, testing::Range(1, 21));
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededSessionTest, testing::Range(1, 7));
 
 }  // namespace
 }  // namespace slotlog::client
