@@ -1,8 +1,36 @@
 #include "base/hex.h"
 
-#include <boost/algorithm/hex.hpp>
+#include <array>
+#include <cstdint>
+#include <cstring>
 
+// Written out because `submit --hex` and `tail --json` spend most of their time here, and the
+// library routines branch on each digit. journal/submit-and-tail.md has the figures.
 namespace slotlog {
+namespace {
+
+constexpr std::string_view kDigits = "0123456789abcdef";
+constexpr std::string_view kUpperCaseDigits = "0123456789ABCDEF";
+constexpr std::uint8_t kInvalidDigit = 0xFF;
+
+constexpr auto kDigitValues = [] {
+  std::array<std::uint8_t, 256> values{};
+  values.fill(kInvalidDigit);
+  for (std::size_t value = 0; value < kDigits.size(); ++value) {
+    values[kDigits[value]] = values[kUpperCaseDigits[value]] = static_cast<std::uint8_t>(value);
+  }
+  return values;
+}();
+
+constexpr auto kDigitPairs = [] {
+  std::array<std::array<char, 2>, 256> pairs{};
+  for (std::size_t value = 0; value < pairs.size(); ++value) {
+    pairs[value] = {kDigits[value / 16], kDigits[value % 16]};
+  }
+  return pairs;
+}();
+
+}  // namespace
 
 std::string encode_hex(ByteSpan bytes) {
   std::string text(bytes.size() * 2, '\0');
@@ -11,8 +39,10 @@ std::string encode_hex(ByteSpan bytes) {
 }
 
 void encode_hex(ByteSpan bytes, char* output) {
-  const auto* input = reinterpret_cast<const unsigned char*>(bytes.data());
-  boost::algorithm::hex_lower(input, input + bytes.size(), output);
+  for (const std::byte value : bytes) {
+    std::memcpy(output, kDigitPairs[std::to_integer<std::size_t>(value)].data(), 2);
+    output += 2;
+  }
 }
 
 std::optional<ByteVector> decode_hex(std::string_view text) {
@@ -23,13 +53,14 @@ std::optional<ByteVector> decode_hex(std::string_view text) {
 
 bool decode_hex(std::string_view text, MutableByteSpan output) {
   if (text.size() != output.size() * 2) return false;
-  try {
-    boost::algorithm::unhex(text.begin(), text.end(),
-                            reinterpret_cast<unsigned char*>(output.data()));
-    return true;
-  } catch (const boost::algorithm::hex_decode_error&) {
-    return false;
+  unsigned seen_bits = 0;
+  for (std::size_t index = 0; index < output.size(); ++index) {
+    const unsigned high = kDigitValues[static_cast<unsigned char>(text[2 * index])];
+    const unsigned low = kDigitValues[static_cast<unsigned char>(text[2 * index + 1])];
+    seen_bits |= high | low;
+    output[index] = static_cast<std::byte>(high << 4 | low);
   }
+  return seen_bits != kInvalidDigit;
 }
 
 }  // namespace slotlog

@@ -52,17 +52,20 @@ void append_text(fmt::memory_buffer& text, const Entry& entry) {
                  entry.timestamp_ns / kNanosecondsPerSecond,
                  entry.timestamp_ns % kNanosecondsPerSecond, entry.session.firm,
                  entry.session.number, get_kind_name(entry.kind));
-  if (!entry.payload.empty()) text.push_back(' ');
+  constexpr std::size_t kEscapeLength = 4;
+  char* end = extend_text(text, kEscapeLength * entry.payload.size() + 2);
+  if (!entry.payload.empty()) *end++ = ' ';
   for (const std::byte& value : entry.payload) {
     const auto character = static_cast<char>(value);
     if (character >= ' ' && character <= '~' && character != '\\') {
-      text.push_back(character);
+      *end++ = character;
     } else {
-      text.append(std::string_view("\\x"));
-      encode_hex({&value, 1}, extend_text(text, 2));
+      encode_hex({&value, 1}, std::copy_n("\\x", 2, end));
+      end += kEscapeLength;
     }
   }
-  text.push_back('\n');
+  *end++ = '\n';
+  text.resize(end - text.data());
 }
 
 class TailCommand final : public Command {
