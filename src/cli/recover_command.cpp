@@ -17,7 +17,8 @@ class RecoverCommand final : public Command {
         .set_range(0, 2);
     parser.set_footer(
         "For a cluster that refuses orders because two replicas are recovering, no replica has the "
-        "latest batches, or two memory nodes are blank. Stop all six nodes first. Without "
+        "latest batches, or two memory nodes are blank. Stop all six nodes first, and run it on "
+        "one host only. Without "
         "--confirm, it prints the report, changes nothing and exits with 1.");
   }
 

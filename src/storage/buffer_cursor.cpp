@@ -39,7 +39,7 @@ void BufferCursor::move_to(const DurablePoint& point) {
   remaining_ = {};
   offset_ = point.buffer_offset;
   parent_ = point.tip;
-  is_overrun_ = false;
+  check_overrun();
 }
 
 std::optional<protocol::DigestedBatch> BufferCursor::peek_batch() {
@@ -73,9 +73,13 @@ bool BufferCursor::copy_entries() {
   if (available == 0) return false;
   remaining_ = std::span(copy_).first(std::min(available, kMaxEntrySize));
   copy_optimistically(remaining_, memory_.get_entry(offset_).get_address());
-  is_overrun_ =
-      cursors_->write_limit.load(std::memory_order_relaxed) > offset_ + memory_.get_capacity();
+  check_overrun();
   return !is_overrun_;
+}
+
+void BufferCursor::check_overrun() {
+  is_overrun_ =
+      cursors_->write_limit.load(std::memory_order_acquire) > offset_ + memory_.get_capacity();
 }
 
 }  // namespace slotlog::storage

@@ -27,6 +27,7 @@ class BufferCursor {
   // Returns false if there is nothing to copy or the copy is invalid.
   bool copy_entries();
   void advance_offset();
+  void check_overrun();
 
   BufferMemory memory_;
   const BufferCursors* cursors_;

@@ -75,20 +75,28 @@ std::optional<DigestedBatch> CommittedLogReader::read_digested_batch(std::uint64
 CommittedLogReader::Location CommittedLogReader::find_batch(LogTarget target) {
   // Batch 0 and index 0 precede the empty log.
   if (target.is_within(protocol::LogTip{})) return {};
+  // The loop repeats only after an overrun, which implies that the durable point has advanced.
   while (true) {
-    if (!is_next_in_buffer(target)) {
-      const DurablePoint durable = catalog_->get_durable_point();
-      if (target.is_within(durable.tip)) return {.segment_records = read_segment_records(target)};
-      const protocol::LogTip& parent = buffer_cursor_.get_parent();
-      if (buffer_cursor_.is_overrun() || target.is_within(parent) ||
-          parent.next_index < durable.tip.next_index) {
-        buffer_cursor_.move_to(durable);
+    if (!is_next_in_buffer(target) && !seek_in_buffer(target)) {
+      if (target.is_within(catalog_->get_durable_point().tip)) {
+        return {.segment_records = read_segment_records(target)};
       }
+      continue;
     }
-    // An overrun implies that the durable point has advanced, so this loop makes progress.
     const auto batch = scan_buffer(target);
     if (!buffer_cursor_.is_overrun()) return {.buffered_batch = batch};
   }
+}
+
+bool CommittedLogReader::seek_in_buffer(LogTarget target) {
+  const auto point = catalog_->find_point_before(target);
+  if (!point) return false;
+  const protocol::LogTip& parent = buffer_cursor_.get_parent();
+  if (buffer_cursor_.is_overrun() || target.is_within(parent) ||
+      parent.next_index < point->tip.next_index) {
+    buffer_cursor_.move_to(*point);
+  }
+  return !buffer_cursor_.is_overrun();
 }
 
 bool CommittedLogReader::is_next_in_buffer(LogTarget target) const {

@@ -6,8 +6,8 @@
 
 namespace slotlog::storage {
 
-// Reads from the buffer while it keeps up with it, and otherwise from segments. The two overlap at
-// the catalog's durable point, before which the buffer frees nothing.
+// Reads from the buffer what it still holds, and the rest from segments. There is no gap, because
+// the buffer frees nothing after the catalog's durable point.
 class CommittedLogReader final : public LogReader {
  public:
   CommittedLogReader(BufferMemory memory, const BufferCursors& cursors, SegmentCatalog& catalog);
@@ -29,6 +29,8 @@ class CommittedLogReader final : public LogReader {
 
   Location find_batch(LogTarget target);
   [[nodiscard]] bool is_next_in_buffer(LogTarget target) const;
+  // Returns false if the buffer no longer holds a known entry before `target`.
+  bool seek_in_buffer(LogTarget target);
   std::optional<protocol::DigestedBatch> scan_buffer(LogTarget target);
   ByteSpan read_segment_records(LogTarget target);
 

@@ -6,7 +6,7 @@ namespace {
 // 20 MiB/s, less than a tenth of what a replica writes at full load.
 constexpr Duration kStepInterval = std::chrono::milliseconds(50);
 constexpr std::uint64_t kStepBytes = kFrameSize;
-constexpr Duration kPassInterval = std::chrono::minutes(1);
+constexpr Duration kPassInterval = std::chrono::seconds(10);
 
 }  // namespace
 

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace slotlog::storage {
+namespace {
+
+// More flushes than a default buffer holds at full load.
+constexpr std::size_t kDurablePointCount = 512;
+
+}  // namespace
 
 SegmentCatalog::SegmentCatalog(const std::filesystem::path& data_directory)
     : data_directory_(data_directory), segments_(list_segments(data_directory)) {
@@ -47,12 +53,20 @@ void SegmentCatalog::remove_segment(SegmentId id) {
 
 DurablePoint SegmentCatalog::get_durable_point() const {
   const std::scoped_lock lock(mutex_);
-  return durable_point_;
+  return durable_points_.back();
 }
 
 void SegmentCatalog::set_durable_point(const DurablePoint& point) {
   const std::scoped_lock lock(mutex_);
-  durable_point_ = point;
+  if (durable_points_.size() == kDurablePointCount) durable_points_.pop_front();
+  durable_points_.push_back(point);
+}
+
+std::optional<DurablePoint> SegmentCatalog::find_point_before(LogTarget target) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = std::ranges::partition_point(
+      durable_points_, [&](const DurablePoint& point) { return !target.is_within(point.tip); });
+  return found == durable_points_.begin() ? std::nullopt : std::optional(*std::prev(found));
 }
 
 void SegmentCatalog::mark_damaged(SegmentId id) {

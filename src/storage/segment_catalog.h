@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <mutex>
 #include <set>
 
@@ -33,6 +34,8 @@ class SegmentCatalog {
 
   [[nodiscard]] DurablePoint get_durable_point() const;
   void set_durable_point(const DurablePoint& point);
+  // The last of the recent durable points that precedes `target`.
+  [[nodiscard]] std::optional<DurablePoint> find_point_before(LogTarget target) const;
 
   void mark_damaged(SegmentId id);
   [[nodiscard]] std::vector<SegmentId> list_damaged_segments() const;
@@ -43,7 +46,8 @@ class SegmentCatalog {
   // Sorted, and never empty.
   std::vector<SegmentId> segments_;
   std::set<SegmentId> damaged_segments_;
-  DurablePoint durable_point_;
+  // Oldest first. Empty until the first set_durable_point().
+  std::deque<DurablePoint> durable_points_;
 };
 
 // Durably removes the files of the segments after `last` and before `end`.

@@ -130,6 +130,9 @@ class RepairTest : public testing::Test {
       replica.start();
       replica.write_blocks(id == 0 ? 50 : 15, id == 0 ? 3 : 10);
       replica.write_checkpoint();
+      // Readers then use the segments, and not the buffer.
+      replica.shut_down();
+      replica.start();
     }
     paths = replicas[0].list_segment_paths();
   }

@@ -1,0 +1,3 @@
+add_executable(storage_benchmark storage_benchmark.cpp)
+target_link_libraries(storage_benchmark PRIVATE slotlog_storage benchmark::benchmark_main)
+slotlog_set_warnings(storage_benchmark)

@@ -1,0 +1,215 @@
+// Times one replica's storage. Segments go under the directory in TMPDIR (default /tmp).
+
+#include <benchmark/benchmark.h>
+
+#include <thread>
+
+#include "base/errors.h"
+#include "storage/genesis.h"
+#include "storage/replica_storage.h"
+#include "storage/verification.h"
+
+namespace slotlog::storage {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace protocol;
+using Clock = std::chrono::steady_clock;
+
+// The mean of the standard workload.
+constexpr std::size_t kPayloadSize = 117;
+constexpr std::uint64_t kCheckpointInterval = 128 << 20;
+constexpr std::uint32_t kFirmCount = 600;
+
+// A started store in a temporary directory, and a valid log to put into it.
+class Fixture {
+ public:
+  explicit Fixture(bool is_buffer_on_disk = false) {
+    std::string pattern = fs::temp_directory_path() / "storage-bench-XXXXXX";
+    if (::mkdtemp(pattern.data()) == nullptr) throw_system_error("mkdtemp of " + pattern);
+    directory_ = pattern;
+    options = {.firm_count = kFirmCount,
+               .data_directory = directory_ / "data",
+               .buffer_path = (is_buffer_on_disk ? directory_ : "/dev/shm") /
+                              (directory_.filename().string() + ".buffer"),
+               .lock_path = directory_ / "lock",
+               .is_buffer_on_disk = is_buffer_on_disk};
+    write_genesis(options.data_directory, options.owner);
+    storage.emplace(options);
+    storage->get_store().begin_epoch(Epoch{1}, false);
+    storage->get_store().confirm_epoch(Epoch{1});
+  }
+  Fixture(Fixture&&) = delete;
+  ~Fixture() {
+    fs::remove(options.buffer_path);
+    fs::remove_all(directory_);
+  }
+
+  // Computes the next batch, in memory that is then in the cache as the core's orders are.
+  void prepare_batch(std::size_t order_count) {
+    orders_.clear();
+    digests_.clear();
+    while (orders_.size() < order_count) {
+      const SessionSlot slot =
+          make_session_slot(static_cast<FirmId>(order_number_ % kFirmCount), 0);
+      const std::uint64_t sequence = order_number_++ / kFirmCount;
+      orders_.push_back(
+          {make_session_id(slot, 1), sequence,
+           sequence == 0 ? EntryType::kSessionOpen : EntryType::kOrder,
+           ByteSpan(payload_).first(sequence == 0 ? kSessionNonceSize : kPayloadSize)});
+      digests_.push_back(compute_order_digest(orders_.back()));
+    }
+    position_ = compute_position(table.get_tip().position, 0, digests_);
+  }
+
+  // The ordering thread's calls for one batch.
+  DigestedBatch commit_batch() {
+    Store& store = storage->get_store();
+    std::size_t size = kBatchHeaderSize;
+    for (const Order& order : orders_) size += get_encoded_size(order);
+    std::optional<BatchSpace> space;
+    while (!(space = store.reserve_batch(size, orders_.size()))) {
+      storage->sync_buffer();
+      storage->poll_writer();
+    }
+    const BatchHeader header =
+        write_batch_record(table.get_tip(), position_, 0, orders_, space->record);
+    std::ranges::copy(digests_, space->order_digests.begin());
+    const BatchHandle handle = store.publish_batch();
+    store.save_vote_record({{View{1}, position_}, {}});
+    store.save_vote_record({{View{1}, position_}, {View{1}, position_}});
+    store.commit_batch(handle);
+    return {{header, space->record}, digests_};
+  }
+
+  void write_log(std::uint64_t byte_count) {
+    for (const std::uint64_t end = table.get_log_size() + byte_count; table.get_log_size() < end;) {
+      const std::uint64_t interval_count = table.get_log_size() / kCheckpointInterval;
+      prepare_batch(8);
+      table.apply_batch(commit_batch());
+      if (table.get_log_size() / kCheckpointInterval == interval_count) continue;
+      storage->get_checkpoint_store().save_checkpoint({position_}, table.encode_table());
+    }
+  }
+
+  void flush_log() {
+    while (storage->poll_writer() == Duration::zero()) {
+    }
+  }
+
+  void restart_storage() {
+    storage->shut_down();
+    storage.emplace(options);
+  }
+
+  Options options;
+  std::optional<ReplicaStorage> storage;
+  SessionTable table{kFirmCount};
+
+ private:
+  fs::path directory_;
+  std::array<std::byte, kPayloadSize> payload_{};
+  std::uint64_t order_number_ = 0;
+  std::vector<Order> orders_;
+  std::vector<Digest> digests_;
+  Position position_;
+};
+
+// Includes one clock read and a fence, which waits for the stores as the next message would.
+void time_commit(benchmark::State& state) {
+  Fixture fixture(state.range(1) != 0);
+  for ([[maybe_unused]] auto iteration : state) {
+    fixture.prepare_batch(state.range(0));
+    const auto start = Clock::now();
+    const DigestedBatch batch = fixture.commit_batch();
+    fixture.storage->sync_buffer();
+    std::atomic<int>().exchange(1);
+    state.SetIterationTime(std::chrono::duration<double>(Clock::now() - start).count());
+    fixture.table.apply_batch(batch);
+  }
+}
+BENCHMARK(time_commit)
+    ->ArgNames({"orders", "disk"})
+    ->UseManualTime()
+    ->Iterations(200'000)
+    ->Args({1, 0})
+    ->Args({8, 0});
+BENCHMARK(time_commit)
+    ->ArgNames({"orders", "disk"})
+    ->UseManualTime()
+    ->Iterations(2'000)
+    ->Args({8, 1});
+
+void time_writer(benchmark::State& state) {
+  constexpr std::uint64_t kByteCount = 384 << 20;
+  Fixture fixture;
+  for ([[maybe_unused]] auto iteration : state) {
+    state.PauseTiming();
+    fixture.write_log(kByteCount);
+    state.ResumeTiming();
+    fixture.flush_log();
+  }
+  state.SetBytesProcessed(static_cast<std::int64_t>(state.iterations() * kByteCount));
+}
+BENCHMARK(time_writer)->UseRealTime()->Iterations(3)->Unit(benchmark::kMillisecond);
+
+void time_reader(benchmark::State& state) {
+  Fixture fixture;
+  fixture.write_log(384 << 20);
+  if (state.range(0) != 0) fixture.restart_storage();
+  std::int64_t byte_count = 0;
+  for ([[maybe_unused]] auto iteration : state) {
+    const auto reader = fixture.storage->create_reader();
+    std::uint64_t number = 1;
+    for (ByteSpan records;
+         !(records = reader->read_batches(number, UINT64_MAX, kMaxBatchRecordSize)).empty();) {
+      byte_count += std::ssize(records);
+      while (read_batch_record(records)) ++number;
+    }
+  }
+  state.SetBytesProcessed(byte_count);
+}
+BENCHMARK(time_reader)
+    ->ArgName("segments")
+    ->DenseRange(0, 1)
+    ->UseRealTime()
+    ->Iterations(3)
+    ->Unit(benchmark::kMillisecond);
+
+// Both logs end half an interval after a checkpoint.
+void time_restart(benchmark::State& state) {
+  Fixture fixture;
+  fixture.write_log(state.range(0) << 20);
+  fixture.flush_log();
+  for ([[maybe_unused]] auto iteration : state) fixture.storage.emplace(fixture.options);
+}
+BENCHMARK(time_restart)
+    ->ArgName("log_mib")
+    ->Arg(192)
+    ->Arg(1984)
+    ->UseRealTime()
+    ->Iterations(3)
+    ->Unit(benchmark::kMillisecond);
+
+void time_verification(benchmark::State& state) {
+  constexpr std::int64_t kByteCount = std::int64_t{2} << 30;
+  Fixture fixture;
+  fixture.write_log(kByteCount);
+  fixture.flush_log();
+  for ([[maybe_unused]] auto iteration : state) {
+    if (!verify_replicas({{fixture.options}}, state.range(0)).has_passed()) {
+      state.SkipWithError("verification failed");
+    }
+  }
+  state.SetBytesProcessed(state.iterations() * kByteCount);
+}
+BENCHMARK(time_verification)
+    ->ArgName("threads")
+    ->Arg(1)
+    ->Arg(8)
+    ->UseRealTime()
+    ->Iterations(1)
+    ->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace slotlog::storage
