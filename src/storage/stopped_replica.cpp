@@ -12,9 +12,9 @@ namespace {
 using namespace protocol;
 
 RankedPosition find_claim(const ViewRecord& view_record, const VoteRecord& vote_record) {
-  return std::ranges::max(
-      {vote_record.voted, view_record.highest_signed, view_record.certificate.subject}, {},
-      get_rank);
+  return std::max(
+      {vote_record.voted, view_record.highest_signed, view_record.certificate.subject},
+      [](const auto& first, const auto& second) { return get_rank(first) < get_rank(second); });
 }
 
 RankedPosition find_claim(const Inspection& inspection) {

@@ -109,13 +109,14 @@ def test_damaged_checkpoints_and_a_cut_segment_need_no_operator(cluster: Cluster
 
 
 def test_leader_with_a_full_disk_is_replaced_and_returns(cluster: Cluster) -> None:
-    cluster.start(write_ahead_buffer_bytes=4 << 20)
+    cluster.start(write_ahead_buffer_bytes=4 << 20, segment_bytes=256 << 20)
     leader = cluster.find_leader()
     process_id = cluster.nodes[f"replica-{leader}"].pid
     limits = resource.prlimit(process_id, resource.RLIMIT_FSIZE)
-    # Every write beyond this offset of a file fails, as it does on a full disk.
-    resource.prlimit(process_id, resource.RLIMIT_FSIZE, (256 << 10, limits[1]))
-    cluster.commit_orders(4000, payload_size=4000)
+    # Every write beyond this offset of a file fails, as on a full disk. The limit also
+    # applies to the rings of new links, so it exceeds their size.
+    resource.prlimit(process_id, resource.RLIMIT_FSIZE, (20 << 20, limits[1]))
+    cluster.commit_orders(8000, payload_size=4000)
     assert "File too large" in cluster.get_replica_status(leader)["disk_error"]
     resource.prlimit(process_id, resource.RLIMIT_FSIZE, limits)
     cluster.wait_for_full_view()
