@@ -9,7 +9,7 @@ build_packages=(
   libcpp-httplib-dev nlohmann-json3-dev python3
 )
 test_packages=(
-  clang clang-format clang-tidy flake8 iproute2 libclang-rt-dev lld llvm mypy python3-pytest
+  clang clang-format clang-tidy flake8 iproute2 libclang-rt-dev lld llvm mypy nftables python3-pytest
   python3-pytest-xdist shellcheck spin
 )
 

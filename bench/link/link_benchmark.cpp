@@ -29,11 +29,11 @@ std::unique_ptr<Link> wait_for_link(Source& source) {
 }
 
 struct LinkPair {
-  LinkPair(Listener& listener, bool has_large_rings) {
-    Connector connector(make_test_credentials(kTestFirm),
-                        {.endpoint = listener.get_endpoints()[0],
-                         .peer = kTestReplica,
-                         .carries_many_sessions = has_large_rings});
+  LinkPair(Listener& listener, bool has_large_rings, const NetworkOptions& network = {}) {
+    Connector connector(make_test_credentials(kTestFirm), {.endpoint = listener.get_endpoints()[0],
+                                                           .peer = kTestReplica,
+                                                           .carries_many_sessions = has_large_rings,
+                                                           .network = network});
     dialer = wait_for_link(connector);
     acceptor = wait_for_link(listener);
   }
@@ -42,9 +42,9 @@ struct LinkPair {
   std::unique_ptr<Link> acceptor;
 };
 
-Listener make_listener(const Endpoint& endpoint) {
+Listener make_listener(const Endpoint& endpoint, const NetworkOptions& network = {}) {
   return {make_test_credentials(kTestReplica),
-          {.endpoints = {endpoint}, .allowed_roles = {Role::kFirm}}};
+          {.endpoints = {endpoint}, .allowed_roles = {Role::kFirm}, .network = network}};
 }
 
 // One end of a link and its polling loop.
@@ -90,12 +90,13 @@ void report_percentiles(benchmark::State& state, std::vector<Duration>& latencie
 }
 
 // Keeps `window` batches in flight. The peer answers each batch with one short record.
-void measure_batches(benchmark::State& state, const Endpoint& endpoint, IdleMode mode) {
+void measure_batches(benchmark::State& state, const Endpoint& endpoint, IdleMode mode,
+                     const NetworkOptions& network = {}) {
   const ByteVector record(state.range(0));
   const auto batch_size = static_cast<std::size_t>(state.range(1));
   const auto window = static_cast<std::size_t>(state.range(2));
-  Listener listener = make_listener(endpoint);
-  LinkPair pair(listener, true);
+  Listener listener = make_listener(endpoint, network);
+  LinkPair pair(listener, true, network);
   const std::jthread responder([&] {
     LinkEnd end(std::move(pair.acceptor), mode);
     while (end.receive_records(batch_size)) end.send_records(ByteSpan(record).first(8), 1);
@@ -133,7 +134,13 @@ void add_all_cases(benchmark::internal::Benchmark* benchmark) {
 
 BENCHMARK_CAPTURE(measure_batches, shm, make_socket_endpoint(), IdleMode::kSpin)
     ->Apply(add_all_cases);
-BENCHMARK_CAPTURE(measure_batches, network, make_loopback_endpoint(), IdleMode::kSpin)
+BENCHMARK_CAPTURE(measure_batches, tcp, make_loopback_endpoint(), IdleMode::kSpin,
+                  NetworkOptions{.use_datagrams = false})
+    ->Apply(add_all_cases);
+BENCHMARK_CAPTURE(measure_batches, datagrams, make_loopback_endpoint(), IdleMode::kSpin)
+    ->Apply(add_all_cases);
+BENCHMARK_CAPTURE(measure_batches, datagrams_with_sender, make_loopback_endpoint(), IdleMode::kSpin,
+                  NetworkOptions{.max_sender_threads = 2})
     ->Apply(add_all_cases);
 BENCHMARK_CAPTURE(measure_batches, shm_adaptive, make_socket_endpoint(), IdleMode::kAdaptive)
     ->Apply(add_round_trip);

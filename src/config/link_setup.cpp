@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/core_count.h"
 #include "config/key_file.h"
 #include "config/layout.h"
 #include "protocol/limits.h"
@@ -23,6 +24,14 @@ link::Credentials make_credentials(const ClusterConfig& config, const link::Peer
           .find_public_key = [shared_config](const link::PeerIdentity& peer) {
             return shared_config->find_public_key(peer);
           }};
+}
+
+link::NetworkOptions make_network_options(const Settings& settings) {
+  const bool has_senders =
+      settings.cores_per_sender_thread != 0 && settings.idle_mode != link::IdleMode::kSleep;
+  return {.use_datagrams = settings.network_path == NetworkPath::kDatagrams,
+          .max_sender_threads =
+              has_senders ? count_available_cores() / settings.cores_per_sender_thread : 0};
 }
 
 link::Endpoint get_connect_endpoint(const ClusterConfig& config, link::Role dialer_role,

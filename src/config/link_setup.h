@@ -5,6 +5,7 @@
 #include "config/cluster_config.h"
 #include "link/endpoint.h"
 #include "link/identity.h"
+#include "link/network_options.h"
 
 // Derives the link layer's inputs from a configuration. `node` is a replica or a memory node.
 namespace slotlog::config {
@@ -17,6 +18,8 @@ namespace slotlog::config {
 [[nodiscard]] link::Credentials make_credentials(const ClusterConfig& config,
                                                  const link::PeerIdentity& identity,
                                                  const crypto::SecretKey& secret_key);
+
+[[nodiscard]] link::NetworkOptions make_network_options(const Settings& settings);
 
 // Where a process of `dialer_role` reaches `node`.
 [[nodiscard]] link::Endpoint get_connect_endpoint(const ClusterConfig& config,

@@ -12,6 +12,7 @@ namespace slotlog::config {
 inline constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
 
 enum class Transport { kSharedMemory, kNetwork };
+enum class NetworkPath { kDatagrams, kTcp };
 enum class Durability { kMemory, kDisk };
 enum class PairPath { kUnsigned, kSigned };
 
@@ -24,6 +25,8 @@ struct Settings {
   Transport firm_transport = Transport::kSharedMemory;
   Transport subscriber_transport = Transport::kSharedMemory;
   Transport operator_transport = Transport::kSharedMemory;
+  NetworkPath network_path = NetworkPath::kDatagrams;
+  std::uint64_t cores_per_sender_thread = 8;
   // Holds the Unix sockets of shared-memory links. Relative to the cluster directory.
   std::filesystem::path socket_directory = "run";
 

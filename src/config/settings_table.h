@@ -22,6 +22,9 @@ struct SettingSpec {
 constexpr std::array<std::string_view, 2> get_value_names(Transport /*value*/) {
   return {"shm", "network"};
 }
+constexpr std::array<std::string_view, 2> get_value_names(NetworkPath /*value*/) {
+  return {"datagrams", "tcp"};
+}
 constexpr std::array<std::string_view, 2> get_value_names(Durability /*value*/) {
   return {"memory", "disk"};
 }
@@ -43,6 +46,10 @@ void visit_settings(SettingsType& settings, const Visitor& visit) {
   visit({"firm_transport", "Links from firms"}, settings.firm_transport);
   visit({"subscriber_transport", "Links from subscribers"}, settings.subscriber_transport);
   visit({"operator_transport", "Links from `slotlog status`"}, settings.operator_transport);
+  visit({"network_path", "Whether busy network links use UDP beside TCP"}, settings.network_path);
+  visit({"cores_per_sender_thread",
+         "Limits the threads that send for busy network links; 0 for none"},
+        settings.cores_per_sender_thread);
   visit({"socket_directory", "Unix sockets and lock files; relative to this file"},
         settings.socket_directory);
   visit({"durability", "With \"disk\", every vote waits for fdatasync"}, settings.durability);

@@ -112,7 +112,8 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
         [endpoint, attempt = failure_count_] { return resolve_endpoint(endpoint, attempt); });
     auto connect = guard_step([address = lookup.get_future().share()](Worker& worker) {
       worker.start_handshake(std::make_unique<TlsChannel>(start_tcp_connect(address.get()),
-                                                          TlsContext::get_dialer_context()));
+                                                          TlsContext::get_dialer_context(),
+                                                          worker.options_.network));
     });
     boost::asio::post(resolver,
                       [&context = context_, lookup = std::move(lookup), connect]() mutable {

@@ -10,6 +10,7 @@
 #include "link/endpoint.h"
 #include "link/identity.h"
 #include "link/link.h"
+#include "link/network_options.h"
 
 namespace slotlog::link {
 
@@ -26,6 +27,7 @@ struct ConnectorOptions {
   // The delay between attempts doubles from the minimum to the maximum.
   Duration min_retry_delay = std::chrono::milliseconds(2);
   Duration max_retry_delay = std::chrono::milliseconds(100);
+  NetworkOptions network;
 };
 
 // Keeps one link to one acceptor: dials at construction, retries every failure, and dials again

@@ -1,88 +1,26 @@
 #include "link/idle_strategy.h"
 
-#include <fmt/format.h>
-#include <sched.h>
-#include <sys/resource.h>
-
-#include <algorithm>
-#include <array>
 #include <utility>
 
-#include "base/errors.h"
-
 namespace slotlog::link {
-namespace {
-
-using namespace std::chrono_literals;
-
-constexpr std::array<std::string_view, 3> kModeNames = {"adaptive", "spin", "sleep"};
-
-// An idle period shorter than this makes no system call.
-constexpr Duration kYieldThreshold = 20us;
-// A yield that lasts this long and switched threads shows that the machine is oversubscribed.
-constexpr Duration kContendedYieldDuration = 200us;
-constexpr Duration kContentionPeriod = 10ms;
-
-long get_preemption_count() {
-  rusage usage{};
-  ::getrusage(RUSAGE_THREAD, &usage);
-  return usage.ru_nivcsw;
-}
-
-}  // namespace
-
-IdleMode parse_idle_mode(std::string_view name) {
-  const auto* found = std::ranges::find(kModeNames, name);
-  if (found == kModeNames.end()) {
-    throw InputError(fmt::format("invalid idle mode '{}': expected one of {}", name,
-                                 fmt::join(kModeNames, ", ")));
-  }
-  return static_cast<IdleMode>(found - kModeNames.begin());
-}
-
-std::string_view get_idle_mode_name(IdleMode mode) {
-  return kModeNames.at(static_cast<std::size_t>(mode));
-}
 
 IdleStrategy::IdleStrategy(Poller& poller, IdleOptions options)
-    : poller_(&poller), options_(options) {}
+    : poller_(&poller),
+      mode_(options.mode),
+      spinner_(options.spin_per_busy_pass, options.spin_duration) {}
 
 void IdleStrategy::finish_pass(std::size_t work_count, MonotonicTime deadline) {
-  if (options_.mode == IdleMode::kSpin) return;
+  if (mode_ == IdleMode::kSpin) return;
   if (work_count > 0) {
-    note_work();
+    if (std::exchange(is_armed_, false)) poller_->disarm();
+    spinner_.note_work();
   } else if (is_armed_) {
     poller_->sleep_until(deadline);
     is_armed_ = false;
-  } else if (options_.mode == IdleMode::kSleep || !spin_once()) {
+  } else if (mode_ == IdleMode::kSleep || !spinner_.spin_once()) {
     poller_->arm();
     is_armed_ = true;
   }
-}
-
-void IdleStrategy::note_work() {
-  if (std::exchange(is_armed_, false)) poller_->disarm();
-  is_spinning_ = false;
-  spin_budget_ = std::min(spin_budget_ + options_.spin_per_busy_pass, options_.spin_duration);
-}
-
-// Returns false if the thread should sleep instead.
-bool IdleStrategy::spin_once() {
-  const MonotonicTime now = MonotonicTime::clock::now();
-  if (!std::exchange(is_spinning_, true)) spin_start_ = last_spin_time_ = now;
-  spin_budget_ -= std::min(spin_budget_, now - std::exchange(last_spin_time_, now));
-  if (spin_budget_ == Duration::zero() || now < contention_end_) return false;
-  if (now - spin_start_ >= kYieldThreshold) yield_core(now);
-  return true;
-}
-
-void IdleStrategy::yield_core(MonotonicTime now) {
-  ::sched_yield();
-  const MonotonicTime end = MonotonicTime::clock::now();
-  if (end - now < kContendedYieldDuration) return;
-  // Without a preemption the delay came from an interrupt or the hypervisor.
-  const long previous_count = std::exchange(preemption_count_, get_preemption_count());
-  if (preemption_count_ != previous_count) contention_end_ = end + kContentionPeriod;
 }
 
 }  // namespace slotlog::link

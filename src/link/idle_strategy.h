@@ -3,10 +3,10 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
-#include <string_view>
 
 #include "base/time.h"
 #include "link/poller.h"
+#include "link/spinner.h"
 
 namespace slotlog::link {
 
@@ -15,10 +15,6 @@ enum class IdleMode : std::uint8_t {
   kSpin,      // Never sleeps.
   kSleep,     // Sleeps as soon as there is no work.
 };
-
-// Parses "adaptive", "spin" or "sleep". Throws InputError.
-[[nodiscard]] IdleMode parse_idle_mode(std::string_view name);
-[[nodiscard]] std::string_view get_idle_mode_name(IdleMode mode);
 
 struct IdleOptions {
   IdleMode mode = IdleMode::kAdaptive;
@@ -40,21 +36,10 @@ class IdleStrategy {
   void finish_pass(std::size_t work_count, MonotonicTime deadline = MonotonicTime::max());
 
  private:
-  void note_work();
-  [[nodiscard]] bool spin_once();
-  void yield_core(MonotonicTime now);
-
   Poller* poller_;
-  IdleOptions options_;
+  IdleMode mode_;
+  Spinner spinner_;
   bool is_armed_ = false;
-  Duration spin_budget_{};
-  // Consecutive passes without work: when the first ended, and when the latest did.
-  bool is_spinning_ = false;
-  MonotonicTime spin_start_;
-  MonotonicTime last_spin_time_;
-  // Until this time, other threads are assumed to need the core.
-  MonotonicTime contention_end_;
-  long preemption_count_ = 0;
 };
 
 }  // namespace slotlog::link

@@ -21,7 +21,9 @@ Link::Link(Connection::Handle connection, const LinkParameters& parameters)
               make_link_geometry(parameters.outbound_ring_bytes)),
       parameters_(parameters) {}
 
-Link::~Link() {
+Link::~Link() { leave_poller(); }
+
+void Link::leave_poller() {
   if (poller_ != nullptr) poller_->forget_link(*this);
 }
 
@@ -47,6 +49,11 @@ MutableByteSpan Link::get_send_ring_memory() const {
 void Link::set_write_interest(bool has_write_interest) {
   if (std::exchange(has_write_interest_, has_write_interest) == has_write_interest) return;
   if (poller_ != nullptr) poller_->update_interest(*this);
+}
+
+void Link::set_timer(MonotonicTime deadline) {
+  timer_deadline_ = deadline;
+  if (poller_ != nullptr) poller_->note_deadline(deadline);
 }
 
 // The reader passed a gap, is searching for the next record, or raced with the writer.

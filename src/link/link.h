@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "link/connection.h"
 #include "link/identity.h"
 #include "link/ring_sizes.h"
@@ -109,6 +110,12 @@ class alignas(ring::kLineSize) Link {
   void set_deferred_input(bool has_deferred_input) { has_deferred_input_ = has_deferred_input; }
   // While set, the poller also calls handle_socket_event() when the socket is writable.
   void set_write_interest(bool has_write_interest);
+  // Makes the poller call handle_datagram_event() when `socket` is readable. For the constructor.
+  void set_datagram_socket(int socket) { datagram_socket_ = socket; }
+  // A destructor calls this before it closes that socket.
+  void leave_poller();
+  // Makes the poller call handle_timer() once at `deadline`. Replaces the previous deadline.
+  void set_timer(MonotonicTime deadline);
 
  private:
   friend class Poller;
@@ -117,6 +124,8 @@ class alignas(ring::kLineSize) Link {
   virtual void transmit_output() = 0;
   virtual void resume_input() {}
   virtual void handle_socket_event(std::uint32_t epoll_events) = 0;
+  virtual void handle_datagram_event() {}
+  virtual void handle_timer(MonotonicTime /*now*/) {}
   // Whether input arrives only through handle_socket_event().
   [[nodiscard]] virtual bool needs_socket_polling() const = 0;
   // While set, the peer makes the socket readable after it writes.
@@ -133,6 +142,8 @@ class alignas(ring::kLineSize) Link {
   ring::RingWriter writer_;
 
   Poller* poller_ = nullptr;
+  int datagram_socket_ = -1;
+  MonotonicTime timer_deadline_ = MonotonicTime::max();
   LinkParameters parameters_;
   ring::RefusalCounters own_counters_;
   ring::RefusalCounters* counters_ = &own_counters_;

@@ -94,7 +94,8 @@ class Listener::Worker {
     if (!socket.is_open()) return errno == EAGAIN || errno == ECONNABORTED || evict_handshake();
     if (pending_count_ >= options_.max_pending_handshakes) evict_handshake();
     if (port.tls) {
-      start_handshake(std::make_unique<TlsChannel>(std::move(socket), *port.tls), source);
+      start_handshake(std::make_unique<TlsChannel>(std::move(socket), *port.tls, options_.network),
+                      source);
     } else {
       start_handshake(std::make_unique<UnixChannel>(std::move(socket), Side::kAcceptor), source);
     }

@@ -10,6 +10,7 @@
 #include "link/endpoint.h"
 #include "link/identity.h"
 #include "link/link.h"
+#include "link/network_options.h"
 #include "link/ring_sizes.h"
 
 namespace slotlog::link {
@@ -26,6 +27,7 @@ struct ListenerOptions {
   // The quota of one identity, over all of its open links.
   std::size_t max_links_per_peer = 2048;
   std::size_t max_ring_bytes_per_peer = std::size_t{512} << 20;
+  NetworkOptions network;
 };
 
 // Accepts and authenticates connections on its own thread. Its links may outlive it.

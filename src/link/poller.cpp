@@ -12,10 +12,17 @@ Poller::~Poller() {
 
 void Poller::add_link(Link& link) {
   if (link.poller_ != nullptr) link.poller_->remove_link(link);
+  auto watches =
+      std::make_unique<std::array<Watch, 2>>(std::array{Watch{&link, false}, Watch{&link, true}});
+  auto& [socket_watch, datagram_watch] = *watches;
+  entries_.push_back({&link, link.needs_socket_polling(), std::move(watches)});
   Connection& connection = link.get_connection();
-  if (!epoll_.add_descriptor(connection.get_socket(), get_interest(link), &link))
+  if (!epoll_.add_descriptor(connection.get_socket(), get_interest(link), &socket_watch) ||
+      (link.datagram_socket_ >= 0 &&
+       !epoll_.add_descriptor(link.datagram_socket_, EPOLLIN, &datagram_watch))) {
     connection.close();
-  entries_.push_back({&link, link.needs_socket_polling()});
+  }
+  note_deadline(link.timer_deadline_);
   if (link.needs_socket_polling()) ++network_link_count_;
   link.poller_ = this;
   // The new link's writer has not been told about a sleep that is already being prepared.
@@ -30,7 +37,7 @@ void Poller::remove_link(Link& link) {
 void Poller::forget_link(Link& link) {
   const auto entry = std::ranges::find(entries_, &link, &Entry::link);
   if (entry == entries_.end()) return;
-  epoll_.remove_descriptor(link.get_connection().get_socket());
+  stop_watching(link);
   if (entry->needs_socket_polling) --network_link_count_;
   entries_.erase(entry);
   link.poller_ = nullptr;
@@ -41,15 +48,39 @@ std::uint32_t Poller::get_interest(const Link& link) {
 }
 
 void Poller::update_interest(Link& link) {
-  epoll_.modify_descriptor(link.get_connection().get_socket(), get_interest(link), &link);
+  Watch& watch = std::ranges::find(entries_, &link, &Entry::link)->watches->front();
+  epoll_.modify_descriptor(link.get_connection().get_socket(), get_interest(link), &watch);
 }
 
-void Poller::dispatch_events(std::span<const epoll_event> events) {
-  for (const epoll_event& event : events) {
-    Link& link = *static_cast<Link*>(event.data.ptr);
-    link.handle_socket_event(event.events);
-    if (link.is_closed()) epoll_.remove_descriptor(link.get_connection().get_socket());
+void Poller::stop_watching(const Link& link) {
+  epoll_.remove_descriptor(link.get_connection().get_socket());
+  if (link.datagram_socket_ >= 0) epoll_.remove_descriptor(link.datagram_socket_);
+}
+
+void Poller::run_timers(MonotonicTime now) {
+  if (now < next_deadline_) return;
+  next_deadline_ = MonotonicTime::max();
+  for (const Entry& entry : entries_) {
+    Link& link = *entry.link;
+    if (now >= link.timer_deadline_) {
+      link.timer_deadline_ = MonotonicTime::max();
+      link.handle_timer(now);
+    }
+    note_deadline(link.timer_deadline_);
   }
+}
+
+void Poller::handle_events(std::span<const epoll_event> events) {
+  for (const epoll_event& event : events) {
+    const auto [link, is_datagram_socket] = *static_cast<Watch*>(event.data.ptr);
+    if (is_datagram_socket) {
+      link->handle_datagram_event();
+    } else {
+      link->handle_socket_event(event.events);
+    }
+    if (link->is_closed()) stop_watching(*link);
+  }
+  if (next_deadline_ != MonotonicTime::max()) run_timers(MonotonicTime::clock::now());
   // An event may have been a wake-up whose record the current pass has already gone past.
   if (!events.empty() && is_armed_.load(std::memory_order_relaxed)) skip_next_sleep();
 }
@@ -75,7 +106,9 @@ void Poller::disarm() {
 }
 
 void Poller::sleep_until(MonotonicTime deadline) {
-  if (is_armed_.load(std::memory_order_relaxed)) dispatch_events(epoll_.wait_for_events(deadline));
+  if (is_armed_.load(std::memory_order_relaxed)) {
+    handle_events(epoll_.wait_for_events(std::min(deadline, next_deadline_)));
+  }
   disarm();
 }
 

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -36,7 +39,7 @@ class Poller {
   // Moves data between the sockets and the rings of this poller's network links. Call it once per
   // pass. It makes no system call if all links use shared memory.
   void poll_network() {
-    if (network_link_count_ > 0) dispatch_events(epoll_.poll_events());
+    if (network_link_count_ > 0) handle_events(epoll_.poll_events());
   }
 
   // Call from any thread after publishing work for the polling thread. Ends its current or next
@@ -52,21 +55,34 @@ class Poller {
  private:
   friend class Link;
 
+  // One descriptor in the epoll set.
+  struct Watch {
+    Link* link = nullptr;
+    bool is_datagram_socket = false;
+  };
   struct Entry {
     Link* link = nullptr;
     bool needs_socket_polling = false;
+    std::unique_ptr<std::array<Watch, 2>> watches;
   };
 
   // Calls no virtual function of `link`, which may be in its destructor.
   void forget_link(Link& link);
   void update_interest(Link& link);
   void skip_next_sleep() { is_armed_.store(false, std::memory_order_relaxed); }
-  void dispatch_events(std::span<const epoll_event> events);
+  void note_deadline(MonotonicTime deadline) {
+    next_deadline_ = std::min(next_deadline_, deadline);
+  }
+  void handle_events(std::span<const epoll_event> events);
+  void run_timers(MonotonicTime now);
+  void stop_watching(const Link& link);
   [[nodiscard]] static std::uint32_t get_interest(const Link& link);
 
   Epoll epoll_;
   std::vector<Entry> entries_;
   std::size_t network_link_count_ = 0;
+  // No link's timer expires earlier.
+  MonotonicTime next_deadline_ = MonotonicTime::max();
   // Alone in its cache line, which producers read on every wake().
   alignas(64) std::atomic<bool> is_armed_ = false;
 };

@@ -10,7 +10,7 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
-#include <array>
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 #include <memory>
@@ -29,6 +29,7 @@ constexpr int kKeepaliveIntervalSeconds = 1;
 // TCP_RTO_MIN_US, Linux 6.15. The default of 200 ms stalls a link whose last segment is lost.
 constexpr int kTcpRtoMinOption = 45;
 constexpr int kMinRetransmissionTimeoutUs = 20'000;
+constexpr int kUdpReceiveBufferBytes = 1 << 20;
 
 FileDescriptor open_socket(int family) {
   FileDescriptor socket(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -128,6 +129,46 @@ FileDescriptor connect_unix_socket(const UnixEndpoint& endpoint) {
     throw_system_error("connect");
   }
   return socket;
+}
+
+std::size_t send_stream_bytes(int socket, ByteSpan bytes) {
+  const ssize_t size = ::send(socket, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (size >= 0) return size;
+  if (errno == EAGAIN) return 0;
+  // The stream cannot continue after a hole.
+  ::shutdown(socket, SHUT_RDWR);
+  return bytes.size();
+}
+
+FileDescriptor open_parallel_udp_socket(int tcp_socket) {
+  sockaddr_storage local_storage{};
+  sockaddr_storage peer_storage{};
+  auto* local = reinterpret_cast<sockaddr*>(&local_storage);
+  auto* peer = reinterpret_cast<sockaddr*>(&peer_storage);
+  socklen_t length = sizeof(sockaddr_storage);
+  if (::getsockname(tcp_socket, local, &length) != 0 ||
+      ::getpeername(tcp_socket, peer, &length) != 0) {
+    return {};
+  }
+  FileDescriptor socket(::socket(local->sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // An acceptor's links share one port; the kernel tells them apart by the peer's address.
+  try_set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  try_set_socket_option(socket.get(), SOL_SOCKET, SO_RCVBUF, kUdpReceiveBufferBytes);
+  try_set_socket_option(socket.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
+  try_set_socket_option(socket.get(), IPPROTO_IPV6, IPV6_DONTFRAG, 1);
+  if (::bind(socket.get(), local, length) != 0 || ::connect(socket.get(), peer, length) != 0)
+    return {};
+  return socket;
+}
+
+std::size_t get_max_udp_payload(int udp_socket) {
+  constexpr int kIpv6AndUdpHeaderBytes = 48;
+  int mtu = 0;
+  socklen_t length = sizeof(mtu);
+  if (::getsockopt(udp_socket, IPPROTO_IP, IP_MTU, &mtu, &length) != 0) {
+    ::getsockopt(udp_socket, IPPROTO_IPV6, IPV6_MTU, &mtu, &length);
+  }
+  return std::max(0, mtu - kIpv6AndUdpHeaderBytes);
 }
 
 uid_t get_peer_user_id(int unix_socket) {

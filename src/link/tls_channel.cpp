@@ -5,8 +5,9 @@
 #include <system_error>
 #include <utility>
 
+#include "link/network_link.h"
 #include "link/shared_region.h"
-#include "link/tls_link.h"
+#include "link/socket.h"
 
 namespace slotlog::link {
 namespace {
@@ -27,21 +28,20 @@ void check_connect_result(int socket) {
 
 }  // namespace
 
-TlsChannel::TlsChannel(FileDescriptor socket, const TlsContext& context)
-    : socket_(std::move(socket)), stream_(socket_.get(), context) {}
+TlsChannel::TlsChannel(FileDescriptor socket, const TlsContext& context,
+                       const NetworkOptions& options)
+    : socket_(std::move(socket)), stream_(socket_.get(), context), options_(options) {}
 
 ChannelStatus TlsChannel::open_channel() {
   check_connect_result(socket_.get());
   if (stream_.receive_ciphertext() == Status::kFailed) return ChannelStatus::kFailed;
   const Status status = stream_.advance_handshake();
-  if (stream_.send_ciphertext() != Status::kDone) return ChannelStatus::kFailed;
+  if (!send_ciphertext()) return ChannelStatus::kFailed;
   return to_channel_status(status);
 }
 
 crypto::Digest TlsChannel::get_context() const {
-  crypto::Digest context{};
-  stream_.export_secret("EXPORTER-Channel-Binding", context);
-  return context;
+  return stream_.export_secret("EXPORTER-Channel-Binding");
 }
 
 bool TlsChannel::contradicts_acceptor_key(const crypto::PublicKey& key) const {
@@ -49,7 +49,13 @@ bool TlsChannel::contradicts_acceptor_key(const crypto::PublicKey& key) const {
 }
 
 bool TlsChannel::send_frame(const HandshakeFrame& frame) {
-  return stream_.write_plaintext(frame) && stream_.send_ciphertext() == Status::kDone;
+  return stream_.write_plaintext(frame) && send_ciphertext();
+}
+
+bool TlsChannel::send_ciphertext() {
+  const ByteSpan bytes = stream_.peek_ciphertext();
+  stream_.consume_ciphertext(bytes.empty() ? 0 : send_stream_bytes(socket_.get(), bytes));
+  return stream_.peek_ciphertext().empty();
 }
 
 ChannelStatus TlsChannel::receive_frame(HandshakeFrame& frame) {
@@ -75,10 +81,10 @@ bool TlsChannel::attach_outbound_ring(std::size_t ring_bytes) {
 
 std::unique_ptr<Link> TlsChannel::create_link(const LinkParameters& parameters,
                                               Connection::Hooks hooks) {
-  return std::make_unique<TlsLink>(
+  return std::make_unique<NetworkLink>(
       Connection::create_handle(std::move(socket_), std::move(inbound_ring_),
                                 std::move(outbound_ring_), std::move(hooks)),
-      parameters, std::move(stream_));
+      parameters, std::move(stream_), options_);
 }
 
 }  // namespace slotlog::link

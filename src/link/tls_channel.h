@@ -1,15 +1,16 @@
 #pragma once
 
 #include "link/channel.h"
+#include "link/network_options.h"
 #include "link/tls_stream.h"
 
 namespace slotlog::link {
 
-// Sets up a TlsLink over a TCP socket. TLS authenticates the acceptor's pinned key. The dialer
+// Sets up a NetworkLink over a TCP socket. TLS authenticates the acceptor's pinned key. The dialer
 // proves its own by signing a transcript that includes a secret exported from the TLS session.
 class TlsChannel final : public Channel {
  public:
-  TlsChannel(FileDescriptor socket, const TlsContext& context);
+  TlsChannel(FileDescriptor socket, const TlsContext& context, const NetworkOptions& options);
 
   [[nodiscard]] int get_socket() const override { return socket_.get(); }
   [[nodiscard]] ChannelStatus open_channel() override;
@@ -23,8 +24,11 @@ class TlsChannel final : public Channel {
                                                   Connection::Hooks hooks) override;
 
  private:
+  [[nodiscard]] bool send_ciphertext();
+
   FileDescriptor socket_;
   TlsStream stream_;
+  NetworkOptions options_;
   HandshakeFrame partial_frame_{};
   std::size_t partial_frame_size_ = 0;
   Mapping inbound_ring_;

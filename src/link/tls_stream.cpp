@@ -13,11 +13,8 @@ namespace {
 constexpr std::size_t kBufferBytes = std::size_t{128} << 10;
 // Covers a TLS record's header and tag, and a key update that OpenSSL may send before it.
 constexpr std::size_t kRecordOverheadBytes = 256;
-
-TlsStream::Status classify_socket_error() {
-  return errno == EAGAIN || errno == EINTR ? TlsStream::Status::kPending
-                                           : TlsStream::Status::kFailed;
-}
+// AES-GCM may protect 2^24.5 records with one key, and OpenSSL does not update it by itself.
+constexpr std::uint64_t kRecordsPerKey = std::uint64_t{1} << 22;
 
 }  // namespace
 
@@ -42,11 +39,13 @@ TlsStream::Status TlsStream::advance_handshake() {
   return SSL_do_handshake(session_.get()) == 1 ? Status::kDone : classify_error();
 }
 
-void TlsStream::export_secret(std::string_view label, MutableByteSpan output) const {
+crypto::Digest TlsStream::export_secret(std::string_view label) const {
+  crypto::Digest output{};
   check_openssl_call(
       SSL_export_keying_material(session_.get(), reinterpret_cast<unsigned char*>(output.data()),
                                  output.size(), label.data(), label.size(), nullptr, 0, 0) == 1,
       "SSL_export_keying_material");
+  return output;
 }
 
 std::optional<crypto::PublicKey> TlsStream::get_acceptor_key() const {
@@ -68,6 +67,9 @@ bool TlsStream::has_write_capacity() const {
 }
 
 bool TlsStream::write_plaintext(ByteSpan plaintext) {
+  if (++record_count_ % kRecordsPerKey == 0) {
+    SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+  }
   std::size_t written_size = 0;
   if (SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &written_size) == 1) {
     return true;
@@ -76,16 +78,17 @@ bool TlsStream::write_plaintext(ByteSpan plaintext) {
   return false;
 }
 
-TlsStream::Status TlsStream::send_ciphertext() {
-  while (BIO_ctrl_pending(ciphertext_.get()) > 0) {
-    char* data = nullptr;
-    const int size = BIO_nread0(ciphertext_.get(), &data);
-    const ssize_t sent_size = ::send(socket_, data, size, MSG_DONTWAIT | MSG_NOSIGNAL);
-    if (sent_size < 0) return classify_socket_error();
-    BIO_nread(ciphertext_.get(), &data, static_cast<int>(sent_size));
-    if (sent_size < size) return Status::kPending;
-  }
-  return Status::kDone;
+ByteSpan TlsStream::peek_ciphertext() const {
+  if (BIO_ctrl_pending(ciphertext_.get()) == 0) return {};
+  char* data = nullptr;
+  const int size = BIO_nread0(ciphertext_.get(), &data);
+  return std::as_bytes(std::span(data, size));
+}
+
+void TlsStream::consume_ciphertext(std::size_t size) {
+  if (size == 0) return;
+  char* data = nullptr;
+  BIO_nread(ciphertext_.get(), &data, static_cast<int>(size));
 }
 
 TlsStream::Status TlsStream::receive_ciphertext() {
@@ -93,7 +96,7 @@ TlsStream::Status TlsStream::receive_ciphertext() {
   const int capacity = BIO_nwrite0(ciphertext_.get(), &data);
   if (capacity <= 0) return Status::kPending;
   const ssize_t size = ::recv(socket_, data, capacity, MSG_DONTWAIT);
-  if (size < 0) return classify_socket_error();
+  if (size < 0) return errno == EAGAIN ? Status::kPending : Status::kFailed;
   if (size == 0) return Status::kFailed;
   BIO_nwrite(ciphertext_.get(), &data, static_cast<int>(size));
   return Status::kDone;

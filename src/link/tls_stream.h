@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "crypto/digest.h"
 #include "link/tls_context.h"
 
 namespace slotlog::link {
@@ -22,7 +23,8 @@ class TlsStream {
 
   // Processes the buffered part of the TLS handshake.
   [[nodiscard]] Status advance_handshake();
-  void export_secret(std::string_view label, MutableByteSpan output) const;
+  [[nodiscard]] bool is_acceptor() const { return SSL_is_server(session_.get()) == 1; }
+  [[nodiscard]] crypto::Digest export_secret(std::string_view label) const;
   // The Ed25519 key that the acceptor proved.
   [[nodiscard]] std::optional<crypto::PublicKey> get_acceptor_key() const;
 
@@ -30,8 +32,9 @@ class TlsStream {
   [[nodiscard]] bool has_write_capacity() const;
   // Encrypts at most kMaxWriteBytes into the output buffer, which must have capacity.
   [[nodiscard]] bool write_plaintext(ByteSpan plaintext);
-  // Sends the output buffer. kPending means that the socket is full.
-  [[nodiscard]] Status send_ciphertext();
+  // A prefix of the output buffer for the caller to send, and its removal.
+  [[nodiscard]] ByteSpan peek_ciphertext() const;
+  void consume_ciphertext(std::size_t size);
 
   // One receive call into the input buffer. kPending means that nothing was added.
   [[nodiscard]] Status receive_ciphertext();
@@ -46,6 +49,7 @@ class TlsStream {
   OpenSslPointer<SSL, SSL_free> session_;
   // The socket's end of a BIO pair whose other end belongs to the session.
   OpenSslPointer<BIO, BIO_free> ciphertext_;
+  std::uint64_t record_count_ = 0;
 };
 
 }  // namespace slotlog::link

@@ -23,7 +23,8 @@ link::ListenerOptions make_listener_options(const config::ClusterConfig& config,
   return {.endpoints = config::prepare_listen_endpoints(config, identity),
           .allowed_roles = {Role::kReplica, Role::kFirm, Role::kSubscriber, Role::kOperator},
           .on_link_ready = [&poller] { poller.wake(); },
-          .max_links_per_peer = kMaxLinksPerIdentity};
+          .max_links_per_peer = kMaxLinksPerIdentity,
+          .network = config::make_network_options(config.settings)};
 }
 
 link::ConnectorOptions make_connector_options(const config::ClusterConfig& config,
@@ -33,7 +34,8 @@ link::ConnectorOptions make_connector_options(const config::ClusterConfig& confi
           .peer = node,
           .on_attempt_finished = [&poller] { poller.wake(); },
           .min_retry_delay = 1ms,
-          .max_retry_delay = 10ms};
+          .max_retry_delay = 10ms,
+          .network = config::make_network_options(config.settings)};
 }
 
 }  // namespace

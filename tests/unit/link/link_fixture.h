@@ -69,6 +69,7 @@ class LinkFixture : public testing::TestWithParam<TestTransport> {
 
   void start_listener(ListenerOptions options = {}) {
     options.endpoints = {endpoint};
+    options.network = network;
     options.allowed_roles = {Role::kReplica, Role::kFirm};
     listener = std::make_unique<Listener>(make_test_credentials(kTestReplica), std::move(options));
     endpoint = listener->get_endpoints().front();
@@ -76,7 +77,10 @@ class LinkFixture : public testing::TestWithParam<TestTransport> {
 
   Connector make_connector(Credentials credentials = make_test_credentials(kTestFirm)) {
     return {std::move(credentials),
-            {.endpoint = endpoint, .peer = kTestReplica, .handshake_timeout = kTestTimeout}};
+            {.endpoint = endpoint,
+             .peer = kTestReplica,
+             .handshake_timeout = kTestTimeout,
+             .network = network}};
   }
 
   // Both links are in `poller`.
@@ -117,6 +121,7 @@ class LinkFixture : public testing::TestWithParam<TestTransport> {
 
   std::filesystem::path directory;
   Endpoint endpoint;
+  NetworkOptions network{.max_sender_threads = 2};
   std::unique_ptr<Listener> listener;
   Poller poller;
   ring::ReadBuffer buffer{kMaxRecordBytes};

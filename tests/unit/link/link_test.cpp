@@ -50,6 +50,22 @@ TEST_P(LinkTest, LosesNothingWithinOneRing) {
   }
 }
 
+// On the network this exercises the switches between datagrams, stream and sender thread.
+TEST_P(LinkTest, BusyLinkDeliversBurstsOfMixedSizesInOrder) {
+  const auto [dialer, acceptor] = connect_link_pair({Role::kReplica, 1});
+  std::mt19937 random(1);
+  for (std::uint64_t sequence = 0; sequence < 20'000;) {
+    std::vector<ByteVector> burst(1 + random() % 8);
+    for (ByteVector& record : burst) {
+      record = make_record(sequence++, 8 + random() % (random() % 100 == 0 ? 50'000 : 200));
+      dialer->send(record);
+      dialer->flush();
+    }
+    for (const ByteVector& record : burst) ASSERT_TRUE(receive_record(*acceptor) == record);
+  }
+  EXPECT_EQ(acceptor->get_refusal_counters().get_counts().lost_slots, 0);
+}
+
 TEST_P(LinkTest, StoppedReaderCountsAnOverrunAndReachesTheNewestRecord) {
   const auto [dialer, acceptor] = connect_link_pair();
   std::mt19937 random(1);

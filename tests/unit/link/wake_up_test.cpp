@@ -1,6 +1,5 @@
 #include <atomic>
 
-#include "base/errors.h"
 #include "link/idle_strategy.h"
 #include "unit/link/link_fixture.h"
 
@@ -80,13 +79,6 @@ TEST(PollerTest, NoInProcessWakeUpIsLost) {
   };
   const std::jthread peer(take_turns, 1);
   take_turns(0);
-}
-
-TEST(IdleModeTest, ParsesItsNames) {
-  for (const IdleMode mode : {IdleMode::kAdaptive, IdleMode::kSpin, IdleMode::kSleep}) {
-    EXPECT_EQ(parse_idle_mode(get_idle_mode_name(mode)), mode);
-  }
-  EXPECT_THROW(static_cast<void>(parse_idle_mode("busy")), InputError);
 }
 
 }  // namespace

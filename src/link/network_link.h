@@ -2,19 +2,24 @@
 
 #include <array>
 #include <boost/endian/arithmetic.hpp>
+#include <memory>
 
+#include "link/datagram_path.h"
 #include "link/link.h"
+#include "link/network_options.h"
 #include "link/tls_stream.h"
-#include "ring/ring_mirror.h"
 
 namespace slotlog::link {
 
-// Mirrors the sender's ring into the receiver's ring through TLS, as a sequence of segments. The
-// outbound ring doubles as the send queue: if the socket falls a ring behind, the oldest slots are
-// skipped, and the receiver's reader reports the overrun as it would on shared memory.
-class TlsLink final : public Link {
+// Mirrors the sender's ring into the receiver's ring, as segments of a TLS stream and, on a busy
+// link, as datagrams. The outbound ring doubles as the send queue: if the stream falls a ring
+// behind, the oldest slots are skipped, and the receiver's reader reports the overrun as it would
+// on shared memory.
+class NetworkLink final : public Link {
  public:
-  TlsLink(Connection::Handle connection, const LinkParameters& parameters, TlsStream stream);
+  NetworkLink(Connection::Handle connection, const LinkParameters& parameters, TlsStream stream,
+              const NetworkOptions& options);
+  ~NetworkLink() override { leave_poller(); }
 
   void flush_raw_slots(ring::Position position, std::size_t slot_count) override;
 
@@ -33,20 +38,30 @@ class TlsLink final : public Link {
   void transmit_output() override;
   void resume_input() override;
   void handle_socket_event(std::uint32_t epoll_events) override;
+  void handle_datagram_event() override;
+  void handle_timer(MonotonicTime now) override;
   [[nodiscard]] bool needs_socket_polling() const override { return true; }
 
+  void open_datagram_path(const NetworkOptions& options);
+
+  void send_over_stream();
   // Returns the number of slots encrypted, a prefix of `slots`.
   std::size_t encrypt_segment(ring::Position position, ByteSpan slots);
+  // Returns false if some remains buffered.
+  [[nodiscard]] bool send_ciphertext();
+
   void store_buffered_input();
   [[nodiscard]] TlsStream::Status read_segment();
-  [[nodiscard]] bool would_overrun_reader() const;
+  [[nodiscard]] bool must_defer_segment() const;
 
   TlsStream stream_;
+  SocketWriter stream_writer_;
   std::size_t outbound_slot_count_;
-  ring::Position next_send_position_ = 0;
+  ring::Position stream_position_ = 0;
+  bool has_stream_backlog_ = false;
 
-  ring::RingMirror mirror_;
-  std::size_t inbound_slot_count_;
+  InboundRing inbound_;
+  std::unique_ptr<DatagramPath> datagrams_;
   std::size_t header_size_ = 0;
   std::size_t slots_size_ = 0;
   Segment input_{};

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "ring/ring_mirror.h"
+#include "ring/ring_reader.h"
+
+namespace slotlog::link {
+
+// The receiving side's copy of a remote ring. Slots arrive in order over the stream, and in any
+// order, possibly repeating the stream's, over datagrams. The ring's reader validates them.
+class InboundRing {
+ public:
+  InboundRing(MutableByteSpan memory, const ring::Geometry& geometry,
+              const ring::RingReader& reader);
+
+  // Whether storing slots up to `end` would overwrite some that the reader has not passed.
+  [[nodiscard]] bool would_overrun(ring::Position end) const;
+
+  // Nothing before `position` is still to come.
+  void store_stream_slots(ring::Position position, ByteSpan slots);
+  // Discards slots that would overrun the reader; the sender then repeats them over the stream.
+  void store_datagram_slots(ring::Position position, ByteSpan slots);
+
+  // Every slot before this position has arrived or never will.
+  [[nodiscard]] ring::Position get_complete_position() const { return complete_position_; }
+  // The end of the newest slots that arrived as a datagram.
+  [[nodiscard]] ring::Position get_datagram_end() const { return datagram_end_; }
+  [[nodiscard]] bool has_gap() const { return complete_position_ < datagram_end_; }
+
+ private:
+  void advance_complete_position(ring::Position position);
+
+  const ring::Word* words_;
+  ring::SlotLayout layout_;
+  ring::RingMirror mirror_;
+  const ring::RingReader* reader_;
+  ring::Position complete_position_ = 0;
+  ring::Position datagram_end_ = 0;
+};
+
+}  // namespace slotlog::link

@@ -1,0 +1,170 @@
+#include "link/network_link.h"
+
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <cstring>
+#include <functional>
+#include <utility>
+
+#include "link/socket.h"
+
+namespace slotlog::link {
+namespace {
+
+using Status = TlsStream::Status;
+
+// A segment is at most this fraction of its ring, so that it fits beside the longest record.
+constexpr std::size_t kSegmentsPerRing = 4;
+
+// True for links between replicas and links that carry many sessions.
+bool has_large_rings(const LinkParameters& parameters) {
+  constexpr std::size_t kLargeRingBytes = std::size_t{1} << 20;
+  return std::min(parameters.inbound_ring_bytes, parameters.outbound_ring_bytes) >= kLargeRingBytes;
+}
+
+crypto::Digest export_datagram_secret(const TlsStream& stream, bool is_for_acceptor) {
+  return stream.export_secret(is_for_acceptor ? "EXPORTER-slotlog-acceptor-datagrams"
+                                              : "EXPORTER-slotlog-dialer-datagrams");
+}
+
+}  // namespace
+
+NetworkLink::NetworkLink(Connection::Handle connection, const LinkParameters& parameters,
+                         TlsStream stream, const NetworkOptions& options)
+    : Link(std::move(connection), parameters),
+      stream_(std::move(stream)),
+      stream_writer_(get_connection().get_socket(),
+                     std::bind_front(send_stream_bytes, get_connection().get_socket()),
+                     has_large_rings(parameters) ? options.max_sender_threads : 0),
+      outbound_slot_count_(parameters.outbound_ring_bytes / ring::kLineSize),
+      inbound_(get_connection().get_inbound_region(),
+               make_link_geometry(parameters.inbound_ring_bytes), get_reader()) {
+  if (options.use_datagrams && has_large_rings(parameters)) open_datagram_path(options);
+  // Segments may have arrived together with the handshake's last frame.
+  store_buffered_input();
+}
+
+void NetworkLink::open_datagram_path(const NetworkOptions& options) {
+  FileDescriptor socket = open_parallel_udp_socket(get_connection().get_socket());
+  if (!socket.is_open()) return;
+  PacketCodec codec(export_datagram_secret(stream_, stream_.is_acceptor()),
+                    export_datagram_secret(stream_, !stream_.is_acceptor()));
+  datagrams_ = std::make_unique<DatagramPath>(std::move(socket), std::move(codec),
+                                              options.max_sender_threads, inbound_);
+  set_datagram_socket(datagrams_->get_descriptor());
+}
+
+void NetworkLink::transmit_output() {
+  if (is_closed()) return;
+  if (datagrams_ && !has_stream_backlog_ &&
+      datagrams_->send_slots(get_writer(), MonotonicTime::clock::now())) {
+    set_timer(datagrams_->get_next_deadline());
+  } else {
+    send_over_stream();
+  }
+}
+
+// Sends at most one output buffer. The poller continues with any backlog.
+void NetworkLink::send_over_stream() {
+  const ring::Position end = get_writer().get_position();
+  if (datagrams_) stream_position_ = datagrams_->get_confirmed_position();
+  if (end - stream_position_ > outbound_slot_count_) stream_position_ = end - outbound_slot_count_;
+  while (stream_position_ != end && stream_.has_write_capacity() && !is_closed()) {
+    stream_position_ +=
+        encrypt_segment(stream_position_, get_writer().get_written_slots(stream_position_));
+  }
+  if (datagrams_) datagrams_->note_stream_output(stream_position_);
+  has_stream_backlog_ = !send_ciphertext() || stream_position_ != end;
+  set_write_interest(has_stream_backlog_);
+}
+
+std::size_t NetworkLink::encrypt_segment(ring::Position position, ByteSpan slots) {
+  const std::size_t slot_count = std::min(
+      {slots.size() / ring::kLineSize, kMaxSegmentSlots, outbound_slot_count_ / kSegmentsPerRing});
+  const std::size_t size = slot_count * ring::kLineSize;
+  Segment segment;
+  segment.header = {position, static_cast<std::uint32_t>(slot_count)};
+  std::memcpy(segment.slots.data(), slots.data(), size);
+  const ByteSpan plaintext = std::as_bytes(std::span(&segment, 1));
+  if (!stream_.write_plaintext(plaintext.first(sizeof(SegmentHeader) + size))) {
+    get_connection().close();
+  }
+  return slot_count;
+}
+
+bool NetworkLink::send_ciphertext() {
+  for (ByteSpan bytes; !(bytes = stream_.peek_ciphertext()).empty();) {
+    const std::size_t size = stream_writer_.write_bytes(bytes);
+    stream_.consume_ciphertext(size);
+    if (size < bytes.size()) return false;
+  }
+  return true;
+}
+
+void NetworkLink::flush_raw_slots(ring::Position position, std::size_t slot_count) {
+  send_over_stream();
+  const ring::Position end = position + slot_count;
+  while (position != end && stream_.has_write_capacity() && !is_closed()) {
+    const ByteSpan slots =
+        get_send_ring_memory().subspan(position % outbound_slot_count_ * ring::kLineSize);
+    position += encrypt_segment(
+        position, slots.first(std::min(slots.size(), (end - position) * ring::kLineSize)));
+  }
+  send_over_stream();
+}
+
+void NetworkLink::handle_socket_event(std::uint32_t epoll_events) {
+  if ((epoll_events & EPOLLOUT) != 0) send_over_stream();
+  if ((epoll_events & ~std::uint32_t{EPOLLOUT}) == 0) return;
+  const Status status = stream_.receive_ciphertext();
+  store_buffered_input();
+  if (status != Status::kFailed) return;
+  // Datagrams that preceded the close may not have been read yet.
+  if (datagrams_) handle_datagram_event();
+  get_connection().close();
+}
+
+void NetworkLink::handle_datagram_event() {
+  if (datagrams_->receive_packets(MonotonicTime::clock::now())) send_over_stream();
+  set_timer(datagrams_->get_next_deadline());
+}
+
+void NetworkLink::handle_timer(MonotonicTime now) {
+  if (datagrams_->handle_timers(now)) send_over_stream();
+  set_timer(datagrams_->get_next_deadline());
+}
+
+void NetworkLink::resume_input() {
+  if (!must_defer_segment()) store_buffered_input();
+}
+
+void NetworkLink::store_buffered_input() {
+  Status status = Status::kDone;
+  while ((status = read_segment()) == Status::kDone && !must_defer_segment()) {
+    inbound_.store_stream_slots(input_.header.position, ByteSpan(input_.slots).first(slots_size_));
+    header_size_ = 0;
+    slots_size_ = 0;
+  }
+  set_deferred_input(status == Status::kDone);
+  if (status == Status::kFailed) get_connection().close();
+  if (!datagrams_) return;
+  datagrams_->acknowledge_input(MonotonicTime::clock::now());
+  set_timer(datagrams_->get_next_deadline());
+}
+
+Status NetworkLink::read_segment() {
+  const Status status =
+      stream_.read_plaintext(std::as_writable_bytes(std::span(&input_.header, 1)), header_size_);
+  if (status != Status::kDone) return status;
+  if (input_.header.slot_count > kMaxSegmentSlots) return Status::kFailed;
+  return stream_.read_plaintext(
+      std::span(input_.slots).first(input_.header.slot_count * ring::kLineSize), slots_size_);
+}
+
+// A segment waits, and TCP holds the sender back, only while the reader can make progress.
+bool NetworkLink::must_defer_segment() const {
+  return inbound_.would_overrun(input_.header.position + input_.header.slot_count) && has_input();
+}
+
+}  // namespace slotlog::link

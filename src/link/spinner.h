@@ -1,0 +1,33 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace slotlog::link {
+
+// Decides how long an idle thread keeps spinning: for as long as recent work has earned, and not at
+// all while other threads need its core.
+class Spinner {
+ public:
+  Spinner(Duration budget_per_work, Duration max_budget)
+      : budget_per_work_(budget_per_work), max_budget_(max_budget) {}
+
+  void note_work();
+  // Call after each pass without work. Returns false if the thread should sleep instead.
+  [[nodiscard]] bool spin_once();
+  [[nodiscard]] bool is_core_contended() const { return last_spin_time_ < contention_end_; }
+
+ private:
+  void yield_core(MonotonicTime now);
+
+  Duration budget_per_work_;
+  Duration max_budget_;
+  Duration budget_{};
+  // Consecutive passes without work: when the first ended, and when the latest did.
+  bool is_spinning_ = false;
+  MonotonicTime spin_start_;
+  MonotonicTime last_spin_time_;
+  MonotonicTime contention_end_;
+  long preemption_count_ = 0;
+};
+
+}  // namespace slotlog::link

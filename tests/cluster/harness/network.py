@@ -1,0 +1,74 @@
+"""Hosts in private network namespaces, joined by a bridge with an MTU of 1500."""
+
+import os
+import subprocess
+
+NODE_HOSTS = (0, 1, 2)
+CLIENT_HOST = 3
+ALL_HOSTS = (*NODE_HOSTS, CLIENT_HOST)
+
+
+def get_address(host: int) -> str:
+    return f"10.77.0.{host + 1}"
+
+
+def run_ip(arguments: str, stdin: str = "") -> None:
+    subprocess.run(["ip", *arguments.split()], input=stdin, text=True, check=True,
+                   capture_output=True)
+
+
+class Network:
+    """Nothing in it can reach, or be reached from, the machine's own network."""
+
+    def __init__(self) -> None:
+        self._namespaces: list[str] = []
+
+    def _get_namespace(self, name: object) -> str:
+        return f"slotlog-test-{os.getpid()}-{name}"
+
+    def _add_namespace(self, name: object) -> str:
+        run_ip(f"netns add {self._get_namespace(name)}")
+        self._namespaces.append(self._get_namespace(name))
+        return self._namespaces[-1]
+
+    def create_hosts(self) -> None:
+        """Raises CalledProcessError without the privilege."""
+        switch = self._add_namespace("switch")
+        run_ip(f"-n {switch} link add switch0 up type bridge")
+        for host in ALL_HOSTS:
+            namespace = self._add_namespace(host)
+            # Without segmentation offload, loss applies to single packets.
+            run_ip(f"-n {namespace} link add eth0 gso_max_segs 1 type veth "
+                   f"peer name port{host} netns {switch}")
+            run_ip(f"-n {switch} link set port{host} master switch0 up")
+            run_ip(f"-n {namespace} address add {get_address(host)}/24 dev eth0")
+            run_ip(f"-n {namespace} link set eth0 up")
+            run_ip(f"-n {namespace} link set lo up")
+        self.heal()
+
+    def delete_hosts(self) -> None:
+        for namespace in self._namespaces:
+            run_ip(f"netns delete {namespace}")
+
+    def get_command_prefix(self, host: int) -> list[str]:
+        return ["nsenter", f"--net=/run/netns/{self._get_namespace(host)}"]
+
+    def _run_nft(self, host: int, script: str) -> None:
+        run_ip(f"netns exec {self._get_namespace(host)} nft -f -", script)
+
+    def drop_packets(self, host: int, match: str) -> None:
+        """Silently drops the packets that arrive at `host` and satisfy an nftables expression."""
+        self._run_nft(host, f"add rule ip faults input iifname eth0 {match} drop")
+
+    def block_direction(self, source: int, destination: int) -> None:
+        self.drop_packets(destination, f"ip saddr {get_address(source)}")
+
+    def isolate_host(self, host: int) -> None:
+        for other in set(ALL_HOSTS) - {host}:
+            self.block_direction(host, other)
+            self.block_direction(other, host)
+
+    def heal(self) -> None:
+        for host in ALL_HOSTS:
+            self._run_nft(host, "flush ruleset; table ip faults { chain input { "
+                                "type filter hook input priority 0; }; }")

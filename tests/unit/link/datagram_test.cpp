@@ -1,0 +1,224 @@
+#include <sys/socket.h>
+
+#include <random>
+
+#include "link/datagram_path.h"
+#include "unit/link/link_fixture.h"
+
+namespace slotlog::link {
+namespace {
+
+using namespace std::chrono_literals;
+
+const crypto::Digest kSecretA{std::byte{1}};
+const crypto::Digest kSecretB{std::byte{2}};
+
+class PacketCodecTest : public testing::Test {
+ protected:
+  ByteVector encode_packet() {
+    ByteVector bytes(kPacketOverheadBytes + slots.size());
+    EXPECT_EQ(sender.encode_packet({{PacketKind::kData, 5, 6}, slots}, bytes).size(), bytes.size());
+    return bytes;
+  }
+  static bool is_accepted(PacketCodec& codec, ByteVector bytes) {
+    const std::size_t size = get_packet_size(bytes);
+    return size != 0 && codec.decode_packet(std::span(bytes).first(size));
+  }
+
+  ByteVector slots = make_record(1, 64);
+  PacketCodec sender{kSecretA, kSecretB};
+  PacketCodec receiver{kSecretB, kSecretA};
+};
+
+TEST_F(PacketCodecTest, RoundTripsWithoutClearSlots) {
+  ByteVector bytes = encode_packet();
+  EXPECT_TRUE(std::ranges::search(bytes, slots).empty());
+  const Packet packet = receiver.decode_packet(bytes).value();
+  EXPECT_EQ(packet.header.position, 6U);
+  EXPECT_TRUE(std::ranges::equal(packet.slots, slots));
+}
+
+TEST_F(PacketCodecTest, RefusesEveryFlippedBitAndStillAcceptsTheOriginal) {
+  const ByteVector original = encode_packet();
+  for (std::size_t bit = 0; bit < 8 * original.size(); ++bit) {
+    ByteVector bytes = original;
+    bytes[bit / 8] ^= std::byte{1} << (bit % 8);
+    EXPECT_FALSE(is_accepted(receiver, bytes)) << bit;
+  }
+  EXPECT_TRUE(is_accepted(receiver, original));
+}
+
+TEST_F(PacketCodecTest, RefusesReplayAndReflection) {
+  const ByteVector older = encode_packet();
+  const ByteVector newer = encode_packet();
+  EXPECT_FALSE(is_accepted(sender, newer));
+  EXPECT_TRUE(is_accepted(receiver, newer));
+  EXPECT_FALSE(is_accepted(receiver, newer));
+  EXPECT_FALSE(is_accepted(receiver, older));
+}
+
+TEST(DatagramCipherTest, BothEndsChangeKeysAtAnEpoch) {
+  DatagramCipher sender(kSecretA);
+  DatagramCipher receiver(kSecretA);
+  constexpr std::uint64_t kEpochSize = std::uint64_t{1} << DatagramCipher::kEpochShift;
+  for (const std::uint64_t number : {kEpochSize - 1, kEpochSize, 1000 * kEpochSize}) {
+    ByteVector packet(100);
+    ASSERT_TRUE(sender.seal_packet(number, packet));
+    EXPECT_TRUE(receiver.open_packet(number, packet));
+  }
+}
+
+// One end of a path, with a clock and a stream that the test controls.
+struct PathEnd {
+  static constexpr std::size_t kRingBytes = 256 << 10;
+  struct alignas(ring::kLineSize) Memory : std::array<std::byte, kRingBytes> {};
+
+  PathEnd(int socket, PacketCodec codec)
+      : path(FileDescriptor(socket), std::move(codec), 0, inbound) {}
+
+  void discard_datagrams() const {
+    while (::recv(path.get_descriptor(), nullptr, 0, MSG_DONTWAIT) >= 0) {
+    }
+  }
+
+  ring::Geometry geometry = ring::make_geometry(kRingBytes);
+  std::unique_ptr<Memory> input = std::make_unique<Memory>();
+  std::unique_ptr<Memory> output = std::make_unique<Memory>();
+  ring::RefusalCounters counters;
+  ring::RingReader reader{*input, geometry, counters};
+  ring::RingWriter writer{*output, geometry};
+  InboundRing inbound{*input, geometry, reader};
+  DatagramPath path;
+};
+
+class DatagramPathTest : public testing::Test {
+ protected:
+  static std::array<int, 2> create_socket_pair() {
+    std::array<int, 2> sockets{};
+    EXPECT_EQ(::socketpair(AF_UNIX, SOCK_DGRAM, 0, sockets.data()), 0);
+    return sockets;
+  }
+
+  // Returns true if the record went as a datagram.
+  bool send_record(std::size_t size = 8) {
+    now += 10us;
+    sender.writer.write_record(make_record(sent_count++, size));
+    if (sender.path.send_slots(sender.writer, now)) return true;
+    send_over_stream();
+    return false;
+  }
+
+  void send_over_stream() {
+    const ring::Position end = sender.writer.get_position();
+    for (ring::Position position = sender.path.get_confirmed_position(); position != end;) {
+      const ByteSpan slots = sender.writer.get_written_slots(position);
+      stream.emplace_back(position, ByteVector(slots.begin(), slots.end()));
+      position += slots.size() / ring::kLineSize;
+    }
+    sender.path.note_stream_output(end);
+  }
+
+  void deliver_stream() {
+    for (const auto& [position, slots] : std::exchange(stream, {})) {
+      receiver.inbound.store_stream_slots(position, slots);
+    }
+    receiver.path.acknowledge_input(now);
+  }
+
+  // Handles what has arrived at both ends, and their timers.
+  void exchange_datagrams() {
+    EXPECT_FALSE(receiver.path.receive_packets(now) || receiver.path.handle_timers(now));
+    if (sender.path.receive_packets(now) || sender.path.handle_timers(now)) send_over_stream();
+  }
+
+  void read_records() {
+    for (ring::ReadResult result;
+         (result = receiver.reader.read_record(buffer)).status != ring::ReadStatus::kEmpty;) {
+      ASSERT_TRUE(
+          std::ranges::equal(result.record, make_record(read_count++, result.record.size())));
+    }
+  }
+
+  void enable_datagrams() {
+    for (int attempt = 0; !send_record(); ++attempt) {
+      ASSERT_LT(attempt, 10);
+      deliver_stream();
+      exchange_datagrams();
+    }
+    exchange_datagrams();
+  }
+
+  std::array<int, 2> sockets = create_socket_pair();
+  PathEnd sender{sockets[0], {kSecretA, kSecretB}};
+  PathEnd receiver{sockets[1], {kSecretB, kSecretA}};
+  MonotonicTime now{1h};
+  std::vector<std::pair<ring::Position, ByteVector>> stream;
+  ring::ReadBuffer buffer{4096};
+  std::uint64_t sent_count = 0;
+  std::uint64_t read_count = 0;
+};
+
+TEST_F(DatagramPathTest, CleanPathNeedsNoStreamAndNoTimerOnceAcknowledged) {
+  enable_datagrams();
+  for (int count = 0; count < 10'000; ++count) {
+    ASSERT_TRUE(send_record());
+    exchange_datagrams();
+    read_records();
+  }
+  now += 300us;
+  exchange_datagrams();
+  EXPECT_TRUE(stream.empty());
+  EXPECT_EQ(read_count, sent_count);
+  EXPECT_EQ(sender.path.get_next_deadline(), MonotonicTime::max());
+}
+
+TEST_F(DatagramPathTest, BlockedOrSlowPathIsNeverUsed) {
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_FALSE(send_record());
+    receiver.discard_datagrams();
+  }
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_FALSE(send_record() || send_record());
+    now += 600us;
+    exchange_datagrams();
+  }
+}
+
+TEST_F(DatagramPathTest, GapIsRepairedWithoutATimeout) {
+  enable_datagrams();
+  ASSERT_TRUE(send_record());
+  receiver.discard_datagrams();
+  ASSERT_TRUE(send_record());
+  exchange_datagrams();
+  deliver_stream();
+  read_records();
+  EXPECT_EQ(read_count, sent_count);
+  EXPECT_TRUE(send_record());
+}
+
+TEST_F(DatagramPathTest, LostLastDatagramIsRepairedAtTheDeadline) {
+  enable_datagrams();
+  ASSERT_TRUE(send_record());
+  receiver.discard_datagrams();
+  now = sender.path.get_next_deadline();
+  EXPECT_TRUE(sender.path.handle_timers(now));
+}
+
+TEST_F(DatagramPathTest, RandomLossAndStreamDelayLoseNoRecord) {
+  std::mt19937 random(1);
+  for (int count = 0; count < 50'000; ++count) {
+    send_record(8 + random() % (random() % 50 == 0 ? 4000 : 200));
+    if (random() % 20 == 0) receiver.discard_datagrams();
+    if (random() % 20 == 0) sender.discard_datagrams();
+    if (random() % 2 == 0) exchange_datagrams();
+    if (random() % 10 == 0) deliver_stream();
+    ASSERT_NO_FATAL_FAILURE(read_records());
+  }
+  for (int count = 0; count < 3; ++count, now += 1s) exchange_datagrams();
+  deliver_stream();
+  read_records();
+  EXPECT_EQ(read_count, sent_count);
+}
+
+}  // namespace
+}  // namespace slotlog::link
