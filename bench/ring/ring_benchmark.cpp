@@ -156,10 +156,10 @@ void set_record_sizes(benchmark::internal::Benchmark* benchmark) {
   benchmark->Arg(64)->Arg(4096)->UseRealTime();
 }
 
-#define BENCHMARK_EACH_RING(function)                       \
-  BENCHMARK(function<PlainRing>)->Apply(set_record_sizes);  \
-  BENCHMARK(function<TaggedRing>)->Apply(set_record_sizes); \
-  BENCHMARK(function<MaxSizeSlotRing>)->Apply(set_record_sizes)
+#define BENCHMARK_EACH_RING(function)                                \
+  BENCHMARK_TEMPLATE(function, PlainRing)->Apply(set_record_sizes);  \
+  BENCHMARK_TEMPLATE(function, TaggedRing)->Apply(set_record_sizes); \
+  BENCHMARK_TEMPLATE(function, MaxSizeSlotRing)->Apply(set_record_sizes)
 
 BENCHMARK_EACH_RING(measure_same_thread);
 BENCHMARK_EACH_RING(measure_same_thread_600_rings);

@@ -110,6 +110,6 @@ class RingReader {
   RefusalCounters* counters_;  // Last: the members above, used on every read, fill one cache line.
 };
 
-static_assert(sizeof(RingReader) == kLineSize + sizeof(RefusalCounters*));
+static_assert(sizeof(RingReader) == kLineSize + sizeof(void*));
 
 }  // namespace slotlog::ring

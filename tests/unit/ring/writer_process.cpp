@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <cstdio>
 #include <utility>
 
 #include "base/errors.h"
@@ -26,7 +27,9 @@ std::function<void()> make_triggered_action(int* descriptors, const std::functio
 
 }  // namespace
 
-WriterProcess::WriterProcess(const std::function<void()>& action) : pid_(fork()) {
+WriterProcess::WriterProcess(const std::function<void()>& action) {
+  std::fflush(nullptr);  // A sanitizer flushes the child's copy of the buffers on exit.
+  pid_ = fork();
   if (pid_ < 0) throw_system_error("fork");
   if (pid_ == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);

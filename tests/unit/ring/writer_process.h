@@ -21,7 +21,7 @@ class WriterProcess {
   void wait_for_exit();
 
  private:
-  pid_t pid_;
+  pid_t pid_ = 0;
 };
 
 inline void run_in_writer_process(const std::function<void()>& action) {
