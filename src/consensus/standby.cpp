@@ -13,6 +13,7 @@ constexpr std::uint64_t kMaxUnheldDivisor = 16;
 void Standby::reset_view() {
   next_parent_number_ = 0;
   has_followed_view_ = false;
+  view_start_time_ = context_.get_time();
   buffered_.clear();
   buffered_bytes_ = 0;
 }
@@ -71,10 +72,16 @@ void Standby::advance_log() {
 void Standby::update_hold_ratio() {
   if (context_.get_time() - window_start_time_ < context_.timeout) return;
   const Ledger::CommitCounts& counts = ledger_.get_commit_counts();
-  holds_orders_ = (counts.unheld_count - window_start_counts_.unheld_count) * kMaxUnheldDivisor <=
-                  counts.order_count - window_start_counts_.order_count;
+  const std::uint64_t unheld_count = counts.unheld_count - window_start_counts_.unheld_count;
+  const std::uint64_t order_count = counts.order_count - window_start_counts_.order_count;
+  const MonotonicTime now = context_.get_time();
+  if (unheld_count < order_count) last_held_time_ = now;
+  // Once correct clients have had time to connect, the others are faulty or cut off, however many.
+  const Duration horizon = context_.settings.max_probation;
+  holds_orders_ = unheld_count * kMaxUnheldDivisor <= order_count ||
+                  (now - view_start_time_ > horizon / 2 && now - last_held_time_ < horizon);
   window_start_counts_ = counts;
-  window_start_time_ = context_.get_time();
+  window_start_time_ = now;
 }
 
 bool Standby::is_keeping_up() const {

@@ -19,7 +19,7 @@ class Standby {
   void handle_proposal(ReplicaId source, const Propose& proposal);
   void advance_log();
 
-  // This replica held nearly all recent orders, its clock agrees and its disk keeps up.
+  // This replica holds the orders of the clients, its clock agrees and its disk keeps up.
   [[nodiscard]] bool is_keeping_up() const;
 
  private:
@@ -46,6 +46,8 @@ class Standby {
 
   Ledger::CommitCounts window_start_counts_;
   MonotonicTime window_start_time_;
+  MonotonicTime view_start_time_ = context_.get_time();
+  MonotonicTime last_held_time_;
   bool holds_orders_ = true;
 };
 
