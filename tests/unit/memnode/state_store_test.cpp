@@ -1,0 +1,119 @@
+#include "memnode/state_store.h"
+
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
+#include "admin/cluster_creation.h"
+#include "base/whole_file.h"
+#include "memnode/genesis.h"
+
+namespace slotlog::memnode {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Changes the first and the last field, so that a partial save would show.
+NodeState make_state(std::uint64_t number) {
+  NodeState state;
+  state.node_epochs.values[1] = protocol::Epoch{number};
+  state.matched.position.batch_number = number;
+  return state;
+}
+
+class StateFiles : public testing::TestWithParam<bool> {
+ protected:
+  StateFiles() { write_genesis_record(options_.data_directory, options_.owner.cluster, {}); }
+
+  std::optional<NodeState> load_state() { return StateStore(options_).get_state(); }
+
+  // Leaves the files as `kill -9` does.
+  void save_states(std::uint64_t count) {
+    StateStore store(options_);
+    for (std::uint64_t number = 1; number <= count; ++number) store.save_state(make_state(number));
+  }
+
+  admin::TemporaryCluster cluster_{{.firm_count = 1}};
+  fs::path directory_ = cluster_.get_config().directory / "node";
+  StoreOptions options_{.owner = {{.generation = 1}},
+                        .data_directory = directory_ / "data",
+                        .live_path = directory_ / "live",
+                        .lock_path = directory_ / "lock",
+                        .is_on_disk = GetParam()};
+};
+
+INSTANTIATE_TEST_SUITE_P(IsOnDisk, StateFiles, testing::Bool());
+
+TEST_P(StateFiles, StateOutlivesTheProcessAndAShutdown) {
+  EXPECT_EQ(load_state(), NodeState{});
+  save_states(3);
+  EXPECT_EQ(load_state(), make_state(3));
+  StateStore(options_).shut_down();
+  EXPECT_FALSE(fs::exists(options_.live_path));
+  EXPECT_EQ(load_state(), make_state(3));
+}
+
+TEST_P(StateFiles, PowerLossAfterAStartLeavesTheNodeBlank) {
+  save_states(1);
+  fs::remove(options_.live_path);
+  EXPECT_EQ(load_state(), std::nullopt);
+  StateStore(options_).shut_down();
+  EXPECT_EQ(load_state(), std::nullopt);
+}
+
+TEST_P(StateFiles, DamageNeverYieldsAnOlderState) {
+  save_states(3);
+  const ByteVector intact = read_whole_file(options_.live_path).value_or(ByteVector{});
+  for (std::size_t offset = 1; offset < intact.size(); offset += 512) {
+    ByteVector damaged = intact;
+    damaged[offset] ^= std::byte{1};
+    replace_file_durably(options_.live_path, damaged);
+    EXPECT_EQ(load_state().value_or(make_state(3)), make_state(3)) << "offset " << offset;
+  }
+}
+
+TEST_P(StateFiles, OlderShutdownRecordDoesNotReplaceTheLiveState) {
+  save_states(2);
+  write_genesis_record(options_.data_directory, options_.owner.cluster, {});
+  EXPECT_EQ(load_state(), make_state(2));
+}
+
+TEST_P(StateFiles, NewGenerationStartsFromItsGenesis) {
+  save_states(5);
+  ++options_.owner.cluster.generation;
+  write_genesis_record(options_.data_directory, options_.owner.cluster, {});
+  EXPECT_EQ(load_state(), NodeState{});
+  EXPECT_EQ(load_state(), NodeState{});
+}
+
+TEST_P(StateFiles, SecondCopyIsRefused) {
+  const StateStore first(options_);
+  EXPECT_THROW(load_state(), std::runtime_error);
+}
+
+TEST_P(StateFiles, KillDuringSavesLeavesAWholeState) {
+  std::uint64_t previous_number = 0;
+  for (int kill_count = 0; kill_count < 20; ++kill_count) {
+    const pid_t child = ::fork();
+    ASSERT_GE(child, 0);
+    if (child == 0) {
+      ::alarm(10);
+      StateStore store(options_);
+      for (std::uint64_t number = previous_number;; ++number) store.save_state(make_state(number));
+    }
+    std::this_thread::sleep_for(std::chrono::microseconds(500 * kill_count));
+    ::kill(child, SIGKILL);
+    ::waitpid(child, nullptr, 0);
+
+    const std::optional<NodeState> state = load_state();
+    const std::uint64_t number = state.value_or(NodeState{}).matched.position.batch_number;
+    ASSERT_EQ(state, make_state(number));
+    EXPECT_GE(number, previous_number);
+    previous_number = number;
+  }
+}
+
+}  // namespace
+}  // namespace slotlog::memnode
