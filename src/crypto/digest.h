@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstring>
 #include <initializer_list>
 
 #include "base/bytes.h"
@@ -13,3 +14,12 @@ using Digest = std::array<std::byte, 32>;
 Digest compute_digest(std::initializer_list<ByteSpan> parts);
 
 }  // namespace slotlog::crypto
+
+namespace slotlog {
+
+// Preferred to std::array's operator, which libstdc++ 12 compiles to a loop over single bytes.
+inline bool operator==(const crypto::Digest& left, const crypto::Digest& right) {
+  return std::memcmp(left.data(), right.data(), left.size()) == 0;
+}
+
+}  // namespace slotlog
