@@ -17,21 +17,35 @@ constexpr Duration kCleanupInterval = 50ms;
 // Leaves room for each of a firm's sessions to reconnect several times before cleanup.
 constexpr std::size_t kMaxLinksPerIdentity = 8 * protocol::kSessionsPerFirm;
 
+// Pre-faulting the rings dominates the time to reconnect. The smaller one holds a full pipeline of
+// proposals, and the larger one the responses to a fetch.
+link::RingSizes choose_ring_sizes(const link::LinkRequest& request) {
+  if (request.dialer_role != Role::kReplica) return link::choose_default_ring_sizes(request);
+  const std::size_t size = (request.carries_many_sessions ? 2 : 1) * protocol::kMaxFetchBytes;
+  return {size, size};
+}
+
+bool is_log_link(std::uint32_t dialer_id, std::uint32_t acceptor_id) {
+  return dialer_id > acceptor_id;
+}
+
 link::ListenerOptions make_listener_options(const config::ClusterConfig& config,
                                             const link::PeerIdentity& identity,
                                             link::Poller& poller) {
   return {.endpoints = config::prepare_listen_endpoints(config, identity),
           .allowed_roles = {Role::kReplica, Role::kFirm, Role::kSubscriber, Role::kOperator},
           .on_link_ready = [&poller] { poller.wake(); },
+          .choose_ring_sizes = choose_ring_sizes,
           .max_links_per_peer = kMaxLinksPerIdentity,
           .network = config::make_network_options(config.settings)};
 }
 
 link::ConnectorOptions make_connector_options(const config::ClusterConfig& config,
-                                              const link::PeerIdentity& node,
+                                              std::uint32_t own_id, const link::PeerIdentity& node,
                                               link::Poller& poller) {
   return {.endpoint = config::get_connect_endpoint(config, Role::kReplica, node),
           .peer = node,
+          .carries_many_sessions = node.role == Role::kReplica && is_log_link(own_id, node.id),
           .on_attempt_finished = [&poller] { poller.wake(); },
           .min_retry_delay = 1ms,
           .max_retry_delay = 10ms,
@@ -50,7 +64,8 @@ LinkStage::LinkStage(const config::ClusterConfig& config, const link::Credential
   for (const link::PeerIdentity& node : config::list_nodes()) {
     if (node == credentials.identity) continue;
     dialers_.push_back(
-        {node, {credentials, make_connector_options(config, node, *channels.control.poller)}});
+        {node,
+         {credentials, make_connector_options(config, own_id_, node, *channels.control.poller)}});
   }
 }
 
@@ -82,8 +97,10 @@ void LinkStage::lend_link(std::unique_ptr<link::Link> link, bool is_dialed) {
 LinkInbox& LinkStage::choose_inbox(const link::PeerIdentity& peer, bool is_dialed) const {
   switch (peer.role) {
     case Role::kReplica:
-      return is_dialed == (own_id_ < peer.id) ? channels_->ordering.node_links
-                                              : channels_->log_service.peer_links;
+      if (is_dialed ? is_log_link(own_id_, peer.id) : is_log_link(peer.id, own_id_)) {
+        return channels_->log_service.peer_links;
+      }
+      [[fallthrough]];
     case Role::kMemnode:
       return channels_->ordering.node_links;
     case Role::kSubscriber:
