@@ -73,7 +73,7 @@ void Core::Components::report_commits() {
   if (std::exchange(reported_batch_number_, committed.batch_number) == committed.batch_number) {
     return;
   }
-  detector.note_activity();
+  detector.note_commit();
   if (context.phase == Phase::kActive && !is_full_view(context.get_view())) {
     context.send_message(get_non_member(context.get_view()), Committed{committed});
   }

@@ -13,6 +13,8 @@ constexpr std::size_t kRememberedPings = 64;
 // The time in which a peak round trip falls to 1/e.
 constexpr Duration kPeakDecayTime = 500ms;
 constexpr Duration kBackoffHalfLife = 1s;
+// As a multiple of the timeout's floor.
+constexpr int kMaxBackoffWhileCommitting = 8;
 // Before the first measurement, the timeout is this multiple of its floor.
 constexpr int kInitialTimeoutFactor = 16;
 
@@ -37,6 +39,12 @@ void FailureDetector::note_failure() {
   backoff_timeout_ = std::min(2 * context_.timeout, context_.settings.max_timeout);
   backoff_time_ = context_.get_time();
   update_timeout();
+}
+
+void FailureDetector::note_commit() {
+  note_activity();
+  backoff_timeout_ =
+      std::min(backoff_timeout_, kMaxBackoffWhileCommitting * context_.settings.min_timeout);
 }
 
 std::optional<std::uint64_t> FailureDetector::start_ping() {

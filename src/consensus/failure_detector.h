@@ -17,6 +17,9 @@ class FailureDetector {
 
   // Doubles the timeout, which then decays.
   void note_failure();
+  // Caps the backoff. Only failures with no commit between them raise it further, so a liar that
+  // fails once per probation cannot inflate what each failure costs.
+  void note_commit();
   void set_memnode_round_trip(Duration round_trip) { memnode_round_trip_ = round_trip; }
 
   // Returns the time to put in a Ping, when one is due.
