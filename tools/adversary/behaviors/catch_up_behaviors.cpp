@@ -85,11 +85,25 @@ class ObstructCatchUp final : public Behavior {
   }
 };
 
+// Claims to be ahead, and serves one batch per request.
+class TrickleBatches final : public Behavior {
+ public:
+  using Behavior::Behavior;
+
+  Verdict filter_peer_input(ReplicaId /*source*/, PeerMessage& message) override {
+    if (auto* request = std::get_if<FetchRequest>(&message)) request->max_bytes = 1;
+    return Verdict::kPass;
+  }
+
+  void run_attack() override { context_.send_to_peers(Committed{context_.draw_false_position()}); }
+};
+
 }  // namespace
 
 std::vector<BehaviorType> list_catch_up_behaviors() {
   return {define_behavior<ServeForgedBatches>("bad-catch-up-data"),
-          define_behavior<ObstructCatchUp>("obstruct-catch-up")};
+          define_behavior<ObstructCatchUp>("obstruct-catch-up"),
+          define_behavior<TrickleBatches>("trickle-catch-up")};
 }
 
 }  // namespace slotlog::adversary

@@ -1,5 +1,6 @@
 // Lies to clients.
 #include "adversary/behaviors/behavior.h"
+#include "adversary/behaviors/message_fields.h"
 
 namespace slotlog::adversary {
 namespace {
@@ -40,7 +41,7 @@ class SendFalseAcknowledgments final : public Behavior {
 };
 
 // Takes part in agreement, and hides the results from clients and peers.
-class WithholdAcknowledgments final : public Behavior {
+class WithholdAcknowledgments : public Behavior {
  public:
   using Behavior::Behavior;
 
@@ -53,11 +54,26 @@ class WithholdAcknowledgments final : public Behavior {
   }
 };
 
+// As above, but its commit reports have the right batch number and a wrong digest.
+class MisreportCommits final : public WithholdAcknowledgments {
+ public:
+  using WithholdAcknowledgments::WithholdAcknowledgments;
+
+  Verdict filter_peer_output(ReplicaId /*destination*/, PeerMessage& message) override {
+    Position* committed = find_committed(message);
+    if (committed != nullptr && !std::holds_alternative<ViewState>(message)) {
+      committed->digest[0] ^= std::byte{1};
+    }
+    return Verdict::kPass;
+  }
+};
+
 }  // namespace
 
 std::vector<BehaviorType> list_client_behaviors() {
   return {define_behavior<SendFalseAcknowledgments>("false-acknowledgments"),
-          define_behavior<WithholdAcknowledgments>("withhold-acknowledgments")};
+          define_behavior<WithholdAcknowledgments>("withhold-acknowledgments"),
+          define_behavior<MisreportCommits>("misreport-commits")};
 }
 
 }  // namespace slotlog::adversary

@@ -1,5 +1,6 @@
 // Misuse of the memory nodes.
 #include "adversary/behaviors/behavior.h"
+#include "protocol/view.h"
 
 namespace slotlog::adversary {
 namespace {
@@ -76,12 +77,44 @@ class IgnoreRegisters final : public Behavior {
   void run_attack() override { context_.record_injection(); }
 };
 
+// Provokes pair views and holds back its votes to the memory nodes. During the next view change it
+// releases them to one node at a time, so that the members read different values of `matched`.
+class ReleaseVotesLate final : public Behavior {
+ public:
+  using Behavior::Behavior;
+
+  Verdict filter_memnode_output(MemnodeId /*destination*/, MemnodeRequest& request) override {
+    const auto* vote = std::get_if<MatchVote>(&request);
+    if (vote == nullptr) return Verdict::kPass;
+    if (held_.empty() || held_.back() != vote->subject) held_.push_back(vote->subject);
+    return Verdict::kDrop;
+  }
+
+  void run_attack() override {
+    if (context_.status.path != consensus::Path::kFast) return;
+    context_.send_view_request(
+        find_next_view(context_.status.view, context_.id, context_.list_peers()[0]));
+  }
+
+  void finish_pass() override {
+    if (held_.empty() || held_.front().view == context_.status.view) return;
+    const MemnodeId node = context_.random.draw_element(kMemnodeIds);
+    context_.send_to_memnode(
+        node, MatchVote{context_.draw_request_id(), context_.register_epochs[node], held_.front()});
+    if (context_.random.draw_chance(40)) held_.pop_front();
+  }
+
+ private:
+  boost::circular_buffer<RankedPosition> held_{2 * kPipelineDepth};
+};
+
 }  // namespace
 
 std::vector<BehaviorType> list_register_behaviors() {
   return {define_behavior<RollBackRegister>("rolled-back-register"),
           define_behavior<WriteGarbageRegister>("garbage-register"),
-          define_behavior<IgnoreRegisters>("ignore-registers")};
+          define_behavior<IgnoreRegisters>("ignore-registers"),
+          define_behavior<ReleaseVotesLate>("late-match-votes")};
 }
 
 }  // namespace slotlog::adversary

@@ -190,6 +190,23 @@ class ProposeFalseTimestamps final : public Behavior {
   }
 };
 
+// Precedes each proposal, vote and commit report by a copy whose batch number is about to wrap.
+class WrapBatchNumbers final : public Behavior {
+ public:
+  using Behavior::Behavior;
+
+  Verdict filter_peer_output(ReplicaId destination, PeerMessage& message) override {
+    PeerMessage copy = message;
+    Position* position = find_committed(copy);
+    if (auto* propose = std::get_if<Propose>(&copy)) position = &propose->parent;
+    if (RankedPosition* subject = find_subject(copy)) position = &subject->position;
+    if (position == nullptr || find_heartbeat(copy) != nullptr) return Verdict::kPass;
+    position->batch_number = UINT64_MAX - context_.random.draw_below(2);
+    context_.send_to_replica(destination, copy);
+    return Verdict::kPass;
+  }
+};
+
 }  // namespace
 
 std::vector<BehaviorType> list_vote_behaviors() {
@@ -198,7 +215,8 @@ std::vector<BehaviorType> list_vote_behaviors() {
           define_behavior<VoteInWrongView>("wrong-view-votes"),
           define_behavior<ReportFalseCommits>("false-commits"),
           define_behavior<WithholdVotes>("withhold-votes"),
-          define_behavior<ProposeFalseTimestamps>("false-timestamps")};
+          define_behavior<ProposeFalseTimestamps>("false-timestamps"),
+          define_behavior<WrapBatchNumbers>("wrap-batch-numbers")};
 }
 
 }  // namespace slotlog::adversary
