@@ -9,3 +9,15 @@ slotlog_set_warnings(slotlog_simulation)
 add_executable(slotlog-simulator main.cpp)
 target_link_libraries(slotlog-simulator PRIVATE slotlog_simulation slotlog_command_line)
 slotlog_set_warnings(slotlog-simulator)
+
+# Four ranges, which CTest can run in parallel. Sanitizers are up to twenty times slower.
+set(seeds_per_test 1000)
+if(SLOTLOG_SANITIZERS)
+  set(seeds_per_test 50)
+endif()
+foreach(range RANGE 3)
+  math(EXPR first "${range} * ${seeds_per_test} + 1")
+  math(EXPR last "${first} + ${seeds_per_test} - 1")
+  add_test(NAME simulation.seeds_${first}_to_${last}
+           COMMAND slotlog-simulator --seeds ${first}..${last})
+endforeach()

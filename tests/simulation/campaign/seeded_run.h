@@ -15,6 +15,7 @@ struct RunStatistics {
   std::uint64_t view_count = 0;
   Duration simulated_time{};
 
+  bool operator==(const RunStatistics&) const = default;
   RunStatistics& operator+=(const RunStatistics& other);
 };
 

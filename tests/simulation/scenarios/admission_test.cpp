@@ -1,0 +1,130 @@
+// Orders that are resent, replayed, sent to only some replicas, or censored.
+#include <algorithm>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace slotlog::simulation {
+namespace {
+
+// A session of the first faulty client, whose requests each test scripts.
+constexpr SessionId kSession = make_session_id(make_session_slot(FirmId{2}, 0), 1);
+constexpr std::array<std::byte, kSessionNonceSize> kPayload{};
+constexpr Order kOpen{kSession, 0, EntryType::kSessionOpen, kPayload};
+constexpr Order kOrder{kSession, 1, EntryType::kOrder, kPayload};
+constexpr Order kClose{kSession, 2, EntryType::kSessionClose, {}};
+
+class Admission : public Scenario {
+ protected:
+  Admission() { parameters_.faulty_client_count = 1; }
+
+  FaultyClient& get_client() { return cluster_->faulty_clients[0]; }
+
+  std::size_t count_deliveries(const Order& order) {
+    return std::ranges::count(cluster_->world.checker.get_entries(), compute_order_digest(order),
+                              [](const auto& entry) { return entry.acknowledgment.digest; });
+  }
+
+  void commit_order(const Order& order) {
+    for (const ReplicaId id : kReplicaIds) get_client().send_unsigned_order(id, order);
+    wait_until("the order commits", [&] { return count_deliveries(order) > 0; });
+    wait_for_replication();
+  }
+};
+
+SLOTLOG_INSTANTIATE_SCENARIOS(Admission);
+
+TEST_P(Admission, OrderResentAfterCheckpointAndRestartIsDeliveredOnce) {
+  parameters_.checkpoint_interval_bytes = 1024;
+  start_cluster();
+  commit_order(kOpen);
+  commit_order(kOrder);
+  commit_orders(50);
+  wait_until("a checkpoint is certified",
+             [&] { return !get_replica(kLeader).get_image().disk.certificates.empty(); });
+  for (ReplicaProcess& replica : cluster_->replicas) replica.shut_down();
+  cluster_->start_processes();
+  wait_for_full_view();
+
+  std::set<Address> acknowledging_replicas;
+  get_network().set_filter([&](const Envelope& envelope) {
+    if (envelope.destination == get_client().get_address() &&
+        envelope.bytes[0] == kMessageType<ClientResponse, Acknowledgment>) {
+      acknowledging_replicas.insert(envelope.source);
+    }
+    return true;
+  });
+  for (const ReplicaId id : kReplicaIds) {
+    get_client().send_unsigned_order(id, kOrder);
+    get_client().send_signed_orders(id, std::array{kOrder});
+  }
+  cluster_->run_for(100ms);
+  EXPECT_EQ(acknowledging_replicas.size(), kReplicaCount);
+  EXPECT_EQ(count_deliveries(kOrder), 1U);
+}
+
+TEST_P(Admission, LeaderThatProposesACommittedOrderAgainIsReplaced) {
+  start_cluster(kLeader, {});
+  commit_order(kOpen);
+  commit_order(kOrder);
+
+  const consensus::Status status = get_status(kFollower);
+  ByteVector descriptors;
+  append_value(descriptors, OrderDescriptor{kSession, 1, compute_order_digest(kOrder)});
+  for (const ReplicaId id : {kFollower, kOtherFollower}) {
+    send_as(kLeader, id,
+            Propose{status.view, status.committed.position, status.committed.timestamp_ns,
+                    descriptors});
+  }
+  wait_until("the leader is replaced",
+             [&] { return get_leader(get_status(kFollower).view) != kLeader; });
+  commit_orders(5);
+  EXPECT_EQ(count_deliveries(kOrder), 1U);
+}
+
+TEST_P(Admission, SignedOrdersOfAClosedSessionCannotBeReplayed) {
+  start_cluster(kOtherFollower, {});
+  std::optional<Envelope> forwarded;
+  drop_messages<SignedOrders>([&](const Envelope& envelope, const SignedOrders& /*orders*/) {
+    forwarded = envelope;
+    return false;
+  });
+  get_client().send_signed_orders(kOtherFollower, std::array{kOpen, kOrder, kClose});
+  wait_until("the session has closed", [&] { return count_deliveries(kClose) > 0; });
+  wait_for_replication();
+
+  ASSERT_TRUE(forwarded);
+  for (const ReplicaId id : {kLeader, kFollower}) {
+    get_network().send_message(make_address(kOtherFollower), make_address(id),
+                               ByteVector(forwarded.value_or(Envelope{}).bytes));
+  }
+  cluster_->run_for(200ms);
+  EXPECT_EQ(count_deliveries(kOpen), 1U);
+  EXPECT_EQ(count_deliveries(kOrder), 1U);
+}
+
+TEST_P(Admission, FirmThatWritesOnlyToFollowersCausesNoViewChange) {
+  start_cluster();
+  commit_order(kOpen);
+  const std::uint64_t view_change_count = cluster_->count_view_changes();
+
+  for (const ReplicaId id : {kFollower, kOtherFollower})
+    get_client().send_unsigned_order(id, kOrder);
+  cluster_->run_for(1s);
+  EXPECT_EQ(count_deliveries(kOrder), 0U);
+
+  get_client().send_signed_orders(kFollower, std::array{kOrder});
+  wait_until("the forwarded order commits", [&] { return count_deliveries(kOrder) > 0; });
+  EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
+}
+
+TEST_P(Admission, FirmThatOneReplicaCensorsStillCommits) {
+  for (const ReplicaId censor : {kLeader, kFollower}) {
+    start_cluster(censor, {"censor-firm"});
+    get_replica(censor).start_misbehaving();
+    commit_orders(20);
+    EXPECT_TRUE(get_replica(censor).has_injected());
+  }
+}
+
+}  // namespace
+}  // namespace slotlog::simulation

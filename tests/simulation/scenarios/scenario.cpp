@@ -1,0 +1,75 @@
+#include "simulation/scenarios/scenario.h"
+
+#include <cstdlib>
+
+#include "simulation/model/violation.h"
+
+namespace slotlog::simulation {
+
+std::string format_pair_path(const testing::TestParamInfo<consensus::PairPath>& info) {
+  return info.param == consensus::PairPath::kSigned ? "Signed" : "Unsigned";
+}
+
+Scenario::Scenario() {
+  parameters_.is_traced = std::getenv("SLOTLOG_TRACE") != nullptr;
+  parameters_.settings.pair_path = GetParam();
+}
+
+void Scenario::start_cluster() {
+  cluster_ = std::make_unique<Cluster>(parameters_);
+  run_to_full_view();
+}
+
+void Scenario::start_cluster(ReplicaId liar, std::vector<std::string> behaviors) {
+  cluster_ = std::make_unique<Cluster>(parameters_);
+  get_replica(liar).set_behaviors(std::move(behaviors));
+  run_to_full_view();
+}
+
+// Replica 2 starts late, so that the first pair, and with it the leader, is predictable.
+void Scenario::run_to_full_view() {
+  for (FaultyClient& client : cluster_->faulty_clients) client.set_random(false);
+  cluster_->start_processes();
+  get_replica(kOtherFollower).pause_process();
+  commit_orders(1);
+  get_replica(kOtherFollower).resume_process();
+  wait_for_full_view();
+  commit_orders(5);
+  wait_for_replication();
+  ASSERT_EQ(get_leader(get_status(kLeader).view), kLeader);
+}
+
+void Scenario::wait_until(std::string_view description, const std::function<bool()>& condition) {
+  if (!cluster_->run_until(condition, 10s)) {
+    throw Violation("timeout while waiting until {}\n{}", description, cluster_->describe_state());
+  }
+}
+
+void Scenario::wait_for_full_view() {
+  wait_until("all replicas are in a full view", [&] { return cluster_->is_in_full_view(); });
+}
+
+void Scenario::commit_orders(std::uint64_t count) {
+  cluster_->set_remaining_orders(count);
+  wait_until("every order commits", [&] { return cluster_->are_clients_finished(); });
+}
+
+void Scenario::wait_for_replication() {
+  const std::uint64_t batch_count = cluster_->world.checker.get_batch_count();
+  wait_until("every correct replica has the log",
+             [&] { return cluster_->has_replicated(batch_count); });
+}
+
+consensus::Status Scenario::get_status(ReplicaId id) {
+  const auto status = get_replica(id).get_status();
+  if (!status) throw Violation("replica {} is not running", get_value(id));
+  return *status;
+}
+
+void Scenario::send_as(ReplicaId source, ReplicaId destination, const PeerMessage& message) {
+  ByteVector bytes;
+  encode_message<PeerMessage>(message, bytes);
+  get_network().deliver_message({make_address(source), make_address(destination), bytes});
+}
+
+}  // namespace slotlog::simulation

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "protocol/view.h"
+#include "simulation/model/cluster.h"
+
+namespace slotlog::simulation {
+
+using namespace std::chrono_literals;
+using namespace protocol;
+
+// A scripted run on healthy links, once per pair path. The checker of the seeded runs applies
+// throughout. Set SLOTLOG_TRACE=1 to print every message.
+class Scenario : public testing::TestWithParam<consensus::PairPath> {
+ protected:
+  Scenario();
+
+  // Returns once a full view has committed orders of every correct client. Replica 0 leads it.
+  void start_cluster();
+  // The same, with `liar` prepared to misbehave.
+  void start_cluster(ReplicaId liar, std::vector<std::string> behaviors);
+
+  // Throws Violation after 10 simulated seconds.
+  void wait_until(std::string_view description, const std::function<bool()>& condition);
+  void wait_for_full_view();
+  // Every correct client submits `count` orders and sees them commit.
+  void commit_orders(std::uint64_t count);
+  // The running correct replicas get every committed batch.
+  void wait_for_replication();
+
+  ReplicaProcess& get_replica(ReplicaId id) { return cluster_->replicas[get_value(id)]; }
+  // Requires that the replica is running.
+  consensus::Status get_status(ReplicaId id);
+  std::size_t count_entries() { return cluster_->world.checker.get_entries().size(); }
+  Network& get_network() { return cluster_->world.network; }
+
+  // Drops each peer message of this type for which `predicate` is true, until the links heal.
+  template <class Message>
+  void drop_messages(std::function<bool(const Envelope&, const Message&)> predicate) {
+    get_network().set_filter([predicate](const Envelope& envelope) {
+      if (!envelope.source.is_replica() || !envelope.destination.is_replica()) return true;
+      const auto decoded = decode_message<PeerMessage>(envelope.bytes);
+      const auto* message = decoded ? std::get_if<Message>(&*decoded) : nullptr;
+      return message == nullptr || !predicate(envelope, *message);
+    });
+  }
+  // Sends on the link of `source`, as a liar would.
+  void send_as(ReplicaId source, ReplicaId destination, const PeerMessage& message);
+
+  // Tests may change these before start_cluster().
+  ClusterParameters parameters_;
+  std::unique_ptr<Cluster> cluster_;
+
+ private:
+  void run_to_full_view();
+};
+
+inline constexpr ReplicaId kLeader{0};
+inline constexpr ReplicaId kFollower{1};
+inline constexpr ReplicaId kOtherFollower{2};
+
+std::string format_pair_path(const testing::TestParamInfo<consensus::PairPath>& info);
+
+#define SLOTLOG_INSTANTIATE_SCENARIOS(Suite)                                                  \
+  INSTANTIATE_TEST_SUITE_P(                                                                   \
+      , Suite, testing::Values(consensus::PairPath::kUnsigned, consensus::PairPath::kSigned), \
+      format_pair_path)
+
+}  // namespace slotlog::simulation
