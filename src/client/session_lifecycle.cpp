@@ -155,10 +155,10 @@ void Session::handle_response(ReplicaId replica, const protocol::SessionState& s
 }
 
 void Session::send_open(std::uint64_t generation) {
-  phase_ = Phase::kOpening;
+  // A later attempt keeps the backoff, so that it ends up waiting for the slower acknowledgment.
+  if (std::exchange(phase_, Phase::kOpening) == Phase::kQuerying) resend_count_ = 0;
   window_.restart(protocol::make_session_id(parameters_.slot, generation));
   digested_count_ = 0;
-  resend_count_ = 0;
   has_foreign_open_ = {};
   send_entry(EntryType::kSessionOpen, parameters_.nonce, 0);
 }

@@ -283,6 +283,25 @@ TEST_F(SessionTest, AnOpenThatCommitsFirstFromAnotherProcessIsSkipped) {
   EXPECT_EQ(process.false_counts, PerReplica<int>{});
 }
 
+TEST_F(SessionTest, OpenCompletesWhenOneReplicaLagsAndAnotherWithholdsItsAcknowledgment) {
+  constexpr ReplicaId kSlowReplica{1};
+  std::deque<std::pair<MonotonicTime, Acknowledgment>> delayed;
+  filter_response_ = [&](ReplicaId replica, ClientResponse& response) {
+    const auto* acknowledgment = std::get_if<Acknowledgment>(&response);
+    if (acknowledgment == nullptr) return true;
+    if (replica == kSlowReplica) delayed.emplace_back(now_ + 200ms, *acknowledgment);
+    return replica == ReplicaId{0};
+  };
+  Process& process = start_process();
+  for (int step = 0; step < 300; ++step) {
+    run_for(5ms);
+    for (; !delayed.empty() && delayed.front().first <= now_; delayed.pop_front()) {
+      process.session.handle_response(kSlowReplica, delayed.front().second, now_);
+    }
+  }
+  EXPECT_EQ(process.session.get_status(), SessionStatus::kOpen);
+}
+
 TEST_F(SessionTest, SuccessorLearnsExactlyWhatCommittedDespiteAFalseHistory) {
   Process& first = open_process();
   first.submit_order();
