@@ -1,0 +1,81 @@
+"""A replica's threads fail independently, and its metrics describe it."""
+
+import ctypes
+import os
+import re
+import urllib.request
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import REPLICA_IDS, Cluster
+from harness.load import run_checked_load
+from harness.process import Process
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+
+PTRACE_DETACH = 17
+PTRACE_SEIZE = 0x4206
+PTRACE_INTERRUPT = 0x4207
+WAIT_ALL_THREADS = 0x40000000
+METRIC_LINE = re.compile(r'(# (HELP|TYPE) slotlog_\w+ .+)|(slotlog_\w+(\{\w+=".*"\})? [\d.e-]+)')
+
+
+@contextmanager
+def freeze_thread(process: Process, thread_name: str) -> Iterator[None]:
+    """Stops one thread of a child process, as a hung system call would."""
+    thread_id = next(int(task.name) for task in Path(f"/proc/{process.pid}/task").iterdir()
+                     if (task / "comm").read_text().strip() == thread_name)
+    ptrace = ctypes.CDLL(None, use_errno=True).ptrace
+    if ptrace(PTRACE_SEIZE, thread_id, None, None) != 0:
+        pytest.skip(f"ptrace is unavailable: {os.strerror(ctypes.get_errno())}")
+    ptrace(PTRACE_INTERRUPT, thread_id, None, None)
+    os.waitpid(thread_id, WAIT_ALL_THREADS)
+    try:
+        yield
+    finally:
+        ptrace(PTRACE_DETACH, thread_id, None, None)
+
+
+def read_metrics(url: str) -> list[str]:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(url, timeout=TIMEOUT_SECONDS) as response:
+        return str(response.read().decode()).splitlines()
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+def test_each_replica_serves_its_metrics_on_loopback(cluster: Cluster) -> None:
+    cluster.start()
+    cluster.commit_orders(10)
+    urls = [cluster.get_replica_status(replica_id)["metrics_url"] for replica_id in REPLICA_IDS]
+    assert len(set(urls)) == len(urls)
+    for url in urls:
+        assert url.startswith("http://127.0.0.1:")
+        # The session's open and close are entries too.
+        wait_until(lambda: "slotlog_committed_index 12" in read_metrics(url), f"{url} is current")
+        assert [line for line in read_metrics(url) if not METRIC_LINE.fullmatch(line)] == []
+
+
+def test_status_reports_a_hung_ordering_thread(cluster: Cluster) -> None:
+    cluster.start(ingress_thread_count=2)
+    leader_id = cluster.find_leader()
+    with run_checked_load(cluster) as load:
+        with freeze_thread(cluster.nodes[f"replica-{leader_id}"], "ordering"):
+            wait_until(lambda: "stalled" in cluster.get_replica_status(leader_id).get("reason", ""),
+                       "the replica reports the stall")
+            load.wait_for_commits()
+        cluster.wait_for_full_view()
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+@pytest.mark.parametrize("thread_name", ["ingress-0", "verifier", "log-service", "maintenance",
+                                         "writer", "control"])
+def test_commits_continue_while_a_thread_of_the_leader_hangs(cluster: Cluster,
+                                                             thread_name: str) -> None:
+    cluster.start(ingress_thread_count=1)
+    with run_checked_load(cluster) as load:
+        with freeze_thread(cluster.nodes[f"replica-{cluster.find_leader()}"], thread_name):
+            load.wait_for_commits()
+            cluster.commit_orders(100)
+        cluster.wait_for_full_view()
