@@ -7,7 +7,7 @@ namespace {
 
 using namespace protocol;
 
-// Per kResendInterval. A message costs at most one verification and two signatures (150 us).
+// Per kResendInterval. A message costs at most two verifications (160 us).
 constexpr std::uint32_t kMaxMessagesPerPeer = 64;
 constexpr std::size_t kMaxResentVotes = 16;
 
@@ -28,6 +28,14 @@ Checkpointer::Checkpointer(ReplicaId id, std::uint64_t interval_bytes,
   for (const Checkpoint& checkpoint : stored.checkpoints) {
     const std::uint64_t batch_number = checkpoint.position.batch_number;
     if (!certificates_.contains(batch_number)) uncertified_.emplace(batch_number, checkpoint);
+  }
+  const std::uint64_t table_batch_number = table_.get_tip().position.batch_number;
+  const auto count_to_table = [&](const auto& entries) -> std::uint64_t {
+    return std::distance(entries.begin(), entries.upper_bound(table_batch_number));
+  };
+  if (count_to_table(certificates_) + count_to_table(uncertified_) <
+      table_.get_log_size() / interval_bytes_) {
+    repair_end_ = table_batch_number;
   }
 }
 
@@ -68,7 +76,11 @@ bool Checkpointer::handle_message(ReplicaId source, ByteSpan message) {
   } else if (const auto* reply = std::get_if<CheckpointVoteReply>(&*decoded)) {
     if (consume_budget(source)) handle_vote(source, reply->vote);
   } else if (const auto* query = std::get_if<CheckpointQuery>(&*decoded)) {
-    handle_query(source, *query);
+    send_certificate<CheckpointCertificate>(source, query->batch_number);
+  } else if (const auto* request = std::get_if<CertificateRepairRequest>(&*decoded)) {
+    send_certificate<CertificateRepairResponse>(source, request->batch_number);
+  } else if (const auto* response = std::get_if<CertificateRepairResponse>(&*decoded)) {
+    if (consume_budget(source)) handle_lost_certificate(source, response->certificate);
   } else {
     return false;
   }
@@ -91,16 +103,39 @@ bool Checkpointer::handle_vote(ReplicaId source, const CheckpointVote& vote) {
     std::ranges::reverse(certificate.signers);
     std::ranges::reverse(certificate.signatures);
   }
-  uncertified_.erase(own);
-  certificates_.emplace(batch_number, certificate);
-  store_->save_certificate(certificate);
+  add_certificate(certificate);
   return true;
 }
 
-void Checkpointer::handle_query(ReplicaId source, const CheckpointQuery& query) {
-  const auto found = certificates_.upper_bound(query.batch_number);
+void Checkpointer::add_certificate(const CheckpointCertificate& certificate) {
+  uncertified_.erase(certificate.checkpoint.position.batch_number);
+  certificates_.emplace(certificate.checkpoint.position.batch_number, certificate);
+  store_->save_certificate(certificate);
+}
+
+template <class Message>
+void Checkpointer::send_certificate(ReplicaId peer, std::uint64_t batch_number) {
+  const auto found = certificates_.upper_bound(batch_number);
   if (found == certificates_.end()) return;
-  send_(source, encode_message<PeerMessage>(found->second, message_buffer_));
+  send_(peer, encode_message<PeerMessage>(Message{found->second}, message_buffer_));
+}
+
+void Checkpointer::request_lost_certificate(ReplicaId peer) {
+  if (peer == id_ || repair_cursors_[peer] >= repair_end_) return;
+  send_(peer, encode_message<PeerMessage>(CertificateRepairRequest{repair_cursors_[peer]},
+                                          message_buffer_));
+}
+
+void Checkpointer::handle_lost_certificate(ReplicaId source,
+                                           const CheckpointCertificate& certificate) {
+  const std::uint64_t batch_number = certificate.checkpoint.position.batch_number;
+  if (batch_number <= repair_cursors_[source]) return;
+  repair_cursors_[source] = batch_number;
+  if (batch_number <= repair_end_ && !certificates_.contains(batch_number) &&
+      authenticator_->verify_certificate(certificate)) {
+    add_certificate(certificate);
+  }
+  request_lost_certificate(source);
 }
 
 bool Checkpointer::consume_budget(ReplicaId source) {
@@ -113,6 +148,7 @@ void Checkpointer::run_timers(MonotonicTime now) {
   if (now < next_resend_time_) return;
   next_resend_time_ = now + kResendInterval;
   message_counts_ = {};
+  for (const ReplicaId peer : kReplicaIds) request_lost_certificate(peer);
   // Round robin, so that checkpoints that no peer can sign do not starve the others.
   for (std::size_t count = std::min(uncertified_.size(), kMaxResentVotes); count > 0; --count) {
     auto next = uncertified_.upper_bound(last_resent_batch_number_);

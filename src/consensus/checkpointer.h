@@ -35,8 +35,8 @@ class Checkpointer {
   // `batch` is the committed batch get_next_batch_number().
   void apply_batch(const protocol::DigestedBatch& batch);
 
-  // Handles an encoded CheckpointVote, CheckpointVoteReply or CheckpointQuery. Returns false for
-  // any other message.
+  // Handles an encoded message about checkpoint votes, queries or certificate repair. Returns false
+  // for any other message.
   bool handle_message(protocol::ReplicaId source, ByteSpan message);
 
   // Call at least every kResendInterval.
@@ -51,7 +51,13 @@ class Checkpointer {
   void broadcast_vote(const protocol::Checkpoint& checkpoint);
   // Returns whether `vote` names one of this replica's checkpoints.
   bool handle_vote(protocol::ReplicaId source, const protocol::CheckpointVote& vote);
-  void handle_query(protocol::ReplicaId source, const protocol::CheckpointQuery& query);
+  void add_certificate(const protocol::CheckpointCertificate& certificate);
+  // Sends the lowest certificate above `batch_number` as a `Message`.
+  template <class Message>
+  void send_certificate(protocol::ReplicaId peer, std::uint64_t batch_number);
+  void request_lost_certificate(protocol::ReplicaId peer);
+  void handle_lost_certificate(protocol::ReplicaId source,
+                               const protocol::CheckpointCertificate& certificate);
   [[nodiscard]] bool consume_budget(protocol::ReplicaId source);
 
   protocol::ReplicaId id_;
@@ -63,6 +69,9 @@ class Checkpointer {
   // Both are keyed by batch number. Each checkpoint is in exactly one.
   std::map<std::uint64_t, protocol::Checkpoint> uncertified_;
   std::map<std::uint64_t, protocol::CheckpointCertificate> certificates_;
+  // If the store lost checkpoints up to `repair_end_`, each peer's certificates are read in order.
+  std::uint64_t repair_end_ = 0;
+  protocol::PerReplica<std::uint64_t> repair_cursors_;
   MonotonicTime next_resend_time_{};
   std::uint64_t last_resent_batch_number_ = 0;
   protocol::PerReplica<std::uint32_t> message_counts_;

@@ -152,11 +152,20 @@ struct RepairResponse {
   ByteSpan records;
 };
 
+// A CheckpointQuery and its answer, for a replica that lost stored certificates.
+struct CertificateRepairRequest {
+  std::uint64_t batch_number = 0;
+};
+
+struct CertificateRepairResponse {
+  CheckpointCertificate certificate;
+};
+
 using PeerMessage =
     std::variant<Echo, Propose, Vote, Prepared, Committed, Certify, Ping, Pong, SignedOrders,
                  ViewRequest, SealCertificate, ViewState, PositionCertificate, FetchRequest,
                  FetchResponse, PositionQuery, PositionAnswer, CheckpointVote, CheckpointQuery,
                  CheckpointCertificate, CheckpointVoteReply, RepairRequest, RepairResponse,
-                 CertifyMark>;
+                 CertifyMark, CertificateRepairRequest, CertificateRepairResponse>;
 
 }  // namespace slotlog::protocol

@@ -1,8 +1,10 @@
 """Damaged, full and lost storage on a running cluster, and the operator's commands."""
 
 import json
+import os
 import resource
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -64,6 +66,7 @@ def recover_and_check(cluster: Cluster) -> str:
     return dry_run.stdout
 
 
+@pytest.mark.smoke
 def test_verify_passes_under_load_and_names_damage(cluster: Cluster) -> None:
     start_with_log(cluster)
     with run_checked_load(cluster):
@@ -125,7 +128,29 @@ def test_leader_with_a_full_disk_is_replaced_and_returns(cluster: Cluster) -> No
     cluster.read_output("verify")
 
 
-def test_follower_of_the_log_crosses_a_thousand_segments(cluster: Cluster) -> None:
+def test_leader_with_a_hanging_disk_is_replaced_and_returns(cluster: Cluster) -> None:
+    start_with_log(cluster, write_ahead_buffer_bytes=4 << 20)
+    leader = cluster.find_leader()
+    # The writer blocks in open() of this FIFO at the next checkpoint, until it has a reader.
+    fifo = cluster.get_data_directory(f"replica-{leader}") / "checkpoints" / "table.tmp"
+
+    def create_fifo() -> bool:
+        with suppress(FileExistsError):
+            os.mkfifo(fifo)
+        return fifo.is_fifo()
+
+    wait_until(create_fifo, "the writer is between two checkpoints")
+    cluster.commit_orders(4000, payload_size=4000)
+    assert cluster.get_replica_status(leader)["durable_index"] < 6000
+    reader = os.open(fifo, os.O_RDONLY | os.O_NONBLOCK)
+    fifo.unlink()
+    os.close(reader)
+    cluster.wait_for_full_view()
+    cluster.check_promises()
+    wait_until_durable(cluster)
+
+
+def test_tail_crosses_a_thousand_segments(cluster: Cluster) -> None:
     cluster.start(segment_bytes=8192)
     tail = cluster.start_command("tail", "--replica", 0, "--follow", "--json")
     for restart in (cluster.stop_nodes, cluster.kill_nodes) * 100:
@@ -151,6 +176,7 @@ def test_lagging_replica_catches_up_from_one_peer_by_checkpoints(cluster: Cluste
     cluster.check_promises((1, 2))
 
 
+@pytest.mark.smoke
 def test_disk_durability_survives_the_loss_of_all_memory(cluster: Cluster) -> None:
     cluster.start(durability="disk")
     with run_checked_load(cluster) as load:
@@ -178,6 +204,7 @@ def test_recover_continues_after_total_power_loss(cluster: Cluster) -> None:
     assert "May be lost" in recover_and_check(cluster)
 
 
+@pytest.mark.smoke
 def test_recover_continues_from_the_only_replica_with_a_disk(cluster: Cluster) -> None:
     start_with_log(cluster)
     cluster.kill_nodes("replica-0", "replica-2")

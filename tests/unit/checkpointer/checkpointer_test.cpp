@@ -130,6 +130,21 @@ TEST_F(CheckpointerTest, LateReplicaGetsEveryCertificateAfterRestartsOfBoth) {
   for (const Node& node : nodes) EXPECT_EQ(node.stored.certificates.size(), checkpoint_count);
 }
 
+TEST_F(CheckpointerTest, LostCertificatesAreRefetchedAndForgedOnesRefused) {
+  apply_log(0, log);
+  apply_log(1, log);
+  run_network(10);
+  CheckpointCertificate forged = nodes[0].stored.certificates.back();
+  forged.signatures[0] = {};
+  nodes[0].stored = {nodes[0].stored.table};
+  start_node(0);
+  deliver_message(2, 0, CertificateRepairResponse{forged});
+  run_network(200, 20);
+  EXPECT_EQ(nodes[0].stored.certificates.size(), checkpoint_count);
+  nodes[0].checkpointer->run_timers(now);
+  EXPECT_TRUE(messages.empty());
+}
+
 TEST_F(CheckpointerTest, QueryReturnsTheLowestCertificateAboveTheBatchNumber) {
   apply_log(0, log);
   apply_log(1, log);
