@@ -115,7 +115,7 @@ def test_power_loss_everywhere_refuses_until_recover(cluster: Cluster) -> None:
     check_nothing_commits(cluster)
 
     cluster.stop_nodes(*reversed(NODES))
-    cluster.read_output("recover")
+    cluster.read_output("recover", "--confirm")
     assert cluster.read_config()["generation"] == 2
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()

@@ -1,13 +1,14 @@
 """Shared memory that is too small, unlinked or truncated."""
 
 import os
+import re
 import stat
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import DEFAULT_SETTINGS, NODES, Cluster
+from harness.cluster import NODES, Cluster
 from harness.load import run_checked_load
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
@@ -22,11 +23,13 @@ def test_too_little_shared_memory_fails_with_the_byte_count(cluster: Cluster,
     if subprocess.run([*with_small_tmpfs, "true"]).returncode != 0:
         pytest.skip("lacks the privilege to mount a tmpfs in a private namespace")
 
-    cluster.initialize(shared_memory_directory=mount_point)
+    buffer_size = 16 << 20
+    cluster.initialize(shared_memory_directory=mount_point, write_ahead_buffer_bytes=buffer_size)
     cluster.command_prefix = with_small_tmpfs
     for process in (cluster.start_command("replica", "--id", 0), cluster.start_command("up")):
         assert process.wait_for_exit() == 1
-        assert str(DEFAULT_SETTINGS["write_ahead_buffer_bytes"]) in process.read_stderr()
+        needed = re.search(r"needs (\d+) bytes and \d+ are available", process.read_stderr())
+        assert needed and int(needed[1]) >= buffer_size
         assert process.read_stdout() == ""
 
 

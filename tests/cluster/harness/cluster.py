@@ -207,7 +207,7 @@ class Cluster:
             assert not SANITIZER_REPORT.search(process.read_stderr()), process.stderr_path
 
     def format_diagnostics(self) -> str:
-        sections = [self.run_command("status").stdout]
+        sections = [self.run_command("status", "--json").stdout]
         for process in self._processes[-24:]:
             sections += [f"--- {process.stderr_path}", *process.read_stderr().splitlines()[-15:]]
         return "\n".join(sections)
