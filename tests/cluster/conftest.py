@@ -11,6 +11,7 @@ pytest.register_assert_rewrite("harness")
 from harness.cluster import Cluster  # noqa: E402
 
 DEFAULT_BIN_DIRECTORY = Path(__file__).parents[2] / "build" / "release" / "bin"
+CLUSTER = pytest.StashKey[Cluster]()
 HAS_FAILED = pytest.StashKey[bool]()
 
 
@@ -22,7 +23,9 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
     report = (yield).get_result()
-    item.stash[HAS_FAILED] = item.stash.get(HAS_FAILED, False) or report.failed
+    if report.failed and CLUSTER in item.stash:
+        item.stash[HAS_FAILED] = True
+        report.sections.append(("cluster", item.stash[CLUSTER].format_diagnostics()))
 
 
 @pytest.fixture(params=["shm", "network"])
@@ -35,15 +38,12 @@ def transport(request: pytest.FixtureRequest) -> str:
 def cluster(request: pytest.FixtureRequest, tmp_path: Path, transport: str) -> Iterator[Cluster]:
     """Not yet initialized. A failed test keeps its directory and prints the nodes' logs."""
     cluster = Cluster(request.config.getoption("--bin-directory").resolve(), tmp_path, transport)
+    request.node.stash[CLUSTER] = cluster
     yield cluster
     has_passed = False
     try:
-        if not request.node.stash[HAS_FAILED]:
+        if HAS_FAILED not in request.node.stash:
             cluster.shut_down()
             has_passed = True
     finally:
-        try:
-            if not has_passed:
-                print(cluster.format_diagnostics())
-        finally:
-            cluster.release_resources(keeps_files=not has_passed)
+        cluster.release_resources(keeps_files=not has_passed)

@@ -207,7 +207,8 @@ class Cluster:
             assert not SANITIZER_REPORT.search(process.read_stderr()), process.stderr_path
 
     def format_diagnostics(self) -> str:
-        sections = [self.run_command("status", "--json").stdout]
+        sections = [subprocess.run([self.program, "status", self.directory, "--json"],
+                                   capture_output=True, text=True).stdout]
         for process in self._processes[-24:]:
             sections += [f"--- {process.stderr_path}", *process.read_stderr().splitlines()[-15:]]
         return "\n".join(sections)
