@@ -7,6 +7,10 @@ namespace {
 constexpr int kExclusionTimeouts = 32;
 // After a repeated failure the probation dwarfs the few timeouts that the next failure can cost.
 constexpr int kRepeatProbationTimeouts = 64;
+// A lapse delays readmission by this multiple of its length, so the candidate must keep up for over
+// three quarters of the time. If a lapse restarted the probation, a long one would never end on a
+// machine that deschedules threads.
+constexpr int kLapsePenalty = 4;
 // Far below what a peer accepts, so that a liar cannot lift one replica's requests out of range.
 constexpr std::uint64_t kMaxReadmissionJump = std::uint64_t{1} << 16;
 
@@ -14,7 +18,11 @@ constexpr std::uint64_t kMaxReadmissionJump = std::uint64_t{1} << 16;
 
 void Readmission::enter_view(View view) {
   const MonotonicTime now = context_.get_time();
-  probation_start_time_ = now;
+  // A pair that only renews its view does not make the candidate start again.
+  if (is_full_view(view) || is_full_view(context_.get_view()) ||
+      get_non_member(view) != get_non_member(context_.get_view())) {
+    probation_start_time_ = last_check_time_ = now;
+  }
   samples_.fill(ledger_.get_committed().batch_number);
   const Settings& settings = context_.settings;
   for (const ReplicaId peer : context_.peers) {
@@ -47,10 +55,11 @@ bool Readmission::has_passed_probation(ReplicaId candidate) {
     samples_ = {samples_[1], ledger_.get_committed().batch_number};
     last_sample_time_ = now;
   }
+  const Duration elapsed = now - std::exchange(last_check_time_, now);
   const Heartbeat& state = detector_.get_peer_state(candidate);
   if (detector_.is_silent(candidate) || !state.is_keeping_up || state.view != context_.get_view() ||
       state.committed.batch_number < samples_[0]) {
-    probation_start_time_ = now;
+    probation_start_time_ = std::min(probation_start_time_ + kLapsePenalty * elapsed, now);
     return false;
   }
   return context_.clock.is_due(probation_start_time_ + std::max(records_[candidate].probation,

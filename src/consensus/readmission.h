@@ -36,6 +36,7 @@ class Readmission {
 
   PerReplica<Record> records_;
   MonotonicTime probation_start_time_;
+  MonotonicTime last_check_time_;
   // The committed batch number at the last two samples; the candidate must have reached the older.
   std::array<std::uint64_t, 2> samples_{};
   MonotonicTime last_sample_time_;
