@@ -5,16 +5,15 @@ namespace {
 
 // The leader takes at most this many orders from one session before it turns to the next.
 constexpr std::size_t kOrdersPerTurn = 8;
-// Orders that faulty clients leave pending must not fill the link with repeats.
-constexpr std::size_t kMaxRepeatedEchoes = 256;
-constexpr std::size_t kMaxFirstEchoesPerPass = 2048;
 
 }  // namespace
 
-Admission::Admission(Context& context, PendingOrders& pending, const Ledger& ledger)
+Admission::Admission(Context& context, PendingOrders& pending, const Ledger& ledger,
+                     EchoSender& echoes)
     : context_(context),
       pending_(pending),
       ledger_(ledger),
+      echoes_(echoes),
       slots_(ledger.get_table().get_slot_count()),
       ready_slots_(slots_.size()) {}
 
@@ -28,8 +27,8 @@ void Admission::add_order(const Order& order, const Digest& digest, bool is_sign
   }
   PendingOrder* version = pending_.hold_order(order, digest, is_signed);
   if (version == nullptr) return;
-  if (is_echoing()) {
-    append_echo(*version);
+  if (echoes_.is_echoing()) {
+    echoes_.add_echo(version->descriptor);
   } else if (is_ready(*version)) {
     queue_slot(slot);
   }
@@ -49,18 +48,19 @@ void Admission::acknowledge_again(SessionId session, std::uint64_t sequence) {
 void Admission::expedite_orders(const SignedOrders& orders, std::span<const Digest> order_digests) {
   slots_[get_value(get_slot(orders.session))].expedited_end =
       orders.first_sequence + orders.order_count;
-  if (!is_echoing()) return;
-  PendingOrders::List& list = pending_.get_list();
+  if (!echoes_.is_echoing()) return;
   for (std::size_t offset = 0; offset < order_digests.size(); ++offset) {
-    PendingOrder* version = pending_.find_version(
-        orders.session, orders.first_sequence + offset, [&](const PendingOrder& other) {
-          return other.descriptor.digest == order_digests[offset];
-        });
-    if (version == nullptr) continue;
-    append_echo(*version);
-    list.splice(list.end(), list, list.iterator_to(*version));
+    const OrderDescriptor descriptor{orders.session, orders.first_sequence + offset,
+                                     order_digests[offset]};
+    if (pending_.find_held(descriptor) != nullptr) echoes_.add_echo(descriptor);
   }
-  flush_echoes();
+  context_.clock.request_pass();
+}
+
+void Admission::prefetch_versions(ByteSpan descriptors) const {
+  visit_list<OrderDescriptor>(descriptors, [&](const OrderDescriptor& descriptor) {
+    pending_.prefetch_version(descriptor.session, descriptor.sequence);
+  });
 }
 
 void Admission::handle_echo(ReplicaId source, const Echo& echo) {
@@ -69,6 +69,7 @@ void Admission::handle_echo(ReplicaId source, const Echo& echo) {
     return;
   }
   const SessionTable& table = ledger_.get_table();
+  prefetch_versions(echo.descriptors);
   visit_list<OrderDescriptor>(echo.descriptors, [&](const OrderDescriptor& descriptor) {
     const SessionSlot slot = get_slot(descriptor.session);
     if (!table.has_slot(slot) ||
@@ -81,48 +82,8 @@ void Admission::handle_echo(ReplicaId source, const Echo& echo) {
   });
 }
 
-void Admission::append_echo(PendingOrder& version) {
-  version.echo_time = context_.get_time();
-  append_value(echo_descriptors_, version.descriptor);
-  if (echo_descriptors_.size() == kMaxBatchOrderCount * kOrderDescriptorSize) flush_echoes();
-}
-
-void Admission::flush_echoes() {
-  if (echo_descriptors_.empty()) return;
-  context_.send_message(get_leader(context_.get_view()),
-                        Echo{context_.get_view(), echo_descriptors_});
-  echo_descriptors_.clear();
-}
-
-void Admission::send_echoes(bool is_busy) {
-  if (!is_echoing()) return;
-  if (!pending_.get_list().empty()) repeat_echoes(is_busy);
-  flush_echoes();
-}
-
-// A follower's list is in order of echo time, with the orders not yet echoed in this view first.
-void Admission::repeat_echoes(bool is_busy) {
-  PendingOrders::List& list = pending_.get_list();
-  const auto rotate_list = [&] { list.splice(list.end(), list, list.begin()); };
-  for (std::size_t count = 0; list.front().echo_time == MonotonicTime{}; ++count) {
-    if (count == kMaxFirstEchoesPerPass) return context_.clock.request_pass();
-    append_echo(list.front());
-    rotate_list();
-  }
-  const Duration interval =
-      is_busy ? context_.timeout : std::max(context_.timeout, context_.settings.idle_ping_interval);
-  if (!context_.clock.fire_timer(last_repeat_time_, interval)) return;
-  for (std::size_t count = 0;
-       count < kMaxRepeatedEchoes && list.front().echo_time + interval <= context_.get_time();
-       ++count) {
-    append_echo(list.front());
-    rotate_list();
-  }
-}
-
 void Admission::reset_view() {
   pending_.clear_echoes();
-  echo_descriptors_.clear();
   member_echo_mask_ = 0;
   for (const ReplicaId peer : context_.peers) {
     if (is_member(context_.get_view(), peer)) {
@@ -187,8 +148,9 @@ const Admission::OrderList& Admission::take_ready_orders() {
       turn_count = 0;
       continue;
     }
-    record_size += kOrderHeaderSize + version->payload.size();
+    record_size += kOrderHeaderSize + version->payload_size;
     if (batch_.size() == kMaxBatchOrderCount || record_size > kMaxBatchRecordSize) break;
+    version->prefetch_payload();
     batch_.push_back(version);
     advance_voted(*version);
     ++turn_count;
@@ -197,13 +159,15 @@ const Admission::OrderList& Admission::take_ready_orders() {
 }
 
 const Admission::OrderList* Admission::find_orders(ByteSpan descriptors) {
+  prefetch_versions(descriptors);
   batch_.clear();
   std::size_t record_size = kBatchHeaderSize;
   for (OrderDescriptor descriptor; read_value(descriptors, descriptor);) {
     const PendingOrder* version = pending_.find_held(descriptor);
     if (version == nullptr) return nullptr;
+    version->prefetch_payload();
     batch_.push_back(version);
-    record_size += kOrderHeaderSize + version->payload.size();
+    record_size += kOrderHeaderSize + version->payload_size;
   }
   return record_size <= kMaxBatchRecordSize ? &batch_ : nullptr;
 }

@@ -2,17 +2,18 @@
 
 #include <boost/circular_buffer.hpp>
 
+#include "consensus/echo_sender.h"
 #include "consensus/ledger.h"
 
 namespace slotlog::consensus {
 
 // Decides which orders a batch may contain: held, echoed by every member, and each the next of its
-// session in the voted log. A follower sends the echoes and the leader collects them.
+// session in the voted log. The leader collects the echoes.
 class Admission {
  public:
   using OrderList = std::vector<const PendingOrder*>;
 
-  Admission(Context& context, PendingOrders& pending, const Ledger& ledger);
+  Admission(Context& context, PendingOrders& pending, const Ledger& ledger, EchoSender& echoes);
 
   // Holds the order, or acknowledges it again if it is committed.
   void add_order(const Order& order, const Digest& digest, bool is_signed);
@@ -21,7 +22,6 @@ class Admission {
   // cannot make it expire: the leader takes them in one turn, and a follower echoes them again.
   void expedite_orders(const SignedOrders& orders, std::span<const Digest> order_digests);
   void handle_echo(ReplicaId source, const Echo& echo);
-  void send_echoes(bool is_busy);
 
   // Echoes count only in the view that they name, so a restarted peer's echoes are void.
   void reset_view();
@@ -49,23 +49,19 @@ class Admission {
     std::uint64_t expedited_end = 0;
   };
 
-  [[nodiscard]] bool is_echoing() const {
-    return context_.is_sealed_member() && !context_.is_leader();
-  }
   [[nodiscard]] bool is_ready(const PendingOrder& version) const {
     return version.is_held && version.echo_mask == member_echo_mask_;
   }
   template <class Predicate>
   const PendingOrder* find_next(SessionSlot slot, const Predicate& predicate) const;
   void queue_slot(SessionSlot slot);
-  void append_echo(PendingOrder& version);
-  void flush_echoes();
-  void repeat_echoes(bool is_busy);
+  void prefetch_versions(ByteSpan descriptors) const;
   void advance_voted(const PendingOrder& version);
 
   Context& context_;
   PendingOrders& pending_;
   const Ledger& ledger_;
+  EchoSender& echoes_;
 
   std::vector<SlotState> slots_;
   // Each slot that may have a ready order, once.
@@ -73,9 +69,6 @@ class Admission {
   std::uint8_t member_echo_mask_ = 0;
   OrderList batch_;
   std::vector<std::pair<SessionSlot, SessionCursor>> undo_log_;
-
-  ByteVector echo_descriptors_;
-  MonotonicTime last_repeat_time_;
 };
 
 }  // namespace slotlog::consensus

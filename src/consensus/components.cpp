@@ -49,7 +49,7 @@ void Core::Components::finish_pass() {
 
 // Outputs that are further from a client's acknowledgment go first; their peers have more to do.
 void Core::Components::advance_log() {
-  admission.send_echoes(detector.is_busy());
+  echoes.send_echoes(detector.is_busy());
   if (context.phase == Phase::kActive) {
     voting.propose_batches(monitor.get_commit_latency());
     voting.advance_positions();
@@ -107,6 +107,7 @@ void Core::Components::enter_view(const SealCertificate& seal) {
   if (context.phase == Phase::kViewChange) view_change.begin_attempt();
   requests.reset_view();
   ledger.reset_view();
+  echoes.reset_view();
   admission.reset_view();
   catch_up.reset_view();
   voting.reset_view();

@@ -34,7 +34,8 @@ class Core::Components {
   FailureDetector detector{context};
   RegisterClient registers{context};
   Startup startup;
-  Admission admission{context, pending, ledger};
+  EchoSender echoes{context, pending};
+  Admission admission{context, pending, ledger, echoes};
   SignedResends resends{context, ledger, admission};
   CatchUp catch_up{context, ledger, detector};
   Voting voting{context, ledger, admission, registers};

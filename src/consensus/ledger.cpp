@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace slotlog::consensus {
+namespace {
+
+constexpr std::size_t kMaxCachedVersions = 1024;
+
+}  // namespace
 
 Ledger::Ledger(Context& context, PendingOrders& pending, SessionTable table)
     : context_(context),
@@ -18,7 +23,7 @@ std::optional<LogTip> Ledger::append_orders(const LogTip& parent, std::uint64_t 
   for (const PendingOrder* order : orders) {
     orders_.push_back(order->get_order());
     digests_.push_back(order->descriptor.digest);
-    record_size += kOrderHeaderSize + order->payload.size();
+    record_size += kOrderHeaderSize + order->payload_size;
   }
   const Position position = compute_position(parent.position, timestamp_ns, digests_);
   if (const LogTip* stored = tree_.find_tip(position)) return *stored;
@@ -63,6 +68,11 @@ void Ledger::commit_batch(BatchHandle handle) {
   const DigestedBatch batch = context_.store.get_batch(handle);
   const bool may_acknowledge = context_.may_report_commits();
   acknowledgments_.clear();
+  if (pending_.get_version_count() > kMaxCachedVersions) {
+    visit_list<Order>(batch.record.get_orders(), [&](const Order& order) {
+      pending_.prefetch_version(order.session, order.sequence);
+    });
+  }
   parent_timestamp_ns_ = table_.get_tip().timestamp_ns;
   table_.apply_batch(batch, [&](const Acknowledgment& acknowledgment) {
     const bool was_held =

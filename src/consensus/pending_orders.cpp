@@ -1,5 +1,7 @@
 #include "consensus/pending_orders.h"
 
+#include <bit>
+
 namespace slotlog::consensus {
 namespace {
 
@@ -7,18 +9,37 @@ using namespace protocol;
 
 // A correct follower holds one unsigned version, and one signed version from each of three sources.
 constexpr std::size_t kMaxEchoedVersions = 4;
-constexpr std::size_t kMaxUnheldPerPeer = std::size_t{1} << 19;
+constexpr std::size_t kMaxUnheldPerPeer = std::size_t{1} << 18;
 constexpr std::size_t kMaxUnsignedBytes = 2 * kSessionWindowBytes;
 // A replica may not yet have committed the open that the client saw acknowledged.
 constexpr std::uint64_t kMaxGenerationsAhead = 2;
-constexpr std::size_t kInitialBytesPerSlot = 512;
+// The pools start with this much per firm, so that an ordinary backlog causes no page fault.
+constexpr std::size_t kInitialVersionBytes = 28 * 1024;
+constexpr std::size_t kInitialPayloadBytes = 4 * 1024;
+constexpr std::size_t kBucketBytes = PendingOrders::kWindow * sizeof(void*);
+constexpr std::size_t kMaxInitialFirmCount = 2048;
+
+std::size_t get_initial_firm_count(std::size_t slot_count) {
+  return std::min(slot_count / kSessionsPerFirm, kMaxInitialFirmCount);
+}
+
+std::size_t get_slot_index(SessionId session) { return get_value(get_slot(session)); }
 
 }  // namespace
 
 PendingOrders::PendingOrders(std::size_t slot_count)
-    : version_pool_(sizeof(PendingOrder), slot_count * kInitialBytesPerSlot),
-      payload_pool_(slot_count * kInitialBytesPerSlot),
-      slots_(slot_count) {}
+    : version_pool_(sizeof(PendingOrder),
+                    get_initial_firm_count(slot_count) * kInitialVersionBytes),
+      bucket_pool_(kBucketBytes, get_initial_firm_count(slot_count) * kBucketBytes),
+      slots_(slot_count),
+      occupied_slots_(slot_count) {
+  static_assert(PendingOrder::kInlineSize << kPayloadClassCount == kMaxPayloadSize);
+  payload_pools_.reserve(kPayloadClassCount);
+  for (std::size_t index = 1; index <= kPayloadClassCount; ++index) {
+    payload_pools_.emplace_back(PendingOrder::kInlineSize << index,
+                                get_initial_firm_count(slot_count) * kInitialPayloadBytes);
+  }
+}
 
 bool PendingOrders::is_in_window(const SessionCursor& committed, SessionId session,
                                  std::uint64_t sequence) {
@@ -28,21 +49,37 @@ bool PendingOrders::is_in_window(const SessionCursor& committed, SessionId sessi
   return generations_ahead <= kMaxGenerationsAhead && sequence < kWindow;
 }
 
-PendingOrders::Slot& PendingOrders::get_slot_state(SessionId session) {
-  return slots_[get_value(get_slot(session))];
-}
-
 PendingOrder& PendingOrders::create_version(const OrderDescriptor& descriptor) {
-  Slot& slot = get_slot_state(descriptor.session);
-  if (!slot.buckets) slot.buckets = std::make_unique<std::array<PendingOrder*, kWindow>>();
-  PendingOrder*& bucket = (*slot.buckets)[descriptor.sequence % kWindow];
+  const std::size_t slot_index = get_slot_index(descriptor.session);
+  Slot& slot = slots_[slot_index];
+  if (slot.buckets == nullptr) [[unlikely]] {
+    slot.buckets = new (bucket_pool_.allocate_block()) PendingOrder*[kWindow]();
+  }
   auto* version = new (version_pool_.allocate_block()) PendingOrder;
   version->descriptor = descriptor;
-  version->next_in_bucket = std::exchange(bucket, version);
-  ++slot.version_count;
+  version->next_in_bucket = std::exchange(slot.buckets[descriptor.sequence % kWindow], version);
+  // The session's next line of buckets was last used a whole window ago.
+  __builtin_prefetch(&slot.buckets[(descriptor.sequence + 8) % kWindow]);
+  if (slot.version_count++ == 0) {
+    occupied_slots_.set(slot_index);
+    slot.is_stalled = false;
+  }
   if (descriptor.sequence == 0) ++slot.open_count;
-  list_.push_back(*version);
+  ++version_count_;
   return *version;
+}
+
+BlockPool& PendingOrders::get_payload_pool(std::size_t payload_size) {
+  return payload_pools_[std::bit_width((payload_size - 1) / PendingOrder::kInlineSize) - 1];
+}
+
+void PendingOrders::store_payload(PendingOrder& version, ByteSpan payload) {
+  version.payload_size = static_cast<std::uint16_t>(payload.size());
+  std::byte* destination = version.inline_payload.data();
+  if (payload.size() > PendingOrder::kInlineSize) {
+    destination = version.external_payload = get_payload_pool(payload.size()).allocate_block();
+  }
+  std::ranges::copy(payload, destination);
 }
 
 PendingOrder* PendingOrders::hold_order(const Order& order, const Digest& digest, bool is_signed) {
@@ -56,7 +93,7 @@ PendingOrder* PendingOrders::hold_order(const Order& order, const Digest& digest
                             }) != nullptr;
   if (is_duplicate) return nullptr;
   if (!is_signed) {
-    Slot& slot = get_slot_state(order.session);
+    Slot& slot = slots_[get_slot_index(order.session)];
     if (slot.unsigned_bytes + order.payload.size() > kMaxUnsignedBytes) return nullptr;
     slot.unsigned_bytes += static_cast<std::uint32_t>(order.payload.size());
   }
@@ -65,7 +102,7 @@ PendingOrder* PendingOrders::hold_order(const Order& order, const Digest& digest
   } else {
     --unheld_counts_[version->creator];
   }
-  version->payload = payload_pool_.copy_payload(order.payload);
+  store_payload(*version, order.payload);
   version->type = order.type;
   version->is_held = true;
   version->is_unsigned = !is_signed;
@@ -93,62 +130,80 @@ PendingOrder* PendingOrders::add_echo(ReplicaId source, const OrderDescriptor& d
 }
 
 const PendingOrder* PendingOrders::find_held(const OrderDescriptor& descriptor) const {
-  if (get_value(get_slot(descriptor.session)) >= slots_.size()) return nullptr;
+  if (get_slot_index(descriptor.session) >= slots_.size()) return nullptr;
   return find_version(descriptor.session, descriptor.sequence, [&](const PendingOrder& version) {
     return version.is_held && version.descriptor.digest == descriptor.digest;
   });
 }
 
 template <class Predicate>
-void PendingOrders::remove_versions(Slot& slot, std::size_t bucket_index,
+void PendingOrders::remove_versions(std::size_t slot_index, std::size_t bucket_index,
                                     const Predicate& predicate) {
-  for (PendingOrder** link = &(*slot.buckets)[bucket_index]; *link != nullptr;) {
+  Slot& slot = slots_[slot_index];
+  for (PendingOrder** link = &slot.buckets[bucket_index]; *link != nullptr;) {
     PendingOrder& version = **link;
     if (!predicate(version)) {
       link = &version.next_in_bucket;
       continue;
     }
     *link = version.next_in_bucket;
-    --slot.version_count;
+    --version_count_;
+    if (--slot.version_count == 0) occupied_slots_.reset(slot_index);
     if (version.descriptor.sequence == 0) --slot.open_count;
-    if (version.is_unsigned)
-      slot.unsigned_bytes -= static_cast<std::uint32_t>(version.payload.size());
+    if (version.is_unsigned) slot.unsigned_bytes -= version.payload_size;
     if (!version.is_held) --unheld_counts_[version.creator];
-    payload_pool_.release_payload(version.payload);
-    list_.erase(list_.iterator_to(version));
+    if (version.payload_size > PendingOrder::kInlineSize) {
+      get_payload_pool(version.payload_size).release_block(version.external_payload);
+    }
     version_pool_.release_block(&version);
+  }
+}
+
+template <class Predicate>
+void PendingOrders::remove_from_slot(std::size_t slot_index, const Predicate& predicate) {
+  const Slot& slot = slots_[slot_index];
+  std::size_t unvisited_count = slot.version_count;
+  for (std::size_t sequence = slot.first_bucket; unvisited_count > 0; ++sequence) {
+    prefetch_bucket(slot, sequence + kPrefetchDistance);
+    remove_versions(slot_index, sequence % kWindow, [&](PendingOrder& version) {
+      --unvisited_count;
+      return predicate(version);
+    });
   }
 }
 
 bool PendingOrders::remove_resolved(const SessionCursor& committed, SessionId session,
                                     std::uint64_t sequence) {
-  Slot& slot = get_slot_state(session);
+  const std::size_t slot_index = get_slot_index(session);
+  Slot& slot = slots_[slot_index];
+  slot.first_bucket = committed.next_sequence % kWindow;
+  slot.is_stalled = false;
   if (slot.version_count == 0) return false;
   bool was_held = false;
   const auto is_resolved = [&](const PendingOrder& version) {
     was_held = was_held || (version.is_held && version.has_key(session, sequence));
     return committed.is_resolved(version.descriptor.session, version.descriptor.sequence);
   };
-  remove_versions(slot, sequence % kWindow, is_resolved);
+  remove_versions(slot_index, sequence % kWindow, is_resolved);
   // An open or a close ends a whole generation.
-  if (sequence == 0 || !committed.is_open) {
-    for (std::size_t index = 0; index < kWindow && slot.version_count > 0; ++index) {
-      remove_versions(slot, index, is_resolved);
-    }
-  }
+  if (sequence == 0 || !committed.is_open) remove_from_slot(slot_index, is_resolved);
   return was_held;
 }
 
 void PendingOrders::clear_echoes() {
-  for (auto next = list_.begin(); next != list_.end();) {
-    PendingOrder& version = *next++;
-    version.echo_mask = 0;
-    version.echo_time = {};
-    if (version.is_held) continue;
-    remove_versions(get_slot_state(version.descriptor.session),
-                    version.descriptor.sequence % kWindow,
-                    [&](const PendingOrder& other) { return &other == &version; });
+  for (auto slot = find_occupied_slot(0); slot; slot = find_occupied_slot(get_value(*slot) + 1)) {
+    remove_from_slot(get_value(*slot), [](PendingOrder& version) {
+      version.echo_mask = 0;
+      return !version.is_held;
+    });
   }
+}
+
+std::optional<SessionSlot> PendingOrders::find_occupied_slot(std::size_t first_index) const {
+  const std::size_t index =
+      first_index == 0 ? occupied_slots_.find_first() : occupied_slots_.find_next(first_index - 1);
+  if (index == boost::dynamic_bitset<>::npos) return std::nullopt;
+  return static_cast<SessionSlot>(index);
 }
 
 }  // namespace slotlog::consensus

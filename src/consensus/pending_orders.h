@@ -1,23 +1,22 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
-#include <memory>
+#include <boost/dynamic_bitset.hpp>
 #include <vector>
 
-#include "base/time.h"
-#include "consensus/payload_pool.h"
+#include "consensus/block_pool.h"
 #include "protocol/session_table.h"
 
 namespace slotlog::consensus {
 
-// One version of an uncommitted order. The leader may know a version from echoes alone.
-struct PendingOrder
-    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+// One version of an uncommitted order. The leader may know a version from echoes alone. Everything
+// but the payload is in the first cache line.
+struct alignas(64) PendingOrder {
+  static constexpr std::size_t kInlineSize = 128;
+
   protocol::OrderDescriptor descriptor;
-  // `payload` and `type` are meaningful if `is_held`.
-  ByteSpan payload;
   PendingOrder* next_in_bucket = nullptr;
-  MonotonicTime echo_time;
+  // The payload and `type` are meaningful if `is_held`.
+  std::uint16_t payload_size = 0;
   protocol::EntryType type = protocol::EntryType::kOrder;
   bool is_held = false;
   bool is_unsigned = false;
@@ -25,20 +24,33 @@ struct PendingOrder
   std::uint8_t echo_mask = 0;
   // The replica whose echo created this version; meaningful if not `is_held`.
   protocol::ReplicaId creator{};
+  union alignas(64) {
+    std::array<std::byte, kInlineSize> inline_payload;
+    std::byte* external_payload;
+  };
 
   [[nodiscard]] protocol::Order get_order() const {
-    return {descriptor.session, descriptor.sequence, type, payload};
+    const std::byte* payload =
+        payload_size > kInlineSize ? external_payload : inline_payload.data();
+    return {descriptor.session, descriptor.sequence, type, {payload, payload_size}};
   }
   [[nodiscard]] bool has_key(protocol::SessionId session, std::uint64_t sequence) const {
     return descriptor.sequence == sequence && descriptor.session == session;
   }
+  void prefetch_payload() const {
+    __builtin_prefetch(inline_payload.data());
+    __builtin_prefetch(inline_payload.data() + 64);
+  }
 };
 
+static_assert(sizeof(PendingOrder) == 64 + PendingOrder::kInlineSize);
+
 // Every version of every uncommitted order, with a bound on what each source can add.
+//
+// A backlog does not fit the cache. Each lookup therefore prefetches the session's next orders, and
+// callers with a list of orders prefetch all of them first.
 class PendingOrders {
  public:
-  using List = boost::intrusive::list<PendingOrder>;
-
   // Twice the client's window, because a client learns of commits from the two fastest replicas.
   static constexpr std::size_t kWindow = 2 * protocol::kSessionWindow;
 
@@ -55,13 +67,25 @@ class PendingOrders {
   // Returns the version, or nullptr if `source` is over a bound.
   PendingOrder* add_echo(protocol::ReplicaId source, const protocol::OrderDescriptor& descriptor);
 
+  // Accepts any session id.
+  void prefetch_version(protocol::SessionId session, std::uint64_t sequence) const {
+    const std::size_t index = protocol::get_value(protocol::get_slot(session));
+    if (index < slots_.size() && slots_[index].version_count > 0) {
+      prefetch_bucket(slots_[index], sequence);
+    }
+  }
+
   // Returns a version of the entry for which `predicate` is true.
   template <class Predicate>
   PendingOrder* find_version(protocol::SessionId session, std::uint64_t sequence,
                              const Predicate& predicate) const {
     const Slot& slot = slots_[protocol::get_value(protocol::get_slot(session))];
     if (slot.version_count == 0 || (sequence == 0 && slot.open_count == 0)) return nullptr;
-    for (PendingOrder* version = (*slot.buckets)[sequence % kWindow]; version != nullptr;
+    if (slot.version_count > kPrefetchDistance) {
+      prefetch_bucket(slot, sequence + 1);
+      prefetch_bucket(slot, sequence + kPrefetchDistance);
+    }
+    for (PendingOrder* version = slot.buckets[sequence % kWindow]; version != nullptr;
          version = version->next_in_bucket) {
       if (version->has_key(session, sequence) && predicate(*version)) return version;
     }
@@ -74,29 +98,67 @@ class PendingOrders {
   bool remove_resolved(const protocol::SessionCursor& committed, protocol::SessionId session,
                        std::uint64_t sequence);
 
-  // Forgets every echo, sent or received.
+  // Forgets every received echo.
   void clear_echoes();
 
-  // All versions. New ones join at the back; a caller may reorder them.
-  List& get_list() { return list_; }
+  [[nodiscard]] std::size_t get_version_count() const { return version_count_; }
+  // The lowest slot with a version at or above `first_index`.
+  [[nodiscard]] std::optional<protocol::SessionSlot> find_occupied_slot(
+      std::size_t first_index) const;
+  // True if the slot has had versions, and no commit, since the previous call for it.
+  bool probe_stall(protocol::SessionSlot slot) {
+    return std::exchange(slots_[protocol::get_value(slot)].is_stalled, true);
+  }
+  // Calls `visitor` with the slot's versions in sequence order, stopping after about `limit`.
+  template <class Visitor>
+  void visit_versions(protocol::SessionSlot slot_id, std::size_t limit, Visitor&& visitor) const {
+    const Slot& slot = slots_[protocol::get_value(slot_id)];
+    limit = std::min<std::size_t>(limit, slot.version_count);
+    for (std::size_t sequence = slot.first_bucket, count = 0; count < limit; ++sequence) {
+      prefetch_bucket(slot, sequence + kPrefetchDistance);
+      for (PendingOrder* version = slot.buckets[sequence % kWindow]; version != nullptr;
+           version = version->next_in_bucket) {
+        visitor(*version);
+        ++count;
+      }
+    }
+  }
 
  private:
+  static constexpr std::size_t kPrefetchDistance = 3;
+  // Payloads beyond the inline size take a block of 256, 512, ... 4096 bytes.
+  static constexpr std::size_t kPayloadClassCount = 5;
+
   struct Slot {
-    std::unique_ptr<std::array<PendingOrder*, kWindow>> buckets;
+    // kWindow chains, indexed by sequence. Null until the slot's first order.
+    PendingOrder** buckets = nullptr;
     std::uint32_t unsigned_bytes = 0;
     std::uint16_t version_count = 0;
     std::uint16_t open_count = 0;
+    // The bucket of the next sequence to commit.
+    std::uint16_t first_bucket = 0;
+    bool is_stalled = false;
   };
 
-  Slot& get_slot_state(protocol::SessionId session);
+  static void prefetch_bucket(const Slot& slot, std::uint64_t sequence) {
+    if (const PendingOrder* version = slot.buckets[sequence % kWindow]) __builtin_prefetch(version);
+  }
+
   PendingOrder& create_version(const protocol::OrderDescriptor& descriptor);
+  void store_payload(PendingOrder& version, ByteSpan payload);
+  BlockPool& get_payload_pool(std::size_t payload_size);
   template <class Predicate>
-  void remove_versions(Slot& slot, std::size_t bucket_index, const Predicate& predicate);
+  void remove_versions(std::size_t slot_index, std::size_t bucket_index,
+                       const Predicate& predicate);
+  template <class Predicate>
+  void remove_from_slot(std::size_t slot_index, const Predicate& predicate);
 
   BlockPool version_pool_;
-  PayloadPool payload_pool_;
+  BlockPool bucket_pool_;
+  std::vector<BlockPool> payload_pools_;
   std::vector<Slot> slots_;
-  List list_;
+  boost::dynamic_bitset<> occupied_slots_;
+  std::size_t version_count_ = 0;
   protocol::PerReplica<std::size_t> unheld_counts_;
 };
 

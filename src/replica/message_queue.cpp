@@ -42,9 +42,11 @@ void MessageQueue::publish_message(std::size_t size) {
       .store(static_cast<Header>(size << 1) | get_parity(start), std::memory_order_release);
   producer_.position = end;
 
-  // The consumer polls only the first line of the next cell. Acquire the others now.
-  for (std::size_t offset = kCacheLineSize; offset >> cell_shift_ == 0; offset += kCacheLineSize) {
-    prefetch_for_write(get_body(end) + offset);
+  // The consumer reads ahead only in a backlog, so a cell acquired now stays until it is written.
+  const std::uint64_t upcoming = end + kPrefetchDistance;
+  if (upcoming >= producer_.limit) return;
+  for (std::size_t offset = 0; offset >> cell_shift_ == 0; offset += kCacheLineSize) {
+    prefetch_for_write(get_body(upcoming) + offset);
   }
 }
 

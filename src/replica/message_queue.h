@@ -65,6 +65,8 @@ class MessageQueue {
       const std::uint64_t end = find_end(consumer_position_, size);
       prefetch_cell(consumer_position_);
       __builtin_prefetch(get_body(end));
+      // Several messages in a row mean a backlog, whose later cells are written too.
+      if (count >= kBacklogThreshold) prefetch_whole_cell(end + kPrefetchDistance);
       handler(ByteSpan(get_body(consumer_position_), size));
       consumer_position_ = end;
     }
@@ -135,6 +137,14 @@ class MessageQueue {
       __builtin_prefetch(get_body(position) + offset);
     }
   }
+
+  void prefetch_whole_cell(std::uint64_t position) const {
+    __builtin_prefetch(get_body(position));
+    prefetch_cell(position);
+  }
+
+  static constexpr std::size_t kBacklogThreshold = 2;
+  static constexpr std::size_t kPrefetchDistance = 6;
 
   unsigned cell_shift_;
   std::uint64_t cell_count_;
