@@ -57,6 +57,25 @@ void draw_links(Random& random, RunPlan& plan) {
   links.max_reorder_delay = draw_choice<Duration>(random, {100us, 2ms, 30ms});
 }
 
+// Fills the pipeline, the session windows and the largest messages. A run costs about 50 others.
+void draw_heavy_load(Random& random, RunPlan& plan) {
+  ClusterParameters& parameters = plan.parameters;
+  const bool has_large_orders = random.draw_chance(30);
+  parameters.correct_client_count = 4;
+  parameters.max_outstanding_orders = has_large_orders ? 32 : protocol::kSessionWindow;
+  parameters.max_payload_size = has_large_orders ? protocol::kMaxPayloadSize : 16;
+  parameters.order_interval = has_large_orders ? 400us : 15us;
+  parameters.burst_percent = has_large_orders ? 20 : 0;
+  parameters.inbox_capacity = 8192;
+  parameters.max_pass_delay = 3us;
+  parameters.settings.max_timeout = 6ms;
+  for (LinkConditions* links : {&plan.healthy_links, &plan.faulty_links}) {
+    links->min_delay = links->max_delay = 200us;
+    links->loss_percent = std::min<std::uint64_t>(links->loss_percent, 1);
+  }
+  plan.fault_phase_duration = 50ms;
+}
+
 void draw_liar(Random& random, RunPlan& plan) {
   plan.liar = random.draw_element(protocol::kReplicaIds);
   plan.has_twin = random.draw_chance(35);
@@ -84,9 +103,10 @@ RunPlan draw_run_plan(std::uint64_t seed) {
   parameters.settings.max_probation = 10 * parameters.settings.max_timeout;
   draw_workload(random, parameters);
   if (plan.profile == Profile::kFaultyClients) parameters.faulty_client_count = 3;
-  draw_storage(random, parameters);
   draw_links(random, plan);
   plan.fault_phase_duration = random.draw_duration(40ms, 200ms);
+  if (random.draw_chance(1)) draw_heavy_load(random, plan);
+  draw_storage(random, parameters);
   plan.mean_fault_interval = draw_choice<Duration>(random, {1ms, 3ms, 8ms, 20ms});
   plan.waits_for_progress = random.draw_chance(50);
   plan.max_fault_duration = draw_choice<Duration>(random, {3ms, 10ms, 40ms});

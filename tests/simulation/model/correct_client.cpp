@@ -97,8 +97,9 @@ void CorrectClient::submit_orders() {
   const ClusterParameters& parameters = world_.parameters;
   Random& random = world_.random;
   memory_->next_order_time = get_time() + random.draw_duration({}, 2 * parameters.order_interval);
-  std::uint64_t burst_size =
-      random.draw_chance(20) ? random.draw_between(1, parameters.max_outstanding_orders) : 1;
+  std::uint64_t burst_size = random.draw_chance(parameters.burst_percent)
+                                 ? random.draw_between(1, parameters.max_outstanding_orders)
+                                 : 1;
   for (; burst_size > 0 && remaining_order_count_ > 0 && is_available() &&
          memory_->payloads.size() < parameters.max_outstanding_orders;
        --burst_size) {

@@ -5,8 +5,6 @@
 namespace slotlog::simulation {
 namespace {
 
-// Beyond this, the oldest messages are lost, as in a ring that its reader let overrun.
-constexpr std::size_t kInboxCapacity = 512;
 constexpr Duration kMinPassDelay = std::chrono::microseconds(1);
 
 // Unwinds the stack of a process that dies in the middle of a pass.
@@ -57,7 +55,7 @@ void Process::resume_process() {
 
 void Process::receive_message(Envelope envelope) {
   if (!is_running_) return;
-  if (inbox_.size() == kInboxCapacity) inbox_.pop_front();
+  if (inbox_.size() == world_.parameters.inbox_capacity) inbox_.pop_front();
   inbox_.push_back(std::move(envelope));
   request_pass();
 }

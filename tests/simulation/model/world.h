@@ -29,9 +29,13 @@ struct ClusterParameters {
   std::size_t max_outstanding_orders = 8;
   // The mean time between two bursts of one client's orders.
   Duration order_interval = std::chrono::microseconds(500);
+  // The other bursts have one order.
+  std::uint64_t burst_percent = 20;
   Duration resend_timeout = std::chrono::milliseconds(3);
   Duration grace_period = std::chrono::milliseconds(20);
 
+  // Beyond this many unread messages the oldest are lost, as in a ring that its reader let overrun.
+  std::size_t inbox_capacity = 512;
   // The longest time from an input to the pass that handles it.
   Duration max_pass_delay = std::chrono::microseconds(10);
 

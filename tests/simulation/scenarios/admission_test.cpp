@@ -92,6 +92,11 @@ TEST_P(Admission, SignedOrdersOfAClosedSessionCannotBeReplayed) {
   wait_until("the session has closed", [&] { return count_deliveries(kClose) > 0; });
   wait_for_replication();
 
+  // Afterwards only the session table remembers the session.
+  for (ReplicaProcess& replica : cluster_->replicas) replica.kill_process();
+  cluster_->start_processes();
+  wait_for_full_view();
+
   ASSERT_TRUE(forwarded);
   for (const ReplicaId id : {kLeader, kFollower}) {
     get_network().send_message(make_address(kOtherFollower), make_address(id),

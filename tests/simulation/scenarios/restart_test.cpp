@@ -40,10 +40,96 @@ TEST_P(Restart, OldCopyOfCleanlyStoppedDiskIsRecovering) {
 
   replica.stop_and_get_image() = backup;
   replica.start_process();
-  wait_until("the epoch shows the disk to be old",
+  wait_until("the replica finds its disk to be old",
              [&] { return get_status(kFollower).membership == Membership::kRecovering; });
   wait_for_full_view();
   wait_for_replication();
+}
+
+TEST_P(Restart, EpochAloneShowsADiskToBeOld) {
+  start_cluster();
+  ReplicaProcess& replica = get_replica(kFollower);
+  replica.shut_down();
+  const MachineImage backup = replica.get_image();
+  for (const ReplicaId peer : {kLeader, kOtherFollower}) {
+    get_network().block_link(replica.get_address(), make_address(peer));
+  }
+  replica.start_process();
+  cluster_->run_for(5ms);
+  EXPECT_NE(get_status(kFollower).membership, Membership::kRecovering);
+
+  replica.stop_and_get_image() = backup;
+  replica.start_process();
+  cluster_->run_for(5ms);
+  EXPECT_EQ(get_status(kFollower).membership, Membership::kRecovering);
+}
+
+TEST_P(Restart, RecoveringReplicaSignsOnlyAfterBothPeers) {
+  start_cluster();
+  get_replica(kFollower).cut_power();
+  std::size_t withheld_count = 0;
+  drop_messages<Certify>([&](const Envelope& envelope, const Certify& certify) {
+    EXPECT_NE(envelope.source, make_address(kFollower));
+    const bool is_withheld =
+        is_full_view(certify.subject.view) && envelope.source == make_address(kOtherFollower);
+    withheld_count += is_withheld ? 1 : 0;
+    return is_withheld;
+  });
+  get_replica(kFollower).start_process();
+  wait_until("several signatures are lost", [&] { return withheld_count > 10; });
+  EXPECT_EQ(get_status(kFollower).membership, Membership::kRecovering);
+}
+
+TEST_P(Restart, AnswersToAnEarlierStartDoNotCount) {
+  start_cluster();
+  ReplicaProcess& replica = get_replica(kFollower);
+  replica.shut_down();
+  const MachineImage backup = replica.get_image();
+  std::vector<Envelope> old_answers;
+  get_network().set_filter([&](const Envelope& envelope) {
+    if (envelope.destination == replica.get_address() && envelope.source.role == Role::kMemnode) {
+      old_answers.push_back(envelope);
+    }
+    return true;
+  });
+  replica.start_process();
+  wait_for_full_view();
+
+  replica.stop_and_get_image() = backup;
+  get_network().set_filter(
+      [&](const Envelope& envelope) { return envelope.source != replica.get_address(); });
+  replica.start_process();
+  for (const Envelope& answer : old_answers) {
+    get_network().deliver_message(answer);
+    cluster_->run_for(100us);
+  }
+  EXPECT_EQ(replica.get_image().disk.epoch, backup.disk.epoch);
+}
+
+TEST_P(Restart, AnswerOfAMemoryNodeThatLostItsStateSinceDoesNotCount) {
+  parameters_.settings.min_timeout = parameters_.settings.max_timeout = 100ms;
+  start_cluster();
+  get_replica(kOtherFollower).kill_process();
+  commit_orders(1);
+  std::optional<std::uint32_t> reachable_node = 0;
+  get_network().set_filter([&](const Envelope& envelope) {
+    return !envelope.source.is_replica() || envelope.destination.role != Role::kMemnode ||
+           envelope.destination.index == reachable_node;
+  });
+  const std::size_t entry_count = count_entries();
+  cluster_->clients[0].set_remaining_orders(1);
+  cluster_->run_for(5ms);
+
+  reachable_node.reset();
+  cluster_->memnodes[0].erase_state();
+  cluster_->memnodes[0].start_process();
+  wait_until("the node has rejoined", [&] { return !cluster_->memnodes[0].is_blank(); });
+  reachable_node = 1;
+  cluster_->run_for(100ms);
+  EXPECT_EQ(count_entries(), entry_count);
+
+  get_network().heal_links();
+  commit_orders(1);
 }
 
 TEST_P(Restart, StaleReplicaAndRecoveringReplicaWaitForTheOnlyCopy) {

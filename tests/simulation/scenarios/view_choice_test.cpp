@@ -58,6 +58,15 @@ TEST_P(ViewChoice, ReplicaWithoutMemoryNodesLeavesTheClusterAvailable) {
   EXPECT_GE(measure_availability(4s), 80);
 }
 
+TEST_P(ViewChoice, MemberThatStallsJustUnderTheTimeoutIsExcluded) {
+  start_cluster(kFollower, {"stall-under-timeout"});
+  cluster_->run_for(2s);
+  get_replica(kFollower).start_misbehaving();
+  cluster_->set_remaining_orders(UINT64_MAX);
+  wait_until("the slow member is excluded",
+             [&] { return !is_member(get_status(kLeader).view, kFollower); });
+}
+
 TEST_P(ViewChoice, SessionsSurviveAClockStepOfOneHour) {
   for (const ReplicaId id : {kLeader, kFollower}) {
     for (const Duration step : {Duration(1h), Duration(-1h)}) {
