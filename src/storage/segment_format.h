@@ -68,6 +68,7 @@ struct SegmentId {
   std::uint64_t first_batch_number = 1;
   protocol::LogIndex first_index{1};
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): a false positive of clang-tidy 14.
   auto operator<=>(const SegmentId&) const = default;
 };
 

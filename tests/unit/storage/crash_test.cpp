@@ -9,6 +9,7 @@
 
 #include "base/file_io.h"
 #include "base/whole_file.h"
+#include "storage/buffer_format.h"
 #include "unit/storage/test_replica.h"
 
 namespace slotlog::storage {
@@ -135,6 +136,25 @@ TEST_P(KillTest, KillAtRandomPointsLosesNothing) {
   ::munmap(&voted_count, sizeof(std::uint64_t));
 }
 
+TEST(DoubleBufferedTest, WriterStoppedAtAnyInstructionLeavesAWholeValue) {
+  using Value = std::array<std::uint64_t, 512>;
+  using Shared = DoubleBuffered<Value>;
+  auto* shared = new (::mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE,
+                             MAP_SHARED | MAP_ANONYMOUS, -1, 0)) Shared();
+  const pid_t child = ::fork();
+  for (Value value{}; child == 0; value.fill(value[0] + 1)) shared->set_value(value);
+  for (int count = 0; count < 200; ++count) {
+    std::this_thread::sleep_for(std::chrono::microseconds(200));
+    ::kill(child, SIGSTOP);
+    ::waitpid(child, nullptr, WUNTRACED);
+    EXPECT_THAT(shared->get_value(), testing::Each(shared->get_value()[0]));
+    ::kill(child, SIGCONT);
+  }
+  ::kill(child, SIGKILL);
+  ::waitpid(child, nullptr, 0);
+  ::munmap(shared, sizeof(Shared));
+}
+
 // Overwrites a random half of the sectors of `path` that differ from `synced`.
 void revert_unsynced_sectors(const fs::path& path, ByteSpan synced, std::mt19937& random) {
   constexpr std::size_t kSectorSize = 512;
@@ -190,6 +210,27 @@ TEST(PowerLossTest, BufferOnDiskSurvivesTheLossOfAnyUnsyncedSectors) {
     replica.write_checkpoint();
   }
   EXPECT_GT(log.make_table(replica.get_batch_count()).get_log_size(), 3 * kMinBufferBytes);
+}
+
+TEST(PowerLossTest, FreedSpaceIsNotOverwrittenWhileTheSyncedRootCoversIt) {
+  TestLog log(8, 2000);
+  TestReplica replica(log, 0, kMemoryFileSystem);
+  replica.options.is_buffer_on_disk = true;
+  replica.start();
+  while (replica.try_commit_batch()) {
+  }
+  replica.flush();
+  const std::uint64_t synced_count = replica.get_batch_count();
+  while (replica.try_commit_batch()) {
+  }
+  replica.get_store().save_view_record({});
+  {
+    // Every write of the sync but the root's reaches the disk.
+    const SyncHook hook([](const fs::path&) { return EIO; });
+    EXPECT_THROW(replica.get_storage().sync_buffer(), std::system_error);
+  }
+  EXPECT_EQ(replica.start().damage, "");
+  EXPECT_EQ(replica.get_batch_count(), synced_count);
 }
 
 TEST(FailingDiskTest, GivesBackPressureAndLosesNothing) {
