@@ -21,7 +21,9 @@ static_assert((kMaxQueuedDatagrams + 1) * kMaxDatagramBytes <= SenderThread::kMa
 ByteSpan take_datagram(ByteSpan packets, std::size_t max_size) {
   const ByteSpan limit = packets.first(std::min(packets.size(), max_size));
   std::size_t size = 0;
-  while (const std::size_t packet_size = get_packet_size(limit.subspan(size))) size += packet_size;
+  for (std::size_t count = 0; count < kMaxPacketsPerDatagram; ++count) {
+    size += get_packet_size(limit.subspan(size));
+  }
   return packets.first(size);
 }
 

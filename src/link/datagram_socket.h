@@ -33,7 +33,9 @@ class DatagramSocket {
     for (std::size_t index = 0; index < datagram_count; ++index) {
       MutableByteSpan rest(static_cast<std::byte*>(vectors_[index].iov_base),
                            messages_[index].msg_len);
-      while (const std::size_t size = get_packet_size(rest)) {
+      for (std::size_t count = 0; count < kMaxPacketsPerDatagram; ++count) {
+        const std::size_t size = get_packet_size(rest);
+        if (size == 0) break;
         const std::optional<Packet> packet = codec_.decode_packet(rest.first(size));
         if (!packet) break;
         handle_packet(*packet);

@@ -17,6 +17,11 @@ using Status = TlsStream::Status;
 // A segment is at most this fraction of its ring, so that it fits beside the longest record.
 constexpr std::size_t kSegmentsPerRing = 4;
 
+// One call decrypts about 25 us of input at most, so that a flooding peer cannot hold the thread.
+// Costs are in slots; a TLS record without any is a key update, which is far slower.
+constexpr std::size_t kInputBudget = 768;
+constexpr std::size_t kCostPerSegment = 16;
+
 // True for links between replicas and links that carry many sessions.
 bool has_large_rings(const LinkParameters& parameters) {
   constexpr std::size_t kLargeRingBytes = std::size_t{1} << 20;
@@ -59,7 +64,7 @@ void NetworkLink::transmit_output() {
   if (is_closed()) return;
   if (datagrams_ && !has_stream_backlog_ &&
       datagrams_->send_slots(get_writer(), MonotonicTime::clock::now())) {
-    set_timer(datagrams_->get_next_deadline());
+    update_timer();
   } else {
     send_over_stream();
   }
@@ -84,10 +89,10 @@ std::size_t NetworkLink::encrypt_segment(ring::Position position, ByteSpan slots
       {slots.size() / ring::kLineSize, kMaxSegmentSlots, outbound_slot_count_ / kSegmentsPerRing});
   const std::size_t size = slot_count * ring::kLineSize;
   Segment segment;
-  segment.header = {position, static_cast<std::uint32_t>(slot_count)};
+  segment.position = position;
   std::memcpy(segment.slots.data(), slots.data(), size);
   const ByteSpan plaintext = std::as_bytes(std::span(&segment, 1));
-  if (!stream_.write_plaintext(plaintext.first(sizeof(SegmentHeader) + size))) {
+  if (!stream_.write_record(plaintext.first(sizeof(segment.position) + size))) {
     get_connection().close();
   }
   return slot_count;
@@ -119,7 +124,7 @@ void NetworkLink::handle_socket_event(std::uint32_t epoll_events) {
   if ((epoll_events & ~std::uint32_t{EPOLLOUT}) == 0) return;
   const Status status = stream_.receive_ciphertext();
   store_buffered_input();
-  if (status != Status::kFailed) return;
+  if (status != Status::kFailed || has_input_backlog_) return;
   // Datagrams that preceded the close may not have been read yet.
   if (datagrams_) handle_datagram_event();
   get_connection().close();
@@ -127,12 +132,13 @@ void NetworkLink::handle_socket_event(std::uint32_t epoll_events) {
 
 void NetworkLink::handle_datagram_event() {
   if (datagrams_->receive_packets(MonotonicTime::clock::now())) send_over_stream();
-  set_timer(datagrams_->get_next_deadline());
+  update_timer();
 }
 
 void NetworkLink::handle_timer(MonotonicTime now) {
-  if (datagrams_->handle_timers(now)) send_over_stream();
-  set_timer(datagrams_->get_next_deadline());
+  if (has_input_backlog_) store_buffered_input();
+  if (datagrams_ && datagrams_->handle_timers(now)) send_over_stream();
+  update_timer();
 }
 
 void NetworkLink::resume_input() {
@@ -141,30 +147,46 @@ void NetworkLink::resume_input() {
 
 void NetworkLink::store_buffered_input() {
   Status status = Status::kDone;
-  while ((status = read_segment()) == Status::kDone && !must_defer_segment()) {
-    inbound_.store_stream_slots(input_.header.position, ByteSpan(input_.slots).first(slots_size_));
-    header_size_ = 0;
-    slots_size_ = 0;
+  std::size_t cost = 0;
+  while (cost < kInputBudget && (status = read_segment()) == Status::kDone &&
+         !must_defer_segment()) {
+    const std::size_t slot_count = std::exchange(input_slot_count_, 0);
+    cost += slot_count == 0 ? kInputBudget : slot_count + kCostPerSegment;
+    if (slot_count == 0) continue;
+    inbound_.store_stream_slots(input_.position,
+                                ByteSpan(input_.slots).first(slot_count * ring::kLineSize));
   }
-  set_deferred_input(status == Status::kDone);
+  has_input_backlog_ = cost >= kInputBudget;
+  set_deferred_input(input_slot_count_ != 0);
   if (status == Status::kFailed) get_connection().close();
-  if (!datagrams_) return;
-  datagrams_->acknowledge_input(MonotonicTime::clock::now());
-  set_timer(datagrams_->get_next_deadline());
+  if (datagrams_) datagrams_->acknowledge_input(MonotonicTime::clock::now());
+  update_timer();
 }
 
 Status NetworkLink::read_segment() {
-  const Status status =
-      stream_.read_plaintext(std::as_writable_bytes(std::span(&input_.header, 1)), header_size_);
-  if (status != Status::kDone) return status;
-  if (input_.header.slot_count > kMaxSegmentSlots) return Status::kFailed;
-  return stream_.read_plaintext(
-      std::span(input_.slots).first(input_.header.slot_count * ring::kLineSize), slots_size_);
+  if (input_slot_count_ != 0) return Status::kDone;
+  std::size_t size = 0;
+  const Status status = stream_.read_record(std::as_writable_bytes(std::span(&input_, 1)), size);
+  if (size == 0) return status;
+  if (size % ring::kLineSize != sizeof(input_.position) || stream_.has_unread_plaintext()) {
+    return Status::kFailed;
+  }
+  input_slot_count_ = size / ring::kLineSize;
+  return Status::kDone;
 }
 
 // A segment waits, and TCP holds the sender back, only while the reader can make progress.
 bool NetworkLink::must_defer_segment() const {
-  return inbound_.would_overrun(input_.header.position + input_.header.slot_count) && has_input();
+  return input_slot_count_ != 0 && inbound_.would_overrun(input_.position + input_slot_count_) &&
+         has_input();
+}
+
+void NetworkLink::update_timer() {
+  if (has_input_backlog_) {
+    set_timer(MonotonicTime::min());
+  } else if (datagrams_) {
+    set_timer(datagrams_->get_next_deadline());
+  }
 }
 
 }  // namespace slotlog::link

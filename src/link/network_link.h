@@ -24,14 +24,11 @@ class NetworkLink final : public Link {
   void flush_raw_slots(ring::Position position, std::size_t slot_count) override;
 
  private:
-  struct SegmentHeader {
-    boost::endian::little_uint64_t position;
-    boost::endian::little_uint32_t slot_count;
-  };
   static constexpr std::size_t kMaxSegmentSlots =
-      (TlsStream::kMaxWriteBytes - sizeof(SegmentHeader)) / ring::kLineSize;
+      (TlsStream::kMaxWriteBytes - sizeof(ring::Position)) / ring::kLineSize;
+  // One TLS record.
   struct Segment {
-    SegmentHeader header;
+    boost::endian::little_uint64_t position;
     std::array<std::byte, kMaxSegmentSlots * ring::kLineSize> slots;
   };
 
@@ -53,6 +50,7 @@ class NetworkLink final : public Link {
   void store_buffered_input();
   [[nodiscard]] TlsStream::Status read_segment();
   [[nodiscard]] bool must_defer_segment() const;
+  void update_timer();
 
   TlsStream stream_;
   SocketWriter stream_writer_;
@@ -62,8 +60,10 @@ class NetworkLink final : public Link {
 
   InboundRing inbound_;
   std::unique_ptr<DatagramPath> datagrams_;
-  std::size_t header_size_ = 0;
-  std::size_t slots_size_ = 0;
+  // Whether buffered input is left for the next polling pass.
+  bool has_input_backlog_ = false;
+  // Not 0 while `input_` holds a segment that has not been stored.
+  std::size_t input_slot_count_ = 0;
   Segment input_{};
 };
 

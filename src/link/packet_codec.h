@@ -36,6 +36,9 @@ struct Packet {
 inline constexpr std::size_t kPacketOverheadBytes =
     sizeof(PacketPrefix) + sizeof(PacketHeader) + DatagramCipher::kTagBytes;
 
+// Bounds the decryption work that one datagram can cause.
+inline constexpr std::size_t kMaxPacketsPerDatagram = 16;
+
 // Returns the size of the packet at the front of `bytes`, or 0 if there is no whole packet.
 [[nodiscard]] std::size_t get_packet_size(ByteSpan bytes);
 

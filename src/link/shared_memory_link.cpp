@@ -11,9 +11,6 @@
 namespace slotlog::link {
 namespace {
 
-// SO_PASSRIGHTS, Linux 6.16. Discarding a descriptor that the peer attached to a wake-up can block.
-constexpr int kPassRightsOption = 83;
-
 std::uint64_t& get_sleep_word(MutableByteSpan region) {
   return *reinterpret_cast<std::uint64_t*>(region.last(ring::kLineSize).data());
 }
@@ -24,7 +21,7 @@ SharedMemoryLink::SharedMemoryLink(Connection::Handle connection, const LinkPara
     : Link(std::move(connection), parameters),
       own_sleep_word_(get_sleep_word(get_connection().get_inbound_region())),
       peer_sleep_word_(get_sleep_word(get_connection().get_outbound_region())) {
-  try_set_socket_option(get_connection().get_socket(), SOL_SOCKET, kPassRightsOption, 0);
+  allow_descriptor_passing(get_connection().get_socket(), false);
   get_connection().watch_for_hang_up();
 }
 

@@ -180,6 +180,11 @@ uid_t get_peer_user_id(int unix_socket) {
   return credentials.uid;
 }
 
+void allow_descriptor_passing(int unix_socket, bool is_allowed) {
+  constexpr int kPassRightsOption = 83;  // SO_PASSRIGHTS
+  try_set_socket_option(unix_socket, SOL_SOCKET, kPassRightsOption, is_allowed ? 1 : 0);
+}
+
 void try_set_socket_option(int socket, int level, int name, int value) {
   ::setsockopt(socket, level, name, &value, sizeof(value));
 }
@@ -219,6 +224,7 @@ void ListeningSocket::bind_unix_socket(const UnixEndpoint& endpoint) {
   }
   ::unlink(path.c_str());
   socket_ = open_socket(AF_UNIX);
+  allow_descriptor_passing(socket_.get(), false);
   const UnixAddress address(endpoint.path);
   // Keys, not file permissions, decide who gets a link.
   if (::bind(socket_.get(), address.get(), sizeof(sockaddr_un)) != 0 ||

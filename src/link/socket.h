@@ -37,6 +37,10 @@ struct SocketAddress {
 
 [[nodiscard]] uid_t get_peer_user_id(int unix_socket);
 
+// Whether the peer may attach descriptors to its messages. Closing one can block, so only an
+// authenticated peer may, and only during the handshake. No effect before Linux 6.16.
+void allow_descriptor_passing(int unix_socket, bool is_allowed);
+
 // A best-effort setsockopt, for options that older kernels lack or that only tune.
 void try_set_socket_option(int socket, int level, int name, int value);
 

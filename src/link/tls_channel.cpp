@@ -49,7 +49,7 @@ bool TlsChannel::contradicts_acceptor_key(const crypto::PublicKey& key) const {
 }
 
 bool TlsChannel::send_frame(const HandshakeFrame& frame) {
-  return stream_.write_plaintext(frame) && send_ciphertext();
+  return stream_.write_record(frame) && send_ciphertext();
 }
 
 bool TlsChannel::send_ciphertext() {
@@ -61,11 +61,11 @@ bool TlsChannel::send_ciphertext() {
 ChannelStatus TlsChannel::receive_frame(HandshakeFrame& frame) {
   // A refusal may be buffered although the socket has already closed.
   const bool is_socket_closed = stream_.receive_ciphertext() == Status::kFailed;
-  const Status status = stream_.read_plaintext(partial_frame_, partial_frame_size_);
+  std::size_t size = 0;
+  const Status status = stream_.read_record(frame, size);
   if (status == Status::kDone) {
-    frame = partial_frame_;
-    partial_frame_size_ = 0;
-    return ChannelStatus::kDone;
+    return size == frame.size() && !stream_.has_unread_plaintext() ? ChannelStatus::kDone
+                                                                   : ChannelStatus::kFailed;
   }
   return is_socket_closed ? ChannelStatus::kFailed : to_channel_status(status);
 }

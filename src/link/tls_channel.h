@@ -29,8 +29,6 @@ class TlsChannel final : public Channel {
   FileDescriptor socket_;
   TlsStream stream_;
   NetworkOptions options_;
-  HandshakeFrame partial_frame_{};
-  std::size_t partial_frame_size_ = 0;
   Mapping inbound_ring_;
   Mapping outbound_ring_;
 };

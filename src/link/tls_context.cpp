@@ -60,6 +60,8 @@ TlsContext::TlsContext() : context_(create_context()) {
                      "configuring TLS 1.3");
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  // Each read handles one TLS record, so that the caller can bound a flood of key updates.
+  SSL_CTX_clear_mode(context, SSL_MODE_AUTO_RETRY);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
 }
 

@@ -66,7 +66,7 @@ bool TlsStream::has_write_capacity() const {
          kBufferBytes;
 }
 
-bool TlsStream::write_plaintext(ByteSpan plaintext) {
+bool TlsStream::write_record(ByteSpan plaintext) {
   if (++record_count_ % kRecordsPerKey == 0) {
     SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   }
@@ -102,14 +102,14 @@ TlsStream::Status TlsStream::receive_ciphertext() {
   return Status::kDone;
 }
 
-TlsStream::Status TlsStream::read_plaintext(MutableByteSpan buffer, std::size_t& filled_size) {
-  while (filled_size < buffer.size()) {
-    const MutableByteSpan rest = buffer.subspan(filled_size);
-    std::size_t size = 0;
-    if (SSL_read_ex(session_.get(), rest.data(), rest.size(), &size) != 1) return classify_error();
-    filled_size += size;
-  }
-  return Status::kDone;
+TlsStream::Status TlsStream::read_record(MutableByteSpan buffer, std::size_t& size) {
+  size = 0;
+  if (!has_buffered_input()) return Status::kPending;
+  if (SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &size) == 1) return Status::kDone;
+  const Status status = classify_error();
+  return status == Status::kPending && has_buffered_input() ? Status::kDone : status;
 }
+
+bool TlsStream::has_buffered_input() const { return BIO_ctrl_wpending(ciphertext_.get()) > 0; }
 
 }  // namespace slotlog::link

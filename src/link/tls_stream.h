@@ -30,20 +30,24 @@ class TlsStream {
 
   // Whether the output buffer has room for a write of kMaxWriteBytes.
   [[nodiscard]] bool has_write_capacity() const;
-  // Encrypts at most kMaxWriteBytes into the output buffer, which must have capacity.
-  [[nodiscard]] bool write_plaintext(ByteSpan plaintext);
+  // Encrypts at most kMaxWriteBytes as one TLS record into the output buffer, which must have
+  // capacity.
+  [[nodiscard]] bool write_record(ByteSpan plaintext);
   // A prefix of the output buffer for the caller to send, and its removal.
   [[nodiscard]] ByteSpan peek_ciphertext() const;
   void consume_ciphertext(std::size_t size);
 
   // One receive call into the input buffer. kPending means that nothing was added.
   [[nodiscard]] Status receive_ciphertext();
-  // Decrypts buffered input until `buffer` has `filled_size == buffer.size()` bytes. kPending means
-  // that the input ran out; the next call continues.
-  [[nodiscard]] Status read_plaintext(MutableByteSpan buffer, std::size_t& filled_size);
+  // Decrypts the next buffered TLS record into `buffer`, and sets `size`. That is 0 for a record
+  // without application data. kPending means that no whole record is buffered.
+  [[nodiscard]] Status read_record(MutableByteSpan buffer, std::size_t& size);
+  // Whether the last record was longer than the buffer.
+  [[nodiscard]] bool has_unread_plaintext() const { return SSL_pending(session_.get()) > 0; }
 
  private:
   [[nodiscard]] Status classify_error() const;
+  [[nodiscard]] bool has_buffered_input() const;
 
   int socket_;
   OpenSslPointer<SSL, SSL_free> session_;

@@ -79,6 +79,7 @@ ChannelStatus UnixChannel::receive_frame(HandshakeFrame& frame) {
 void UnixChannel::create_inbound_ring(std::size_t ring_bytes) {
   inbound_region_ = create_shared_region(SharedMemoryLink::get_region_size(ring_bytes));
   must_send_region_ = true;
+  allow_descriptor_passing(socket_.get(), true);
 }
 
 bool UnixChannel::attach_outbound_ring(std::size_t ring_bytes) {
