@@ -6,8 +6,8 @@
 #include <memory>
 
 #include "base/file_descriptor.h"
+#include "link/datagram_writer.h"
 #include "link/packet_codec.h"
-#include "link/socket_writer.h"
 
 namespace slotlog::link {
 
@@ -48,8 +48,6 @@ class DatagramSocket {
   static constexpr std::size_t kBatchSize = 8;
 
   [[nodiscard]] std::size_t receive_datagrams();
-  // Runs on the sender thread while that is active.
-  [[nodiscard]] std::size_t send_datagrams(ByteSpan packets) const;
 
   FileDescriptor socket_;
   PacketCodec codec_;
@@ -58,7 +56,7 @@ class DatagramSocket {
   ByteVector input_;
   std::array<iovec, kBatchSize> vectors_{};
   std::array<mmsghdr, kBatchSize> messages_{};
-  SocketWriter writer_;
+  DatagramWriter writer_;
 };
 
 }  // namespace slotlog::link

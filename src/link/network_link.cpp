@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <functional>
 #include <utility>
 
 #include "link/socket.h"
@@ -39,9 +38,6 @@ NetworkLink::NetworkLink(Connection::Handle connection, const LinkParameters& pa
                          TlsStream stream, const NetworkOptions& options)
     : Link(std::move(connection), parameters),
       stream_(std::move(stream)),
-      stream_writer_(get_connection().get_socket(),
-                     std::bind_front(send_stream_bytes, get_connection().get_socket()),
-                     has_large_rings(parameters) ? options.max_sender_threads : 0),
       outbound_slot_count_(parameters.outbound_ring_bytes / ring::kLineSize),
       inbound_(get_connection().get_inbound_region(),
                make_link_geometry(parameters.inbound_ring_bytes), get_reader()) {
@@ -80,7 +76,7 @@ void NetworkLink::send_over_stream() {
         encrypt_segment(stream_position_, get_writer().get_written_slots(stream_position_));
   }
   if (datagrams_) datagrams_->note_stream_output(stream_position_);
-  has_stream_backlog_ = !send_ciphertext() || stream_position_ != end;
+  has_stream_backlog_ = !stream_.send_ciphertext() || stream_position_ != end;
   set_write_interest(has_stream_backlog_);
 }
 
@@ -96,15 +92,6 @@ std::size_t NetworkLink::encrypt_segment(ring::Position position, ByteSpan slots
     get_connection().close();
   }
   return slot_count;
-}
-
-bool NetworkLink::send_ciphertext() {
-  for (ByteSpan bytes; !(bytes = stream_.peek_ciphertext()).empty();) {
-    const std::size_t size = stream_writer_.write_bytes(bytes);
-    stream_.consume_ciphertext(size);
-    if (size < bytes.size()) return false;
-  }
-  return true;
 }
 
 void NetworkLink::flush_raw_slots(ring::Position position, std::size_t slot_count) {

@@ -44,8 +44,6 @@ class NetworkLink final : public Link {
   void send_over_stream();
   // Returns the number of slots encrypted, a prefix of `slots`.
   std::size_t encrypt_segment(ring::Position position, ByteSpan slots);
-  // Returns false if some remains buffered.
-  [[nodiscard]] bool send_ciphertext();
 
   void store_buffered_input();
   [[nodiscard]] TlsStream::Status read_segment();
@@ -53,7 +51,6 @@ class NetworkLink final : public Link {
   void update_timer();
 
   TlsStream stream_;
-  SocketWriter stream_writer_;
   std::size_t outbound_slot_count_;
   ring::Position stream_position_ = 0;
   bool has_stream_backlog_ = false;

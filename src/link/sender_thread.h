@@ -12,28 +12,28 @@
 
 namespace slotlog::link {
 
-// Sends a prefix of the bytes without blocking and returns its size; 0 if the socket is full.
-using SendFunction = std::function<std::size_t(ByteSpan)>;
+// Sends without blocking.
+using SendFunction = std::function<void(ByteSpan)>;
 
-// Makes the send system calls of one socket, each of which would occupy a polling thread for 6 to
-// 9 us. Whatever is queued during one call goes out in the next. It is active, and spins, from a
+// Makes the send system calls of one socket, each of which would occupy a polling thread for 6
+// us. Whatever is queued during one call goes out in the next. It is active, and spins, from a
 // request until the queue stays empty or another thread needs its core.
 class SenderThread {
  public:
-  static constexpr std::size_t kMaxSendBytes = std::size_t{64} << 10;
+  static constexpr std::size_t kQueueBytes = std::size_t{64} << 10;
 
   // It declines to become active while `max_active_count` others of this process are.
-  SenderThread(int socket, SendFunction send_bytes, std::size_t max_active_count);
+  SenderThread(SendFunction send_bytes, std::size_t max_active_count);
   SenderThread(const SenderThread&) = delete;
   SenderThread& operator=(const SenderThread&) = delete;
-  // First sends as much of the queue as the socket accepts.
+  // First sends what is queued.
   ~SenderThread();
 
   void request_activation();
   [[nodiscard]] bool is_active() const { return is_active_.load(std::memory_order_relaxed); }
 
-  // Returns how many bytes fitted the queue. They are sent even if the thread is not active.
-  [[nodiscard]] std::size_t enqueue_bytes(ByteSpan bytes);
+  // `bytes` must fit the queue. They are sent in one piece, even if the thread is not active.
+  void enqueue_bytes(ByteSpan bytes);
   // Includes the bytes of a system call in progress.
   [[nodiscard]] std::size_t get_queued_size() const {
     return enqueued_size_ - sent_size_.load(std::memory_order_acquire);
@@ -44,14 +44,12 @@ class SenderThread {
   [[nodiscard]] bool serve_busy_period();
   bool send_queued_bytes();
 
-  int socket_;
   SendFunction send_bytes_;
   std::size_t max_active_count_;
   ByteVector send_buffer_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> is_requested_ = false;
   std::atomic<bool> is_active_ = false;
-  bool has_abandoned_queue_ = false;
   Poller poller_;
   boost::lockfree::spsc_queue<std::byte> queue_;
   alignas(64) std::uint64_t enqueued_size_ = 0;

@@ -131,15 +131,6 @@ FileDescriptor connect_unix_socket(const UnixEndpoint& endpoint) {
   return socket;
 }
 
-std::size_t send_stream_bytes(int socket, ByteSpan bytes) {
-  const ssize_t size = ::send(socket, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (size >= 0) return size;
-  if (errno == EAGAIN) return 0;
-  // The stream cannot continue after a hole.
-  ::shutdown(socket, SHUT_RDWR);
-  return bytes.size();
-}
-
 FileDescriptor open_parallel_udp_socket(int tcp_socket) {
   sockaddr_storage local_storage{};
   sockaddr_storage peer_storage{};

@@ -5,7 +5,6 @@
 
 #include <string>
 
-#include "base/bytes.h"
 #include "base/file_descriptor.h"
 #include "link/endpoint.h"
 
@@ -25,10 +24,6 @@ struct SocketAddress {
 // The returned socket becomes writable when the connection is established or has failed.
 [[nodiscard]] FileDescriptor start_tcp_connect(const SocketAddress& address);
 [[nodiscard]] FileDescriptor connect_unix_socket(const UnixEndpoint& endpoint);
-
-// Returns the number of bytes consumed; 0 if the socket is full. After an error it consumes
-// everything, and the caller learns of the error when it receives.
-[[nodiscard]] std::size_t send_stream_bytes(int socket, ByteSpan bytes);
 
 // Returns a UDP socket with the same addresses and ports as a connected TCP socket, so that no
 // port has to be negotiated. Does not throw: the result is closed on failure.

@@ -7,7 +7,6 @@
 
 #include "link/network_link.h"
 #include "link/shared_region.h"
-#include "link/socket.h"
 
 namespace slotlog::link {
 namespace {
@@ -36,7 +35,7 @@ ChannelStatus TlsChannel::open_channel() {
   check_connect_result(socket_.get());
   if (stream_.receive_ciphertext() == Status::kFailed) return ChannelStatus::kFailed;
   const Status status = stream_.advance_handshake();
-  if (!send_ciphertext()) return ChannelStatus::kFailed;
+  if (!stream_.send_ciphertext()) return ChannelStatus::kFailed;
   return to_channel_status(status);
 }
 
@@ -49,13 +48,7 @@ bool TlsChannel::contradicts_acceptor_key(const crypto::PublicKey& key) const {
 }
 
 bool TlsChannel::send_frame(const HandshakeFrame& frame) {
-  return stream_.write_record(frame) && send_ciphertext();
-}
-
-bool TlsChannel::send_ciphertext() {
-  const ByteSpan bytes = stream_.peek_ciphertext();
-  stream_.consume_ciphertext(bytes.empty() ? 0 : send_stream_bytes(socket_.get(), bytes));
-  return stream_.peek_ciphertext().empty();
+  return stream_.write_record(frame) && stream_.send_ciphertext();
 }
 
 ChannelStatus TlsChannel::receive_frame(HandshakeFrame& frame) {

@@ -24,8 +24,6 @@ class TlsChannel final : public Channel {
                                                   Connection::Hooks hooks) override;
 
  private:
-  [[nodiscard]] bool send_ciphertext();
-
   FileDescriptor socket_;
   TlsStream stream_;
   NetworkOptions options_;

@@ -78,17 +78,15 @@ bool TlsStream::write_record(ByteSpan plaintext) {
   return false;
 }
 
-ByteSpan TlsStream::peek_ciphertext() const {
-  if (BIO_ctrl_pending(ciphertext_.get()) == 0) return {};
-  char* data = nullptr;
-  const int size = BIO_nread0(ciphertext_.get(), &data);
-  return std::as_bytes(std::span(data, size));
-}
-
-void TlsStream::consume_ciphertext(std::size_t size) {
-  if (size == 0) return;
-  char* data = nullptr;
-  BIO_nread(ciphertext_.get(), &data, static_cast<int>(size));
+bool TlsStream::send_ciphertext() {
+  while (BIO_ctrl_pending(ciphertext_.get()) > 0) {
+    char* data = nullptr;
+    const int size = BIO_nread0(ciphertext_.get(), &data);
+    const ssize_t sent_size = ::send(socket_, data, size, MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (sent_size > 0) BIO_nread(ciphertext_.get(), &data, static_cast<int>(sent_size));
+    if (sent_size < size) return false;
+  }
+  return true;
 }
 
 TlsStream::Status TlsStream::receive_ciphertext() {

@@ -33,9 +33,9 @@ class TlsStream {
   // Encrypts at most kMaxWriteBytes as one TLS record into the output buffer, which must have
   // capacity.
   [[nodiscard]] bool write_record(ByteSpan plaintext);
-  // A prefix of the output buffer for the caller to send, and its removal.
-  [[nodiscard]] ByteSpan peek_ciphertext() const;
-  void consume_ciphertext(std::size_t size);
+  // Sends the output buffer. Returns false if some remains. If the socket has failed, receiving
+  // reports that after the input that has already arrived.
+  [[nodiscard]] bool send_ciphertext();
 
   // One receive call into the input buffer. kPending means that nothing was added.
   [[nodiscard]] Status receive_ciphertext();
