@@ -27,6 +27,18 @@ std::string_view trim_hex_line(std::string_view line) {
   return line.substr(0, line.find_last_not_of(kWhitespace) + 1);
 }
 
+// Correct replicas also cause torn and overrun records, so those alone are only debug output.
+void log_replica_faults(const std::vector<ReplicaStatistics>& replicas) {
+  for (std::size_t id = 0; id < replicas.size(); ++id) {
+    const auto [torn, stale, overrun, malformed] = replicas[id].refused_records;
+    const std::uint64_t false_count = replicas[id].false_acknowledgment_count;
+    spdlog::log(stale + malformed + false_count > 0 ? spdlog::level::warn : spdlog::level::debug,
+                "refused from replica-{}: {} torn, {} stale, {} overrun, {} malformed, {} false "
+                "acknowledgments",
+                id, torn, stale, overrun, malformed, false_count);
+  }
+}
+
 }  // namespace
 
 SubmitPipeline::SubmitPipeline(const SubmitOptions& options)
@@ -52,6 +64,7 @@ ExitCode SubmitPipeline::run_to_end() {
     collect_outcomes(has_read || is_idle ? Duration() : kBusyWaitInterval);
   }
   close_session();
+  log_replica_faults(client_.get_statistics().replicas);
 
   if (report_.get_refused_count() + report_.get_unknown_count() == 0) return ExitCode::kSuccess;
   spdlog::error("of {} orders, {} were refused and {} are unknown; {}", report_.get_next_number(),

@@ -8,9 +8,9 @@ from typing import Any
 
 import pytest
 
-from harness.cluster import NODES, REPLICA_IDS, Cluster
+from harness.adversary import move_leadership, start_with_adversary
+from harness.cluster import REPLICA_IDS, Cluster
 from harness.load import LOAD_FIRMS, Load
-from harness.process import Process
 from harness.waiting import wait_until
 
 ADVERSARY_SOURCES = Path(__file__).parents[2] / "tools" / "adversary"
@@ -36,39 +36,19 @@ RING_EVIDENCE = {
 MESSAGE_EVIDENCE = {
     "malformed-messages": "malformed",
     "large-record-flood": "malformed",
+    "alter-order": "invalid",
+    "false-timestamps": "invalid",
+    "view-request-spam": "invalid",
     "reuse-signatures": "invalid",
+}
+# `slotlog submit` reports only the counts that prove a fault.
+CLIENT_EVIDENCE = {name: reason for name, reason in RING_EVIDENCE.items() if reason != "torn"} | {
+    "false-acknowledgments": "false acknowledgments",
 }
 
 
 def get_count(node: dict[str, Any], table: str, source: str, reason: str) -> int:
     return int(node.get(table, {}).get(source, {}).get(reason, 0))
-
-
-def start_with_adversary(cluster: Cluster, replica_id: int, behavior: str) -> Process:
-    name = f"replica-{replica_id}"
-    cluster.initialize()
-    cluster.start_nodes(*(node for node in NODES if node != name))
-    cluster.nodes[name] = cluster.start_process(name, [
-        cluster.bin_directory / "slotlog-adversary", cluster.directory, "--id", replica_id,
-        "--behavior", behavior, "--censored-firm", LOAD_FIRMS[0]])
-    cluster.wait_for_full_view()
-    return cluster.nodes[name]
-
-
-def move_leadership(cluster: Cluster, expected_ids: tuple[int, ...]) -> None:
-    """Pauses leaders until the full view has an expected one."""
-    def has_expected_leader() -> bool:
-        cluster.wait_for_full_view()
-        leader_id = cluster.find_leader()
-        if leader_id in expected_ids:
-            return True
-        leader = cluster.nodes[f"replica-{leader_id}"]
-        leader.pause()
-        time.sleep(0.2)
-        leader.resume()
-        return False
-
-    wait_until(has_expected_leader, "the adversary has its role")
 
 
 def wait_for_evidence(cluster: Cluster, adversary_id: int, behavior: str) -> None:
@@ -85,6 +65,15 @@ def wait_for_evidence(cluster: Cluster, adversary_id: int, behavior: str) -> Non
             for node in peers)
 
     wait_until(is_attributed, f"the counters name {source}")
+
+
+def check_client_evidence(load: Load, adversary_id: int, behavior: str) -> None:
+    reason = CLIENT_EVIDENCE.get(behavior)
+    for submitter in load.submitters:
+        lines = re.findall(r"refused from replica-(\d): (.*)", submitter.process.read_stderr())
+        assert all(int(source_id) == adversary_id for source_id, _ in lines)
+        if reason:
+            assert any(re.search(rf"[1-9]\d* {reason}", counts) for _, counts in lines)
 
 
 def check_no_false_accusation(cluster: Cluster, correct_ids: tuple[int, ...]) -> None:
@@ -110,7 +99,8 @@ def test_every_listed_behavior_is_tested(cluster: Cluster) -> None:
 def test_promises_hold(cluster: Cluster, behavior: str, role: str) -> None:
     adversary_id = 0 if role == "leader" else 2
     correct_ids = tuple(replica_id for replica_id in REPLICA_IDS if replica_id != adversary_id)
-    adversary = start_with_adversary(cluster, adversary_id, behavior)
+    cluster.initialize()
+    adversary = start_with_adversary(cluster, adversary_id, behavior, LOAD_FIRMS[0])
     load = Load(cluster)
     load.wait_for_commits()
     move_leadership(cluster, (adversary_id,) if role == "leader" else correct_ids)
@@ -127,4 +117,5 @@ def test_promises_hold(cluster: Cluster, behavior: str, role: str) -> None:
     load.finish()
     cluster.check_promises(correct_ids)
     check_no_false_accusation(cluster, correct_ids)
+    check_client_evidence(load, adversary_id, behavior)
     cluster.kill_nodes(f"replica-{adversary_id}")

@@ -1,0 +1,35 @@
+"""Puts slotlog-adversary in the place of a replica."""
+
+import time
+
+from harness.cluster import NODES, Cluster
+from harness.process import Process
+from harness.waiting import wait_until
+
+
+def start_with_adversary(cluster: Cluster, replica_id: int, behavior: str,
+                         censored_firm: int) -> Process:
+    """The cluster must be initialized. The adversary is correct until it gets SIGUSR1."""
+    name = f"replica-{replica_id}"
+    cluster.start_nodes(*(node for node in NODES if node != name))
+    cluster.nodes[name] = cluster.start_process(name, [
+        cluster.bin_directory / "slotlog-adversary", cluster.directory, "--id", replica_id,
+        "--behavior", behavior, "--censored-firm", censored_firm])
+    cluster.wait_for_full_view()
+    return cluster.nodes[name]
+
+
+def move_leadership(cluster: Cluster, expected_ids: tuple[int, ...]) -> None:
+    """Pauses leaders until the full view has an expected one."""
+    def has_expected_leader() -> bool:
+        cluster.wait_for_full_view()
+        leader_id = cluster.find_leader()
+        if leader_id in expected_ids:
+            return True
+        leader = cluster.nodes[f"replica-{leader_id}"]
+        leader.pause()
+        time.sleep(0.2)
+        leader.resume()
+        return False
+
+    wait_until(has_expected_leader, "the adversary has its role")
