@@ -103,7 +103,6 @@ std::size_t IngressStage::read_connection(Connection& connection) {
     const std::optional<ByteSpan> record = link.receive(read_buffer_);
     if (!record) {
       connection.resume_time = limits_.charge_waste(connection.firm, kFailedReadWork, now_);
-      if (link.has_input()) request_pass(connection.resume_time);
       break;
     }
     link.prefetch_input();

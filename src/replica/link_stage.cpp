@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kCleanupInterval = 50ms;
 // Leaves room for each of a firm's sessions to reconnect several times before cleanup.
 constexpr std::size_t kMaxLinksPerIdentity = 8 * protocol::kSessionsPerFirm;
+constexpr std::size_t kMaxRingBytesPerIdentity = 128 * config::kMebibyte;
 
 // Pre-faulting the rings dominates the time to reconnect. The smaller one holds a full pipeline of
 // proposals, and the larger one the responses to a fetch.
@@ -37,6 +38,7 @@ link::ListenerOptions make_listener_options(const config::ClusterConfig& config,
           .on_link_ready = [&poller] { poller.wake(); },
           .choose_ring_sizes = choose_ring_sizes,
           .max_links_per_peer = kMaxLinksPerIdentity,
+          .max_ring_bytes_per_peer = kMaxRingBytesPerIdentity,
           .network = config::make_network_options(config.settings)};
 }
 

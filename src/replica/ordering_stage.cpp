@@ -13,10 +13,6 @@ constexpr Duration kMinPublishInterval = 1ms;
 // A longer time between two passes means that the thread slept or was descheduled.
 constexpr Duration kPauseThreshold = 200us;
 
-constexpr Duration kFailedReadWork = 500ns;
-constexpr Duration kMalformedMessageWork = 2us;
-constexpr Duration kInvalidMessageWork = 20us;
-
 }  // namespace
 
 OrderingStage::OrderingStage(Options options, Channels& channels, StatusBoard& board)
@@ -62,28 +58,31 @@ OrderingStage::ReadShare OrderingStage::choose_read_share() {
 }
 
 std::size_t OrderingStage::read_peer(PeerChannel& channel, const ReadShare& share) {
+  PeerLimiter& limiter = limiters_[channel.peer];
+  if (now_ < limiter.get_resume_time()) {
+    retry_time_ = std::min(retry_time_, limiter.get_resume_time());
+    return 0;
+  }
+  ReadShare used;
   const auto handle_message = [&](ByteSpan message) {
     core_->handle_peer_message(channel.peer, message);
+    used.byte_count += message.size();
+    ++used.record_count;
   };
-  std::size_t work_count = channel.received.consume_bytes(kLogMessagesPerPass, handle_message);
-
   const LinkLease& link = links_.replicas[channel.peer];
-  Peer& peer = peers_[channel.peer];
-  for (ReadShare used; link && link->has_input(); ++used.record_count) {
-    if (used.record_count == share.record_count || used.byte_count >= share.byte_count) break;
-    const bool is_paused = now_ < peer.resume_time;
-    const std::optional<ByteSpan> record = is_paused ? std::nullopt : link->receive(read_buffer_);
+  while (used.record_count < share.record_count && used.byte_count < share.byte_count && link &&
+         link->has_input()) {
+    const std::optional<ByteSpan> record = link->receive(read_buffer_);
     if (!record) {
-      if (!is_paused) peer.resume_time = peer.waste.charge_work(now_, kFailedReadWork);
-      if (link->has_input()) retry_time_ = std::min(retry_time_, peer.resume_time);
+      limiter.charge_failed_read(now_);
       break;
     }
     link->prefetch_input();
     handle_message(*record);
-    used.byte_count += record->size();
-    ++work_count;
   }
-  return work_count;
+  channel.received.consume_bytes(kLogMessagesPerPass, handle_message);
+  limiter.charge_records(now_, used.record_count, used.byte_count);
+  return used.record_count;
 }
 
 std::size_t OrderingStage::read_memnode(MemnodeId node, const ReadShare& share) {
@@ -141,19 +140,7 @@ void OrderingStage::publish_status() {
   if (board_->publish_core_status(status, now_)) {
     for (const auto& ingress : channels_->ingress) ingress->poller->wake();
   }
-  for (const ReplicaId peer : kReplicaIds) charge_misbehavior(peers_[peer], status.peers[peer]);
-}
-
-// A peer that floods messages which no correct replica sends is read less. If it is a member, it
-// then misses the failure timeout and is replaced.
-void OrderingStage::charge_misbehavior(Peer& peer, const consensus::PeerCounters& counters) const {
-  const consensus::PeerCounters charged = std::exchange(peer.charged_counters, counters);
-  const Duration work =
-      kMalformedMessageWork *
-          static_cast<std::int64_t>(counters.malformed_messages - charged.malformed_messages) +
-      kInvalidMessageWork *
-          static_cast<std::int64_t>(counters.invalid_messages - charged.invalid_messages);
-  if (work > Duration::zero()) peer.resume_time = peer.waste.charge_work(now_, work);
+  for (const ReplicaId peer : kReplicaIds) limiters_[peer].apply_status(now_, status, peer);
 }
 
 }  // namespace slotlog::replica

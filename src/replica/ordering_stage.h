@@ -2,7 +2,7 @@
 
 #include "replica/extensions.h"
 #include "replica/output_router.h"
-#include "replica/rate_limiter.h"
+#include "replica/peer_limiter.h"
 #include "replica/stage_thread.h"
 #include "replica/status_board.h"
 
@@ -31,13 +31,6 @@ class OrderingStage final : public Stage {
     std::size_t byte_count = 0;
   };
 
-  struct Peer {
-    WasteLimiter waste;
-    // The peer's link is not read before this time.
-    MonotonicTime resume_time{};
-    consensus::PeerCounters charged_counters;
-  };
-
   ReadShare choose_read_share();
   std::size_t read_peer(PeerChannel& channel, const ReadShare& share);
   std::size_t read_memnode(protocol::MemnodeId node, const ReadShare& share);
@@ -47,7 +40,6 @@ class OrderingStage final : public Stage {
   void handle_request(const protocol::SignedOrders& orders);
   void handle_request(const RoutedQuery& request);
   void publish_status();
-  void charge_misbehavior(Peer& peer, const consensus::PeerCounters& counters) const;
 
   Channels* channels_;
   StatusBoard* board_;
@@ -56,12 +48,12 @@ class OrderingStage final : public Stage {
   OutputRouter router_;
   std::unique_ptr<CoreInterface> core_;
   ring::ReadBuffer read_buffer_{protocol::kMaxPeerMessageSize};
-  protocol::PerReplica<Peer> peers_;
+  protocol::PerReplica<PeerLimiter> limiters_;
 
   MonotonicTime now_{};
   MonotonicTime previous_pass_time_{};
   bool is_draining_ = false;
-  // The earliest time at which input that this pass left behind can be read.
+  // The earliest time at which a paused peer can be read again.
   MonotonicTime retry_time_{};
 
   MonotonicTime publish_time_{};

@@ -23,6 +23,11 @@ class RateLimiter {
   MonotonicTime empty_time_{};
 };
 
+// About the time to copy records out of a ring and decode them.
+constexpr Duration estimate_read_work(std::size_t record_count, std::size_t byte_count) {
+  return Duration(300 * record_count + byte_count / 4);
+}
+
 // Lets one source waste 2% of a thread's time, after a burst of 1 ms.
 class WasteLimiter {
  public:

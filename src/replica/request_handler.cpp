@@ -8,11 +8,6 @@ namespace {
 
 constexpr Duration kVerificationWork = std::chrono::microseconds(100);
 
-// About the time to copy a record out of its ring and decode it.
-constexpr Duration estimate_read_work(std::size_t record_size) {
-  return Duration(300 + record_size / 2);
-}
-
 bool has_proved_key(const Connection& connection, SessionSlot slot) {
   return get_firm(slot) == connection.firm || connection.proved_slots.contains(slot);
 }
@@ -65,7 +60,7 @@ void RequestHandler::handle_request(Connection& connection, const SessionQuery& 
 void RequestHandler::handle_request(Connection& connection, const Attach& attach) {
   if (!slots_->has_slot(attach.slot)) {
     refuse_attach(connection, {attach.slot, AttachStatus::kUnknownFirm},
-                  estimate_read_work(record_size_));
+                  estimate_read_work(1, record_size_));
   } else if (has_proved_key(connection, attach.slot)) {
     if (check_request_rate(connection, attach.slot)) attach_slot(connection, attach.slot);
   } else {
@@ -147,7 +142,7 @@ bool RequestHandler::check_request_rate(Connection& connection, SessionSlot slot
 
 void RequestHandler::drop_record(Connection& connection, DropReason reason) {
   board_->count_drop(connection.firm, reason);
-  charge_waste(connection, estimate_read_work(record_size_));
+  charge_waste(connection, estimate_read_work(1, record_size_));
 }
 
 void RequestHandler::charge_waste(Connection& connection, Duration work) {
