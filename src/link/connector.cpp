@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <future>
+#include <map>
 #include <mutex>
 
 #include "base/errors.h"
@@ -20,6 +21,10 @@
 
 namespace slotlog::link {
 namespace {
+
+// Above its pending limit a listener evicts handshakes, and thousands of simultaneous attempts
+// would evict each other for ever.
+constexpr long kMaxAttemptsPerEndpoint = 64;
 
 // An event loop that runs until the process exits.
 class BackgroundLoop {
@@ -39,6 +44,9 @@ class BackgroundLoop {
 
 struct DialerLoop : BackgroundLoop {
   DialerLoop() : BackgroundLoop("link-dialer") { raise_descriptor_limit(); }
+
+  // Per endpoint. Each attempt in progress holds a copy, so use_count() counts them.
+  std::map<std::string, std::shared_ptr<bool>> attempt_tokens;
 };
 
 // Host name lookups block, so they have a thread of their own.
@@ -61,6 +69,7 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
   Worker(Credentials credentials, ConnectorOptions options)
       : credentials_(std::move(credentials)),
         options_(std::move(options)),
+        endpoint_name_(format_endpoint(options_.endpoint)),
         request_(make_dial_request(credentials_, options_)),
         context_(get_process_service<DialerLoop>().get_context()),
         retry_timer_(context_),
@@ -100,6 +109,10 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
   }
 
   void start_attempt() {
+    auto& token = get_process_service<DialerLoop>().attempt_tokens[endpoint_name_];
+    if (!token) token = std::make_shared<bool>();
+    if (token.use_count() > kMaxAttemptsPerEndpoint) return schedule_attempt();
+    attempt_token_ = token;
     if (const auto* endpoint = std::get_if<UnixEndpoint>(&options_.endpoint)) {
       start_handshake(std::make_unique<UnixChannel>(connect_unix_socket(*endpoint), Side::kDialer));
       return;
@@ -155,14 +168,15 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
   }
 
   void fail_attempt(ConnectFailure failure) {
-    failure.message = fmt::format("{} at {}: {}", format_identity(options_.peer),
-                                  format_endpoint(options_.endpoint), failure.message);
+    failure.message = fmt::format("{} at {}: {}", format_identity(options_.peer), endpoint_name_,
+                                  failure.message);
     ++failure_count_;
     report_outcome(std::move(failure), nullptr);
     schedule_attempt();
   }
 
   void report_outcome(std::optional<ConnectFailure> failure, std::unique_ptr<Link> link) {
+    attempt_token_.reset();
     {
       const std::lock_guard lock(failure_mutex_);
       last_failure_ = std::move(failure);
@@ -181,6 +195,7 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
 
   Credentials credentials_;
   ConnectorOptions options_;
+  std::string endpoint_name_;
   DialRequest request_;
   boost::asio::io_context& context_;
 
@@ -190,6 +205,7 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
   Duration retry_delay_;
   std::size_t failure_count_ = 0;
   MonotonicTime connect_time_;
+  std::shared_ptr<bool> attempt_token_;
   std::shared_ptr<DialerHandshake> handshake_;
   std::shared_ptr<HandshakeTask> task_;
 
