@@ -18,7 +18,11 @@ using client::LinkGroup;
 using Clock = std::chrono::steady_clock;
 
 // Every group is maintained once per period, which is therefore the resolution of the timers.
-constexpr Duration kMaintenancePeriod = std::chrono::milliseconds(4);
+// A visit costs about 1 us in cache misses, so the period grows with the number of groups. It adds
+// to the grace period, and the sum must stay below 100 ms.
+constexpr Duration kMinMaintenancePeriod = std::chrono::milliseconds(4);
+constexpr Duration kMaxMaintenancePeriod = std::chrono::milliseconds(12);
+constexpr Duration kMaintenancePeriodPerGroup = std::chrono::microseconds(100);
 
 }  // namespace
 
@@ -149,8 +153,11 @@ std::size_t Client::Implementation::poll_busy_groups(MonotonicTime now) {
 // it visits all of them before it judges availability.
 std::size_t Client::Implementation::maintain_due_groups(MonotonicTime now) {
   if (groups_.empty()) return 0;
-  const Duration step = kMaintenancePeriod / static_cast<int>(groups_.size());
-  next_maintenance_time_ = std::max(next_maintenance_time_, now - kMaintenancePeriod + step);
+  const auto group_count = static_cast<int>(groups_.size());
+  const Duration period = std::clamp(kMaintenancePeriodPerGroup * group_count,
+                                     kMinMaintenancePeriod, kMaxMaintenancePeriod);
+  const Duration step = period / group_count;
+  next_maintenance_time_ = std::max(next_maintenance_time_, now - period + step);
   std::size_t work_count = 0;
   for (; next_maintenance_time_ <= now; next_maintenance_time_ += step) {
     LinkGroup& group = *groups_[next_maintained_group_];
@@ -189,7 +196,7 @@ std::size_t Client::Implementation::wait_for_event(Duration timeout) {
       idle_strategy_.finish_pass(1);
       return total_work_count;
     }
-    idle_strategy_.finish_pass(work_count, std::min(deadline, now + kMaintenancePeriod));
+    idle_strategy_.finish_pass(work_count, std::min(deadline, now + kMinMaintenancePeriod));
     if (now >= deadline) return total_work_count;
   }
 }

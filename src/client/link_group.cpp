@@ -20,12 +20,14 @@ constexpr std::size_t kMaxAttachesPerPass = 2;
 // Bounds the share of the thread that a replica can take by closing its links repeatedly.
 constexpr Duration kMinAdoptionInterval = std::chrono::milliseconds(20);
 constexpr Duration kAdoptionIntervalPerSession = std::chrono::microseconds(500);
+// A check takes locks and copies messages, which is too slow for thousands of groups per period.
+constexpr Duration kRejectionCheckInterval = std::chrono::milliseconds(100);
 
 // A correct replica needs one credit per acknowledgment and one per heartbeat. Any other request
 // may be answered by a whole window of acknowledgments.
 constexpr std::int64_t kCreditPerOrder = 2;
 constexpr std::int64_t kCreditPerOtherRequest = 2 * protocol::kSessionWindow;
-constexpr std::int64_t kCreditPerMaintenance = 4;
+constexpr std::int64_t kCreditPerMaintenance = 8;
 constexpr std::size_t kBytesPerCredit = 256;
 
 constexpr std::size_t kAcknowledgmentFootprint =
@@ -179,10 +181,11 @@ std::size_t LinkGroup::read_responses(ReplicaId replica, MonotonicTime now) {
 }
 
 std::size_t LinkGroup::maintain_group(MonotonicTime now) {
+  prefetch_heads();
   std::size_t work_count = 0;
   for (const ReplicaId replica : kReplicaIds) work_count += maintain_connection(replica, now);
   work_count += attach_sessions(now);
-  detect_rejection();
+  detect_rejection(now);
   maintain_sessions(now);
   flush_links();
   if (!is_shared_ && sessions_.front()->get_session().has_ended()) {
@@ -224,11 +227,15 @@ std::size_t LinkGroup::attach_sessions(MonotonicTime now) {
   return attach_count;
 }
 
-void LinkGroup::detect_rejection() {
-  const auto is_disconnected = [](const Connection& connection) {
-    return connection.channel.get_link() == nullptr;
-  };
-  if (!rejection_.empty() || std::ranges::count_if(connections_, is_disconnected) < 2) return;
+std::size_t LinkGroup::count_links() const {
+  return std::ranges::count_if(connections_, [](const Connection& connection) {
+    return connection.channel.get_link() != nullptr;
+  });
+}
+
+void LinkGroup::detect_rejection(MonotonicTime now) {
+  if (count_links() >= 2 || now < next_rejection_check_time_ || !rejection_.empty()) return;
+  next_rejection_check_time_ = now + kRejectionCheckInterval;
   std::vector<std::string> reasons;
   for (const ReplicaId replica : kReplicaIds) {
     const auto failure = get_channel(replica).get_connect_failure();
@@ -249,7 +256,8 @@ void LinkGroup::maintain_sessions(MonotonicTime now) {
     if (!rejection_.empty()) session.reject_session();
     if (now >= session.get_deadline()) session.handle_timers(now);
     linked->publish_status();
-    is_in_transition_ |= session.is_awaiting_response() && session.get_outstanding_count() == 0;
+    is_in_transition_ |= session.is_awaiting_response() && session.get_outstanding_count() == 0 &&
+                         count_links() >= 2;
   }
 }
 

@@ -84,7 +84,8 @@ class LinkGroup {
 
   std::size_t maintain_connection(protocol::ReplicaId replica, MonotonicTime now);
   std::size_t attach_sessions(MonotonicTime now);
-  void detect_rejection();
+  [[nodiscard]] std::size_t count_links() const;
+  void detect_rejection(MonotonicTime now);
   void maintain_sessions(MonotonicTime now);
 
   ClientContext* context_;
@@ -102,6 +103,7 @@ class LinkGroup {
   std::int64_t max_read_credit_ = 0;
   // Indexed by slot, in a shared group.
   std::vector<LinkedSession*> sessions_by_slot_;
+  MonotonicTime next_rejection_check_time_{};
   std::string rejection_;
 };
 
