@@ -165,7 +165,7 @@ Status NetworkLink::read_segment() {
 // A segment waits, and TCP holds the sender back, only while the reader can make progress.
 bool NetworkLink::must_defer_segment() const {
   return input_slot_count_ != 0 && inbound_.would_overrun(input_.position + input_slot_count_) &&
-         has_input();
+         has_input() && !get_reader().is_resynchronizing();
 }
 
 void NetworkLink::update_timer() {

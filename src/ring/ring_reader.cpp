@@ -101,7 +101,7 @@ ReadResult RingReader::handle_tag_mismatch(std::size_t line_count) {
   const Word lap = value & kLapMask;
   if (value == 0) return refuse_torn(mismatch, value);
   // A later lap is overwriting the record, and its head line lands last.
-  if (lap == expected_lap + kOneLap) return refuse_torn(head, head_word);
+  if (is_after(lap, expected_lap)) return refuse_torn(head, head_word);
   // A word of the right lap and the wrong kind: the length reaches into the next record.
   if (lap == expected_lap) return refuse_malformed();
   return refuse_torn(mismatch, value);

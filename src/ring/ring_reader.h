@@ -48,6 +48,9 @@ class RingReader {
   // read_record() detects that too, so call it regardless now and then, such as before sleeping.
   [[nodiscard]] bool has_data() const { return (load_word(watched_) & idle_mask_) != idle_bits_; }
 
+  // Returns true while the reader searches for a later record, which may not have been written yet.
+  [[nodiscard]] bool is_resynchronizing() const { return idle_mask_ == 0; }
+
   // Starts loading the line that has_data() tests, to overlap the cache misses of many rings.
   void prefetch_head() const { __builtin_prefetch(watched_); }
 

@@ -91,6 +91,23 @@ struct PathEnd {
   DatagramPath path;
 };
 
+TEST(InboundRingTest, ReaderWakesWhenSkippedLapsReachAPartialRecord) {
+  PathEnd end(::socket(AF_UNIX, SOCK_DGRAM, 0), {kSecretA, kSecretB});
+  const auto store_slot = [&](ring::Position position) {
+    end.inbound.store_stream_slots(position,
+                                   end.writer.get_written_slots(position).first(ring::kLineSize));
+  };
+  const std::size_t slot_count = end.geometry.slot_count;
+  end.writer.write_record(make_record(0, 64));
+  store_slot(0);
+  while (end.writer.get_position() <= 6 * slot_count) end.writer.write_record(make_record(1, 8));
+  store_slot(5 * slot_count + 1);
+  ring::ReadBuffer buffer(64);
+  ASSERT_EQ(end.reader.read_record(buffer).status, ring::ReadStatus::kEmpty);
+  store_slot(6 * slot_count);
+  EXPECT_TRUE(end.reader.has_data());
+}
+
 class DatagramPathTest : public testing::Test {
  protected:
   static std::array<int, 2> create_socket_pair() {

@@ -100,6 +100,24 @@ TEST_P(LinkTest, CountsAForgedSlotAgainstItsSourceAndContinues) {
   EXPECT_EQ(counters.get_counts().malformed, 1);
 }
 
+TEST_P(LinkTest, ReaderThatSearchesForARecordDoesNotHoldBackLaterLaps) {
+  const auto [dialer, acceptor] = connect_link_pair();
+  dialer->get_ring_writer().write_record(make_record(0, 8));
+  dialer->get_send_ring_memory()[24] ^= std::byte{1};
+  dialer->flush();
+  wait_until([&link = *acceptor, this] {
+    poller.poll_network();
+    return !link.receive(buffer) && link.get_refusal_counters().get_counts().malformed == 1;
+  });
+  constexpr std::uint64_t kRecordCount = 10'000;
+  for (std::uint64_t sequence = 1; sequence <= kRecordCount; ++sequence) {
+    dialer->send(make_record(sequence, 8));
+  }
+  dialer->flush();
+  while (get_sequence(receive_record(*acceptor)) != kRecordCount) {
+  }
+}
+
 TEST_P(LinkTest, RecordsSentBeforeACloseRemainReadable) {
   auto [dialer, acceptor] = connect_link_pair();
   dialer->send(make_record(1, 100));
