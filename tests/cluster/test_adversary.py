@@ -19,6 +19,7 @@ BEHAVIORS = sorted(
     name for path in ADVERSARY_SOURCES.rglob("*.cpp")
     for name in re.findall(r'(?:define_behavior<\w+>\(|RingBehavior\{)\s*"([a-z-]+)"',
                            path.read_text()))
+SMOKE_BEHAVIORS = ("random-slots",)
 ATTACK_SECONDS = 0.5
 
 # The counter that must name the adversary, for each behavior that its receiver can attribute.
@@ -95,7 +96,9 @@ def test_every_listed_behavior_is_tested(cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize("role", ["leader", "follower"])
-@pytest.mark.parametrize("behavior", BEHAVIORS)
+@pytest.mark.parametrize("behavior", [
+    pytest.param(name, marks=[pytest.mark.smoke] if name in SMOKE_BEHAVIORS else [])
+    for name in BEHAVIORS])
 def test_promises_hold(cluster: Cluster, behavior: str, role: str) -> None:
     adversary_id = 0 if role == "leader" else 2
     correct_ids = tuple(replica_id for replica_id in REPLICA_IDS if replica_id != adversary_id)

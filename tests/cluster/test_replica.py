@@ -57,6 +57,7 @@ def test_each_replica_serves_its_metrics_on_loopback(cluster: Cluster) -> None:
         assert [line for line in read_metrics(url) if not METRIC_LINE.fullmatch(line)] == []
 
 
+@pytest.mark.smoke
 def test_status_reports_a_hung_ordering_thread(cluster: Cluster) -> None:
     cluster.start(ingress_thread_count=2)
     leader_id = cluster.find_leader()
