@@ -148,7 +148,8 @@ Heartbeat Core::Components::make_heartbeat(std::uint64_t ping_time_ns) const {
           context.phase == Phase::kActive && !selector.is_leaving(),
           context.is_recovering,
           standby.is_keeping_up(),
-          ledger.get_committed()};
+          ledger.get_committed(),
+          ledger.is_store_full()};
 }
 
 void Core::Components::answer_session_query(const SessionQuery& query) {

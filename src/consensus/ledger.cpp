@@ -29,6 +29,7 @@ std::optional<LogTip> Ledger::append_orders(const LogTip& parent, std::uint64_t 
   if (const LogTip* stored = tree_.find_tip(position)) return *stored;
 
   const auto space = context_.store.reserve_batch(record_size, orders.size());
+  has_failed_append_ = !space;
   if (!space) return std::nullopt;
   const LogTip tip =
       get_tip(write_batch_record(parent, position, timestamp_ns, orders_, space->record));

@@ -27,6 +27,9 @@ class Ledger {
   [[nodiscard]] bool is_clock_in_agreement() const {
     return context_.accepts_timestamp(table_.get_tip().timestamp_ns, parent_timestamp_ns_);
   }
+  [[nodiscard]] bool is_store_full() const {
+    return has_failed_append_ && !context_.store.has_headroom();
+  }
   [[nodiscard]] const BatchTree& get_tree() const { return tree_; }
   BatchTree& get_tree() { return tree_; }
 
@@ -61,6 +64,7 @@ class Ledger {
   SessionTable table_;
   BatchTree tree_;
   CommitCounts commit_counts_;
+  bool has_failed_append_ = false;
   // Of the batch before the last committed one, or of the last if none committed since the start.
   std::uint64_t parent_timestamp_ns_ = table_.get_tip().timestamp_ns;
 

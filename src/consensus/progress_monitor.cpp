@@ -34,11 +34,19 @@ void ProgressMonitor::check_members() {
     }
     if (detector_.is_silent(peer)) {
       context_.raise_suspicion(peer, "it does not answer pings");
+    } else if (state.is_store_full && context_.store.has_headroom() && has_replacement()) {
+      context_.raise_suspicion(peer, "its write-ahead buffer is full");
     } else if (context_.get_time() - working_times_[peer] >
                4 * context_.timeout + 2 * context_.settings.idle_ping_interval) {
       context_.raise_suspicion(peer, "it takes no part in the view");
     }
   }
+}
+
+bool ProgressMonitor::has_replacement() const {
+  const View view = context_.get_view();
+  return is_full_view(view) || (!detector_.is_silent(get_non_member(view)) &&
+                                detector_.get_peer_state(get_non_member(view)).is_keeping_up);
 }
 
 Duration ProgressMonitor::get_slow_threshold() const {
@@ -73,12 +81,8 @@ void ProgressMonitor::finish_probe() {
   const bool is_slow = 4 * window_.slow_time > 3 * window_.total_time;
   if (is_slow && window_.slow_count < kMinSlowProbes) return;
 
-  const View view = context_.get_view();
-  const bool has_replacement =
-      is_full_view(view) || (!detector_.is_silent(get_non_member(view)) &&
-                             detector_.get_peer_state(get_non_member(view)).is_keeping_up);
   for (const ReplicaId peer : context_.peers) {
-    if (is_slow && has_replacement && 4 * window_.late_counts[peer] > 3 * window_.slow_count) {
+    if (is_slow && has_replacement() && 4 * window_.late_counts[peer] > 3 * window_.slow_count) {
       context_.raise_suspicion(peer, "it is persistently slow");
     }
   }

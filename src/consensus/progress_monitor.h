@@ -37,6 +37,7 @@ class ProgressMonitor {
   void check_members();
   void check_probe();
   void finish_probe();
+  [[nodiscard]] bool has_replacement() const;
   [[nodiscard]] Duration get_slow_threshold() const;
 
   Context& context_;

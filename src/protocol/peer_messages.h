@@ -68,6 +68,8 @@ struct Heartbeat {
   // The sender is a non-member that holds the clients' orders and could vote.
   bool is_keeping_up = false;
   Position committed;
+  // The sender's write-ahead buffer had no space for its last batch.
+  bool is_store_full = false;
 };
 
 struct Ping {
