@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstring>
 #include <span>
 #include <vector>
 
@@ -9,5 +10,10 @@ namespace slotlog {
 using ByteSpan = std::span<const std::byte>;
 using MutableByteSpan = std::span<std::byte>;
 using ByteVector = std::vector<std::byte>;
+
+// libstdc++ 12 compiles std::ranges::copy from a span of const elements to an element-wise loop.
+inline void copy_bytes(ByteSpan source, void* destination) {
+  if (!source.empty()) std::memcpy(destination, source.data(), source.size());
+}
 
 }  // namespace slotlog

@@ -119,7 +119,7 @@ class Subscriber::Implementation {
       const std::optional<ByteSpan> record = link.receive(read_buffer_);
       if (!record) return false;
       const ByteSpan copy(messages_.data() + byte_count, record->size());
-      std::ranges::copy(*record, messages_.data() + byte_count);
+      copy_bytes(*record, messages_.data() + byte_count);
       byte_count += copy.size();
       if (!protocol::dispatch_message<protocol::SubscriberResponse>(
               copy, [&](const auto& message) { handle_message(message, now); })) {

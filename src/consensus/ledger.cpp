@@ -1,7 +1,5 @@
 #include "consensus/ledger.h"
 
-#include <algorithm>
-
 namespace slotlog::consensus {
 namespace {
 
@@ -33,7 +31,7 @@ std::optional<LogTip> Ledger::append_orders(const LogTip& parent, std::uint64_t 
   if (!space) return std::nullopt;
   const LogTip tip =
       get_tip(write_batch_record(parent, position, timestamp_ns, orders_, space->record));
-  std::ranges::copy(digests_, space->order_digests.begin());
+  copy_bytes(std::as_bytes(std::span(digests_)), space->order_digests.data());
   add_node(parent.position, tip);
   return tip;
 }
@@ -43,8 +41,8 @@ bool Ledger::append_batch(const Position& parent, const DigestedBatch& batch) {
   const auto space =
       context_.store.reserve_batch(batch.record.bytes.size(), batch.order_digests.size());
   if (!space) return false;
-  std::ranges::copy(batch.record.bytes, space->record.begin());
-  std::ranges::copy(batch.order_digests, space->order_digests.begin());
+  copy_bytes(batch.record.bytes, space->record.data());
+  copy_bytes(std::as_bytes(batch.order_digests), space->order_digests.data());
   add_node(parent, get_tip(batch.record.header));
   return true;
 }

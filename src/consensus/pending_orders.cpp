@@ -59,7 +59,7 @@ PendingOrder& PendingOrders::create_version(const OrderDescriptor& descriptor) {
   version->descriptor = descriptor;
   version->next_in_bucket = std::exchange(slot.buckets[descriptor.sequence % kWindow], version);
   // The session's next line of buckets was last used a whole window ago.
-  __builtin_prefetch(&slot.buckets[(descriptor.sequence + 8) % kWindow]);
+  prefetch_for_read(&slot.buckets[(descriptor.sequence + 8) % kWindow]);
   if (slot.version_count++ == 0) {
     occupied_slots_.set(slot_index);
     slot.is_stalled = false;
@@ -79,7 +79,7 @@ void PendingOrders::store_payload(PendingOrder& version, ByteSpan payload) {
   if (payload.size() > PendingOrder::kInlineSize) {
     destination = version.external_payload = get_payload_pool(payload.size()).allocate_block();
   }
-  std::ranges::copy(payload, destination);
+  copy_bytes(payload, destination);
 }
 
 PendingOrder* PendingOrders::hold_order(const Order& order, const Digest& digest, bool is_signed) {

@@ -38,8 +38,8 @@ struct alignas(64) PendingOrder {
     return descriptor.sequence == sequence && descriptor.session == session;
   }
   void prefetch_payload() const {
-    __builtin_prefetch(inline_payload.data());
-    __builtin_prefetch(inline_payload.data() + 64);
+    prefetch_for_read(inline_payload.data());
+    prefetch_for_read(inline_payload.data() + 64);
   }
 };
 
@@ -141,7 +141,7 @@ class PendingOrders {
   };
 
   static void prefetch_bucket(const Slot& slot, std::uint64_t sequence) {
-    if (const PendingOrder* version = slot.buckets[sequence % kWindow]) __builtin_prefetch(version);
+    if (const PendingOrder* version = slot.buckets[sequence % kWindow]) prefetch_for_read(version);
   }
 
   PendingOrder& create_version(const protocol::OrderDescriptor& descriptor);

@@ -28,7 +28,7 @@ ByteSpan PacketCodec::encode_packet(const Packet& packet, MutableByteSpan output
   const PacketPrefix prefix{static_cast<std::uint16_t>(output.size()), ++last_sent_number_};
   std::memcpy(output.data(), &prefix, sizeof(prefix));
   std::memcpy(output.data() + sizeof(prefix), &packet.header, sizeof(packet.header));
-  std::ranges::copy(packet.slots, output.data() + kSlotsOffset);
+  copy_bytes(packet.slots, output.data() + kSlotsOffset);
   if (!send_cipher_.seal_packet(prefix.number, output.subspan(sizeof(prefix)))) return {};
   return output;
 }

@@ -73,7 +73,7 @@ template <class Value>
     return output + sizeof(Value);
   } else if constexpr (std::is_same_v<Value, ByteSpan>) {
     output = write_value(output, static_cast<std::uint32_t>(value.size()));
-    if (!value.empty()) std::memcpy(output, value.data(), value.size());
+    copy_bytes(value, output);
     return output + value.size();
   } else {
     detail::visit_fields(value, [&](const auto& field) { output = write_value(output, field); });

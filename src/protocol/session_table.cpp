@@ -63,24 +63,6 @@ void SessionTable::apply_batch(const DigestedBatch& batch) {
   apply_batch(batch, [](const Acknowledgment&) {});
 }
 
-void SessionTable::apply_order(const Order& order, const Acknowledgment& acknowledgment) {
-  const std::size_t index = get_value(get_slot(order.session));
-  cursors_.at(index).advance_past(order);
-  History& history = histories_[index];
-  if (order.type == EntryType::kOrder) {
-    append_order(history, acknowledgment);
-  } else {
-    (order.type == EntryType::kSessionOpen ? history.open : history.close) = acknowledgment;
-  }
-}
-
-void SessionTable::append_order(History& history, const Acknowledgment& acknowledgment) {
-  if (history.orders.empty()) history.orders.resize(kSessionWindow);
-  history.orders[history.order_count++ % kSessionWindow] = acknowledgment;
-  // A slot's next entry is written long after this line has left the cache.
-  __builtin_prefetch(&history.orders[(history.order_count + 1) % kSessionWindow], 1);
-}
-
 const Acknowledgment* SessionTable::find_acknowledgment(SessionId session,
                                                         std::uint64_t sequence) const {
   const History& history = histories_[get_value(get_slot(session))];

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "protocol/batch_record.h"
 
 namespace slotlog::protocol {
@@ -52,7 +53,7 @@ class SessionTable {
 
   // Applies the committed successor of the tip, and calls `visitor` with each Acknowledgment.
   template <class Visitor>
-  void apply_batch(const DigestedBatch& batch, Visitor&& visitor) {
+  [[gnu::flatten]] void apply_batch(const DigestedBatch& batch, Visitor&& visitor) {
     const BatchHeader& header = batch.record.header;
     std::size_t offset = 0;
     visit_list<Order>(batch.record.get_orders(), [&](const Order& order) {
@@ -83,8 +84,25 @@ class SessionTable {
     std::vector<Acknowledgment> orders;
   };
 
-  void apply_order(const Order& order, const Acknowledgment& acknowledgment);
-  static void append_order(History& history, const Acknowledgment& acknowledgment);
+  // Inline, so that the acknowledgment stays in registers. Reloading it from the stack would wait
+  // for every earlier store's cache miss.
+  void apply_order(const Order& order, const Acknowledgment& acknowledgment) {
+    const std::size_t index = get_value(get_slot(order.session));
+    cursors_.at(index).advance_past(order);
+    History& history = histories_[index];
+    if (order.type == EntryType::kOrder) {
+      append_order(history, acknowledgment);
+    } else {
+      (order.type == EntryType::kSessionOpen ? history.open : history.close) = acknowledgment;
+    }
+  }
+
+  static void append_order(History& history, const Acknowledgment& acknowledgment) {
+    if (history.orders.empty()) history.orders.resize(kSessionWindow);
+    history.orders[history.order_count++ % kSessionWindow] = acknowledgment;
+    // The upcoming entries were last written a whole window ago.
+    prefetch_for_write(&history.orders[(history.order_count + 2) % kSessionWindow]);
+  }
 
   LogTip tip_;
   std::uint64_t log_size_ = 0;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 #include "protocol/codec.h"
 
 namespace slotlog::replica {
@@ -64,7 +65,7 @@ class MessageQueue {
     for (std::size_t size = 0; count < limit && (size = get_next_size()) != 0; ++count) {
       const std::uint64_t end = find_end(consumer_position_, size);
       prefetch_cell(consumer_position_);
-      __builtin_prefetch(get_body(end));
+      prefetch_for_read(get_body(end));
       // Several messages in a row mean a backlog, whose later cells are written too.
       if (count >= kBacklogThreshold) prefetch_whole_cell(end + kPrefetchDistance);
       handler(ByteSpan(get_body(consumer_position_), size));
@@ -134,12 +135,12 @@ class MessageQueue {
   void prefetch_cell(std::uint64_t position) const {
     for (std::size_t offset = kCacheLineSize; offset >> cell_shift_ == 0;
          offset += kCacheLineSize) {
-      __builtin_prefetch(get_body(position) + offset);
+      prefetch_for_read(get_body(position) + offset);
     }
   }
 
   void prefetch_whole_cell(std::uint64_t position) const {
-    __builtin_prefetch(get_body(position));
+    prefetch_for_read(get_body(position));
     prefetch_cell(position);
   }
 

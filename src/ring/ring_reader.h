@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/prefetch.h"
 #include "ring/refusal_counters.h"
 #include "ring/slot_format.h"
 
@@ -52,13 +53,13 @@ class RingReader {
   [[nodiscard]] bool is_resynchronizing() const { return idle_mask_ == 0; }
 
   // Starts loading the line that has_data() tests, to overlap the cache misses of many rings.
-  void prefetch_head() const { __builtin_prefetch(watched_); }
+  void prefetch_head() const { prefetch_for_read(watched_); }
 
   // Starts loading the two lines after the head, which complete a record of up to 126 bytes. Call
   // it on each ring that has data before reading any of them.
   void prefetch_body() const {
-    __builtin_prefetch(watched_ + kWordsPerLine);
-    __builtin_prefetch(watched_ + 2 * kWordsPerLine);
+    prefetch_for_read(watched_ + kWordsPerLine);
+    prefetch_for_read(watched_ + 2 * kWordsPerLine);
   }
 
   // Copies at most one record, or examines at most kScanSlotsPerRead slots. Never waits.

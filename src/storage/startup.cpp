@@ -62,7 +62,7 @@ void restore_uncommitted_batches(const ShutdownRecord& record, protocol::Store& 
       throw InputError(
           "the uncommitted batches of the shutdown record exceed write_ahead_buffer_bytes");
     }
-    std::ranges::copy(bytes, space->record.begin());
+    copy_bytes(bytes, space->record.data());
     std::ranges::copy(digests, space->order_digests.begin());
     store.publish_batch();
   }
