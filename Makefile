@@ -24,7 +24,7 @@ WITHOUT_ASLR = $(shell setarch -R true 2> /dev/null && echo setarch -R)
 export UBSAN_OPTIONS := print_stacktrace=1
 export TSAN_OPTIONS := halt_on_error=1
 
-.PHONY: build run test lint tidy format test-release test-asan test-tsan fuzz model clean \
+.PHONY: build run test lint tidy format test-release test-asan test-tsan fuzz model mutations clean \
         build-packages test-packages
 
 build: build-packages
@@ -70,6 +70,11 @@ fuzz: test-packages
 
 model: test-packages
 	$(PYTHON) spec/check -j $(JOBS)
+
+mutations: test-packages
+	cmake --preset release
+	$(PYTHON) tests/simulation/check_mutations.py -j $(JOBS)
+	$(PYTHON) tests/unit/ring/check_ring_mutations.py
 
 build-packages test-packages: %-packages:
 	@scripts/install_packages.sh $*
