@@ -37,6 +37,8 @@ bool CatchUp::has_unproved_batches() const {
 
 void CatchUp::advance_fetch() {
   if (!staged_.empty()) {
+    // This may pass staged batches, so it precedes their removal.
+    if (checkpoint_) ledger_.commit_position(*checkpoint_);
     drop_obsolete_batches();
     apply_evidence();
     store_batches();
@@ -197,7 +199,6 @@ void CatchUp::handle_checkpoint(ReplicaId source, const CheckpointCertificate& c
 
 void CatchUp::apply_evidence() {
   handle_position(source_.get_other_peer(), ledger_.get_highest_report(source_.get_other_peer()));
-  if (checkpoint_) ledger_.commit_position(*checkpoint_);
   if (checkpoint_ && confirm_position(*checkpoint_)) {
     proved_number_ = std::max(proved_number_, checkpoint_->batch_number);
     trusted_number_ = std::max(trusted_number_, proved_number_);
@@ -233,7 +234,9 @@ void CatchUp::store_batches() {
     if (position.batch_number > trusted_number_) return;
     if (byte_count >= kMaxStoredBytesPerPass) return context_.clock.request_pass();
     if (!ledger_.append_batch(staged_.get_base().position, batch)) {
-      ledger_.get_tree().discard_branches(staged_.get_base().position, /*keeps_pinned=*/true);
+      // Every stored batch conflicts with a proved successor of the committed position.
+      const bool keeps_pinned = position.batch_number > proved_number_;
+      ledger_.get_tree().discard_branches(staged_.get_base().position, keeps_pinned);
       return context_.clock.request_pass_at(context_.get_time() + context_.timeout / 8);
     }
     byte_count += batch.record.bytes.size();

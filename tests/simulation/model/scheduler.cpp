@@ -5,7 +5,14 @@
 namespace slotlog::simulation {
 
 void Scheduler::schedule_event(Duration delay, std::function<void()> action) {
-  heap_.push_back({now_ + delay, scheduled_count_++, std::move(action)});
+  if (free_action_indexes_.empty()) {
+    free_action_indexes_.push_back(actions_.size());
+    actions_.emplace_back();
+  }
+  const std::size_t action_index = free_action_indexes_.back();
+  free_action_indexes_.pop_back();
+  actions_[action_index] = std::move(action);
+  heap_.push_back({now_ + delay, scheduled_count_++, action_index});
   std::push_heap(heap_.begin(), heap_.end(), std::greater{});
 }
 
@@ -15,10 +22,12 @@ bool Scheduler::run_next_event(MonotonicTime limit) {
     return false;
   }
   std::pop_heap(heap_.begin(), heap_.end(), std::greater{});
-  const Event event = std::move(heap_.back());
+  const Event event = heap_.back();
   heap_.pop_back();
   now_ = event.time;
-  event.action();
+  const std::function<void()> action = std::move(actions_[event.action_index]);
+  free_action_indexes_.push_back(event.action_index);
+  action();
   return true;
 }
 

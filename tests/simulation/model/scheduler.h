@@ -23,7 +23,7 @@ class Scheduler {
   struct Event {
     MonotonicTime time;
     std::uint64_t number = 0;
-    std::function<void()> action;
+    std::size_t action_index = 0;
 
     bool operator>(const Event& other) const {
       return time != other.time ? time > other.time : number > other.number;
@@ -33,6 +33,9 @@ class Scheduler {
   MonotonicTime now_ = kStartTime;
   std::uint64_t scheduled_count_ = 0;
   std::vector<Event> heap_;
+  // Kept out of the heap, which then moves only plain values.
+  std::vector<std::function<void()>> actions_;
+  std::vector<std::size_t> free_action_indexes_;
 };
 
 }  // namespace slotlog::simulation

@@ -143,11 +143,19 @@ BatchHandle SimulatedStore::publish_batch() {
   const auto record = read_batch_record(input);
   if (!record || !input.empty()) throw Violation("store: the published record is malformed");
   batch->header = record->header;
+  check_uncommitted(*batch);
   Buffer& buffer = begin_write();
   buffer.entries.push_back({batch});
   used_bytes_ += get_footprint(*batch);
   observer_->observe_publication(batch);
   return BatchHandle{buffer.first_handle + buffer.entries.size() - 1};
+}
+
+// Such a batch would never be committed or discarded, and would block the circular buffer.
+void SimulatedStore::check_uncommitted(const StoredBatch& batch) const {
+  if (batch.header.position.batch_number > committed_.size()) return;
+  throw Violation("store: batch {} is uncommitted although {} batches are committed",
+                  format_position(batch.header.position), committed_.size());
 }
 
 BufferEntry& SimulatedStore::find_uncommitted(BatchHandle handle) const {
@@ -205,6 +213,8 @@ void SimulatedStore::free_entries() {
     buffer.entries.pop_front();
     ++buffer.first_handle;
   }
+  if (has_confirmed_epoch_ && !buffer.entries.empty())
+    check_uncommitted(*buffer.entries.front().batch);
 }
 
 void SimulatedStore::write_shutdown_record() {

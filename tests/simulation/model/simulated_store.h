@@ -63,6 +63,7 @@ class SimulatedStore final : public protocol::Store,
   [[nodiscard]] Buffer* find_buffer() const;
   [[nodiscard]] std::string find_damage() const;
   [[nodiscard]] BufferEntry& find_uncommitted(protocol::BatchHandle handle) const;
+  void check_uncommitted(const StoredBatch& batch) const;
   Buffer& begin_write();
   void free_entries();
 
