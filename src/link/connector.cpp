@@ -33,17 +33,33 @@ class BackgroundLoop {
     start_background_thread(thread_name, [this] {
       const auto work_guard = boost::asio::make_work_guard(context_);
       context_.run();
+      stop_promise_.set_value();
     }).detach();
+  }
+
+  // Returns once no handler runs or will run. A forked child has no thread to wait for.
+  void stop_loop() {
+    if (::getpid() != owner_process_) return;
+    context_.stop();
+    has_stopped_.wait();
   }
 
   [[nodiscard]] boost::asio::io_context& get_context() { return context_; }
 
  private:
   boost::asio::io_context context_;
+  pid_t owner_process_ = ::getpid();
+  std::promise<void> stop_promise_;
+  std::future<void> has_stopped_ = stop_promise_.get_future();
 };
 
 struct DialerLoop : BackgroundLoop {
-  DialerLoop() : BackgroundLoop("link-dialer") { raise_descriptor_limit(); }
+  DialerLoop() : BackgroundLoop("link-dialer") {
+    raise_descriptor_limit();
+    // Another library of the process may have initialized OpenSSL with its exit handler, which
+    // frees what a handshake uses. This handler is younger, so it runs first.
+    std::atexit([] { get_process_service<DialerLoop>().stop_loop(); });
+  }
 
   // Per endpoint. Each attempt in progress holds a copy, so use_count() counts them.
   std::map<std::string, std::shared_ptr<bool>> attempt_tokens;

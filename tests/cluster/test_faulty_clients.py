@@ -32,7 +32,7 @@ def start_faulty_client(cluster: Cluster, behavior: str, *arguments: object) -> 
 
 
 def get_views(cluster: Cluster) -> list[int]:
-    return [replica["view"] for replica in cluster.get_status()["replicas"]]
+    return [cluster.get_replica_status(replica_id)["view"] for replica_id in range(3)]
 
 
 def run_beside_load(cluster: Cluster, behavior: str, *arguments: object) -> int:

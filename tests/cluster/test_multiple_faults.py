@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
+from harness.cluster import MEMNODES, NODES, REPLICA_IDS, REPLICAS, Cluster
 from harness.load import run_checked_load
 from harness.waiting import wait_until
 
@@ -108,8 +108,8 @@ def test_power_loss_everywhere_refuses_until_recover(cluster: Cluster) -> None:
     cluster.start()
     cluster.commit_orders(1000)
     last_index = cluster.read_log(0)[-1]["index"]
-    wait_until(lambda: all(replica["durable_index"] >= last_index
-                           for replica in cluster.get_status()["replicas"]), "the log is on disk")
+    wait_until(lambda: all(cluster.get_replica_status(replica_id)["durable_index"] >= last_index
+                           for replica_id in REPLICA_IDS), "the log is on disk")
     cluster.cut_power(*NODES)
     cluster.start_nodes(*NODES)
     check_nothing_commits(cluster)

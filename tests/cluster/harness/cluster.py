@@ -142,8 +142,12 @@ class Cluster:
         return status
 
     def get_replica_status(self, replica_id: int) -> dict[str, Any]:
-        status: dict[str, Any] = self.get_status()["replicas"][replica_id]
-        return status
+        """Waits for an answer: on an overloaded machine, a running replica can miss a query."""
+        def find_status() -> dict[str, Any] | None:
+            status: dict[str, Any] = self.get_status()["replicas"][replica_id]
+            return status if status["reachable"] else None
+
+        return wait_until(find_status, f"replica-{replica_id} reports its status")
 
     def find_leader(self) -> int:
         """The leader of the highest view that any replica reports."""
