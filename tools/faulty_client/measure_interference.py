@@ -52,9 +52,11 @@ def measure_behavior(arguments: argparse.Namespace, behavior: str) -> str:
         if behavior != "none":
             stack.enter_context(run_in_background(
                 "injected", arguments.bin_directory / "slotlog-faulty-client", directory,
-                "--firm", FIRM_COUNT, "--behavior", behavior, "--duration", arguments.duration + 60))
-        report = json.loads(read_output(program, "bench", directory, "--json", "--firms", FIRM_COUNT,
-                                        "--rate", arguments.rate, "--duration", arguments.duration))
+                "--firm", FIRM_COUNT, "--behavior", behavior,
+                "--duration", arguments.duration + 60))
+        report = json.loads(read_output(
+            program, "bench", directory, "--json", "--firms", FIRM_COUNT, "--rate", arguments.rate,
+            "--duration", arguments.duration))
         view_change_count = count_view_changes(program, directory) - initial_count
     latency = report["latency_us"]
     return (f"{behavior:20} p50 {latency['p50']:.1f} us, p99 {latency['p99']:.0f} us, "
