@@ -19,7 +19,7 @@ void print_replica(ReplicaId id, const storage::ReplicaVerification& replica) {
   if (!replica.skip_reason.empty()) {
     return fmt::print("replica-{}: skipped: {}\n", get_value(id), replica.skip_reason);
   }
-  fmt::print("replica-{}: {}, {} entries in {} batches, {} segments, {:.1f} MB, chain digest {}\n",
+  fmt::print("replica-{}: {}, last index {}, batches {}, segments {}, {:.1f} MB, chain digest {}\n",
              get_value(id), replica.damage.empty() ? "ok" : "DAMAGED",
              get_value(get_last_index(replica.tip)), replica.tip.position.batch_number,
              replica.segment_count, static_cast<double>(replica.byte_count) / 1e6,
