@@ -38,6 +38,7 @@ std::size_t OrderingStage::run_pass(MonotonicTime now) {
   core_->finish_pass();
   if (sync_store_) sync_store_();
   router_.finish_pass();
+  if (work_count > 0) work_time_ = now;
   if (core_->is_live() != is_published_live_ || now >= publish_time_ + kMinPublishInterval) {
     publish_status();
   }
@@ -46,7 +47,7 @@ std::size_t OrderingStage::run_pass(MonotonicTime now) {
 
 MonotonicTime OrderingStage::get_next_deadline() const {
   const Duration publish_interval =
-      now_ == publish_time_ ? StatusBoard::kMaxPublishInterval : kMinPublishInterval;
+      work_time_ > publish_time_ ? kMinPublishInterval : StatusBoard::kMaxPublishInterval;
   return std::min({core_->get_next_deadline(), retry_time_, publish_time_ + publish_interval});
 }
 

@@ -32,7 +32,7 @@ class PacketCodecTest : public testing::Test {
 
 TEST_F(PacketCodecTest, RoundTripsWithoutClearSlots) {
   ByteVector bytes = encode_packet();
-  EXPECT_TRUE(std::ranges::search(bytes, slots).empty());
+  EXPECT_EQ(std::search(bytes.begin(), bytes.end(), slots.begin(), slots.end()), bytes.end());
   const Packet packet = receiver.decode_packet(bytes).value();
   EXPECT_EQ(packet.header.position, 6U);
   EXPECT_TRUE(std::ranges::equal(packet.slots, slots));
