@@ -57,6 +57,8 @@ class OrderingStage final : public Stage {
   MonotonicTime retry_time_{};
 
   MonotonicTime publish_time_{};
+  // The latest pass that had input.
+  MonotonicTime work_time_;
   bool is_published_live_ = false;
 };
 
