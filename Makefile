@@ -9,7 +9,7 @@ MAKEFLAGS += --no-print-directory
 JOBS ?= $(shell nproc)
 FUZZ_SECONDS ?= 15
 # A cluster test runs about ten processes.
-CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
+CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 # The standard workload needs about 32 cores. Smaller machines get a proportional share.
 RUN_RATE ?= $(shell echo $$(( $(JOBS) >= 32 ? 1500000 : $(JOBS) * $(JOBS) * 1200 + 5000 )))
 

@@ -70,7 +70,7 @@ def test_half_written_order_is_never_delivered(cluster: Cluster) -> None:
     process = start_faulty_client(cluster, "half-written-order")
 
     def is_counted() -> bool:
-        return all(replica["refused_slots"].get(f"firm-{FAULTY_FIRM}", {}).get("torn")
+        return all(replica.get("refused_slots", {}).get(f"firm-{FAULTY_FIRM}", {}).get("torn")
                    for replica in cluster.get_status()["replicas"])
 
     wait_until(is_counted, "every replica counts the torn record")

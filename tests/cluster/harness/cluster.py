@@ -143,11 +143,15 @@ class Cluster:
 
     def get_replica_status(self, replica_id: int) -> dict[str, Any]:
         """Waits for an answer: on an overloaded machine, a running replica can miss a query."""
-        def find_status() -> dict[str, Any] | None:
-            status: dict[str, Any] = self.get_status()["replicas"][replica_id]
-            return status if status["reachable"] else None
+        status: dict[str, Any] = {}
 
-        return wait_until(find_status, f"replica-{replica_id} reports its status")
+        def has_answered() -> bool:
+            nonlocal status
+            status = self.get_status()["replicas"][replica_id]
+            return bool(status["reachable"])
+
+        wait_until(has_answered, f"replica-{replica_id} reports its status")
+        return status
 
     def find_leader(self) -> int:
         """The leader of the highest view that any replica reports."""

@@ -2,18 +2,14 @@
 
 import time
 from collections.abc import Callable
-from typing import TypeVar
 
 TIMEOUT_SECONDS = 60.0
 
-Result = TypeVar("Result")
 
-
-def wait_until(condition: Callable[[], Result | None], description: str) -> Result:
-    """Polls until `condition` returns a true value, and returns that."""
+def wait_until(condition: Callable[[], object], description: str) -> None:
+    """Polls until `condition` returns a true value."""
     deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (result := condition()):
+    while not condition():
         if time.monotonic() > deadline:
             raise TimeoutError(f"waited {TIMEOUT_SECONDS} s until {description}")
         time.sleep(0.02)
-    return result
