@@ -18,6 +18,8 @@ using Generators = std::list<Generator>;
 
 // Low enough that an order seldom waits for its thread to finish another.
 constexpr double kTargetRatePerThread = 250'000;
+constexpr double kTargetByteRatePerThread = 200e6;
+constexpr double kTargetSessionsPerThread = 200;
 // The replicas of a local cluster need the other cores.
 constexpr std::size_t kCoresPerThread = 3;
 constexpr std::size_t kMinCoresForSpinning = 16;
@@ -26,12 +28,12 @@ constexpr Duration kStartDelay = std::chrono::milliseconds(20);
 constexpr Duration kProgressInterval = std::chrono::seconds(1);
 
 std::size_t choose_thread_count(const BenchmarkOptions& options, const Workload& workload) {
-  const auto for_rate =
-      static_cast<std::size_t>(std::ceil(workload.peak_rate / kTargetRatePerThread));
-  const std::size_t count =
-      options.thread_count
-          ? *options.thread_count
-          : std::min<std::size_t>(for_rate, count_available_cores() / kCoresPerThread);
+  const double demand =
+      std::max({workload.peak_rate / kTargetRatePerThread,
+                workload.peak_rate * workload.mean_payload_size / kTargetByteRatePerThread,
+                static_cast<double>(workload.firms.size()) / kTargetSessionsPerThread});
+  const std::size_t count = options.thread_count.value_or(std::min(
+      static_cast<std::size_t>(std::ceil(demand)), count_available_cores() / kCoresPerThread));
   return std::clamp<std::size_t>(count, 1, workload.firms.size());
 }
 

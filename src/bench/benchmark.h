@@ -8,7 +8,7 @@ namespace slotlog::bench {
 
 struct BenchmarkOptions {
   GeneratorOptions generator;
-  // By default, chosen from the workload's peak rate and the available cores.
+  // By default, chosen from the workload and the available cores.
   std::optional<std::uint32_t> thread_count;
   // Called about once a second during the run.
   std::function<void()> on_progress = [] {};

@@ -83,6 +83,16 @@ double compute_peak_rate(const ArrivalsByFirm& arrivals_by_firm) {
   return peak_count / std::chrono::duration<double>(kWindowDuration).count();
 }
 
+double compute_mean_size(const ArrivalsByFirm& arrivals_by_firm) {
+  double byte_count = 0;
+  double order_count = 0;
+  for (const auto& [firm, arrivals] : arrivals_by_firm) {
+    for (const Arrival& arrival : arrivals) byte_count += arrival.payload_size;
+    order_count += static_cast<double>(arrivals.size());
+  }
+  return byte_count / order_count;
+}
+
 }  // namespace
 
 Workload load_trace(const std::filesystem::path& path, Duration duration) {
@@ -100,7 +110,8 @@ Workload load_trace(const std::filesystem::path& path, Duration duration) {
     throw InputError(fmt::format("trace {} has no orders to replay", path.string()));
   }
 
-  Workload workload{.peak_rate = compute_peak_rate(arrivals_by_firm)};
+  Workload workload{.peak_rate = compute_peak_rate(arrivals_by_firm),
+                    .mean_payload_size = compute_mean_size(arrivals_by_firm)};
   for (auto& [firm, arrivals] : arrivals_by_firm) {
     std::ranges::stable_sort(arrivals, {}, &Arrival::offset);
     workload.duration = std::max(workload.duration, arrivals.back().offset + Duration(1));

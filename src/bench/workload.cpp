@@ -11,6 +11,8 @@ namespace {
 
 using Nanoseconds = std::chrono::duration<double, std::nano>;
 
+constexpr std::uint32_t kStandardMeanSize = 117;
+
 class PoissonSource final : public ArrivalSource {
  public:
   PoissonSource(const PoissonOptions& options, std::uint32_t firm, double order_count)
@@ -53,7 +55,10 @@ Workload make_poisson_workload(const PoissonOptions& options) {
   for (std::uint32_t rank = 1; rank <= options.firm_count; ++rank) harmonic_sum += 1.0 / rank;
   const double total_count = options.rate * std::chrono::duration<double>(options.duration).count();
 
-  Workload workload{.duration = options.duration, .peak_rate = options.rate};
+  Workload workload{
+      .duration = options.duration,
+      .peak_rate = options.rate,
+      .mean_payload_size = static_cast<double>(options.payload_size.value_or(kStandardMeanSize))};
   for (std::uint32_t rank = 1; rank <= options.firm_count; ++rank) {
     const std::uint32_t firm = options.first_firm + rank - 1;
     const double order_count = total_count / harmonic_sum / rank;

@@ -35,6 +35,7 @@ struct Workload {
   std::vector<FirmLoad> firms;  // In ascending order of id.
   Duration duration{};          // Above every arrival's offset.
   double peak_rate = 0;         // Orders per second.
+  double mean_payload_size = 0;
 };
 
 // The defaults are the standard workload.

@@ -31,7 +31,7 @@ class BenchCommand final : public Command {
                     "Over the network, give each firm its own connections");
     parser
         .add_option("--threads", options_.thread_count,
-                    "Generator threads (default: by rate and cores)")
+                    "Generator threads (default: by load and cores)")
         .set_range(1, 1024);
     parser
         .add_option("--timeout", timeout_seconds_,
