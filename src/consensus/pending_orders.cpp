@@ -163,9 +163,10 @@ template <class Predicate>
 void PendingOrders::remove_from_slot(std::size_t slot_index, const Predicate& predicate) {
   const Slot& slot = slots_[slot_index];
   std::size_t unvisited_count = slot.version_count;
-  for (std::size_t sequence = slot.first_bucket; unvisited_count > 0; ++sequence) {
+  std::size_t sequence = slot.first_bucket;
+  while (unvisited_count > 0) {
     prefetch_bucket(slot, sequence + kPrefetchDistance);
-    remove_versions(slot_index, sequence % kWindow, [&](PendingOrder& version) {
+    remove_versions(slot_index, sequence++ % kWindow, [&](PendingOrder& version) {
       --unvisited_count;
       return predicate(version);
     });
