@@ -1,0 +1,60 @@
+// Feeds a memory node arbitrary requests of one replica, which must not affect what others wrote.
+#include "fuzz/fuzz_support.h"
+#include "memnode/memory_node.h"
+#include "protocol/codec.h"
+#include "simulation/model/keyed_hash_keyring.h"
+
+namespace slotlog::fuzz {
+namespace {
+
+using namespace protocol;
+
+constexpr ReplicaId kLiar{0};
+
+class CheckingEnvironment final : public memnode::Environment {
+ public:
+  void save_state(const memnode::NodeState& state) override {
+    memnode::NodeState expected;
+    expected.registers[kLiar] = state.registers[kLiar];
+    check_property(state == expected, "a replica alone changes only its own register");
+  }
+  void send_to_replica(ReplicaId replica, ByteSpan message) override {
+    check_property(replica == kLiar && decode_message<MemnodeResponse>(message).has_value(),
+                   "only the requester gets an answer, and it is well-formed");
+  }
+  void send_to_node(MemnodeId /*node*/, ByteSpan /*message*/) override {
+    check_property(false, "a ready node sends no unprompted message");
+  }
+};
+
+// Each request is as long as its first byte implies, so that most of them are well-formed.
+std::size_t get_request_size(std::byte type) {
+  const std::array sizes{get_encoded_size(MatchVote{}), get_encoded_size(RegisterRead{}),
+                         get_encoded_size(RegisterWrite{})};
+  const auto index = std::to_integer<std::size_t>(type);
+  return 1 + (index < sizes.size() ? sizes[index] : index);
+}
+
+void feed_requests(ByteSpan input) {
+  const simulation::KeyedHashKeyring keyring(simulation::make_address(MemnodeId{}));
+  const Authenticator authenticator(simulation::kClusterId, keyring);
+  CheckingEnvironment environment;
+  memnode::MemoryNode node({}, {}, memnode::NodeState{}, authenticator, environment);
+  for (MonotonicTime now; !input.empty(); now += memnode::kRaiseInterval / 2) {
+    const std::size_t size = std::min(get_request_size(input[0]), input.size());
+    const std::uint64_t old_epoch = get_value(node.get_state().registers[kLiar].epoch);
+    node.handle_replica_message(kLiar, input.first(size), now);
+    node.finish_pass(now);
+    check_property(get_value(node.get_state().registers[kLiar].epoch) - old_epoch <= kMaxEpochRaise,
+                   "an epoch never falls, and a raise is bounded");
+    input = input.subspan(size);
+  }
+}
+
+}  // namespace
+}  // namespace slotlog::fuzz
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  slotlog::fuzz::feed_requests(slotlog::fuzz::cast_to_bytes(data, size));
+  return 0;
+}
