@@ -15,6 +15,7 @@ struct Address {
   Role role = Role::kReplica;
   std::uint32_t index = 0;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): a false positive of clang-tidy 14.
   auto operator<=>(const Address&) const = default;
 
   [[nodiscard]] bool is_replica() const { return role == Role::kReplica || role == Role::kTwin; }
