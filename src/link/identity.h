@@ -21,6 +21,7 @@ struct PeerIdentity {
   Role role = Role::kReplica;
   std::uint32_t id = 0;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
   auto operator<=>(const PeerIdentity&) const = default;
 };
 

@@ -5,7 +5,7 @@
 namespace slotlog::link {
 
 // Tunes the network links between replicas and those that carry many sessions. Other network links
-// use TLS alone, from the caller's thread. journal/network_link.md has the measurements.
+// use TLS alone, from the caller's thread. journal/network-link.md has the measurements.
 struct NetworkOptions {
   // Sends short flushes as datagrams, if the peer does too and the path is fast.
   bool use_datagrams = true;

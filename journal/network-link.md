@@ -1,0 +1,80 @@
+# The network link
+
+The target is a median commit of 50 us at 1.5M orders/s over loopback. **It is missed.** All figures are
+from 32-vCPU AMD EPYC virtual machines; "busy" means a load average of 10 to 60 from other work.
+
+## The floor
+
+A bare ping-pong of 150 B, without encryption, on a busy machine:
+
+| | One way | In `send` | In `recv` |
+|---|---|---|---|
+| TCP, epoll | 10.1-10.2 us | 8.7-9.1 | 1.9 |
+| TCP, spinning on `recv` | 8.9-9.1 | 8.3-8.4 | 4.1-4.2 |
+| UDP, epoll | 7.3-7.8 | 6.5-6.6 | 1.1 |
+| UDP, spinning on `recv` | 5.9-6.1 | 5.7-6.0 | 1.5 |
+
+A commit is six hops, so TCP cannot reach 50 us at all. UDP leaves 14 us for everything else, but under
+load a message also waits for half of the previous `send`: 6 x (6 + 3) = 54 us. Our hop is about 10 us
+(UDP with epoll 7.5; AES-GCM, ring and bookkeeping 2.5), plus that wait, plus hand-offs between threads.
+Going lower needs fewer hops or kernel bypass. Spinning on `recv` would save about 1.3 us per hop and has not
+been tried in the link.
+
+## Who makes the system calls, and TCP against datagrams
+
+`slotlog bench --transport network --size 64 --rate 100000 --duration 2`, quiet machine, journal on
+tmpfs, three alternating runs, all verified. The commit path had not been optimized yet.
+
+| Path | Sender | p50 (us) | p99 (us) |
+|---|---|---|---|
+| TCP | Caller | 301, 257, 230 | 578, 553, 432 |
+| TCP | Thread | 537, 473, 428 | 1384, 1036, 2376 |
+| Datagrams | Caller | 220, 183, 177 | 408, 692, 428 |
+| Datagrams | Thread | **171, 115, 124** | 856, 322, 461 |
+
+Datagrams alone gain about 27%, and the sender thread a further 30%. At an offered 1.5M/s every variant saturated
+at 0.74-1.02M/s. One link carries 4M records/s, and the rate rose with generator threads (0.44-0.49M/s
+with one, 0.68-0.89M/s with two), so the client is the first suspect. It has not been profiled.
+
+**Wrong guess:** a sender thread would help TCP most, since its `send` is the slowest. It doubled the
+latency. The likely cause is the socket lock: the thread holds it for the whole call, and the polling thread's
+`recv` on that socket then sleeps. UDP has no such lock. The TCP variant was removed. A ping-pong benchmark shows
+none of this, because it never sends and receives at once.
+
+Whole I/O threads (receive and encrypt too) were not built: one OpenSSL session cannot be used from two
+threads, and one thread for both directions makes every receive wait behind a send.
+
+## Datagrams beside TLS, not instead of it
+
+A complete datagram transport needs retransmission, congestion control and segmentation offload to match
+TCP in bulk. Slots are addressed by position and are idempotent, so the TLS stream can do all of that: a
+datagram is an early copy, and whatever is unacknowledged is simply sent over the stream.
+
+`bench/link/compare_under_loss.sh`, MTU 1500, 10,000 orders/s of the standard mix, ten cores of a busy machine:
+
+| Loss | TCP p50 / p99 (us) | Datagrams p50 / p99 (us) |
+|---|---|---|
+| 0 | 1253 / 6259 | 494 / 1548 |
+| 1% | 412 / 24248, 494 / 16187 | 498 / 2040, 440 / 1581 |
+| 1%, Reno in place of BBR | 461 / 14877, 2441 / 15532 | 643 / 3129, 3686 / 11731 |
+| 1%, 20,000 orders/s, all cores overloaded | 26083 / 98042 | 19268 / 141558 |
+
+A lost last segment costs TCP a retransmission timeout (lowered from 200 ms to 20 ms where the kernel allows
+it), and the datagram path 1 ms. Datagrams are the default. Their timers are constants that suit one rack; on
+a path slower than 500 us, or with stalled threads, the link is plain TCP. Reno showed no gain.
+
+## Overrun over a stream
+
+Dropping the newest records when the socket is full would be invisible to the reader. Instead the sender
+skips to the oldest slot that it still has, so the receiver's ring ends up equal to its own and the
+ordinary reader counts the overrun. That exposed two stalls, seen as a rare timeout of one test:
+
+- A skip can put a word of a much later lap behind an intact head, which shared memory never does. The reader
+  watched that word, which no longer changed. It now watches the head for any later lap.
+- The receiver held input back while the reader "had data", but a resynchronizing reader always says so while
+  it waits for exactly that input.
+
+## Flooding
+
+Bounding bytes per pass is not enough: a buffer of tiny TLS records or key updates costs milliseconds (estimated).
+A segment must now be exactly one TLS record, and each call has a budget that charges per record.
