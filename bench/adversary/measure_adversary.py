@@ -36,6 +36,10 @@ def measure_behavior(cluster: Cluster, behavior: str, options: argparse.Namespac
     adversary.send_signal(signal.SIGUSR1)
     time.sleep(options.duration - 1.5)
     replica = cluster.get_replica_status(ADVERSARY_ID + 1)
+    # The adversary's own log proves nothing, and `bench` skips a replica that is down.
+    wait_until(lambda: "verifying" in bench.read_stderr() or not bench.is_running(),
+               "the load has ended")
+    adversary.kill()
     exit_status = bench.wait_for_exit()
 
     report = json.loads(bench.read_stdout())
@@ -46,6 +50,8 @@ def measure_behavior(cluster: Cluster, behavior: str, options: argparse.Namespac
     print(f"{behavior:26} {replica['path']:11} {replica['view_change_count']:5} {p50_us:8.1f} "
           f"{p99_us:8.0f} {report['max_commit_gap_us'] / 1000:7.1f} {report['refused']:8} "
           f"{report['verified']}", flush=True)
+    if exit_status != 0:
+        print(report["replicas"], file=sys.stderr)
     return exit_status == 0
 
 
