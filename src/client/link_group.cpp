@@ -120,7 +120,7 @@ void LinkGroup::prefetch_bodies() const {
 
 void LinkGroup::prefetch_heads() const {
   for (const Connection& connection : connections_) {
-    if (const link::Link* link = connection.channel.get_link()) link->prefetch_input();
+    if (const link::Link* link = connection.channel.get_link()) link->prefetch_record();
   }
 }
 

@@ -60,6 +60,12 @@ class alignas(ring::kLineSize) Link {
   void prefetch_input() const { reader_.prefetch_head(); }
   // Starts loading the rest of a short record. Use it when has_input() is true.
   void prefetch_body() const { reader_.prefetch_body(); }
+  // Both. Called in every pass, it overlaps the misses of a record's lines, which has_input() and
+  // receive() would take one after the other.
+  void prefetch_record() const {
+    prefetch_input();
+    prefetch_body();
+  }
 
   // Copies the next valid record into `buffer`; the result is valid until the buffer's next use.
   // Refused and lost records are counted and skipped.

@@ -5,6 +5,16 @@
 #include "link/link.h"
 
 namespace slotlog::link {
+namespace {
+
+// A writer tests the sleep flag without a fence, which would stall it for its stores' cache misses.
+// So a writer that saw the flag clear may still have its record in its store buffer, and the reader
+// waits this long, many times a cache miss, before its last pass.
+constexpr Duration kStoreDrainTime = std::chrono::microseconds(4);
+// No architecture bounds that time, so a sleep is bounded instead.
+constexpr Duration kMaxSleep = std::chrono::milliseconds(250);
+
+}  // namespace
 
 Poller::~Poller() {
   for (const Entry& entry : entries_) entry.link->poller_ = nullptr;
@@ -88,7 +98,7 @@ void Poller::handle_events(std::span<const epoll_event> events) {
 // The fences here, in arm() and in a link's flush pair up: either the producer sees the flag, or
 // the polling thread's next pass sees the work.
 void Poller::wake() {
-  std::atomic_thread_fence(std::memory_order_seq_cst);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
   if (is_armed_.load(std::memory_order_relaxed) && is_armed_.exchange(false)) {
     epoll_.interrupt_wait();
   }
@@ -98,6 +108,9 @@ void Poller::arm() {
   is_armed_.store(true, std::memory_order_relaxed);
   for (const Entry& entry : entries_) entry.link->set_reader_sleeping(true);
   std::atomic_thread_fence(std::memory_order_seq_cst);
+  const MonotonicTime drain_end = MonotonicTime::clock::now() + kStoreDrainTime;
+  while (MonotonicTime::clock::now() < drain_end) {
+  }
 }
 
 void Poller::disarm() {
@@ -107,7 +120,8 @@ void Poller::disarm() {
 
 void Poller::sleep_until(MonotonicTime deadline) {
   if (is_armed_.load(std::memory_order_relaxed)) {
-    handle_events(epoll_.wait_for_events(std::min(deadline, next_deadline_)));
+    const MonotonicTime limit = MonotonicTime::clock::now() + kMaxSleep;
+    handle_events(epoll_.wait_for_events(std::min({deadline, next_deadline_, limit})));
   }
   disarm();
 }

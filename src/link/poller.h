@@ -43,7 +43,7 @@ class Poller {
   }
 
   // Call from any thread after publishing work for the polling thread. Ends its current or next
-  // sleep. Costs one memory fence, and a system call only if the poller is armed.
+  // sleep. Costs one load, and a system call only if the poller is armed.
   void wake();
 
   // IdleStrategy drives these three. To lose no wake-up, check every input between arm() and

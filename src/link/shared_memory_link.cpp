@@ -30,8 +30,8 @@ void SharedMemoryLink::flush_raw_slots(ring::Position /*position*/, std::size_t 
 }
 
 void SharedMemoryLink::transmit_output() {
-  // Pairs with the fence in Poller::arm.
-  std::atomic_thread_fence(std::memory_order_seq_cst);
+  // Poller::arm makes up for the missing hardware fence.
+  std::atomic_signal_fence(std::memory_order_seq_cst);
   const std::uint64_t sleep = peer_sleep_word_.load(std::memory_order_relaxed);
   if (sleep == 0 || sleep == last_woken_sleep_) return;
   last_woken_sleep_ = sleep;

@@ -91,9 +91,7 @@ class MessageQueue {
 
   // Consumer. Starts loading the next message if there is one, to overlap the misses of several
   // queues. Lines of an unwritten cell are left with the producer.
-  void prefetch_message() const {
-    if (get_next_size() != 0) prefetch_cell(consumer_position_);
-  }
+  void prefetch_message() const { prefetch_whole_cell(consumer_position_); }
 
  private:
   // (size << 1) | lap parity. Zero is never a message.

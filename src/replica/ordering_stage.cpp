@@ -101,7 +101,10 @@ std::size_t OrderingStage::read_memnode(MemnodeId node, const ReadShare& share) 
 std::size_t OrderingStage::read_ingress_queues() {
   for (const auto& ingress : channels_->ingress) ingress->requests.prefetch_message();
   for (const LinkLease& link : links_.replicas.values) {
-    if (link) link->prefetch_input();
+    if (link) link->prefetch_record();
+  }
+  for (const LinkLease& link : links_.memnodes.values) {
+    if (link) link->prefetch_record();
   }
   std::size_t request_count = 0;
   for (const auto& ingress : channels_->ingress) {
