@@ -14,8 +14,8 @@ Admission::Admission(Context& context, PendingOrders& pending, const Ledger& led
       pending_(pending),
       ledger_(ledger),
       echoes_(echoes),
-      slots_(ledger.get_table().get_slot_count()),
-      ready_slots_(slots_.size()) {}
+      slots_(ledger.get_table().get_firm_count()),
+      ready_slots_(slots_.get_slot_count()) {}
 
 void Admission::add_order(const Order& order, const Digest& digest, bool is_signed) {
   const SessionSlot slot = get_slot(order.session);
@@ -25,6 +25,8 @@ void Admission::add_order(const Order& order, const Digest& digest, bool is_sign
     if (!is_signed) acknowledge_again(order.session, order.sequence);
     return;
   }
+  prefetch_for_write(&slots_[slot]);
+  ledger_.get_table().prefetch_history(slot, order.sequence);
   PendingOrder* version = pending_.hold_order(order, digest, is_signed);
   if (version == nullptr) return;
   if (echoes_.is_echoing()) {
@@ -46,8 +48,7 @@ void Admission::acknowledge_again(SessionId session, std::uint64_t sequence) {
 }
 
 void Admission::expedite_orders(const SignedOrders& orders, std::span<const Digest> order_digests) {
-  slots_[get_value(get_slot(orders.session))].expedited_end =
-      orders.first_sequence + orders.order_count;
+  slots_[get_slot(orders.session)].expedited_end = orders.first_sequence + orders.order_count;
   if (!echoes_.is_echoing()) return;
   for (std::size_t offset = 0; offset < order_digests.size(); ++offset) {
     const OrderDescriptor descriptor{orders.session, orders.first_sequence + offset,
@@ -90,32 +91,33 @@ void Admission::reset_view() {
       member_echo_mask_ |= static_cast<std::uint8_t>(1U << get_value(peer));
     }
   }
-  for (const SessionSlot slot : ready_slots_) slots_[get_value(slot)].is_queued = false;
+  for (const SessionSlot slot : ready_slots_) slots_[slot].is_queued = false;
   ready_slots_.clear();
 }
 
 void Admission::start_view(const Position& start) {
-  const std::vector<SessionCursor>& committed = ledger_.get_table().get_cursors();
-  for (std::size_t index = 0; index < slots_.size(); ++index)
-    slots_[index].voted = committed[index];
+  for (std::uint32_t index = 0; index < slots_.get_slot_count(); ++index) {
+    slots_[SessionSlot{index}].voted = ledger_.get_table().get_cursor(SessionSlot{index});
+  }
   std::vector<const BatchTree::Node*> path;
   ledger_.get_tree().collect_path(start, path);
   for (const BatchTree::Node* node : path) {
     visit_list<Order>(context_.store.get_batch(node->handle).record.get_orders(),
                       [&](const Order& order) {
-                        slots_.at(get_value(get_slot(order.session))).voted.advance_past(order);
+                        const SessionSlot slot = get_slot(order.session);
+                        if (slots_.has_slot(slot)) slots_[slot].voted.advance_past(order);
                       });
   }
 }
 
 void Admission::queue_slot(SessionSlot slot) {
-  if (!std::exchange(slots_[get_value(slot)].is_queued, true)) ready_slots_.push_back(slot);
+  if (!std::exchange(slots_[slot].is_queued, true)) ready_slots_.push_back(slot);
 }
 
 // An open comes first: otherwise a client could starve its own signed open, and blame the leader.
 template <class Predicate>
 const PendingOrder* Admission::find_next(SessionSlot slot, const Predicate& predicate) const {
-  const SessionCursor& voted = slots_[get_value(slot)].voted;
+  const SessionCursor& voted = slots_[slot].voted;
   const PendingOrder* open =
       pending_.find_version(make_session_id(slot, voted.generation + 1), 0, predicate);
   if (open != nullptr || !voted.is_open) return open;
@@ -125,10 +127,10 @@ const PendingOrder* Admission::find_next(SessionSlot slot, const Predicate& pred
 
 void Admission::advance_voted(const PendingOrder& version) {
   const SessionSlot slot = get_slot(version.descriptor.session);
-  SessionCursor& voted = slots_[get_value(slot)].voted;
+  SessionCursor& voted = slots_[slot].voted;
   undo_log_.emplace_back(slot, voted);
   voted.advance_past(version.get_order());
-  if (version.descriptor.sequence == 0) slots_[get_value(slot)].expedited_end = 0;
+  if (version.descriptor.sequence == 0) slots_[slot].expedited_end = 0;
 }
 
 const Admission::OrderList& Admission::take_ready_orders() {
@@ -139,11 +141,10 @@ const Admission::OrderList& Admission::take_ready_orders() {
   for (std::size_t turn_count = 0; !ready_slots_.empty();) {
     const SessionSlot slot = ready_slots_.front();
     const PendingOrder* version = find_next(slot, is_ready_version);
-    if (version == nullptr ||
-        (turn_count >= kOrdersPerTurn &&
-         version->descriptor.sequence >= slots_[get_value(slot)].expedited_end)) {
+    if (version == nullptr || (turn_count >= kOrdersPerTurn &&
+                               version->descriptor.sequence >= slots_[slot].expedited_end)) {
       ready_slots_.pop_front();
-      slots_[get_value(slot)].is_queued = false;
+      slots_[slot].is_queued = false;
       if (version != nullptr) queue_slot(slot);
       turn_count = 0;
       continue;
@@ -176,8 +177,8 @@ bool Admission::admit_found_orders() {
   undo_log_.clear();
   for (const PendingOrder* version : batch_) {
     const OrderDescriptor& descriptor = version->descriptor;
-    if (!slots_[get_value(get_slot(descriptor.session))].voted.is_next(descriptor.session,
-                                                                       descriptor.sequence)) {
+    if (!slots_[get_slot(descriptor.session)].voted.is_next(descriptor.session,
+                                                            descriptor.sequence)) {
       revert_batch();
       return false;
     }
@@ -189,7 +190,7 @@ bool Admission::admit_found_orders() {
 void Admission::revert_batch() {
   for (std::size_t index = undo_log_.size(); index-- > 0;) {
     const auto& [slot, cursor] = undo_log_[index];
-    slots_[get_value(slot)].voted = cursor;
+    slots_[slot].voted = cursor;
     if (context_.is_leader()) queue_slot(slot);
   }
   undo_log_.clear();

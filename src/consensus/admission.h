@@ -63,7 +63,7 @@ class Admission {
   const Ledger& ledger_;
   EchoSender& echoes_;
 
-  std::vector<SlotState> slots_;
+  SlotMap<SlotState> slots_;
   // Each slot that may have a ready order, once.
   boost::circular_buffer<SessionSlot> ready_slots_;
   std::uint8_t member_echo_mask_ = 0;

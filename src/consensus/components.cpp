@@ -18,7 +18,7 @@ std::string describe_view(View view) {
 Core::Components::Components(const Settings& settings, const Authenticator& authenticator,
                              Store& store, StoredState stored_state, Environment& environment)
     : context(settings, authenticator, store, environment),
-      pending(stored_state.table.get_slot_count()),
+      pending(stored_state.table.get_firm_count()),
       ledger(context, pending, std::move(stored_state.table)),
       startup(context, ledger, registers, stored_state) {}
 

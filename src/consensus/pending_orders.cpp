@@ -18,26 +18,25 @@ constexpr std::size_t kInitialVersionBytes = 28 * 1024;
 constexpr std::size_t kInitialPayloadBytes = 4 * 1024;
 constexpr std::size_t kBucketBytes = PendingOrders::kWindow * sizeof(void*);
 constexpr std::size_t kMaxInitialFirmCount = 2048;
+constexpr std::size_t kMaxInlineVersions = 8;
 
-std::size_t get_initial_firm_count(std::size_t slot_count) {
-  return std::min(slot_count / kSessionsPerFirm, kMaxInitialFirmCount);
+std::size_t get_initial_firm_count(std::size_t firm_count) {
+  return std::min(firm_count, kMaxInitialFirmCount);
 }
-
-std::size_t get_slot_index(SessionId session) { return get_value(get_slot(session)); }
 
 }  // namespace
 
-PendingOrders::PendingOrders(std::size_t slot_count)
+PendingOrders::PendingOrders(std::uint32_t firm_count)
     : version_pool_(sizeof(PendingOrder),
-                    get_initial_firm_count(slot_count) * kInitialVersionBytes),
-      bucket_pool_(kBucketBytes, get_initial_firm_count(slot_count) * kBucketBytes),
-      slots_(slot_count),
-      occupied_slots_(slot_count) {
+                    get_initial_firm_count(firm_count) * kInitialVersionBytes),
+      bucket_pool_(kBucketBytes, get_initial_firm_count(firm_count) * kBucketBytes),
+      slots_(firm_count),
+      occupied_slots_(slots_.get_slot_count()) {
   static_assert(PendingOrder::kInlineSize << kPayloadClassCount == kMaxPayloadSize);
   payload_pools_.reserve(kPayloadClassCount);
   for (std::size_t index = 1; index <= kPayloadClassCount; ++index) {
     payload_pools_.emplace_back(PendingOrder::kInlineSize << index,
-                                get_initial_firm_count(slot_count) * kInitialPayloadBytes);
+                                get_initial_firm_count(firm_count) * kInitialPayloadBytes);
   }
 }
 
@@ -49,19 +48,26 @@ bool PendingOrders::is_in_window(const SessionCursor& committed, SessionId sessi
   return generations_ahead <= kMaxGenerationsAhead && sequence < kWindow;
 }
 
-PendingOrder& PendingOrders::create_version(const OrderDescriptor& descriptor) {
-  const std::size_t slot_index = get_slot_index(descriptor.session);
-  Slot& slot = slots_[slot_index];
-  if (slot.buckets == nullptr) [[unlikely]] {
-    slot.buckets = new (bucket_pool_.allocate_block()) PendingOrder*[kWindow]();
+void PendingOrders::widen_buckets(Slot& slot) {
+  slot.wide_buckets = new (bucket_pool_.allocate_block()) PendingOrder*[kWindow]();
+  for (PendingOrder* chain : std::exchange(slot.inline_buckets, {})) {
+    while (chain != nullptr) {
+      PendingOrder* version = std::exchange(chain, chain->next_in_bucket);
+      version->next_in_bucket =
+          std::exchange(slot.get_bucket(version->descriptor.sequence), version);
+    }
   }
+}
+
+PendingOrder& PendingOrders::create_version(const OrderDescriptor& descriptor) {
+  const SessionSlot slot_id = get_slot(descriptor.session);
+  Slot& slot = slots_[slot_id];
+  if (slot.version_count == kMaxInlineVersions && slot.wide_buckets == nullptr) widen_buckets(slot);
   auto* version = new (version_pool_.allocate_block()) PendingOrder;
   version->descriptor = descriptor;
-  version->next_in_bucket = std::exchange(slot.buckets[descriptor.sequence % kWindow], version);
-  // The session's next line of buckets was last used a whole window ago.
-  prefetch_for_read(&slot.buckets[(descriptor.sequence + 8) % kWindow]);
+  version->next_in_bucket = std::exchange(slot.get_bucket(descriptor.sequence), version);
   if (slot.version_count++ == 0) {
-    occupied_slots_.set(slot_index);
+    occupied_slots_.set(get_value(slot_id));
     slot.is_stalled = false;
   }
   if (descriptor.sequence == 0) ++slot.open_count;
@@ -93,7 +99,7 @@ PendingOrder* PendingOrders::hold_order(const Order& order, const Digest& digest
                             }) != nullptr;
   if (is_duplicate) return nullptr;
   if (!is_signed) {
-    Slot& slot = slots_[get_slot_index(order.session)];
+    Slot& slot = slots_[get_slot(order.session)];
     if (slot.unsigned_bytes + order.payload.size() > kMaxUnsignedBytes) return nullptr;
     slot.unsigned_bytes += static_cast<std::uint32_t>(order.payload.size());
   }
@@ -130,17 +136,17 @@ PendingOrder* PendingOrders::add_echo(ReplicaId source, const OrderDescriptor& d
 }
 
 const PendingOrder* PendingOrders::find_held(const OrderDescriptor& descriptor) const {
-  if (get_slot_index(descriptor.session) >= slots_.size()) return nullptr;
+  if (!slots_.has_slot(get_slot(descriptor.session))) return nullptr;
   return find_version(descriptor.session, descriptor.sequence, [&](const PendingOrder& version) {
     return version.is_held && version.descriptor.digest == descriptor.digest;
   });
 }
 
 template <class Predicate>
-void PendingOrders::remove_versions(std::size_t slot_index, std::size_t bucket_index,
+void PendingOrders::remove_versions(SessionSlot slot_id, std::uint64_t sequence,
                                     const Predicate& predicate) {
-  Slot& slot = slots_[slot_index];
-  for (PendingOrder** link = &slot.buckets[bucket_index]; *link != nullptr;) {
+  Slot& slot = slots_[slot_id];
+  for (PendingOrder** link = &slot.get_bucket(sequence); *link != nullptr;) {
     PendingOrder& version = **link;
     if (!predicate(version)) {
       link = &version.next_in_bucket;
@@ -148,7 +154,7 @@ void PendingOrders::remove_versions(std::size_t slot_index, std::size_t bucket_i
     }
     *link = version.next_in_bucket;
     --version_count_;
-    if (--slot.version_count == 0) occupied_slots_.reset(slot_index);
+    --slot.version_count;
     if (version.descriptor.sequence == 0) --slot.open_count;
     if (version.is_unsigned) slot.unsigned_bytes -= version.payload_size;
     if (!version.is_held) --unheld_counts_[version.creator];
@@ -157,16 +163,20 @@ void PendingOrders::remove_versions(std::size_t slot_index, std::size_t bucket_i
     }
     version_pool_.release_block(&version);
   }
+  if (slot.version_count > 0) return;
+  occupied_slots_.reset(get_value(slot_id));
+  if (slot.wide_buckets != nullptr)
+    bucket_pool_.release_block(std::exchange(slot.wide_buckets, nullptr));
 }
 
 template <class Predicate>
-void PendingOrders::remove_from_slot(std::size_t slot_index, const Predicate& predicate) {
-  const Slot& slot = slots_[slot_index];
+void PendingOrders::remove_from_slot(SessionSlot slot_id, const Predicate& predicate) {
+  const Slot& slot = slots_[slot_id];
   std::size_t unvisited_count = slot.version_count;
   std::size_t sequence = slot.first_bucket;
   while (unvisited_count > 0) {
     prefetch_bucket(slot, sequence + kPrefetchDistance);
-    remove_versions(slot_index, sequence++ % kWindow, [&](PendingOrder& version) {
+    remove_versions(slot_id, sequence++ % kWindow, [&](PendingOrder& version) {
       --unvisited_count;
       return predicate(version);
     });
@@ -175,8 +185,8 @@ void PendingOrders::remove_from_slot(std::size_t slot_index, const Predicate& pr
 
 bool PendingOrders::remove_resolved(const SessionCursor& committed, SessionId session,
                                     std::uint64_t sequence) {
-  const std::size_t slot_index = get_slot_index(session);
-  Slot& slot = slots_[slot_index];
+  const SessionSlot slot_id = get_slot(session);
+  Slot& slot = slots_[slot_id];
   slot.first_bucket = committed.next_sequence % kWindow;
   slot.is_stalled = false;
   if (slot.version_count == 0) return false;
@@ -185,15 +195,15 @@ bool PendingOrders::remove_resolved(const SessionCursor& committed, SessionId se
     was_held = was_held || (version.is_held && version.has_key(session, sequence));
     return committed.is_resolved(version.descriptor.session, version.descriptor.sequence);
   };
-  remove_versions(slot_index, sequence % kWindow, is_resolved);
+  remove_versions(slot_id, sequence, is_resolved);
   // An open or a close ends a whole generation.
-  if (sequence == 0 || !committed.is_open) remove_from_slot(slot_index, is_resolved);
+  if (sequence == 0 || !committed.is_open) remove_from_slot(slot_id, is_resolved);
   return was_held;
 }
 
 void PendingOrders::clear_echoes() {
   for (auto slot = find_occupied_slot(0); slot; slot = find_occupied_slot(get_value(*slot) + 1)) {
-    remove_from_slot(get_value(*slot), [](PendingOrder& version) {
+    remove_from_slot(*slot, [](PendingOrder& version) {
       version.echo_mask = 0;
       return !version.is_held;
     });

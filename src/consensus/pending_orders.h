@@ -54,7 +54,7 @@ class PendingOrders {
   // Twice the client's window, because a client learns of commits from the two fastest replicas.
   static constexpr std::size_t kWindow = 2 * protocol::kSessionWindow;
 
-  explicit PendingOrders(std::size_t slot_count);
+  explicit PendingOrders(std::uint32_t firm_count);
 
   // True if a session in the state `committed` may have this entry pending.
   static bool is_in_window(const protocol::SessionCursor& committed, protocol::SessionId session,
@@ -69,23 +69,21 @@ class PendingOrders {
 
   // Accepts any session id.
   void prefetch_version(protocol::SessionId session, std::uint64_t sequence) const {
-    const std::size_t index = protocol::get_value(protocol::get_slot(session));
-    if (index < slots_.size() && slots_[index].version_count > 0) {
-      prefetch_bucket(slots_[index], sequence);
-    }
+    const protocol::SessionSlot slot = protocol::get_slot(session);
+    if (slots_.has_slot(slot)) prefetch_bucket(slots_[slot], sequence);
   }
 
   // Returns a version of the entry for which `predicate` is true.
   template <class Predicate>
   PendingOrder* find_version(protocol::SessionId session, std::uint64_t sequence,
                              const Predicate& predicate) const {
-    const Slot& slot = slots_[protocol::get_value(protocol::get_slot(session))];
+    const Slot& slot = slots_[protocol::get_slot(session)];
     if (slot.version_count == 0 || (sequence == 0 && slot.open_count == 0)) return nullptr;
     if (slot.version_count > kPrefetchDistance) {
       prefetch_bucket(slot, sequence + 1);
       prefetch_bucket(slot, sequence + kPrefetchDistance);
     }
-    for (PendingOrder* version = slot.buckets[sequence % kWindow]; version != nullptr;
+    for (PendingOrder* version = slot.get_bucket(sequence); version != nullptr;
          version = version->next_in_bucket) {
       if (version->has_key(session, sequence) && predicate(*version)) return version;
     }
@@ -107,16 +105,16 @@ class PendingOrders {
       std::size_t first_index) const;
   // True if the slot has had versions, and no commit, since the previous call for it.
   bool probe_stall(protocol::SessionSlot slot) {
-    return std::exchange(slots_[protocol::get_value(slot)].is_stalled, true);
+    return std::exchange(slots_[slot].is_stalled, true);
   }
   // Calls `visitor` with the slot's versions in sequence order, stopping after about `limit`.
   template <class Visitor>
   void visit_versions(protocol::SessionSlot slot_id, std::size_t limit, Visitor&& visitor) const {
-    const Slot& slot = slots_[protocol::get_value(slot_id)];
+    const Slot& slot = slots_[slot_id];
     limit = std::min<std::size_t>(limit, slot.version_count);
     for (std::size_t sequence = slot.first_bucket, count = 0; count < limit; ++sequence) {
       prefetch_bucket(slot, sequence + kPrefetchDistance);
-      for (PendingOrder* version = slot.buckets[sequence % kWindow]; version != nullptr;
+      for (PendingOrder* version = slot.get_bucket(sequence); version != nullptr;
            version = version->next_in_bucket) {
         visitor(*version);
         ++count;
@@ -129,34 +127,48 @@ class PendingOrders {
   // Payloads beyond the inline size take a block of 256, 512, ... 4096 bytes.
   static constexpr std::size_t kPayloadClassCount = 5;
 
-  struct Slot {
-    // kWindow chains, indexed by sequence. Null until the slot's first order.
-    PendingOrder** buckets = nullptr;
+  // One cache line. A session with few orders in flight needs no other.
+  struct alignas(64) Slot {
+    static constexpr std::size_t kInlineBucketCount = 4;
+
+    // Chains of versions, indexed by sequence.
+    std::array<PendingOrder*, kInlineBucketCount> inline_buckets{};
+    // kWindow chains that replace the inline ones during a backlog.
+    PendingOrder** wide_buckets = nullptr;
     std::uint32_t unsigned_bytes = 0;
     std::uint16_t version_count = 0;
     std::uint16_t open_count = 0;
-    // The bucket of the next sequence to commit.
+    // The next sequence to commit, modulo kWindow.
     std::uint16_t first_bucket = 0;
     bool is_stalled = false;
+
+    PendingOrder*& get_bucket(std::uint64_t sequence) {
+      return wide_buckets != nullptr ? wide_buckets[sequence % kWindow]
+                                     : inline_buckets[sequence % kInlineBucketCount];
+    }
+    [[nodiscard]] PendingOrder* get_bucket(std::uint64_t sequence) const {
+      return const_cast<Slot*>(this)->get_bucket(sequence);
+    }
   };
 
   static void prefetch_bucket(const Slot& slot, std::uint64_t sequence) {
-    if (const PendingOrder* version = slot.buckets[sequence % kWindow]) prefetch_for_read(version);
+    if (const PendingOrder* version = slot.get_bucket(sequence)) prefetch_for_read(version);
   }
 
+  void widen_buckets(Slot& slot);
   PendingOrder& create_version(const protocol::OrderDescriptor& descriptor);
   void store_payload(PendingOrder& version, ByteSpan payload);
   BlockPool& get_payload_pool(std::size_t payload_size);
   template <class Predicate>
-  void remove_versions(std::size_t slot_index, std::size_t bucket_index,
+  void remove_versions(protocol::SessionSlot slot_id, std::uint64_t sequence,
                        const Predicate& predicate);
   template <class Predicate>
-  void remove_from_slot(std::size_t slot_index, const Predicate& predicate);
+  void remove_from_slot(protocol::SessionSlot slot_id, const Predicate& predicate);
 
   BlockPool version_pool_;
   BlockPool bucket_pool_;
   std::vector<BlockPool> payload_pools_;
-  std::vector<Slot> slots_;
+  protocol::SlotMap<Slot> slots_;
   boost::dynamic_bitset<> occupied_slots_;
   std::size_t version_count_ = 0;
   protocol::PerReplica<std::size_t> unheld_counts_;

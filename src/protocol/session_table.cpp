@@ -1,6 +1,9 @@
 #include "protocol/session_table.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <stdexcept>
 
 namespace slotlog::protocol {
 namespace {
@@ -25,7 +28,13 @@ struct EncodedSlot {
 }  // namespace
 
 SessionTable::SessionTable(std::uint32_t firm_count)
-    : cursors_(std::size_t{firm_count} * kSessionsPerFirm), histories_(cursors_.size()) {}
+    : cursors_(firm_count), histories_(firm_count), events_(firm_count) {}
+
+void SessionTable::throw_unknown_firm(FirmId firm) const {
+  throw std::out_of_range(
+      fmt::format("the log has an entry of firm {}, but only {} firms are configured",
+                  get_value(firm), get_firm_count()));
+}
 
 std::optional<SessionTable> SessionTable::decode_table(ByteSpan bytes, std::uint32_t firm_count) {
   EncodedHeader header;
@@ -35,9 +44,10 @@ std::optional<SessionTable> SessionTable::decode_table(ByteSpan bytes, std::uint
   table.log_size_ = header.log_size;
   for (EncodedSlot encoded; !bytes.empty();) {
     if (!read_value(bytes, encoded) || !table.has_slot(encoded.slot)) return {};
-    table.cursors_[get_value(encoded.slot)] = encoded.cursor;
-    History& history = table.histories_[get_value(encoded.slot)];
-    history = {encoded.open, encoded.close};
+    table.cursors_[encoded.slot] = encoded.cursor;
+    History& history = table.histories_[encoded.slot];
+    history = {};
+    table.events_[encoded.slot] = {encoded.open, encoded.close};
     if (!visit_list<Acknowledgment>(
             encoded.history, [&](const Acknowledgment& order) { append_order(history, order); })) {
       return {};
@@ -49,12 +59,12 @@ std::optional<SessionTable> SessionTable::decode_table(ByteSpan bytes, std::uint
 ByteVector SessionTable::encode_table() const {
   ByteVector bytes;
   append_value(bytes, EncodedHeader{kTableFormatVersion, tip_, log_size_});
-  for (std::uint32_t index = 0; index < cursors_.size(); ++index) {
-    if (cursors_[index].generation == 0) continue;
+  for (std::uint32_t index = 0; index < get_slot_count(); ++index) {
     const SessionSlot slot{index};
+    if (cursors_[slot].generation == 0) continue;
     const ByteVector history = encode_history(slot);
-    append_value(bytes, EncodedSlot{slot, cursors_[index], histories_[index].open,
-                                    histories_[index].close, history});
+    append_value(
+        bytes, EncodedSlot{slot, cursors_[slot], events_[slot].open, events_[slot].close, history});
   }
   return bytes;
 }
@@ -65,13 +75,14 @@ void SessionTable::apply_batch(const DigestedBatch& batch) {
 
 const Acknowledgment* SessionTable::find_acknowledgment(SessionId session,
                                                         std::uint64_t sequence) const {
-  const History& history = histories_[get_value(get_slot(session))];
+  const History& history = histories_[get_slot(session)];
+  const SessionEvents& events = events_[get_slot(session)];
   const auto is_match = [&](const Acknowledgment& acknowledgment) {
     return acknowledgment.sequence == sequence && acknowledgment.session == session &&
            acknowledgment.index != LogIndex{};
   };
-  if (is_match(history.open)) return &history.open;
-  if (is_match(history.close)) return &history.close;
+  if (is_match(events.open)) return &events.open;
+  if (is_match(events.close)) return &events.close;
   if (history.orders.empty()) return nullptr;
   const Acknowledgment& newest = history.orders[(history.order_count - 1) % kSessionWindow];
   if (newest.session == session) {
@@ -84,7 +95,7 @@ const Acknowledgment* SessionTable::find_acknowledgment(SessionId session,
 }
 
 ByteVector SessionTable::encode_history(SessionSlot slot) const {
-  const History& history = histories_[get_value(slot)];
+  const History& history = histories_[slot];
   const std::uint64_t count = std::min<std::uint64_t>(history.order_count, kSessionWindow);
   ByteVector bytes(count * get_encoded_size(Acknowledgment{}));
   std::byte* end = bytes.data();

@@ -5,6 +5,7 @@
 
 #include "base/prefetch.h"
 #include "protocol/batch_record.h"
+#include "protocol/slot_map.h"
 
 namespace slotlog::protocol {
 
@@ -44,11 +45,20 @@ class SessionTable {
   [[nodiscard]] const LogTip& get_tip() const { return tip_; }
   // The total size of the prefix's batch records.
   [[nodiscard]] std::uint64_t get_log_size() const { return log_size_; }
-  [[nodiscard]] std::size_t get_slot_count() const { return cursors_.size(); }
-  [[nodiscard]] bool has_slot(SessionSlot slot) const { return get_value(slot) < cursors_.size(); }
-  [[nodiscard]] const std::vector<SessionCursor>& get_cursors() const { return cursors_; }
-  [[nodiscard]] const SessionCursor& get_cursor(SessionSlot slot) const {
-    return cursors_[get_value(slot)];
+  [[nodiscard]] std::uint32_t get_firm_count() const { return cursors_.get_firm_count(); }
+  [[nodiscard]] std::size_t get_slot_count() const { return cursors_.get_slot_count(); }
+  [[nodiscard]] bool has_slot(SessionSlot slot) const { return cursors_.has_slot(slot); }
+  [[nodiscard]] const SlotMap<SessionCursor>& get_cursors() const { return cursors_; }
+  [[nodiscard]] const SessionCursor& get_cursor(SessionSlot slot) const { return cursors_[slot]; }
+
+  // Starts loading what the commit of this pending entry will write.
+  void prefetch_history(SessionSlot slot, std::uint64_t sequence) const {
+    const History& history = histories_[slot];
+    if (history.orders.empty()) return;
+    const std::uint64_t number = history.order_count + sequence - cursors_[slot].next_sequence;
+    const Acknowledgment& entry = history.orders[number % kSessionWindow];
+    prefetch_for_write(&entry.session);
+    prefetch_for_write(&entry.index);
   }
 
   // Applies the committed successor of the tip, and calls `visitor` with each Acknowledgment.
@@ -76,9 +86,12 @@ class SessionTable {
   [[nodiscard]] ByteVector encode_history(SessionSlot slot) const;
 
  private:
-  struct History {
+  struct SessionEvents {
     Acknowledgment open;
     Acknowledgment close;
+  };
+
+  struct History {
     std::uint64_t order_count = 0;
     // Order number n of the slot is at n % kSessionWindow. Empty until the first order.
     std::vector<Acknowledgment> orders;
@@ -87,27 +100,31 @@ class SessionTable {
   // Inline, so that the acknowledgment stays in registers. Reloading it from the stack would wait
   // for every earlier store's cache miss.
   void apply_order(const Order& order, const Acknowledgment& acknowledgment) {
-    const std::size_t index = get_value(get_slot(order.session));
-    cursors_.at(index).advance_past(order);
-    History& history = histories_[index];
+    const SessionSlot slot = get_slot(order.session);
+    if (!has_slot(slot)) [[unlikely]] {
+      throw_unknown_firm(get_firm(slot));
+    }
+    cursors_[slot].advance_past(order);
     if (order.type == EntryType::kOrder) {
-      append_order(history, acknowledgment);
+      append_order(histories_[slot], acknowledgment);
     } else {
-      (order.type == EntryType::kSessionOpen ? history.open : history.close) = acknowledgment;
+      SessionEvents& events = events_[slot];
+      (order.type == EntryType::kSessionOpen ? events.open : events.close) = acknowledgment;
     }
   }
+
+  [[noreturn]] void throw_unknown_firm(FirmId firm) const;
 
   static void append_order(History& history, const Acknowledgment& acknowledgment) {
     if (history.orders.empty()) history.orders.resize(kSessionWindow);
     history.orders[history.order_count++ % kSessionWindow] = acknowledgment;
-    // The upcoming entries were last written a whole window ago.
-    prefetch_for_write(&history.orders[(history.order_count + 2) % kSessionWindow]);
   }
 
   LogTip tip_;
   std::uint64_t log_size_ = 0;
-  std::vector<SessionCursor> cursors_;
-  std::vector<History> histories_;
+  SlotMap<SessionCursor> cursors_;
+  SlotMap<History> histories_;
+  SlotMap<SessionEvents> events_;
 };
 
 }  // namespace slotlog::protocol

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "protocol/order.h"
+#include "protocol/slot_map.h"
 #include "replica/rate_limiter.h"
 
 namespace slotlog::replica {
@@ -11,17 +12,16 @@ namespace slotlog::replica {
 // commit. One ingress stage owns each instance.
 class FirmLimits {
  public:
-  explicit FirmLimits(std::uint32_t firm_count)
-      : slots_(std::size_t{firm_count} * protocol::kSessionsPerFirm), waste_(firm_count) {}
+  explicit FirmLimits(std::uint32_t firm_count) : slots_(firm_count), waste_(firm_count) {}
 
   // Each commit refunds two orders, so repeats and orders beyond the window are limited to one per
   // commit plus 10,000 per second.
   [[nodiscard]] bool admit_order(protocol::SessionSlot slot, MonotonicTime now) {
-    return slots_[get_value(slot)].orders.try_charge(now, kOrderCost, kOrderBurst);
+    return slots_[slot].orders.try_charge(now, kOrderCost, kOrderBurst);
   }
 
   void record_acknowledgment(const protocol::Acknowledgment& acknowledgment) {
-    Slot& slot = slots_[get_value(get_slot(acknowledgment.session))];
+    Slot& slot = slots_[get_slot(acknowledgment.session)];
     if (acknowledgment.index <= slot.highest_index) return;
     slot.highest_index = acknowledgment.index;
     slot.orders.refund_charge(2 * kOrderCost);
@@ -29,7 +29,7 @@ class FirmLimits {
 
   // For SignedOrders, SessionQuery and Attach: 200 per second.
   [[nodiscard]] bool admit_request(protocol::SessionSlot slot, MonotonicTime now) {
-    return slots_[get_value(slot)].requests.try_charge(now, kRequestCost, kRequestBurst);
+    return slots_[slot].requests.try_charge(now, kRequestCost, kRequestBurst);
   }
 
   // Records `work` spent in vain on a link of `firm`, and returns when to read that link again.
@@ -50,7 +50,7 @@ class FirmLimits {
     protocol::LogIndex highest_index{};
   };
 
-  std::vector<Slot> slots_;
+  protocol::SlotMap<Slot> slots_;
   std::vector<WasteLimiter> waste_;
 };
 

@@ -89,8 +89,8 @@ class MessageQueue {
     return consume_messages<std::variant<Value>>(limit, handler);
   }
 
-  // Consumer. Starts loading the next message if there is one, to overlap the misses of several
-  // queues. Lines of an unwritten cell are left with the producer.
+  // Consumer. Starts loading the next cell, to overlap the misses of several
+  // queues and of the lines of one cell.
   void prefetch_message() const { prefetch_whole_cell(consumer_position_); }
 
  private:

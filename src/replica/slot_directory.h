@@ -1,9 +1,8 @@
 #pragma once
 
 #include <atomic>
-#include <vector>
 
-#include "protocol/ids.h"
+#include "protocol/slot_map.h"
 
 namespace slotlog::replica {
 
@@ -27,29 +26,25 @@ struct alignas(8) ConnectionId {
 // one firm, so the accesses are relaxed.
 class SlotDirectory {
  public:
-  explicit SlotDirectory(std::uint32_t firm_count)
-      : owners_(std::size_t{firm_count} * protocol::kSessionsPerFirm) {}
+  explicit SlotDirectory(std::uint32_t firm_count) : owners_(firm_count) {}
 
-  [[nodiscard]] std::size_t get_slot_count() const { return owners_.size(); }
-  [[nodiscard]] bool has_slot(protocol::SessionSlot slot) const {
-    return get_value(slot) < owners_.size();
-  }
+  [[nodiscard]] std::size_t get_slot_count() const { return owners_.get_slot_count(); }
+  [[nodiscard]] bool has_slot(protocol::SessionSlot slot) const { return owners_.has_slot(slot); }
 
   [[nodiscard]] ConnectionId get_owner(protocol::SessionSlot slot) const {
-    return has_slot(slot) ? owners_[get_value(slot)].load(std::memory_order_relaxed)
-                          : ConnectionId{};
+    return has_slot(slot) ? owners_[slot].load(std::memory_order_relaxed) : ConnectionId{};
   }
 
   // Both require has_slot(slot).
   void set_owner(protocol::SessionSlot slot, ConnectionId owner) {
-    owners_[get_value(slot)].store(owner, std::memory_order_relaxed);
+    owners_[slot].store(owner, std::memory_order_relaxed);
   }
   void clear_owner(protocol::SessionSlot slot, ConnectionId expected_owner) {
-    owners_[get_value(slot)].compare_exchange_strong(expected_owner, {}, std::memory_order_relaxed);
+    owners_[slot].compare_exchange_strong(expected_owner, {}, std::memory_order_relaxed);
   }
 
  private:
-  std::vector<std::atomic<ConnectionId>> owners_;
+  protocol::SlotMap<std::atomic<ConnectionId>> owners_;
 };
 
 }  // namespace slotlog::replica
