@@ -35,9 +35,10 @@ one second after the trigger; the versions alternated.
 | `ring-flood` | 28; 28; 35; 24; 963; 938 | 19; 1,073; 954; 1,860; 20 |
 | `obstruct-catch-up` | 565; 25; 22; 406; 21; 22 | 24; 11; 586; 18; 165 |
 
-One more run of the new version timed out in `bench` after 60 s, and five failed verification. The
-script then also verified the adversary's own log, which these behaviors starve, and did not print
-the replica at fault. It now kills the adversary first, and all 18 later runs verified.
+One more run of the new version timed out in `bench` after 60 s, and five runs of either version
+failed verification (`obstruct-catch-up` and `ring-flood`). The script did not print the replica at
+fault. It then also verified the adversary's own log, which these behaviors probably starve. It now
+kills the adversary first, and all 18 later runs verified.
 
 ## Still open
 
