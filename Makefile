@@ -54,7 +54,8 @@ format: test-packages
 	@clang-format -i $(CXX_FILES)
 
 test-release: CLUSTER_TESTS :=
-test-asan test-tsan: CLUSTER_TESTS := -m smoke
+# A sanitized cluster on two cores cannot sustain the default rate.
+test-asan test-tsan: CLUSTER_TESTS := -m smoke --stream-rate 100
 test-asan test-tsan: LAUNCHER = $(WITHOUT_ASLR)
 test-release test-asan test-tsan: test-%: test-packages
 	cmake --preset $*

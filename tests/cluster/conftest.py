@@ -18,6 +18,8 @@ HAS_FAILED = pytest.StashKey[bool]()
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--bin-directory", type=Path, default=DEFAULT_BIN_DIRECTORY,
                      help="the directory of the slotlog program under test")
+    parser.addoption("--stream-rate", type=float, default=2000,
+                     help="orders per second of each firm that provides load")
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -37,7 +39,8 @@ def transport(request: pytest.FixtureRequest) -> str:
 @pytest.fixture
 def cluster(request: pytest.FixtureRequest, tmp_path: Path, transport: str) -> Iterator[Cluster]:
     """Not yet initialized. A failed test keeps its directory and prints the nodes' logs."""
-    cluster = Cluster(request.config.getoption("--bin-directory").resolve(), tmp_path, transport)
+    cluster = Cluster(request.config.getoption("--bin-directory").resolve(), tmp_path, transport,
+                      request.config.getoption("--stream-rate"))
     request.node.stash[CLUSTER] = cluster
     yield cluster
     has_passed = False

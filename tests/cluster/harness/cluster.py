@@ -32,7 +32,9 @@ DEFAULT_SETTINGS: dict[str, object] = {
 class Cluster:
     """Nodes are named as in `slotlog status`: "replica-0", "memnode-2"."""
 
-    def __init__(self, bin_directory: Path, work_directory: Path, transport: str) -> None:
+    def __init__(self, bin_directory: Path, work_directory: Path, transport: str,
+                 stream_rate: float) -> None:
+        self.stream_rate = stream_rate
         self.bin_directory = bin_directory
         self.program = str(bin_directory / "slotlog")
         self.transport = transport
@@ -175,7 +177,7 @@ class Cluster:
                         directory: Path | None = None) -> Submitter:
         process = self.start_command("submit", "--firm", firm, "--hex", "--timeout",
                                      timeout_seconds, *arguments, directory=directory)
-        self.submitters.append(Submitter(process, firm))
+        self.submitters.append(Submitter(process, firm, self.stream_rate))
         return self.submitters[-1]
 
     def commit_orders(self, order_count: int, firm: int = 0,

@@ -12,13 +12,13 @@ from harness.waiting import wait_until
 
 MAX_PAYLOAD_SIZE = 4096
 STREAM_BURST_SIZE = 8
-STREAM_INTERVAL_SECONDS = 0.004
 
 
 class Submitter:
-    def __init__(self, process: Process, firm: int) -> None:
+    def __init__(self, process: Process, firm: int, stream_rate: float) -> None:
         self.process = process
         self.firm = firm
+        self._stream_rate = stream_rate
         self._payloads: list[bytes] = []
         self._outcomes: list[dict[str, Any]] = []
         self._output_offset = 0
@@ -38,7 +38,7 @@ class Submitter:
                 line = line[self.process.stdin.write(line):]
 
     def start_stream(self, payload_size: int | None = None) -> None:
-        """Sends up to 2,000 orders per second until `finish` or `abort`."""
+        """Sends up to `stream_rate` orders per second until `finish` or `abort`."""
         self._stream_thread = threading.Thread(target=self._run_stream, args=[payload_size])
         self._stream_thread.start()
 
@@ -99,7 +99,7 @@ class Submitter:
 
     def _run_stream(self, payload_size: int | None) -> None:
         try:
-            while not self._is_stopping.wait(STREAM_INTERVAL_SECONDS):
+            while not self._is_stopping.wait(STREAM_BURST_SIZE / self._stream_rate):
                 self.send_orders(STREAM_BURST_SIZE, payload_size)
         except BrokenPipeError:
             pass  # The process has exited, which its caller observes.

@@ -142,7 +142,9 @@ TEST(DoubleBufferedTest, WriterStoppedAtAnyInstructionLeavesAWholeValue) {
   auto* shared = new (::mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE,
                              MAP_SHARED | MAP_ANONYMOUS, -1, 0)) Shared();
   const pid_t child = ::fork();
-  for (Value value{}; child == 0; value.fill(value[0] + 1)) shared->set_value(value);
+  if (child == 0) {
+    for (Value value{};; value.fill(value[0] + 1)) shared->set_value(value);
+  }
   for (int count = 0; count < 200; ++count) {
     std::this_thread::sleep_for(std::chrono::microseconds(200));
     ::kill(child, SIGSTOP);
