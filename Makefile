@@ -22,7 +22,7 @@ PYTHON_FILES = $(call find_sources,*.py) spec/check
 WITHOUT_ASLR = $(shell setarch -R true 2> /dev/null && echo setarch -R)
 
 export UBSAN_OPTIONS := print_stacktrace=1
-export TSAN_OPTIONS := halt_on_error=1
+export TSAN_OPTIONS := halt_on_error=1:atexit_sleep_ms=0
 
 .PHONY: build run test lint tidy format test-release test-asan test-tsan fuzz model mutations clean \
         build-packages test-packages

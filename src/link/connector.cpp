@@ -30,18 +30,17 @@ constexpr long kMaxAttemptsPerEndpoint = 64;
 class BackgroundLoop {
  public:
   explicit BackgroundLoop(const char* thread_name) {
-    start_background_thread(thread_name, [this] {
+    thread_ = start_background_thread(thread_name, [this] {
       const auto work_guard = boost::asio::make_work_guard(context_);
       context_.run();
-      stop_promise_.set_value();
-    }).detach();
+    });
   }
 
-  // Returns once no handler runs or will run. A forked child has no thread to wait for.
+  // Also waits for OpenSSL's thread-exit handler. A forked child has no thread to wait for.
   void stop_loop() {
     if (::getpid() != owner_process_) return;
     context_.stop();
-    has_stopped_.wait();
+    thread_.join();
   }
 
   [[nodiscard]] boost::asio::io_context& get_context() { return context_; }
@@ -49,8 +48,7 @@ class BackgroundLoop {
  private:
   boost::asio::io_context context_;
   pid_t owner_process_ = ::getpid();
-  std::promise<void> stop_promise_;
-  std::future<void> has_stopped_ = stop_promise_.get_future();
+  std::thread thread_;
 };
 
 struct DialerLoop : BackgroundLoop {

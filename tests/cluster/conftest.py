@@ -8,7 +8,7 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness.cluster import Cluster  # noqa: E402
+from harness.cluster import DEFAULT_STREAM_RATE, Cluster  # noqa: E402
 
 DEFAULT_BIN_DIRECTORY = Path(__file__).parents[2] / "build" / "release" / "bin"
 CLUSTER = pytest.StashKey[Cluster]()
@@ -18,7 +18,7 @@ HAS_FAILED = pytest.StashKey[bool]()
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--bin-directory", type=Path, default=DEFAULT_BIN_DIRECTORY,
                      help="the directory of the slotlog program under test")
-    parser.addoption("--stream-rate", type=float, default=2000,
+    parser.addoption("--stream-rate", type=float, default=DEFAULT_STREAM_RATE,
                      help="orders per second of each firm that provides load")
 
 

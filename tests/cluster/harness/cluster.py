@@ -19,6 +19,7 @@ REPLICAS = tuple(f"replica-{node_id}" for node_id in range(3))
 MEMNODES = tuple(f"memnode-{node_id}" for node_id in range(3))
 NODES = MEMNODES + REPLICAS
 FIRM_COUNT = 8
+DEFAULT_STREAM_RATE = 2000
 SANITIZER_REPORT = re.compile(r"(ERROR|WARNING): \w+Sanitizer|runtime error:")
 
 # Small enough that a short test wraps the buffer, rolls segments and takes checkpoints.
@@ -33,7 +34,7 @@ class Cluster:
     """Nodes are named as in `slotlog status`: "replica-0", "memnode-2"."""
 
     def __init__(self, bin_directory: Path, work_directory: Path, transport: str,
-                 stream_rate: float) -> None:
+                 stream_rate: float = DEFAULT_STREAM_RATE) -> None:
         self.stream_rate = stream_rate
         self.bin_directory = bin_directory
         self.program = str(bin_directory / "slotlog")

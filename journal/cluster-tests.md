@@ -1,0 +1,38 @@
+# Testing real clusters
+
+## Problem
+
+The simulator runs the real consensus code, but not the threads, links, files or process exit around
+it, and its machine never deschedules a thread for longer than its script says.
+
+## Choices
+
+- The harness uses only the command line, and the checker is Python, so neither shares code with the
+  replicas. The cost is a low rate, about 6,000 orders per second. A 16 MiB buffer, 1 MiB segments and
+  512 KiB checkpoints make a test of a few seconds wrap, roll and checkpoint anyway.
+- No latency is asserted. The suite was developed at a load average of 40 to 100 on 32 cores, which
+  turned out to be a useful fault by itself. 399 tests took 252 s with ten workers there.
+
+## What the suite found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A wiped replica caught up but never rejoined (9 of 74 fault tests) | A second failure set a probation of 4 to 10 s, and any lapse restarted it. Logging showed about 950 restarts in one run, mostly after 20 to 500 ms | A lapse costs four times its length, and a renewed pair view keeps the credit |
+| `status` died with SIGSEGV after printing, about once per full run | cpp-httplib initializes OpenSSL at load time, so our `OPENSSL_INIT_NO_ATEXIT` came too late and the exit handler ran beside the dialer thread. 4,700 runs in a loop did not reproduce it; a breakpoint on `OPENSSL_cleanup` did explain it | An exit handler joins the dialer thread. The first fix waited on a promise, and ThreadSanitizer showed that OpenSSL's thread-exit handler still raced |
+| An idle network cluster used 15 to 20% of a core | The extra pass before each sleep counted as unpublished progress, so each ordering thread woke every millisecond | Only a pass with input schedules a publication |
+
+## Tests that were wrong
+
+- The frozen-replica test removed a live replica's lock and socket. The replacement never caught up,
+  because a link dialed to a frozen process stays open. No deployment does that, so the test now
+  replaces the replica at a new address and restarts the peers. The limit remains: repointing a host
+  name alone does not move peers off a frozen process.
+- Under ThreadSanitizer on shared cores, 6,000 orders per second saturated the cluster, and no replica
+  was readmitted. Sanitizer runs use 300 per second; the release run is unchanged.
+- ThreadSanitizer sleeps one second at each exit, which took a restart test from 20 s to 66 s.
+
+## Build
+
+CLI11 sits behind `OptionParser`, so two files compile it instead of eleven. The release libraries
+are fat LTO objects: only `slotlog` and `libslotlog.so` link with LTO, and the test programs do not
+pay for it. LTO's effect on latency was not measured.
