@@ -66,7 +66,8 @@ def build_mutant(mutation: Mutation, build_directory: Path, output_directory: Pa
                                cwd=build_directory, check=True, capture_output=True, text=True)
     linker, *arguments = shlex.split(link_line.stdout.split(" && ")[1])
     program = output_directory / "mutant"
-    subprocess.run([linker, *objects, *replace_output(arguments, program)],
+    subprocess.run([linker, "-Wl,--allow-multiple-definition", *objects,
+                    *replace_output(arguments, program)],
                    cwd=build_directory, check=True)
     return program
 
@@ -105,6 +106,8 @@ def main() -> int:
     if unknown_names := set(options.names) - table.keys():
         parser.error(f"unknown variants: {', '.join(sorted(unknown_names))}")
     mutations = [Mutation(name, **table[name]) for name in options.names or table]
+    for mutation in mutations:
+        patch_sources(mutation)
     targets = sorted({mutation.get_target() for mutation in mutations})
     subprocess.run(["cmake", "--build", options.build_directory, "-j", str(options.jobs),
                     "--target", *targets], check=True, stdout=subprocess.DEVNULL)

@@ -1,4 +1,4 @@
-// Evidence that must not count. Each test is a defect read in the prototype of uBFT.
+// Evidence that must not count. Most tests are defects read in the prototype of uBFT.
 #include "simulation/scenarios/scenario.h"
 
 namespace slotlog::simulation {
@@ -111,6 +111,41 @@ TEST_P(ForgedEvidence, SignatureOfAnotherClusterGenerationDoesNotCount) {
       seal.signatures[id] = sign_request(id, seal.view, {kClusterId.name, generation});
     }
     EXPECT_EQ(show_seal(seal), generation == kClusterId.generation);
+  }
+}
+
+TEST_P(ForgedEvidence, StartPositionBelowThePreparedOneIsNotSigned) {
+  for (const bool is_truncated : {true, false}) {
+    parameters_.settings.min_timeout = parameters_.settings.max_timeout = 100ms;
+    start_cluster(kLeader, {});
+    // The follower prepares a batch, which only the others commit.
+    std::optional<Position> signed_start;
+    get_network().set_filter([&](const Envelope& envelope) {
+      const auto message = decode_message<PeerMessage>(envelope.bytes);
+      if (!envelope.source.is_replica() || !envelope.destination.is_replica() || !message)
+        return true;
+      if (const auto* certify = std::get_if<Certify>(&*message))
+        signed_start = certify->subject.position;
+      return envelope.destination != make_address(kFollower) ||
+             std::holds_alternative<Propose>(*message) || std::holds_alternative<Vote>(*message);
+    });
+    cluster_->clients[0].set_remaining_orders(1);
+    wait_until("the order commits", [&] { return cluster_->are_clients_finished(); });
+    const Position start = get_status(is_truncated ? kFollower : kOtherFollower).committed.position;
+    get_replica(kLeader).kill_process();
+    get_replica(kOtherFollower).kill_process();
+
+    SealCertificate seal{find_next_view(get_status(kFollower).view, kLeader, kFollower)};
+    for (const ReplicaId id : {kLeader, kFollower})
+      seal.signatures[id] = sign_request(id, seal.view);
+    const KeyedHashKeyring keyring(make_address(kLeader));
+    const RankedPosition subject{seal.view, start};
+    send_as(kLeader, kFollower, seal);
+    send_as(kLeader, kFollower, ViewState{seal.view});
+    send_as(kLeader, kFollower,
+            Certify{subject, Authenticator(kClusterId, keyring).sign_position(subject)});
+    cluster_->run_for(10ms);
+    EXPECT_EQ(signed_start, is_truncated ? std::nullopt : std::optional(start));
   }
 }
 
