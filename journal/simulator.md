@@ -1,0 +1,99 @@
+# Deterministic simulator
+
+## Problem
+
+The consensus core is about 5,000 lines whose failures need rare interleavings. The Spin model checks
+the rules but not the code, and neither admission nor liveness. We wanted the production code under
+every fault of the model, at 20 ms or less per seed.
+
+## Design
+
+- **Production code wherever it is pure**: core, log service, checkpointer, memory node, client
+  session. Using the real client session, not a simple stand-in, found two client defects.
+- **A keyed hash for signatures.** Ed25519 costs 30 to 80 us per operation, against 0.6 us for a whole
+  simulated event.
+- **A kill is an exception** thrown from the store or the network after a drawn number of effects, so a
+  process dies between any two writes of a pass.
+- **A small circular buffer** in the simulated store, of 6 KB upwards. Three of the defects below show
+  only when the buffer fills.
+- **The liar wraps an honest core**, so it stays plausible through view changes at no cost in code.
+  `ignore-registers` gives it private registers. Without that, the epoch check fences its twin and its
+  restored images at once.
+- **Swarm testing**: each run enables about half of the fault types, with random weights.
+
+## Wrong guesses
+
+- *Production timeouts in random runs.* The timeout starts at 24 ms, so a run of 100 ms saw 4.9 views and
+  96 entries. We capped the timeout at 2 to 30 ms per run, made half of the runs wait for a commit
+  between faults, and lengthened the fault phase by a third. Together that gave 8.8 views and 167
+  entries, at 1.7 times the events; we did not measure the three changes separately.
+- *A replica is correct until it starts lying.* This reported the only fork (seed 9014). The future liar
+  committed alone on the signed path, and later overwrote its own register with garbage. No client had
+  two acknowledgments, and no promise covers that replica. The checker now ignores it from the start.
+- *A correct replica stores everything that it votes for.* A replica still in an old view may repeat a
+  vote for a batch that it has discarded for a higher view's commit. Only first votes are checked now.
+- *Our store model differed from the real store* in the shutdown of an unconfirmed epoch and in the
+  recovering mark. That made 6 of the first 200 seeds stop with two replicas recovering.
+
+## Defects found
+
+Seeds refer to the simulator as it was then. None of the defects forked the log.
+
+| Seed | Defect | Fix |
+|---|---|---|
+| 232 | A liar's request for a far view stayed in its peers' memory, and ended every later full view, even after the liar was reinstalled | Requests are forgotten in each view |
+| 146 | The time that a liar stalled counted as good behavior and halved its probation | The exclusion's timeouts earn no credit |
+| 303 | After a timestamp an hour ahead had committed, no replica was readmitted for an hour | The standby applies the follower's rule |
+| 346 | Readmission restarted the censorship timers before they expired, so a censoring leader stayed | No readmission while an inherited signed order is open |
+| 1714 | On the signed path a lost certificate was never repeated to the non-member | Repeated on its ping |
+| 3822 (by inspection of its trace) | The non-member reported itself live only if both members did, so a lying member could make clients refuse orders | One working member suffices |
+| 17570 | Interrupted starts left an epoch on memory nodes above the one that a wiped successor chose, and they refused it for ever | A start completes the previous raise first |
+| 19197, 26436 | A fetch up to a required position filled the buffer, and nothing committed its stored prefix | Proofs apply to stored batches too |
+| 33749 | Our fix for the previous row let a checkpoint commit pass the staged batches, which then blocked the buffer for ever | Reordered; a new store check finds it within 6,000 seeds |
+| 336 | Faulty clients that skipped the non-member kept it out for ever | After 5 s, any held order suffices |
+| 904 | A client whose backoff kept restarting never attached again | A separate count |
+| 28874 | Each return of availability postponed the client's resend, for ever | The deadline only moves earlier |
+| scenario | Each failure doubled the timeout, so one liar left 13 to 66% of 20 ms intervals with a commit for every client | A commit caps the backoff; every behavior now leaves 80% or more (the scenario also waits for the initial timeout to fall) |
+
+Seed 33749 matters most: its defect passed 100,000 seeds of an earlier version, because a leaked batch stops
+the log only once the buffer fills. A check of the internal invariant found it sooner than the check of
+the promise did.
+
+## Can it find a fork?
+
+A clean campaign means little unless wrong code fails it. `check_mutations.py` gave these first
+failing seeds:
+
+| Wrong variant | First failing seed |
+|---|---|
+| Commit on one peer's report | 34 |
+| A timer on unsigned orders | 51 |
+| A raise keeps invalid fields | 76 |
+| Commit on three votes | 86 |
+| No register read in a view change | 95 |
+| No seal check on a pair commit | 99 |
+| An unconfirmed fetch commits | 158 |
+| A follower skips the session check | 1,309 |
+| A blank memory node starts empty | 3,007 |
+| A start position need not extend the base | 4,111 |
+| One memory node is a quorum | 4,245 |
+| The own prepared position is ignored | 3,541 once; none in 20,000 after later changes, so a scenario covers it |
+
+Five variants survived 4,000 seeds. Four of them need an exact schedule or are masked by a second
+check, so scripted scenarios catch them now: no epoch vectors, an old answer accepted, an old disk
+taken as intact (the check for its own unrecorded signatures masks it), and a recovering replica that
+signs first. The fifth, counting `matched` from a node that lacks the reader's seal, changes almost
+nothing in this code, which discards every answer to a request sent before the seal. Only the Spin
+model covers it.
+
+With gcov, 4,000 seeds left 7 lines of `src/consensus` and the memory node's rules unexecuted.
+
+## Campaigns
+
+| Commit | Seeds | Failed | Time | Coverage |
+|---|---|---|---|---|
+| `884b471` | 1 to 1,000,000 | 0 | 1,166 s on 14 threads of a shared machine | 47 simulated hours, 18.1 billion events, 32.8 million faults, 8.3 million views, 204 million log entries |
+
+That commit precedes the rewrite of the pending orders, echoes and session table for speed. The same
+600 seeds gave identical totals with GCC, and with Clang under AddressSanitizer and
+UndefinedBehaviorSanitizer.
