@@ -97,3 +97,11 @@ With gcov, 4,000 seeds left 7 lines of `src/consensus` and the memory node's rul
 That commit precedes the rewrite of the pending orders, echoes and session table for speed. The same
 600 seeds gave identical totals with GCC, and with Clang under AddressSanitizer and
 UndefinedBehaviorSanitizer.
+
+A second campaign, on `27eaf48` from seed 1,000,001, was stopped after about 110,000 seeds with two
+liveness failures. In both, the start position of an unsigned pair view never becomes `matched`:
+
+| Seed | Open defect | Proposed fix, not yet tested |
+|---|---|---|
+| 1109941 | The leader's first vote to the memory nodes is for its first proposal. A follower whose buffer is full of the uncommitted start position can then never commit | Vote for the start position in `Voting::start_view` |
+| 1005210 | The correct member committed the start position in an earlier view, and the liar neither votes for it nor reports it. The non-member cannot commit, so clients get one acknowledgment | The non-member commits the start certificate through its register, as on the signed path |
