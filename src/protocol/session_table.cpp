@@ -44,6 +44,7 @@ std::optional<SessionTable> SessionTable::decode_table(ByteSpan bytes, std::uint
   table.log_size_ = header.log_size;
   for (EncodedSlot encoded; !bytes.empty();) {
     if (!read_value(bytes, encoded) || !table.has_slot(encoded.slot)) return {};
+    if (encoded.cursor.generation == 0) return {};
     table.cursors_[encoded.slot] = encoded.cursor;
     History& history = table.histories_[encoded.slot];
     history = {};
