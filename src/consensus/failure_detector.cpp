@@ -17,6 +17,11 @@ constexpr Duration kBackoffHalfLife = 1s;
 constexpr int kMaxBackoffWhileCommitting = 8;
 // Before the first measurement, the timeout is this multiple of its floor.
 constexpr int kInitialTimeoutFactor = 16;
+// A load step fills a slow link's queues faster than pongs can report it. So the timeout is at
+// least this multiple of the unloaded round trip, as the default floor is on a fast link.
+// See journal/separate-machines.md.
+constexpr int kMinRoundTripsPerTimeout = 64;
+constexpr Duration kMaxQueueingAllowance = 250ms;
 
 }  // namespace
 
@@ -70,6 +75,7 @@ void FailureDetector::handle_pong(ReplicaId source, const Heartbeat& state) {
   const MonotonicTime ping_time{Duration(state.ping_time_ns - ping_offset_)};
   // One long pause of the peer says little about the next round trip.
   const Duration round_trip = std::min(now - ping_time, context_.timeout);
+  min_round_trip_ = std::min(min_round_trip_, round_trip);
   if (peer.pong_time == MonotonicTime{}) {
     peer.smoothed_round_trip = round_trip;
   } else {
@@ -92,7 +98,11 @@ void FailureDetector::update_timeout() {
     measured = estimate;
     round_trip_ = peer.smoothed_round_trip;
   }
-  if (measured) base_timeout_ = *measured + 2 * memnode_round_trip_;
+  if (measured) {
+    base_timeout_ =
+        std::max(*measured + 2 * memnode_round_trip_,
+                 std::min(kMinRoundTripsPerTimeout * min_round_trip_, kMaxQueueingAllowance));
+  }
   const Settings& settings = context_.settings;
   context_.timeout = std::max(
       {std::min(base_timeout_, settings.max_timeout), backoff_timeout_, settings.min_timeout});

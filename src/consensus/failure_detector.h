@@ -54,6 +54,8 @@ class FailureDetector {
   MonotonicTime busy_start_time_;
   MonotonicTime busy_end_time_;
   Duration round_trip_{};
+  // The lowest to either peer since the start, so a liar cannot inflate it.
+  Duration min_round_trip_ = Duration::max();
   Duration memnode_round_trip_{};
   Duration base_timeout_;
   Duration backoff_timeout_{};
