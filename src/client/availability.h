@@ -17,7 +17,15 @@ constexpr Value get_quorum_value(const protocol::PerReplica<Value>& per_replica)
 // Tracks whether two replicas have reported a live view within the grace period.
 class Availability {
  public:
-  explicit Availability(Duration grace_period) : grace_period_(grace_period) {}
+  explicit Availability(Duration min_grace_period)
+      : min_grace_period_(min_grace_period), grace_period_(min_grace_period) {}
+
+  // Extends the grace period on a slow network, where a view change alone outlasts the minimum.
+  // `lowest_latency` measures the network: neither load nor a later fault can raise it.
+  void scale_grace_period(Duration lowest_latency) {
+    grace_period_ = std::max(min_grace_period_,
+                             std::min(kLatenciesPerGracePeriod * lowest_latency, kMaxGracePeriod));
+  }
 
   void record_live_report(protocol::ReplicaId replica, MonotonicTime now) {
     expiry_times_[replica] = now + grace_period_;
@@ -31,6 +39,10 @@ class Availability {
   [[nodiscard]] MonotonicTime get_expiry_time() const { return get_quorum_value(expiry_times_); }
 
  private:
+  static constexpr int kLatenciesPerGracePeriod = 24;
+  static constexpr Duration kMaxGracePeriod = std::chrono::milliseconds(500);
+
+  Duration min_grace_period_;
   Duration grace_period_;
   protocol::PerReplica<MonotonicTime> expiry_times_;
 };

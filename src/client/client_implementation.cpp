@@ -173,6 +173,7 @@ void Client::Implementation::update_availability(MonotonicTime now) {
   if (start_up_deadline_ == MonotonicTime::max() && !sessions_.empty()) {
     start_up_deadline_ = now + context_.config.settings.client_grace_period;
   }
+  context_.availability.scale_grace_period(context_.resend_policy.get_lowest_latency());
   const bool is_available = context_.availability.is_available(now);
   if (is_available != is_available_) {
     is_available_ = is_available;

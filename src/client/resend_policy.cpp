@@ -10,6 +10,7 @@ ResendPolicy::ResendPolicy(Duration minimum_timeout, std::uint32_t seed)
       random_(seed) {}
 
 void ResendPolicy::record_latency(Duration latency) {
+  lowest_latency_ = std::min(lowest_latency_.value_or(latency), latency);
   // TCP's estimator. The clamp keeps one order that waited through an outage from setting it.
   const Duration error = std::min(latency, 2 * get_timeout()) - mean_latency_;
   mean_latency_ += error / 8;

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <random>
 
 #include "base/time.h"
@@ -22,6 +23,8 @@ class ResendPolicy {
 
   // `latency` runs from an order's first transmission to its commit.
   void record_latency(Duration latency);
+  // Zero before the first commit.
+  [[nodiscard]] Duration get_lowest_latency() const { return lowest_latency_.value_or(Duration{}); }
   [[nodiscard]] Duration get_timeout() const;
   // get_timeout() doubled `attempt_count` times, plus a random 0 to 50%.
   [[nodiscard]] Duration draw_backoff(unsigned attempt_count);
@@ -37,6 +40,7 @@ class ResendPolicy {
 
   Duration minimum_timeout_;
   Duration maximum_timeout_;
+  std::optional<Duration> lowest_latency_;
   Duration mean_latency_{};
   Duration latency_deviation_{};
   // The time at which the signing budget is full again.

@@ -42,5 +42,22 @@ TEST(AvailabilityTest, NeedsTwoReplicasWithinTheGracePeriod) {
   EXPECT_FALSE(availability.is_available(start + 80ms));
 }
 
+TEST(AvailabilityTest, ScalesTheGracePeriodWithTheLowestLatency) {
+  Availability availability(80ms);
+  ResendPolicy policy(10ms, 1);
+  const auto get_grace_period_after = [&](Duration latency) {
+    const MonotonicTime start{1h};
+    policy.record_latency(latency);
+    availability.scale_grace_period(policy.get_lowest_latency());
+    availability.record_live_report(ReplicaId{0}, start);
+    availability.record_live_report(ReplicaId{1}, start);
+    return availability.get_expiry_time() - start;
+  };
+  EXPECT_EQ(get_grace_period_after(5s), 500ms);
+  EXPECT_EQ(get_grace_period_after(10ms), 240ms);
+  EXPECT_EQ(get_grace_period_after(1s), 240ms);
+  EXPECT_EQ(get_grace_period_after(20us), 80ms);
+}
+
 }  // namespace
 }  // namespace slotlog::client
