@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "base/node_file.h"
 #include "base/whole_file.h"
 #include "config/config_file.h"
@@ -37,6 +39,21 @@ protocol::PerReplica<storage::Options> make_replica_options(const config::Cluste
     options.report_event = [](std::string_view text) { spdlog::info("{}", text); };
   }
   return replicas;
+}
+
+// A replica whose directory was not copied from its host would count as empty, and a recovery on
+// each host would start three different logs under one generation.
+std::optional<std::filesystem::path> find_uncollected_directory(
+    const config::ClusterConfig& config) {
+  std::set<std::string> hosts;
+  std::optional<std::filesystem::path> missing_directory;
+  for (const ReplicaId id : protocol::kReplicaIds) {
+    const link::PeerIdentity replica{link::Role::kReplica, get_value(id)};
+    if (const auto& address = config.get_address(replica)) hosts.insert(address->host);
+    const std::filesystem::path directory = config::get_data_directory(config, replica);
+    if (!std::filesystem::exists(directory)) missing_directory = directory;
+  }
+  return hosts.size() > 1 ? missing_directory : std::nullopt;
 }
 
 std::string format_replica(ReplicaId id, const RecoveryPlan::Replica& replica) {
@@ -90,6 +107,11 @@ std::string ClusterRecovery::format_report() const {
 
 std::string ClusterRecovery::find_obstacle() const {
   const RecoveryPlan& plan = logs_.get_plan();
+  if (const auto directory = find_uncollected_directory(config_)) {
+    return fmt::format(
+        "{} is missing; copy it from that replica's host, or create it empty if its disk is lost",
+        directory->string());
+  }
   if (plan.has_divergence() && !is_source_chosen_) {
     return "the committed logs diverge, so a replica lied; name the log to keep with --source";
   }

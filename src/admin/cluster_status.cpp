@@ -108,6 +108,23 @@ bool is_available(const Json& memnodes, const Json& replicas) {
   return false;
 }
 
+// Why the cluster cannot continue without an operator; empty if it may.
+std::string find_recovery_cause(const Json& memnodes, const Json& replicas) {
+  const auto is_blank = [](const Json& memnode) {
+    return get_field(memnode, "reachable") == true && get_field(memnode, "ready") != true;
+  };
+  const auto is_recovering = [](const Json& replica) {
+    return get_field(replica, "state") == "recovering";
+  };
+  if (std::count_if(replicas.begin(), replicas.end(), is_recovering) >= 2) {
+    return "At least two replicas have lost state that they may have voted for";
+  }
+  if (std::count_if(memnodes.begin(), memnodes.end(), is_blank) >= 2) {
+    return "At least two memory nodes have lost their state";
+  }
+  return {};
+}
+
 }  // namespace
 
 Json get_field(const Json& node, const char* key) { return node.value(key, Json()); }
@@ -126,6 +143,10 @@ Json parse_node_status(std::uint32_t id, std::string_view text) {
 
 Json make_cluster_status(Json memnodes, Json replicas) {
   Json status{{"available", is_available(memnodes, replicas)}};
+  if (const std::string cause = find_recovery_cause(memnodes, replicas);
+      status["available"] != true && !cause.empty()) {
+    status["advice"] = cause + ". If this persists, stop all six nodes and run `slotlog recover`.";
+  }
   status["memnodes"] = std::move(memnodes);
   status["replicas"] = std::move(replicas);
   return status;

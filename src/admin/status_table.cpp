@@ -88,6 +88,7 @@ std::string format_status_table(const Json& status) {
     rows.push_back(make_memnode_row(memnode));
     notes += format_notes("memnode", memnode);
   }
+  if (status.contains("advice")) notes += fmt::format("\n{}\n", format_value(status["advice"]));
   return fmt::format("The cluster is {}.\n\n{}{}{}",
                      status["available"] == true ? "available" : "unavailable", format_rows(rows),
                      notes.empty() ? "" : "\n", notes);

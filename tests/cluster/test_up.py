@@ -1,13 +1,14 @@
 """`slotlog up` and `slotlog status`."""
 
 import os
+import shutil
 import signal
 import time
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import MEMNODES, NODES, Cluster
+from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
 from harness.process import Process
 from harness.waiting import wait_until
 
@@ -101,6 +102,47 @@ def test_bundles_form_a_cluster(cluster: Cluster) -> None:
     result = cluster.run_command("status", "--check", directory=bundles / "operator-0")
     assert result.returncode == 0
     assert [host.terminate() for host in hosts] == [0, 0, 0]
+
+
+@pytest.mark.parametrize("transport", ["network"])
+def test_recovery_across_hosts_follows_the_deployment_page(cluster: Cluster) -> None:
+    cluster.initialize("--hosts", "127.0.0.1,127.0.0.2,127.0.0.3")
+    bundles = {node: cluster.directory / "bundles" / f"host-127.0.0.{int(node[-1]) + 1}"
+               for node in NODES}
+
+    def start_hosts() -> None:
+        for node, bundle in bundles.items():
+            cluster.start_nodes(node, directory=bundle)
+
+    start_hosts()
+    cluster.commit_orders(100)
+    wait_until(lambda: cluster.get_replica_status(0)["durable_index"] > 100,
+               "the session's open entry and 100 orders are on disk")
+    cluster.cut_power(*NODES)
+    start_hosts()
+    wait_until(lambda: all(replica["reachable"] for replica in cluster.get_status()["replicas"]),
+               "every replica answers")
+    assert "slotlog recover" in cluster.read_output("status")
+    cluster.stop_nodes(*reversed(NODES))
+
+    result = cluster.run_command("recover", "--confirm", directory=bundles["replica-0"])
+    assert result.returncode == 1 and "copy it from that replica's host" in result.stderr
+
+    recovery_directory = cluster.directory.with_name("recovery")
+    for node in REPLICAS:
+        shutil.copytree(bundles[node] / node, recovery_directory / node)
+    shutil.copy(cluster.directory / "cluster.toml", recovery_directory)
+    assert cluster.run_command("recover", "--confirm", directory=recovery_directory).returncode == 0
+    for node, bundle in bundles.items():
+        shutil.rmtree(bundle / node)
+        shutil.copytree(recovery_directory / node, bundle / node)
+    for directory in {cluster.directory, *bundles.values()}:
+        shutil.copy(recovery_directory / "cluster.toml", directory)
+
+    start_hosts()
+    cluster.wait_for_full_view()
+    cluster.commit_orders(10)
+    cluster.check_promises()
 
 
 @pytest.mark.parametrize("transport", ["network"])
