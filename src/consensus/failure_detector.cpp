@@ -17,11 +17,17 @@ constexpr Duration kBackoffHalfLife = 1s;
 constexpr int kMaxBackoffWhileCommitting = 8;
 // Before the first measurement, the timeout is this multiple of its floor.
 constexpr int kInitialTimeoutFactor = 16;
-// A load step fills a slow link's queues faster than pongs can report it. So the timeout is at
-// least this multiple of the unloaded round trip, as the default floor is on a fast link.
+
+// The least timeout on a link with this unloaded round trip. A load step fills a slow link's queues
+// faster than pongs can report it. Within a rack, queues drain inside the configured floor.
 // See journal/separate-machines.md.
-constexpr int kMinRoundTripsPerTimeout = 64;
-constexpr Duration kMaxQueueingAllowance = 250ms;
+Duration compute_queueing_allowance(Duration min_round_trip) {
+  constexpr Duration kRackRoundTrip = 100us;
+  constexpr int kRoundTripFactor = 256;
+  constexpr Duration kMaxAllowance = 250ms;
+  return std::clamp(kRoundTripFactor * (min_round_trip - kRackRoundTrip), Duration{},
+                    kMaxAllowance);
+}
 
 }  // namespace
 
@@ -100,8 +106,7 @@ void FailureDetector::update_timeout() {
   }
   if (measured) {
     base_timeout_ =
-        std::max(*measured + 2 * memnode_round_trip_,
-                 std::min(kMinRoundTripsPerTimeout * min_round_trip_, kMaxQueueingAllowance));
+        std::max(*measured + 2 * memnode_round_trip_, compute_queueing_allowance(min_round_trip_));
   }
   const Settings& settings = context_.settings;
   context_.timeout = std::max(
