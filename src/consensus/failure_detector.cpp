@@ -92,6 +92,7 @@ void FailureDetector::handle_pong(ReplicaId source, const Heartbeat& state) {
   peer.peak_round_trip = std::max(peer.peak_round_trip, round_trip);
   peer.state = state;
   peer.pong_time = now;
+  peer.timeout_at_pong = context_.timeout;
   peer.is_silent = false;
 }
 
@@ -118,7 +119,11 @@ void FailureDetector::detect_silence() {
   for (const ReplicaId id : context_.peers) {
     Peer& peer = peers_[id];
     const MonotonicTime start_time = std::max(peer.pong_time, busy_start_time_);
-    if (!peer.is_silent && context_.clock.is_due(start_time + context_.timeout + allowance)) {
+    // A backoff applies from the next pong. Otherwise the view change that a peer's crash causes
+    // would double the time for which that peer remains a candidate for the next view.
+    const Duration timeout =
+        std::min(context_.timeout, std::max(peer.timeout_at_pong, base_timeout_));
+    if (!peer.is_silent && context_.clock.is_due(start_time + timeout + allowance)) {
       peer.is_silent = true;
     }
   }

@@ -37,6 +37,7 @@ class FailureDetector {
   struct Peer {
     Heartbeat state;
     MonotonicTime pong_time;
+    Duration timeout_at_pong{};
     Duration smoothed_round_trip{};
     // The highest recent round trip; it decays.
     Duration peak_round_trip{};
