@@ -3,14 +3,35 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 
+#include <cstdint>
+
 #include "base/errors.h"
 
 namespace slotlog {
+namespace {
+
+constexpr std::size_t kHugePageSize = std::size_t{2} << 20;
+// MADV_COLLAPSE, Linux 6.1. It is the one request for huge pages that shared memory honors by
+// default.
+constexpr int kCollapseAdvice = 25;
+
+// Returns a free address that is aligned for huge pages, as a hint for mmap.
+void* find_aligned_address(std::size_t size) {
+  const std::size_t span = size + kHugePageSize;
+  void* address = ::mmap(nullptr, span, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) return nullptr;
+  ::munmap(address, span);
+  return static_cast<std::byte*>(address) +
+         -reinterpret_cast<std::uintptr_t>(address) % kHugePageSize;
+}
+
+}  // namespace
 
 Mapping::Mapping(int descriptor, std::size_t size, Access access) {
   const bool is_writable = access == Access::kReadWrite;
-  void* address =
-      ::mmap(nullptr, size, PROT_READ | (is_writable ? PROT_WRITE : 0), MAP_SHARED, descriptor, 0);
+  const bool is_large = size >= kHugePageSize;
+  void* address = ::mmap(is_large ? find_aligned_address(size) : nullptr, size,
+                         PROT_READ | (is_writable ? PROT_WRITE : 0), MAP_SHARED, descriptor, 0);
   if (address == MAP_FAILED) throw_system_error(fmt::format("mmap of {} bytes", size));
   Mapping mapping;
   mapping.bytes_ = {static_cast<std::byte*>(address), size};
@@ -18,6 +39,8 @@ Mapping::Mapping(int descriptor, std::size_t size, Access access) {
   if (::madvise(address, size, is_writable ? MADV_POPULATE_WRITE : MADV_POPULATE_READ) != 0) {
     throw_system_error(fmt::format("pre-faulting {} bytes of shared memory", size));
   }
+  // Only a hint.
+  if (is_large) ::madvise(address, size - size % kHugePageSize, kCollapseAdvice);
   *this = std::move(mapping);
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace slotlog::consensus {
 
 using namespace protocol;
@@ -59,6 +61,13 @@ BatchTree::Node& BatchTree::add_node(const Position& parent, const LogTip& tip,
   if (parent.batch_number == root_.position.batch_number + height_) {
     if (height_ == levels_.size()) grow_levels();
     ++height_;
+    // Levels leave the cache within one lap.
+    prefetch_for_write(&get_level(tip.position.batch_number + 6));
+    const auto* upcoming =
+        reinterpret_cast<const std::byte*>(get_level(tip.position.batch_number + 2).data());
+    for (std::size_t offset = 0; upcoming != nullptr && offset < sizeof(Node) + 64; offset += 64) {
+      prefetch_for_write(upcoming + offset);
+    }
   }
   return get_level(node.tip.position.batch_number).emplace_back(node);
 }

@@ -51,8 +51,10 @@ void Core::Components::finish_pass() {
 void Core::Components::advance_log() {
   echoes.send_echoes(detector.is_busy());
   if (context.phase == Phase::kActive) {
+    voting.send_positions();
+    if (!context.is_leader()) voting.commit_prepared();
     voting.propose_batches(monitor.get_commit_latency());
-    voting.advance_positions();
+    if (context.is_leader()) voting.commit_prepared();
   } else if (context.phase == Phase::kNonMember) {
     standby.advance_log();
   }

@@ -3,6 +3,8 @@
 namespace slotlog::consensus {
 namespace {
 
+// Each message costs the leader a cache miss, so under load a follower collects several echoes.
+constexpr Duration kMinEchoInterval = std::chrono::microseconds(2);
 constexpr std::size_t kMaxFirstEchoesPerPass = 2048;
 // Orders that faulty clients leave pending must not fill the link with repeats.
 constexpr std::size_t kMaxRepeatsPerInterval = 512;
@@ -30,7 +32,9 @@ void EchoSender::flush_echoes() {
 void EchoSender::send_echoes(bool is_busy) {
   if (!is_echoing()) return;
   if (first_echo_index_) continue_first_echoes();
-  flush_echoes();
+  if (descriptor_bytes_ > 0 && context_.clock.fire_timer(last_flush_time_, kMinEchoInterval)) {
+    flush_echoes();
+  }
   const Duration interval =
       is_busy ? context_.timeout : std::max(context_.timeout, context_.settings.idle_ping_interval);
   if (pending_.get_version_count() > 0 && context_.clock.fire_timer(last_repeat_time_, interval)) {

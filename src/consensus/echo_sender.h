@@ -35,6 +35,7 @@ class EchoSender {
   // The next slot whose orders from before this view are still to be echoed.
   std::optional<std::size_t> first_echo_index_;
   std::size_t repeat_index_ = 0;
+  MonotonicTime last_flush_time_;
   MonotonicTime last_repeat_time_;
 };
 

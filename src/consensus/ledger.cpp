@@ -1,11 +1,6 @@
 #include "consensus/ledger.h"
 
 namespace slotlog::consensus {
-namespace {
-
-constexpr std::size_t kMaxCachedVersions = 1024;
-
-}  // namespace
 
 Ledger::Ledger(Context& context, PendingOrders& pending, SessionTable table)
     : context_(context),
@@ -65,28 +60,28 @@ bool Ledger::commit_position(const Position& position) {
 
 void Ledger::commit_batch(BatchHandle handle) {
   const DigestedBatch batch = context_.store.get_batch(handle);
-  const bool may_acknowledge = context_.may_report_commits();
-  acknowledgments_.clear();
-  if (pending_.get_version_count() > kMaxCachedVersions) {
-    visit_list<Order>(batch.record.get_orders(), [&](const Order& order) {
-      pending_.prefetch_version(order.session, order.sequence);
-    });
-  }
   parent_timestamp_ns_ = table_.get_tip().timestamp_ns;
+  acknowledgments_.clear();
   table_.apply_batch(batch, [&](const Acknowledgment& acknowledgment) {
+    acknowledgments_.push_back(acknowledgment);
+  });
+  commit_counts_.order_count += acknowledgments_.size();
+  tree_.advance_root(table_.get_tip());
+  // A member acknowledges before it cleans up, because a client is waiting.
+  const bool is_active = context_.phase == Phase::kActive;
+  for (const Acknowledgment& acknowledgment : acknowledgments_) {
+    if (is_active) context_.environment.send_acknowledgment(acknowledgment);
+    pending_.prefetch_version(acknowledgment.session, acknowledgment.sequence);
+  }
+  for (const Acknowledgment& acknowledgment : acknowledgments_) {
     const bool was_held =
         pending_.remove_resolved(table_.get_cursor(get_slot(acknowledgment.session)),
                                  acknowledgment.session, acknowledgment.sequence);
     if (!was_held) ++commit_counts_.unheld_count;
     // No client waits for the old orders that a replica fetches, and a resend gets an answer.
-    if (may_acknowledge && (was_held || context_.phase == Phase::kActive)) {
-      acknowledgments_.push_back(acknowledgment);
+    if (was_held && !is_active && context_.may_report_commits()) {
+      context_.environment.send_acknowledgment(acknowledgment);
     }
-  });
-  commit_counts_.order_count += batch.order_digests.size();
-  tree_.advance_root(table_.get_tip());
-  for (const Acknowledgment& acknowledgment : acknowledgments_) {
-    context_.environment.send_acknowledgment(acknowledgment);
   }
 }
 

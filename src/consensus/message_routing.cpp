@@ -132,7 +132,7 @@ class Core::Components::PeerRouter {
   // If the other member withholds its reports, the non-member commits only with a certificate.
   void repeat_pair_certificate(const Position& committed) {
     const RankedPosition& certified = context_.view_record.certificate.subject;
-    if (core_.is_signed_pair() && committed.batch_number < certified.position.batch_number) {
+    if (committed.batch_number < certified.position.batch_number) {
       repeat_certificate(certified.view);
     }
   }

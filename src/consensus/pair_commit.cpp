@@ -58,10 +58,12 @@ void PairCommit::query_memnodes() {
   if (committable_ || !context_.clock.fire_timer(last_query_time_, interval)) return;
   queried_number_ = committed;
   query_interval_ = std::min(2 * interval, context_.settings.idle_ping_interval);
-  if (context_.settings.pair_path == PairPath::kUnsigned) return registers_.send_read();
+  // On the unsigned path too, because a liar need not vote for the start position.
   for (const ReplicaId peer : context_.peers) store_certificate(peer);
   if (context_.view_record.certificate.subject.position.batch_number > committed) {
     registers_.send_write();
+  } else if (context_.settings.pair_path == PairPath::kUnsigned) {
+    registers_.send_read();
   }
 }
 

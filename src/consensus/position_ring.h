@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "protocol/position.h"
 
 namespace slotlog::consensus {
@@ -14,9 +15,13 @@ class PositionRing {
 
   void put_position(const protocol::Position& position) {
     entries_[position.batch_number % kCapacity] = {position, generation_};
+    end_ = std::max(end_, position.batch_number + 1);
+    // Entries leave the cache within one lap.
+    prefetch_for_write(&entries_[(position.batch_number + 4) % kCapacity]);
   }
 
   [[nodiscard]] const protocol::Position* find_position(std::uint64_t batch_number) const {
+    if (batch_number >= end_) return nullptr;
     const Entry& entry = entries_[batch_number % kCapacity];
     const bool is_found =
         entry.generation == generation_ && entry.position.batch_number == batch_number;
@@ -28,7 +33,10 @@ class PositionRing {
     return found != nullptr && found->digest == position.digest;
   }
 
-  void clear() { ++generation_; }
+  void clear() {
+    ++generation_;
+    end_ = 0;
+  }
 
  private:
   struct Entry {
@@ -38,6 +46,8 @@ class PositionRing {
 
   std::vector<Entry> entries_{kCapacity};
   std::uint64_t generation_ = 1;
+  // Above every stored batch number, so that most failed lookups read no entry.
+  std::uint64_t end_ = 0;
 };
 
 // Tracks how much of this replica's voted log one peer has asserted. An assertion covers its whole

@@ -28,6 +28,8 @@ void Voting::start_view(const Position& start) {
   start_ = start;
   for (Peer& peer : peers_.values) peer.stall_time = context_.get_time();
   record_vote(*ledger_.get_tree().find_tip(start));
+  // A follower whose store is full cannot match a later vote until `start` commits.
+  if (uses_matching() && context_.is_leader()) registers_.send_vote(context_.vote_record.voted);
   has_unsent_vote_ = true;
 }
 
@@ -136,7 +138,7 @@ void Voting::handle_prepared(ReplicaId source, const Prepared& prepared) {
   peers_[source].prepared.add_assertion(prepared.subject.position, voted_log_);
 }
 
-void Voting::advance_positions() {
+void Voting::send_positions() {
   const bool is_waiting = tip_.position.batch_number > ledger_.get_committed().batch_number;
   if (uses_matching() &&
       (has_unsent_vote_ ||
@@ -147,14 +149,14 @@ void Voting::advance_positions() {
   if (std::exchange(has_unsent_vote_, false)) {
     context_.send_to_members(Vote{context_.vote_record.voted});
   }
-  if (is_full_view(context_.get_view())) advance_full_view();
+  if (is_full_view(context_.get_view())) prepare_voted();
   if (!context_.is_leader()) return;
   for (const ReplicaId peer : context_.peers) {
     if (is_member(context_.get_view(), peer)) resend_proposals(peer);
   }
 }
 
-void Voting::advance_full_view() {
+void Voting::prepare_voted() {
   const Peer& first = peers_[context_.peers[0]];
   const Peer& second = peers_[context_.peers[1]];
   const std::uint64_t voted_end = std::min(first.voted.get_end(), second.voted.get_end());
@@ -166,8 +168,12 @@ void Voting::advance_full_view() {
     context_.store.save_vote_record(context_.vote_record);
     context_.send_to_peers(Prepared{context_.vote_record.prepared});
   }
+}
+
+void Voting::commit_prepared() {
   const std::uint64_t committed_end =
-      std::min({prepared_end_, first.prepared.get_end(), second.prepared.get_end()});
+      std::min({prepared_end_, peers_[context_.peers[0]].prepared.get_end(),
+                peers_[context_.peers[1]].prepared.get_end()});
   if (committed_end <= ledger_.get_committed().batch_number + 1) return;
   if (const Position* position = voted_log_.find_position(committed_end - 1)) {
     ledger_.commit_position(*position);

@@ -24,8 +24,10 @@ class Voting {
 
   // `commit_latency` paces batches over a long round trip.
   void propose_batches(Duration commit_latency);
-  // Sends the newest vote and prepared position, and commits what every member has prepared.
-  void advance_positions();
+  // Sends the newest vote and prepared position.
+  void send_positions();
+  // Commits what all three replicas have prepared.
+  void commit_prepared();
   // Repairs the loss of this replica's newest vote or prepared position.
   void repeat_positions(ReplicaId peer);
 
@@ -51,7 +53,7 @@ class Voting {
   [[nodiscard]] std::uint64_t count_uncommitted() const;
   bool propose_batch();
   void record_vote(const LogTip& tip);
-  void advance_full_view();
+  void prepare_voted();
   void resend_proposals(ReplicaId peer);
 
   Context& context_;

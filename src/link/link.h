@@ -66,6 +66,8 @@ class alignas(ring::kLineSize) Link {
     prefetch_input();
     prefetch_body();
   }
+  // Starts loading the records after the next one. Use it when has_input() is true.
+  void prefetch_following() const { reader_.prefetch_following(); }
 
   // Copies the next valid record into `buffer`; the result is valid until the buffer's next use.
   // Refused and lost records are counted and skipped.

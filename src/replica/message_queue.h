@@ -45,6 +45,11 @@ class MessageQueue {
     const std::size_t size = 1 + protocol::get_encoded_size(message);
     if (!has_room(size)) return false;
     std::byte* body = get_body(producer_.position);
+    // Stores retire in order, so the misses on polled lines overlap only if prefetches start them.
+    for (std::size_t offset = 0; offset < std::min(size, 3 * kCacheLineSize);
+         offset += kCacheLineSize) {
+      prefetch_for_write(body + offset);
+    }
     body[0] = protocol::kMessageType<Variant, Message>;
     protocol::write_value(body + 1, message);
     publish_message(size);
@@ -92,6 +97,13 @@ class MessageQueue {
   // Consumer. Starts loading the next cell, to overlap the misses of several
   // queues and of the lines of one cell.
   void prefetch_message() const { prefetch_whole_cell(consumer_position_); }
+
+  // Consumer. If a message is waiting, starts loading the cells after it.
+  void prefetch_following() const {
+    if (get_next_size() == 0) return;
+    prefetch_whole_cell(consumer_position_ + 1);
+    prefetch_whole_cell(consumer_position_ + 2);
+  }
 
  private:
   // (size << 1) | lap parity. Zero is never a message.

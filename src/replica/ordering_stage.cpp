@@ -29,6 +29,7 @@ std::size_t OrderingStage::run_pass(MonotonicTime now) {
   core_->set_time(now, std::chrono::system_clock::now());
 
   std::size_t work_count = links_.update_links(channels_->ordering.node_links);
+  prefetch_inputs();
   work_count += read_ingress_queues();
   const ReadShare share = choose_read_share();
   for (PeerChannel& channel : channels_->peers) work_count += read_peer(channel, share);
@@ -98,7 +99,7 @@ std::size_t OrderingStage::read_memnode(MemnodeId node, const ReadShare& share) 
   return record_count;
 }
 
-std::size_t OrderingStage::read_ingress_queues() {
+void OrderingStage::prefetch_inputs() const {
   for (const auto& ingress : channels_->ingress) ingress->requests.prefetch_message();
   for (const LinkLease& link : links_.replicas.values) {
     if (link) link->prefetch_record();
@@ -106,6 +107,13 @@ std::size_t OrderingStage::read_ingress_queues() {
   for (const LinkLease& link : links_.memnodes.values) {
     if (link) link->prefetch_record();
   }
+  for (const auto& ingress : channels_->ingress) ingress->requests.prefetch_following();
+  for (const LinkLease& link : links_.replicas.values) {
+    if (link && link->has_input()) link->prefetch_following();
+  }
+}
+
+std::size_t OrderingStage::read_ingress_queues() {
   std::size_t request_count = 0;
   for (const auto& ingress : channels_->ingress) {
     request_count += ingress->requests.consume_messages<IngressRequest>(

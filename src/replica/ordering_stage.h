@@ -34,6 +34,7 @@ class OrderingStage final : public Stage {
   ReadShare choose_read_share();
   std::size_t read_peer(PeerChannel& channel, const ReadShare& share);
   std::size_t read_memnode(protocol::MemnodeId node, const ReadShare& share);
+  void prefetch_inputs() const;
   std::size_t read_ingress_queues();
   std::size_t read_verdicts();
   void handle_request(const DigestedOrder& request);

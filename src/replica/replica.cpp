@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/core_count.h"
+#include "base/heap.h"
 #include "base/shutdown_signal.h"
 #include "config/key_file.h"
 #include "config/link_setup.h"
@@ -19,6 +20,9 @@
 
 namespace slotlog::replica {
 namespace {
+
+// Covers pending orders, two session tables, queues and buffers.
+constexpr std::size_t kHeapBytesPerFirm = 224 * 1024;
 
 using protocol::ReplicaId;
 
@@ -149,6 +153,7 @@ StatusReport Replica::collect_status() const {
 }  // namespace
 
 void run_replica(const config::ClusterConfig& config, ReplicaId id, const Extensions& extensions) {
+  reserve_heap(kHeapBytesPerFirm * std::min<std::size_t>(config.get_firm_count(), 1024));
   std::make_unique<Replica>(config, id, extensions)->run_until_shutdown();
 }
 

@@ -62,6 +62,12 @@ class RingReader {
     prefetch_for_read(watched_ + 2 * kWordsPerLine);
   }
 
+  // Starts loading the eight lines after those, for a ring that usually holds several records.
+  void prefetch_following() const {
+    for (std::size_t line = 3; line < 11; ++line)
+      prefetch_for_read(watched_ + line * kWordsPerLine);
+  }
+
   // Copies at most one record, or examines at most kScanSlotsPerRead slots. Never waits.
   ReadResult read_record(ReadBuffer& buffer);
 

@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kMinPrefetchDistance = 16;
 constexpr std::size_t kMaxPrefetchDistance = 96;
 
+constexpr std::size_t kWatchedLineCount = 4;
+
 // Reads a list of spans as one byte sequence.
 class PartCursor {
  public:
@@ -57,6 +59,7 @@ bool RingWriter::write_parts(std::span<const ByteSpan> parts) {
 
   const auto length = static_cast<std::uint32_t>(size);
   const std::size_t line_count = get_line_count(size);
+  prefetch_watched_lines(line_count);
   PartCursor cursor(parts);
   Checksum checksum(position_, length);
   alignas(kLineSize) std::byte first_chunk[kChunkSize + kLineSize];
@@ -79,6 +82,16 @@ bool RingWriter::write_parts(std::span<const ByteSpan> parts) {
   position_ += layout_.to_slots(line_count);
   prefetch_next_lines(line_count);
   return true;
+}
+
+// The reader polls the first lines. Stores retire in order, so their misses overlap only if
+// prefetches start them.
+void RingWriter::prefetch_watched_lines(std::size_t line_count) const {
+  const std::size_t head_line = layout_.get_line_index(position_);
+  const std::size_t line_mask = layout_.get_ring_line_count() - 1;
+  for (std::size_t line = 0; line < std::min(line_count, kWatchedLineCount); ++line) {
+    prefetch_for_write(words_ + ((head_line + line) & line_mask) * kWordsPerLine);
+  }
 }
 
 // The reader's cache still shares the lines from the previous lap. Acquiring them ahead of time

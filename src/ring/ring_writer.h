@@ -39,6 +39,7 @@ class RingWriter {
 
  private:
   void pack_body_lines(const std::byte* payload, std::size_t first_line, std::size_t line_count);
+  void prefetch_watched_lines(std::size_t line_count) const;
   void prefetch_next_lines(std::size_t line_count) const;
   void pad_last_slot(std::size_t used_line_count);
 
