@@ -30,7 +30,7 @@ void inspect_disk_state(const Options& options, Inspection& inspection) {
     return add_damage(inspection, path + " belongs to another replica or generation");
   }
   inspection.disk_state = state;
-  if (state->is_recovering) add_damage(inspection, "an earlier recovery did not finish");
+  if (state->is_recovering) add_damage(inspection, "it lost state and has not caught up");
 }
 
 // Applies the records that continue `table`. Returns whether all did.
@@ -128,7 +128,7 @@ void inspect_buffer(Inspection& inspection) {
   const BufferMemory memory = inspection.buffer->get_memory();
   const BufferHeader& header = memory.get_header();
   const BufferEpochs& epochs = header.epochs.get_value();
-  if (epochs.is_recovering != 0) add_damage(inspection, "an earlier recovery did not finish");
+  if (epochs.is_recovering != 0) add_damage(inspection, "it lost state and has not caught up");
   if (inspection.disk_state && inspection.disk_state->epoch < epochs.current) {
     add_damage(inspection,
                fmt::format("the disk (epoch {}) is older than the write-ahead buffer (epoch {})",
