@@ -59,6 +59,7 @@ void Admission::expedite_orders(const SignedOrders& orders, std::span<const Dige
 }
 
 void Admission::prefetch_versions(ByteSpan descriptors) const {
+  if (!pending_.has_backlog()) return;
   visit_list<OrderDescriptor>(descriptors, [&](const OrderDescriptor& descriptor) {
     pending_.prefetch_version(descriptor.session, descriptor.sequence);
   });

@@ -67,11 +67,10 @@ void Ledger::commit_batch(BatchHandle handle) {
   });
   commit_counts_.order_count += acknowledgments_.size();
   tree_.advance_root(table_.get_tip());
-  // A member acknowledges before it cleans up, because a client is waiting.
-  const bool is_active = context_.phase == Phase::kActive;
-  for (const Acknowledgment& acknowledgment : acknowledgments_) {
-    if (is_active) context_.environment.send_acknowledgment(acknowledgment);
-    pending_.prefetch_version(acknowledgment.session, acknowledgment.sequence);
+  if (pending_.has_backlog()) {
+    for (const Acknowledgment& acknowledgment : acknowledgments_) {
+      pending_.prefetch_version(acknowledgment.session, acknowledgment.sequence);
+    }
   }
   for (const Acknowledgment& acknowledgment : acknowledgments_) {
     const bool was_held =
@@ -79,7 +78,7 @@ void Ledger::commit_batch(BatchHandle handle) {
                                  acknowledgment.session, acknowledgment.sequence);
     if (!was_held) ++commit_counts_.unheld_count;
     // No client waits for the old orders that a replica fetches, and a resend gets an answer.
-    if (was_held && !is_active && context_.may_report_commits()) {
+    if (context_.phase == Phase::kActive || (was_held && context_.may_report_commits())) {
       context_.environment.send_acknowledgment(acknowledgment);
     }
   }

@@ -67,6 +67,8 @@ class PendingOrders {
   // Returns the version, or nullptr if `source` is over a bound.
   PendingOrder* add_echo(protocol::ReplicaId source, const protocol::OrderDescriptor& descriptor);
 
+  // False while the versions fit the cache, where prefetching a list of them only costs time.
+  [[nodiscard]] bool has_backlog() const { return version_count_ > 512; }
   // Accepts any session id.
   void prefetch_version(protocol::SessionId session, std::uint64_t sequence) const {
     const protocol::SessionSlot slot = protocol::get_slot(session);

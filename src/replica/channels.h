@@ -29,7 +29,13 @@ struct RoutedState {
   protocol::SessionState state;
 };
 
-using IngressResponse = std::variant<protocol::Acknowledgment, RoutedState>;
+// Each message costs the ordering thread a cache miss, so a pass sends one for all it acknowledged.
+struct AcknowledgmentList {
+  // Encoded Acknowledgments.
+  ByteSpan acknowledgments;
+};
+
+using IngressResponse = std::variant<AcknowledgmentList, RoutedState>;
 
 struct AttachCheck {
   ConnectionId requester;

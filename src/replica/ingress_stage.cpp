@@ -11,7 +11,7 @@ namespace {
 
 // The links whose cache misses overlap. Responses are delivered between groups.
 constexpr std::size_t kGroupSize = 64;
-constexpr std::size_t kResponsesPerDelivery = 128;
+constexpr std::size_t kResponsesPerDelivery = 8;
 
 // One visit reads this many records from a link, and more from one that carries many sessions.
 constexpr std::size_t kMinRecordShare = 8;
@@ -121,7 +121,16 @@ std::size_t IngressStage::deliver_responses() {
   return response_count;
 }
 
-void IngressStage::deliver_response(const Acknowledgment& acknowledgment) {
+void IngressStage::deliver_response(const AcknowledgmentList& list) {
+  for (std::size_t offset = 0; offset < list.acknowledgments.size(); offset += kCacheLineSize) {
+    prefetch_for_read(&list.acknowledgments[offset]);
+  }
+  visit_list<Acknowledgment>(list.acknowledgments, [this](const Acknowledgment& acknowledgment) {
+    deliver_acknowledgment(acknowledgment);
+  });
+}
+
+void IngressStage::deliver_acknowledgment(const Acknowledgment& acknowledgment) {
   const ConnectionId owner = slots_->get_owner(get_slot(acknowledgment.session));
   if (Connection* connection = connections_.find_connection(owner)) {
     connections_.send_response(*connection, acknowledgment);

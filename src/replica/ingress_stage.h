@@ -22,7 +22,8 @@ class IngressStage final : public Stage {
   std::size_t sweep_group(std::size_t first_position);
   std::size_t read_connection(Connection& connection);
   std::size_t deliver_responses();
-  void deliver_response(const protocol::Acknowledgment& acknowledgment);
+  void deliver_response(const AcknowledgmentList& list);
+  void deliver_acknowledgment(const protocol::Acknowledgment& acknowledgment);
   void deliver_response(const RoutedState& routed);
   void continue_liveness_round();
   void visit_connection(std::size_t position);

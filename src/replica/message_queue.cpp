@@ -43,10 +43,11 @@ void MessageQueue::publish_message(std::size_t size) {
   producer_.position = end;
 
   // The consumer reads ahead only in a backlog, so a cell acquired now stays until it is written.
-  const std::uint64_t upcoming = end + kPrefetchDistance;
-  if (upcoming >= producer_.limit) return;
-  for (std::size_t offset = 0; offset >> cell_shift_ == 0; offset += kCacheLineSize) {
-    prefetch_for_write(get_body(upcoming) + offset);
+  const std::uint64_t last = std::min(end + kPrefetchDistance + 1, producer_.limit);
+  for (std::uint64_t cell = std::max(start + kPrefetchDistance, end) + 1; cell < last; ++cell) {
+    for (std::size_t offset = 0; offset >> cell_shift_ == 0; offset += kCacheLineSize) {
+      prefetch_for_write(get_body(cell) + offset);
+    }
   }
 }
 

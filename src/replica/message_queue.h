@@ -36,6 +36,13 @@ class MessageQueue {
     return end < producer_.limit && size <= max_message_size_;
   }
 
+  // Producer. Starts acquiring the lines that the consumer polls.
+  void prefetch_space() const {
+    for (std::size_t offset = 0; offset < 3 * kCacheLineSize; offset += kCacheLineSize) {
+      prefetch_for_write(get_body(producer_.position) + offset);
+    }
+  }
+
   // Producer. Returns false, and writes nothing, if there is no room. `message` is not empty.
   bool push_bytes(ByteSpan message);
 
@@ -45,11 +52,7 @@ class MessageQueue {
     const std::size_t size = 1 + protocol::get_encoded_size(message);
     if (!has_room(size)) return false;
     std::byte* body = get_body(producer_.position);
-    // Stores retire in order, so the misses on polled lines overlap only if prefetches start them.
-    for (std::size_t offset = 0; offset < std::min(size, 3 * kCacheLineSize);
-         offset += kCacheLineSize) {
-      prefetch_for_write(body + offset);
-    }
+    prefetch_space();
     body[0] = protocol::kMessageType<Variant, Message>;
     protocol::write_value(body + 1, message);
     publish_message(size);

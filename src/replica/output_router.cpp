@@ -7,7 +7,10 @@ namespace slotlog::replica {
 using namespace protocol;
 
 OutputRouter::OutputRouter(Channels& channels, NodeLinks& links, bool holds_outputs)
-    : channels_(&channels), links_(&links), holds_outputs_(holds_outputs) {}
+    : channels_(&channels),
+      links_(&links),
+      holds_outputs_(holds_outputs),
+      acknowledgment_buffers_(channels.ingress.size()) {}
 
 template <class Message>
 void OutputRouter::send_or_hold(const Message& message) {
@@ -16,14 +19,6 @@ void OutputRouter::send_or_hold(const Message& message) {
   } else {
     send_output(message);
   }
-}
-
-template <class Response>
-void OutputRouter::push_response(ConnectionId connection, const Response& response) {
-  if (connection == ConnectionId{}) return;
-  const std::size_t index = connection.get_ingress_index();
-  channels_->ingress[index]->responses.push_message<IngressResponse>(response);
-  ingress_wake_mask_ |= std::uint64_t{1} << index;
 }
 
 void OutputRouter::send_to_replica(ReplicaId replica, ByteSpan message) {
@@ -61,15 +56,32 @@ void OutputRouter::report_event(std::string_view text) {
 
 void OutputRouter::finish_pass() {
   if (!held_outputs_.empty()) release_held_outputs();
+  release_responses();
   links_->flush_links();
-  for (; ingress_wake_mask_ != 0; ingress_wake_mask_ &= ingress_wake_mask_ - 1) {
-    channels_->ingress[std::countr_zero(ingress_wake_mask_)]->poller->wake();
-  }
   if (std::exchange(has_verifier_input_, false)) channels_->verifier.poller->wake();
   if (std::exchange(has_acknowledged_, false)) {
     has_log_service_input_ |= channels_->log_service.has_subscribers.load();
   }
   if (std::exchange(has_log_service_input_, false)) channels_->log_service.poller->wake();
+}
+
+void OutputRouter::release_responses() {
+  // Stores retire in order, so the misses on polled lines overlap only if prefetches start them.
+  for (std::uint64_t mask = ingress_wake_mask_; mask != 0; mask &= mask - 1) {
+    channels_->ingress[std::countr_zero(mask)]->responses.prefetch_space();
+  }
+  for (; ingress_wake_mask_ != 0; ingress_wake_mask_ &= ingress_wake_mask_ - 1) {
+    const std::size_t index = std::countr_zero(ingress_wake_mask_);
+    flush_acknowledgments(index);
+    channels_->ingress[index]->poller->wake();
+  }
+}
+
+void OutputRouter::flush_acknowledgments(std::size_t ingress_index) {
+  AcknowledgmentBuffer& buffer = acknowledgment_buffers_[ingress_index];
+  if (buffer.size == 0) return;
+  channels_->ingress[ingress_index]->responses.push_message<IngressResponse>(
+      AcknowledgmentList{{buffer.bytes.data(), std::exchange(buffer.size, 0)}});
 }
 
 void OutputRouter::release_held_outputs() {
@@ -89,11 +101,22 @@ void OutputRouter::send_output(const MemnodeOutput& output) {
 }
 
 void OutputRouter::send_output(const Acknowledgment& acknowledgment) {
-  push_response(channels_->slots.get_owner(get_slot(acknowledgment.session)), acknowledgment);
+  const ConnectionId owner = channels_->slots.get_owner(get_slot(acknowledgment.session));
+  if (owner == ConnectionId{}) return;
+  const std::size_t index = owner.get_ingress_index();
+  AcknowledgmentBuffer& buffer = acknowledgment_buffers_[index];
+  write_value(&buffer.bytes[buffer.size], acknowledgment);
+  buffer.size += get_encoded_size(acknowledgment);
+  if (buffer.size == buffer.bytes.size()) flush_acknowledgments(index);
+  ingress_wake_mask_ |= std::uint64_t{1} << index;
 }
 
 void OutputRouter::send_output(const RoutedState& routed) {
-  push_response(routed.requester, routed);
+  if (routed.requester == ConnectionId{}) return;
+  const std::size_t index = routed.requester.get_ingress_index();
+  flush_acknowledgments(index);
+  channels_->ingress[index]->responses.push_message<IngressResponse>(routed);
+  ingress_wake_mask_ |= std::uint64_t{1} << index;
 }
 
 }  // namespace slotlog::replica

@@ -39,6 +39,12 @@ class OutputRouter final : public consensus::Environment {
   };
   using Output = std::variant<ReplicaOutput, MemnodeOutput, protocol::Acknowledgment, RoutedState>;
 
+  // The acknowledgments for one ingress stage that this pass has not yet sent.
+  struct AcknowledgmentBuffer {
+    std::array<std::byte, 32 * protocol::get_encoded_size(protocol::Acknowledgment{})> bytes{};
+    std::size_t size = 0;
+  };
+
   template <class Message>
   void send_or_hold(const Message& message);
   void release_held_outputs();
@@ -46,13 +52,14 @@ class OutputRouter final : public consensus::Environment {
   void send_output(const MemnodeOutput& output);
   void send_output(const protocol::Acknowledgment& acknowledgment);
   void send_output(const RoutedState& routed);
-  template <class Response>
-  void push_response(ConnectionId connection, const Response& response);
+  void flush_acknowledgments(std::size_t ingress_index);
+  void release_responses();
 
   Channels* channels_;
   NodeLinks* links_;
   bool holds_outputs_;
   ConnectionId requester_;
+  std::vector<AcknowledgmentBuffer> acknowledgment_buffers_;
 
   // Bit n: ingress stage n has new responses.
   std::uint64_t ingress_wake_mask_ = 0;
