@@ -191,13 +191,20 @@ bool PendingOrders::remove_resolved(const SessionCursor& committed, SessionId se
   slot.is_stalled = false;
   if (slot.version_count == 0) return false;
   bool was_held = false;
-  const auto is_resolved = [&](const PendingOrder& version) {
-    was_held = was_held || (version.is_held && version.has_key(session, sequence));
-    return committed.is_resolved(version.descriptor.session, version.descriptor.sequence);
-  };
-  remove_versions(slot_id, sequence, is_resolved);
-  // An open or a close ends a whole generation.
-  if (sequence == 0 || !committed.is_open) remove_from_slot(slot_id, is_resolved);
+  remove_versions(slot_id, sequence, [&](const PendingOrder& version) {
+    const bool is_entry = version.has_key(session, sequence);
+    was_held = was_held || (is_entry && version.is_held);
+    return is_entry;
+  });
+  // An open or a close ends a whole generation. Later entries of the batch wait for their own call.
+  const bool is_close = !committed.is_open && committed.generation == get_generation(session) &&
+                        committed.next_sequence == sequence + 1;
+  if (sequence == 0 || is_close) {
+    const std::uint64_t first_live_generation = get_generation(session) + (is_close ? 1 : 0);
+    remove_from_slot(slot_id, [&](const PendingOrder& version) {
+      return get_generation(version.descriptor.session) < first_live_generation;
+    });
+  }
   return was_held;
 }
 

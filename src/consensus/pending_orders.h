@@ -93,8 +93,8 @@ class PendingOrders {
   }
   [[nodiscard]] const PendingOrder* find_held(const protocol::OrderDescriptor& descriptor) const;
 
-  // Removes what the commit of an entry resolved, given the slot's cursor after it. Returns true
-  // if a version of the entry was held.
+  // Removes what the commit of an entry resolved, given the slot's cursor after its batch. Returns
+  // true if a version of the entry was held.
   bool remove_resolved(const protocol::SessionCursor& committed, protocol::SessionId session,
                        std::uint64_t sequence);
 
