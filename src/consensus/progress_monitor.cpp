@@ -10,6 +10,7 @@ constexpr unsigned kMinSlowProbes = 32;
 }  // namespace
 
 void ProgressMonitor::start_view() {
+  start_time_ = context_.get_time();
   probe_.reset();
   window_ = {context_.get_time()};
   working_times_.values.fill(context_.get_time());
@@ -32,7 +33,9 @@ void ProgressMonitor::check_members() {
     if (state.is_working && state.view == context_.get_view()) {
       working_times_[peer] = context_.get_time();
     }
-    if (detector_.is_silent(peer)) {
+    // The peer signed this view's start, so older silence counts only after further pings. Its
+    // link may have come up since the last one.
+    if (detector_.is_silent(peer) && context_.clock.is_due(start_time_ + context_.timeout / 2)) {
       context_.raise_suspicion(peer, "it does not answer pings");
     } else if (state.is_store_full && context_.store.has_headroom() && has_replacement()) {
       context_.raise_suspicion(peer, "its write-ahead buffer is full");

@@ -46,6 +46,7 @@ class ProgressMonitor {
   const FailureDetector& detector_;
 
   std::optional<Probe> probe_;
+  MonotonicTime start_time_;
   Window window_;
   Duration commit_latency_{};
   PerReplica<MonotonicTime> working_times_;
