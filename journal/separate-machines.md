@@ -1,0 +1,92 @@
+# Running on separate machines
+
+The current figures are in `docs/performance-machines.md`. This entry has the method and the failures.
+
+## Method
+
+Two sets of AMD EPYC virtual machines behind a user-space tunnel: three replicas (8 vCPUs), three memory
+nodes (2), and four clients (4) at an MTU of 60,000; then the same with two clients at an MTU of 1500.
+Each host got only its bundle from `init --hosts --memnode-hosts`. The program was built elsewhere and
+copied, because the hosts reach no package mirror, and files were moved without `scp`. So the deployment
+page's `make build`, `scp` and `ssh` lines were not run there.
+
+- The round trip is a 64-byte UDP echo. The link limit is plain TCP on all client-replica and
+  replica-replica paths at once, compared with the interface counters during the benchmark.
+- During faults, one client ran `bench`, which verifies every order. Another ran three `submit`
+  processes through `tests/cluster/harness`, whose checker compared their record with the whole log of
+  each replica. The disk faults used `bench` alone, with 4 KB orders so that the buffers filled.
+- A power loss kills the processes and drops unsynced writes, and we then removed `/dev/shm` files. The
+  three replicas lost power together, and the three memory nodes within a second of them.
+
+| Run | Log entries | Result |
+|---|---|---|
+| Two leader power losses, five partitions, two pauses, clock steps on two leaders | 1,378,510 | No violation |
+| Leader replaced, two leader power losses, a blank memory node, a one-way partition | 667,022 | No violation, no refusal, longest gap 257 ms |
+| Slow disk and full disk, each on the leader | 360,673 | Verified, no refusal, longest gap 85 ms |
+| Three total power losses with `durability = "disk"`, one in a pair view | 294,313 | No violation, no operator |
+| Total power loss with the default, then `recover` | 92,341 | Refused. Recovery kept all 13,040 recorded acknowledgments, which the mode does not promise |
+
+## What failed
+
+### View changes when load arrived
+
+Idle and at 50,000 orders/s there were none. With 600,000 to 1,200,000 offered, more than the link
+carries, there were 4 to 9 per run. A plain UDP echo showed why: its round trip went from 4 ms to peaks
+of 74 ms, and the leader had 2 MB in each socket. The timeout was 30 ms, and only a pong can raise it,
+but the pongs were in those queues. In a rack the 1.5 ms floor is about 75 round trips; here the timeout
+was 8.
+
+| Floor of the timeout | Timeout | View changes as 1 to 4 clients offer 200,000/s each |
+|---|---|---|
+| 1.5 ms | 30 ms | 5 with four clients (no other step was run) |
+| 64 x the lowest round trip | 59-108 ms | 0, 0, 5, 8 |
+| 256 x (the lowest round trip - 100 us), at most 250 ms | 150-250 ms | 0, 0, 0, 0 |
+
+The wrong guess was that the lowest round trip is near the median: it was a third of it. The lowest is
+still the right input, because neither load nor a liar can raise it. Subtracting 100 us leaves shared
+memory and loopback exactly as they were. The price is failover on this network: about 250 ms instead of
+about 50 ms, and the censorship and probation timers grow with it. One replica had been replaced between
+the last two rows, so the network was not identical.
+
+### Refusals with two healthy replicas
+
+Clients refused 16 to 62% of those orders, because a view change on a saturated link took 160 ms and the
+grace period was a fixed 80 ms. It is now at least 24 times the client's lowest commit latency. This
+change was not measured alone. With the second row above, refusals remained only at four clients.
+
+### Failover sometimes took two timeouts
+
+Three of eight single failures took 480-575 ms, and clients refused orders. Replica A found the leader
+silent and asked B for a view. B, a few milliseconds from the same finding, doubled its timeout, so the
+dead leader stayed its preferred partner for another 250 ms. A backoff now applies to a peer only from
+its next pong. All seven single failures since took at most 276 ms, with no refusal.
+
+### A spurious view change after a start
+
+A replica that started last joined the full view before its first ping on a new link, and at once
+suspected that peer. A ping interval of 60 ms made this common: it showed in three of the five starts that
+we examined. Silence now counts only half a timeout after the view's start, which the peer signed.
+Six staggered starts afterwards had no suspicion. The fault runs preceded this last change.
+
+### Operations
+
+- After a total power loss, `status` said only "waiting for two memory nodes". It now advises `recover`.
+- `recover` on one host took the other replicas for empty. Run on each host, it would have started three
+  logs under one generation. It now refuses a missing directory when the replicas have different hosts,
+  and a cluster test follows the documented procedure.
+- A replaced host lost power 15 s after its installation and returned with an empty `cluster.toml`,
+  because `cp` does not sync. It refused to start, so that run's check of its log failed. The page now
+  says `sync`, and the second row of the table is the same scenario with it.
+
+## Open
+
+- Datagrams are unused above a 500 us round trip, so the two paths could not be compared here. The `tcp`
+  rows were slower in all six cases although both sent about the same TCP traffic (250 UDP packets per
+  run). They always ran second, once each. A later run of the default also had 12.5 ms instead of 9.1, so
+  the network's variation may be the whole difference.
+- While plain TCP streams saturated every path to measure the link limit, one ping went unanswered for
+  250 ms and caused a view change.
+- Nothing limits what a client queues but its sessions' windows, so overload shows as seconds of latency.
+  Signed resends and repeated echoes then add traffic to a full link.
+- A 64-byte order costs a follower about 470 bytes of traffic, in plus out.
+- `recover` needs all three logs on one machine, which is slow for a whole day's log.
