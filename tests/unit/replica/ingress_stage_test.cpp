@@ -186,9 +186,11 @@ TEST_F(IngressStageTest, SendsAnAcknowledgmentOnlyToTheSlotsLink) {
   send_request(*link, Attach{kSlot});
   run_until_idle();
   const Acknowledgment acknowledgment{make_session_id(kSlot, 1), 1, {}, LogIndex{9}};
-  for (const auto& ingress : channels_.ingress) ByteVector list;
+  ByteVector list;
   append_value(list, acknowledgment);
-  ingress->responses.push_message<IngressResponse>(AcknowledgmentList{list});
+  for (const auto& ingress : channels_.ingress) {
+    ingress->responses.push_message<IngressResponse>(AcknowledgmentList{list});
+  }
   EXPECT_THAT(take_responses<Acknowledgment>(*link), ElementsAre(acknowledgment));
   EXPECT_THAT(take_responses<Acknowledgment>(*other_link), IsEmpty());
 }
