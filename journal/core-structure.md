@@ -21,7 +21,8 @@ subscribers, and lets the simulator's store be a map.
 
 A fixed window of full entries per session is 32 KB x 600, and each order would touch two cold cache
 lines. Entries and payloads come from last-in first-out pools instead, so the few dozen in flight stay
-in the cache, and a session has only a ring of pointers.
+in the cache, and a session has only a ring of pointers. That was not enough under a backlog; see
+`commit-path-speed.md`.
 
 ## Replica signatures are synchronous
 
@@ -61,3 +62,13 @@ per start and leaves one way into a full view to test.
 "Prefer the pair that failed least recently" is not enough alone: the liar L, paired with B, asks A
 for a pair; A prefers B, but B ignores the non-member; A times out and takes L. So A forwards L's
 signed request to B, which proves that B's view is over.
+
+## Findings of the first review
+
+A review against the protocol rules, before the core had run, found no fork but eight ways to stall:
+a commit report with the right number and a wrong digest; a fetch source that trickles; a readmission
+request for a far view, which lifted one replica's requests out of its peer's range; a batch number
+that wrapped a bound; signed orders starved by other clients' load, or by their stuck echoes, until
+the censorship timer fired; votes released during a view change; and an inflated report that kept a
+non-member polling. All but the fetch rate were one-rule fixes. For that, `fetch_source` measures each
+peer, so a liar keeps the role only by serving about as fast as the correct one.
