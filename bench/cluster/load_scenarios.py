@@ -1,0 +1,62 @@
+"""Scenarios without faults. Each returns its row."""
+
+import re
+from dataclasses import replace
+from pathlib import Path
+
+from harness.cluster import REPLICAS
+from measurement import Measurement, Options, start_measurement
+
+# A backlog raises the median latency of the last second above this.
+MAX_SUSTAINED_P50_US = 1000
+RATE_STEP_FACTOR = 1.2
+
+
+def format_latency(measurement: Measurement, options: Options) -> str:
+    latency = measurement.report["latency_us"]
+    view_count = len(measurement.list_view_starts(0, options.duration))
+    return (f"rate={options.rate} p50_us={latency['p50']:.1f} p99_us={latency['p99']:.0f} "
+            f"window_p99_us={measurement.compute_window_median('p99_us', 0, options.duration):.0f} "
+            f"views={view_count}")
+
+
+def measure_latency(options: Options) -> str:
+    """Latency at --rate."""
+    with start_measurement(options) as measurement:
+        measurement.wait_for_report()
+        return format_latency(measurement, options)
+
+
+def measure_max_rate(options: Options) -> str:
+    """Raises the rate from --rate in steps of 20% until the last second has a backlog."""
+    row = "none"
+    while True:
+        with start_measurement(options) as measurement:
+            measurement.wait_for_report(allows_refusals=True)
+            final_p50_us = measurement.compute_window_median("p50_us", options.duration - 1,
+                                                             options.duration)
+            report = measurement.report
+            if report["refused"] or final_p50_us > MAX_SUSTAINED_P50_US:
+                return (f"{row} overload_throughput={report['throughput']:.0f} "
+                        f"overload_refused={report['refused']}")
+            row = format_latency(measurement, options)
+        options = replace(options, rate=round(options.rate * RATE_STEP_FACTOR))
+
+
+def read_memory_mib(pid: int, field: str) -> int:
+    match = re.search(rf"{field}:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text())
+    assert match, f"/proc/{pid}/status has no {field}"
+    return int(match[1]) // 1024
+
+
+def measure_memory(options: Options) -> str:
+    """The largest replica's resident and anonymous memory in the first and the last second."""
+    with start_measurement(options) as measurement:
+        pids = [measurement.cluster.nodes[name].pid for name in REPLICAS]
+        columns = []
+        for label, offset in (("start", 1.0), ("end", options.duration - 0.1)):
+            measurement.sleep_until(offset)
+            columns += [f"{label}_{name}_mib={max(read_memory_mib(pid, field) for pid in pids)}"
+                        for name, field in (("rss", "VmRSS"), ("anonymous", "RssAnon"))]
+        measurement.wait_for_report()
+        return " ".join([*columns, format_latency(measurement, options)])

@@ -1,0 +1,72 @@
+#!/usr/bin/env python3
+"""Runs `slotlog bench` in named scenarios, each on a new local cluster under TMPDIR.
+
+Prints one row per run. Exits with 1 if a run failed. docs/performance.md defines the columns.
+"""
+
+import argparse
+import itertools
+import sys
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+sys.path.insert(0, str(REPOSITORY / "tests" / "cluster"))
+
+import fault_scenarios  # noqa: E402
+import load_scenarios  # noqa: E402
+from measurement import MeasurementError, Options  # noqa: E402
+
+SCENARIOS: dict[str, Callable[[Options], str]] = {
+    "latency": load_scenarios.measure_latency,
+    "max-rate": load_scenarios.measure_max_rate,
+    "memory": load_scenarios.measure_memory,
+    "pair-unsigned": partial(fault_scenarios.measure_pair, pair_path="unsigned"),
+    "pair-signed": partial(fault_scenarios.measure_pair, pair_path="signed"),
+    "leader-kill": fault_scenarios.measure_leader_kill,
+    "pause-1ms": partial(fault_scenarios.measure_pauses, pause_seconds=0.001),
+    "pause-5ms": partial(fault_scenarios.measure_pauses, pause_seconds=0.005),
+    "rejoin": fault_scenarios.measure_rejoin,
+    "two-down": fault_scenarios.measure_two_down,
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
+    parser.add_argument("--bin-directory", type=Path, default=REPOSITORY / "build/release/bin")
+    parser.add_argument("--transport", choices=["shm", "network"], default="shm")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--rate", type=int, nargs="+", default=[1_500_000],
+                        help="orders per second; one run for each")
+    parser.add_argument("--duration", type=float, default=5, help="seconds")
+    parser.add_argument("--firms", type=int, default=600)
+    parser.add_argument("--size", type=int, help="payload bytes; default: the standard mix")
+    parser.add_argument("--connection-per-firm", action="store_true")
+    parser.add_argument("--repeat", type=int, default=1)
+    parser.add_argument("--print-logs", action="store_true", help="print every process's log")
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    exit_status = 0
+    for _, name, rate in itertools.product(range(arguments.repeat), arguments.scenarios,
+                                           arguments.rate):
+        options = Options(
+            bin_directory=arguments.bin_directory.resolve(), transport=arguments.transport,
+            settings=tuple(arguments.set), rate=rate, duration=arguments.duration,
+            firm_count=arguments.firms, payload_size=arguments.size,
+            has_connection_per_firm=arguments.connection_per_firm, prints_logs=arguments.print_logs)
+        try:
+            row = SCENARIOS[name](options)
+        except MeasurementError as error:
+            row = f"FAILED: {error}"
+            exit_status = 1
+        print(name, row, flush=True)
+    return exit_status
+
+
+if __name__ == "__main__":
+    sys.exit(main())
