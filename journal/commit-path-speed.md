@@ -53,12 +53,24 @@ Fewer ingress or generator threads and `-O3` were within noise too.
 
 ## Where the time is
 
-On a slow host the leader's ordering thread spends about 415 ns per order (intake 110, echoes 65,
-proposal 137, commit 103) and about 2.5 us per batch, mostly on cache-line transfers. The profile is
-flat. At 1.5M/s a pass then takes 2.5 / (1 - 0.62), over 6 us, and an order crosses five passes.
-Scheduling cannot change that sum. What can:
+Timed sections suggested about 415 ns per order and 2.5 us per batch on the leader's ordering thread,
+so the next step seemed to be moving payloads, history and acknowledgments off it. Deleting that work
+in the temporary build, which then gives wrong results, showed how little that could gain:
 
-- take payloads off the ordering thread, by letting ingress threads write them to the write-ahead
-  buffer (`core-structure.md` gives the obstacles);
-- move the session table and acknowledgments to the ingress threads;
-- let the client collect three `Prepared` messages, which removes one pass and needs the model first.
+| Variant | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| As committed | 31.6 | 32.7 | 29.7 |
+| No acknowledgment history | 31.6 | 31.9 | 28.0 |
+| No acknowledgments from the leader | 34.3 | 32.4 | 28.8 |
+| No payload copies | 31.2 | 29.8 | 27.3 |
+| None of the three | 29.3 | 30.0 | 25.7 |
+| No write prefetch in the write-ahead buffer | 41.0 | 40.7 | 44.3 |
+
+The last row is the one prefetch that matters by itself; prefetching 8 or 32 KB ahead instead of 2 KB,
+or every line of a ring record, changed nothing.
+
+What remains is the fixed cost of each step. An idle cluster takes 9 us for eight hops (six between
+processes, two between threads), each with two or three serial cache-line transfers, and under load
+each hop also waits for the pass in progress. Fewer hops or closer cores would help: the client could
+collect three `Prepared` messages, which needs the model first, and on pinned hardware the three
+ordering threads could share a die. Here the host moves vCPUs, so placement cannot be chosen.
