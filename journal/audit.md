@@ -36,7 +36,7 @@ Eight cores of one host, which other jobs overloaded (load average up to 67).
 | Commit | Fault runs | Adversary runs | Committed orders | Violations |
 |---|---|---|---|---|
 | `e4415df` | 16, six faults each | 40 | 1,214,569 | 0 |
-| `4c378f1`, stopped early | 16, three faults each | 40 | 427,977 | 0 |
+| `4c378f1` | 16, three faults each | 40 | 427,977 | 0 |
 
 Two findings, neither of which loses or reorders an order:
 
