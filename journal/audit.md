@@ -58,3 +58,9 @@ Not checked: latency, full load, partitions, real power loss, `recover`, and the
 | Sanitizer runs use 300 orders per second | No, for those runs: the same assertions see a twentieth of the streamed load, so fewer interleavings and buffer wraps. The release run is unchanged. The failure showed that a saturated cluster readmits no replica, which was not fixed |
 | `get_replica_status` retries | Yes for the values, which are asserted as before, and a dead replica still fails after 60 s. It no longer notices a missed query; `test_status_has_the_documented_fields` still requires an answer at once |
 | The bench smoke test has a 30 s grace period | Yes for verification and for committing every order. No for availability: a stall beyond 80 ms failed it and now passes, in the release run too. Limiting the setting to sanitizer builds would restore that |
+
+## Changes that followed
+
+A replica now reads its register twice a second and exits when two memory nodes show a higher epoch.
+The frozen-replica test asserts that exit instead of killing the old process. The bench smoke test's
+long grace period applies only to sanitizer builds.

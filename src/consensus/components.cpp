@@ -204,6 +204,7 @@ Status Core::Components::get_status() const {
     status.path = is_full_view(status.view) ? Path::kFast
                                             : (is_signed_pair() ? Path::kSigned : Path::kFastPair);
   }
+  status.is_superseded = registers.is_superseded();
   status.view_change_count = view_change_count_;
   status.timeout = context.timeout;
   status.peers = context.counters;

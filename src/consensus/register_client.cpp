@@ -1,6 +1,11 @@
 #include "consensus/register_client.h"
 
 namespace slotlog::consensus {
+namespace {
+
+constexpr Duration kEpochCheckInterval = std::chrono::milliseconds(500);
+
+}  // namespace
 
 void RegisterClient::reset_view() {
   first_counter_of_view_ = request_counter_ + 1;
@@ -46,6 +51,9 @@ void RegisterClient::send_vote(const RankedPosition& subject) {
 void RegisterClient::repair_registers() {
   if (needs_write_ && context_.clock.is_due(last_register_time_ + context_.timeout / 16)) {
     send_write();
+  } else if (context_.phase != Phase::kViewChange &&
+             context_.clock.is_due(last_register_time_ + kEpochCheckInterval)) {
+    send_read();
   }
 }
 
@@ -64,8 +72,9 @@ bool RegisterClient::accept_answer(MemnodeId node, const RequestId& id,
 std::optional<SealCertificate> RegisterClient::handle_answer(MemnodeId node,
                                                              const RegisterAnswer& answer) {
   if (!accept_answer(node, answer.id, answer.node_epochs)) return std::nullopt;
-  if (auto seal = find_higher_seal(answer)) return seal;
   const Register& own = answer.registers[context_.get_id()];
+  shows_higher_epoch_[node] = context_.phase != Phase::kStarting && own.epoch > context_.epoch;
+  if (auto seal = find_higher_seal(answer)) return seal;
   if (own.epoch < context_.epoch) needs_write_ = true;
 
   const RegisterAnswer* previous = find_answer(node);

@@ -16,8 +16,12 @@ class RegisterClient {
   // Writes the epoch, seal certificate and position certificate in the context.
   void send_write();
   void send_vote(const RankedPosition& subject);
-  // Sends the write that an answer showed to be necessary.
+  // Sends the write that an answer showed to be necessary, and the reads for is_superseded().
   void repair_registers();
+  // Two nodes show that a later start of this replica has raised its epoch.
+  [[nodiscard]] bool is_superseded() const {
+    return std::ranges::count(shows_higher_epoch_.values, true) >= 2;
+  }
 
   // Returns a verified seal certificate above the current view, if the answer holds one.
   std::optional<SealCertificate> handle_answer(MemnodeId node, const RegisterAnswer& answer);
@@ -63,6 +67,7 @@ class RegisterClient {
   PerMemnode<Epoch> node_epochs_;
   PerMemnode<std::optional<RegisterAnswer>> answers_;
   PerReplica<bool> is_faulty_;
+  PerMemnode<bool> shows_higher_epoch_;
 
   PerMemnode<Evidence> certified_;
   PerMemnode<Evidence> matched_;

@@ -16,6 +16,9 @@ constexpr Duration kYieldThreshold = 20us;
 // A yield that lasts this long and switched threads shows that the machine is oversubscribed.
 constexpr Duration kContendedYieldDuration = 200us;
 constexpr Duration kContentionPeriod = 10ms;
+// The first passes with work after a silence earn nothing, so heartbeats cause no spinning.
+constexpr Duration kSilenceDuration = 2ms;
+constexpr unsigned kUnearnedWorkCount = 4;
 
 long get_preemption_count() {
   rusage usage{};
@@ -27,11 +30,17 @@ long get_preemption_count() {
 
 void Spinner::note_work() {
   is_spinning_ = false;
-  budget_ = std::min(budget_ + budget_per_work_, max_budget_);
+  if (recent_work_count_ < kUnearnedWorkCount) {
+    ++recent_work_count_;
+  } else {
+    budget_ = std::min(budget_ + budget_per_work_, max_budget_);
+  }
 }
 
 bool Spinner::spin_once() {
   const MonotonicTime now = MonotonicTime::clock::now();
+  if (budget_ == Duration::zero() && now - last_spin_time_ > kSilenceDuration)
+    recent_work_count_ = 0;
   if (!std::exchange(is_spinning_, true)) spin_start_ = last_spin_time_ = now;
   budget_ -= std::min(budget_, now - std::exchange(last_spin_time_, now));
   if (budget_ == Duration::zero() || is_core_contended()) return false;

@@ -22,6 +22,8 @@ class Spinner {
   Duration budget_per_work_;
   Duration max_budget_;
   Duration budget_{};
+  // The passes with work since the last long silence.
+  unsigned recent_work_count_ = 0;
   // Consecutive passes without work: when the first ended, and when the latest did.
   bool is_spinning_ = false;
   MonotonicTime spin_start_;

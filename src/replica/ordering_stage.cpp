@@ -1,5 +1,7 @@
 #include "replica/ordering_stage.h"
 
+#include <stdexcept>
+
 namespace slotlog::replica {
 
 using namespace protocol;
@@ -147,6 +149,10 @@ void OrderingStage::handle_request(const RoutedQuery& request) {
 
 void OrderingStage::publish_status() {
   const consensus::Status status = core_->get_status();
+  if (status.is_superseded) {
+    throw std::runtime_error(
+        "another process has started as this replica: the memory nodes hold a higher epoch");
+  }
   publish_time_ = now_;
   is_published_live_ = status.is_live;
   if (board_->publish_core_status(status, now_)) {

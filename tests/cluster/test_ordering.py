@@ -88,8 +88,9 @@ def test_idle_cluster_uses_almost_no_cpu(cluster: Cluster, idle_mode: str) -> No
 
 @pytest.mark.smoke
 def test_bench_verifies_every_order(cluster: Cluster) -> None:
-    # A stall of the test machine must not turn into refusals.
-    cluster.start(client_grace_period_us=30_000_000)
+    # A sanitizer's stalls must not turn into refusals.
+    is_sanitized = cluster.bin_directory.parent.name in ("asan", "tsan")
+    cluster.start(**({"client_grace_period_us": 30_000_000} if is_sanitized else {}))
     output = cluster.read_output("bench", "--rate", 2000, "--duration", 1, "--firms", 8, "--json")
     report = json.loads(output)
     assert report["verified"] and report["committed"] == report["submitted"] > 0

@@ -166,7 +166,8 @@ def test_frozen_replica_is_fenced_by_its_replacement(cluster: Cluster) -> None:
         old_replica.resume()
         for _ in range(20):
             load.wait_for_commits()
-        old_replica.kill()
+        assert old_replica.wait_for_exit() == 1
+        assert "another process has started as this replica" in old_replica.read_stderr()
         cluster.wait_for_full_view()
 
 

@@ -73,7 +73,12 @@ class ByzantineCore final : public replica::CoreInterface {
     return deadline;
   }
   [[nodiscard]] bool is_live() const override { return core_.is_live(); }
-  [[nodiscard]] consensus::Status get_status() const override { return core_.get_status(); }
+  [[nodiscard]] consensus::Status get_status() const override {
+    consensus::Status status = core_.get_status();
+    // A behavior may raise the register's epoch itself, and a liar does not exit.
+    status.is_superseded = false;
+    return status;
+  }
 
  private:
   static Options add_initial_register(Options options, const protocol::StoredState& state) {

@@ -180,7 +180,7 @@ TEST_P(RestartTest, RestoredDiskDoesNotRemoveTheRecoveringMark) {
   replica.start();
   replica.crash();
   write_disk_state(replica.options.data_directory, {replica.options.owner, Epoch{2}});
-  EXPECT_THAT(replica.open_storage().damage, HasSubstr("did not finish"));
+  EXPECT_THAT(replica.open_storage().damage, HasSubstr("has not caught up"));
 }
 
 TEST_P(RestartTest, UnlinkedBufferStillShutsDownCleanly) {
