@@ -45,7 +45,7 @@ class Core::Components {
   ProgressMonitor monitor{context, ledger, voting, detector};
   ViewChange view_change{context, ledger, registers, catch_up};
   ViewRequests requests{context};
-  PairSelector selector{context, detector, requests};
+  PairSelector selector{context, ledger, detector, requests};
   Readmission readmission{context, ledger, detector, requests};
 
  private:

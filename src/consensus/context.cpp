@@ -20,10 +20,9 @@ Context::Context(const Settings& core_settings, const Authenticator& core_authen
       peers{get_successor(settings.id, 1), get_successor(settings.id, 2)},
       timeout(settings.min_timeout) {}
 
-Signature Context::sign_position(const RankedPosition& subject) {
+void Context::record_signing(const RankedPosition& subject) {
   view_record.highest_signed = subject;
   store.save_view_record(view_record);
-  return authenticator.sign_position(subject);
 }
 
 void Context::save_certificate(const PositionCertificate& certificate) {

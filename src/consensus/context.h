@@ -76,8 +76,8 @@ struct Context {
     }
   }
 
-  // Records that this replica signs `subject`, then signs it.
-  Signature sign_position(const RankedPosition& subject);
+  // Precedes each signature on a position.
+  void record_signing(const RankedPosition& subject);
   void save_certificate(const PositionCertificate& certificate);
 
   void raise_suspicion(std::optional<ReplicaId> suspect, std::string_view reason);

@@ -36,6 +36,10 @@ void Core::handle_verification(VerificationId id, std::span<const Digest> order_
   components_->resends.handle_verification(id, order_digests);
 }
 
+void Core::handle_signature_job(const SignatureJob& job) {
+  components_->signed_path.handle_job(job);
+}
+
 void Core::handle_peer_message(ReplicaId source, ByteSpan message) {
   components_->route_peer_message(source, message);
 }

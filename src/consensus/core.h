@@ -30,6 +30,8 @@ class Core {
   // `order_digests` is the result of Authenticator::verify_orders, or empty if it failed.
   void handle_verification(VerificationId id, std::span<const protocol::Digest> order_digests);
 
+  void handle_signature_job(const SignatureJob& job);
+
   // `message` holds arbitrary bytes.
   void handle_peer_message(protocol::ReplicaId source, ByteSpan message);
   void handle_memnode_message(protocol::MemnodeId source, ByteSpan message);

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "consensus/signature_job.h"
 #include "protocol/client_messages.h"
 
 namespace slotlog::consensus {
@@ -12,7 +13,7 @@ enum class VerificationId : std::uint64_t {};
 inline constexpr std::size_t kMaxOutstandingVerifications = 16;
 
 // Receives the core's outputs. No call may block or re-enter the core, and spans are valid only
-// during the call. Any output may be lost, except a verification request.
+// during the call. Any output may be lost, except a verification request or a signature job.
 //
 // The core writes what a message asserts to its Store before it sends the message. Where the store
 // must reach a disk, the environment holds messages and acknowledgments until it has.
@@ -31,6 +32,10 @@ class Environment {
 
   // Runs Authenticator::verify_orders on another thread, then calls Core::handle_verification.
   virtual void request_verification(VerificationId id, const protocol::SignedOrders& orders) = 0;
+
+  // Runs run_signature_job on another thread, then calls Core::handle_signature_job. At most one
+  // job is outstanding.
+  virtual void request_signature_job(const SignatureJob& job) = 0;
 
   // Passes a well-formed PeerMessage to the thread that reads the committed log: FetchRequest and
   // PositionQuery for serve_log_request(), CheckpointVote and CheckpointQuery for the checkpointer.

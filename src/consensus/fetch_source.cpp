@@ -5,6 +5,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kMinRequestDuration = 8ms;
 constexpr Duration kMeasurementDuration = 50ms;
 // After this time a peer is tried again, whatever its last rate.
 constexpr Duration kMeasurementLifetime = 5s;
@@ -15,9 +16,10 @@ double FetchSource::Measurement::get_rate() const {
   return static_cast<double>(byte_count) / static_cast<double>(duration.count() + 1);
 }
 
-// The budget adapts so that one request occupies the link for a fraction of the timeout.
+// The budget adapts so that one request occupies the link for a fraction of the timeout, yet is
+// long enough that the wait between requests costs little.
 void FetchSource::add_request(std::size_t byte_count, Duration duration) {
-  if (duration > context_.timeout / 2 + detector_.get_round_trip()) {
+  if (duration > std::max(context_.timeout / 2, kMinRequestDuration) + detector_.get_round_trip()) {
     request_budget_ = std::max(request_budget_ / 2, kMaxBatchRecordSize);
   } else if (byte_count >= request_budget_) {
     request_budget_ = std::min(request_budget_ * 2, kMaxFetchBytes);

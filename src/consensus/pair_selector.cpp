@@ -6,6 +6,10 @@ namespace slotlog::consensus {
 namespace {
 
 constexpr int kRequestTimeouts = 2;
+// A peer this far behind needs tens of milliseconds or more before it can start a view. For
+// kLaggardDelay, waiting for the other peer to return is therefore the faster way to commit again.
+constexpr std::uint64_t kLaggardBatchCount = 1 << 15;
+constexpr Duration kLaggardDelay = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -25,7 +29,10 @@ void PairSelector::advance_selection() {
   if (context_.is_recovering) return context_.suspicion.reset();
   if (!is_leaving_) check_reasons();
   context_.suspicion.reset();
-  if (!is_leaving_) return;
+  if (!is_leaving_) {
+    if (context_.phase == Phase::kActive) working_time_ = context_.get_time();
+    return;
+  }
 
   if (partner_ && context_.clock.is_due(request_time_ + kRequestTimeouts * context_.timeout)) {
     failure_times_[*partner_] = context_.get_time();
@@ -70,6 +77,12 @@ void PairSelector::begin_leaving(const Suspicion& suspicion) {
 }
 
 bool PairSelector::is_candidate(ReplicaId peer) const {
+  const std::uint64_t committed = ledger_.get_committed().batch_number;
+  if (committed > kLaggardBatchCount &&
+      detector_.get_peer_state(peer).committed.batch_number < committed - kLaggardBatchCount &&
+      context_.get_time() < working_time_ + kLaggardDelay) {
+    return false;
+  }
   return !detector_.is_silent(peer) && !detector_.get_peer_state(peer).is_recovering;
 }
 

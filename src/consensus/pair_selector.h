@@ -1,6 +1,7 @@
 #pragma once
 
 #include "consensus/failure_detector.h"
+#include "consensus/ledger.h"
 #include "consensus/view_requests.h"
 
 namespace slotlog::consensus {
@@ -11,8 +12,9 @@ namespace slotlog::consensus {
 // becomes the most recent failure, so the two correct replicas end up together.
 class PairSelector {
  public:
-  PairSelector(Context& context, FailureDetector& detector, ViewRequests& requests)
-      : context_(context), detector_(detector), requests_(requests) {}
+  PairSelector(Context& context, const Ledger& ledger, FailureDetector& detector,
+               ViewRequests& requests)
+      : context_(context), ledger_(ledger), detector_(detector), requests_(requests) {}
 
   // Called before the context takes the seal certificate of `view`.
   void enter_view(View view);
@@ -28,10 +30,13 @@ class PairSelector {
   View choose_view(ReplicaId partner);
 
   Context& context_;
+  const Ledger& ledger_;
   FailureDetector& detector_;
   ViewRequests& requests_;
 
   bool is_leaving_ = false;
+  // When this replica last was a working member.
+  MonotonicTime working_time_;
   // Another member's request, which proves to the chosen partner that the view is over.
   std::optional<ViewRequest> departure_;
   std::optional<ReplicaId> partner_;

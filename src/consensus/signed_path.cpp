@@ -35,39 +35,52 @@ void SignedPath::handle_certificate(const PositionCertificate& certificate) {
 }
 
 void SignedPath::advance_round() {
-  const ReplicaId partner = context_.get_partner();
-  if (is_round_open() && partner_signature_ &&
-      partner_signature_->subject == own_signature_.subject) {
-    PositionCertificate certificate{own_signature_.subject};
-    certificate.signatures[context_.get_id()] = own_signature_.signature;
-    certificate.signatures[partner] = std::exchange(partner_signature_, {})->signature;
-    if (context_.verify_from(partner, [&] {
-          return context_.authenticator.verify_position(partner, certificate.subject,
-                                                        certificate.signatures[partner]);
-        })) {
-      publish_certificate(certificate);
-      // The commit must not wait behind the next signature.
-      return context_.clock.request_pass();
-    }
-  }
-  const std::uint64_t signed_number = context_.view_record.highest_signed.position.batch_number;
-  if (context_.is_leader()) {
-    if (!is_round_open() && voting_.get_voted().batch_number > signed_number) {
-      context_.send_message(partner, CertifyMark{{context_.get_view(), voting_.get_voted()}});
-      sign_position(voting_.get_voted());
-    }
-  } else if (marked_ && marked_->batch_number > signed_number && voting_.has_voted_for(*marked_)) {
-    sign_position(*marked_);
-  }
+  if (!has_job_) start_next_job();
   repeat_messages();
 }
 
-void SignedPath::sign_position(const Position& position) {
+void SignedPath::start_next_job() {
+  const ReplicaId partner = context_.get_partner();
+  const std::uint64_t signed_number = context_.view_record.highest_signed.position.batch_number;
+  if (is_round_open() && partner_signature_ &&
+      partner_signature_->subject == own_signature_.subject && context_.may_verify(partner)) {
+    has_job_ = true;
+    context_.environment.request_signature_job({.subject = own_signature_.subject,
+                                                .is_verification = true,
+                                                .signer = partner,
+                                                .signature = partner_signature_->signature});
+    partner_signature_.reset();
+  } else if (context_.is_leader()) {
+    if (is_round_open() || voting_.get_voted().batch_number <= signed_number) return;
+    context_.send_message(partner, CertifyMark{{context_.get_view(), voting_.get_voted()}});
+    request_signature(voting_.get_voted());
+  } else if (marked_ && marked_->batch_number > signed_number && voting_.has_voted_for(*marked_)) {
+    request_signature(*marked_);
+  }
+}
+
+void SignedPath::request_signature(const Position& position) {
   const RankedPosition subject{context_.get_view(), position};
-  own_signature_ = {subject, context_.sign_position(subject)};
-  context_.send_message(context_.get_partner(), own_signature_);
-  last_send_time_ = context_.get_time();
-  context_.clock.request_pass();
+  context_.record_signing(subject);
+  has_job_ = true;
+  context_.environment.request_signature_job({.subject = subject});
+}
+
+void SignedPath::handle_job(const SignatureJob& job) {
+  has_job_ = false;
+  if (context_.phase != Phase::kActive || job.subject.view != context_.get_view()) return;
+  if (!job.is_verification) {
+    own_signature_ = {job.subject, job.signature};
+    context_.send_message(context_.get_partner(), own_signature_);
+    last_send_time_ = context_.get_time();
+  } else if (!job.is_valid) {
+    context_.report_invalid(job.signer);
+  } else if (is_round_open() && job.subject == own_signature_.subject) {
+    PositionCertificate certificate{job.subject};
+    certificate.signatures[context_.get_id()] = own_signature_.signature;
+    certificate.signatures[job.signer] = job.signature;
+    publish_certificate(certificate);
+  }
 }
 
 void SignedPath::publish_certificate(const PositionCertificate& certificate) {

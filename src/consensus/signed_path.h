@@ -12,6 +12,8 @@ class SignedPath {
              RegisterClient& registers)
       : context_(context), ledger_(ledger), voting_(voting), registers_(registers) {}
 
+  void handle_job(const SignatureJob& job);
+
   // The rest requires Phase::kActive in a pair view, and messages from the other member.
 
   void start_view();
@@ -22,7 +24,8 @@ class SignedPath {
 
  private:
   [[nodiscard]] bool is_round_open() const;
-  void sign_position(const Position& position);
+  void start_next_job();
+  void request_signature(const Position& position);
   void publish_certificate(const PositionCertificate& certificate);
   void repeat_messages();
 
@@ -32,6 +35,8 @@ class SignedPath {
   RegisterClient& registers_;
 
   std::optional<Position> marked_;
+  // Outlives a view, as the job does.
+  bool has_job_ = false;
   Certify own_signature_;
   std::optional<Certify> partner_signature_;
   MonotonicTime last_send_time_;

@@ -93,7 +93,8 @@ void ViewChange::try_signing() {
 
   ledger_.get_tree().pin_path(*start);
   const RankedPosition subject{context_.get_view(), *start};
-  attempt_.own_signature = Certify{subject, context_.sign_position(subject)};
+  context_.record_signing(subject);
+  attempt_.own_signature = Certify{subject, context_.authenticator.sign_position(subject)};
   attempt_.needs_read = false;
   context_.send_to_members(*attempt_.own_signature);
 }

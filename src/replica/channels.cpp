@@ -20,6 +20,7 @@ constexpr MessageQueue::Geometry kOrdersCheckQueue{2 * kMebibyte, kCacheLineSize
                                                    protocol::kMaxClientMessageSize};
 constexpr MessageQueue::Geometry kOrdersVerdictQueue{256 * kKibibyte, kCacheLineSize,
                                                      9 * kKibibyte};
+constexpr MessageQueue::Geometry kSignatureQueue{4 * kKibibyte, 128, 124};
 constexpr MessageQueue::Geometry kPeerDataQueue{kMebibyte, kCacheLineSize,
                                                 protocol::kMaxPeerMessageSize};
 constexpr MessageQueue::Geometry kEventQueue{64 * kKibibyte, kCacheLineSize, kKibibyte};
@@ -28,6 +29,8 @@ constexpr bool can_hold_verifications(const MessageQueue::Geometry& geometry) {
   return geometry.capacity >= (consensus::kMaxOutstandingVerifications + 2) *
                                   (geometry.max_message_size + geometry.cell_size);
 }
+static_assert(protocol::get_encoded_size(consensus::SignatureJob{}) <
+              kSignatureQueue.max_message_size);
 static_assert(can_hold_verifications(kOrdersCheckQueue));
 static_assert(can_hold_verifications(kOrdersVerdictQueue));
 static_assert(protocol::get_encoded_size(AttachCheck{}) < kAttachQueue.max_message_size);
@@ -53,6 +56,9 @@ OrderingChannel::OrderingChannel(link::Poller& ordering_poller)
 VerifierChannel::VerifierChannel(link::Poller& verifier_poller)
     : poller(&verifier_poller), checks(kOrdersCheckQueue), verdicts(kOrdersVerdictQueue) {}
 
+SignerChannel::SignerChannel(link::Poller& signer_poller)
+    : poller(&signer_poller), jobs(kSignatureQueue), results(kSignatureQueue) {}
+
 PeerChannel::PeerChannel(protocol::ReplicaId peer_id)
     : peer(peer_id),
       received(kPeerDataQueue),
@@ -72,6 +78,7 @@ Channels::Channels(protocol::ReplicaId own_id, std::uint32_t firm_count,
                    const StagePollers& pollers)
     : ordering(*pollers.ordering),
       verifier(*pollers.verifier),
+      signer(*pollers.signer),
       log_service(*pollers.log_service),
       control(*pollers.control),
       peers{PeerChannel(get_later_replica(own_id, 1)), PeerChannel(get_later_replica(own_id, 2))},

@@ -99,6 +99,14 @@ struct VerifierChannel {
   MessageQueue verdicts;  // To the ordering stage.
 };
 
+struct SignerChannel {
+  explicit SignerChannel(link::Poller& signer_poller);
+
+  link::Poller* poller;
+  MessageQueue jobs;     // From the ordering stage.
+  MessageQueue results;  // To the ordering stage.
+};
+
 // Encoded PeerMessages of one peer, so that it cannot crowd out the other.
 struct PeerChannel {
   explicit PeerChannel(protocol::ReplicaId peer_id);
@@ -132,6 +140,7 @@ struct StagePollers {
   link::Poller* ordering;
   std::vector<link::Poller*> ingress;
   link::Poller* verifier;
+  link::Poller* signer;
   link::Poller* log_service;
   link::Poller* maintenance;
   link::Poller* control;
@@ -147,6 +156,7 @@ struct Channels {
 
   OrderingChannel ordering;
   VerifierChannel verifier;
+  SignerChannel signer;
   LogServiceChannel log_service;
   ControlChannel control;
   std::array<PeerChannel, 2> peers;

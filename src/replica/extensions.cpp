@@ -22,6 +22,9 @@ class CoreAdapter final : public CoreInterface {
                            std::span<const protocol::Digest> order_digests) override {
     core_.handle_verification(id, order_digests);
   }
+  void handle_signature_job(const consensus::SignatureJob& job) override {
+    core_.handle_signature_job(job);
+  }
   void handle_peer_message(protocol::ReplicaId source, ByteSpan message) override {
     core_.handle_peer_message(source, message);
   }

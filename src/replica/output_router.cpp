@@ -45,6 +45,11 @@ void OutputRouter::request_verification(consensus::VerificationId id, const Sign
   has_verifier_input_ = true;
 }
 
+void OutputRouter::request_signature_job(const consensus::SignatureJob& job) {
+  channels_->signer.jobs.push_value(job);
+  channels_->signer.poller->wake();
+}
+
 void OutputRouter::forward_to_log_service(ReplicaId source, ByteSpan message) {
   has_log_service_input_ |= channels_->get_peer_channel(source).log_requests.push_bytes(message);
 }

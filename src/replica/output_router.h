@@ -19,6 +19,7 @@ class OutputRouter final : public consensus::Environment {
   void send_session_state(const protocol::SessionState& state) override;
   void request_verification(consensus::VerificationId id,
                             const protocol::SignedOrders& orders) override;
+  void request_signature_job(const consensus::SignatureJob& job) override;
   void forward_to_log_service(protocol::ReplicaId source, ByteSpan message) override;
   void report_event(std::string_view text) override;
 

@@ -14,6 +14,7 @@
 #include "replica/metrics_server.h"
 #include "replica/operator_stage.h"
 #include "replica/ordering_stage.h"
+#include "replica/signer_stage.h"
 #include "replica/storage_stages.h"
 #include "replica/thread_set.h"
 #include "replica/verifier_stage.h"
@@ -77,6 +78,7 @@ class Replica {
   OrderingStage ordering_;
   std::deque<IngressStage> ingress_;
   VerifierStage verifier_;
+  SignerStage signer_;
   LogServiceStage log_service_;
   MaintenanceStage maintenance_;
   WriterStage writer_;
@@ -98,6 +100,7 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Extens
                       [this] { return format_metrics(collect_status()); }),
       ordering_(make_ordering_options(config.settings, extensions), channels_, board_),
       verifier_(authenticator_, channels_),
+      signer_(authenticator_, channels_),
       log_service_(storage_, channels_),
       maintenance_(id, config.settings.checkpoint_interval_bytes, authenticator_, storage_,
                    channels_),
@@ -115,6 +118,7 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Extens
   }
   threads_.ordering->add_stage(ordering_);
   threads_.verifier->add_stage(verifier_);
+  threads_.signer->add_stage(signer_);
   threads_.log_service->add_stage(log_service_);
   threads_.maintenance->add_stage(maintenance_);
   threads_.writer->add_stage(writer_);

@@ -33,6 +33,7 @@ std::size_t choose_ingress_thread_count(const config::ClusterConfig& config, pro
 ThreadSet::ThreadSet(std::size_t ingress_thread_count, link::IdleMode idle_mode)
     : ordering(add_thread("ordering", idle_mode)),
       verifier(add_thread("verifier", link::IdleMode::kSleep)),
+      signer(add_thread("signer", limit_spinning(idle_mode))),
       log_service(add_thread("log-service", limit_spinning(idle_mode))),
       maintenance(add_thread("maintenance", link::IdleMode::kSleep)),
       writer(add_thread("writer", link::IdleMode::kSleep)),
@@ -50,6 +51,7 @@ StageThread* ThreadSet::add_thread(std::string name, link::IdleMode idle_mode) {
 StagePollers ThreadSet::get_pollers() const {
   StagePollers pollers{.ordering = &ordering->get_poller(),
                        .verifier = &verifier->get_poller(),
+                       .signer = &signer->get_poller(),
                        .log_service = &log_service->get_poller(),
                        .maintenance = &maintenance->get_poller(),
                        .control = &control->get_poller()};

@@ -33,6 +33,7 @@ class ThreadSet {
   StageThread* const ordering;
   std::vector<StageThread*> ingress;
   StageThread* const verifier;
+  StageThread* const signer;
   StageThread* const log_service;
   StageThread* const maintenance;
   StageThread* const writer;

@@ -49,6 +49,9 @@ class ByzantineCore final : public replica::CoreInterface {
                            std::span<const protocol::Digest> order_digests) override {
     core_.handle_verification(id, order_digests);
   }
+  void handle_signature_job(const consensus::SignatureJob& job) override {
+    core_.handle_signature_job(job);
+  }
   void handle_peer_message(ReplicaId source, ByteSpan message) override {
     if (const auto filtered = interceptor_.filter_peer_message(source, message)) {
       core_.handle_peer_message(source, *filtered);

@@ -105,6 +105,7 @@ void ReplicaProcess::run_pass(std::deque<Envelope>& inbox) {
     --memory_->outstanding_verification_count;
     core.handle_verification(id, order_digests);
   }
+  if (const auto job = std::exchange(memory_->finished_job, {})) core.handle_signature_job(*job);
   core.finish_pass();
   memory_->interceptor->finish_pass();
   report_liveness();
@@ -222,6 +223,13 @@ void ReplicaProcess::request_verification(consensus::VerificationId id,
   Verification result{id, authenticator_.verify_orders(orders).value_or(std::vector<Digest>{})};
   run_in_background(world_.random.draw_duration({}, kMaxBackgroundDelay), [this, result] {
     memory_->verifications.push_back(result);
+    request_pass();
+  });
+}
+
+void ReplicaProcess::request_signature_job(const consensus::SignatureJob& job) {
+  run_in_background(world_.random.draw_duration({}, kMaxBackgroundDelay / 2), [this, job] {
+    memory_->finished_job = consensus::run_signature_job(authenticator_, job);
     request_pass();
   });
 }

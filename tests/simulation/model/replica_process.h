@@ -52,6 +52,7 @@ class ReplicaProcess final : public Process,
     std::unique_ptr<consensus::Checkpointer> checkpointer;
     std::set<protocol::SessionSlot> attached_slots;
     std::vector<Verification> verifications;
+    std::optional<consensus::SignatureJob> finished_job;
     std::size_t outstanding_verification_count = 0;
     bool is_live = false;
     MonotonicTime next_liveness_time;
@@ -80,6 +81,7 @@ class ReplicaProcess final : public Process,
   void send_session_state(const protocol::SessionState& state) override;
   void request_verification(consensus::VerificationId id,
                             const protocol::SignedOrders& orders) override;
+  void request_signature_job(const consensus::SignatureJob& job) override;
   void forward_to_log_service(protocol::ReplicaId source, ByteSpan message) override;
   void report_event(std::string_view text) override { trace_event(text); }
 

@@ -149,6 +149,10 @@ void Interceptor::request_verification(consensus::VerificationId id, const Signe
   context_.environment.request_verification(id, orders);
 }
 
+void Interceptor::request_signature_job(const consensus::SignatureJob& job) {
+  context_.environment.request_signature_job(job);
+}
+
 void Interceptor::forward_to_log_service(ReplicaId source, ByteSpan message) {
   context_.environment.forward_to_log_service(source, message);
 }
