@@ -107,7 +107,8 @@ void CatchUp::send_request(const Position& target) {
                                      static_cast<std::uint32_t>(source_.get_request_budget())});
 }
 
-void CatchUp::handle_response(ReplicaId source, const FetchResponse& response) {
+void CatchUp::handle_response(ReplicaId source, const FetchResponse& response,
+                              std::span<const Digest> order_digests) {
   if (!request_ || source != source_.get_peer() || response.request_id != request_id_) return;
   last_response_time_ = context_.get_time();
   ByteSpan remaining = response.records;
@@ -123,7 +124,7 @@ void CatchUp::handle_response(ReplicaId source, const FetchResponse& response) {
       staged_.empty() || staged_.find_batch(first_number - 1)->is_committed;
   request_->byte_count += response.records.size();
   if (request_->byte_count > kMaxFetchBytes + kMaxBatchRecordSize ||
-      !staged_.append_records(response.records, response.is_committed)) {
+      !staged_.append_records(response.records, order_digests, response.is_committed)) {
     // An uncommitted branch may have been abandoned since it was fetched.
     if (follows_committed && response.is_committed) context_.report_invalid(source);
     return switch_source(/*has_failed=*/true);

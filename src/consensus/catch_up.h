@@ -17,7 +17,8 @@ class CatchUp {
   void require_position(const Position& position) { required_ = position; }
   void reset_view();
 
-  void handle_response(ReplicaId source, const FetchResponse& response);
+  void handle_response(ReplicaId source, const FetchResponse& response,
+                       std::span<const Digest> order_digests = {});
   void handle_position(ReplicaId source, const Position& position);
   void handle_checkpoint(ReplicaId source, const CheckpointCertificate& certificate);
   void advance_fetch();

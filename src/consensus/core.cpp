@@ -48,6 +48,11 @@ void Core::handle_memnode_message(MemnodeId source, ByteSpan message) {
   components_->route_memnode_message(source, message);
 }
 
+void Core::handle_fetch_response(ReplicaId source, const FetchResponse& response,
+                                 std::span<const Digest> order_digests) {
+  components_->catch_up.handle_response(source, response, order_digests);
+}
+
 void Core::finish_pass() { components_->finish_pass(); }
 
 MonotonicTime Core::get_next_deadline() const {

@@ -6,6 +6,7 @@
 #include "consensus/settings.h"
 #include "consensus/status.h"
 #include "protocol/authenticator.h"
+#include "protocol/peer_messages.h"
 #include "protocol/store.h"
 
 namespace slotlog::consensus {
@@ -35,6 +36,10 @@ class Core {
   // `message` holds arbitrary bytes.
   void handle_peer_message(protocol::ReplicaId source, ByteSpan message);
   void handle_memnode_message(protocol::MemnodeId source, ByteSpan message);
+  // Replaces handle_peer_message() where another thread has run compute_order_digests() on the
+  // response's records with success. That doubles the rate of catching up.
+  void handle_fetch_response(protocol::ReplicaId source, const protocol::FetchResponse& response,
+                             std::span<const protocol::Digest> order_digests);
 
   // Runs due timers, and sends echoes, proposals and votes. Cheap when there is nothing to do.
   void finish_pass();

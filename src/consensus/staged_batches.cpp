@@ -10,12 +10,6 @@ struct Storage {
   std::vector<Digest> digests;
 };
 
-std::size_t count_orders(ByteSpan records) {
-  std::size_t order_count = 0;
-  while (const auto record = read_batch_record(records)) order_count += record->header.order_count;
-  return order_count;
-}
-
 }  // namespace
 
 LogTip StagedBatches::get_tip() const {
@@ -33,18 +27,21 @@ void StagedBatches::reset_base(const LogTip& base) {
   byte_count_ = 0;
 }
 
-bool StagedBatches::append_records(ByteSpan records, bool is_committed) {
+bool StagedBatches::append_records(ByteSpan records, std::span<const Digest> order_digests,
+                                   bool is_committed) {
   const auto storage = std::make_shared<Storage>();
   storage->records.assign(records.begin(), records.end());
-  // Spans into `digests` must stay valid while it grows.
-  storage->digests.reserve(count_orders(records));
-  for (ByteSpan remaining = storage->records; !remaining.empty();) {
-    const auto record = read_batch_record(remaining);
-    if (!record || !verify_batch_record(*record, get_tip(), digests_)) return false;
-    storage->digests.insert(storage->digests.end(), digests_.begin(), digests_.end());
-    batches_.push_back(
-        {{*record, std::span(storage->digests).last(digests_.size())}, is_committed, storage});
+  storage->digests.assign(order_digests.begin(), order_digests.end());
+  if (order_digests.empty() && !compute_order_digests(records, storage->digests)) return false;
+  std::span<const Digest> digests = storage->digests;
+  ByteSpan remaining = storage->records;
+  for (LogTip tip = get_tip(); const auto record = read_batch_record(remaining);) {
+    const DigestedBatch batch{*record, digests.first(record->header.order_count)};
+    if (!verify_digested_batch(batch, tip)) return false;
+    batches_.push_back({batch, is_committed, storage});
     byte_count_ += record->bytes.size();
+    digests = digests.subspan(record->header.order_count);
+    tip = protocol::get_tip(record->header);
   }
   return true;
 }

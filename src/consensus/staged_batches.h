@@ -29,7 +29,10 @@ class StagedBatches {
   // Discards every batch.
   void reset_base(const protocol::LogTip& base);
   // Appends the records that continue the chain. False at the first one that does not.
-  [[nodiscard]] bool append_records(ByteSpan records, bool is_committed);
+  // `order_digests` is the result of compute_order_digests(), or empty if that is still to be done.
+  [[nodiscard]] bool append_records(ByteSpan records,
+                                    std::span<const protocol::Digest> order_digests,
+                                    bool is_committed);
   void pop_front();
   void discard_above(std::uint64_t batch_number);
 
@@ -37,7 +40,6 @@ class StagedBatches {
   protocol::LogTip base_;
   std::deque<Batch> batches_;
   std::size_t byte_count_ = 0;
-  std::vector<protocol::Digest> digests_;
 };
 
 }  // namespace slotlog::consensus

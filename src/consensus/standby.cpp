@@ -4,6 +4,7 @@ namespace slotlog::consensus {
 namespace {
 
 constexpr std::size_t kMaxUncommittedBatches = 3 * kPipelineDepth;
+constexpr std::uint64_t kMaxBufferedLead = 1 << 15;
 constexpr std::size_t kMaxBufferedBytes = std::size_t{8} << 20;
 // One faulty client that skips this replica must not keep it out of the view.
 constexpr std::uint64_t kMaxUnheldDivisor = 16;
@@ -25,6 +26,8 @@ void Standby::handle_proposal(ReplicaId source, const Propose& proposal) {
     return;
   }
   next_parent_number_ = proposal.parent.batch_number + 1;
+  // Its orders were outside their sessions' windows, so this batch will have to be fetched.
+  if (next_parent_number_ > ledger_.get_committed().batch_number + kMaxBufferedLead) return;
   if (buffered_.empty() &&
       apply_proposal(proposal.parent, proposal.timestamp_ns, proposal.descriptors)) {
     return;

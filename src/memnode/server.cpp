@@ -13,6 +13,9 @@
 namespace slotlog::memnode {
 namespace {
 
+// Longer than one round of the signed path, so that a node does not sleep between its writes.
+constexpr Duration kSpinPerRequest = std::chrono::microseconds(200);
+
 using namespace protocol;
 using link::Role;
 
@@ -45,7 +48,7 @@ Server::Server(const config::ClusterConfig& config, MemnodeId id)
       authenticator_(config.get_cluster_id(), keyring_),
       store_(make_store_options(config, id)),
       node_(id, generate_nonce(), store_.get_state(), authenticator_, *this),
-      idle_options_{.mode = config.settings.idle_mode},
+      idle_options_{.mode = config.settings.idle_mode, .spin_per_busy_pass = kSpinPerRequest},
       listener_(credentials_,
                 {.endpoints = config::prepare_listen_endpoints(config, make_identity(id)),
                  .allowed_roles = {Role::kReplica, Role::kMemnode, Role::kOperator},

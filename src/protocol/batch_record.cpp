@@ -25,16 +25,29 @@ Position compute_position(const Position& parent, std::uint64_t timestamp_ns,
   return {parent.batch_number + 1, crypto::compute_digest({prefix, std::as_bytes(order_digests)})};
 }
 
+bool compute_order_digests(ByteSpan records, std::vector<Digest>& order_digests) {
+  order_digests.clear();
+  while (const auto record = read_batch_record(records)) {
+    const std::size_t expected_count = order_digests.size() + record->header.order_count;
+    const bool is_decoded = visit_list<Order>(record->get_orders(), [&](const Order& order) {
+      order_digests.push_back(compute_order_digest(order));
+    });
+    if (!is_decoded || order_digests.size() != expected_count) return false;
+  }
+  return records.empty();
+}
+
+bool verify_digested_batch(const DigestedBatch& batch, const LogTip& parent) {
+  const BatchHeader& header = batch.record.header;
+  return header.first_index == parent.next_index && header.timestamp_ns >= parent.timestamp_ns &&
+         header.position ==
+             compute_position(parent.position, header.timestamp_ns, batch.order_digests);
+}
+
 bool verify_batch_record(const BatchRecord& record, const LogTip& parent,
                          std::vector<Digest>& order_digests) {
-  const BatchHeader& header = record.header;
-  order_digests.clear();
-  return header.first_index == parent.next_index && header.timestamp_ns >= parent.timestamp_ns &&
-         visit_list<Order>(
-             record.get_orders(),
-             [&](const Order& order) { order_digests.push_back(compute_order_digest(order)); }) &&
-         order_digests.size() == header.order_count &&
-         header.position == compute_position(parent.position, header.timestamp_ns, order_digests);
+  return compute_order_digests(record.bytes, order_digests) &&
+         verify_digested_batch({record, order_digests}, parent);
 }
 
 BatchHeader write_batch_record(const LogTip& parent, const Position& position,

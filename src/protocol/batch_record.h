@@ -60,6 +60,13 @@ Position compute_position(const Position& parent, std::uint64_t timestamp_ns,
 [[nodiscard]] bool verify_batch_record(const BatchRecord& record, const LogTip& parent,
                                        std::vector<Digest>& order_digests);
 
+// As verify_batch_record(), given the digests of the record's orders.
+[[nodiscard]] bool verify_digested_batch(const DigestedBatch& batch, const LogTip& parent);
+
+// Replaces the contents of `order_digests` by those of consecutive records. False if a record is
+// malformed or its header miscounts its orders.
+[[nodiscard]] bool compute_order_digests(ByteSpan records, std::vector<Digest>& order_digests);
+
 // Writes a header and `orders` to `output`, whose size must be exactly that of the record.
 BatchHeader write_batch_record(const LogTip& parent, const Position& position,
                                std::uint64_t timestamp_ns, std::span<const Order> orders,

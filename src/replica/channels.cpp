@@ -61,7 +61,7 @@ SignerChannel::SignerChannel(link::Poller& signer_poller)
 
 PeerChannel::PeerChannel(protocol::ReplicaId peer_id)
     : peer(peer_id),
-      received(kPeerDataQueue),
+      received({2 * kMebibyte, kCacheLineSize, kMaxReceivedMessageSize}),
       log_requests(kPeerDataQueue),
       maintenance_requests(kPeerDataQueue),
       maintenance_messages(kPeerDataQueue) {}

@@ -4,6 +4,7 @@
 
 #include "consensus/environment.h"
 #include "link/poller.h"
+#include "protocol/peer_messages.h"
 #include "replica/link_registry.h"
 #include "replica/message_queue.h"
 #include "replica/slot_directory.h"
@@ -106,6 +107,16 @@ struct SignerChannel {
   MessageQueue jobs;     // From the ordering stage.
   MessageQueue results;  // To the ordering stage.
 };
+
+struct DigestedResponse {
+  protocol::FetchResponse response;
+  ByteSpan order_digests;
+};
+
+// An encoded PeerMessage, or a FetchResponse that the log service has hashed.
+using ReceivedMessage = std::variant<ByteSpan, DigestedResponse>;
+// An order's digest is less than twice the size of the smallest order.
+inline constexpr std::size_t kMaxReceivedMessageSize = 3 * protocol::kMaxPeerMessageSize;
 
 // Encoded PeerMessages of one peer, so that it cannot crowd out the other.
 struct PeerChannel {

@@ -28,6 +28,10 @@ class CoreAdapter final : public CoreInterface {
   void handle_peer_message(protocol::ReplicaId source, ByteSpan message) override {
     core_.handle_peer_message(source, message);
   }
+  void handle_fetch_response(protocol::ReplicaId source, const protocol::FetchResponse& response,
+                             std::span<const protocol::Digest> order_digests) override {
+    core_.handle_fetch_response(source, response, order_digests);
+  }
   void handle_memnode_message(protocol::MemnodeId source, ByteSpan message) override {
     core_.handle_memnode_message(source, message);
   }

@@ -23,6 +23,9 @@ class CoreInterface {
   virtual void handle_signature_job(const consensus::SignatureJob& job) = 0;
   virtual void handle_peer_message(protocol::ReplicaId source, ByteSpan message) = 0;
   virtual void handle_memnode_message(protocol::MemnodeId source, ByteSpan message) = 0;
+  virtual void handle_fetch_response(protocol::ReplicaId source,
+                                     const protocol::FetchResponse& response,
+                                     std::span<const protocol::Digest> order_digests) = 0;
   virtual void finish_pass() = 0;
 
   [[nodiscard]] virtual MonotonicTime get_next_deadline() const = 0;

@@ -37,17 +37,28 @@ std::size_t LogServiceStage::receive_from_peer(PeerChannel& channel, MonotonicTi
   std::size_t record_count = 0;
   for (; record_count < kMessagesPerPass && link && link->has_input(); ++record_count) {
     std::optional<ByteSpan> record;
-    if (channel.received.has_room(protocol::kMaxPeerMessageSize)) {
+    if (channel.received.has_room(kMaxReceivedMessageSize)) {
       record = link->receive(read_buffer_);
     }
     if (!record) {
       next_deadline_ = now + kRetryDelay;
       break;
     }
-    if (!record->empty()) channel.received.push_bytes(*record);
+    pass_to_core(channel, *record);
     channels_->ordering.poller->wake();
   }
   return record_count;
+}
+
+void LogServiceStage::pass_to_core(PeerChannel& channel, ByteSpan message) {
+  const auto decoded = protocol::decode_message<protocol::PeerMessage>(message);
+  const auto* response = decoded ? std::get_if<protocol::FetchResponse>(&*decoded) : nullptr;
+  if (response != nullptr && protocol::compute_order_digests(response->records, order_digests_)) {
+    channel.received.push_message<ReceivedMessage>(
+        DigestedResponse{*response, std::as_bytes(std::span(order_digests_))});
+  } else {
+    channel.received.push_message<ReceivedMessage>(message);
+  }
 }
 
 std::size_t LogServiceStage::send_to_peer(PeerChannel& channel) {

@@ -20,11 +20,13 @@ class LogServiceStage final : public Stage {
 
  private:
   std::size_t receive_from_peer(PeerChannel& channel, MonotonicTime now);
+  void pass_to_core(PeerChannel& channel, ByteSpan message);
   std::size_t send_to_peer(PeerChannel& channel);
   std::size_t update_subscribers();
 
   const storage::ReplicaStorage* storage_;
   Channels* channels_;
+  std::vector<protocol::Digest> order_digests_;
   NodeLinks links_;
   protocol::PerReplica<std::unique_ptr<storage::LogReader>> readers_;
   std::vector<SubscriberStream> subscribers_;

@@ -15,6 +15,10 @@ constexpr Duration kMinPublishInterval = 1ms;
 // A longer time between two passes means that the thread slept or was descheduled.
 constexpr Duration kPauseThreshold = 200us;
 
+std::span<const Digest> cast_to_digests(ByteSpan bytes) {
+  return {reinterpret_cast<const Digest*>(bytes.data()), bytes.size() / sizeof(Digest)};
+}
+
 }  // namespace
 
 OrderingStage::OrderingStage(Options options, Channels& channels, StatusBoard& board)
@@ -70,9 +74,9 @@ std::size_t OrderingStage::read_peer(PeerChannel& channel, const ReadShare& shar
     return 0;
   }
   ReadShare used;
-  const auto handle_message = [&](ByteSpan message) {
-    core_->handle_peer_message(channel.peer, message);
-    used.byte_count += message.size();
+  const auto handle_message = [&](const auto& message) {
+    this->handle_received(channel.peer, message);
+    used.byte_count += get_encoded_size(message);
     ++used.record_count;
   };
   const LinkLease& link = links_.replicas[channel.peer];
@@ -86,9 +90,17 @@ std::size_t OrderingStage::read_peer(PeerChannel& channel, const ReadShare& shar
     link->prefetch_input();
     handle_message(*record);
   }
-  channel.received.consume_bytes(kLogMessagesPerPass, handle_message);
+  channel.received.consume_messages<ReceivedMessage>(kLogMessagesPerPass, handle_message);
   limiter.charge_records(now_, used.record_count, used.byte_count);
   return used.record_count;
+}
+
+void OrderingStage::handle_received(ReplicaId peer, ByteSpan message) {
+  core_->handle_peer_message(peer, message);
+}
+
+void OrderingStage::handle_received(ReplicaId peer, const DigestedResponse& digested) {
+  core_->handle_fetch_response(peer, digested.response, cast_to_digests(digested.order_digests));
 }
 
 std::size_t OrderingStage::read_memnode(MemnodeId node, const ReadShare& share) {
@@ -129,9 +141,7 @@ std::size_t OrderingStage::read_ingress_queues() {
 std::size_t OrderingStage::read_verdicts() {
   return channels_->verifier.verdicts.consume_values<OrdersVerdict>(
       consensus::kMaxOutstandingVerifications, [this](const OrdersVerdict& verdict) {
-        const ByteSpan bytes = verdict.order_digests;
-        core_->handle_verification(verdict.id, {reinterpret_cast<const Digest*>(bytes.data()),
-                                                bytes.size() / sizeof(Digest)});
+        core_->handle_verification(verdict.id, cast_to_digests(verdict.order_digests));
       });
 }
 

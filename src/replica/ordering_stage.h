@@ -33,6 +33,8 @@ class OrderingStage final : public Stage {
 
   ReadShare choose_read_share();
   std::size_t read_peer(PeerChannel& channel, const ReadShare& share);
+  void handle_received(protocol::ReplicaId peer, ByteSpan message);
+  void handle_received(protocol::ReplicaId peer, const DigestedResponse& digested);
   std::size_t read_memnode(protocol::MemnodeId node, const ReadShare& share);
   void prefetch_inputs() const;
   std::size_t read_ingress_queues();

@@ -57,6 +57,10 @@ class ByzantineCore final : public replica::CoreInterface {
       core_.handle_peer_message(source, *filtered);
     }
   }
+  void handle_fetch_response(protocol::ReplicaId source, const protocol::FetchResponse& response,
+                             std::span<const protocol::Digest> order_digests) override {
+    core_.handle_fetch_response(source, response, order_digests);
+  }
   void handle_memnode_message(protocol::MemnodeId source, ByteSpan message) override {
     if (const auto filtered = interceptor_.filter_memnode_message(source, message)) {
       core_.handle_memnode_message(source, *filtered);
