@@ -33,6 +33,12 @@ verifications per replica, while no order can commit anyway. What remains is a l
 the thread: requests are verified only when they would be acted on, and one invalid signature
 suspends verification for its sender for 200 ms.
 
+That was wrong for the signed path. Each round blocked the ordering thread for 110 us, the orders that
+queued meanwhile lengthened the next round, and the median was 500-1,100 us at 1.5M orders/s. Its
+signatures now run on a thread of their own (424-475 us), and memory nodes spin through a whole round
+(202-305 us). Two runs before that last change refused orders; the cause was not found, and eight runs
+after it did not. View changes still sign synchronously.
+
 ## Echoes name their view
 
 The usual rule is that a peer's reconnection voids its echoes. A restarted replica never resumes its
@@ -51,6 +57,13 @@ circular buffer as they come would let a lying source fill it behind one pinned 
 peer and a gap larger than the buffer, nothing vouches for any prefix that fits; two-signature
 checkpoints fill that role. A backward walk over batch headers would too, but needs a second kind of
 fetch.
+
+At first a replica caught up at 1.6-2.2M orders/s, so under the standard load it never arrived. Hashing
+took 38% of its ordering thread. The log service's thread now hashes fetched orders, requests may last
+8 ms, and a replica that is far behind no longer buffers proposals: 2.2-3.3M orders/s together. A larger
+request budget alone changed nothing. While it was behind, a brief stall of one member also made the
+other choose it as a partner, and commits stopped until that view change timed out; a far-behind peer
+is now passed over for 100 ms.
 
 ## Full views come only from pair views
 

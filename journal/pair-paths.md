@@ -4,7 +4,7 @@ Problem: with one replica down, two replicas cannot outvote a liar, so each comm
 nodes.
 
 - **Signed.** Both members sign a position and each writes the certificate to passive registers. A
-  round costs one signature and one verification on each ordering thread, 30 us and 46-82 us here, and
+  round costs one signature and one verification on each member, 30 us and 46-82 us here, and
   orders wait for the round in progress and then their own. The leader sends a mark before it signs so
   that both sign at once, and a round covers every batch since the last, so the rate is unaffected.
 - **Unsigned.** Both members send each vote to the memory nodes, which report the highest position that
