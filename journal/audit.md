@@ -64,3 +64,6 @@ Not checked: latency, full load, partitions, real power loss, `recover`, and the
 A replica now reads its register twice a second and exits when two memory nodes show a higher epoch.
 The frozen-replica test asserts that exit instead of killing the old process. The bench smoke test's
 long grace period applies only to sanitizer builds.
+
+The same campaign on `ab81429`, after the last code change, had 16 fault runs and 40 adversary runs,
+550,224 committed orders and no violation.

@@ -101,7 +101,17 @@ UndefinedBehaviorSanitizer.
 A second campaign, on `27eaf48` from seed 1,000,001, was stopped after about 110,000 seeds with two
 liveness failures. In both, the start position of an unsigned pair view never becomes `matched`:
 
-| Seed | Open defect | Proposed fix, not yet tested |
+| Seed | Defect | Fix |
 |---|---|---|
 | 1109941 | The leader's first vote to the memory nodes is for its first proposal. A follower whose buffer is full of the uncommitted start position can then never commit | Vote for the start position in `Voting::start_view` |
 | 1005210 | The correct member committed the start position in an earlier view, and the liar neither votes for it nor reports it. The non-member cannot commit, so clients get one acknowledgment | The non-member commits the start certificate through its register, as on the signed path |
+
+With both fixes, those two seeds pass.
+
+A third campaign, on `ab81429` with seeds 2,000,001 to 3,000,000, took 391 s on 22 threads (18.4 billion
+events). It found no safety violation and two liveness failures, both open:
+
+| Seed | Open defect |
+|---|---|
+| 2003632 | A replica is further behind than `max_staged_bytes`, its only intact peer has no two-signature checkpoint for that stretch (the other signer lost its state first), so nothing vouches for a prefix that fits, and no view starts. A fix needs another proof that an ancestor of a certificate is committed, for example from the bound on the pipeline's depth; that rule must be model-checked first |
+| 2344088 | With a liar running as two copies, two orders of one client never commit, while the correct pair keeps starting views. Not diagnosed |
