@@ -7,13 +7,13 @@
 
 namespace slotlog {
 
+inline constexpr std::size_t kHugePageSize = std::size_t{2} << 20;
+
 // Aligns allocations to a cache line, and asks for transparent huge pages for large ones. Under
 // nested paging a TLB miss costs about as much as a cache miss.
 template <class Value>
 struct HugePageAllocator {
   using value_type = Value;
-
-  static constexpr std::size_t kHugePageSize = std::size_t{2} << 20;
 
   Value* allocate(std::size_t count) {
     const std::size_t size = count * sizeof(Value);

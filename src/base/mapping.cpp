@@ -6,11 +6,11 @@
 #include <cstdint>
 
 #include "base/errors.h"
+#include "base/huge_page_allocator.h"
 
 namespace slotlog {
 namespace {
 
-constexpr std::size_t kHugePageSize = std::size_t{2} << 20;
 // MADV_COLLAPSE, Linux 6.1. It is the one request for huge pages that shared memory honors by
 // default.
 constexpr int kCollapseAdvice = 25;

@@ -22,10 +22,6 @@ Core::Components::Components(const Settings& settings, const Authenticator& auth
       ledger(context, pending, std::move(stored_state.table)),
       startup(context, ledger, registers, stored_state) {}
 
-bool Core::Components::is_signed_pair() const {
-  return !is_full_view(context.get_view()) && context.settings.pair_path == PairPath::kSigned;
-}
-
 void Core::Components::finish_pass() {
   if (context.phase == Phase::kStarting) {
     if (!startup.advance_startup()) return;
@@ -52,9 +48,8 @@ void Core::Components::advance_log() {
   echoes.send_echoes(detector.is_busy());
   if (context.phase == Phase::kActive) {
     voting.send_positions();
-    if (!context.is_leader()) voting.commit_prepared();
     voting.propose_batches(monitor.get_commit_latency());
-    if (context.is_leader()) voting.commit_prepared();
+    voting.commit_prepared();
   } else if (context.phase == Phase::kNonMember) {
     standby.advance_log();
   }
@@ -66,7 +61,7 @@ void Core::Components::advance_log() {
   ledger.commit_reported();
   catch_up.advance_fetch();
   report_commits();
-  if (context.phase == Phase::kActive && is_signed_pair()) signed_path.advance_round();
+  if (context.phase == Phase::kActive && context.is_signed_pair()) signed_path.advance_round();
 }
 
 // In a full view no peer waits for a report, so the heartbeats carry it.
@@ -137,7 +132,7 @@ void Core::Components::start_view(const PositionCertificate& certificate) {
   ledger.get_tree().discard_branches(start, /*keeps_pinned=*/false);
   admission.start_view(start);
   voting.start_view(start);
-  if (is_signed_pair()) signed_path.start_view();
+  if (context.is_signed_pair()) signed_path.start_view();
   resends.start_view();
   monitor.start_view();
   context.environment.report_event(
@@ -201,8 +196,9 @@ Status Core::Components::get_status() const {
     status.membership = Membership::kNonMember;
   }
   if (status.is_live) {
-    status.path = is_full_view(status.view) ? Path::kFast
-                                            : (is_signed_pair() ? Path::kSigned : Path::kFastPair);
+    status.path = is_full_view(status.view)
+                      ? Path::kFast
+                      : (context.is_signed_pair() ? Path::kSigned : Path::kFastPair);
   }
   status.is_superseded = registers.is_superseded();
   status.view_change_count = view_change_count_;

@@ -51,7 +51,6 @@ class Core::Components {
  private:
   class PeerRouter;
 
-  [[nodiscard]] bool is_signed_pair() const;
   [[nodiscard]] Heartbeat make_heartbeat(std::uint64_t ping_time_ns) const;
   // `seal` is verified and above the current view.
   void enter_view(const SealCertificate& seal);

@@ -45,6 +45,9 @@ struct Context {
   [[nodiscard]] bool is_sealed_member() const {
     return phase == Phase::kActive || phase == Phase::kViewChange;
   }
+  [[nodiscard]] bool is_signed_pair() const {
+    return !is_full_view(get_view()) && settings.pair_path == PairPath::kSigned;
+  }
   // Requires a pair view with this replica as a member.
   [[nodiscard]] ReplicaId get_partner() const {
     return get_third_replica(get_id(), get_non_member(get_view()));

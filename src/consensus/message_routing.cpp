@@ -114,7 +114,7 @@ class Core::Components::PeerRouter {
     return context_.phase == Phase::kViewChange && is_member(context_.get_view(), source_);
   }
   [[nodiscard]] bool is_signed_round_message() const {
-    return context_.phase == Phase::kActive && core_.is_signed_pair() &&
+    return context_.phase == Phase::kActive && context_.is_signed_pair() &&
            source_ == context_.get_partner();
   }
 

@@ -53,9 +53,8 @@ bool ProgressMonitor::has_replacement() const {
 }
 
 Duration ProgressMonitor::get_slow_threshold() const {
-  const bool is_signed =
-      !is_full_view(context_.get_view()) && context_.settings.pair_path == PairPath::kSigned;
-  return std::max(context_.timeout / (is_signed ? 2 : 8), 8 * detector_.get_round_trip());
+  return std::max(context_.timeout / (context_.is_signed_pair() ? 2 : 8),
+                  8 * detector_.get_round_trip());
 }
 
 void ProgressMonitor::check_probe() {

@@ -48,7 +48,6 @@ class SessionTable {
   [[nodiscard]] std::uint32_t get_firm_count() const { return cursors_.get_firm_count(); }
   [[nodiscard]] std::size_t get_slot_count() const { return cursors_.get_slot_count(); }
   [[nodiscard]] bool has_slot(SessionSlot slot) const { return cursors_.has_slot(slot); }
-  [[nodiscard]] const SlotMap<SessionCursor>& get_cursors() const { return cursors_; }
   [[nodiscard]] const SessionCursor& get_cursor(SessionSlot slot) const { return cursors_[slot]; }
 
   // Starts loading what the commit of this pending entry will write.
