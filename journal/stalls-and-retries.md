@@ -19,6 +19,25 @@ Giving a full grace period after each pause was rejected: a client that polls ev
 it once per report fails when stalls come back to back. The cost of the 1 s is that orders are unknown, not refused, for
 that long when two replicas reach each other but no memory nodes. Silent or isolated replicas still cause refusals after 80 ms.
 
+### Silence is not evidence
+
+Over the network the same overload still refused 305 of 400 orders. The outcomes alternated: about 4 committed, which
+is 80 ms, then 2 to 18 refused. So each replica's reports arrived every 120 to 440 ms. With two cores per replica, one
+thread serves 2,000 sockets, a report costs a system call, and it waits in the same queue as the acknowledgments.
+No pacing can promise 80 ms on a starved core, and the four changes above had each removed only one cause of silence.
+
+| Option, not built | Why not |
+|---|---|
+| Send reports before acknowledgments | Takes the thread from orders, and does nothing about a TCP retransmission timeout of 200 ms |
+| Scale the grace period with the observed gaps | The first long gap of an overload still refuses |
+| A grace period of 1 s for everything | Two dead replicas would leave a second of orders unknown |
+
+The client now separates evidence from silence. A closed link or a series of outage reports keeps the 80 ms. Silence
+gets 1 s, unless the third replica confirms it: when two replicas are paused or lose power, the third reports that it
+reaches no peer. One replica's outage report counts against its peers only while both are silent, so a liar or an
+isolated replica cannot shorten one slow peer's timeout. The overload then refused 0 of 400 in three runs. The cost is
+that a client that is cut off from two or three replicas accepts orders, up to its windows, for 1 s instead of 80 ms.
+
 ## Retries
 
 A catch-up never finished when its peers took 4 ms per read. A seek takes about a dozen reads, the request timed out

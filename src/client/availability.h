@@ -23,62 +23,49 @@ constexpr Value find_agreed_value(const protocol::PerReplica<Value>& per_replica
   return second == third ? second : Value{};
 }
 
-// Tracks whether two replicas have reported a live view within the grace period. The period exceeds
-// its minimum only for a replica that keeps reporting a view change, never for a silent one.
+// Tracks whether two replicas have a live view. A replica stops counting after the grace period if
+// there is evidence against it. Silence alone is none, because overload and packet loss cause it.
 class Availability {
  public:
-  // Overload and slow networks stretch a view change far beyond the minimum grace period.
-  static constexpr Duration kViewChangeGracePeriod = std::chrono::seconds(1);
+  // A replica that is silent or changing its view stops counting after this without evidence.
+  static constexpr Duration kLiveReportTimeout = std::chrono::seconds(1);
 
-  explicit Availability(Duration min_grace_period)
-      : min_grace_period_(min_grace_period),
-        grace_period_(std::max(min_grace_period, kViewChangeGracePeriod)) {}
+  explicit Availability(Duration grace_period)
+      : grace_period_(grace_period), timeout_(std::max(grace_period, kLiveReportTimeout)) {}
 
   // `now` may be earlier than that of a previous report.
   void record_live_report(protocol::ReplicaId replica, MonotonicTime now) {
-    has_closed_link_[replica] = false;
-    if (now + min_grace_period_ < expiry_times_[replica]) return;
-    expiry_times_[replica] = now + min_grace_period_;
-    max_expiry_times_[replica] = now + grace_period_;
+    Replica& state = replicas_[replica];
+    state.live_time = std::max(state.live_time, now);
+    state.record_activity(now);
   }
   void record_report(protocol::ReplicaId replica, const protocol::Liveness& liveness,
-                     MonotonicTime now) {
-    has_reported_outage_[replica] = !liveness.is_live && !liveness.is_changing_view;
-    if (liveness.is_live) {
-      record_live_report(replica, now);
-    } else if (liveness.is_changing_view) {
-      expiry_times_[replica] = std::min(now + min_grace_period_, max_expiry_times_[replica]);
-    }
+                     MonotonicTime now);
+  void record_closed_link(protocol::ReplicaId replica) {
+    replicas_[replica].has_closed_link = true;
   }
-
-  void record_closed_link(protocol::ReplicaId replica) { has_closed_link_[replica] = true; }
 
   // Call at the start of each pass. Silence while the client itself was paused says nothing about
   // the replicas, which may have been paused with it. Returns the time that is therefore omitted.
   Duration omit_own_pause(MonotonicTime now) {
     const MonotonicTime previous_time = std::exchange(pass_time_, now);
-    if (now - previous_time <= kMaxPassInterval) return {};
-    const Duration pause = now - previous_time - kCountedPause;
-    for (const protocol::ReplicaId replica : protocol::kReplicaIds) {
-      if (has_closed_link_[replica] || !is_live(replica, previous_time)) continue;
-      // A report that was read after a pause within the previous pass has its full period already.
-      expiry_times_[replica] = std::min(expiry_times_[replica] + pause, now + min_grace_period_);
-      max_expiry_times_[replica] =
-          std::min(max_expiry_times_[replica] + pause, now + grace_period_);
-    }
-    return pause;
+    return now - previous_time <= kMaxPassInterval ? Duration{} : omit_pause(previous_time, now);
   }
 
   [[nodiscard]] bool is_live(protocol::ReplicaId replica, MonotonicTime now) const {
-    return now < expiry_times_[replica];
+    const Replica& state = replicas_[replica];
+    return now < state.live_time + timeout_ &&
+           (!(state.has_closed_link || state.is_down) || now < state.active_time + grace_period_);
   }
   // Whether the replica's latest report was neither a live view nor a view change.
   [[nodiscard]] bool has_reported_outage(protocol::ReplicaId replica) const {
-    return has_reported_outage_[replica];
+    return replicas_[replica].has_reported_outage;
   }
-  [[nodiscard]] bool is_available(MonotonicTime now) const { return now < get_expiry_time(); }
-  // When is_available() turns false unless more reports arrive.
-  [[nodiscard]] MonotonicTime get_expiry_time() const { return get_quorum_value(expiry_times_); }
+  [[nodiscard]] bool is_available(MonotonicTime now) const {
+    return std::ranges::count_if(protocol::kReplicaIds, [&](protocol::ReplicaId replica) {
+             return is_live(replica, now);
+           }) >= 2;
+  }
 
  private:
   // A longer time between two passes is a pause. Part of it counts, so that a client that polls
@@ -86,12 +73,30 @@ class Availability {
   static constexpr Duration kMaxPassInterval = std::chrono::milliseconds(16);
   static constexpr Duration kCountedPause = std::chrono::milliseconds(8);
 
-  Duration min_grace_period_;
+  struct Replica {
+    // The latest report of a live view, and the latest of a live view or a view change.
+    MonotonicTime live_time = MonotonicTime::min();
+    MonotonicTime active_time = MonotonicTime::min();
+    // The first outage report of any replica after `active_time`.
+    MonotonicTime suspicion_time = MonotonicTime::max();
+    // Outage reports after `active_time` have confirmed the suspicion.
+    bool is_down = false;
+    bool has_closed_link = false;
+    bool has_reported_outage = false;
+
+    void record_activity(MonotonicTime now) {
+      active_time = std::max(active_time, now);
+      suspicion_time = MonotonicTime::max();
+      is_down = has_closed_link = has_reported_outage = false;
+    }
+  };
+
+  void record_outage(protocol::ReplicaId replica, bool is_recovering, MonotonicTime now);
+  Duration omit_pause(MonotonicTime previous_time, MonotonicTime now);
+
   Duration grace_period_;
-  protocol::PerReplica<MonotonicTime> expiry_times_;
-  protocol::PerReplica<MonotonicTime> max_expiry_times_;
-  protocol::PerReplica<bool> has_closed_link_;
-  protocol::PerReplica<bool> has_reported_outage_;
+  Duration timeout_;
+  protocol::PerReplica<Replica> replicas_;
   MonotonicTime pass_time_;
 };
 

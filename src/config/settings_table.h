@@ -120,7 +120,7 @@ void visit_settings(SettingsType& settings, const Visitor& visit) {
   visit({"client_resend_timeout_us", "A client resends unacknowledged orders, signed, after this",
          100, kMinuteUs},
         settings.client_resend_timeout);
-  visit({"client_grace_period_us", "A client refuses new orders after this without a live view",
+  visit({"client_grace_period_us", "A client refuses orders once two replicas are down for this",
          1000, kMinuteUs},
         settings.client_grace_period);
 }

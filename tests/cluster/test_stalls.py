@@ -29,6 +29,22 @@ def test_stall_of_the_whole_host_refuses_nothing(cluster: Cluster, stall_seconds
     cluster.check_promises()
 
 
+def test_late_reports_of_all_replicas_refuse_nothing(cluster: Cluster) -> None:
+    """An overloaded replica reaches each of thousands of clients only this often."""
+    cluster.start()
+    submitter = cluster.start_submitter(0)
+    submitter.start_stream()
+    for _ in range(4):
+        submitter.wait_for_commits()
+        for node in REPLICAS:
+            cluster.nodes[node].pause()
+        time.sleep(0.25)
+        for node in REPLICAS:
+            cluster.nodes[node].resume()
+    submitter.wait_for_commits()
+    assert submitter.finish() == 0
+
+
 def test_long_view_change_refuses_nothing(cluster: Cluster) -> None:
     cluster.start(minimum_failure_timeout_us=200_000)
     submitter = cluster.start_submitter(0)

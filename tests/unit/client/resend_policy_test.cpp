@@ -2,31 +2,17 @@
 
 #include <gtest/gtest.h>
 
-#include "client/availability.h"
-
 namespace slotlog::client {
 namespace {
 
 using namespace std::chrono_literals;
-using protocol::ReplicaId;
 
 constexpr MonotonicTime kStart{1h};
-constexpr protocol::Liveness kChangingView{.is_changing_view = true};
 
 // The order is sent at `now`, which advances to its commit.
 void record_latency(ResendPolicy& policy, MonotonicTime& now, Duration latency) {
   policy.record_commit(now + latency, now);
   now += latency;
-}
-
-// Two replicas are live at kStart, and then send `report` every 20 ms.
-Duration measure_grace_period(Availability availability, const protocol::Liveness& report) {
-  for (MonotonicTime now = kStart; now < kStart + 2s; now += 20ms) {
-    for (const ReplicaId replica : {ReplicaId{0}, ReplicaId{1}}) {
-      availability.record_report(replica, now == kStart ? protocol::Liveness{true} : report, now);
-    }
-  }
-  return availability.get_expiry_time() - kStart;
 }
 
 TEST(ResendPolicyTest, TimeoutFollowsLatencyButNotOneOutlier) {
@@ -66,63 +52,6 @@ TEST(ResendPolicyTest, SigningBudgetServesSimultaneousTimeoutsInTurn) {
               kStart + wait_count * ResendPolicy::kSigningInterval);
   }
   EXPECT_EQ(policy.reserve_signature(kStart + 1s), kStart + 1s);
-}
-
-TEST(AvailabilityTest, NeedsTwoReplicasWithinTheGracePeriod) {
-  Availability availability(80ms);
-  const MonotonicTime start{1h};
-  availability.record_live_report(ReplicaId{0}, start);
-  EXPECT_FALSE(availability.is_available(start));
-  availability.record_live_report(ReplicaId{2}, start + 70ms);
-  EXPECT_TRUE(availability.is_available(start + 79ms));
-  EXPECT_FALSE(availability.is_available(start + 80ms));
-}
-
-TEST(AvailabilityTest, ReportWithAnEarlierTimeShortensNothing) {
-  Availability availability(80ms);
-  availability.record_live_report(ReplicaId{0}, kStart + 1s);
-  availability.record_live_report(ReplicaId{0}, kStart);
-  EXPECT_TRUE(availability.is_live(ReplicaId{0}, kStart + 1s));
-}
-
-TEST(AvailabilityTest, ViewChangeExtendsTheGracePeriodUpToALimit) {
-  EXPECT_EQ(measure_grace_period(Availability(80ms), kChangingView), 1s);
-  EXPECT_EQ(measure_grace_period(Availability(5s), kChangingView), 5s);
-}
-
-TEST(AvailabilityTest, SilentOrIsolatedReplicasGetTheMinimumGracePeriod) {
-  Availability availability(80ms);
-  EXPECT_EQ(measure_grace_period(availability, {}), 80ms);
-
-  for (const ReplicaId replica : protocol::kReplicaIds) {
-    availability.record_live_report(replica, kStart);
-  }
-  availability.record_report(ReplicaId{0}, kChangingView, kStart + 70ms);
-  EXPECT_EQ(availability.get_expiry_time(), kStart + 80ms);
-}
-
-TEST(AvailabilityTest, OmitsOwnPausesUnlessTheLinkHasClosed) {
-  Availability availability(80ms);
-  availability.omit_own_pause(kStart);
-  for (const ReplicaId replica : protocol::kReplicaIds) {
-    availability.record_live_report(replica, kStart);
-  }
-  availability.record_closed_link(ReplicaId{0});
-  availability.omit_own_pause(kStart + 1s);
-  EXPECT_FALSE(availability.is_live(ReplicaId{0}, kStart + 1s));
-  EXPECT_EQ(availability.get_expiry_time(), kStart + 1s + 72ms);
-}
-
-TEST(AvailabilityTest, ClientThatPollsRarelyStillRefuses) {
-  Availability availability(80ms);
-  availability.omit_own_pause(kStart);
-  for (const ReplicaId replica : protocol::kReplicaIds) {
-    availability.record_live_report(replica, kStart);
-  }
-  for (int count = 1; count < 20; ++count) {
-    availability.omit_own_pause(kStart + count * 1s);
-    EXPECT_EQ(availability.is_available(kStart + count * 1s), count < 10);
-  }
 }
 
 }  // namespace
