@@ -11,7 +11,7 @@ bool EntryReader::is_readable(Entry entry) const {
          regions_.can_merge(header, entry.get_blocks());
 }
 
-DigestedBatch EntryReader::read_entry(Entry entry, bool reads_digests) {
+DigestedBatch EntryReader::read_batch(Entry entry) {
   const BatchHeader header = entry.get_batch_header();
   if (!entry.is_cut()) {
     const BatchSpace space = entry.get_space();
@@ -20,9 +20,17 @@ DigestedBatch EntryReader::read_entry(Entry entry, bool reads_digests) {
   record_.resize(kMaxBatchRecordSize);
   order_digests_.resize(kMaxBatchOrderCount);
   const BatchSpace space{std::span(record_).first(header.record_size),
-                         std::span(order_digests_).first(reads_digests ? header.order_count : 0)};
+                         std::span(order_digests_).first(header.order_count)};
   regions_.merge_blocks(header, entry.get_blocks(), space);
   return {{header, space.record}, space.order_digests};
+}
+
+void EntryReader::copy_record(Entry entry, MutableByteSpan output) const {
+  if (entry.is_cut()) {
+    regions_.merge_blocks(entry.get_batch_header(), entry.get_blocks(), {output, {}});
+  } else {
+    copy_bytes(entry.get_space().record, output.data());
+  }
 }
 
 }  // namespace slotlog::storage

@@ -12,12 +12,11 @@ class EntryReader {
 
   // The rest requires this. The batch header is unspecified unless the entry holds a valid record.
   [[nodiscard]] bool is_readable(Entry entry) const;
-  protocol::DigestedBatch read_batch(Entry entry) { return read_entry(entry, true); }
-  protocol::BatchRecord read_record(Entry entry) { return read_entry(entry, false).record; }
+  protocol::DigestedBatch read_batch(Entry entry);
+  // `output` has the record's size.
+  void copy_record(Entry entry, MutableByteSpan output) const;
 
  private:
-  protocol::DigestedBatch read_entry(Entry entry, bool reads_digests);
-
   LaneRegions regions_;
   ByteVector record_;
   std::vector<protocol::Digest> order_digests_;

@@ -70,7 +70,7 @@ std::vector<BatchRecord> StoppedReplica::collect_batches(const Inspection& inspe
   const BufferHeader& header = memory.get_header();
   EntryReader reader(memory);
   const auto copy_record = [&](Entry entry) {
-    const BatchRecord record = reader.read_record(entry);
+    const BatchRecord record = reader.read_batch(entry).record;
     return BatchRecord{record.header,
                        buffered_records_.emplace_back(record.bytes.begin(), record.bytes.end())};
   };

@@ -45,13 +45,17 @@ bool SegmentAppender::has_staging_space() const {
 }
 
 void SegmentAppender::stage_record(const protocol::BatchRecord& record) {
+  copy_bytes(record.bytes, reserve_record(record.header).data());
+}
+
+MutableByteSpan SegmentAppender::reserve_record(const protocol::BatchHeader& header) {
   SLOTLOG_ASSERT(has_staging_space());
   const std::uint64_t frame_end = get_frame_end(block_.offset);
-  if (get_records_end() + record.bytes.size() > frame_end) close_block(frame_end);
-  std::memcpy(staging_.data() + (get_records_end() - flushed_size_), record.bytes.data(),
-              record.bytes.size());
-  block_.records_size += record.header.record_size;
-  block_.tip = protocol::get_tip(record.header);
+  if (get_records_end() + header.record_size > frame_end) close_block(frame_end);
+  const std::uint64_t offset = get_records_end() - flushed_size_;
+  block_.records_size += header.record_size;
+  block_.tip = protocol::get_tip(header);
+  return std::span(staging_).subspan(offset, header.record_size);
 }
 
 void SegmentAppender::flush_records() {

@@ -18,6 +18,8 @@ class SegmentAppender {
   [[nodiscard]] bool has_staging_space() const;
   // Requires has_staging_space(). `record` is the successor of get_tip().
   void stage_record(const protocol::BatchRecord& record);
+  // The same, but the caller writes the record to the returned memory before its next call.
+  [[nodiscard]] MutableByteSpan reserve_record(const protocol::BatchHeader& header);
   // Writes and syncs the staged records. After an exception, another call writes all of them again:
   // the kernel may have dropped pages whose fdatasync failed.
   void flush_records();

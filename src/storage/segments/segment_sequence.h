@@ -23,6 +23,7 @@ class SegmentSequence : private SegmentAppender {
   using SegmentAppender::flush_records;
   using SegmentAppender::get_tip;
   using SegmentAppender::has_staging_space;
+  using SegmentAppender::reserve_record;
   using SegmentAppender::stage_record;
 
   [[nodiscard]] bool is_segment_full() const { return get_segment_size() >= segment_bytes_; }

@@ -26,7 +26,7 @@ bool SegmentWriter::write_batches() {
       memory_.visit_entries(staged_offset_, commit_offset, [&](std::uint64_t, Entry entry) {
         if (segments_.is_segment_full() || !segments_.has_staging_space()) return false;
         if (entry.get_state() == EntryState::kCommitted) {
-          segments_.stage_record(reader_.read_record(entry));
+          reader_.copy_record(entry, segments_.reserve_record(entry.get_batch_header()));
         }
         for (const protocol::StoredBlock& block : entry.get_blocks()) {
           staged_block_ends_[get_value(block.lane)] = get_value(block.handle);
