@@ -146,8 +146,8 @@ class Client {
   // Frees an ended session's memory and its handle. Throws InputError if it has not ended.
   void release_session(SessionHandle session);
 
-  // Copies `payload` to the replicas' rings. Never blocks or allocates. A network link transmits,
-  // and a sleeping replica wakes, at the next flush(), poll() or wait().
+  // Copies `payload`, and never blocks or allocates. The order reaches the replicas at the next
+  // flush(), poll() or wait() at the latest.
   [[nodiscard]] SubmitStatus submit(SessionHandle session, std::span<const std::byte> payload,
                                     std::uint64_t user_data = 0);
   void flush();

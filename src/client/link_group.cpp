@@ -51,7 +51,6 @@ LinkGroup::LinkGroup(ClientContext& context, const link::Credentials& credential
     : context_(&context),
       sharing_(sharing),
       link_firm_{credentials.identity.id},
-      bundle_(is_shared() ? std::make_unique<protocol::ClientMessageBundle>() : nullptr),
       connections_{
           {{.channel = {context.config, credentials, ReplicaId{0}, sharing, context.poller}},
            {.channel = {context.config, credentials, ReplicaId{1}, sharing, context.poller}},
@@ -135,21 +134,24 @@ void LinkGroup::send_request(ReplicaId replica, ByteSpan request) {
   needs_flush_ = true;
 }
 
+// A single session's first order leaves at once. Further ones before the flush are a burst, which
+// costs both ends less as one record.
 void LinkGroup::send_order(protocol::PerReplica<bool> recipients, ByteSpan request) {
-  needs_flush_ = true;
-  if (bundle_) {
-    if (recipients.values == bundle_recipients_.values && bundle_->add_message(request)) return;
-    send_bundle();
-    bundle_recipients_ = recipients;
-    if (bundle_->add_message(request)) return;
+  if (std::exchange(needs_flush_, true) || is_shared()) {
+    if (recipients.values != bundle_recipients_.values || !bundle_->add_message(request)) {
+      send_bundle();
+      bundle_recipients_ = recipients;
+      if (!bundle_->add_message(request)) return send_record(recipients, request, 1);
+    }
+    ++bundled_count_;
+  } else {
+    send_record(recipients, request, 1);
   }
-  send_record(recipients, request, 1);
 }
 
 void LinkGroup::send_bundle() {
-  if (!bundle_ || bundle_->is_empty()) return;
-  const std::size_t order_count = bundle_->get_message_count();
-  send_record(bundle_recipients_, bundle_->take_record(), order_count);
+  if (bundled_count_ == 0) return;
+  send_record(bundle_recipients_, bundle_->take_record(), std::exchange(bundled_count_, 0));
 }
 
 void LinkGroup::send_record(protocol::PerReplica<bool> recipients, ByteSpan record,

@@ -114,8 +114,10 @@ class LinkGroup {
   LinkSharing sharing_;
   protocol::PerReplica<bool> bundle_recipients_;
   protocol::FirmId link_firm_;
-  // The unflushed orders. Null unless the group is shared.
-  std::unique_ptr<protocol::ClientMessageBundle> bundle_;
+  // The orders that wait for the flush. An empty bundle is not touched.
+  std::size_t bundled_count_ = 0;
+  std::unique_ptr<protocol::ClientMessageBundle> bundle_ =
+      std::make_unique<protocol::ClientMessageBundle>();
   std::vector<LinkedSession*> sessions_;
   std::array<Connection, protocol::kReplicaCount> connections_;
   std::int64_t max_read_credit_ = 0;

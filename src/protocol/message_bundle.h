@@ -16,7 +16,6 @@ class BasicMessageBundle {
   static constexpr std::size_t kMaxRecordSize = MaxRecordSize;
 
   [[nodiscard]] bool is_empty() const { return message_count_ == 0; }
-  [[nodiscard]] std::size_t get_message_count() const { return message_count_; }
 
   // Returns false, and adds nothing, if `message` does not fit.
   bool add_message(ByteSpan message) {
@@ -74,7 +73,7 @@ class BasicMessageBundle {
 
 // Between replicas.
 using MessageBundle = BasicMessageBundle<8, 2048>;
-// On a firm's link that carries many sessions: Orders to the replica, and any responses back.
+// On a firm's link: Orders to the replica, and any responses back.
 using ClientMessageBundle = BasicMessageBundle<32, 4096>;
 
 }  // namespace slotlog::protocol

@@ -26,15 +26,14 @@ Connection& ConnectionTable::add_connection(LinkLease link) {
   connection.firm = protocol::FirmId{link->get_peer().id};
   connection.link = std::move(link);
   connection.has_costly_flush = connection.link->has_costly_flush();
-  if (connection.has_costly_flush) {
-    connection.bundle = std::make_unique<protocol::ClientMessageBundle>();
-  }
+  if (connection.has_costly_flush) add_bundle(connection);
   watches_.push_back(connection.link->get_watch());
   connections_.push_back(&connection);
   return connection;
 }
 
 void ConnectionTable::remove_connection(std::size_t position) {
+  finish_run();
   Connection& connection = *connections_[position];
   std::erase(unflushed_, &connection);
   free_indexes_.push_back(connection.id.get_table_index());
@@ -45,7 +44,17 @@ void ConnectionTable::remove_connection(std::size_t position) {
   connections_.pop_back();
 }
 
+void ConnectionTable::add_bundle(Connection& connection) {
+  finish_run();
+  if (!connection.bundle) connection.bundle = std::make_unique<protocol::ClientMessageBundle>();
+}
+
+void ConnectionTable::finish_run() {
+  if (run_owner_ != nullptr) run_.flush_messages(*std::exchange(run_owner_, nullptr)->link);
+}
+
 void ConnectionTable::flush_responses() {
+  finish_run();
   std::size_t costly_count = 0;
   std::erase_if(unflushed_, [&](Connection* connection) {
     if (connection->has_costly_flush && connection->unflushed_count < kUrgentResponseCount &&

@@ -38,6 +38,8 @@ class ConnectionTable {
       : lane_index_(lane_index), before_flush_(std::move(before_flush)) {}
 
   Connection& add_connection(LinkLease link);
+  // Lets responses to `connection` share a record even if responses to others come between them.
+  void add_bundle(Connection& connection);
   // Moves the last connection to `position`.
   void remove_connection(std::size_t position);
 
@@ -56,11 +58,11 @@ class ConnectionTable {
   template <class Response>
   void send_response(Connection& connection, const Response& response) {
     const ByteSpan message = protocol::encode_message<protocol::ClientResponse>(response, buffer_);
-    if (connection.bundle) {
-      connection.bundle->send_message(message, *connection.link);
-    } else {
-      connection.link->send(message);
+    if (!connection.bundle && run_owner_ != &connection) {
+      finish_run();
+      run_owner_ = &connection;
     }
+    (connection.bundle ? *connection.bundle : run_).send_message(message, *connection.link);
     if (connection.unflushed_count++ == 0) unflushed_.push_back(&connection);
   }
   // May leave some links for later calls.
@@ -71,6 +73,8 @@ class ConnectionTable {
   Connection* requester = nullptr;
 
  private:
+  void finish_run();
+
   std::size_t lane_index_;
   LinkHook before_flush_;
   std::uint32_t last_serial_ = 0;
@@ -81,6 +85,9 @@ class ConnectionTable {
   // In the order of their oldest unflushed responses.
   std::vector<Connection*> unflushed_;
   ByteVector buffer_;
+  // Consecutive responses to a connection without a bundle of its own.
+  Connection* run_owner_ = nullptr;
+  protocol::ClientMessageBundle run_;
 };
 
 }  // namespace slotlog::replica

@@ -128,9 +128,7 @@ void RequestHandler::attach_slot(Connection& connection, SessionSlot slot) {
   slots_->set_input_time(slot, now_);
   slots_->set_owner(slot, connection.id);
   connection.proved_slots[slot] = true;
-  if (connection.proved_slots.size() > 1 && !connection.bundle) {
-    connection.bundle = std::make_unique<ClientMessageBundle>();
-  }
+  if (connection.proved_slots.size() > 1) connections_->add_bundle(connection);
   connections_->send_response(connection, AttachResult{slot, AttachStatus::kAttached});
 }
 
