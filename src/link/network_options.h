@@ -1,8 +1,12 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace slotlog::link {
+
+// A link with this index carries bulk data, so it has no sender thread and joins no bundle.
+inline constexpr std::uint8_t kBulkLinkIndex = 1;
 
 // Tunes the network links of nodes and firms. Those of subscribers and operators use TLS alone,
 // from the caller's thread. journal/network-path.md has the measurements.
@@ -11,6 +15,9 @@ struct NetworkOptions {
   bool use_datagrams = true;
   // How many sender threads of this process may spin at once. With 0, callers always send.
   std::size_t max_sender_threads = 0;
+  // Lets replicas put the packets of several links into one datagram. The thread that
+  // receives it forwards them, so all polling threads of this process must keep polling.
+  bool accepts_bundles = false;
 };
 
 }  // namespace slotlog::link

@@ -126,6 +126,7 @@ void Poller::poll_sockets() {
   const std::span<const epoll_event> events = epoll_.poll_events();
   const MonotonicTime now = MonotonicTime::clock::now();
   if (datagrams_.poll_busy_sockets(now)) skip_next_sleep();
+  if (datagrams_.poll_inbox(now)) skip_next_sleep();
   handle_events(events, now);
 }
 

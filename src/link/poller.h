@@ -98,7 +98,7 @@ class Poller {
 
   Epoll epoll_;
   std::vector<Entry> entries_;
-  DatagramPoller datagrams_{epoll_};
+  DatagramPoller datagrams_{epoll_, [this] { wake(); }};
   std::size_t network_link_count_ = 0;
   // The links with deferred output. Each pass serves the next one.
   std::vector<Link*> deferring_links_;

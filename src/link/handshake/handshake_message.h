@@ -12,7 +12,7 @@
 // little-endian. The frame size and the preamble stay the same in all versions.
 namespace slotlog::link {
 
-inline constexpr std::uint16_t kHandshakeVersion = 2;
+inline constexpr std::uint16_t kHandshakeVersion = 3;
 inline constexpr std::uint32_t kHandshakeMagic = 0x474F4C53;  // "SLOG"
 
 using HandshakeFrame = std::array<std::byte, 160>;

@@ -62,6 +62,12 @@ void DatagramPath::release_sender() {
   writer_.serve_request();
 }
 
+void DatagramPath::join_bundle(const BundleMembership& membership) {
+  if (!sender_) return;
+  sender_->remove_writer(writer_);
+  sender_->add_writer(writer_, membership);
+}
+
 bool DatagramPath::send_slots(ring::Position end, MonotonicTime now, bool has_stream_backlog) {
   const std::uint64_t flush_slots = end - std::exchange(written_end_, end);
   const std::uint64_t backlog_slots = end - request_.begin;
@@ -211,7 +217,7 @@ void DatagramPath::post_request(MonotonicTime now) {
   has_new_probe_reply_ = false;
   acknowledgment_deadline_ = MonotonicTime::max();
   writer_.post_request(request_);
-  if (!sender_ || !sender_->delegate_request(now)) writer_.serve_request();
+  if (!sender_ || !sender_->delegate_request(now, sender_lease_end_)) writer_.serve_request();
 }
 
 }  // namespace slotlog::link

@@ -47,6 +47,8 @@ class DatagramPath {
 
   // Sends what is pending. From now on the caller's thread sends.
   void release_sender();
+  // Lets the sender thread, if there is one, bundle this link's packets.
+  void join_bundle(const BundleMembership& membership);
 
   // Sends the outbound ring's new slots up to `end`, as acknowledgments make room in the window.
   // Returns false if the stream must send instead.
@@ -60,7 +62,7 @@ class DatagramPath {
   // Call if the stream could not transmit all of its output at once.
   void watch_stream(MonotonicTime now);
 
-  // Both are as in DatagramSocket::Receiver.
+  // Both are as in PacketReceiver.
   bool handle_packet(MutableByteSpan& bytes, MonotonicTime now);
   void finish_input(MonotonicTime now);
   // Call after slots arrived over the stream.
@@ -114,6 +116,7 @@ class DatagramPath {
 
   DatagramWriter writer_;
   std::shared_ptr<SenderThread> sender_;
+  MonotonicTime sender_lease_end_;
 };
 
 }  // namespace slotlog::link

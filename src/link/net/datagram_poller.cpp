@@ -18,25 +18,27 @@ void erase_matching(Container& container, const Predicate& predicate) {
 }  // namespace
 
 DatagramSocket* DatagramPoller::open_dialer_socket(const ConnectionAddresses& addresses) {
-  Entry* entry = add_entry(open_connected_udp_socket(addresses));
+  Entry* entry = add_entry(open_connected_udp_socket(addresses), TrafficClass::kNodes);
   return entry != nullptr ? &entry->socket : nullptr;
 }
 
 DatagramSocket* DatagramPoller::open_acceptor_socket(const SocketAddress& local,
-                                                     bool is_for_firms) {
+                                                     TrafficClass traffic_class) {
   for (Entry& entry : entries_) {
-    if (entry.local == local && entry.is_for_firms == is_for_firms) return &entry.socket;
+    if (entry.local == local && entry.socket.get_traffic_class() == traffic_class)
+      return &entry.socket;
   }
-  Entry* entry = add_entry(open_steered_udp_socket(local));
+  Entry* entry = add_entry(open_steered_udp_socket(local), traffic_class);
   if (entry == nullptr) return nullptr;
   entry->local = local;
-  entry->is_for_firms = is_for_firms;
   return &entry->socket;
 }
 
-DatagramPoller::Entry* DatagramPoller::add_entry(std::shared_ptr<const UdpSocket> socket) {
+DatagramPoller::Entry* DatagramPoller::add_entry(std::shared_ptr<const UdpSocket> socket,
+                                                 TrafficClass traffic_class) {
   if (!socket) return nullptr;
-  entries_.push_back({{.is_datagram_socket = true}, DatagramSocket(std::move(socket))});
+  entries_.push_back(
+      {{.is_datagram_socket = true}, DatagramSocket(std::move(socket), traffic_class)});
   if (watch_socket(entries_.back())) return &entries_.back();
   entries_.pop_back();
   return nullptr;
@@ -56,11 +58,15 @@ void DatagramPoller::close_unused_sockets() {
   });
 }
 
-std::shared_ptr<SenderThread> DatagramPoller::get_sender_thread(std::uint32_t node_id,
-                                                                std::size_t max_active_count) {
-  std::shared_ptr<SenderThread>& sender = sender_threads_[node_id];
-  if (!sender) sender = std::make_shared<SenderThread>(max_active_count);
-  return sender;
+PacketInbox* DatagramPoller::get_inbox() {
+  if (!inbox_) inbox_ = PacketInbox::create_inbox(wake_poller_);
+  return inbox_.get();
+}
+
+bool DatagramPoller::poll_inbox(MonotonicTime now) {
+  if (!inbox_ || !inbox_->has_input()) return false;
+  inbox_->receive_packets(now);
+  return true;
 }
 
 bool DatagramPoller::poll_busy_sockets(MonotonicTime now) {

@@ -2,9 +2,9 @@
 
 #include <boost/container/static_vector.hpp>
 #include <list>
-#include <map>
 
 #include "link/net/datagram_socket.h"
+#include "link/net/packet_inbox.h"
 #include "link/net/sender_thread.h"
 #include "link/os/epoll.h"
 
@@ -22,19 +22,23 @@ struct EpollWatch {
 // local address, or two, so that firms cannot fill the buffer that other nodes send to.
 class DatagramPoller {
  public:
-  explicit DatagramPoller(Epoll& epoll) : epoll_(&epoll) {}
+  // Other threads call `wake_poller` after they have written to the inbox.
+  DatagramPoller(Epoll& epoll, std::function<void()> wake_poller)
+      : epoll_(&epoll), wake_poller_(std::move(wake_poller)) {}
 
   // Both return null on failure. The socket lasts until it has no receiver at a call of
   // close_unused_sockets().
   [[nodiscard]] DatagramSocket* open_dialer_socket(const ConnectionAddresses& addresses);
-  [[nodiscard]] DatagramSocket* open_acceptor_socket(const SocketAddress& local, bool is_for_firms);
+  [[nodiscard]] DatagramSocket* open_acceptor_socket(const SocketAddress& local,
+                                                     TrafficClass traffic_class);
   void close_unused_sockets();
-  // The links to the nodes with `node_id` share it. The first call sets `max_active_count`.
-  [[nodiscard]] std::shared_ptr<SenderThread> get_sender_thread(std::uint32_t node_id,
-                                                                std::size_t max_active_count);
+  // Creates it at the first call. Null on failure.
+  [[nodiscard]] PacketInbox* get_inbox();
+  [[nodiscard]] SenderThreadSet& get_sender_threads() { return sender_threads_; }
 
-  // Returns false if there was no input.
+  // Both return false if there was no input.
   bool poll_busy_sockets(MonotonicTime now);
+  bool poll_inbox(MonotonicTime now);
   // `watch` has `is_datagram_socket` set, and was reported by the epoll set.
   void handle_event(EpollWatch& watch, MonotonicTime now);
   // Returns all sockets to the epoll set. Precedes a sleep.
@@ -43,21 +47,22 @@ class DatagramPoller {
  private:
   struct Entry : EpollWatch {
     DatagramSocket socket;
-    // What an acceptor's links must have in common to share the socket.
+    // Set for an acceptor's socket.
     SocketAddress local{};
-    bool is_for_firms = false;
     // The latest input, and how many polls had input without a long pause.
     MonotonicTime input_time{};
     std::size_t input_count = 0;
   };
 
-  Entry* add_entry(std::shared_ptr<const UdpSocket> socket);
+  Entry* add_entry(std::shared_ptr<const UdpSocket> socket, TrafficClass traffic_class);
   // Adds the socket to the epoll set. Returns false if the kernel refuses.
   bool watch_socket(Entry& entry);
 
   Epoll* epoll_;
+  std::function<void()> wake_poller_;
   std::list<Entry> entries_;
-  std::map<std::uint32_t, std::shared_ptr<SenderThread>> sender_threads_;
+  std::unique_ptr<PacketInbox> inbox_;
+  SenderThreadSet sender_threads_;
   // Sockets that every pass reads directly. They are out of the epoll set, whose notification adds
   // 2.5 us to each datagram.
   boost::container::static_vector<Entry*, 4> busy_entries_;

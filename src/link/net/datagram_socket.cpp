@@ -4,6 +4,8 @@
 #include <array>
 #include <utility>
 
+#include "link/net/packet_inbox.h"
+
 namespace slotlog::link {
 namespace {
 
@@ -12,11 +14,10 @@ namespace {
 constexpr Duration kMinSendInterval = std::chrono::microseconds(8);
 // Bounds the time for which a flood holds the thread.
 constexpr unsigned kMaxDatagramsPerCall = 32;
+constexpr std::size_t kMaxForwardedPacketsPerCall = 1024;
+constexpr std::size_t kMaxPacketsPerDatagram = 4 * kMaxPacketsPerCall;
 // Receive offload delivers up to 64 KiB. The excess keeps the buffers in different cache sets.
 constexpr std::size_t kBufferBytes = (std::size_t{64} << 10) + 320;
-
-// A route's low byte is the socket's port index, and the rest is the index of its entry.
-constexpr unsigned kEntryShift = 8;
 
 // The buffers of one call. Only the pages that datagrams reach are ever touched.
 struct ReceiveBatch {
@@ -37,19 +38,10 @@ struct ReceiveBatch {
 
 }  // namespace
 
-Route DatagramSocket::add_receiver(Receiver& receiver) {
-  const std::size_t index =
-      std::ranges::find(entries_, nullptr, &Entry::receiver) - entries_.begin();
-  if (index == entries_.size()) entries_.emplace_back();
-  input_indexes_.reserve(entries_.capacity());
-  entries_[index].receiver = &receiver;
-  ++receiver_count_;
-  return static_cast<Route>(index << kEntryShift | socket_->port_index);
-}
-
-void DatagramSocket::remove_receiver(Route route) {
-  entries_[route >> kEntryShift] = {};
-  --receiver_count_;
+std::optional<Route> DatagramSocket::add_receiver(PacketReceiver& receiver) {
+  const std::optional<std::uint16_t> index = dispatcher_.add_receiver(receiver);
+  if (!index) return std::nullopt;
+  return Route{.port_index = socket_->port_index, .receiver_index = *index};
 }
 
 bool DatagramSocket::receive_datagrams(MonotonicTime now) {
@@ -70,23 +62,24 @@ bool DatagramSocket::receive_datagrams(MonotonicTime now) {
       dispatch_packets(batch.get_buffer(index).first(batch.messages[index].msg_len), now);
     }
   }
-  if (input_indexes_.empty()) return false;
-  for (const std::size_t index : input_indexes_) {
-    entries_[index].has_input = false;
-    entries_[index].receiver->finish_input(now);
-  }
-  input_indexes_.clear();
-  return true;
+  const bool has_own_input = dispatcher_.finish_input(now);
+  return std::exchange(forwarded_count_, 0) > 0 || has_own_input;
 }
 
-// The packets of one datagram come from one socket of the peer, and so have one route.
+// A forged packet ends the datagram, which so costs at most one failed decryption.
 void DatagramSocket::dispatch_packets(MutableByteSpan bytes, MonotonicTime now) {
-  const std::size_t index = read_route(bytes) >> kEntryShift;
-  if (index >= entries_.size() || entries_[index].receiver == nullptr) return;
-  Entry& entry = entries_[index];
-  for (std::size_t count = 0; count < kMaxPacketsPerCall && !bytes.empty(); ++count) {
-    if (!entry.receiver->handle_packet(bytes, now)) return;
-    if (!std::exchange(entry.has_input, true)) input_indexes_.push_back(index);
+  for (std::size_t count = 0; count < kMaxPacketsPerDatagram; ++count) {
+    const std::optional<PacketExtent> extent = peek_packet(bytes);
+    if (!extent) return;
+    const auto [route, size] = *extent;
+    MutableByteSpan packet = bytes.first(size);
+    bytes = bytes.subspan(size);
+    if (route.inbox_id == 0) {
+      if (!dispatcher_.dispatch_packet(route.receiver_index, packet, now)) return;
+    } else if (traffic_class_ == TrafficClass::kNodes &&
+               forwarded_count_ < kMaxForwardedPacketsPerCall) {
+      forwarded_count_ += PacketInbox::forward_packet(route.inbox_id, packet);
+    }
   }
 }
 

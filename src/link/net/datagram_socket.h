@@ -1,55 +1,46 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
 #include "base/time.h"
-#include "link/net/packet_codec.h"
+#include "link/net/packet_dispatcher.h"
 #include "link/os/udp_socket.h"
 
 namespace slotlog::link {
 
+// Firms and nodes share no socket or inbox, so that firms cannot displace nodes' packets.
+enum class TrafficClass : std::uint8_t { kNodes, kFirms };
+
 // Reads one UDP socket for any number of links, many datagrams per system call, and passes each
-// packet to the link that its route names. Only the polling thread uses it.
+// packet to the link or the inbox that its route names. Only the polling thread uses it.
 class DatagramSocket {
  public:
-  class Receiver {
-   public:
-    // Removes the packet at the front of `bytes`. Returns false if it is not authentic.
-    virtual bool handle_packet(MutableByteSpan& bytes, MonotonicTime now) = 0;
-    // Follows the last authentic packet of one receive_datagrams().
-    virtual void finish_input(MonotonicTime now) = 0;
-
-   protected:
-    ~Receiver() = default;
-  };
-
-  explicit DatagramSocket(std::shared_ptr<const UdpSocket> socket) : socket_(std::move(socket)) {}
+  explicit DatagramSocket(std::shared_ptr<const UdpSocket> socket,
+                          TrafficClass traffic_class = TrafficClass::kNodes)
+      : socket_(std::move(socket)), traffic_class_(traffic_class) {}
 
   [[nodiscard]] const std::shared_ptr<const UdpSocket>& get_socket() const { return socket_; }
   [[nodiscard]] int get_descriptor() const { return socket_->descriptor.get(); }
 
-  // The first receiver of a connected socket has kDialerRoute.
-  [[nodiscard]] Route add_receiver(Receiver& receiver);
-  void remove_receiver(Route route);
-  [[nodiscard]] bool has_receivers() const { return receiver_count_ > 0; }
+  [[nodiscard]] TrafficClass get_traffic_class() const { return traffic_class_; }
 
-  // Makes one system call. Returns false if it yielded no authentic packet.
+  // The first receiver of a connected socket has kDialerRoute. Returns nothing if there are too
+  // many.
+  [[nodiscard]] std::optional<Route> add_receiver(PacketReceiver& receiver);
+  void remove_receiver(Route route) { dispatcher_.remove_receiver(route.receiver_index); }
+  [[nodiscard]] bool has_receivers() const { return dispatcher_.has_receivers(); }
+
+  // Makes one system call. Returns false if it yielded no packet that was authentic or forwarded.
   bool receive_datagrams(MonotonicTime now);
 
  private:
-  struct Entry {
-    Receiver* receiver = nullptr;
-    bool has_input = false;
-  };
-
   void dispatch_packets(MutableByteSpan bytes, MonotonicTime now);
 
   std::shared_ptr<const UdpSocket> socket_;
-  std::vector<Entry> entries_;
-  std::size_t receiver_count_ = 0;
-  // The entries that have input in the current call.
-  std::vector<std::size_t> input_indexes_;
+  TrafficClass traffic_class_;
+  PacketDispatcher dispatcher_;
+  // In the current call.
+  std::size_t forwarded_count_ = 0;
   // When the socket was last found empty.
   MonotonicTime drain_time_;
 };

@@ -3,8 +3,7 @@
 #include <atomic>
 #include <mutex>
 
-#include "link/net/packet_codec.h"
-#include "link/os/udp_socket.h"
+#include "link/net/datagram_batch.h"
 #include "ring/geometry.h"
 
 namespace slotlog::link {
@@ -25,15 +24,7 @@ struct DatagramRequest {
   std::uint64_t probe_reply_token = 0;
 };
 
-struct DatagramDestination {
-  std::shared_ptr<const UdpSocket> socket;
-  SocketAddress address;
-  Route route = kDialerRoute;
-  std::size_t max_datagram_bytes = 0;
-};
-
-// Encrypts slots straight from an outbound ring, and sends them. A packet that the kernel refuses
-// is lost.
+// Encrypts slots straight from an outbound ring, and sends them.
 class DatagramWriter {
  public:
   DatagramWriter(DatagramDestination destination, const crypto::Digest& secret,
@@ -43,6 +34,12 @@ class DatagramWriter {
   void post_request(const DatagramRequest& request);
   // For any thread. Returns false if there is no new request, or another thread is serving one.
   bool serve_request();
+  // The same, but the packets join `batch`. Keep the result until the batch has been sent.
+  [[nodiscard]] std::unique_lock<std::mutex> add_request(DatagramBatch& batch, Route route);
+  [[nodiscard]] bool has_request() const {
+    return mailbox_.version != served_version_.load(std::memory_order_relaxed);
+  }
+  [[nodiscard]] DatagramDestination get_destination();
 
  private:
   // The fields are not read as one snapshot, but a change is followed by a new version.
@@ -58,11 +55,10 @@ class DatagramWriter {
     std::atomic<bool> has_gap = false;
   };
 
+  // The result owns no lock unless there is a request for the caller to serve.
+  [[nodiscard]] std::unique_lock<std::mutex> lock_request();
   [[nodiscard]] DatagramRequest load_request() const;
-  void send_request(const DatagramRequest& request);
-  // Makes one system call. Returns the number of slots sent, a prefix of `slots`.
-  std::size_t send_packets(PacketHeader header, ByteSpan slots);
-  void send_datagrams(MutableByteSpan packets);
+  void add_packets(DatagramBatch& batch, Route route);
 
   Mailbox mailbox_;
   alignas(ring::kLineSize) std::uint64_t posted_version_ = 0;
@@ -73,8 +69,6 @@ class DatagramWriter {
   DatagramRequest served_;
   DatagramDestination destination_;
   ByteSpan ring_memory_;
-  std::size_t max_packet_slot_bytes_;
-  std::size_t max_packets_per_call_;
   PacketCodec codec_;
 };
 

@@ -41,6 +41,8 @@ HelperThread::~HelperThread() {
 }
 
 void HelperThread::count_direct_call(MonotonicTime now) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) return;
   if (now >= rate_window_end_) {
     rate_window_end_ = now + kRateWindow;
     direct_call_count_ = 0;

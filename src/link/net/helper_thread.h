@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <mutex>
 #include <thread>
 
 #include "base/time.h"
@@ -9,7 +10,7 @@
 
 namespace slotlog::link {
 
-// Makes a polling thread's system calls for it while they are frequent. It is active, and spins,
+// Makes polling threads' system calls for them while they are frequent. It is active, and spins,
 // until the work ceases or the machine proves to be oversubscribed. Waking it for a single call
 // would cost more than the call.
 class HelperThread {
@@ -35,12 +36,12 @@ class HelperThread {
   HelperThread& operator=(const HelperThread&) = delete;
   ~HelperThread();
 
-  // For the polling thread. Also false while this one is descheduled or in a long call.
-  [[nodiscard]] bool is_active(MonotonicTime now) {
-    if (now >= lease_end_) lease_end_ = published_lease_end_.load(std::memory_order_relaxed);
-    return now < lease_end_;
+  // Until this time the polling threads may rely on this one. It has passed while this thread is
+  // inactive, descheduled or in a long call.
+  [[nodiscard]] MonotonicTime get_lease_end() const {
+    return published_lease_end_.load(std::memory_order_relaxed);
   }
-  // The polling thread made a call itself. Enough of them activate this thread.
+  // A polling thread made a call itself. Enough of them activate this thread.
   void count_direct_call(MonotonicTime now);
 
  private:
@@ -58,7 +59,8 @@ class HelperThread {
 
   alignas(ring::kLineSize) std::atomic<MonotonicTime> published_lease_end_{};
 
-  alignas(ring::kLineSize) MonotonicTime lease_end_;
+  // Guards the members below.
+  alignas(ring::kLineSize) std::mutex mutex_;
   MonotonicTime rate_window_end_;
   std::size_t direct_call_count_ = 0;
   std::thread thread_;

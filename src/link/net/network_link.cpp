@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "link/os/background_thread.h"
 #include "link/poller.h"
 
 namespace slotlog::link {
@@ -25,10 +26,14 @@ constexpr std::size_t kLargeRingBytes = std::size_t{1} << 20;
 // A single firm's rings are smaller than this.
 constexpr std::size_t kMinNodeRingBytes = std::size_t{256} << 10;
 
-// True for a client's links and an ordering thread's. Sender threads for a lane's links gained
-// nothing, and would displace those.
+// A lane has hundreds of firms, and no two share a datagram.
 bool benefits_from_sender(const LinkParameters& parameters) {
-  return parameters.peer.role != Role::kFirm && parameters.link_index == 0;
+  return parameters.peer.role != Role::kFirm && parameters.link_index != kBulkLinkIndex;
+}
+
+// A lane is too busy to forward firms' packets without delaying them more than a bundle saves.
+bool can_be_bundled(const LinkParameters& parameters) {
+  return parameters.peer.role == Role::kReplica && parameters.link_index != kBulkLinkIndex;
 }
 
 crypto::Digest export_datagram_secret(const TlsStream& stream, bool is_for_acceptor) {
@@ -48,6 +53,7 @@ NetworkLink::NetworkLink(Connection::Handle connection, const LinkParameters& pa
                make_link_geometry(parameters.inbound_ring_bytes), get_reader()),
       may_open_datagram_path_(options.use_datagrams && get_peer().role != Role::kSubscriber &&
                               get_peer().role != Role::kOperator),
+      accepts_bundles_(options.accepts_bundles && can_be_bundled(parameters)),
       has_small_rings_(std::min(parameters.inbound_ring_bytes, parameters.outbound_ring_bytes) <
                        kMinNodeRingBytes),
       max_sender_threads_(benefits_from_sender(parameters) ? options.max_sender_threads : 0) {
@@ -59,17 +65,17 @@ NetworkLink::NetworkLink(Connection::Handle connection, const LinkParameters& pa
   store_buffered_input();
 }
 
-void NetworkLink::handle_poller_entry() {
-  open_datagram_path();
-  if (stream_.is_acceptor() && route_) send_heartbeat();
-}
+void NetworkLink::handle_poller_entry() { open_datagram_path(); }
 
 // In another poller, the link receives no datagram, and so falls back to the stream.
 void NetworkLink::handle_poller_exit() {
   if (datagram_socket_ == nullptr) return;
   datagrams_->release_sender();
+  if (inbox_ != nullptr) {
+    std::exchange(inbox_, nullptr)->get_dispatcher().remove_receiver(inbox_index_);
+  }
   std::exchange(datagram_socket_, nullptr)
-      ->remove_receiver(stream_.is_acceptor() ? route_.value_or(0) : kDialerRoute);
+      ->remove_receiver(stream_.is_acceptor() ? route_.value_or(Route{}) : kDialerRoute);
 }
 
 void NetworkLink::open_datagram_path() {
@@ -80,24 +86,55 @@ void NetworkLink::open_datagram_path() {
   const std::optional<ConnectionAddresses> addresses = get_connection_addresses(tcp_socket);
   if (!addresses) return;
   DatagramPoller& poller = get_poller()->get_datagram_poller();
-  datagram_socket_ =
-      is_acceptor ? poller.open_acceptor_socket(addresses->local, get_peer().role == Role::kFirm)
-                  : poller.open_dialer_socket(*addresses);
-  if (datagram_socket_ == nullptr) return;
+  const TrafficClass traffic_class =
+      get_peer().role == Role::kFirm ? TrafficClass::kFirms : TrafficClass::kNodes;
+  DatagramSocket* socket = is_acceptor
+                               ? poller.open_acceptor_socket(addresses->local, traffic_class)
+                               : poller.open_dialer_socket(*addresses);
+  if (socket == nullptr) return;
   datagrams_ = std::make_unique<DatagramPath>(
-      DatagramDestination{datagram_socket_->get_socket(), addresses->peer,
-                          route_.value_or(kDialerRoute), get_max_udp_payload(tcp_socket)},
-      DatagramPath::Options{
-          .send_secret = export_datagram_secret(stream_, is_acceptor),
-          .receive_secret = export_datagram_secret(stream_, !is_acceptor),
-          .timers = choose_datagram_timers(has_small_rings_),
-          .sender = max_sender_threads_ == 0
-                        ? nullptr
-                        : poller.get_sender_thread(get_peer().id, max_sender_threads_)},
+      DatagramDestination{socket->get_socket(), addresses->peer, route_.value_or(kDialerRoute),
+                          get_max_udp_payload(tcp_socket)},
+      DatagramPath::Options{.send_secret = export_datagram_secret(stream_, is_acceptor),
+                            .receive_secret = export_datagram_secret(stream_, !is_acceptor),
+                            .timers = choose_datagram_timers(has_small_rings_),
+                            .sender = choose_sender_thread()},
       get_send_ring_memory(), inbound_);
   datagrams_->note_stream_output(stream_position_);
-  const Route own_route = datagram_socket_->add_receiver(*this);
-  if (is_acceptor) route_ = own_route;
+  const std::optional<Route> own_route = socket->add_receiver(*this);
+  if (!own_route) return datagrams_.reset();
+  datagram_socket_ = socket;
+  if (is_acceptor) {
+    route_ = own_route;
+    send_heartbeat();
+  }
+  if (accepts_bundles_) offer_bundling();
+  join_bundle();
+}
+
+// A process may hold hundreds of single firms' clients, more than one thread could scan.
+std::shared_ptr<SenderThread> NetworkLink::choose_sender_thread() const {
+  if (max_sender_threads_ == 0) return nullptr;
+  SenderThreadSet& threads = has_small_rings_
+                                 ? get_poller()->get_datagram_poller().get_sender_threads()
+                                 : get_process_service<SenderThreadSet>();
+  return threads.get_thread(get_peer().id, max_sender_threads_);
+}
+
+void NetworkLink::offer_bundling() {
+  PacketInbox* inbox = get_poller()->get_datagram_poller().get_inbox();
+  if (inbox == nullptr) return;
+  const std::optional<std::uint16_t> index = inbox->get_dispatcher().add_receiver(*this);
+  if (!index) return;
+  inbox_ = inbox;
+  inbox_index_ = *index;
+  send_announcement(inbox->make_offer(*index));
+}
+
+// The carrier is the ordering link, whose thread has the least work.
+void NetworkLink::join_bundle() {
+  if (!datagrams_ || !bundle_offer_) return;
+  datagrams_->join_bundle({get_peer_key(), *bundle_offer_, get_link_index()});
 }
 
 void NetworkLink::transmit_output() {
@@ -203,11 +240,26 @@ void NetworkLink::exchange_heartbeat() {
   send_heartbeat();
 }
 
-// A heartbeat is a segment without slots. Its position is the acceptor's route plus 1, or else 0.
 void NetworkLink::send_heartbeat() {
+  send_announcement(route_ ? Announcement(*route_) : Announcement());
+}
+
+void NetworkLink::send_announcement(const Announcement& announcement) {
   if (!stream_.has_write_capacity()) return;
-  encrypt_segment(route_ ? ring::Position{*route_} + 1 : 0, {});
+  encrypt_segment(encode_announcement(announcement), {});
   send_over_stream();
+}
+
+void NetworkLink::handle_announcement(const Announcement& announcement) {
+  if (const auto* route = std::get_if<Route>(&announcement)) {
+    if (stream_.is_acceptor()) return;
+    route_ = *route;
+    open_datagram_path();
+  } else if (const auto* offer = std::get_if<BundleOffer>(&announcement)) {
+    if (bundle_offer_) return;
+    bundle_offer_ = *offer;
+    join_bundle();
+  }
 }
 
 void NetworkLink::resume_input() {
@@ -241,10 +293,7 @@ Status NetworkLink::read_segment() {
     return Status::kFailed;
   }
   input_slot_count_ = size / ring::kLineSize;
-  if (input_slot_count_ == 0 && input_.position != 0 && !stream_.is_acceptor()) {
-    route_ = static_cast<Route>(input_.position - 1);
-    open_datagram_path();
-  }
+  if (input_slot_count_ == 0) handle_announcement(decode_announcement(input_.position));
   return Status::kDone;
 }
 

@@ -5,8 +5,10 @@
 #include <memory>
 
 #include "link/link.h"
+#include "link/net/announcement.h"
 #include "link/net/datagram_path.h"
 #include "link/net/datagram_socket.h"
+#include "link/net/packet_inbox.h"
 #include "link/net/tls_stream.h"
 #include "link/network_options.h"
 
@@ -16,7 +18,7 @@ namespace slotlog::link {
 // link, as datagrams. The outbound ring doubles as the send queue: if the stream falls a ring
 // behind, the oldest slots are skipped, and the receiver's reader reports the overrun as it would
 // on shared memory.
-class NetworkLink final : public Link, private DatagramSocket::Receiver {
+class NetworkLink final : public Link, private PacketReceiver {
  public:
   NetworkLink(Connection::Handle connection, const LinkParameters& parameters, TlsStream stream,
               const NetworkOptions& options);
@@ -45,7 +47,12 @@ class NetworkLink final : public Link, private DatagramSocket::Receiver {
 
   // Does nothing until the link has a poller and, if it was dialed, the acceptor's route.
   void open_datagram_path();
+  [[nodiscard]] std::shared_ptr<SenderThread> choose_sender_thread() const;
+  void offer_bundling();
+  void join_bundle();
   void send_heartbeat();
+  void send_announcement(const Announcement& announcement);
+  void handle_announcement(const Announcement& announcement);
 
   void send_over_stream();
   // Returns the number of slots encrypted, a prefix of `slots`.
@@ -73,7 +80,13 @@ class NetworkLink final : public Link, private DatagramSocket::Receiver {
   DatagramSocket* datagram_socket_ = nullptr;
   // The acceptor's route for this link.
   std::optional<Route> route_;
+  // Belongs to the poller. Null unless this link is its receiver number `inbox_index_`.
+  PacketInbox* inbox_ = nullptr;
+  std::uint16_t inbox_index_ = 0;
+  // The peer's first offer.
+  std::optional<BundleOffer> bundle_offer_;
   bool may_open_datagram_path_;
+  bool accepts_bundles_;
   bool has_small_rings_;
   std::size_t max_sender_threads_;
   // Whether buffered input is left for the next polling pass.

@@ -5,20 +5,18 @@
 
 #include "crypto/digest.h"
 #include "link/net/rotating_cipher.h"
+#include "link/net/route.h"
 
 // A packet is a prefix and a header, both clear but authenticated, then encrypted slots, then the
-// tag. A datagram holds one packet; receive offload may concatenate several. The handshake's
-// version covers this format.
+// tag and any padding. A datagram holds whole packets, and receive offload may concatenate
+// datagrams. The handshake's version covers this format.
 namespace slotlog::link {
-
-// Names a packet's link at the receiver. An acceptor announces it over the TLS stream.
-using Route = std::uint32_t;
-inline constexpr Route kDialerRoute = 0;
 
 struct PacketPrefix {
   boost::endian::little_uint32_t route;
   boost::endian::little_uint16_t size;  // Of the whole packet.
   boost::endian::little_uint64_t number;
+  std::uint8_t padding_bytes;
 };
 
 enum class PacketKind : std::uint8_t {
@@ -41,17 +39,23 @@ struct Packet {
   PacketHeader header;
   ByteSpan slots;
   Route route = kDialerRoute;
+  std::uint8_t padding_bytes = 0;
 };
 
-// The unauthenticated route of the packet at the front of `bytes`. Any value if there is none.
-[[nodiscard]] Route read_route(ByteSpan bytes);
+struct PacketExtent {
+  Route route;
+  std::size_t size = 0;
+};
+
+// Reads the prefix of the packet at the front of `bytes`, without authenticating it. Returns
+// nothing unless `bytes` holds a packet of that size.
+[[nodiscard]] std::optional<PacketExtent> peek_packet(ByteSpan bytes);
 
 inline constexpr std::size_t kPacketOverheadBytes =
     sizeof(PacketPrefix) + sizeof(PacketHeader) + AesGcm::kTagBytes;
 
-// The kernel's limits for one segmented send or receive.
+// The kernel's limit on the datagrams of one segmented send or receive.
 inline constexpr std::size_t kMaxPacketsPerCall = 64;
-inline constexpr std::size_t kMaxBytesPerCall = 65'000;
 
 // Seals or opens the packets of one direction of one connection.
 class PacketCodec {

@@ -1,40 +1,78 @@
 #pragma once
 
+#include <map>
 #include <mutex>
+#include <optional>
 #include <vector>
 
+#include "crypto/signature.h"
 #include "link/net/datagram_writer.h"
 #include "link/net/helper_thread.h"
 
 namespace slotlog::link {
 
-// Serves the DatagramWriters of one polling thread's links to one peer while they are busy, because
-// each request would occupy the polling thread for 5 us.
+// Where a link may be bundled. Links with equal `peer_key` and `offer.group_id` form a bundle.
+struct BundleMembership {
+  crypto::PublicKey peer_key{};
+  BundleOffer offer;
+  // The link with the lowest value carries the bundle: its socket receives all packets.
+  std::uint8_t carrier_rank = 0;
+};
+
+// Serves the DatagramWriters of links to one peer while they are busy, because each request would
+// occupy the polling thread for 5 us. The requests of a bundle's links leave in one system call.
+// All methods are thread-safe.
 class SenderThread final : private HelperThread::Task {
  public:
   // It declines to become active while `max_active_count` others of this process are.
   explicit SenderThread(std::size_t max_active_count);
   ~SenderThread();
 
-  // The three methods are for the polling thread.
-  void add_writer(DatagramWriter& writer);
+  void add_writer(DatagramWriter& writer, const std::optional<BundleMembership>& membership = {});
   // After this call, the thread does not use `writer`.
   void remove_writer(DatagramWriter& writer);
 
-  // Call after posting a request. Returns false if the caller must serve it.
-  [[nodiscard]] bool delegate_request(MonotonicTime now);
+  // Call after posting a request. Returns false if the caller must serve it. `lease_end` is the
+  // caller's copy of HelperThread::get_lease_end().
+  [[nodiscard]] bool delegate_request(MonotonicTime now, MonotonicTime& lease_end);
+  // Serves the next bundle or lone writer that has a request. Returns false if none has.
+  bool run_task() override;
 
  private:
-  bool run_task() override;
-  [[nodiscard]] std::unique_lock<std::mutex> lock_writers();
+  struct Member {
+    DatagramWriter* writer = nullptr;
+    std::optional<BundleMembership> membership;
+    // Held from sealing to sending, so that no later packet of the link overtakes.
+    std::unique_lock<std::mutex> lock{};
+  };
+  struct Bundle {
+    // The first is the carrier, and `destination` is a copy of its own.
+    std::vector<Member> members;
+    DatagramDestination destination;
+  };
+
+  static bool serve_bundle(Bundle& bundle);
+  [[nodiscard]] std::unique_lock<std::mutex> lock_bundles();
 
   // The spinning thread would otherwise take the mutex again before a waiter wakes.
   std::atomic<int> waiter_count_ = 0;
   std::mutex mutex_;
-  std::vector<DatagramWriter*> writers_;
+  std::vector<Bundle> bundles_;
   std::size_t next_index_ = 0;
   std::size_t max_active_count_;
   HelperThread thread_;
+};
+
+// One SenderThread for the nodes with each id, while a link uses it. Thread-safe.
+class SenderThreadSet {
+ public:
+  // The call that creates the thread sets its `max_active_count`.
+  [[nodiscard]] std::shared_ptr<SenderThread> get_thread(std::uint32_t node_id,
+                                                         std::size_t max_active_count);
+
+ private:
+  std::mutex mutex_;
+  std::map<std::uint32_t, std::weak_ptr<SenderThread>> threads_;
 };
 
 }  // namespace slotlog::link

@@ -20,7 +20,7 @@ constexpr std::size_t kMaxRingBytesPerIdentity = 128 * kMebibyte;
 
 // The indexes of the links between two replicas.
 constexpr std::uint8_t kOrderingLink = 0;
-constexpr std::uint8_t kLogLink = 1;
+constexpr std::uint8_t kLogLink = link::kBulkLinkIndex;
 constexpr std::uint8_t kFirstLaneLink = 2;
 
 // Pre-faulting the rings dominates the time to reconnect. The smaller one holds a full pipeline of
@@ -30,6 +30,12 @@ link::RingSizes choose_ring_sizes(const link::LinkRequest& request) {
   const std::size_t size =
       request.link_index == kLogLink ? 4 * protocol::kMaxFetchBytes : 2 * kMebibyte;
   return {size, size};
+}
+
+link::NetworkOptions make_network_options(const config::ClusterConfig& config) {
+  link::NetworkOptions options = config::make_network_options(config.settings);
+  options.accepts_bundles = true;
+  return options;
 }
 
 link::ListenerOptions make_listener_options(const config::ClusterConfig& config,
@@ -43,7 +49,7 @@ link::ListenerOptions make_listener_options(const config::ClusterConfig& config,
           .max_links_per_peer = kMaxLinksPerIdentity,
           .max_ring_bytes_per_peer = kMaxRingBytesPerIdentity,
           .max_firm_link_bytes = config.settings.firm_link_memory_bytes,
-          .network = config::make_network_options(config.settings)};
+          .network = make_network_options(config)};
 }
 
 link::ConnectorOptions make_connector_options(const config::ClusterConfig& config,
@@ -55,7 +61,7 @@ link::ConnectorOptions make_connector_options(const config::ClusterConfig& confi
           .on_attempt_finished = [&poller] { poller.wake(); },
           .min_retry_delay = 1ms,
           .max_retry_delay = 10ms,
-          .network = config::make_network_options(config.settings)};
+          .network = make_network_options(config)};
 }
 
 }  // namespace

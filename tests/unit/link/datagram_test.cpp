@@ -2,8 +2,10 @@
 
 #include <random>
 
+#include "link/net/announcement.h"
 #include "link/net/datagram_path.h"
 #include "link/net/datagram_socket.h"
+#include "link/net/packet_inbox.h"
 #include "unit/link/link_fixture.h"
 
 namespace slotlog::link {
@@ -29,7 +31,7 @@ std::shared_ptr<const UdpSocket> wrap_socket(int descriptor) {
 }
 
 // One end of a path, with a clock and a stream that the test controls.
-struct PathEnd final : DatagramSocket::Receiver {
+struct PathEnd final : PacketReceiver {
   static constexpr std::size_t kRingBytes = 1 << 20;
   struct alignas(ring::kLineSize) Memory : std::array<std::byte, kRingBytes> {};
 
@@ -304,7 +306,7 @@ TEST_F(DatagramPathTest, RandomLossAndStreamDelayLoseNoRecord) {
 }
 
 // Passes each authentic packet to `on_packet`.
-struct PacketSink final : DatagramSocket::Receiver {
+struct PacketSink final : PacketReceiver {
   bool handle_packet(MutableByteSpan& bytes, MonotonicTime /*now*/) override {
     const std::optional<Packet> packet = codec.decode_packet(bytes);
     if (packet) on_packet(*packet);
@@ -334,7 +336,7 @@ TEST(DatagramSocketTest, SocketsOfOnePortReceiveOnlyTheirOwnLinksPackets) {
     };
     DatagramWriter writer(
         {.socket = open_connected_udp_socket(make_connection_addresses(listening)[0]),
-         .route = sockets[index % 2].add_receiver(sinks[index])},
+         .route = sockets[index % 2].add_receiver(sinks[index]).value()},
         kSecretA, ring_memory);
     writer.post_request({.begin = index, .end = index + 1});
     ASSERT_TRUE(writer.serve_request());
@@ -354,7 +356,7 @@ TEST(DatagramSocketTest, IgnoresShortUnroutedAndForgedDatagrams) {
   const FileDescriptor peer(descriptors[0]);
   DatagramSocket socket(wrap_socket(descriptors[1]));
   PacketSink sink;
-  const Route route = socket.add_receiver(sink);
+  const Route route = socket.add_receiver(sink).value();
   for (const ByteVector& datagram :
        {ByteVector(), ByteVector(3), ByteVector(200), ByteVector(200, std::byte{0xFF})}) {
     ASSERT_EQ(::send(peer.get(), datagram.data(), datagram.size(), 0), datagram.size());
@@ -373,7 +375,7 @@ TEST(DatagramWriterTest, SplitsARequestAtTheMtuAndAtTheEndOfTheRing) {
   DatagramSocket socket(open_connected_udp_socket(dialer));
   PacketSink sink;
   DatagramWriter writer({open_steered_udp_socket(acceptor.local), acceptor.peer,
-                         socket.add_receiver(sink), kMtuPayloadBytes},
+                         socket.add_receiver(sink).value(), kMtuPayloadBytes},
                         kSecretA, ring_memory);
   const DatagramRequest request{.begin = kSlotCount - 100, .end = kSlotCount + 200};
   writer.post_request(request);
@@ -390,6 +392,145 @@ TEST(DatagramWriterTest, SplitsARequestAtTheMtuAndAtTheEndOfTheRing) {
     position += packet.slots.size() / ring::kLineSize;
   };
   wait_until([&] { return socket.receive_datagrams({}) && position == request.end; });
+}
+
+TEST(AnnouncementTest, EachKindSurvivesEncoding) {
+  const Route route{.port_index = 255, .inbox_id = 7, .receiver_index = 65'000};
+  const BundleOffer offer{(1U << BundleOffer::kGroupIdBits) - 1, route};
+  for (const Announcement& announcement :
+       {Announcement(), Announcement(Route{}), Announcement(route), Announcement(offer),
+        Announcement(BundleOffer{})}) {
+    EXPECT_EQ(decode_announcement(encode_announcement(announcement)), announcement);
+  }
+}
+
+// Three links between two processes, each with its own socket and inbox at the receiver.
+class BundleTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kSlotCount = 1024;
+
+  struct TestLink {
+    std::unique_ptr<DatagramSocket> socket;
+    std::unique_ptr<PacketInbox> inbox;
+    std::unique_ptr<DatagramWriter> writer;
+    PacketSink sink;
+    ring::Position sent_end = 0;
+    ring::Position received_end = 0;
+    int wake_count = 0;
+  };
+
+  // The last link has the lowest rank.
+  void add_links(TrafficClass traffic_class = TrafficClass::kNodes,
+                 std::array<std::uint32_t, 3> group_offsets = {}) {
+    for (std::size_t index = 0; index < links.size(); ++index) {
+      TestLink& link = links[index];
+      const auto [dialer, acceptor] = make_connection_addresses(listening);
+      link.socket =
+          std::make_unique<DatagramSocket>(open_steered_udp_socket(acceptor.local), traffic_class);
+      link.inbox = PacketInbox::create_inbox([&link] { ++link.wake_count; });
+      link.sink.on_packet = [this, &link](const Packet& packet) { check_packet(link, packet); };
+      link.writer = std::make_unique<DatagramWriter>(
+          DatagramDestination{.socket = open_connected_udp_socket(dialer),
+                              .route = link.socket->add_receiver(link.sink).value(),
+                              .max_datagram_bytes = 1452},
+          kSecretA, ring_memory);
+      BundleOffer offer =
+          link.inbox->make_offer(link.inbox->get_dispatcher().add_receiver(link.sink).value());
+      offer.group_id += group_offsets[index];
+      sender.add_writer(*link.writer,
+                        BundleMembership{{}, offer, static_cast<std::uint8_t>(9 - index)});
+    }
+  }
+
+  void check_packet(TestLink& link, const Packet& packet) const {
+    EXPECT_EQ(packet.header.position, link.received_end);
+    const std::size_t offset = link.received_end % kSlotCount * ring::kLineSize;
+    EXPECT_TRUE(std::ranges::equal(packet.slots,
+                                   ByteSpan(ring_memory).subspan(offset, packet.slots.size())));
+    link.received_end += packet.slots.size() / ring::kLineSize;
+  }
+
+  static void post_slots(TestLink& link, std::size_t slot_count) {
+    link.writer->post_request({.begin = link.sent_end, .end = link.sent_end + slot_count});
+    link.sent_end += slot_count;
+  }
+
+  // Reads only the carrier's socket.
+  void receive_all_slots(TestLink& carrier) {
+    wait_until([&] {
+      carrier.socket->receive_datagrams({});
+      return std::ranges::all_of(links, [](TestLink& link) {
+        link.inbox->receive_packets({});
+        return link.received_end == link.sent_end;
+      });
+    });
+  }
+
+  ListeningSocket listening{NetworkEndpoint{"127.0.0.1", 0}};
+  ByteVector ring_memory = make_record(1, kSlotCount* ring::kLineSize);
+  std::array<TestLink, 3> links;
+  SenderThread sender{0};
+};
+
+TEST_F(BundleTest, ShortRequestsShareOneDatagramToTheCarrier) {
+  add_links();
+  for (TestLink& link : links) post_slots(link, 2);
+  ASSERT_TRUE(sender.run_task());
+  EXPECT_FALSE(sender.run_task());
+  const auto peek_size = [&] {
+    return ::recv(links[2].socket->get_descriptor(), nullptr, 0, MSG_PEEK | MSG_TRUNC);
+  };
+  wait_until([&] { return peek_size() >= 0; });
+  EXPECT_EQ(peek_size(), 3 * (kPacketOverheadBytes + 2 * ring::kLineSize));
+  receive_all_slots(links[2]);
+  EXPECT_EQ(links[0].wake_count, 1);
+  EXPECT_EQ(links[1].wake_count, 1);
+}
+
+TEST_F(BundleTest, RequestsOfAnySizesArriveWholeAndInOrder) {
+  add_links();
+  std::mt19937 random(1);
+  for (int round = 0; round < 300; ++round) {
+    for (TestLink& link : links) post_slots(link, random() % (round % 10 == 0 ? 500 : 30));
+    sender.run_task();
+    receive_all_slots(links[2]);
+  }
+}
+
+TEST_F(BundleTest, AnotherLinkReplacesARemovedCarrier) {
+  add_links();
+  sender.remove_writer(*links[2].writer);
+  post_slots(links[0], 1);
+  ASSERT_TRUE(sender.run_task());
+  receive_all_slots(links[1]);
+}
+
+TEST_F(BundleTest, ALinkToAnotherProcessIsNotBundled) {
+  add_links(TrafficClass::kNodes, {1, 0, 0});
+  post_slots(links[0], 1);
+  ASSERT_TRUE(sender.run_task());
+  receive_all_slots(links[0]);
+  EXPECT_EQ(links[0].wake_count, 0);
+}
+
+TEST_F(BundleTest, AClosedInboxLosesOnlyItsOwnPackets) {
+  add_links();
+  for (TestLink& link : links) post_slots(link, 1);
+  links[1].inbox.reset();
+  ASSERT_TRUE(sender.run_task());
+  wait_until([&] { return links[2].socket->receive_datagrams({}); });
+  links[0].inbox->receive_packets({});
+  EXPECT_EQ(links[0].received_end, 1);
+  EXPECT_EQ(links[1].wake_count, 0);
+}
+
+TEST_F(BundleTest, ASocketForFirmsForwardsNothing) {
+  add_links(TrafficClass::kFirms);
+  for (TestLink& link : links) post_slots(link, 1);
+  ASSERT_TRUE(sender.run_task());
+  wait_until([&] { return links[2].socket->receive_datagrams({}); });
+  EXPECT_EQ(links[2].received_end, 1);
+  EXPECT_FALSE(links[0].inbox->has_input() || links[1].inbox->has_input());
 }
 
 }  // namespace
