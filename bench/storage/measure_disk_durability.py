@@ -41,7 +41,9 @@ def run_cluster(program: str, disk_nodes: list[str], is_pair: bool) -> Iterator[
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
         disk_directory = stack.enter_context(tempfile.TemporaryDirectory())
-        subprocess.run([program, "init", directory, "--firms", "600", "--set", "durability=disk"],
+        # With the default timeout, replicas on tmpfs exclude one on a disk as slow.
+        subprocess.run([program, "init", directory, "--firms", "600", "--set", "durability=disk",
+                        "--set", "minimum_failure_timeout_us=500000"],
                        check=True, capture_output=True)
         for node in disk_nodes:
             Path(directory, node).symlink_to(shutil.move(Path(directory, node), disk_directory))
@@ -57,6 +59,13 @@ def run_cluster(program: str, disk_nodes: list[str], is_pair: bool) -> Iterator[
         yield directory
 
 
+def describe_views(program: str, directory: str) -> str:
+    """A pair of replicas on tmpfs would commit without the disk."""
+    output = subprocess.check_output([program, "status", directory, "--json"])
+    replica = json.loads(output)["replicas"][0]
+    return f"members {replica['members']} after {replica['view_change_count']} view changes"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="TMPDIR selects the disk.")
     parser.add_argument("--program", default="build/release/bin/slotlog")
@@ -69,6 +78,7 @@ def main() -> None:
     sync_us = measure_sync_us(4096)
     print(f"bare sync: {sync_us:.0f} us for 4 KiB, {measure_sync_us(256 << 10):.0f} us for 256 KiB")
     with run_cluster(options.program, options.disk_nodes, options.pair) as directory:
+        print(f"at the start: {describe_views(options.program, directory)}")
         for rate in options.rates:
             result = subprocess.run([options.program, "bench", directory, "--rate", str(rate),
                                      "--duration", str(options.duration), "--json"],
@@ -79,7 +89,8 @@ def main() -> None:
             latency = report["latency_us"]
             print(f"{rate}/s offered: {report['throughput']:.0f}/s committed, "
                   f"{report['refused']} refused, p50 {latency['p50']:.0f} us "
-                  f"({latency['p50'] / sync_us:.1f} syncs), p99 {latency['p99']:.0f} us")
+                  f"({latency['p50'] / sync_us:.1f} syncs), p99 {latency['p99']:.0f} us, "
+                  f"{describe_views(options.program, directory)}")
 
 
 if __name__ == "__main__":
