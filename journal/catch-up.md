@@ -68,3 +68,17 @@ writes 1.1 GB/s, and `dd` got 1.9 GB/s from a mix of reads and writes.
 
 A source used to answer a whole request on the thread that also served its subscribers, so its engine
 waited for up to four disk reads. Subscribers now have their own thread.
+
+## A slow fetch kept almost nothing
+
+In an emulated guest on a loaded host, a replica that had been paused never rejoined. Its committed index rose by 50 per
+second and its peers' by 120. The first guess was a lack of processor time. But the rate was constant at about 570 entries
+per 11 s, which is a few responses per change of the source.
+
+A streaming fetch asked the other peer for evidence only every 16 MiB. It also tried the other source every 5 s, and a change
+of the source discards the batches without evidence. So below 3.3 MB/s it kept only the first responses after each change. A
+slow link or a slow disk has the same effect as that guest.
+
+It now also asks after 0.5 s, and keeps a source for at least eight measurements, for the case that one request takes over 5 s.
+The scenario `CatchUp.KeepsItsProgressWithSlowSources` fails without either. Keeping the unconfirmed batches across a change was
+rejected: a liar's batches would make the correct source's chain look false.

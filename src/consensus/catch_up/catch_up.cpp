@@ -7,6 +7,8 @@ using namespace std::chrono_literals;
 
 // Each query costs the other peer a search of its disk.
 constexpr std::size_t kQueriesPerStagingLimit = 16;
+// A change of the source discards the batches without evidence, so a slow fetch queries by time.
+constexpr Duration kMaxQueryDelay = 500ms;
 // Bounds the share of the ordering thread that one peer's requests can take.
 constexpr Duration kServeInterval = 100us;
 
@@ -172,6 +174,7 @@ void CatchUp::stage_records(const FetchResponse& response, std::span<const Diges
   const StagedBatches& staged = fetched_.get_staged();
   const std::uint64_t parent_number = fetched_.get_tip_number();
   fetched_.append_records(source_.get_peer(), response, order_digests);
+  if (unqueried_byte_count_ == 0) query_deadline_ = context_.get_time() + kMaxQueryDelay;
   unqueried_byte_count_ += response.records.size();
   for (std::uint64_t number = fetched_.get_tip_number(); number > parent_number; --number) {
     if (!ledger_.has_report(source_.get_other_peer(), staged.get_position(number))) continue;
@@ -201,7 +204,9 @@ void CatchUp::restart_queries() {
 
 void CatchUp::query_evidence() {
   const std::size_t interval_bytes = context_.settings.max_staged_bytes / kQueriesPerStagingLimit;
-  if (source_.is_streaming() && unqueried_byte_count_ < interval_bytes) return;
+  const bool is_query_due = unqueried_byte_count_ >= interval_bytes ||
+                            (unqueried_byte_count_ > 0 && context_.clock.is_due(query_deadline_));
+  if (source_.is_streaming() && !is_query_due) return;
   const Duration interval = std::max(context_.timeout, query_interval_.get_delay());
   if (!context_.clock.fire_timer(last_query_time_, interval)) return;
   if (unqueried_byte_count_ == 0) query_interval_.set_delay(2 * interval);

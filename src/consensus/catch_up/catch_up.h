@@ -68,6 +68,7 @@ class CatchUp {
   // How long full staging memory waits for that search, before its batches are discarded.
   Backoff evidence_timeout_{std::chrono::milliseconds(20), std::chrono::seconds(20)};
   std::size_t unqueried_byte_count_ = 0;
+  MonotonicTime query_deadline_;
 
   PerReplica<MonotonicTime> next_serve_times_;
 };

@@ -8,8 +8,10 @@ using namespace std::chrono_literals;
 constexpr int kReadTimeoutFactor = 4;
 constexpr Duration kMinRequestDuration = 4ms;
 constexpr Duration kMeasurementDuration = 50ms;
-// After this time a peer is tried again, whatever its last rate.
+// After this time a peer is tried again, whatever its last rate. Each trial discards the latest
+// response, so the time is also at least that of several measurements.
 constexpr Duration kMeasurementLifetime = 5s;
+constexpr int kMinMeasurementsPerTrial = 8;
 
 }  // namespace
 
@@ -86,7 +88,8 @@ bool FetchSource::is_other_peer_faster() const {
   const Measurement& own = measurements_[peer_];
   const Measurement& other = measurements_[get_other_peer()];
   if (!has_alternative() || own.end_time != context_.get_time()) return false;
-  return own.end_time - other.end_time > kMeasurementLifetime ||
+  return own.end_time - other.end_time >
+             std::max(kMeasurementLifetime, kMinMeasurementsPerTrial * own.duration) ||
          other.get_rate() > 2 * own.get_rate();
 }
 

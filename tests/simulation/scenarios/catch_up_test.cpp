@@ -1,4 +1,4 @@
-// A replica that is far behind, with one peer to fetch from.
+// A replica that is far behind.
 #include "simulation/scenarios/scenario.h"
 
 namespace slotlog::simulation {
@@ -52,6 +52,44 @@ TEST_P(CatchUp, NeedsNoCheckpointWhileTheOtherPeerIsRecovering) {
   get_replica(kFollower).start_process();
   commit_orders(5);
   wait_for_full_view();
+}
+
+// A change of the source discards the batches that have no evidence yet.
+TEST_P(CatchUp, KeepsItsProgressWithSlowSources) {
+  constexpr std::size_t kLogBytes = 8 * kMaxBatchRecordSize;
+  parameters_.settings.max_staged_bytes = consensus::Settings{}.max_staged_bytes;
+  for (const Duration request_time : {800ms, 6000ms}) {
+    start_cluster();
+    get_replica(kFollower).kill_process();
+    commit_orders(2 * kLogBytes / parameters_.max_payload_size / parameters_.correct_client_count);
+    const std::uint64_t batch_number = get_status(kLeader).committed.position.batch_number;
+
+    Scheduler& scheduler = cluster_->world.scheduler;
+    std::size_t byte_count = 0;
+    // The latest request to each source, and when its responses arrive.
+    PerReplica<std::pair<std::uint64_t, MonotonicTime>> requests;
+    drop_messages<FetchResponse>([&](const Envelope& envelope, const FetchResponse& response) {
+      auto& [request_id, arrival_time] = requests[envelope.source.get_replica_id()];
+      if (std::exchange(request_id, response.request_id) != response.request_id) {
+        arrival_time = std::max(arrival_time, scheduler.get_time()) + request_time;
+      }
+      scheduler.schedule_event(arrival_time - scheduler.get_time(), [&, envelope] {
+        byte_count += envelope.bytes.size();
+        get_network().deliver_message(envelope);
+      });
+      return true;
+    });
+    get_replica(kFollower).start_process();
+    const auto has_caught_up = [&] {
+      return get_replica(kFollower).is_running() &&
+             get_status(kFollower).committed.position.batch_number >= batch_number;
+    };
+    // The requests that time out until the timeout has adapted account for most of this.
+    constexpr std::size_t kMaxFetchedBytes = 4 * kLogBytes;
+    ASSERT_TRUE(cluster_->run_until(
+        [&] { return has_caught_up() || byte_count > kMaxFetchedBytes; }, 10min));
+    EXPECT_LE(byte_count, kMaxFetchedBytes);
+  }
 }
 
 // Each peer is the liar in turn, so the forged chain is the first source in one of the runs.
