@@ -1,5 +1,6 @@
 """Scenarios without faults. Each returns its row."""
 
+from collections import Counter
 from dataclasses import replace
 
 from harness.cluster import REPLICAS
@@ -8,6 +9,7 @@ from measurement import Measurement, Options, start_measurement
 # A backlog raises the median latency of the last second above this.
 MAX_SUSTAINED_P50_US = 1000
 RATE_STEP_FACTOR = 1.2
+RETENTION_BYTES = 4 << 30
 
 
 def format_latency(measurement: Measurement, options: Options) -> str:
@@ -23,6 +25,21 @@ def measure_latency(options: Options) -> str:
     with start_measurement(options) as measurement:
         measurement.wait_for_report()
         return format_latency(measurement, options)
+
+
+def measure_stability(options: Options) -> str:
+    """Counts refusals and view changes, and lists why replicas left a view. Any --duration fits."""
+    with start_measurement(options, f"retention_bytes={RETENTION_BYTES}") as measurement:
+        measurement.wait_for_report(allows_refusals=True)
+    report = measurement.report
+    # In overload the backlog commits after the last order was scheduled.
+    end = report["elapsed_s"]
+    reasons = Counter(event.reason for event in measurement.view_events
+                      if event.reason and 0 <= event.offset < end)
+    return (f"rate={options.rate} throughput={report['throughput']:.0f} "
+            f"p50_us={report['latency_us']['p50']:.1f} refused={report['refused']} "
+            f"gap_ms={report['max_commit_gap_us'] / 1000:.1f} "
+            f"views={len(measurement.list_view_starts(0, end))} reasons={dict(reasons)}")
 
 
 def measure_max_rate(options: Options) -> str:

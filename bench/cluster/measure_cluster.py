@@ -22,10 +22,11 @@ import fault_scenarios  # noqa: E402
 import load_scenarios  # noqa: E402
 import restart_scenarios  # noqa: E402
 import trace_scenarios  # noqa: E402
-from measurement import MeasurementError, Options  # noqa: E402
+from measurement import MeasurementError, Options, add_common_arguments, make_options  # noqa: E402
 
 SCENARIOS: dict[str, Callable[[Options], str]] = {
     "latency": load_scenarios.measure_latency,
+    "stability": load_scenarios.measure_stability,
     "max-rate": load_scenarios.measure_max_rate,
     "memory": load_scenarios.measure_memory,
     "microbursts": trace_scenarios.measure_microbursts,
@@ -56,9 +57,7 @@ SCENARIOS: dict[str, Callable[[Options], str]] = {
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
-    parser.add_argument("--bin-directory", type=Path, default=REPOSITORY / "build/release/bin")
-    parser.add_argument("--transport", choices=["shm", "network"], default="shm")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    add_common_arguments(parser)
     parser.add_argument("--rate", type=int, nargs="+", default=[1_500_000],
                         help="orders per second; one run for each")
     parser.add_argument("--duration", type=float, default=5, help="seconds")
@@ -66,8 +65,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--size", type=int, help="payload bytes; default: the standard mix")
     parser.add_argument("--connection-per-firm", action="store_true")
     parser.add_argument("--repeat", type=int, default=1)
-    parser.add_argument("--kill-memnode", action="store_true", help="before the load starts")
-    parser.add_argument("--print-logs", action="store_true", help="print every process's log")
     return parser.parse_args()
 
 
@@ -76,12 +73,9 @@ def main() -> int:
     exit_status = 0
     for _, name, rate in itertools.product(range(arguments.repeat), arguments.scenarios,
                                            arguments.rate):
-        options = Options(
-            bin_directory=arguments.bin_directory.resolve(), transport=arguments.transport,
-            settings=tuple(arguments.set), rate=rate, duration=arguments.duration,
-            firm_count=arguments.firms, payload_size=arguments.size,
-            has_connection_per_firm=arguments.connection_per_firm, prints_logs=arguments.print_logs,
-            kills_memnode=arguments.kill_memnode)
+        options = make_options(arguments, rate=rate, duration=arguments.duration,
+                               firm_count=arguments.firms, payload_size=arguments.size,
+                               has_connection_per_firm=arguments.connection_per_firm)
         try:
             row = SCENARIOS[name](options)
         except MeasurementError as error:

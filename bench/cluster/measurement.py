@@ -1,6 +1,8 @@
 """One run of `slotlog bench` on a new local cluster, with the replicas' view events."""
 
+import argparse
 import json
+import math
 import re
 import statistics
 import subprocess
@@ -19,7 +21,9 @@ from harness.process import Process
 from harness.waiting import TIMEOUT_SECONDS
 
 VIEW_EVENT = re.compile(
-    r"^(\S+) .* (leaving|sealed|started) view (\d+)( \(leader \d, all replicas)?", re.MULTILINE)
+    r"^(\S+) .* (leaving|sealed|started) view (\d+)( \(leader \d, all replicas)?"
+    r"(?:: (?:replica \d is suspect: )?(.*))?", re.MULTILINE)
+REPOSITORY = Path(__file__).resolve().parents[2]
 START_POLL_SECONDS = 0.0005
 
 
@@ -39,9 +43,33 @@ class Options:
     # Replaces the rate, the duration and the payload size.
     trace_path: Path | None = None
     has_connection_per_firm: bool = False
+    has_client_per_firm: bool = False
     has_timeline: bool = False
+    # Of each core's time, from the start of the load.
+    stolen_share: float = 0
+    # `slotlog bench --timeout`.
+    timeout: float = 10
     kills_memnode: bool = False
     prints_logs: bool = False
+
+
+def add_common_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--bin-directory", type=Path, default=REPOSITORY / "build/release/bin")
+    parser.add_argument("--transport", choices=["shm", "network"], default="shm")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--client-per-firm", action="store_true")
+    parser.add_argument("--steal", type=float, default=0, metavar="SHARE",
+                        help="run steal_cycles with this share beside the load; needs root")
+    parser.add_argument("--kill-memnode", action="store_true", help="before the load starts")
+    parser.add_argument("--print-logs", action="store_true", help="print every process's log")
+
+
+def make_options(arguments: argparse.Namespace, **fields: Any) -> Options:
+    """`arguments` has those of add_common_arguments()."""
+    return Options(bin_directory=arguments.bin_directory.resolve(), transport=arguments.transport,
+                   settings=tuple(arguments.set), has_client_per_firm=arguments.client_per_firm,
+                   stolen_share=arguments.steal, kills_memnode=arguments.kill_memnode,
+                   prints_logs=arguments.print_logs, **fields)
 
 
 @dataclass(frozen=True)
@@ -51,6 +79,8 @@ class ViewEvent:
     verb: str
     view: int
     is_full: bool
+    # Empty unless the verb is "leaving".
+    reason: str
 
 
 @dataclass(frozen=True)
@@ -70,11 +100,15 @@ class Measurement:
         self.view_events: list[ViewEvent] = []
         if options.kills_memnode:
             cluster.kill_nodes("memnode-0")
+        self._duration = options.duration
         self._bench = self._start_bench(options)
         self._start_time = time.time()
+        self._steal_process = cluster.start_process("steal_cycles", [
+            options.bin_directory / "steal_cycles", "--share", options.stolen_share,
+            "--duration", math.ceil(options.duration)]) if options.stolen_share else None
 
     def _start_bench(self, options: Options) -> Process:
-        arguments: list[object] = ["--json"]
+        arguments: list[object] = ["--json", "--timeout", options.timeout]
         if options.trace_path:
             arguments += ["--trace", options.trace_path]
         else:
@@ -84,6 +118,8 @@ class Measurement:
             arguments += ["--size", options.payload_size]
         if options.has_connection_per_firm:
             arguments.append("--connection-per-firm")
+        if options.has_client_per_firm:
+            arguments.append("--client-per-firm")
         if options.has_timeline:
             arguments += ["--timeline", options.duration]
         bench = self.cluster.start_command("bench", *arguments)
@@ -103,7 +139,9 @@ class Measurement:
 
     def wait_for_report(self, allows_refusals: bool = False) -> None:
         """Requires that every order committed, and was verified on every running replica."""
-        self._bench.wait_for_exit(5 * TIMEOUT_SECONDS)
+        self._bench.wait_for_exit(5 * (TIMEOUT_SECONDS + self._duration))
+        if self._steal_process and self._steal_process.wait_for_exit() != 0:
+            raise MeasurementError(self._steal_process.read_stderr())
         self.report = report = json.loads(self._bench.read_stdout())
         self.view_events = self._read_view_events()
         for name, replica in zip(REPLICAS, report["replicas"]):
@@ -130,9 +168,10 @@ class Measurement:
 
     def _read_view_events(self) -> list[ViewEvent]:
         events = (ViewEvent(datetime.fromisoformat(timestamp).timestamp() - self._start_time, verb,
-                            int(view), bool(all_replicas))
+                            int(view), bool(all_replicas), reason)
                   for path in self.cluster.log_directory.glob("*-replica-?.stderr")
-                  for timestamp, verb, view, all_replicas in VIEW_EVENT.findall(path.read_text()))
+                  for timestamp, verb, view, all_replicas, reason in VIEW_EVENT.findall(
+                      path.read_text()))
         return sorted(events, key=lambda event: event.offset)
 
     def list_view_starts(self, start: float, end: float) -> list[ViewEvent]:

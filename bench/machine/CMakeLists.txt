@@ -1,3 +1,5 @@
-add_executable(stall_floor stall_floor.cpp)
-target_link_libraries(stall_floor PRIVATE slotlog_bench slotlog_command_line)
-slotlog_set_warnings(stall_floor)
+foreach(program stall_floor steal_cycles)
+  add_executable(${program} ${program}.cpp)
+  target_link_libraries(${program} PRIVATE slotlog_bench slotlog_command_line)
+  slotlog_set_warnings(${program})
+endforeach()

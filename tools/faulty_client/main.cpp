@@ -22,6 +22,8 @@ class FaultyClientCommand final : public cli::Command {
     for (const Behavior& behavior : list_behaviors()) names.emplace_back(behavior.name);
     parser.add_cluster_directory(directory_);
     parser.add_option("--firm", firm_, "The firm whose key to use").set_required();
+    parser.add_option("--firms", firm_count_, "How many firms to run, with consecutive ids")
+        .set_range(1, protocol::kMaxFirmCount);
     parser.add_option("--first-session", first_number_, "The lowest session number to use")
         .set_range(0, protocol::kSessionsPerFirm - 1);
     parser
@@ -43,14 +45,19 @@ class FaultyClientCommand final : public cli::Command {
     const Behavior& behavior =
         *std::ranges::find(list_behaviors(), behavior_name_, &Behavior::name);
     const config::ClusterConfig config = config::load_cluster_config(directory_);
-    for (std::uint32_t offset = 0; offset < session_count_; ++offset) {
-      open_session(config, (first_number_ + offset) % protocol::kSessionsPerFirm);
+    for (std::uint32_t index = 0; index < firm_count_ * session_count_; ++index) {
+      const std::uint32_t number =
+          (first_number_ + index % session_count_) % protocol::kSessionsPerFirm;
+      sessions_.emplace_back(
+          config, make_session_slot(protocol::FirmId{firm_ + index / session_count_}, number),
+          static_cast<protocol::ReplicaId>(omitted_replica_));
     }
+    wait_for_sessions();
     for (std::uint64_t step = 1; is_running(); ++step) {
       const bool had_no_commit = count_commits() == 0;
       // One of several sessions must not wait while another may have work.
       for (FaultyFirm& firm : sessions_) {
-        firm.poll_links(!behavior.run_step(firm, step) && session_count_ == 1);
+        firm.poll_links(!behavior.run_step(firm, step) && sessions_.size() == 1);
       }
       if (step == 1) fmt::print(stderr, "injected\n");
       if (had_no_commit && count_commits() > 0) fmt::print(stderr, "committed\n");
@@ -60,15 +67,16 @@ class FaultyClientCommand final : public cli::Command {
   }
 
  private:
-  void open_session(const config::ClusterConfig& config, std::uint32_t number) {
-    FaultyFirm& firm =
-        sessions_.emplace_back(config, make_session_slot(protocol::FirmId{firm_}, number),
-                               static_cast<protocol::ReplicaId>(omitted_replica_));
-    while (is_running() && firm.get_session().get_status() == SessionStatus::kOpening) {
-      firm.poll_links(true);
-    }
-    if (firm.get_session().get_status() != SessionStatus::kOpen) {
-      throw std::runtime_error(fmt::format("session number {} did not open", number));
+  void wait_for_sessions() {
+    for (FaultyFirm& firm : sessions_) {
+      const client::Session& session = firm.get_session();
+      while (is_running() && session.get_status() == SessionStatus::kOpening) {
+        for (FaultyFirm& other : sessions_) other.poll_links(sessions_.size() == 1);
+      }
+      if (session.get_status() != SessionStatus::kOpen) {
+        throw std::runtime_error(fmt::format("a session of firm {} did not open",
+                                             get_value(get_firm(session.get_id()))));
+      }
     }
   }
 
@@ -83,6 +91,7 @@ class FaultyClientCommand final : public cli::Command {
 
   std::filesystem::path directory_;
   std::uint32_t firm_ = 0;
+  std::uint32_t firm_count_ = 1;
   std::uint32_t first_number_ = 0;
   std::uint32_t session_count_ = 1;
   std::string behavior_name_;

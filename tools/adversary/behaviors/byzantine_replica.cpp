@@ -6,6 +6,8 @@ using namespace protocol;
 
 namespace {
 
+constexpr Duration kPublishInterval = std::chrono::milliseconds(1);
+
 Options add_initial_register(Options options, const StoredState& state) {
   options.initial_register = {state.buffer_epoch, state.view_record.seal,
                               state.view_record.certificate};
@@ -26,7 +28,12 @@ void ByzantineCore::set_time(MonotonicTime now, WallTime wall_time) {
   if (!plan_.get_options().behaviors.empty()) {
     const consensus::Status status = Core::get_status();
     interceptor_.begin_pass(now, status);
-    plan_.set_status(status);
+    const std::pair state(status.view, status.path);
+    if (std::exchange(published_state_, state) != state ||
+        now >= publish_time_ + kPublishInterval) {
+      publish_time_ = now;
+      plan_.set_status(status);
+    }
     if (plan_.is_triggered()) interceptor_.start_misbehaving();
   }
   Core::set_time(now, wall_time);
@@ -69,7 +76,9 @@ ByzantineLane::ByzantineLane(const Plan& plan, const consensus::Settings& settin
 
 void ByzantineLane::set_time(MonotonicTime now) {
   if (plan_.is_triggered()) {
-    interceptor_.begin_pass(now, plan_.get_status());
+    const std::uint64_t version = plan_.get_status_version();
+    if (std::exchange(status_version_, version) != version) core_status_ = plan_.get_status();
+    interceptor_.begin_pass(now, core_status_);
     interceptor_.start_misbehaving();
   }
   Lane::set_time(now);

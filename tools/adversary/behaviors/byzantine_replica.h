@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "adversary/behaviors/interceptor.h"
@@ -21,7 +22,10 @@ class Plan {
   void set_status(const consensus::Status& status) {
     const std::scoped_lock lock(mutex_);
     status_ = status;
+    ++status_version_;
   }
+  // Lets a lane avoid the mutex, which would slow each pass of each thread.
+  [[nodiscard]] std::uint64_t get_status_version() const { return status_version_; }
   [[nodiscard]] consensus::Status get_status() const {
     const std::scoped_lock lock(mutex_);
     return status_;
@@ -32,6 +36,7 @@ class Plan {
   std::function<bool()> is_triggered_;
   mutable std::mutex mutex_;
   consensus::Status status_;
+  std::atomic<std::uint64_t> status_version_ = 0;
 };
 
 class InterceptedEnvironment : public consensus::Environment, private Outputs {
@@ -130,6 +135,9 @@ class ByzantineCore : public InterceptedEnvironment, public consensus::Core {
 
  private:
   Plan& plan_;
+  // When the plan last got the status, and its view and path.
+  MonotonicTime publish_time_;
+  std::pair<protocol::View, consensus::Path> published_state_;
 };
 
 class ByzantineLane : public InterceptedLaneEnvironment, public consensus::Lane {
@@ -148,6 +156,8 @@ class ByzantineLane : public InterceptedLaneEnvironment, public consensus::Lane 
 
  private:
   const Plan& plan_;
+  consensus::Status core_status_;
+  std::uint64_t status_version_ = 0;
 };
 
 }  // namespace slotlog::adversary
