@@ -60,8 +60,11 @@ void MemoryNode::handle_request(ReplicaId source, const MatchVote& vote, Monoton
     queue_register_answer(source, vote.id);
     return;
   }
+  if (!voter.votes.record_vote(vote.subject)) {
+    ++voter.counters.refused_requests;
+    return;
+  }
   ++voter.counters.votes;
-  voter.votes.record_vote(vote.subject);
   if (vote.id.nonce != voter.latest_vote_id.nonce ||
       vote.id.counter > voter.latest_vote_id.counter) {
     voter.latest_vote_id = vote.id;

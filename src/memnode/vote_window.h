@@ -10,10 +10,12 @@ namespace slotlog::memnode {
 // One replica's latest votes. It is not stored: after a restart the members repeat their votes.
 class VoteWindow {
  public:
-  // A delayed vote never displaces a higher-ranked one.
-  void record_vote(const protocol::RankedPosition& vote) {
+  // A delayed vote never displaces a higher-ranked one. Returns false, and keeps the first, for a
+  // second position of one rank, which only a liar sends.
+  [[nodiscard]] bool record_vote(const protocol::RankedPosition& vote) {
     protocol::RankedPosition& slot = votes_[get_slot_index(vote)];
-    if (get_rank(vote) >= get_rank(slot)) slot = vote;
+    if (get_rank(vote) > get_rank(slot)) slot = vote;
+    return get_rank(vote) != get_rank(slot) || vote == slot;
   }
 
   // Compares the digest too.

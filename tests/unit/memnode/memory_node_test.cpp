@@ -171,6 +171,16 @@ TEST(Matching, NeedsTheSameViewAndDigestFromBothMembers) {
   EXPECT_EQ(node.get_node().get_counters(kNonMember).malformed_messages, 1U);
 }
 
+TEST(Matching, SecondPositionForABatchIsRefused) {
+  TestNode node;
+  node.send_vote(kLeader, make_subject(1));
+  node.send_vote(kLeader, make_subject(1, /*branch=*/1));
+  node.send_vote(kFollower, make_subject(1));
+  EXPECT_EQ(node.get_node().get_state().matched, make_subject(1));
+  EXPECT_EQ(std::get<MatchAnswer>(node.responses[kLeader].at(0)).id.counter, 1U);
+  EXPECT_EQ(node.get_node().get_counters(kLeader).refused_requests, 1U);
+}
+
 TEST(Matching, OldVotesLowerNothingAndGetAnAnswer) {
   TestNode node;
   for (const std::uint64_t batch_number : {5, 4}) {
