@@ -53,4 +53,8 @@ MonotonicTime Lane::get_next_deadline() const {
   return components_->context.clock.get_real_deadline();
 }
 
+SessionCursor Lane::get_cursor(SessionSlot slot) const {
+  return components_->context.table.get_cursor(slot);
+}
+
 }  // namespace slotlog::consensus

@@ -1,31 +1,34 @@
 #pragma once
 
+#include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "protocol/order.h"
+#include "protocol/session_cursor.h"
 #include "protocol/slot_map.h"
 #include "replica/runtime/rate_limiter.h"
 
 namespace slotlog::replica {
 
 // Bounds the work that a firm causes without committing anything. There is no limit on orders that
-// commit. One lane owns each instance.
+// commit. One lane owns each instance. The limits leave most of its time free beside 100 faulty
+// firms.
 class FirmLimits {
  public:
   explicit FirmLimits(std::uint32_t firm_count) : slots_(firm_count), waste_(firm_count) {}
 
   // Each commit refunds two orders, so repeats and orders beyond the window are limited to one per
-  // commit plus 10,000 per second.
-  [[nodiscard]] bool admit_order(protocol::SessionSlot slot, MonotonicTime now,
-                                 std::uint32_t order_count = 1) {
-    return slots_[slot].orders.try_charge(now, order_count * kOrderCost, kOrderBurst);
-  }
-
-  void record_acknowledgment(const protocol::Acknowledgment& acknowledgment) {
-    Slot& slot = slots_[get_slot(acknowledgment.session)];
-    if (acknowledgment.index <= slot.highest_index) return;
-    slot.highest_index = acknowledgment.index;
-    slot.orders.refund_charge(2 * kOrderCost);
+  // commit plus 1,000 per second.
+  // `get_cursor()` returns the slot's committed state, and is called only at the limit.
+  template <class GetCursor>
+  [[nodiscard]] bool admit_orders(protocol::SessionSlot slot, std::uint32_t order_count,
+                                  MonotonicTime now, const GetCursor& get_cursor) {
+    Slot& state = slots_[slot];
+    if (state.orders.try_charge(now, order_count * kOrderCost, kOrderBurst)) [[likely]]
+      return true;
+    refund_commits(state, get_cursor());
+    return state.orders.try_charge(now, order_count * kOrderCost, kOrderBurst);
   }
 
   // For SignedOrders, SessionQuery and Attach: 200 per second.
@@ -40,20 +43,35 @@ class FirmLimits {
   }
 
  private:
-  static constexpr Duration kOrderCost = std::chrono::microseconds(100);
+  static constexpr Duration kOrderCost = std::chrono::milliseconds(1);
+  static constexpr int kWasteFactor = 1000;
   // Covers what a non-member holds while it fetches the batches that it missed.
-  static constexpr Duration kOrderBurst = 16 * protocol::kSessionWindow * kOrderCost;
+  static constexpr std::int64_t kBurstOrderCount = 16 * protocol::kSessionWindow;
+  static constexpr Duration kOrderBurst = kBurstOrderCount * kOrderCost;
   static constexpr Duration kRequestCost = std::chrono::milliseconds(5);
   static constexpr Duration kRequestBurst = 32 * kRequestCost;
 
   struct Slot {
     RateLimiter orders;
     RateLimiter requests;
-    protocol::LogIndex highest_index{};
+    // Of the cursor at the last refund.
+    std::uint64_t generation = 0;
+    std::uint64_t next_sequence = 0;
   };
 
+  // Acknowledgments would not do: a replica that catches up sends none for the orders that it
+  // dropped, so it would keep dropping them.
+  static void refund_commits(Slot& state, const protocol::SessionCursor& cursor) {
+    if (std::exchange(state.generation, cursor.generation) != cursor.generation)
+      state.next_sequence = 0;
+    const std::uint64_t commit_count =
+        cursor.next_sequence - std::exchange(state.next_sequence, cursor.next_sequence);
+    state.orders.refund_charge(2 * std::min<std::int64_t>(commit_count, kBurstOrderCount) *
+                               kOrderCost);
+  }
+
   protocol::SlotMap<Slot> slots_;
-  std::vector<WasteLimiter> waste_;
+  std::vector<WasteLimiter<kWasteFactor>> waste_;
 };
 
 }  // namespace slotlog::replica

@@ -54,13 +54,14 @@ void RequestHandler::handle_message(Connection& connection, ByteSpan message) {
   if (!is_decoded) drop_record(connection, DropReason::kMalformed);
 }
 
+bool RequestHandler::admit_orders(SessionSlot slot, std::uint32_t order_count) {
+  return limits_->admit_orders(slot, order_count, now_, [&] { return lane_->get_cursor(slot); });
+}
+
 void RequestHandler::handle_request(Connection& connection, const Order& order) {
   const SessionSlot slot = get_slot(order.session);
   if (!check_attached(connection, slot)) return;
-  // A recovering replica acknowledges nothing, so it cannot tell which orders commit.
-  if (!shared_status_->get_liveness().is_recovering && !limits_->admit_order(slot, now_)) {
-    return drop_record(connection, DropReason::kRateLimited);
-  }
+  if (!admit_orders(slot, 1)) return drop_record(connection, DropReason::kRateLimited);
   latency_sampler_->record_order(order, now_);
   lane_->handle_order(order, compute_order_digest(order));
 }
@@ -68,8 +69,8 @@ void RequestHandler::handle_request(Connection& connection, const Order& order) 
 void RequestHandler::handle_request(Connection& connection, const SignedOrders& orders) {
   const SessionSlot slot = get_slot(orders.session);
   // A delayed client signs each order once, which its commits pay for.
-  if (check_attached(connection, slot) && (limits_->admit_order(slot, now_, orders.order_count) ||
-                                           check_request_rate(connection, slot))) {
+  if (check_attached(connection, slot) &&
+      (admit_orders(slot, orders.order_count) || check_request_rate(connection, slot))) {
     lane_->handle_signed_orders(orders);
   }
 }

@@ -54,6 +54,7 @@ class RequestHandler {
   void refuse_attach(Connection& connection, protocol::AttachResult result, Duration work);
   void report_if_superseded(Connection& connection, protocol::SessionSlot slot, bool& is_attached);
   [[nodiscard]] bool check_attached(Connection& connection, protocol::SessionSlot slot);
+  [[nodiscard]] bool admit_orders(protocol::SessionSlot slot, std::uint32_t order_count);
   [[nodiscard]] bool check_request_rate(Connection& connection, protocol::SessionSlot slot);
   void drop_record(Connection& connection, DropReason reason);
   void charge_waste(Connection& connection, Duration work);

@@ -5,14 +5,12 @@ namespace slotlog::replica {
 using namespace protocol;
 
 LaneRouter::LaneRouter(LaneId lane, Channels& channels, NodeLinks& peer_links,
-                       ConnectionTable& connections, FirmLimits& limits,
-                       LatencySampler& latency_sampler)
+                       ConnectionTable& connections, LatencySampler& latency_sampler)
     : channel_(channels.lanes[get_value(lane)].get()),
       verifier_poller_(channels.verifier_poller),
       slots_(&channels.slots),
       peer_links_(&peer_links),
       connections_(&connections),
-      limits_(&limits),
       latency_sampler_(&latency_sampler),
       reports_(channel_->reports, *channels.ordering.poller) {}
 
@@ -25,7 +23,6 @@ void LaneRouter::send_acknowledgment(const Acknowledgment& acknowledgment) {
   Connection* connection = find_owner(acknowledgment.session);
   if (connection == nullptr) return;
   connections_->send_response(*connection, acknowledgment);
-  limits_->record_acknowledgment(acknowledgment);
   latency_sampler_->record_acknowledgment(acknowledgment, now_);
 }
 

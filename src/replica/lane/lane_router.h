@@ -1,7 +1,6 @@
 #pragma once
 
 #include "replica/ingress/connection_table.h"
-#include "replica/ingress/firm_limits.h"
 #include "replica/runtime/channels.h"
 #include "replica/runtime/lossless_sender.h"
 #include "replica/runtime/node_links.h"
@@ -14,7 +13,7 @@ class LaneRouter final : public consensus::LaneEnvironment {
  public:
   // The references must outlive this object.
   LaneRouter(protocol::LaneId lane, Channels& channels, NodeLinks& peer_links,
-             ConnectionTable& connections, FirmLimits& limits, LatencySampler& latency_sampler);
+             ConnectionTable& connections, LatencySampler& latency_sampler);
 
   void set_time(MonotonicTime now) { now_ = now; }
 
@@ -39,7 +38,6 @@ class LaneRouter final : public consensus::LaneEnvironment {
   const SlotDirectory* slots_;
   NodeLinks* peer_links_;
   ConnectionTable* connections_;
-  FirmLimits* limits_;
   LatencySampler* latency_sampler_;
   LosslessSender reports_;
   MonotonicTime now_{};

@@ -18,7 +18,7 @@ LaneStage::LaneStage(LaneId id, const CreateLane& create_lane, Channels& channel
       peer_links_{.before_flush = before_flush},
       connections_(get_value(id), before_flush),
       limits_(static_cast<std::uint32_t>(shared_status.get_firm_count())),
-      router_(id, channels, peer_links_, connections_, limits_, *latency_sampler_),
+      router_(id, channels, peer_links_, connections_, *latency_sampler_),
       lane_(create_lane(router_)),
       ingress_(id, *lane_, channels, connections_, limits_, *latency_sampler_, shared_status) {}
 

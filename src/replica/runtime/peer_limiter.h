@@ -20,10 +20,12 @@ class PeerLimiter {
   void apply_status(MonotonicTime now, const consensus::Status& status, protocol::ReplicaId peer);
 
  private:
+  static constexpr int kWasteFactor = 50;
+
   void pause_until(MonotonicTime time) { resume_time_ = std::max(resume_time_, time); }
 
-  WasteLimiter waste_;
-  WasteLimiter faults_;
+  WasteLimiter<kWasteFactor> waste_;
+  WasteLimiter<kWasteFactor> faults_;
   MonotonicTime resume_time_{};
   std::uint64_t charged_fault_count_ = 0;
   // The view commits without this peer.

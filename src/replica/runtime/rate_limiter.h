@@ -9,7 +9,8 @@ constexpr Duration estimate_read_work(std::size_t record_count, std::size_t byte
   return Duration(300 * record_count + byte_count / 4);
 }
 
-// Lets one source waste 2% of a thread's time, after a burst of 1 ms.
+// Lets one source waste 1 / `kFactor` of a thread's time, after a burst of 1 ms.
+template <int kFactor>
 class WasteLimiter {
  public:
   // Records `work` that the source wasted, and returns when to read its link again.
@@ -19,7 +20,6 @@ class WasteLimiter {
   }
 
  private:
-  static constexpr int kFactor = 50;
   static constexpr Duration kBurst = kFactor * std::chrono::milliseconds(1);
   static constexpr Duration kMinPause = std::chrono::microseconds(200);
 

@@ -11,47 +11,48 @@ using namespace std::chrono_literals;
 constexpr MonotonicTime kStart{1h};
 constexpr SessionSlot kSlot{0};
 
-std::size_t count_admitted_orders(FirmLimits& limits, SessionSlot slot, MonotonicTime now) {
-  std::size_t count = 0;
-  while (limits.admit_order(slot, now)) ++count;
-  return count;
+bool admit_order(FirmLimits& limits, SessionSlot slot, MonotonicTime now,
+                 SessionCursor cursor = {}) {
+  return limits.admit_orders(slot, 1, now, [cursor] { return cursor; });
 }
 
-Acknowledgment make_acknowledgment(std::uint64_t index) {
-  return {.session = make_session_id(kSlot, 1), .sequence = index, .index = LogIndex{index}};
+std::size_t count_admitted_orders(FirmLimits& limits, MonotonicTime now,
+                                  SessionCursor cursor = {}) {
+  std::size_t count = 0;
+  while (admit_order(limits, kSlot, now, cursor)) ++count;
+  return count;
 }
 
 TEST(FirmLimitsTest, DoesNotLimitOrdersThatCommit) {
   FirmLimits limits(1);
-  for (std::uint64_t index = 1; index < 100'000; ++index) {
-    ASSERT_TRUE(limits.admit_order(kSlot, kStart));
-    limits.record_acknowledgment(make_acknowledgment(index));
+  for (std::uint64_t sequence = 1; sequence < 100'000; ++sequence) {
+    ASSERT_TRUE(admit_order(limits, kSlot, kStart, {1, sequence}));
   }
 }
 
 TEST(FirmLimitsTest, LimitsOneSlotThatCommitsNothing) {
   FirmLimits limits(1);
-  EXPECT_GE(count_admitted_orders(limits, kSlot, kStart), 2 * kSessionWindow);
-  EXPECT_EQ(count_admitted_orders(limits, kSlot, kStart + 10ms), 100U);
-  EXPECT_TRUE(limits.admit_order(SessionSlot{1}, kStart));
+  EXPECT_GE(count_admitted_orders(limits, kStart), 2 * kSessionWindow);
+  EXPECT_EQ(count_admitted_orders(limits, kStart + 10ms), 10U);
+  EXPECT_TRUE(admit_order(limits, SessionSlot{1}, kStart));
   EXPECT_TRUE(limits.admit_request(kSlot, kStart + 10ms));
 }
 
-TEST(FirmLimitsTest, RefundsNothingForARepeatedAcknowledgment) {
+TEST(FirmLimitsTest, RefundsEachCommitOnceEvenIfItsOrderWasDropped) {
   FirmLimits limits(1);
-  limits.record_acknowledgment(make_acknowledgment(7));
-  count_admitted_orders(limits, kSlot, kStart);
-  limits.record_acknowledgment(make_acknowledgment(7));
-  EXPECT_FALSE(limits.admit_order(kSlot, kStart));
+  count_admitted_orders(limits, kStart, {1, 7});
+  EXPECT_EQ(count_admitted_orders(limits, kStart, {1, 7}), 0U);
+  EXPECT_EQ(count_admitted_orders(limits, kStart, {1, 107}), 200U);
+  EXPECT_EQ(count_admitted_orders(limits, kStart, {2, 3}), 6U);
 }
 
-TEST(FirmLimitsTest, LimitsWasteToTwoPercentOfTheTime) {
+TEST(FirmLimitsTest, LimitsWasteToAThousandthOfTheTime) {
   FirmLimits limits(2);
   Duration wasted{};
   for (MonotonicTime now = kStart; now < kStart + 10s; wasted += 10us) {
     now = limits.charge_waste(FirmId{0}, 10us, now);
   }
-  EXPECT_LE(wasted, 202ms);
+  EXPECT_LE(wasted, 12ms);
   EXPECT_EQ(limits.charge_waste(FirmId{1}, 10us, kStart), kStart);
 }
 
