@@ -7,7 +7,8 @@ namespace {
 
 constexpr std::size_t kMaxUncommittedBatches = 3 * kPipelineDepth;
 constexpr std::uint64_t kMaxBufferedLead = 1 << 15;
-constexpr std::size_t kMaxBufferedBytes = std::size_t{8} << 20;
+// The lanes no longer hold a busy firm's orders of older cuts.
+constexpr std::size_t kMaxBufferedBytes = std::size_t{2} << 20;
 // One faulty client that skips this replica must not keep it out of the view.
 constexpr std::uint64_t kMaxUnheldDivisor = 16;
 // Under load the ratio is checked this often, so that readmission does not wait for a timeout.

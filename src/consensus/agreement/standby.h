@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <memory_resource>
 
 #include "consensus/agreement/stored_cut.h"
 #include "consensus/log/ledger.h"
@@ -36,7 +37,9 @@ class Standby {
   // One proposal is accepted per batch number and view, which bounds a liar's batches.
   std::uint64_t next_parent_number_ = 0;
   bool has_followed_view_ = false;
-  std::deque<StoredCut> buffered_;
+  // The heap has one lock, for which the lanes and this thread would compete during a fetch.
+  std::pmr::unsynchronized_pool_resource pool_;
+  std::pmr::deque<StoredCut> buffered_{&pool_};
   std::size_t buffered_bytes_ = 0;
 
   // The lanes' totals at `window_start_time_`.

@@ -6,6 +6,8 @@ namespace {
 // A follower may learn of commits later than the leader.
 constexpr std::size_t kMaxUncommittedBlocks = 3 * kPipelineDepth;
 constexpr std::size_t kMaxReceivedBytes = std::size_t{4} << 20;
+// Covers about as many cuts as Standby keeps.
+constexpr std::size_t kMaxStandbyBytes = std::size_t{1} << 20;
 
 }  // namespace
 
@@ -40,10 +42,10 @@ void BlockFollower::handle_block(ReplicaId source, const ProposeBlock& block) {
     return;
   }
   received_.push_back({block.number,
-                       {block.slots.begin(), block.slots.end()},
-                       {block.descriptors.begin(), block.descriptors.end()}});
+                       {block.slots.begin(), block.slots.end(), &pool_},
+                       {block.descriptors.begin(), block.descriptors.end(), &pool_}});
   received_bytes_ += received_.back().get_size();
-  while (!is_member && received_bytes_ > kMaxReceivedBytes) drop_oldest_block();
+  while (!is_member && received_bytes_ > kMaxStandbyBytes) drop_oldest_block();
 }
 
 void BlockFollower::build_blocks() {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+#include <memory_resource>
+
 #include "consensus/lane/lane_log.h"
 
 namespace slotlog::consensus {
@@ -22,8 +25,8 @@ class BlockFollower {
  private:
   struct ReceivedBlock {
     std::uint64_t number = 0;
-    ByteVector slots;
-    ByteVector descriptors;
+    std::pmr::vector<std::byte> slots;
+    std::pmr::vector<std::byte> descriptors;
 
     [[nodiscard]] std::size_t get_size() const {
       return sizeof(ReceivedBlock) + slots.size() + descriptors.size();
@@ -45,7 +48,9 @@ class BlockFollower {
   std::uint64_t next_number_ = 0;
   // In number order. The non-member may have to build a block again, so it keeps each until it has
   // committed.
-  std::deque<ReceivedBlock> received_;
+  // A non-member stores every block, and the heap has one lock for all threads.
+  std::pmr::unsynchronized_pool_resource pool_;
+  std::pmr::deque<ReceivedBlock> received_{&pool_};
   std::size_t received_bytes_ = 0;
   // Set until the end of the view once the leader has sent this member an invalid block.
   bool has_refused_block_ = false;
