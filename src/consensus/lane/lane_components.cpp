@@ -191,6 +191,7 @@ void Lane::Components::send_status() {
   LaneStatus& status = context.status;
   load_.add_pass(context.get_time(), status.arrival_count + status.committed_count);
   status.is_saturated = load_.is_saturated();
+  status.paused_time_ns = context.clock.get_paused_time().count();
   if (status.is_saturated) context.clock.request_pass_at(context.get_time() + context.timeout);
   if (status == sent_status_ || !context.clock.fire_timer(status_time_, kStatusInterval)) return;
   if (status.arrival_count != sent_status_.arrival_count) arrival_time_ = context.get_time();

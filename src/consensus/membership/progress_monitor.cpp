@@ -19,7 +19,7 @@ void ProgressMonitor::start_view() {
 
 void ProgressMonitor::handle_slow_member(const SlowMember& report) {
   if (context_.phase != Phase::kActive || report.view != context_.get_view() ||
-      context_.is_overloaded() || !has_replacement()) {
+      !has_replacement()) {
     return;
   }
   const std::optional<ReplicaId> member =
@@ -87,13 +87,16 @@ bool ProgressMonitor::is_unresponsive(ReplicaId peer) {
           context_.clock.is_due(detector_.get_commit_time() + context_.failure_timeout));
 }
 
-// A view change needs two memory nodes, and a pair needs a third replica that could take over.
+// A view change needs two memory nodes, and a pair needs a third replica that could take over. One
+// on probation counts, because a liar can get a correct replica excluded.
 bool ProgressMonitor::has_replacement() const {
   const View view = context_.get_view();
   const auto is_answering = [this](MemnodeId node) { return registers_.is_answering(node); };
-  return std::ranges::count_if(kMemnodeIds, is_answering) >= 2 &&
-         (is_full_view(view) || (!detector_.is_slow(get_non_member(view)) &&
-                                 detector_.get_peer_state(get_non_member(view)).is_keeping_up));
+  if (std::ranges::count_if(kMemnodeIds, is_answering) < 2) return false;
+  if (is_full_view(view)) return true;
+  const ReplicaId third = get_non_member(view);
+  return detector_.is_intact(third) && !detector_.is_slow(third) &&
+         detector_.get_peer_state(third).is_keeping_up;
 }
 
 void ProgressMonitor::check_probe(const Probe& probe) {

@@ -51,19 +51,20 @@ void FailureDetector::update_timeouts() {
       std::max(settings.min_retry_timeout, settings.min_timeout / kRetriesPerFailure);
   const Duration network_time = 4 * round_trip_;
   const Duration memnode_time = 4 * memnode_round_trip_;
+  const Duration pause_time = pauses_.get_allowance();
   const int backoff_factor = 1 << std::max(pair_count_ - kPairShapeCount, 0);
 
   context_.timeout = std::min(backoff_factor * (retry_floor + network_time + memnode_time / 2),
                               settings.max_timeout / 3);
   silence_timeout_ =
-      std::min(settings.min_timeout + kRetriesPerFailure * network_time + memnode_time,
+      std::min(settings.min_timeout + kRetriesPerFailure * network_time + memnode_time + pause_time,
                settings.max_timeout);
   const bool is_trial =
       !is_full_view(context_.get_view()) && pair_count_ > 0 && pair_count_ < kPairShapeCount;
-  unloaded_timeout_ = std::min(is_trial ? silence_timeout_ / 2 : backoff_factor * silence_timeout_,
+  unloaded_timeout_ = std::min(is_trial ? silence_timeout_ / 3 : backoff_factor * silence_timeout_,
                                settings.max_timeout);
   context_.failure_timeout = context_.is_overloaded() ? settings.max_timeout : unloaded_timeout_;
-  context_.delay_threshold = retry_floor / 4 + 2 * network_time;
+  context_.delay_threshold = retry_floor / 4 + 2 * network_time + pause_time;
   if (!is_full_view(context_.get_view())) context_.delay_threshold += memnode_time;
   if (context_.is_signed_pair()) context_.delay_threshold += retry_floor;
 }
@@ -78,6 +79,10 @@ std::optional<std::uint64_t> FailureDetector::start_ping() {
   if (!is_busy()) interval = std::max(interval, context_.settings.idle_ping_interval);
   if (!context_.clock.fire_timer(last_ping_time_, interval)) return std::nullopt;
   if (context_.get_time() >= pair_time_ + 2 * context_.settings.max_timeout) pair_count_ = 0;
+  const Duration lane_paused_time(context_.sum_lane_statuses(&LaneStatus::paused_time_ns));
+  pauses_.add_sample(
+      context_.clock.get_real_time(),
+      (context_.clock.get_paused_time() + lane_paused_time) / (context_.settings.lane_count + 1));
   ping_times_.push_back(ping_offset_ + last_ping_time_.time_since_epoch().count());
   return ping_times_.back();
 }

@@ -2,6 +2,7 @@
 
 #include <boost/circular_buffer.hpp>
 
+#include "consensus/peers/pause_meter.h"
 #include "consensus/state/context.h"
 
 namespace slotlog::consensus {
@@ -15,14 +16,14 @@ class FailureDetector {
   void note_activity();
   [[nodiscard]] bool is_busy() const { return context_.get_time() < busy_end_time_; }
 
-  // Call for each new pair view. While none of them commits, the failure timeout is first halved,
-  // so that a liar's two pairs together cost one timeout, and then doubles with each. A pair
+  // Call for each new pair view. While none of them commits, the failure timeout is first a third,
+  // so that a liar's two pairs together cost under one timeout, and then doubles with each. A pair
   // that ends before half of its timeout does not count.
   void note_pair_view();
   void note_commit();
   [[nodiscard]] bool has_recent_commit() const;
   void set_memnode_round_trip(Duration round_trip) { memnode_round_trip_ = round_trip; }
-  // Follows the round trips, the view and the context's overload.
+  // Follows the round trips, the view, and this replica's pauses and overload.
   void update_timeouts();
 
   [[nodiscard]] MonotonicTime get_last_ping_time() const { return last_ping_time_; }
@@ -72,6 +73,7 @@ class FailureDetector {
 
   Context& context_;
   PerReplica<Peer> peers_;
+  PauseMeter pauses_;
   // Random, and added to each ping time, so that an answer to an earlier start never matches.
   std::uint64_t ping_offset_ = 0;
   boost::circular_buffer<std::uint64_t> ping_times_;

@@ -122,6 +122,8 @@ struct LaneStatus {
   // Entries that the lane did not hold when they committed.
   std::uint64_t unheld_count = 0;
   std::uint64_t invalid_signature_count = 0;
+  // TimerClock::get_paused_time().
+  std::uint64_t paused_time_ns = 0;
 
   bool operator==(const LaneStatus&) const = default;
 };

@@ -10,11 +10,15 @@ namespace slotlog::consensus {
 // reads what arrived meanwhile before any timer expires. It also collects the next deadline.
 class TimerClock {
  public:
+  static constexpr Duration kMaxCountedPause = std::chrono::milliseconds(10);
+
   // Advances by the real time since the last call, but at most `tolerance` past the deadline.
   void set_time(MonotonicTime real_time, Duration tolerance) {
     if (real_time_ != MonotonicTime{}) {
       const Duration allowed = std::max(deadline_ - now_, Duration{}) + tolerance;
-      now_ += std::clamp(real_time - real_time_, Duration{}, allowed);
+      const Duration elapsed = std::max(real_time - real_time_, Duration{});
+      now_ += std::min(elapsed, allowed);
+      if (elapsed > allowed) paused_time_ += std::min(elapsed - allowed, kMaxCountedPause);
     }
     real_time_ = real_time;
     deadline_ = now_ + kMaxSleep;
@@ -26,6 +30,8 @@ class TimerClock {
   [[nodiscard]] MonotonicTime get_time() const { return now_; }
   [[nodiscard]] MonotonicTime get_real_time() const { return real_time_; }
   [[nodiscard]] MonotonicTime get_real_deadline() const { return real_time_ + (deadline_ - now_); }
+  // The sum of the omitted pauses, each up to `kMaxCountedPause`.
+  [[nodiscard]] Duration get_paused_time() const { return paused_time_; }
 
   void request_pass_at(MonotonicTime time) { deadline_ = std::min(deadline_, time); }
   void request_pass() { deadline_ = now_; }
@@ -52,6 +58,7 @@ class TimerClock {
   MonotonicTime now_{std::chrono::hours(1)};
   MonotonicTime deadline_ = now_;
   MonotonicTime real_time_;
+  Duration paused_time_{};
 };
 
 }  // namespace slotlog::consensus

@@ -27,12 +27,6 @@ class Failover : public Scenario {
     cluster_->run_for(10ms);
   }
 
-  void pause_replica(ReplicaId id, Duration duration) {
-    get_replica(id).pause_process();
-    cluster_->run_for(duration);
-    get_replica(id).resume_process();
-  }
-
   bool is_excluded(ReplicaId id) {
     return !is_member(get_status(id == kFollower ? kLeader : kFollower).view, id);
   }

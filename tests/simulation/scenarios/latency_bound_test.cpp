@@ -89,28 +89,22 @@ class LatencyBound : public Scenario {
     }
   }
 
-  void pause_replica(ReplicaId id, Duration duration) {
-    get_replica(id).pause_process();
-    cluster_->run_for(duration);
-    get_replica(id).resume_process();
+  // From now on each replica is paused for `percent` of the time, in slices of 1 to 20 ms.
+  void steal_cycles(int percent) {
+    for (const ReplicaId id : kReplicaIds) schedule_pause(id, percent);
   }
 
-  void deliver_later(const Envelope& envelope, Duration delay) {
-    cluster_->world.scheduler.schedule_event(
-        delay, [this, envelope] { get_network().deliver_message(envelope); });
+  void schedule_pause(ReplicaId id, int percent) {
+    World& world = cluster_->world;
+    const Duration start = world.random.draw_duration(1ms, 20ms) * (100 - percent) / percent;
+    world.scheduler.schedule_event(start, [=, this] { get_replica(id).pause_process(); });
+    world.scheduler.schedule_event(start + world.random.draw_duration(1ms, 20ms), [=, this] {
+      get_replica(id).resume_process();
+      schedule_pause(id, percent);
+    });
   }
 
   void set_link_delay(Duration delay) { get_network().set_conditions({delay, delay + 20us}); }
-
-  SessionId open_faulty_session(FaultyClient& client) {
-    const SessionId session =
-        make_session_id(make_session_slot(FirmId{client.get_address().index}, 0), 1);
-    for (const ReplicaId id : kReplicaIds) {
-      client.send_unsigned_order(id, {session, 0, EntryType::kSessionOpen, kPayload});
-    }
-    cluster_->run_for(1ms);
-    return session;
-  }
 };
 
 // Durations print as numbers.
@@ -349,6 +343,45 @@ TEST_P(LatencyBound, FullViewReturnsWhileEveryMemberIsSlow) {
   }
   EXPECT_GT(longest_pair_time, 100ms);
   EXPECT_AT_MOST(longest_pair_time, 2 * parameters_.settings.max_probation);
+}
+
+// Every pair would be as slow, and each view change adds a stall.
+TEST_P(LatencyBound, HostThatWithholdsCyclesFromEveryReplicaChangesNoView) {
+  for (const int percent : {10, 33}) {
+    start_cluster();
+    start_load();
+    steal_cycles(percent);
+    EXPECT_FALSE(measure_load(1s).has_refused);
+    const Measurement settled = measure_load(4s);
+    EXPECT_FALSE(settled.has_refused);
+    EXPECT_EQ(settled.view_change_count, 0U) << percent << "% stolen";
+  }
+}
+
+TEST_P(LatencyBound, LiarIsReplacedOnAHostThatWithholdsCycles) {
+  start_cluster(kOtherFollower, {"withhold-echoes"});
+  start_load();
+  steal_cycles(10);
+  cluster_->run_for(1s);
+  get_replica(kOtherFollower).start_misbehaving();
+  const Measurement result = measure_load(1s);
+  EXPECT_FALSE(result.has_refused);
+  EXPECT_AT_MOST(result.longest_gap, 150ms);
+}
+
+TEST_P(LatencyBound, TimeoutFallsAgainWhenThePausesEnd) {
+  start_cluster();
+  start_load();
+  pause_replica(kFollower, 300ms);
+  cluster_->run_for(5ms);
+  EXPECT_AT_MOST(get_status(kFollower).timeout, kMinTimeout * 13 / 10);
+  for (int count = 0; count < 20; ++count) {
+    pause_replica(kFollower, 5ms);
+    cluster_->run_for(10ms);
+  }
+  EXPECT_GT(get_status(kFollower).timeout, 4 * kMinTimeout);
+  cluster_->run_for(1500ms);
+  EXPECT_AT_MOST(get_status(kFollower).timeout, kMinTimeout * 13 / 10);
 }
 
 TEST_P(LatencyBound, FirmsChangeNoViewWhileTheMemoryNodesAreDown) {

@@ -6,10 +6,11 @@ namespace {
 
 class PairSelection : public ScriptedPeers {
  protected:
-  void answer_pings(Duration duration) {
+  void answer_pings(Duration duration,
+                    std::initializer_list<ReplicaId> peers = {kLiar, kOtherPeer}) {
     for (const MonotonicTime end_time = now_ + duration; now_ < end_time;) {
       const Heartbeat ping = find_last_message<Ping>().value().state;
-      for (const ReplicaId peer : {kLiar, kOtherPeer}) receive_message(peer, Pong{ping});
+      for (const ReplicaId peer : peers) receive_message(peer, Pong{ping});
     }
   }
 
@@ -18,6 +19,14 @@ class PairSelection : public ScriptedPeers {
     start_replica();
     answer_pings(std::chrono::milliseconds(4));
     show_seal(view);
+  }
+
+  // The same for a full view.
+  void start_in_full_view() { start_in_view(find_next_full_view(View{}, kLiar)); }
+
+  // `peer` asks for a pair without the tested replica.
+  void show_departure(ReplicaId peer) {
+    receive_offer(peer, find_next_view(get_status().view, kLiar, kOtherPeer));
   }
 
   void receive_offer(ReplicaId peer, View view) {
@@ -44,6 +53,21 @@ TEST_F(PairSelection, OfferThatAnswersARequestOfAnEarlierViewIsAccepted) {
   show_seal(second_view);
   receive_offer(kLiar, requested_view);
   EXPECT_EQ(get_status().view, requested_view);
+}
+
+// Its silence has not reached the timeout here, but may have at the other peer.
+TEST_F(PairSelection, OverduePeerIsNoPartner) {
+  start_in_full_view();
+  answer_pings(get_status().timeout * 6 / 10, {kOtherPeer});
+  show_departure(kOtherPeer);
+  EXPECT_FALSE(is_member(find_last_message<ViewRequest>().value().view, kLiar));
+}
+
+TEST_F(PairSelection, PeerThatOffersAPairIsPreferred) {
+  start_in_full_view();
+  const View view = find_next_view(get_status().view, kTested, kOtherPeer);
+  receive_offer(kOtherPeer, view);
+  EXPECT_EQ(get_status().view, view);
 }
 
 TEST_F(PairSelection, PairsThatEndAtOnceDoNotRaiseTheFailureTimeout) {

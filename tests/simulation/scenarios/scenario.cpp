@@ -67,6 +67,28 @@ consensus::Status Scenario::get_status(ReplicaId id) {
   return *status;
 }
 
+void Scenario::pause_replica(ReplicaId id, Duration duration) {
+  get_replica(id).pause_process();
+  cluster_->run_for(duration);
+  get_replica(id).resume_process();
+}
+
+void Scenario::deliver_later(const Envelope& envelope, Duration delay) {
+  cluster_->world.scheduler.schedule_event(
+      delay, [this, envelope] { get_network().deliver_message(envelope); });
+}
+
+SessionId Scenario::open_faulty_session(FaultyClient& client) {
+  const SessionId session =
+      make_session_id(make_session_slot(FirmId{client.get_address().index}, 0), 1);
+  const std::array<std::byte, kSessionNonceSize> nonce{};
+  for (const ReplicaId id : kReplicaIds) {
+    client.send_unsigned_order(id, {session, 0, EntryType::kSessionOpen, nonce});
+  }
+  cluster_->run_for(1ms);
+  return session;
+}
+
 void Scenario::send_as(ReplicaId source, ReplicaId destination, const PeerMessage& message,
                        LaneId lane) {
   ByteVector bytes;

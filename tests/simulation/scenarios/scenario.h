@@ -35,6 +35,11 @@ class Scenario : public testing::TestWithParam<consensus::PairPath> {
   std::size_t count_entries() { return cluster_->world.checker.get_entries().size(); }
   Network& get_network() { return cluster_->world.network; }
 
+  void pause_replica(ReplicaId id, Duration duration);
+  // For a filter that drops `envelope` now.
+  void deliver_later(const Envelope& envelope, Duration delay);
+  SessionId open_faulty_session(FaultyClient& client);
+
   // Drops each peer message of this type for which `predicate` is true, until the links heal.
   template <class Message>
   void drop_messages(std::function<bool(const Envelope&, const Message&)> predicate) {

@@ -1,0 +1,249 @@
+// One scenario for each condition on replacing or readmitting a replica. These use the production
+// timeouts.
+#include "simulation/scenarios/scenario.h"
+
+namespace slotlog::simulation {
+namespace {
+
+constexpr Duration kMinTimeout = consensus::Settings{}.min_timeout;
+constexpr ReplicaId kThird = kOtherFollower;
+
+class MembershipRules : public Scenario {
+ protected:
+  MembershipRules() {
+    parameters_.settings = {.pair_path = GetParam()};
+    parameters_.correct_client_count = 4;
+    parameters_.order_interval = 1ms;
+    parameters_.burst_percent = 0;
+    parameters_.resend_timeout = 100ms;
+    parameters_.grace_period = 80ms;
+  }
+
+  void start_load() {
+    cluster_->set_remaining_orders(UINT64_MAX);
+    cluster_->run_for(50ms);
+  }
+
+  // Leaves the third replica paused, and outside the view.
+  void exclude_third_replica() {
+    get_replica(kThird).pause_process();
+    wait_until("a pair works", [&] {
+      return !is_member(get_status(kLeader).view, kThird) && get_status(kLeader).is_live;
+    });
+  }
+
+  // The third replica keeps up, but no full view forms. `delay` applies to each Certify.
+  void start_lasting_pair(Duration delay = {}) {
+    start_load();
+    exclude_third_replica();
+    get_network().set_filter([this, delay](const Envelope& envelope) {
+      if (!envelope.source.is_replica() || !envelope.destination.is_replica()) return true;
+      const auto message = decode_message<PeerMessage>(envelope.bytes).value();
+      if (delay != Duration{} && std::holds_alternative<Certify>(message)) {
+        deliver_later(envelope, delay);
+        return false;
+      }
+      const auto* request = std::get_if<ViewRequest>(&message);
+      return request == nullptr || !is_full_view(request->view);
+    });
+    get_replica(kThird).resume_process();
+  }
+
+  void delay_third_replica() {
+    for (const ReplicaId peer : {kLeader, kFollower}) {
+      get_network().set_extra_delay(make_address(kThird), make_address(peer), 5ms);
+    }
+  }
+
+  void slow_down_follower() {
+    cluster_->run_for(50ms);
+    for (const CorrectClient& client : cluster_->clients) {
+      get_network().set_extra_delay(client.get_address(), make_address(kFollower), 5ms);
+    }
+  }
+
+  bool keeps_view(Duration duration) {
+    const View view = get_status(kLeader).view;
+    return !cluster_->run_until([&] { return get_status(kLeader).view != view; }, duration);
+  }
+};
+
+SLOTLOG_INSTANTIATE_SCENARIOS(MembershipRules);
+
+TEST_P(MembershipRules, ReplicaThatKeepsUpReplacesASlowMember) {
+  start_cluster();
+  start_lasting_pair();
+  slow_down_follower();
+  EXPECT_FALSE(keeps_view(100ms));
+}
+
+TEST_P(MembershipRules, SlowReplicaReplacesNoSlowMember) {
+  start_cluster();
+  start_lasting_pair();
+  delay_third_replica();
+  slow_down_follower();
+  EXPECT_TRUE(keeps_view(200ms));
+}
+
+TEST_P(MembershipRules, ReplicaWithoutOrdersReplacesNoSlowMember) {
+  parameters_.order_interval = 200us;
+  parameters_.max_outstanding_orders = kSessionWindow;
+  start_cluster();
+  start_lasting_pair();
+  for (const CorrectClient& client : cluster_->clients) {
+    get_network().block_link(client.get_address(), make_address(kThird));
+  }
+  slow_down_follower();
+  EXPECT_TRUE(keeps_view(200ms));
+}
+
+// It can join only a full view, so leaving would renew the same pair.
+TEST_P(MembershipRules, RecoveringReplicaReplacesNoSlowMember) {
+  start_cluster();
+  start_lasting_pair();
+  get_replica(kThird).reinstall_replica();
+  get_replica(kThird).start_process();
+  slow_down_follower();
+  ASSERT_EQ(get_status(kThird).membership, consensus::Membership::kRecovering);
+  EXPECT_TRUE(keeps_view(200ms));
+}
+
+TEST_P(MembershipRules, DistantMemoryNodesMakeNoPairSlow) {
+  start_cluster();
+  for (const ReplicaId id : kReplicaIds) {
+    for (const MemnodeId node : kMemnodeIds) {
+      get_network().set_extra_delay(make_address(node), make_address(id), 2ms);
+    }
+  }
+  cluster_->run_for(2s);
+  start_lasting_pair();
+  EXPECT_TRUE(keeps_view(200ms));
+}
+
+TEST_P(MembershipRules, SigningMakesNoPairSlow) {
+  start_cluster();
+  start_lasting_pair(700us);
+  EXPECT_TRUE(keeps_view(200ms));
+}
+
+TEST_P(MembershipRules, SlowReplicaIsNotReadmitted) {
+  start_cluster();
+  exclude_third_replica();
+  delay_third_replica();
+  get_replica(kThird).resume_process();
+  EXPECT_TRUE(keeps_view(500ms));
+}
+
+// Until then the cluster tolerates no further fault.
+TEST_P(MembershipRules, SlowRecoveringReplicaIsReadmitted) {
+  start_cluster();
+  exclude_third_replica();
+  delay_third_replica();
+  get_replica(kThird).reinstall_replica();
+  get_replica(kThird).start_process();
+  EXPECT_FALSE(keeps_view(2s));
+}
+
+TEST_P(MembershipRules, ReplicaThatLacksCommitsIsNotReadmitted) {
+  start_cluster();
+  start_load();
+  exclude_third_replica();
+  get_network().set_filter([](const Envelope& envelope) {
+    return !envelope.source.is_replica() || envelope.destination != make_address(kThird) ||
+           (envelope.bytes[0] != kMessageType<PeerMessage, Propose> &&
+            envelope.bytes[0] != kMessageType<PeerMessage, FetchResponse>);
+  });
+  cluster_->run_for(10ms);
+  get_replica(kThird).resume_process();
+  EXPECT_TRUE(keeps_view(200ms));
+}
+
+TEST_P(MembershipRules, ReplicaThatOneFirmOfFourSkipsIsReadmittedAfterHalfAProbation) {
+  parameters_.settings.max_probation = 1s;
+  parameters_.order_interval = 100us;
+  parameters_.settings.lane_count = 1;
+  start_cluster();
+  start_load();
+  exclude_third_replica();
+  get_network().block_link(cluster_->clients[0].get_address(), make_address(kThird));
+  cluster_->run_for(10ms);
+  get_replica(kThird).resume_process();
+  EXPECT_TRUE(keeps_view(400ms));
+  EXPECT_FALSE(keeps_view(200ms));
+}
+
+TEST_P(MembershipRules, MemberWithAFullBufferIsReplacedBeforeTheTimeout) {
+  parameters_.buffer_bytes = 32 << 10;
+  start_cluster();
+  start_load();
+  get_replica(kThird).set_disk_stalled(true);
+  Duration gap{};
+  for (Duration time{}; is_member(get_status(kLeader).view, kThird); time += 1ms) {
+    const std::size_t entry_count = count_entries();
+    cluster_->run_for(1ms);
+    gap = count_entries() == entry_count ? gap + 1ms : Duration{};
+    ASSERT_TRUE(gap < kMinTimeout / 2 && time < 1s);
+  }
+}
+
+TEST_P(MembershipRules, ReplicaWithAHalfFullBufferIsNotReadmitted) {
+  parameters_.buffer_bytes = 64 << 10;
+  start_cluster();
+  start_lasting_pair();
+  cluster_->run_for(20ms);
+  get_replica(kThird).set_disk_stalled(true);
+  cluster_->run_for(60ms);
+  cluster_->set_remaining_orders(0);
+  cluster_->run_for(20ms);
+  ASSERT_EQ(get_status(kThird).committed, get_status(kLeader).committed);
+  get_network().heal_links();
+  EXPECT_TRUE(keeps_view(200ms));
+}
+
+// No proposal shows that clock.
+TEST_P(MembershipRules, MemberWithAWrongClockIsReplacedOnAnIdleLog) {
+  start_cluster();
+  get_replica(kThird).set_clock_offset(-1h);
+  EXPECT_FALSE(keeps_view(500ms));
+}
+
+// No delay score applies without a replacement, and the member answers pings.
+TEST_P(MembershipRules, PairThatCommitsNothingIsNotLive) {
+  start_cluster();
+  start_load();
+  exclude_third_replica();
+  for (const ReplicaId id : {kLeader, kFollower}) {
+    for (const MemnodeId node : kMemnodeIds) {
+      get_network().block_link(make_address(id), make_address(node));
+    }
+  }
+  EXPECT_TRUE(cluster_->run_until([&] { return !get_status(kLeader).is_live; }, 2 * kMinTimeout));
+}
+
+TEST_P(MembershipRules, NewPairOnAnIdleLogRegainsTheFullTimeout) {
+  start_cluster();
+  exclude_third_replica();
+  ASSERT_LT(get_status(kLeader).timeout, kMinTimeout);
+  cluster_->run_for(3s);
+  EXPECT_GE(get_status(kLeader).timeout, kMinTimeout);
+}
+
+TEST_P(MembershipRules, OrderDoesNotExpireDuringAStall) {
+  parameters_.faulty_client_count = 1;
+  start_cluster();
+  exclude_third_replica();
+  FaultyClient& client = cluster_->faulty_clients[0];
+  const SessionId session = open_faulty_session(client);
+  get_replica(kFollower).pause_process();
+  const std::size_t entry_count = count_entries();
+  const std::array<std::byte, 1> payload{};
+  for (const ReplicaId id : kReplicaIds) {
+    client.send_unsigned_order(id, {session, 1, EntryType::kOrder, payload});
+  }
+  cluster_->run_for(4s);
+  get_replica(kFollower).resume_process();
+  EXPECT_TRUE(cluster_->run_until([&] { return count_entries() > entry_count; }, 100ms));
+}
+
+}  // namespace
+}  // namespace slotlog::simulation
