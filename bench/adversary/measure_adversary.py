@@ -87,8 +87,8 @@ def compute_stall_share(measurement: Measurement, end: float) -> float:
     timeline = measurement.report["timeline"]
     interval_us = timeline["interval_us"]
     is_stalled: list[bool] = []
-    for is_gap, counts in itertools.groupby(timeline["committed"], lambda count: count == 0):
-        length = len(list(counts))
+    for is_gap, group in itertools.groupby(count == 0 for count in timeline["committed"]):
+        length = len(list(group))
         is_stalled += [is_gap and length * interval_us > STALL_US] * length
     window_length = round(WINDOW_MS * 1000 / interval_us)
     for index, window in enumerate(measurement.report["windows"]):
