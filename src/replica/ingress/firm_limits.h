@@ -46,7 +46,7 @@ class FirmLimits {
   static constexpr Duration kOrderCost = std::chrono::milliseconds(1);
   static constexpr int kWasteFactor = 1000;
   // Covers what a non-member holds while it fetches the batches that it missed.
-  static constexpr std::int64_t kBurstOrderCount = 16 * protocol::kSessionWindow;
+  static constexpr int kBurstOrderCount = 16 * protocol::kSessionWindow;
   static constexpr Duration kOrderBurst = kBurstOrderCount * kOrderCost;
   static constexpr Duration kRequestCost = std::chrono::milliseconds(5);
   static constexpr Duration kRequestBurst = 32 * kRequestCost;
@@ -66,8 +66,9 @@ class FirmLimits {
       state.next_sequence = 0;
     const std::uint64_t commit_count =
         cursor.next_sequence - std::exchange(state.next_sequence, cursor.next_sequence);
-    state.orders.refund_charge(2 * std::min<std::int64_t>(commit_count, kBurstOrderCount) *
-                               kOrderCost);
+    const auto refund_count =
+        static_cast<int>(std::min<std::uint64_t>(2 * commit_count, kBurstOrderCount));
+    state.orders.refund_charge(refund_count * kOrderCost);
   }
 
   protocol::SlotMap<Slot> slots_;
