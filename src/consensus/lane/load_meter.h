@@ -21,7 +21,7 @@ class LoadMeter {
   [[nodiscard]] bool is_saturated() const { return busy_time_ > kSaturatedBusyTime; }
 
  private:
-  static constexpr std::uint64_t kBusyEntryCount = 64;
+  static constexpr std::uint64_t kBusyEntryCount = 32;
   // Below the failure timeout, so that an overload is known before it expires one.
   static constexpr Duration kSaturatedBusyTime = std::chrono::milliseconds(3);
   static constexpr Duration kMaxBusyTime = std::chrono::milliseconds(50);
