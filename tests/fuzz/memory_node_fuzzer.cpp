@@ -22,12 +22,18 @@ class CheckingEnvironment final : public memnode::Environment {
     check_property(replica == kLiar && decode_message<MemnodeResponse>(message).has_value(),
                    "only the requester gets an answer, and it is well-formed");
   }
-  void send_to_node(MemnodeId /*node*/, ByteSpan message) override {
+  void send_to_node(MemnodeId node, ByteSpan message) override {
+    queried_nodes_.push_back(node);
     const auto decoded = decode_message<memnode::NodeMessage>(message);
     const auto* request = decoded ? std::get_if<memnode::JoinRequest>(&*decoded) : nullptr;
     check_property(request != nullptr && request->epoch == Epoch{},
                    "a replica's request makes a ready node only read the other nodes");
   }
+
+  std::vector<MemnodeId> take_queried_nodes() { return std::exchange(queried_nodes_, {}); }
+
+ private:
+  std::vector<MemnodeId> queried_nodes_;
 };
 
 // Each request is as long as its first byte implies, so that most of them are well-formed.
@@ -36,6 +42,13 @@ std::size_t get_request_size(std::byte type) {
                          get_encoded_size(RegisterWrite{})};
   const auto index = std::to_integer<std::size_t>(type);
   return 1 + (index < sizes.size() ? sizes[index] : index);
+}
+
+// The epoch that `request` writes, or else 0.
+std::uint64_t get_written_epoch(ByteSpan request) {
+  const auto decoded = decode_message<MemnodeRequest>(request);
+  const auto* write = decoded ? std::get_if<RegisterWrite>(&*decoded) : nullptr;
+  return write == nullptr ? 0 : get_value(write->value.epoch);
 }
 
 void feed_requests(ByteSpan input) {
@@ -48,8 +61,15 @@ void feed_requests(ByteSpan input) {
     const std::uint64_t old_epoch = get_value(node.get_state().registers[kLiar].epoch);
     node.handle_replica_message(kLiar, input.first(size), now);
     node.finish_pass(now);
-    check_property(get_value(node.get_state().registers[kLiar].epoch) - old_epoch <= kMaxEpochRaise,
+    const std::uint64_t epoch = get_value(node.get_state().registers[kLiar].epoch);
+    check_property(epoch - old_epoch <= kMaxEpochRaise,
                    "an epoch never falls, and a raise is bounded");
+    std::vector<MemnodeId> expected_nodes;
+    if (old_epoch < epoch && epoch < get_written_epoch(input.first(size))) {
+      expected_nodes = {MemnodeId{1}, MemnodeId{2}};
+    }
+    check_property(environment.take_queried_nodes() == expected_nodes,
+                   "only a raise that reaches its bound queries the other nodes, once each");
     input = input.subspan(size);
   }
 }

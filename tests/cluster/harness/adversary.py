@@ -37,7 +37,9 @@ def move_leadership(cluster: Cluster, expected_ids: tuple[int, ...]) -> None:
     """Hands over until a full view has an expected leader. A pause would start a probation."""
     def has_expected_leader() -> bool:
         cluster.wait_for_full_view()
-        return (cluster.find_leader() in expected_ids
-                or cluster.run_command("hand-over", "--replica", expected_ids[0]).returncode == 0)
+        if cluster.find_leader() in expected_ids:
+            return True
+        cluster.run_command("hand-over", "--replica", expected_ids[0])
+        return False
 
     wait_until(has_expected_leader, "the adversary has its role")
