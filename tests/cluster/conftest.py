@@ -26,7 +26,9 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--stream-rate", type=float, default=DEFAULT_STREAM_RATE,
                      help="orders per second of each firm that provides load")
     parser.addoption("--campaign-seed", type=int, default=1,
-                     help="determines the faults of fault_campaign.py and their order")
+                     help="determines the faults of the campaigns and their order")
+    parser.addoption("--load-rate", type=int, default=1_500_000,
+                     help="orders per second of all firms in load_campaign.py")
 
 
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:

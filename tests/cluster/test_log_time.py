@@ -1,10 +1,10 @@
 """The log's timestamps while the replicas' wall clocks step."""
 
-import struct
 import time
 
 import pytest
 
+from harness.clocks import set_clock_offset, start_with_offset_clock
 from harness.cluster import MEMNODES, REPLICA_IDS, REPLICAS, Cluster
 from harness.waiting import wait_until
 
@@ -13,22 +13,12 @@ pytestmark = pytest.mark.parametrize("transport", ["shm"])
 DAY_SECONDS = 86_400
 
 
-def set_clock_offset(cluster: Cluster, offset_seconds: int, *replica_ids: int) -> None:
-    for replica_id in replica_ids:
-        path = cluster.directory / f"clock-offset-{replica_id}"
-        path.touch()
-        with path.open("r+b") as file:
-            file.write(struct.pack("q", offset_seconds))
-
-
 def start_cluster(cluster: Cluster, offset_seconds: int = 0) -> None:
     cluster.initialize()
     set_clock_offset(cluster, offset_seconds, *REPLICA_IDS)
     cluster.start_nodes(*MEMNODES)
     for replica_id in REPLICA_IDS:
-        cluster.start_preloaded_node(
-            REPLICAS[replica_id], "offset_clock",
-            SLOTLOG_CLOCK_OFFSET_FILE=cluster.directory / f"clock-offset-{replica_id}")
+        start_with_offset_clock(cluster, replica_id)
     cluster.wait_for_full_view()
 
 

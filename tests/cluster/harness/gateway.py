@@ -77,7 +77,10 @@ class Connection:
 
 
 class Gateway:
-    """Firm N has the user FIRMN. The gateway counts as a node: a test ends with its clean exit."""
+    """Firm N has the user FIRMN, cut to its last 6 characters.
+
+    The gateway counts as a node: a test ends with its clean exit.
+    """
 
     def __init__(self, cluster: Cluster, *arguments: object) -> None:
         self.port = 0
@@ -94,7 +97,7 @@ class Gateway:
         self.port = int(self.process.read_stdout().removeprefix("ready 127.0.0.1:"))
 
     def get_credentials(self, firm: int) -> tuple[str, str]:
-        name = f"FIRM{firm}"
+        name = f"FIRM{firm}"[-6:]
         if firm not in self._passwords:
             output = self._cluster.read_output("gateway-user", name, "--firm", firm)
             self._passwords[firm] = output.strip()

@@ -1,8 +1,11 @@
-foreach(program IN ITEMS recording_engine record_output scripted_engine skip_log)
+foreach(program IN ITEMS load_engine record_load record_output recording_engine scripted_engine
+                         skip_log)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE slotlog_command_line slotlog_engine)
   slotlog_set_warnings(${program})
 endforeach()
+target_link_libraries(load_engine PRIVATE PkgConfig::xxhash)
+target_link_libraries(record_load PRIVATE slotlog_bench PkgConfig::xxhash)
 
 # Libraries for LD_PRELOAD, in bin/.
 foreach(library IN ITEMS offset_clock slow_reads)

@@ -1,0 +1,68 @@
+"""What clients and engines observed under full load. programs/load_record.h writes the files."""
+
+import json
+from dataclasses import dataclass
+from enum import IntEnum
+from pathlib import Path
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+Array = NDArray[Any]
+ORDER_TYPE = np.dtype([("fingerprint", "u8"), ("index", "i8"), ("schedule_time_ns", "i8"),
+                       ("submit_time_ns", "i8"), ("outcome_time_ns", "i8"), ("firm", "u4"),
+                       ("status", "u4")])
+ENTRY_TYPE = np.dtype([("fingerprint", "u8"), ("index", "i8"), ("timestamp_ns", "i8"),
+                       ("state", "u8"), ("firm", "u4"), ("kind", "u4")])
+ORDER_KIND = 0
+COUNT_SIZE = 8
+CRASHED_SUFFIX = ".crashed.sent"
+
+
+class Status(IntEnum):
+    WAITING = 0
+    SENT = 1
+    COMMITTED = 2
+    REFUSED = 3
+
+
+@dataclass(frozen=True)
+class Fault:
+    """An interval on the clients' clock. During an outage, orders may wait or be refused."""
+
+    name: str
+    start_ns: int
+    end_ns: int
+    kind: Literal["tolerated", "outage", "no quorum"] = "tolerated"
+
+
+@dataclass(frozen=True)
+class LoadRecord:
+    # By file name. A firm's orders in one file are one session's, in submission order.
+    clients: dict[str, Array]
+    engines: dict[str, Array]
+    faults: list[Fault]
+
+
+def read_records(path: Path, record_type: np.dtype[Any], max_count: int | None = None) -> Array:
+    """Returns the last `max_count` records, or all. The writer may still run."""
+    count = int(np.fromfile(path, "u8", 1)[0])
+    skipped_count = 0 if max_count is None else max(0, count - max_count)
+    return np.fromfile(path, record_type, count - skipped_count,
+                       offset=COUNT_SIZE + skipped_count * record_type.itemsize)
+
+
+def write_records(path: Path, records: Array) -> None:
+    path.write_bytes(np.uint64(len(records)).tobytes() + records.tobytes())
+
+
+def read_load_record(directory: Path) -> LoadRecord:
+    """docs/testing.md lists the files."""
+    def read_files(suffix: str, record_type: np.dtype[Any]) -> dict[str, Array]:
+        return {path.name: read_records(path, record_type)
+                for path in sorted(directory.glob(f"*.{suffix}"))}
+
+    faults = json.loads((directory / "faults.json").read_text())
+    return LoadRecord(read_files("sent", ORDER_TYPE), read_files("received", ENTRY_TYPE),
+                      [Fault(**fault) for fault in faults])
