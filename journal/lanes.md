@@ -93,9 +93,72 @@ copies every payload of its firms, and the writer copies it once more to merge b
 and its block holds up every later cut, and the liveness policy then changes views over ten times
 per second.
 
-## What is left
+## Second round: where the rest is
 
-1. Balance lanes by measured load, with the lane recorded in the log: up to 1.35 times the rate with
-   four lanes, and 1.6 times with six.
-2. Early acknowledgments and proposing without echoes, each one hop of eight. Neither is built.
-3. Do not change views while every member is slow.
+The host was slower now: 330 ns for a cache line between vCPUs, 44 ns per SHA-256 block, and a p50 of 15 to 23 us
+for one binary within minutes. The prototype that had shown 8.3 us for lanes took 12.7 us here, and 12.1 us with
+no global order at all. So even it misses half of `587a8ef`, which took 22.7 us.
+
+Time stamps on one order in 16, in us after `submit`, for the middle half of the orders:
+
+| Load | First, third read | Echoes read | Block | Cut | Last vote | Last prepare | Second commit | Second acknowledgment | Outcome |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.1M/s | 1.9, 3.0 | 4.2 | 4.5 | 6.1 | 7.8 | 9.3 | 10.2 | 10.8 | 12.1 |
+| 1.5M/s | 2.1, 4.6 | 7.5 | 9.7 | 12.9 | 15.8 | 18.2 | 19.8 | 21.2 | 23.0 |
+
+An idle hop is 0.5 us in transit and 0.3 to 0.9 us of work, in pieces of 0.1 to 0.4 us. Under load every hop
+doubles, and none stands out.
+
+### Scheduling changes nothing
+
+The guess was that the three spacings, each a quarter of the commit latency, cost 5 us. A temporary build switched
+variants every 8 ms of one run, which resolves about 2%. Each row is one run, and its first figure the baseline:
+
+| Variants | p50 in us |
+|---|---|
+| No spacing of echoes / blocks / cuts / the first two / all; 1 us, 1 us and 1.5 us | 15.6: 15.0 / 15.2 / 16.1 / 14.8 / 15.4; 15.0 |
+| Cached instead of streaming stores / a store fence at the flush / no yield / no upkeep in idle passes | 17.3: 16.5 / 17.5 / 17.5 / 17.8 |
+| Cached stores on peer links / acknowledgment rings / order rings / all | 20.1: 19.6 / 20.9 / 20.6 / 20.4 |
+| Poll three lines of every firm's ring / four of the eight busiest / groups of 64 links / of 16 | 20.4: 21.1 / 21.1 / 20.1 / 20.9 |
+| Sweep all links in each pass / spin on the inputs alone in the core / in the lanes / send a cut before storing it | 21.6: 21.6 / 22.1 / 21.6 / 21.9 |
+| Six of these together, at 1.5M/s and at 0.1M/s | 21.6: 23.4, and 13.2: 12.9 |
+
+None was kept. Waiting only moves from one hop to the next; the number of hops and of records decides.
+
+### Balanced lanes gain less than their shares suggest
+
+Before recording lanes in the log, the generator renumbered its firms so that each of four lanes had a quarter of
+the load. No rule can do better than that.
+
+| | `firm % 4` | Balanced by known weights |
+|---|---|---|
+| p50 at 1.5M/s, us | 19.8, 19.6 | 19.3, 19.3 |
+| Committed when offered 8M/s | 4.4M/s | 5.1M/s |
+
+The shares promise 1.35 times the rate, but the generator's ten threads saturate next. A lane that the client chooses at
+the open would let a connection talk to one lane. With shared connections on shared memory, one per thread and lane took
+18.3 us and one per thread 16.5 us, against 20.4 us with each firm's own rings; the rate was 5.0 and 5.1M/s against 4.4.
+Neither gain pays for limits, revocations and pending orders that span lanes, so the fixed rule stays.
+
+### Hashing
+
+In ns per message. OpenSSL stays: orders are short, and seldom come in sixteens.
+
+| Bytes | OpenSSL | Its blocks alone | Nettle | libgcrypt | libipsec-mb, 2 at once | 16 at once, AVX-512 |
+|---|---|---|---|---|---|---|
+| 86 | 155 | 91 | 171 | 141 | 128-151 | 171 |
+| 4,118 | 2,980 | 2,955 | 3,363 | 2,943 | 2,119 | 1,402 |
+
+### Kept
+
+| Change | By itself |
+|---|---|
+| A session's second and later orders of one client pass, and consecutive acknowledgments to it, share a ring record on shared memory too | One client thread: 1.8 to 3.0M/s with 4 firms, and 1.3 to 1.6M/s with 600. p50 at 4M/s: 52 to 43 us. Nothing at 1.5M/s |
+| The writer merges blocks straight into its staging buffer | One copy of every payload less |
+
+The writer limits 4 KB orders: two thirds of its time on tmpfs is the kernel's allocation and copy. Part of the loss
+against `587a8ef` in a 0.4 s run is no rate at all: its one buffer absorbed 512 MiB, and the busiest lane's region is full
+after 280 MiB of orders.
+
+Lanes do not ping each other. A lane link that carries nothing delays most of that lane's firms, which the
+[delay score](../docs/liveness.md#replacing-a-member) times.
