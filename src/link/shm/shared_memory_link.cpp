@@ -7,19 +7,19 @@
 #include "link/shm/unix_messages.h"
 
 namespace slotlog::link {
-namespace {
 
-struct ControlWords {
+struct SharedMemoryLink::ControlWords {
   std::uint64_t sleep;
   std::uint64_t heartbeat;
   std::uint32_t exit;
 };
 
-ControlWords& get_control_words(MutableByteSpan region) {
-  return *reinterpret_cast<ControlWords*>(region.last(ring::kLineSize).data());
+// At one offset in all regions, the lines of hundreds of links would compete for one cache set.
+SharedMemoryLink::ControlWords& SharedMemoryLink::get_control_words(MutableByteSpan region) const {
+  const std::size_t line =
+      std::to_integer<std::size_t>(get_channel_binding()[0]) % kControlLineCount;
+  return *reinterpret_cast<ControlWords*>(region.last((line + 1) * ring::kLineSize).data());
 }
-
-}  // namespace
 
 SharedMemoryLink::SharedMemoryLink(Connection::Handle connection, const LinkParameters& parameters,
                                    Side side)

@@ -13,9 +13,9 @@ namespace slotlog::link {
 // hang-up, and to wake a sleeping reader with one byte.
 class SharedMemoryLink final : public Link {
  public:
-  // A region is its ring followed by one cache line of sleep, heartbeat and exit words.
+  // A region is its ring and one page, in which one line holds the sleep, heartbeat and exit words.
   static constexpr std::size_t get_region_size(std::size_t ring_bytes) {
-    return ring_bytes + ring::kLineSize;
+    return ring_bytes + kControlLineCount * ring::kLineSize;
   }
 
   SharedMemoryLink(Connection::Handle connection, const LinkParameters& parameters, Side side);
@@ -25,6 +25,11 @@ class SharedMemoryLink final : public Link {
   void flush_raw_slots(ring::Position position, std::size_t slot_count) override;
 
  private:
+  static constexpr std::size_t kControlLineCount = 64;
+
+  struct ControlWords;
+  [[nodiscard]] ControlWords& get_control_words(MutableByteSpan region) const;
+
   // Zero while the ring's reader is awake, and otherwise a value that differs for each sleep. It
   // is only a hint: a peer that corrupts it loses its own wake-ups or receives needless ones.
   using SleepWord = std::atomic_ref<std::uint64_t>;

@@ -1,5 +1,4 @@
 #include "replica/ingress/ingress.h"
-
 #include <bit>
 
 namespace slotlog::replica {
@@ -9,8 +8,10 @@ using namespace std::chrono_literals;
 
 namespace {
 
-// The links whose cache misses overlap. The lane's other inputs are read between groups.
-constexpr std::size_t kGroupSize = 32;
+// After this many requests, the lane's other inputs and its outputs have their turn.
+constexpr std::size_t kRequestsPerPass = 32;
+// The links whose cache misses overlap.
+constexpr std::size_t kPrefetchedLinkCount = 8;
 // The lines after the head line of an order of up to 152 bytes.
 constexpr std::size_t kShortOrderLineCount = 3;
 
@@ -36,16 +37,49 @@ Ingress::Ingress(LaneId lane_id, consensus::Lane& lane, Channels& channels,
       limits_(&limits),
       handler_(lane_id, lane, channels, connections, limits, latency_sampler, shared_status) {}
 
-std::size_t Ingress::begin_sweep(MonotonicTime now) {
+std::size_t Ingress::read_requests(MonotonicTime now) {
   now_ = now;
   retry_time_ = MonotonicTime::max();
   handler_.begin_pass(now);
-  return group_count_ = (connections_->get_connections().size() + kGroupSize - 1) / kGroupSize;
+  const bool continues_sweep = read_count_ < ready_positions_.size();
+  if (!continues_sweep) find_ready_links();
+  std::size_t request_count = 0;
+  for (; read_count_ < ready_positions_.size() && request_count < kRequestsPerPass; ++read_count_) {
+    prefetch_ready_link(read_count_ + kPrefetchedLinkCount);
+    const std::size_t position = ready_positions_[read_count_];
+    Connection& connection = *connections_->get_connections()[position];
+    request_count += read_connection(connection);
+    connections_->get_watches()[position] = connection.link->get_watch();
+  }
+  return request_count + continues_sweep;
 }
 
-std::size_t Ingress::read_next_group() {
-  if (++next_group_ >= group_count_) next_group_ = 0;
-  return sweep_group(next_group_ * kGroupSize);
+// A mask is built without a branch on ring contents, so the processor overlaps the cache misses.
+void Ingress::find_ready_links() {
+  constexpr std::size_t kMaskWidth = 64;
+  const auto watches = connections_->get_watches();
+  ready_positions_.clear();
+  ready_positions_.reserve(watches.size());
+  read_count_ = 0;
+  for (std::size_t first = 0; first < watches.size(); first += kMaskWidth) {
+    std::uint64_t mask = 0;
+    for (std::size_t position = std::min(first + kMaskWidth, watches.size()); position-- > first;) {
+      mask = 2 * mask + watches[position].has_data();
+    }
+    for (; mask != 0; mask &= mask - 1) {
+      ready_positions_.push_back(first + std::countr_zero(mask));
+      if (ready_positions_.size() <= kPrefetchedLinkCount) {
+        prefetch_ready_link(ready_positions_.size() - 1);
+      }
+    }
+  }
+}
+
+void Ingress::prefetch_ready_link(std::size_t index) const {
+  if (index >= ready_positions_.size()) return;
+  const std::size_t position = ready_positions_[index];
+  connections_->get_watches()[position].prefetch_lines(1, kShortOrderLineCount);
+  prefetch_for_read(&*connections_->get_connections()[position]->link);
 }
 
 std::size_t Ingress::maintain_links(MonotonicTime now) {
@@ -64,30 +98,6 @@ std::size_t Ingress::adopt_links() {
   liveness.durable_index = shared_status_->get_durable_index();
   connections_->send_response(connection, liveness);
   return 1;
-}
-
-// The first loop has no branch on ring contents, so the processor overlaps its cache misses.
-std::size_t Ingress::sweep_group(std::size_t first_position) {
-  const auto remaining = connections_->get_watches().subspan(first_position);
-  const auto watches = remaining.first(std::min(kGroupSize, remaining.size()));
-  std::uint64_t ready_mask = 0;
-  for (std::size_t offset = watches.size(); offset-- > 0;) {
-    ready_mask = 2 * ready_mask + watches[offset].has_data();
-  }
-  if (ready_mask == 0) return 0;
-  const auto connections = connections_->get_connections().subspan(first_position);
-  for (std::uint64_t mask = ready_mask; mask != 0; mask &= mask - 1) {
-    watches[std::countr_zero(mask)].prefetch_lines(1, kShortOrderLineCount);
-    prefetch_for_read(&*connections[std::countr_zero(mask)]->link);
-  }
-
-  std::size_t record_count = 0;
-  for (std::uint64_t mask = ready_mask; mask != 0; mask &= mask - 1) {
-    const std::size_t offset = std::countr_zero(mask);
-    record_count += read_connection(*connections[offset]);
-    watches[offset] = connections[offset]->link->get_watch();
-  }
-  return record_count;
 }
 
 std::size_t Ingress::read_connection(Connection& connection) {
@@ -168,6 +178,8 @@ void Ingress::visit_connection(std::size_t position) {
   if (connection.link->is_closed()) {
     handler_.detach_all_slots(connection);
     connections_->remove_connection(position);
+    // The last connection has moved, and waits for the next sweep.
+    std::erase(ready_positions_, connections_->get_connections().size());
     return;
   }
   handler_.review_slots(connection);

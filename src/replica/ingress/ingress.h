@@ -13,10 +13,8 @@ class Ingress {
           ConnectionTable& connections, FirmLimits& limits, LatencySampler& latency_sampler,
           SharedStatus& shared_status);
 
-  // Returns the number of groups of links, which read_next_group() visits in rotation.
-  std::size_t begin_sweep(MonotonicTime now);
-  // Returns the number of requests.
-  std::size_t read_next_group();
+  // Reads the next few links that have input. Returns a work count, 0 only if no link has any.
+  std::size_t read_requests(MonotonicTime now);
   // The work that no order waits for. Returns a work count.
   std::size_t maintain_links(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_next_deadline() const {
@@ -25,7 +23,8 @@ class Ingress {
 
  private:
   std::size_t adopt_links();
-  std::size_t sweep_group(std::size_t first_position);
+  void find_ready_links();
+  void prefetch_ready_link(std::size_t index) const;
   std::size_t read_connection(Connection& connection);
   void continue_liveness_round();
   void visit_due_connections();
@@ -42,8 +41,9 @@ class Ingress {
   // When a link that has input can be read, and when maintain_links() is due.
   MonotonicTime retry_time_ = MonotonicTime::max();
   MonotonicTime maintenance_time_{};
-  std::size_t group_count_ = 0;
-  std::size_t next_group_ = 0;
+  // The positions of the links that the last sweep found input on, and how many have been read.
+  std::vector<std::size_t> ready_positions_;
+  std::size_t read_count_ = 0;
 
   // A liveness round visits every connection, a few in each pass, from the last to the first.
   protocol::Liveness published_liveness_;

@@ -35,28 +35,12 @@ std::size_t LaneStage::run_pass(MonotonicTime now) {
     work_count += message_count;
     send_outputs();
   }
-  work_count += read_requests();
+  work_count += ingress_.read_requests(now);
   if (work_count == 0 || now >= maintenance_time_ + kFullPassInterval)
     work_count += run_maintenance();
   send_outputs();
   connections_.flush_responses();
   return work_count + connections_.has_unflushed_responses();
-}
-
-// A sweep of idle links takes as long as a hop, so it yields to orders that are further along.
-std::size_t LaneStage::read_requests() {
-  for (std::size_t count = ingress_.begin_sweep(now_); count > 0; --count) {
-    if (const std::size_t request_count = ingress_.read_next_group()) return request_count;
-    if (has_node_input()) return 1;
-  }
-  return 0;
-}
-
-bool LaneStage::has_node_input() {
-  prefetch_inputs();
-  return channel_->inputs.has_message() || std::ranges::any_of(peers_, [this](ReplicaId peer) {
-           return reader_.has_input(peer, peer_links_.replicas[peer]);
-         });
 }
 
 void LaneStage::send_outputs() {

@@ -27,8 +27,6 @@ class LaneStage final : public Stage {
   void prefetch_inputs() const;
   std::size_t read_peers();
   std::size_t read_core_inputs();
-  std::size_t read_requests();
-  [[nodiscard]] bool has_node_input();
   std::size_t run_maintenance();
   void send_outputs();
 
