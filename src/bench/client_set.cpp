@@ -1,5 +1,6 @@
 #include "bench/client_set.h"
 
+#include <algorithm>
 #include <thread>
 
 namespace slotlog::bench {
@@ -9,11 +10,17 @@ namespace {
 constexpr Duration kIdlePollPeriod = std::chrono::milliseconds(4);
 // No call waits for several clients at once, so the thread sleeps for this long at most.
 constexpr Duration kMaxSleep = std::chrono::microseconds(50);
+// Polling a client on the network takes tens of microseconds. A pass over all of them would last so
+// long that a busy firm's window fills, which no firm with a thread of its own would see.
+constexpr std::size_t kMaxNetworkTurnCount = 4;
+constexpr std::size_t kUrgentOutstandingCount = 64;
 
 }  // namespace
 
-ClientSet::ClientSet(ClientOptions options, bool has_client_per_session)
-    : options_(std::move(options)), has_client_per_session_(has_client_per_session) {}
+ClientSet::ClientSet(ClientOptions options, bool has_client_per_session, bool uses_network)
+    : options_(std::move(options)),
+      has_client_per_session_(has_client_per_session),
+      max_turn_count_(uses_network ? kMaxNetworkTurnCount : SIZE_MAX) {}
 
 void ClientSet::open_session(std::uint32_t firm) {
   if (members_.empty() || has_client_per_session_) members_.push_back({Client(options_)});
@@ -47,7 +54,7 @@ void ClientSet::poll_clients(Duration timeout) {
     poll_member(0, timeout);
   } else {
     poll_idle_members();
-    for (const std::size_t index : busy_members_) poll_member(index, {});
+    poll_busy_members();
     if (members_with_outcomes_.empty()) std::this_thread::sleep_for(std::min(timeout, kMaxSleep));
   }
   if (members_with_outcomes_.empty()) return;
@@ -65,6 +72,17 @@ void ClientSet::poll_member(std::size_t index, Duration timeout) {
   const std::size_t outcome_count = member.client.get_outcomes().size();
   member.outstanding_count -= outcome_count;
   if (outcome_count > 0) members_with_outcomes_.push_back(index);
+}
+
+void ClientSet::poll_busy_members() {
+  const auto turn_end = busy_members_.begin() + static_cast<std::ptrdiff_t>(std::min(
+                                                    busy_members_.size(), max_turn_count_));
+  for (auto index = busy_members_.begin(); index != busy_members_.end(); ++index) {
+    if (index < turn_end || members_[*index].outstanding_count >= kUrgentOutstandingCount) {
+      poll_member(*index, {});
+    }
+  }
+  std::ranges::rotate(busy_members_, turn_end);
 }
 
 // The polls are spread over the period, so that no pass is long.

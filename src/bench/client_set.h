@@ -11,7 +11,7 @@ namespace slotlog::bench {
 // The sessions of one generator thread, numbered from 0. They share one Client, or have one each.
 class ClientSet {
  public:
-  ClientSet(ClientOptions options, bool has_client_per_session);
+  ClientSet(ClientOptions options, bool has_client_per_session, bool uses_network);
 
   // Throws as Client::open_session does.
   void open_session(std::uint32_t firm);
@@ -25,8 +25,8 @@ class ClientSet {
 
   SubmitStatus submit_order(std::size_t session_index, std::span<const std::byte> payload,
                             std::uint64_t user_data);
-  // Polls each client that has outstanding orders, and the others every few milliseconds. Without
-  // an outcome, it may wait for up to `timeout`.
+  // Polls the clients that have outstanding orders, over the network in turns, and the others every
+  // few milliseconds. Without an outcome, it may wait for up to `timeout`.
   void poll_clients(Duration timeout);
 
   // Calls `visitor` with the session's index and each outcome of the last poll_clients().
@@ -49,12 +49,14 @@ class ClientSet {
     return has_client_per_session_ ? session_index : 0;
   }
   void poll_member(std::size_t index, Duration timeout);
+  void poll_busy_members();
   void poll_idle_members();
 
   ClientOptions options_;
   bool has_client_per_session_;
+  std::size_t max_turn_count_;
   std::vector<Member> members_;
-  // The members with outstanding orders.
+  // The members with outstanding orders, in the order of their turns.
   std::vector<std::size_t> busy_members_;
   std::vector<std::size_t> members_with_outcomes_;
   std::size_t next_idle_member_ = 0;

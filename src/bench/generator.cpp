@@ -40,7 +40,7 @@ Generator::Generator(const GeneratorOptions& options, std::vector<FirmLoad> firm
     : options_(options),
       shared_(&shared),
       thread_index_(thread_index),
-      clients_(options.client, options.has_client_per_firm),
+      clients_(options.client, options.has_client_per_firm, options.uses_network),
       payloads_(options.seed),
       queue_(firms.size()),
       windows_(shared.windows) {
