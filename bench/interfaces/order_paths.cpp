@@ -1,15 +1,9 @@
 #include "order_paths.h"
 
-#include <fmt/format.h>
-
-#include "base/errors.h"
-#include "gateway/packet_reader.h"
-#include "gateway/peer.h"
-#include "gateway/user_store.h"
-#include "link/os/socket.h"
 #include "slotlog/client.h"
 #include "slotlog/output_reader.h"
 #include "slotlog/slotlog.h"
+#include "soupbintcp_client.h"
 
 namespace slotlog::bench {
 namespace {
@@ -109,40 +103,18 @@ class CPath final : public OrderPath {
 class GatewayPath final : public OrderPath {
  public:
   explicit GatewayPath(const PathOptions& options)
-      : peer_{link::start_tcp_connect(link::resolve_endpoint({"127.0.0.1", options.gateway_port}))},
-        reader_(peer_.socket.get()) {
-    const std::string name = std::to_string(options.firm);
-    const std::string password =
-        gateway::UserStore(options.cluster_directory).create_user(name, {options.firm, 0});
-    const std::string login = fmt::format("{:6}{:10}{:10}{:20}", name, password, "", 1);
-    append_packet(output_, gateway::PacketType::kLoginRequest, std::as_bytes(std::span(login)));
-  }
+      : client_(options.cluster_directory, options.firm, options.gateway_port) {}
 
-  bool send_order(ByteSpan payload) override {
-    // A partial write moves the rest of the buffer.
-    if (output_.size() >= kMaxBufferedBytes) return false;
-    append_packet(output_, gateway::PacketType::kUnsequencedData, payload);
-    return true;
-  }
+  bool send_order(ByteSpan payload) override { return client_.queue_order(payload); }
 
   void collect_completions(std::vector<std::uint64_t>& numbers) override {
-    if (!output_.empty() && !send_output(peer_, output_)) throw_system_error("send to the gateway");
-    require_success(reader_.receive_input(), "the gateway closed the connection");
-    for (auto result = reader_.peek_packet(); auto* packet = std::get_if<gateway::Packet>(&result);
-         result = reader_.peek_packet()) {
-      if (packet->type == gateway::PacketType::kSequencedData) {
-        numbers.push_back(read_order_number(packet->payload));
-      }
-      reader_.consume_packet(*packet);
-    }
+    client_.send_output();
+    client_.receive_messages(
+        [&](ByteSpan answer) { numbers.push_back(read_order_number(answer)); });
   }
 
  private:
-  static constexpr std::size_t kMaxBufferedBytes = 64 * 1024;
-
-  gateway::Peer peer_;
-  gateway::PacketReader reader_;
-  ByteVector output_;
+  SoupBinTcpClient client_;
 };
 
 }  // namespace

@@ -2,9 +2,12 @@
 
 import socket
 import stat
+import subprocess
+import sys
 import threading
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -13,7 +16,7 @@ from harness.engines import start_engines
 from harness.gateway import Gateway, format_login, format_packet
 from harness.ouch import format_cancel_order, format_enter_order, get_token
 from harness.tracing import freeze_thread
-from harness.waiting import wait_until
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 on_shared_memory = pytest.mark.parametrize("transport", ["shm"])
 
@@ -321,3 +324,13 @@ def test_repeated_logins_release_their_resources(cluster: Cluster) -> None:
     wait_until(lambda: gateway.count_descriptors() < descriptor_count + 20, "descriptors close")
     wait_until(lambda: list_entry_types(cluster) == ["session_open", "session_close"] * 31,
                "each session has closed before the next one opened")
+
+
+def test_benchmark_gets_every_answer_through_two_gateways(cluster: Cluster) -> None:
+    script = Path(__file__).parents[2] / "bench/interfaces/measure_gateways.py"
+    output = subprocess.check_output(
+        [sys.executable, script, "--bin-directory", cluster.bin_directory, "--transport",
+         cluster.transport, "--gateways", "2", "--firms", "6", "--threads", "2", "--rate", "2000"],
+        text=True, timeout=4 * TIMEOUT_SECONDS)
+    gateway_count, offered_rate, answered_rate, *_ = map(int, output.splitlines()[1].split())
+    assert (gateway_count, offered_rate) == (2, 2000) and answered_rate > 0

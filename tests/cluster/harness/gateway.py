@@ -82,8 +82,9 @@ class Gateway:
     The gateway counts as a node: a test ends with its clean exit.
     """
 
-    def __init__(self, cluster: Cluster, *arguments: object) -> None:
+    def __init__(self, cluster: Cluster, *arguments: object, name: str = "gateway") -> None:
         self.port = 0
+        self._name = name
         self._cluster = cluster
         self._arguments = arguments
         self._passwords: dict[int, str] = {}
@@ -91,7 +92,7 @@ class Gateway:
 
     def start(self) -> None:
         """A restart keeps the port."""
-        self.process = self._cluster.nodes["gateway"] = self._cluster.start_command(
+        self.process = self._cluster.nodes[self._name] = self._cluster.start_command(
             "gateway", "--port", self.port, *self._arguments)
         wait_until(lambda: self.process.read_stdout().endswith("\n"), "the gateway listens")
         self.port = int(self.process.read_stdout().removeprefix("ready 127.0.0.1:"))

@@ -1,0 +1,43 @@
+#include "soupbintcp_client.h"
+
+#include <fmt/format.h>
+
+#include "base/errors.h"
+#include "gateway/user_store.h"
+#include "link/os/socket.h"
+
+namespace slotlog::bench {
+namespace {
+
+// A partial write moves the rest of the buffer.
+constexpr std::size_t kMaxBufferedBytes = std::size_t{64} * 1024;
+
+}  // namespace
+
+SoupBinTcpClient::SoupBinTcpClient(const std::filesystem::path& cluster_directory,
+                                   std::uint32_t firm, std::uint16_t port)
+    : peer_{link::start_tcp_connect(link::resolve_endpoint({"127.0.0.1", port}))},
+      reader_(peer_.socket.get()) {
+  const std::string name = std::to_string(firm);
+  const std::string password = gateway::UserStore(cluster_directory).create_user(name, {firm, 0});
+  const std::string login = fmt::format("{:6}{:10}{:10}{:20}", name, password, "", 1);
+  append_packet(output_, gateway::PacketType::kLoginRequest, std::as_bytes(std::span(login)));
+}
+
+bool SoupBinTcpClient::queue_order(ByteSpan payload) {
+  if (output_.size() >= kMaxBufferedBytes) return false;
+  append_packet(output_, gateway::PacketType::kUnsequencedData, payload);
+  return true;
+}
+
+void SoupBinTcpClient::send_output() {
+  if (has_output() && !gateway::send_output(peer_, output_)) {
+    throw_system_error("send to the gateway");
+  }
+}
+
+void SoupBinTcpClient::receive_input() {
+  if (!reader_.receive_input()) throw std::runtime_error("the gateway closed the connection");
+}
+
+}  // namespace slotlog::bench
