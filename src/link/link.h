@@ -91,8 +91,9 @@ class alignas(ring::kLineSize) Link {
 
   // Whether the connection has ended. One atomic load. Records in the ring remain readable.
   [[nodiscard]] bool is_closed() const { return connection_->is_closed(); }
-  // Lets the peer's has_peer_exited() show this process's death within microseconds, long before
-  // the connection ends. Starts a thread and may throw. Only shared memory supports it.
+  // Shows this process's death to the peer within microseconds: on shared memory through
+  // has_peer_exited(), and on a network link with kExitLinkIndex through is_closed(). Call it
+  // before the link joins a poller. Starts a thread and may throw.
   virtual void enable_exit_notification() {}
   [[nodiscard]] virtual bool has_peer_exited() const { return false; }
 

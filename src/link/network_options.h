@@ -7,6 +7,9 @@ namespace slotlog::link {
 
 // A link with this index carries bulk data, so it has no sender thread and joins no bundle.
 inline constexpr std::uint8_t kBulkLinkIndex = 1;
+// A link with this index carries nothing. After enable_exit_notification() at both ends, it closes
+// as soon as either process is killed.
+inline constexpr std::uint8_t kExitLinkIndex = UINT8_MAX;
 
 // Tunes the network links of nodes and firms. Those of subscribers and operators use TLS alone,
 // from the caller's thread. journal/network-path.md has the measurements.

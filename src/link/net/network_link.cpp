@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "link/os/background_thread.h"
+#include "link/os/socket_relay.h"
 #include "link/poller.h"
 
 namespace slotlog::link {
@@ -63,6 +64,13 @@ NetworkLink::NetworkLink(Connection::Handle connection, const LinkParameters& pa
   if (!has_small_rings_) use_short_timers();
   // Segments may have arrived together with the handshake's last frame.
   store_buffered_input();
+}
+
+// A relay would add two wake-ups to each record of another link.
+void NetworkLink::enable_exit_notification() {
+  if (get_link_index() != kExitLinkIndex) return;
+  may_open_datagram_path_ = false;
+  move_socket_to_relay(get_connection().get_socket());
 }
 
 void NetworkLink::handle_poller_entry() { open_datagram_path(); }

@@ -24,6 +24,7 @@ class NetworkLink final : public Link, private PacketReceiver {
               const NetworkOptions& options);
   ~NetworkLink() override { leave_poller(); }
 
+  void enable_exit_notification() override;
   void flush_raw_slots(ring::Position position, std::size_t slot_count) override;
 
  private:

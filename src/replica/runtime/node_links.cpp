@@ -1,8 +1,16 @@
 #include "replica/runtime/node_links.h"
 
+#include "link/network_options.h"
+
 namespace slotlog::replica {
 
 std::size_t NodeLinks::update_links(LinkInbox& inbox) {
+  for (const protocol::ReplicaId peer : protocol::kReplicaIds) {
+    LinkLease& link = exit_links[peer];
+    if (!link || (!link->is_closed() && !link->has_input())) continue;
+    link = LinkLease();
+    if (replicas[peer]) replicas[peer]->close_link();
+  }
   for (auto* leases : {&replicas.values, &memnodes.values}) {
     for (LinkLease& link : *leases) {
       if (link && link->is_closed() && !link->has_input()) link = LinkLease();
@@ -11,7 +19,8 @@ std::size_t NodeLinks::update_links(LinkInbox& inbox) {
   std::size_t link_count = 0;
   while (LinkLease link = inbox.take_lease()) {
     const link::PeerIdentity peer = link->get_peer();
-    auto& leases = peer.role == link::Role::kReplica ? replicas.values : memnodes.values;
+    auto& replica_leases = link->get_link_index() == link::kExitLinkIndex ? exit_links : replicas;
+    auto& leases = peer.role == link::Role::kReplica ? replica_leases.values : memnodes.values;
     leases.at(peer.id) = std::move(link);
     ++link_count;
   }

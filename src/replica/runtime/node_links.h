@@ -15,6 +15,8 @@ struct NodeLinks {
   void flush_links();
 
   protocol::PerReplica<LinkLease> replicas;
+  // Only in the ordering stage, and on the network. When one closes, so does that in `replicas`.
+  protocol::PerReplica<LinkLease> exit_links;
   protocol::PerMemnode<LinkLease> memnodes;
   LinkHook before_flush;
 };

@@ -22,11 +22,13 @@ constexpr std::size_t kMaxRingBytesPerIdentity = 128 * kMebibyte;
 constexpr std::uint8_t kOrderingLink = 0;
 constexpr std::uint8_t kLogLink = link::kBulkLinkIndex;
 constexpr std::uint8_t kFirstLaneLink = 2;
+constexpr std::uint8_t kExitLink = link::kExitLinkIndex;
 
 // Pre-faulting the rings dominates the time to reconnect. The smaller one holds a full pipeline of
 // cuts or blocks, and the larger one the responses to two fetch requests.
 link::RingSizes choose_ring_sizes(const link::LinkRequest& request) {
   if (request.dialer_role != Role::kReplica) return link::choose_default_ring_sizes(request);
+  if (request.link_index == kExitLink) return {link::kMinRingBytes, link::kMinRingBytes};
   const std::size_t size =
       request.link_index == kLogLink ? 4 * protocol::kMaxFetchBytes : 2 * kMebibyte;
   return {size, size};
@@ -76,11 +78,16 @@ LinkStage::LinkStage(const config::ClusterConfig& config, const link::Credential
     const bool is_replica = node.role == Role::kReplica;
     if (is_replica && node.id <= credentials.identity.id) continue;
     const std::size_t link_count = is_replica ? kFirstLaneLink + channels.lanes.size() : 1;
-    for (std::size_t index = 0; index < link_count; ++index) {
+    const auto add_dialer = [&](std::uint8_t index) {
       dialers_.push_back(
           {node,
-           {credentials, make_connector_options(config, node, static_cast<std::uint8_t>(index),
-                                                *channels.control.poller)}});
+           {credentials, make_connector_options(config, node, index, *channels.control.poller)}});
+    };
+    for (std::size_t index = 0; index < link_count; ++index) {
+      add_dialer(static_cast<std::uint8_t>(index));
+    }
+    if (is_replica && config.get_transport(Role::kReplica) == config::Transport::kNetwork) {
+      add_dialer(kExitLink);
     }
   }
 }
@@ -132,7 +139,7 @@ LinkInbox* LinkStage::choose_inbox(const link::Link& link) const {
   switch (link.get_peer().role) {
     case Role::kReplica:
       if (index == kLogLink) return &channels_->log_service.peer_links;
-      if (index != kOrderingLink) {
+      if (index != kOrderingLink && index != kExitLink) {
         return index - kFirstLaneLink < lanes.size() ? &lanes[index - kFirstLaneLink]->peer_links
                                                      : nullptr;
       }

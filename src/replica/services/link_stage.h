@@ -14,7 +14,7 @@ namespace slotlog::replica {
 // afterwards. The role alone therefore decides which messages a link can carry.
 //
 // Two replicas have one link between their ordering stages, one between their log services, and one
-// per lane. The lower id dials them.
+// per lane. On the network they also have an exit link. The lower id dials them.
 class LinkStage final : public Stage {
  public:
   // The references must outlive this object.
