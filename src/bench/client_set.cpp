@@ -82,7 +82,7 @@ void ClientSet::poll_busy_members() {
       poll_member(*index, {});
     }
   }
-  std::ranges::rotate(busy_members_, turn_end);
+  std::rotate(busy_members_.begin(), turn_end, busy_members_.end());
 }
 
 // The polls are spread over the period, so that no pass is long.

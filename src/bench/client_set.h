@@ -11,7 +11,7 @@ namespace slotlog::bench {
 // The sessions of one generator thread, numbered from 0. They share one Client, or have one each.
 class ClientSet {
  public:
-  ClientSet(ClientOptions options, bool has_client_per_session, bool uses_network);
+  ClientSet(ClientOptions options, bool has_client_per_session, bool uses_network = false);
 
   // Throws as Client::open_session does.
   void open_session(std::uint32_t firm);
