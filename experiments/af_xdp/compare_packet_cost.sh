@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Compares UDP with AF_XDP in two temporary network namespaces. Needs root.
+# Usage: compare_packet_cost.sh build/release/bin/packet_cost
 # journal/network-path.md has the figures, and why links do not use AF_XDP.
 set -euo pipefail
 
-directory=$(mktemp -d)
+program=$1
 first=slotlog-xdp-$$-0
 second=slotlog-xdp-$$-1
-trap 'ip netns delete "$first"; ip netns delete "$second"; rm -r "$directory"' EXIT
-g++ -std=c++20 -O2 -o "$directory/packet_cost" "$(dirname "$0")/packet_cost.cpp"
+trap 'ip netns delete "$first"; ip netns delete "$second"' EXIT
 
 for namespace in "$first" "$second"; do
   ip netns add "$namespace"
@@ -23,10 +23,10 @@ ip -n "$second" link set veth0 up
 
 # Arguments: mode, interface, the echo's namespace, and both addresses.
 measure_mode() {
-  ip netns exec "$3" timeout 3 "$directory/packet_cost" "$1" echo "$2" "$5" "$4" &
+  ip netns exec "$3" timeout 3 "$program" "$1" echo "$2" "$5" "$4" &
   sleep 0.1
   printf '%s on %s: ' "$1" "$2"
-  ip netns exec "$first" timeout 2 "$directory/packet_cost" "$1" ping "$2" "$4" "$5" || echo failed
+  ip netns exec "$first" timeout 2 "$program" "$1" ping "$2" "$4" "$5" || echo failed
   kill $!
   wait $! || true
   # The kernel releases an AF_XDP socket's queue asynchronously.

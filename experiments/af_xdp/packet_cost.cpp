@@ -28,8 +28,8 @@ constexpr std::size_t kPacketBytes = 200;
 constexpr unsigned kBatchSize = 32;
 constexpr int kSampleCount = 20'000;
 
-long require_success(long result, const char* call) {
-  if (result >= 0) return result;
+int require_success(long result, const char* call) {
+  if (result >= 0) return static_cast<int>(result);
   std::perror(call);
   std::exit(1);
 }
@@ -70,7 +70,8 @@ class XdpPort {
     completion_ = {socket_, offsets.cr, XDP_UMEM_PGOFF_COMPLETION_RING};
     input_ = {socket_, offsets.rx, XDP_PGOFF_RX_RING};
     output_ = {socket_, offsets.tx, XDP_PGOFF_TX_RING};
-    for (unsigned index = 0; index < kRingSize; ++index) fill_.push_entry(index * kFrameBytes);
+    for (unsigned index = 0; index < kRingSize; ++index)
+      fill_.push_entry(std::uint64_t{index} * kFrameBytes);
     sockaddr_xdp address{AF_XDP, XDP_COPY, if_nametoindex(interface), 0, 0};
     require_success(bind(socket_, reinterpret_cast<sockaddr*>(&address), sizeof(address)), "bind");
     attach_program(address.sxdp_ifindex, is_generic ? XDP_FLAGS_SKB_MODE : XDP_FLAGS_DRV_MODE);
@@ -79,7 +80,8 @@ class XdpPort {
   void send_packets(unsigned count) {
     completion_.consumer->store(*completion_.producer, std::memory_order_release);
     while (count-- > 0) {
-      const std::uint64_t offset = (kRingSize + *output_.producer % kRingSize) * kFrameBytes;
+      const std::uint64_t offset =
+          std::uint64_t{kRingSize + *output_.producer % kRingSize} * kFrameBytes;
       std::memcpy(frames_ + offset, buffer_.data(), kPacketBytes);
       output_.push_entry({offset, kPacketBytes, 0});
     }
@@ -99,12 +101,12 @@ class XdpPort {
  private:
   static constexpr unsigned kRingSize = 256;
   static constexpr unsigned kFrameBytes = 2048;
-  static constexpr std::size_t kMemoryBytes = 2 * kRingSize * kFrameBytes;
+  static constexpr std::size_t kMemoryBytes = std::size_t{2} * kRingSize * kFrameBytes;
 
   template <class Entry>
   struct Ring {
     Ring() = default;
-    Ring(int socket, const xdp_ring_offset& offsets, std::uint64_t page_offset) {
+    Ring(int socket, const xdp_ring_offset& offsets, off_t page_offset) {
       auto* base =
           static_cast<char*>(mmap(nullptr, offsets.desc + kRingSize * sizeof(Entry),
                                   PROT_READ | PROT_WRITE, MAP_SHARED, socket, page_offset));
@@ -142,13 +144,12 @@ class XdpPort {
     attributes.key = reinterpret_cast<std::uint64_t>(&key);
     attributes.value = reinterpret_cast<std::uint64_t>(&socket_);
     call_bpf(BPF_MAP_UPDATE_ELEM, attributes);
-    const std::array<bpf_insn, 6> program{
-        {{BPF_LD | BPF_DW | BPF_IMM, 1, BPF_PSEUDO_MAP_FD, 0, map},
-         {},
-         {BPF_ALU64 | BPF_MOV | BPF_K, 2, 0, 0, key},
-         {BPF_ALU64 | BPF_MOV | BPF_K, 3, 0, 0, XDP_PASS},
-         {BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_redirect_map},
-         {BPF_JMP | BPF_EXIT}}};
+    const std::array<bpf_insn, 6> program{{{BPF_LD | BPF_DW, 1, BPF_PSEUDO_MAP_FD, 0, map},
+                                           {},
+                                           {BPF_ALU64 | BPF_MOV | BPF_K, 2, 0, 0, key},
+                                           {BPF_ALU64 | BPF_MOV | BPF_K, 3, 0, 0, XDP_PASS},
+                                           {BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_redirect_map},
+                                           {BPF_JMP | BPF_EXIT}}};
     clear_attributes();
     attributes.prog_type = BPF_PROG_TYPE_XDP;
     attributes.insn_cnt = program.size();
@@ -181,8 +182,10 @@ double compute_median_us(std::vector<Clock::duration> samples) {
 template <class Port>
 void run_role(Port port, bool is_echo) {
   // The script's timeout ends the echo, and a ping whose packet was lost.
-  while (is_echo) {
-    if (port.receive_packet()) port.send_packets(1);
+  if (is_echo) {
+    for (;;) {
+      if (port.receive_packet()) port.send_packets(1);
+    }
   }
   for (const unsigned count : {1U, kBatchSize}) {
     std::vector<Clock::duration> send_times;
