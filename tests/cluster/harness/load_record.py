@@ -46,11 +46,11 @@ class LoadRecord:
 
 
 def read_records(path: Path, record_type: np.dtype[Any], max_count: int | None = None) -> Array:
-    """Returns the last `max_count` records, or all. The writer may still run."""
+    """Maps the last `max_count` records, or all. The writer may still run."""
     count = int(np.fromfile(path, "u8", 1)[0])
     skipped_count = 0 if max_count is None else max(0, count - max_count)
-    return np.fromfile(path, record_type, count - skipped_count,
-                       offset=COUNT_SIZE + skipped_count * record_type.itemsize)
+    file_bytes = np.memmap(path, mode="r")
+    return np.frombuffer(file_bytes, record_type, count, COUNT_SIZE)[skipped_count:]
 
 
 def write_records(path: Path, records: Array) -> None:
