@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Checks the files of record_load and load_engine from any cluster. docs/testing.md lists them."""
 
 import argparse
