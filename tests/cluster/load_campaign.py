@@ -13,6 +13,8 @@ pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
 FIRM_COUNT = 600
 MAX_LATENCY_SECONDS = 1.0
+# About a second of the log at the full rate, which bounds the memory that a case takes.
+RETENTION_SETTINGS = {"retention_bytes": 256 << 20, "segment_bytes": 64 << 20}
 TOLERATED_FAULTS = ("kill_replica", "pause_replica", "pause_nodes_briefly", "wipe_replica",
                     "roll_back_replica", "wipe_memory_node", "replace_replica", "step_clock",
                     "crash_clients")
@@ -27,7 +29,7 @@ def start_campaign(cluster: Cluster, request: pytest.FixtureRequest,
                 "durability": durability or random.choice(["memory", "disk"])}
     print(settings)
     options = LoadOptions(request.config.getoption("--load-rate"), FIRM_COUNT, MAX_LATENCY_SECONDS)
-    return LoadCampaign(cluster, random, options, **settings)
+    return LoadCampaign(cluster, random, options, **settings, **RETENTION_SETTINGS)
 
 
 def check_promises(campaign: LoadCampaign, record_property: RecordProperty) -> None:
@@ -42,6 +44,7 @@ def test_every_firm_is_served_through_a_fault(
         cluster: Cluster, request: pytest.FixtureRequest, record_property: RecordProperty,
         fault: str, durability: str) -> None:
     campaign = start_campaign(cluster, request, durability)
+    campaign.start_load()
     with campaign.record_fault(fault, "outage" if fault in OUTAGES else "tolerated"):
         getattr(campaign, fault)(campaign.choose_replica())
     check_promises(campaign, record_property)
@@ -52,6 +55,5 @@ def test_every_firm_is_served_through_a_lie(
         cluster: Cluster, request: pytest.FixtureRequest, record_property: RecordProperty,
         behavior: str) -> None:
     campaign = start_campaign(cluster, request)
-    with campaign.record_fault(behavior):
-        campaign.run_adversary(campaign.choose_replica(), behavior)
+    campaign.run_adversary(campaign.choose_replica(), behavior)
     check_promises(campaign, record_property)

@@ -22,6 +22,7 @@ def test_every_firm_is_served_through_crashes_and_an_outage(cluster: Cluster) ->
                           max_latency_seconds=TIMEOUT_SECONDS)
     campaign = LoadCampaign(cluster, Random(1), options, client_grace_period_us=30_000_000,
                             **DEFAULT_SETTINGS)
+    campaign.start_load()
     with campaign.record_fault("crashes"):
         campaign.crash_clients("replica-0")
     with campaign.record_fault("outage", "outage"):

@@ -1,5 +1,6 @@
 """A sequence of faults on one cluster under load. Each fault ends in a full view."""
 
+import signal
 import time
 from random import Random
 
@@ -45,7 +46,7 @@ class Campaign(FaultInjector):
         replica_id = REPLICAS.index(replica)
         print(f"{behavior} {replica}")
         self._recorder.stop_recording(replica_id)
-        self._start_liar(replica, behavior, LOAD_FIRMS[0])
+        self._start_liar(replica, behavior, LOAD_FIRMS[0]).send_signal(signal.SIGUSR1)
         self._commit_for(ATTACK_SECONDS)
         peer = self._choose_peer(replica)
         self._kill_hosts(peer)

@@ -10,6 +10,7 @@ from harness.administration import prepare_replacement
 from harness.adversary import start_adversary
 from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
 from harness.engines import EngineSet
+from harness.process import Process
 
 OUTAGE_SECONDS = 0.7
 
@@ -109,8 +110,8 @@ class FaultInjector(ABC):
         self._start_hosts(replica)
         self._cluster.read_output("wait-healthy", "--timeout", 55)
 
-    def _start_liar(self, replica: str, behavior: str, censored_firm: int) -> None:
-        """Returns once the adversary is a member and has been told to lie."""
+    def _start_liar(self, replica: str, behavior: str, censored_firm: int) -> Process:
+        """Returns once the adversary is a member. It is correct until it gets SIGUSR1."""
         replica_id = REPLICAS.index(replica)
         self._kill_hosts(replica)
         self._engines.start_engine(replica_id, is_recorded=False)
@@ -118,7 +119,7 @@ class FaultInjector(ABC):
         # Each of the two roles has its own attacks, and a restarted replica is a follower.
         if self._random.random() < 0.5:
             self._cluster.run_command("hand-over", "--replica", replica_id, "--timeout", 2)
-        adversary.send_signal(signal.SIGUSR1)
+        return adversary
 
     def choose_replica(self) -> str:
         return self._random.choice([REPLICAS[self._cluster.find_leader()], *REPLICAS])

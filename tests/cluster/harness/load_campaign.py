@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -50,8 +51,8 @@ class LoadEngines(EngineSet):
     def wait_for_index(self, index: int) -> None:
         def has_received() -> bool:
             self._check_programs_are_running()
-            return all(read_records(path, ENTRY_TYPE, 1)["index"].max(initial=0) >= index
-                       for path in self._paths.values())
+            return all(read_records(self._paths[replica_id], ENTRY_TYPE, 1)["index"].sum() >= index
+                       for replica_id in self._running_engines)
 
         wait_until(has_received, f"the engines have received index {index}")
 
@@ -88,12 +89,16 @@ class LoadCampaign(FaultInjector):
         self._faults: list[Fault] = []
         self._numbers = count()
         self._answered_indexes: list[int] = []
-        self._gateway = Gateway(cluster)
-        self._user = self._log_in()
         self._clients: dict[Path, Process] = {}
+
+    def start_load(self) -> None:
+        """Call once, before any fault."""
+        options = self._options
+        self._gateway = Gateway(self._cluster)
+        self._user = self._log_in()
         shard_count = -(-options.rate // RATE_PER_CLIENT_PROCESS)
         spin = ["--spin"] if len(os.sched_getaffinity(0)) >= MIN_CORES_FOR_SPINNING else []
-        seed = random.getrandbits(32)
+        seed = self._random.getrandbits(32)
         for shard in range(shard_count):
             self._start_client("--rate", options.rate, "--firms", options.firm_count, "--seed",
                                seed, "--shards", shard_count, "--shard", shard, *spin)
@@ -114,13 +119,18 @@ class LoadCampaign(FaultInjector):
         self._faults.append(Fault(name, start_ns, time.time_ns(), kind))
 
     def run_adversary(self, replica: str, behavior: str) -> None:
-        """A client crashes during the lie. The liar's host is then reinstalled."""
-        self._start_liar(replica, behavior, CENSORED_FIRM)
+        """Starts the load. A client crashes during the lie, and the liar is killed after it."""
+        adversary = self._start_liar(replica, behavior, CENSORED_FIRM)
+        self.start_load()
+        role = "leader" if REPLICAS[self._cluster.find_leader()] == replica else "follower"
         start_ns = time.time_ns()
+        adversary.send_signal(signal.SIGUSR1)
         self._commit_for(ATTACK_SECONDS)
-        self._faults.append(Fault(f"while {replica} lies", start_ns, time.time_ns()))
         self._replace_crashing_client()
-        self.wipe_replica(replica)
+        self._commit_for(ATTACK_SECONDS / 2)
+        self._kill_hosts(replica)
+        self._wait_for_commits()
+        self._faults.append(Fault(f"{behavior} as {role}", start_ns, time.time_ns()))
 
     def step_clock(self, replica: str) -> None:
         """Its wall clock is wrong by an hour, in one direction and then in the other."""
