@@ -247,6 +247,45 @@ TEST_F(SessionTest, CensoredOrdersCommitAfterOneSignedResend) {
   EXPECT_EQ(process.policy.get_signature_count(), 1U);
 }
 
+class DelayReportTest : public SessionTest {
+ protected:
+  void report_delay(ReplicaId replica) {
+    SessionState state{process_.session.get_id(), 1, /*is_open=*/true};
+    state.is_delayed = true;
+    process_.session.handle_response(replica, state, now_);
+  }
+
+  // Submits the orders one at a time, and returns how many signatures they took.
+  std::uint64_t count_signatures(int order_count) {
+    const std::uint64_t initial_count = process_.policy.get_signature_count();
+    for (int count = 0; count < order_count; ++count) {
+      process_.submit_order();
+      run_for(1ms);
+    }
+    return process_.policy.get_signature_count() - initial_count;
+  }
+
+  Process& process_ = open_process();
+};
+
+TEST_F(DelayReportTest, OneReplicaCannotMakeASessionSign) {
+  report_delay(kFaultyReplica);
+  EXPECT_EQ(count_signatures(10), 0U);
+}
+
+TEST_F(DelayReportTest, SessionSignsEachOrderForTwoSeconds) {
+  for (const ReplicaId replica : kReplicaIds) report_delay(replica);
+  EXPECT_EQ(count_signatures(100), 100U);
+  run_for(2s);
+  EXPECT_LE(count_signatures(10), 1U);
+}
+
+TEST_F(DelayReportTest, QuietSessionSignsItsNext32Orders) {
+  for (const ReplicaId replica : kReplicaIds) report_delay(replica);
+  run_for(3s);
+  EXPECT_EQ(count_signatures(40), 32U);
+}
+
 TEST_F(SessionTest, ReconnectionResendsWithoutASignature) {
   Process& process = open_process();
   process.session.handle_disconnect(ReplicaId{1});
