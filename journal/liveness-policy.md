@@ -74,15 +74,55 @@ the three changes below, the longest in 5,250 runs was 17 ms.
 | A correct replica answered an offer with a higher request, although its peer had sealed that view with its earlier one. This ended the correct pair | An offer for the highest view that it has signed is accepted |
 | The liar ended six pairs within 10 ms, which raised the timeout to 44 ms | Only a pair that lasts half of its timeout counts |
 
-## Result
+## Every member is slow
 
-`docs/failover.md` has 17 runs on an idle machine at 1.5M orders/s. None refused an order, and 16 had no gap over 25 ms;
-`view-change-lies` as the leader had one of 35 ms. The p50 after a second was at most 21 us in eleven, against 15 to
-28 us before the lie. One run of `equivocate` stayed at 285 us, for a cause that we did not find. The changes were not
-measured apart.
+On a host that withheld cycles, the delay score replaced one member after another, and the new pairs failed their short
+first timeout. `steal_cycles` reproduces that with real-time threads. Single runs of 2 to 3 s at 1.5M orders/s, on 32 vCPUs:
 
-Over the loopback network at 1.5M orders/s, two runs were already at a p50 of 10 and 26 ms before the lie. `withhold-echoes`
-then gave gaps of 18 and 39 ms.
+| Build | A tenth stolen: p50, views | A third stolen: p50, views |
+|---|---|---|
+| `587a8ef` | 24 us, 8 | 28 ms, 7 |
+| Before | 249 us, 14; 30 us, 2 | 94 ms, 64; 99 ms, 42 |
+| Before, with a failure timeout of 100 ms | 31 us, 0 | 16 ms, 0 |
+| With the replica's own pauses in the timeouts | 23 us, 0 | 11 ms, 6 |
+
+The third row showed that the view changes themselves caused most of the latency.
+
+| Option | Why not, or why |
+|---|---|
+| Count a replica that pauses as overloaded | Its timeout would be 1 s, and a liar could stall it for that long |
+| Back off when all three pairs have been slow | It acts only after the view changes, and a majority of firms could raise the timeout |
+| Leave each pair as slow only once per full view | Two noisy moments of the correct pair would leave a liar's pair slow for 10 s |
+| Add the longest recent pause | One 4 ms stall of a calm host would break the 25 ms bound |
+| Add the paused time of the last 0.5 s beyond one pause | Chosen. `TimerClock` measured it already, and no peer or firm reports it. If only one host is slow, the other two replicas keep their short timeout and replace it |
+
+The remaining view changes come in the first tenths of a second, before the pauses add up. The cost is slower failover while the
+host is slow: on four oversubscribed cores the timeout rose to 70 to 230 ms. A delay that all members share for another reason,
+such as a slow path from the clients, still changes pairs at the bounded rate.
+
+## The whole matrix
+
+The first 17 runs had left two results unexplained. Running every behavior in both roles, and 100 faulty firms, found these:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Gaps of 24 to 25 ms | A lying leader stalls the full view and both of its pairs: one timeout and two halves, plus three view changes | A third each. `skip-blocks` went from 25 to 15 ms |
+| `equivocate` kept p50 at 230 to 285 us | Its second vote took over its request id on the memory nodes, so it committed late. It also sent the non-member false cuts, so the second acknowledgment waited for a fetch | A node refuses a second position for a batch: 27 us. A liar that withholds both on purpose still adds that delay, which is below the threshold |
+| p50 of 35 to 50 us beside any adversary that stayed a member | Its five threads took one mutex in each pass | The lanes copy the core's status when it changes |
+| 100 equivocating firms doubled p50 (17 to 36 us) | 25 firms per lane, each allowed 2% of it and 10,000 uncommitted orders per second | 0.1% and 1,000: 21 to 23 us |
+| A replica that paused for 30 ms stayed 100 to 200 ms behind until the load ended | See below | It returns within about 60 ms of resuming |
+
+**The paused replica.** Its lag settled at 21,000 batches, which was the capacity of its buffer of cuts. Whenever the fetch reached that
+buffer, the ordering thread and four lanes freed thousands of cuts and blocks through the heap's one lock, and the fetch fell
+from 4M to 1.5M orders/s. Each now has a pool of its own, and a quarter of the capacity. Three wrong guesses came first:
+
+- That the firm limits kept it out. They refunded only acknowledged orders, and a replica acknowledges none that it dropped. That was a
+  fault too, and they now follow the committed sequence, but the lag stayed.
+- That moving the lanes to each fetched batch was the cost. Skipping it turned many slow passes into single ones of 30 ms.
+- That a smaller buffer of cuts would do. The lag then fell to 2,000 batches, until the lanes stalled for 40 ms to free their blocks.
+
+**Mutations.** Of 40 further ways to remove a rule, 18 passed every scenario that the search ran. `MembershipRules` and `PairSelection` now have a scenario for 17.
+The other was the core's check for overload on a slow member's report, which repeated the lanes' check and is deleted.
 
 ## Deleted
 
