@@ -208,7 +208,8 @@ Heartbeat Core::Components::make_heartbeat(std::uint64_t ping_time_ns) const {
           standby.is_keeping_up(),
           ledger.get_committed(),
           ledger.is_store_full(),
-          static_cast<std::uint64_t>(context.wall_clocks.get_time().count())};
+          static_cast<std::uint64_t>(context.wall_clocks.get_time().count()),
+          context.has_own_overload()};
 }
 
 std::string_view Core::Components::get_unavailable_reason() const {

@@ -112,6 +112,8 @@ struct Heartbeat {
   bool is_store_full = false;
   // The sender's wall clock, since the Unix epoch.
   std::uint64_t wall_time_ns = 0;
+  // The sender's own lanes or disk limit the commit rate.
+  bool is_overloaded = false;
 };
 
 struct Ping {

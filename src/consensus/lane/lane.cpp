@@ -18,6 +18,7 @@ void Lane::set_time(MonotonicTime now) {
 void Lane::handle_order(const Order& order, const Digest& digest) {
   if (!components_->gate.admit_entry(order)) return;
   ++components_->context.status.arrival_count;
+  components_->load.add_payload(order.payload.size());
   components_->admission.add_order(order, digest, /*is_signed=*/false);
   components_->delays.note_order(order);
 }

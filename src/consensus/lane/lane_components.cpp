@@ -189,8 +189,8 @@ void Lane::Components::expire_versions() {
 
 void Lane::Components::send_status() {
   LaneStatus& status = context.status;
-  load_.add_pass(context.get_time(), status.arrival_count + status.committed_count);
-  status.is_saturated = load_.is_saturated();
+  load.add_pass(context.get_time(), status.arrival_count + status.committed_count);
+  status.is_saturated = load.is_saturated();
   status.paused_time_ns = context.clock.get_paused_time().count();
   if (status.is_saturated) context.clock.request_pass_at(context.get_time() + context.timeout);
   if (status == sent_status_ || !context.clock.fire_timer(status_time_, kStatusInterval)) return;

@@ -35,6 +35,7 @@ class Lane::Components {
   LaneLog log;
   BlockProposer proposer{context, admission, log};
   BlockFollower follower{context, admission, log};
+  LoadMeter load;
 
  private:
   void handle_input(const CommitBlocks& input) { log.commit_blocks(input); }
@@ -56,7 +57,6 @@ class Lane::Components {
 
   // The VotedEntries since the last ResumeBlocks.
   ByteVector voted_entries_;
-  LoadMeter load_;
   MonotonicTime timer_time_;
   MonotonicTime expiry_time_;
   LaneStatus sent_status_;

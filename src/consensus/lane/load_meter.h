@@ -8,11 +8,13 @@
 namespace slotlog::consensus {
 
 // Tells whether a lane is near its capacity: it then spends over a third of its time in passes that
-// handle many entries.
+// handle many entries. An order counts once more for each 512 bytes of its payload.
 class LoadMeter {
  public:
+  void add_payload(std::size_t size) { extra_entry_count_ += size / 512; }
   // Call after the work of the pass that started at `now`. `entry_count` is a total.
   void add_pass(MonotonicTime now, std::uint64_t entry_count) {
+    entry_count += extra_entry_count_;
     const Duration elapsed = now - std::exchange(pass_time_, now);
     busy_time_ = std::clamp(busy_time_ + (was_busy_ ? elapsed : -elapsed / 2), {}, kMaxBusyTime);
     was_busy_ = entry_count - std::exchange(entry_count_, entry_count) >= kBusyEntryCount;
@@ -28,6 +30,7 @@ class LoadMeter {
 
   MonotonicTime pass_time_;
   std::uint64_t entry_count_ = 0;
+  std::uint64_t extra_entry_count_ = 0;
   bool was_busy_ = false;
   Duration busy_time_{};
 };

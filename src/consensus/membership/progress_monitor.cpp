@@ -67,7 +67,7 @@ void ProgressMonitor::check_member(ReplicaId peer) {
     const bool is_closed = detector_.is_disconnected(peer);
     context_.report_stall(peer, is_closed ? "its link has closed" : "it does not answer pings",
                           is_closed ? Duration{} : context_.failure_timeout);
-  } else if (state.is_store_full && context_.store.has_headroom() && has_replacement()) {
+  } else if (state.is_store_full && !context_.is_overloaded() && has_replacement()) {
     context_.raise_suspicion(peer, "its write-ahead buffer is full");
   } else if (context_.wall_clocks.is_skewed(peer) && detector_.is_intact(third) &&
              context_.wall_clocks.is_confirmed_by(third)) {

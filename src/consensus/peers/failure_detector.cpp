@@ -63,6 +63,9 @@ void FailureDetector::update_timeouts() {
       !is_full_view(context_.get_view()) && pair_count_ > 0 && pair_count_ < kPairShapeCount;
   unloaded_timeout_ = std::min(is_trial ? silence_timeout_ / 3 : backoff_factor * silence_timeout_,
                                settings.max_timeout);
+  context_.are_peers_overloaded = std::ranges::all_of(context_.peers, [this](ReplicaId peer) {
+    return !is_silent(peer) && get_peer_state(peer).is_overloaded;
+  });
   context_.failure_timeout = context_.is_overloaded() ? settings.max_timeout : unloaded_timeout_;
   context_.delay_threshold = retry_floor / 4 + 2 * network_time + pause_time;
   if (!is_full_view(context_.get_view())) context_.delay_threshold += memnode_time;

@@ -44,10 +44,11 @@ struct Context : BasicContext<Context> {
     return sync_gate && sync_gate->get_wait_duration() > timeout / 4;
   }
   // This replica's own lanes or disk limit the commit rate, so a peer's may do so too.
-  [[nodiscard]] bool is_overloaded() const {
+  [[nodiscard]] bool has_own_overload() const {
     return !store.has_headroom() || has_slow_sync() ||
            std::ranges::any_of(lane_statuses, &LaneStatus::is_saturated);
   }
+  [[nodiscard]] bool is_overloaded() const { return are_peers_overloaded || has_own_overload(); }
 
   template <class Input>
   void send_to_lane(LaneId lane, const Input& input) {
@@ -105,6 +106,8 @@ struct Context : BasicContext<Context> {
 
   // The first reason since the last pass; PairSelector takes it.
   std::optional<Suspicion> suspicion;
+  // Both report it, so a correct one does. Replacing either would not help.
+  bool are_peers_overloaded = false;
   PerReplica<PeerCounters> counters;
   PerReplica<MonotonicTime> fault_times;
   std::vector<LaneStatus> lane_statuses{settings.lane_count};

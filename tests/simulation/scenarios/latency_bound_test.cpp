@@ -475,6 +475,21 @@ TEST_P(LatencyBound, SlowestMemberIsNotReplacedInOverload) {
   EXPECT_EQ(measure_load(80ms).view_change_count, 0U);
 }
 
+TEST_P(LatencyBound, SlowestMemberIsNotReplacedInOverloadByLargeOrders) {
+  parameters_.correct_client_count = 8;
+  parameters_.max_pass_delay = 200us;
+  parameters_.order_interval = 100us;
+  parameters_.max_payload_size = kMaxPayloadSize;
+  parameters_.buffer_bytes = 256 << 20;
+  parameters_.checkpoint_interval_bytes = 64 << 20;
+  start_cluster();
+  start_load();
+  for (const CorrectClient& client : cluster_->clients) {
+    get_network().set_extra_delay(client.get_address(), make_address(kOtherFollower), 1ms);
+  }
+  EXPECT_EQ(measure_load(50ms).view_change_count, 0U);
+}
+
 TEST_P(LatencyBound, NoFaultCausesARefusalOnASlowNetwork) {
   parameters_.order_interval = 5ms;
   for (const char* behavior :

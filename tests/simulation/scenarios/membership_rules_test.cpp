@@ -186,6 +186,30 @@ TEST_P(MembershipRules, MemberWithAFullBufferIsReplacedBeforeTheTimeout) {
   }
 }
 
+// Each pair has one of them.
+TEST_P(MembershipRules, TwoFullBuffersAreBackPressureForTheThirdReplica) {
+  parameters_.buffer_bytes = 32 << 10;
+  start_cluster();
+  start_load();
+  for (const ReplicaId id : {kLeader, kFollower}) get_replica(id).set_disk_stalled(true);
+  EXPECT_TRUE(keeps_view(300ms));
+  const std::size_t entry_count = count_entries();
+  EXPECT_TRUE(keeps_view(100ms));
+  EXPECT_EQ(count_entries(), entry_count);
+}
+
+TEST_P(MembershipRules, OnePeersOverloadDoesNotRaiseTheTimeout) {
+  parameters_.buffer_bytes = 64 << 10;
+  start_cluster();
+  start_load();
+  get_replica(kThird).set_disk_stalled(true);
+  cluster_->run_for(60ms);
+  get_network().set_filter([](const Envelope& envelope) {
+    return envelope.source.role != Role::kClient || envelope.destination != make_address(kFollower);
+  });
+  EXPECT_FALSE(keeps_view(2 * kMinTimeout));
+}
+
 TEST_P(MembershipRules, ReplicaWithAHalfFullBufferIsNotReadmitted) {
   parameters_.buffer_bytes = 64 << 10;
   start_cluster();
