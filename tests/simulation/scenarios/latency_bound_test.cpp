@@ -476,7 +476,7 @@ TEST_P(LatencyBound, SlowestMemberIsNotReplacedInOverload) {
 }
 
 TEST_P(LatencyBound, SlowestMemberIsNotReplacedInOverloadByLargeOrders) {
-  parameters_.correct_client_count = 8;
+  parameters_.correct_client_count = 16;
   parameters_.max_pass_delay = 200us;
   parameters_.order_interval = 100us;
   parameters_.max_payload_size = kMaxPayloadSize;
@@ -485,9 +485,9 @@ TEST_P(LatencyBound, SlowestMemberIsNotReplacedInOverloadByLargeOrders) {
   start_cluster();
   start_load();
   for (const CorrectClient& client : cluster_->clients) {
-    get_network().set_extra_delay(client.get_address(), make_address(kOtherFollower), 1ms);
+    get_network().set_extra_delay(client.get_address(), make_address(kOtherFollower), 3ms);
   }
-  EXPECT_EQ(measure_load(50ms).view_change_count, 0U);
+  EXPECT_EQ(measure_load(80ms).view_change_count, 0U);
 }
 
 TEST_P(LatencyBound, NoFaultCausesARefusalOnASlowNetwork) {
