@@ -169,8 +169,13 @@ TEST_P(Restart, ClientsRefuseOrdersWhileTwoReplicasAreDown) {
   get_replica(kLeader).kill_process();
   get_replica(kFollower).kill_process();
   const std::size_t entry_count = count_entries();
-  cluster_->run_for(parameters_.grace_period + 1ms);
+  // The first client sees its links close. The second depends on the third replica's reports.
+  cluster_->run_for(1ms);
+  for (const ReplicaId id : {kLeader, kFollower}) cluster_->clients[0].handle_closed_link(id);
+  cluster_->run_for(parameters_.grace_period);
   EXPECT_FALSE(cluster_->clients[0].is_available());
+  cluster_->run_for(parameters_.grace_period / 2);
+  EXPECT_FALSE(cluster_->clients[1].is_available());
   EXPECT_EQ(count_entries(), entry_count);
 
   get_replica(kFollower).start_process();
