@@ -76,3 +76,10 @@ kept direct writes, so only the unit tests cover torn entries.
 `tests/simulation/mutations.toml` has a wrong variant for each rule above, from `peer_message_before_sync` to
 `read_reused_blocks`. `view_record_with_a_tentative_root` passed the random power-loss test at first, so it has a
 test of its own.
+
+## Nine syncs were three replicas on one disk
+
+A sparse order took 7 to 11 bare syncs with all replicas on one disk. Each replica syncs three times per order (the vote, the
+prepared position and the commit mark), which makes nine on that one device. The benchmark therefore put one replica
+on the disk and two on tmpfs, and then showed 0.4 to 1.3 syncs, which is impossible: the two had excluded the third as slow.
+It now raises the failure timeout, and prints the members. The current figures are in `docs/performance-machines.md`.

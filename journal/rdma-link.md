@@ -60,3 +60,16 @@ Wrong guesses:
 
 The guest mounts the host's `/usr` under an overlay and boots its systemd. So it needs no root image, only
 Debian's kernel and busybox (72 MB).
+
+## The whole suite with lanes
+
+Split over idle four-core machines, all 45 cluster tests, the link tests and the separate guests passed. Their durations add up
+to 25 minutes. The failures of `test_stopped_replica` needed a loaded host, so it ran beside 6 or 12 busy loops on four cores.
+
+| Code | Busy loops | Result |
+|---|---|---|
+| Before both fixes | 6 and 12 | 3 of 4 failed: `submit` refused 8 to 56 orders, because one live replica was silent for 80 ms |
+| [Silence is not evidence](stalls-and-retries.md#silence-is-not-evidence) | 6 and 12 | No refusal. Two passed in 377 and 425 s. One never caught up. One, with 12, formed no view in 300 s |
+| Also [a slow fetch keeps its progress](catch-up.md#a-slow-fetch-kept-almost-nothing) | 6 | 6 of 6 passed, five in 97 to 227 s and one in 616 s |
+
+The start without a view is unexplained: no node answered `status` in time, and 15 further starts beside 12 loops all succeeded.

@@ -1,6 +1,6 @@
 # Running on separate machines
 
-The current figures are in `docs/performance-machines.md`. This entry has the method and the failures.
+The current figures are in `docs/performance-machines.md`; those of `587a8ef` are in that commit's version of the page. This entry has the method and the failures.
 
 ## Method
 
@@ -91,6 +91,38 @@ The same method at an MTU of 60,000, after the second link design. Three runs of
 | Total power loss with the default, then `recover` with `--export` and `--import` | 6,355 | Refused. Recovery kept all 6,352 recorded acknowledgments |
 
 Bundling cut a follower's traffic per 64-byte order from 470 to 385 bytes.
+
+## The third campaign: lanes, at an MTU of 1500
+
+The tunnel is limited by packets. 600 separate `Client`s on one machine reached 5,800 orders/s with a p50 of 8 s, and 100 reached
+42,000, so the fault runs used 30. A script started a new cluster every 20 s, one per adversary behavior and role. Two of the
+112 runs reached the end of their 20 s while verifying, and were repeated with 30 s. `foreign-sessions` never misbehaved as a
+follower. After [silence stopped counting as evidence](stalls-and-retries.md#silence-is-not-evidence), no run refused an order.
+
+### Lanes cost packets
+
+At 50,000 orders/s a replica sent about 100,000 TCP segments per second, against 55,000 for `587a8ef` or with one lane. Echoes
+and blocks are at most 8 us apart, so each lane sends one for almost every order. A wider spacing on long paths, in single runs
+whose round trips drifted between 1.2 and 4 ms:
+
+| Spacing | p50 at 50,000/s, ms | p99, ms |
+|---|---|---|
+| As committed | 14.2, 24.0, 20.1 | 127, 125, 160 |
+| Commit latency / 48 | 11.3, 17.7 | 83, 115 |
+| Commit latency / 16 | 12.7, 13.0 | 27, 31 |
+| Round trip / 8 | 14.9 | 50 |
+| Round trip / 4 | 15.8 | 43 |
+| Round trip / 10 | 14.6, 14.9 | 96, 28 |
+
+It did not raise the highest rate, and later runs of the committed code had a p99 of 25 to 65 ms, so the gain is uncertain.
+It also made three `LatencyBound` scenarios fail, for a reason that was not found. It is in `experiments/long_path_spacing`.
+
+### View changes near the link limit
+
+They are back. The delay threshold is eight round trips of the ordering link, but orders queue in the lanes' links, and a saturated
+network does not count as overload. A pair then forwards orders and the third replica catches up, both over the same full link.
+At 200,000 orders/s from one client, the default had 2, 2 and 3 view changes and a p99 of 135 to 207 ms. With
+`minimum_failure_timeout_us = 1000000` there were none, and the p99 was 51 to 123 ms. This is not fixed.
 
 ## Open
 
