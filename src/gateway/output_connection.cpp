@@ -139,7 +139,7 @@ void OutputConnection::send_packets(MonotonicTime now) {
   // Shutting down both directions would answer the client's next packet with a reset, which
   // discards the output that it has not received yet.
   if (state_ == State::kEnded && buffer_.empty()) ::shutdown(peer_->socket.get(), SHUT_WR);
-  // The buffer therefore never holds more than the messages of one poll.
+  // The buffer therefore holds at most 8 KiB and the messages of one poll.
   set_paused(!buffer_.empty() || state_ == State::kEnded);
 }
 

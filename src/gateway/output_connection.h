@@ -51,6 +51,7 @@ class OutputConnection {
   [[nodiscard]] OutputStreamHandle get_stream() const { return stream_; }
   [[nodiscard]] bool is_logging_in() const { return state_ < State::kActive; }
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
+  [[nodiscard]] std::size_t get_unsent_bytes() const { return buffer_.size(); }
   [[nodiscard]] bool has_unsent_output() const { return !buffer_.empty(); }
 
  private:

@@ -9,6 +9,12 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+// A send takes about 10 us, and a poll returns a bounded number of messages. So a pass sends to a
+// few connections, and to those with much output. The others wait their turn, and then get several
+// messages per send.
+constexpr std::size_t kMaxSendsPerPass = 8;
+constexpr std::size_t kUrgentOutputBytes = 8192;
+
 }  // namespace
 
 OutputStage::OutputStage(const GatewayOptions& options, std::function<void()> on_accepted)
@@ -88,7 +94,8 @@ void OutputStage::remove_connection(const Peer& peer, std::string_view reason) {
 void OutputStage::run_passes() {
   MonotonicTime next_timer_time{};
   while (!is_stopping_) {
-    const Duration timeout = blocked_connections_.empty() ? kTimerInterval : kRetryInterval;
+    Duration timeout = blocked_connections_.empty() ? kTimerInterval : kRetryInterval;
+    if (!connections_with_new_output_.empty()) timeout = {};
     for (const OutputMessage& message : reader_.wait(timeout)) {
       OutputConnection* connection = connections_by_stream_.at(message.stream);
       if (connection->append_message(message)) {
@@ -96,10 +103,13 @@ void OutputStage::run_passes() {
       }
     }
     const MonotonicTime now = Clock::now();
-    send_packets(now);
-    if (has_tasks_) run_tasks();
+    const bool has_tasks = has_tasks_;
+    const bool are_timers_due = now >= next_timer_time;
+    // Tasks and timers require that no connection waits for its turn.
+    send_packets(now, has_tasks || are_timers_due ? SIZE_MAX : kMaxSendsPerPass);
+    if (has_tasks) run_tasks();
     advance_logins(now);
-    if (now >= next_timer_time) {
+    if (are_timers_due) {
       handle_timers(now);
       next_timer_time = now + kTimerInterval;
     }
@@ -117,18 +127,22 @@ void OutputStage::advance_logins(MonotonicTime now) {
   });
 }
 
-void OutputStage::send_packets(MonotonicTime now) {
+void OutputStage::send_packets(MonotonicTime now, std::size_t max_send_count) {
   if (now >= next_retry_time_) {
     next_retry_time_ = now + kRetryInterval;
     for (OutputConnection* connection : std::exchange(blocked_connections_, {})) {
       if (!connection->is_closed()) connections_with_new_output_.push_back(connection);
     }
   }
-  for (OutputConnection* connection : connections_with_new_output_) {
+  std::size_t send_count = 0;
+  std::erase_if(connections_with_new_output_, [&](OutputConnection* connection) {
+    if (connection->get_unsent_bytes() < kUrgentOutputBytes && ++send_count > max_send_count) {
+      return false;
+    }
     connection->send_packets(now);
     if (connection->has_unsent_output()) blocked_connections_.push_back(connection);
-  }
-  connections_with_new_output_.clear();
+    return true;
+  });
 }
 
 void OutputStage::handle_timers(MonotonicTime now) {

@@ -37,7 +37,7 @@ class OutputStage {
 
   void run_passes();
   void advance_logins(MonotonicTime now);
-  void send_packets(MonotonicTime now);
+  void send_packets(MonotonicTime now, std::size_t max_send_count);
   void handle_timers(MonotonicTime now);
 
   const GatewayOptions* options_;
