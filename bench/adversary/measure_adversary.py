@@ -32,8 +32,8 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 sys.path += [str(REPOSITORY / "tests" / "cluster"), str(REPOSITORY / "bench" / "cluster")]
 
 from harness.adversary import move_leadership, start_with_adversary  # noqa: E402
-from measurement import (Measurement, MeasurementError, Options, add_common_arguments,  # noqa: E402
-                         create_cluster, make_options)
+from measurement import (RETENTION_SETTING, Measurement, MeasurementError, Options,  # noqa: E402
+                         add_common_arguments, create_cluster, make_options)
 
 ADVERSARY_IDS = {"leader": 0, "follower": 2}
 CONTROL_BEHAVIOR = "none"
@@ -57,7 +57,8 @@ def run_behavior(options: Options, behavior: str, role: str) -> tuple[Measuremen
     """Also returns the path at the end of the run."""
     adversary_id = ADVERSARY_IDS[role]
     is_control = behavior == CONTROL_BEHAVIOR
-    with create_cluster(options) as cluster:
+    settings = [RETENTION_SETTING] if options.duration >= MIN_STALL_TARGET_SECONDS else []
+    with create_cluster(options, *settings) as cluster:
         adversary = start_with_adversary(cluster, adversary_id,
                                          "equivocate" if is_control else behavior, CENSORED_FIRM)
         move_leadership(cluster, (adversary_id,) if role == "leader" else (0, 1))

@@ -4,12 +4,11 @@ from collections import Counter
 from dataclasses import replace
 
 from harness.cluster import REPLICAS
-from measurement import Measurement, Options, start_measurement
+from measurement import RETENTION_SETTING, Measurement, Options, start_measurement
 
 # A backlog raises the median latency of the last second above this.
 MAX_SUSTAINED_P50_US = 1000
 RATE_STEP_FACTOR = 1.2
-RETENTION_BYTES = 4 << 30
 
 
 def format_latency(measurement: Measurement, options: Options) -> str:
@@ -29,7 +28,7 @@ def measure_latency(options: Options) -> str:
 
 def measure_stability(options: Options) -> str:
     """Counts refusals and view changes, and lists why replicas left a view. Any --duration fits."""
-    with start_measurement(options, f"retention_bytes={RETENTION_BYTES}") as measurement:
+    with start_measurement(options, RETENTION_SETTING) as measurement:
         measurement.wait_for_report(allows_refusals=True)
     report = measurement.report
     # In overload the backlog commits after the last order was scheduled.

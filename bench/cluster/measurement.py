@@ -25,6 +25,8 @@ VIEW_EVENT = re.compile(
     r"(?:: (?:replica \d is suspect: )?(.*))?", re.MULTILINE)
 REPOSITORY = Path(__file__).resolve().parents[2]
 START_POLL_SECONDS = 0.0005
+# For runs whose logs would not fit under TMPDIR.
+RETENTION_SETTING = f"retention_bytes={1 << 30}"
 
 
 class MeasurementError(Exception):

@@ -3,8 +3,11 @@
 namespace slotlog::consensus {
 namespace {
 
-// A replica that fails again and again delays orders for at most the inverse share of the time.
-constexpr int kDebtPerCost = 150;
+// A replica that fails again and again stops commits for at most the inverse share of the time. The
+// backlog of each stop delays orders for almost as long again.
+constexpr int kDebtPerCost = 300;
+// A debt of up to this multiple of Settings::max_probation causes no probation.
+constexpr int kFreeDebtFactor = 2;
 // Proof of a fault counts as a lapse for this fraction of the longest probation.
 constexpr int kFaultMemoryDivisor = 100;
 
@@ -32,7 +35,7 @@ void Readmission::add_debt(Duration failure_cost) {
   const Duration debt =
       std::min(kDebtPerCost * (failure_cost + 2 * view_change_time), settings.max_probation);
   debt_end_time_ = std::min(std::max(debt_end_time_, now) + debt,
-                            full_view_end_time_ + 2 * settings.max_probation);
+                            full_view_end_time_ + (kFreeDebtFactor + 1) * settings.max_probation);
 }
 
 void Readmission::advance_readmission() {
@@ -59,8 +62,8 @@ bool Readmission::is_keeping_up(ReplicaId candidate) {
 bool Readmission::has_passed_probation(ReplicaId candidate) {
   const Settings& settings = context_.settings;
   if (!is_keeping_up(candidate)) lapse_time_ = context_.get_time();
-  return context_.clock.is_due(
-      std::max(lapse_time_ + settings.min_probation, debt_end_time_ - settings.max_probation));
+  return context_.clock.is_due(std::max(lapse_time_ + settings.min_probation,
+                                        debt_end_time_ - kFreeDebtFactor * settings.max_probation));
 }
 
 void Readmission::advance_member() {

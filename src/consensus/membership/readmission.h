@@ -9,8 +9,8 @@ namespace slotlog::consensus {
 // Returns from a pair view to a full view once the non-member keeps up and its probation has ended.
 // Each exclusion adds a multiple of its cost to a debt, which falls by one second per second. All
 // replicas share that debt, because a liar can get a correct replica excluded. The probation lasts
-// while the debt exceeds Settings::max_probation, and at most that long after the last full view,
-// however often the pair changes.
+// while the debt exceeds twice Settings::max_probation, and at most one of those after the last
+// full view, however often the pair changes.
 class Readmission {
  public:
   Readmission(Context& context, const Ledger& ledger, const FailureDetector& detector,
