@@ -224,6 +224,24 @@ TEST_P(MembershipRules, ReplicaWithAHalfFullBufferIsNotReadmitted) {
   EXPECT_TRUE(keeps_view(200ms));
 }
 
+// No timeout expires, because the member's link closes first.
+TEST_P(MembershipRules, StallThatItsMemberEndsCountsTowardsTheProbation) {
+  parameters_.order_interval = 200us;
+  start_cluster();
+  start_load();
+  int readmission_count = 0;
+  for (; readmission_count < 20 && cluster_->is_in_full_view(); ++readmission_count) {
+    get_replica(kThird).pause_process();
+    cluster_->run_for(kMinTimeout * 9 / 10);
+    for (const ReplicaId id : {kLeader, kFollower}) get_replica(id).close_link(kThird);
+    exclude_third_replica();
+    get_replica(kThird).resume_process();
+    cluster_->run_for(30ms);
+  }
+  EXPECT_GE(readmission_count, 4);
+  EXPECT_LE(readmission_count, 10);
+}
+
 // No proposal shows that clock.
 TEST_P(MembershipRules, MemberWithAWrongClockIsReplacedOnAnIdleLog) {
   start_cluster();
