@@ -33,7 +33,7 @@ void SubmitReport::expire_orders(MonotonicTime now) {
     if (line.status != Status::kSent) continue;
     if (now < line.deadline) return;
     line = {.status = Status::kUnknown,
-            .reason = "no two matching acknowledgments within the timeout; it may still commit"};
+            .reason = "too few matching acknowledgments within the timeout; it may still commit"};
   }
 }
 

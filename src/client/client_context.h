@@ -5,6 +5,7 @@
 #include "client/availability.h"
 #include "client/order_pool.h"
 #include "client/resend_policy.h"
+#include "client/write_order.h"
 #include "config/live_config.h"
 #include "link/poller.h"
 #include "protocol/limits.h"
@@ -27,6 +28,7 @@ struct ClientContext {
   config::ClusterConfig config;
   std::shared_ptr<config::LiveConfig> live_config = std::make_shared<config::LiveConfig>(config);
   link::Poller poller;
+  WriteOrder write_order;
   ResendPolicy resend_policy;
   std::shared_ptr<OrderPool> order_pool = std::make_shared<OrderPool>();
   Availability availability;

@@ -23,17 +23,18 @@ constexpr Duration kAdoptionIntervalPerSession = std::chrono::microseconds(500);
 // A check takes locks and copies messages, which is too slow for thousands of groups per period.
 constexpr Duration kRejectionCheckInterval = std::chrono::milliseconds(100);
 
-// A correct replica needs one credit per acknowledgment and one per heartbeat. Any other request
-// may be answered by a whole window of acknowledgments.
-constexpr std::int64_t kCreditPerOrder = 2;
+// A correct replica needs one credit per acknowledgment, CommittedThrough and heartbeat. Any other
+// request may be answered by a whole window of acknowledgments.
+constexpr std::int64_t kCreditPerOrder = 3;
 constexpr std::int64_t kCreditPerOtherRequest = 2 * protocol::kSessionWindow;
 constexpr std::int64_t kCreditPerMaintenance = 8;
 constexpr std::size_t kBytesPerCredit = 256;
 
-// Both footprints are those of an RDMA link, which are the largest.
-constexpr std::size_t kAcknowledgmentFootprint = ring::get_record_footprint(
-    1 + protocol::get_encoded_size(protocol::Acknowledgment{}) + link::kSealBytes);
+// A shared link carries bundles, and one session's window fits with a CommittedThrough per order.
+constexpr std::size_t kAcknowledgmentFootprint =
+    ring::get_record_footprint(1 + protocol::get_encoded_size(protocol::PreparedAcknowledgment{}));
 
+// That of an RDMA link, which is the largest.
 std::uint32_t get_order_footprint(std::size_t payload_size) {
   return static_cast<std::uint32_t>(
       ring::get_record_footprint(OrderWindow::kMessageOverhead + payload_size + link::kSealBytes));
@@ -86,6 +87,7 @@ void LinkGroup::add_session(LinkedSession& session) {
     const std::size_t index = get_value(session.get_slot());
     sessions_by_slot_.resize(std::max(sessions_by_slot_.size(), index + 1));
     sessions_by_slot_[index] = &session;
+    broadcaster_.reserve_sessions(sessions_.capacity());
   }
   begin_transition();
 }
@@ -98,6 +100,7 @@ void LinkGroup::remove_session(const LinkedSession& session) {
     }
   }
   sessions_.erase(position);
+  broadcaster_.remove_session(session);
   std::ranges::replace(sessions_by_slot_, &session, nullptr);
 }
 
@@ -156,7 +159,7 @@ void LinkGroup::send_bundle() {
 
 void LinkGroup::send_record(protocol::PerReplica<bool> recipients, ByteSpan record,
                             std::size_t order_count) {
-  for (const ReplicaId replica : kReplicaIds) {
+  for (const ReplicaId replica : context_->write_order.get_replicas()) {
     if (!recipients[replica]) continue;
     Connection& connection = get_connection(replica);
     connection.channel.get_link()->send(record);
@@ -171,8 +174,8 @@ ByteSpan LinkGroup::get_channel_binding(ReplicaId replica) const {
 void LinkGroup::flush_links() {
   if (!std::exchange(needs_flush_, false)) return;
   send_bundle();
-  for (const Connection& connection : connections_) {
-    if (link::Link* link = connection.channel.get_link()) link->flush();
+  for (const ReplicaId replica : context_->write_order.get_replicas()) {
+    if (link::Link* link = get_channel(replica).get_link()) link->flush();
   }
 }
 
@@ -188,38 +191,70 @@ std::size_t LinkGroup::poll_links(MonotonicTime now) {
     const link::Link* link = get_channel(replica).get_link();
     if (link != nullptr && link->has_input()) work_count += read_responses(replica, now);
   }
+  if (work_count > 0 && is_shared()) broadcaster_.broadcast_messages(now);
   if (is_in_transition_) work_count += attach_sessions(now);
   flush_links();
   return work_count;
 }
 
-template <class Response>
-void LinkGroup::route_response(ReplicaId replica, const Response& response, MonotonicTime now) {
-  if constexpr (std::is_same_v<Response, protocol::Liveness>) {
-    // If the thread was descheduled during this pass, `now` may precede the report by more than the
-    // grace period.
-    context_->availability.record_report(replica, response, MonotonicTime::clock::now());
-    context_->durable_indexes[replica] = response.durable_index;
-  } else {
-    LinkedSession* linked = nullptr;
-    if constexpr (std::is_same_v<Response, protocol::AttachResult>) {
-      linked = find_session(response.slot);
-    } else {
-      linked = find_session(get_slot(response.session));
-    }
-    if (linked == nullptr) return;
-    if constexpr (std::is_same_v<Response, protocol::Acknowledgment>) {
-      // Under load a heartbeat may wait behind acknowledgments, which prove as much.
-      if (linked->get_session().handle_response(replica, response, now)) {
-        context_->availability.record_live_report(replica, now);
-      }
-    } else if constexpr (std::is_same_v<Response, protocol::AttachResult>) {
-      linked->handle_attach_result(replica, response, now);
-    } else {
-      linked->get_session().handle_response(replica, response, now);
-    }
-    linked->publish_status();
+void LinkGroup::route_response(ReplicaId replica, const protocol::Liveness& liveness,
+                               MonotonicTime /*now*/) {
+  // If the thread was descheduled during this pass, `now` may precede the report by more than the
+  // grace period.
+  context_->availability.record_report(replica, liveness, MonotonicTime::clock::now());
+  context_->durable_indexes[replica] = liveness.durable_index;
+  context_->write_order.record_leader(replica, liveness.leader);
+}
+
+void LinkGroup::route_response(ReplicaId replica, const protocol::CommittedThrough& committed,
+                               MonotonicTime now) {
+  if (is_shared()) return broadcaster_.record_message(replica, committed, now);
+  if (outstanding_count_ == 0) return;
+  sessions_.front()->get_session().handle_response(replica, committed, now);
+  sessions_.front()->publish_status();
+}
+
+template <class Message>
+void LinkGroup::route_acknowledgment(ReplicaId replica, protocol::SessionId session,
+                                     const Message& acknowledgment, MonotonicTime now) {
+  LinkedSession* linked = find_session(get_slot(session));
+  if (linked == nullptr) return;
+  // Under load a heartbeat may wait behind acknowledgments, which prove as much.
+  if (linked->get_session().handle_response(replica, acknowledgment, now)) {
+    context_->availability.record_live_report(replica, now);
   }
+  if (is_shared()) broadcaster_.note_acknowledgment(*linked);
+  linked->publish_status();
+}
+
+void LinkGroup::route_response(ReplicaId replica, const protocol::Acknowledgment& acknowledgment,
+                               MonotonicTime now) {
+  route_acknowledgment(replica, acknowledgment.session, acknowledgment, now);
+}
+
+void LinkGroup::route_response(ReplicaId replica,
+                               const protocol::PreparedAcknowledgment& acknowledgment,
+                               MonotonicTime now) {
+  if (is_shared()) broadcaster_.record_message(replica, acknowledgment.committed, now);
+  route_acknowledgment(replica, acknowledgment.order.session, acknowledgment, now);
+}
+
+void LinkGroup::route_response(ReplicaId replica, const protocol::AttachResult& result,
+                               MonotonicTime now) {
+  LinkedSession* linked = find_session(result.slot);
+  if (linked == nullptr) return;
+  linked->handle_attach_result(replica, result, now);
+  linked->publish_status();
+}
+
+void LinkGroup::route_response(ReplicaId replica, const protocol::SessionState& state,
+                               MonotonicTime now) {
+  LinkedSession* linked = find_session(get_slot(state.session));
+  if (linked == nullptr) return;
+  if (is_shared()) broadcaster_.broadcast_messages(now);
+  linked->get_session().handle_response(replica, state, now);
+  if (is_shared()) broadcaster_.note_acknowledgment(*linked);
+  linked->publish_status();
 }
 
 std::size_t LinkGroup::read_responses(ReplicaId replica, MonotonicTime now) {
@@ -252,6 +287,7 @@ std::size_t LinkGroup::maintain_group(MonotonicTime now) {
   prefetch_responses();
   std::size_t work_count = 0;
   for (const ReplicaId replica : kReplicaIds) work_count += maintain_connection(replica, now);
+  broadcaster_.broadcast_messages(now);
   work_count += attach_sessions(now);
   detect_rejection(now);
   maintain_sessions(now);
@@ -283,6 +319,7 @@ std::size_t LinkGroup::maintain_connection(ReplicaId replica, MonotonicTime now)
 
 void LinkGroup::drop_link(ReplicaId replica) {
   send_bundle();
+  broadcaster_.forget_replica(replica);
   for (LinkedSession* linked : sessions_) linked->get_session().handle_disconnect(replica);
   get_connection(replica).channel.drop_link();
 }

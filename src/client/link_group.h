@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/client_context.h"
+#include "client/commit_broadcaster.h"
 #include "client/replica_channel.h"
 #include "protocol/client_messages.h"
 #include "protocol/message_bundle.h"
@@ -91,8 +92,21 @@ class LinkGroup {
   void send_record(protocol::PerReplica<bool> recipients, ByteSpan record, std::size_t order_count);
   // Returns a work count. Heartbeats are not work, so that an idle client sleeps.
   std::size_t read_responses(protocol::ReplicaId replica, MonotonicTime now);
-  template <class Response>
-  void route_response(protocol::ReplicaId replica, const Response& response, MonotonicTime now);
+  void route_response(protocol::ReplicaId replica, const protocol::Liveness& liveness,
+                      MonotonicTime now);
+  void route_response(protocol::ReplicaId replica, const protocol::CommittedThrough& committed,
+                      MonotonicTime now);
+  void route_response(protocol::ReplicaId replica, const protocol::Acknowledgment& acknowledgment,
+                      MonotonicTime now);
+  void route_response(protocol::ReplicaId replica,
+                      const protocol::PreparedAcknowledgment& acknowledgment, MonotonicTime now);
+  void route_response(protocol::ReplicaId replica, const protocol::AttachResult& result,
+                      MonotonicTime now);
+  void route_response(protocol::ReplicaId replica, const protocol::SessionState& state,
+                      MonotonicTime now);
+  template <class Message>
+  void route_acknowledgment(protocol::ReplicaId replica, protocol::SessionId session,
+                            const Message& acknowledgment, MonotonicTime now);
   [[nodiscard]] LinkedSession* find_session(protocol::SessionSlot slot) const;
 
   std::size_t maintain_connection(protocol::ReplicaId replica, MonotonicTime now);
@@ -121,6 +135,8 @@ class LinkGroup {
   std::vector<LinkedSession*> sessions_;
   std::array<Connection, protocol::kReplicaCount> connections_;
   std::int64_t max_read_credit_ = 0;
+  // Used only if the group is shared.
+  CommitBroadcaster broadcaster_;
   // Indexed by slot, in a shared group.
   std::vector<LinkedSession*> sessions_by_slot_;
   MonotonicTime next_rejection_check_time_{};

@@ -27,6 +27,9 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   [[nodiscard]] LinkGroup& get_group() const { return *group_; }
   [[nodiscard]] protocol::SessionSlot get_slot() const { return slot_; }
 
+  // Whether its group's CommitBroadcaster lists it. Returns the previous value.
+  bool exchange_is_listed(bool is_listed) { return std::exchange(is_listed_, is_listed); }
+
   // Starts loading the members that an order touches.
   void prefetch_members() const {
     for (std::size_t offset = 0; offset < kHotBytes; offset += alignof(LinkedSession)) {
@@ -46,7 +49,7 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   [[nodiscard]] const link::Credentials& get_credentials() const { return *credentials_; }
 
  private:
-  static constexpr std::size_t kHotBytes = 256;
+  static constexpr std::size_t kHotBytes = 320;
 
   void send_request(protocol::ReplicaId replica, ByteSpan request) override;
   void send_order(protocol::PerReplica<bool> recipients, ByteSpan request) override;
@@ -59,6 +62,7 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   SessionHandle handle_;
   protocol::SessionSlot slot_;
   SessionStatus published_status_ = SessionStatus::kOpening;
+  bool is_listed_ = false;
   std::uint32_t published_notice_count_ = 0;
   SessionNumberLock number_lock_;
   // Allocated separately to keep the rarely used keys out of this object's cache lines.

@@ -15,6 +15,8 @@ struct alignas(64) PendingOrder {
   protocol::PerReplica<protocol::LogIndex> acknowledged_indexes;
   std::uint16_t payload_size = 0;
   protocol::EntryType type = protocol::EntryType::kOrder;
+  // Whether that was a prepared acknowledgment, of the latest view that the replica has named.
+  protocol::PerReplica<bool> is_only_prepared;
   std::uint64_t user_data = 0;
   MonotonicTime send_time{};
   // The encoded request, in `short_message` if it fits.

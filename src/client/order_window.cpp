@@ -43,6 +43,7 @@ ByteSpan OrderWindow::push_order(protocol::EntryType type, ByteSpan payload,
   const std::size_t message_size = kMessageOverhead + payload.size();
   PendingOrder& order = pool_->take_order();
   order.acknowledged_indexes = {};
+  order.is_only_prepared = {};
   order.payload_size = static_cast<std::uint16_t>(payload.size());
   order.type = type;
   order.user_data = user_data;

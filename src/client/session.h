@@ -63,7 +63,7 @@ struct SessionParameters {
 };
 
 // The client's side of one session, with no I/O, threads or clock. It acts only on what two
-// replicas report.
+// replicas report, and accepts an order that two have committed or all three prepared in one view.
 //
 // It learns the slot's generation, opens the next one, and accepts orders once that open has
 // committed with its own nonce. If another open wins, it tries the generation after that. Once
@@ -78,13 +78,20 @@ class Session {
   void handle_connect(protocol::ReplicaId replica, MonotonicTime now);
   void handle_disconnect(protocol::ReplicaId replica);
 
-  // Returns whether the acknowledgment matches a pending entry.
+  // These two return whether the acknowledgment matches a pending entry.
+  bool handle_response(protocol::ReplicaId replica,
+                       const protocol::PreparedAcknowledgment& acknowledgment, MonotonicTime now);
   bool handle_response(protocol::ReplicaId replica, const protocol::Acknowledgment& acknowledgment,
+                       MonotonicTime now);
+  void handle_response(protocol::ReplicaId replica, const protocol::CommittedThrough& committed,
                        MonotonicTime now);
   void handle_response(protocol::ReplicaId replica, const protocol::AttachResult& result,
                        MonotonicTime now);
   void handle_response(protocol::ReplicaId replica, const protocol::SessionState& state,
                        MonotonicTime now);
+  // The same as a CommittedThrough from each replica.
+  void handle_committed_through(const protocol::PerReplica<protocol::CommittedThrough>& committed,
+                                MonotonicTime now);
 
   // Call after handling the available responses. Does nothing before get_deadline().
   void handle_timers(MonotonicTime now);
@@ -115,6 +122,8 @@ class Session {
   [[nodiscard]] bool is_awaiting_response() const {
     return phase_ < Phase::kOpen || !window_.is_empty();
   }
+  // Whether a replica has acknowledged the oldest entry, which is not accepted yet.
+  [[nodiscard]] bool has_partial_acknowledgment() const;
   // The generation is 0 until the open has committed.
   [[nodiscard]] protocol::SessionId get_id() const;
   [[nodiscard]] std::size_t get_outstanding_count() const { return outstanding_count_; }
@@ -145,6 +154,18 @@ class Session {
 
   // session_orders.cpp
   void send_entry(protocol::EntryType type, ByteSpan payload, std::uint64_t user_data);
+  // Returns the entry if it is pending with that digest.
+  PendingOrder* match_acknowledgment(protocol::ReplicaId replica,
+                                     const protocol::Acknowledgment& acknowledgment,
+                                     MonotonicTime now);
+  void advance_committed_through(protocol::ReplicaId replica,
+                                 const protocol::CommittedThrough& committed);
+  // Forgets the replica's CommittedThrough, and the prepared acknowledgments that it does not
+  // cover.
+  void forget_prepared_orders(protocol::ReplicaId replica);
+  [[nodiscard]] bool is_committed_by(protocol::ReplicaId replica, const PendingOrder& order) const;
+  // 0 if the acknowledgments do not suffice.
+  [[nodiscard]] protocol::LogIndex find_accepted_index(const PendingOrder& order) const;
   void commit_acknowledged_entries(MonotonicTime now);
   void commit_oldest_entry(protocol::LogIndex index, MonotonicTime now);
   void pop_oldest_entry(protocol::LogIndex index);
@@ -201,6 +222,8 @@ class Session {
   std::uint32_t notice_count_ = 0;
   OrderPacer pacer_;
   OrderWindow window_;
+  // The highest from each replica.
+  protocol::PerReplica<protocol::CommittedThrough> committed_through_;
 
   const protocol::Authenticator* authenticator_;
   SessionParameters parameters_;

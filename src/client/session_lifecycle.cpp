@@ -54,6 +54,8 @@ std::size_t Session::count_bindings(Binding binding) const {
 
 void Session::handle_connect(ReplicaId replica, MonotonicTime now) {
   if (has_ended()) return;
+  // The link may lead to the correct successor of a liar.
+  forget_prepared_orders(replica);
   attach_replica(replica);
   schedule_probe(now);
   if (phase_ == Phase::kQuerying) {

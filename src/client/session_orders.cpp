@@ -65,29 +65,114 @@ void Session::digest_new_orders(MonotonicTime now) {
   if (is_delayed_) sign_delayed_orders(now);
 }
 
-bool Session::handle_response(ReplicaId replica, const protocol::Acknowledgment& acknowledgment,
-                              MonotonicTime now) {
+PendingOrder* Session::match_acknowledgment(ReplicaId replica,
+                                            const protocol::Acknowledgment& acknowledgment,
+                                            MonotonicTime now) {
   unanswered_counts_[replica] = 0;
   const std::uint64_t offset = acknowledgment.sequence - window_.get_first_sequence();
-  if (acknowledgment.session != window_.get_session() || offset >= window_.get_size()) return false;
+  if (acknowledgment.session != window_.get_session() || offset >= window_.get_size())
+    return nullptr;
   digest_new_orders(now);
   PendingOrder& order = window_.get_pending(offset);
-  if (acknowledgment.digest != order.digest) {
-    if (order.type == EntryType::kSessionOpen) {
-      handle_foreign_open(replica);
-    } else if (!is_close_digest(acknowledgment)) {
-      environment_->count_false_acknowledgment(replica);
-    }
-    return false;
+  if (acknowledgment.digest == order.digest) return &order;
+  if (order.type == EntryType::kSessionOpen) {
+    handle_foreign_open(replica);
+  } else if (!is_close_digest(acknowledgment)) {
+    environment_->count_false_acknowledgment(replica);
   }
-  order.acknowledged_indexes[replica] = acknowledgment.index;
-  if (offset == 0) commit_acknowledged_entries(now);
+  return nullptr;
+}
+
+bool Session::handle_response(ReplicaId replica, const protocol::Acknowledgment& acknowledgment,
+                              MonotonicTime now) {
+  PendingOrder* order = match_acknowledgment(replica, acknowledgment, now);
+  if (order == nullptr) return false;
+  order->acknowledged_indexes[replica] = acknowledgment.index;
+  order->is_only_prepared[replica] = false;
+  commit_acknowledged_entries(now);
   return true;
+}
+
+// Links may reorder, so it replaces no committed acknowledgment, and none of a later view.
+bool Session::handle_response(ReplicaId replica,
+                              const protocol::PreparedAcknowledgment& acknowledgment,
+                              MonotonicTime now) {
+  advance_committed_through(replica, acknowledgment.committed);
+  PendingOrder* order = match_acknowledgment(replica, acknowledgment.order, now);
+  if (order != nullptr && order->acknowledged_indexes[replica] == LogIndex{} &&
+      acknowledgment.committed.view == committed_through_[replica].view) {
+    order->acknowledged_indexes[replica] = acknowledgment.order.index;
+    order->is_only_prepared[replica] = true;
+  }
+  commit_acknowledged_entries(now);
+  return order != nullptr;
+}
+
+void Session::handle_response(ReplicaId replica, const protocol::CommittedThrough& committed,
+                              MonotonicTime now) {
+  advance_committed_through(replica, committed);
+  commit_acknowledged_entries(now);
+}
+
+void Session::handle_committed_through(
+    const protocol::PerReplica<protocol::CommittedThrough>& committed, MonotonicTime now) {
+  for (const ReplicaId replica : kReplicaIds)
+    advance_committed_through(replica, committed[replica]);
+  commit_acknowledged_entries(now);
+}
+
+// A later view may give the index of a prepared order to another one.
+void Session::advance_committed_through(ReplicaId replica,
+                                        const protocol::CommittedThrough& committed) {
+  if (committed.view > committed_through_[replica].view) [[unlikely]] {
+    forget_prepared_orders(replica);
+  }
+  committed_through_[replica] = std::max(committed_through_[replica], committed);
+}
+
+void Session::forget_prepared_orders(ReplicaId replica) {
+  for (std::size_t offset = 0; offset < window_.get_size(); ++offset) {
+    PendingOrder& order = window_.get_pending(offset);
+    if (!is_committed_by(replica, order)) order.acknowledged_indexes[replica] = {};
+    order.is_only_prepared[replica] = false;
+  }
+  committed_through_[replica] = {};
+}
+
+bool Session::is_committed_by(ReplicaId replica, const PendingOrder& order) const {
+  return !order.is_only_prepared[replica] ||
+         order.acknowledged_indexes[replica] <= committed_through_[replica].index;
+}
+
+bool Session::has_partial_acknowledgment() const {
+  return !window_.is_empty() &&
+         std::ranges::max(window_.get_pending(0).acknowledged_indexes.values) != LogIndex{};
+}
+
+// A committed acknowledgment also counts as a prepared one of any view.
+LogIndex Session::find_accepted_index(const PendingOrder& order) const {
+  const LogIndex index = find_agreed_value(order.acknowledged_indexes);
+  if (index == LogIndex{}) return {};
+  unsigned committed_count = 0;
+  unsigned prepared_count = 0;
+  protocol::View prepared_view{};
+  for (const ReplicaId replica : kReplicaIds) {
+    if (order.acknowledged_indexes[replica] != index) continue;
+    if (is_committed_by(replica, order)) {
+      ++committed_count;
+    } else if (prepared_count == 0 || committed_through_[replica].view == prepared_view) {
+      prepared_view = committed_through_[replica].view;
+      ++prepared_count;
+    }
+  }
+  const bool is_accepted =
+      committed_count >= 2 || committed_count + prepared_count == protocol::kReplicaCount;
+  return is_accepted ? index : LogIndex{};
 }
 
 void Session::commit_acknowledged_entries(MonotonicTime now) {
   while (digested_count_ > 0) {
-    const LogIndex index = find_agreed_value(window_.get_pending(0).acknowledged_indexes);
+    const LogIndex index = find_accepted_index(window_.get_pending(0));
     if (index == LogIndex{}) break;
     commit_oldest_entry(index, now);
   }
@@ -96,9 +181,10 @@ void Session::commit_acknowledged_entries(MonotonicTime now) {
 
 void Session::commit_oldest_entry(LogIndex index, MonotonicTime now) {
   const PendingOrder& order = window_.get_pending(0);
+  // A correct replica may have prepared the order at another index in an earlier view.
   for (const ReplicaId replica : kReplicaIds) {
     const LogIndex acknowledged = order.acknowledged_indexes[replica];
-    if (acknowledged != index && acknowledged != LogIndex{}) {
+    if (acknowledged != index && acknowledged != LogIndex{} && is_committed_by(replica, order)) {
       environment_->count_false_acknowledgment(replica);
     }
   }

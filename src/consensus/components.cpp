@@ -95,6 +95,7 @@ void Core::Components::send_core_state() {
 void Core::Components::advance_log() {
   if (context.phase == Phase::kActive) {
     voting.vote_for_waiting_cuts();
+    voting.advance_retraction();
     voting.send_positions();
     voting.propose_batches(monitor.get_commit_latency());
     context.environment.flush_messages();
@@ -254,6 +255,8 @@ Status Core::Components::get_status() const {
   }
   status.is_superseded = registers.is_superseded();
   status.view_change_count = view_change_count_;
+  status.retraction_count = context.retraction_count;
+  status.attempt = context.attempt;
   status.timeout = detector.get_unloaded_timeout();
   status.peers = context.counters;
   status.clock = context.log_clock.get_status(status.committed);

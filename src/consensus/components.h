@@ -67,6 +67,9 @@ class Core::Components {
   void handle_report(LaneId lane, const LaneStatus& status);
   void handle_report(LaneId lane, const LaneSuspicion& suspicion);
   void handle_report(LaneId lane, const PeerFault& fault);
+  void handle_report(LaneId /*lane*/, const MissingOrder& report) {
+    voting.handle_missing_order(report);
+  }
   void handle_report(LaneId /*lane*/, const SlowMember& report) {
     monitor.handle_slow_member(report);
   }

@@ -12,6 +12,8 @@ class Core::Components::PeerRouter {
   // These belong on a lane's link.
   void operator()(const Echo& /*echo*/) { context_.report_malformed(source_); }
   void operator()(const ProposeBlock& /*block*/) { context_.report_malformed(source_); }
+  void operator()(const DirectFirmSet& /*firms*/) { context_.report_malformed(source_); }
+  void operator()(const LateOrders& /*report*/) { context_.report_malformed(source_); }
   void operator()(const SignedOrders& /*orders*/) { context_.report_malformed(source_); }
   void operator()(const CommandRequest& /*request*/) { context_.report_malformed(source_); }
   void operator()(const TickRequest& /*request*/) { context_.report_malformed(source_); }
@@ -27,6 +29,7 @@ class Core::Components::PeerRouter {
 
   void operator()(const Vote& vote) { core_.voting.handle_vote(source_, vote); }
   void operator()(const Prepared& prepared) { core_.voting.handle_prepared(source_, prepared); }
+  void operator()(const Retract& retract) { core_.voting.handle_retract(source_, retract); }
   void operator()(const Committed& report) {
     core_.ledger.add_commit_report(source_, report.position);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <utility>
 #include <variant>
 
 #include "crypto/signature.h"
@@ -91,10 +92,31 @@ struct Liveness {
   bool is_changing_view = false;
   // The last entry in the sender's synced segments.
   LogIndex durable_index{};
+  // Of the sender's view.
+  ReplicaId leader{};
 
   bool operator==(const Liveness&) const = default;
 };
 
-using ClientResponse = std::variant<Acknowledgment, Liveness, AttachResult, SessionState>;
+// The sender has committed each order that it prepared in `view` at an index up to `index`.
+struct CommittedThrough {
+  View view{};
+  LogIndex index{};
+
+  bool operator==(const CommittedThrough&) const = default;
+  auto operator<=>(const CommittedThrough& other) const {
+    return std::pair(view, index) <=> std::pair(other.view, other.index);
+  }
+};
+
+// The sender has prepared and stored `order` in the full view `committed.view`. A bare
+// Acknowledgment says that the sender has committed the order.
+struct PreparedAcknowledgment {
+  Acknowledgment order;
+  CommittedThrough committed;
+};
+
+using ClientResponse = std::variant<Acknowledgment, Liveness, AttachResult, SessionState,
+                                    PreparedAcknowledgment, CommittedThrough>;
 
 }  // namespace slotlog::protocol

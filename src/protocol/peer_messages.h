@@ -29,7 +29,7 @@ constexpr bool is_valid(const Echo& echo) { return is_descriptor_list(echo.descr
 // In place of a slot: the entry is the block's next descriptor.
 inline constexpr SessionSlot kDescribedEntry{UINT32_MAX};
 
-// Between lanes. The leader's block `number`, counted from 0 in each view and lane, and
+// Between lanes. The leader's block `number`, counted from 0 in each attempt and lane, and
 // again after each operator's command.
 struct ProposeBlock {
   View view{};
@@ -41,6 +41,9 @@ struct ProposeBlock {
   ByteSpan descriptors;
   // The operators' commands that precede the block in the log.
   std::uint64_t command_count = 0;
+  std::uint64_t attempt = 0;
+  // It has an order that was not echoed, which the receiver may lack or hold in another version.
+  bool is_direct = false;
 };
 
 constexpr bool is_valid(const ProposeBlock& block) {
@@ -48,6 +51,24 @@ constexpr bool is_valid(const ProposeBlock& block) {
          block.slots.size() <= kMaxBlockOrderCount * sizeof(SessionSlot) &&
          (block.descriptors.empty() || is_descriptor_list(block.descriptors));
 }
+
+// Between lanes, from the leader of a full view: the firms whose ordinary orders need no echo.
+struct DirectFirmSet {
+  View view{};
+  std::uint64_t attempt = 0;
+  // Firm f is bit f % 8 of byte f / 8.
+  ByteSpan bitmap;
+};
+
+// Between lanes, to the leader: its blocks have waited for orders that the sender lacked.
+struct LateOrders {
+  View view{};
+  std::uint64_t wait_ns = 0;
+  // The one firm that caused the wait, or else no valid id.
+  FirmId firm{};
+  // The order has not arrived, so the sender retracts.
+  bool is_missing = false;
+};
 
 // Consecutive blocks of one lane. `first_number` is the lane's next block even if `count` is 0.
 struct BlockRange {
@@ -63,6 +84,7 @@ struct Propose {
   // One encoded BlockRange per lane. The batch holds their blocks in this order.
   ByteSpan ranges;
   ByteSpan block_digests;
+  std::uint64_t attempt = 0;
 };
 
 constexpr bool is_valid(const Propose& propose) {
@@ -73,10 +95,21 @@ constexpr bool is_valid(const Propose& propose) {
          propose.block_digests.size() <= kMaxBatchBlockCount * sizeof(Digest);
 }
 
+// It counts only in its attempt. A full view's attempts are numbered from 0, and a pair view has
+// one.
 struct Vote {
   RankedPosition subject;
+  std::uint64_t attempt = 0;
 };
 
+// The sender prepares nothing more in `attempt`. `subject` is its prepared position in that view,
+// or else the start position.
+struct Retract {
+  RankedPosition subject;
+  std::uint64_t attempt = 0;
+};
+
+// It counts as a vote in every attempt.
 struct Prepared {
   RankedPosition subject;
 };
@@ -242,6 +275,6 @@ using PeerMessage =
                  CheckpointCertificate, CheckpointVoteReply, RepairRequest, RepairResponse,
                  CertifyMark, CertificateRepairRequest, CertificateRepairResponse, LogProgress,
                  CheckpointOffer, TableRequest, TableChunk, CommandRequest, TickRequest,
-                 ProposeBlock>;
+                 ProposeBlock, DirectFirmSet, LateOrders, Retract>;
 
 }  // namespace slotlog::protocol

@@ -65,6 +65,23 @@ def test_firm_that_omits_a_replica_delays_only_itself(cluster: Cluster, omits_le
     assert run_beside_load(cluster, "censored", "--omit", omitted_replica) > 0
 
 
+def test_direct_firm_that_equivocates_causes_a_retraction(cluster: Cluster) -> None:
+    start_cluster(cluster)
+    views = get_views(cluster)
+    load = Load(cluster)
+    load.wait_for_commits()
+    process = start_faulty_client(cluster, "equivocate-rarely")
+    wait_until(lambda: all(cluster.get_replica_status(replica_id)["retraction_count"] > 0
+                           for replica_id in REPLICA_IDS), "every replica has retracted")
+    load.wait_for_commits()
+    assert process.terminate() == 0
+    load.finish()
+    assert load.count_outcomes("refused") == 0
+    assert get_views(cluster) == views
+    logs = [cluster.read_log(replica_id) for replica_id in REPLICA_IDS]
+    assert all(first == second == third for first, second, third in zip(*logs))
+
+
 def test_half_written_order_is_never_delivered(cluster: Cluster) -> None:
     start_cluster(cluster)
     process = start_faulty_client(cluster, "half-written-order")

@@ -91,10 +91,10 @@ class SimulatorCommand final : public cli::Command {
   void print_summary(Seconds elapsed) const {
     fmt::print(
         "{} seeds, {} failed, in {:.1f} s: {:.0f} simulated seconds, {} events, {} faults, "
-        "{} views, {} checkpoint installations, {} log entries\n",
+        "{} views, {} retractions, {} checkpoint installations, {} log entries\n",
         run_count_, failure_count_, elapsed.count(), Seconds(totals_.simulated_time).count(),
-        totals_.event_count, totals_.fault_count, totals_.view_count, totals_.installation_count,
-        totals_.entry_count);
+        totals_.event_count, totals_.fault_count, totals_.view_count, totals_.retraction_count,
+        totals_.installation_count, totals_.entry_count);
   }
 
   std::uint64_t seed_ = 1;

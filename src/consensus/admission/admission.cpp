@@ -9,10 +9,12 @@ constexpr std::size_t kBytesPerTurn = 1024;
 
 }  // namespace
 
-Admission::Admission(LaneContext& context, PendingOrders& pending, EchoSender& echoes)
+Admission::Admission(LaneContext& context, PendingOrders& pending, EchoSender& echoes,
+                     DirectFirms& direct_firms)
     : context_(context),
       pending_(pending),
       echoes_(echoes),
+      direct_firms_(direct_firms),
       slots_(context.table.get_firm_count()),
       ready_slots_(slots_.get_slot_count()) {}
 
@@ -21,19 +23,56 @@ Admission::Admission(LaneContext& context, PendingOrders& pending, EchoSender& e
   const SessionSlot slot = get_slot(order.session);
   if (!context_.has_slot(slot)) return;
   const SessionCursor& committed = context_.table.get_cursor(slot);
-  if (!PendingOrders::is_in_window(committed, order.session, order.sequence) &&
+  if (!is_in_window(order.session, order.sequence) &&
       !pending_.is_in_standby_window(committed, order)) {
     if (!is_signed) acknowledge_again(order.session, order.sequence);
     return;
   }
   context_.table.prefetch_history(slot, order.sequence);
-  PendingOrder* version = pending_.hold_order(order, digest, is_signed);
+  PendingOrder* version = is_signed ? nullptr : pending_.hold_order(order, digest, is_signed);
+  if (version == nullptr) version = hold_unusual_order(order, digest, is_signed);
   if (version == nullptr) return;
-  if (echoes_.is_echoing()) {
+  const bool is_direct = direct_firms_.is_direct(slot) && is_ordinary(*version);
+  if (!echoes_.is_echoing()) {
+    ready_slots_.push_slot_if(slot, is_direct || is_echoed(*version));
+  } else if (!is_direct) {
     echoes_.add_echo(*version);
-  } else {
-    ready_slots_.push_slot_if(slot, is_ready(*version));
   }
+}
+
+// A client's window advances when its orders are prepared, so those count towards no limit.
+bool Admission::is_in_window(SessionId session, std::uint64_t sequence) const {
+  const SessionSlot slot = get_slot(session);
+  if (PendingOrders::is_in_window(context_.table.get_cursor(slot), session, sequence)) [[likely]] {
+    return true;
+  }
+  const SlotState& state = slots_[slot];
+  return !context_.table.get_cursor(slot).is_resolved(session, sequence) &&
+         session == state.prepared_session &&
+         sequence < state.prepared_end + PendingOrders::kWindow;
+}
+
+PendingOrder* Admission::hold_unusual_order(const Order& order, const Digest& digest,
+                                            bool is_signed) {
+  const SessionSlot slot = get_slot(order.session);
+  SlotState& state = slots_[slot];
+  if (is_signed || pending_.find_held({order.session, order.sequence, digest}) != nullptr) {
+    state.resent_end = std::max(state.resent_end, order.sequence + 1);
+    return is_signed ? pending_.hold_order(order, digest, is_signed) : nullptr;
+  }
+  const SessionCursor& committed = context_.table.get_cursor(slot);
+  if (order.session != state.prepared_session ||
+      get_generation(order.session) != committed.generation) {
+    return nullptr;
+  }
+  std::size_t prepared_bytes = 0;
+  for (std::uint64_t sequence = committed.next_sequence; sequence < state.prepared_end;
+       ++sequence) {
+    const PendingOrder* version = pending_.get_versions(slot).find_version(
+        order.session, sequence, [](const PendingOrder& other) { return other.is_unsigned; });
+    if (version != nullptr) prepared_bytes += version->payload_size;
+  }
+  return pending_.hold_order(order, digest, is_signed, prepared_bytes);
 }
 
 void Admission::add_derived_entry(const Order& entry) {
@@ -43,7 +82,7 @@ void Admission::add_derived_entry(const Order& entry) {
   if (echoes_.is_echoing()) {
     echoes_.add_echo(version);
   } else {
-    ready_slots_.push_slot_if(get_slot(entry.session), is_ready(version));
+    ready_slots_.push_slot_if(get_slot(entry.session), is_echoed(version));
   }
   context_.clock.request_pass();
 }
@@ -61,6 +100,7 @@ void Admission::acknowledge_again(SessionId session, std::uint64_t sequence) {
 
 void Admission::expedite_orders(const SignedOrders& orders, std::span<const Digest> order_digests) {
   slots_[get_slot(orders.session)].expedited_end = orders.first_sequence + orders.order_count;
+  direct_firms_.note_signed_order(get_firm(orders.session));
   if (!echoes_.is_echoing()) return;
   for (std::size_t offset = 0; offset < order_digests.size(); ++offset) {
     const OrderDescriptor descriptor{orders.session, orders.first_sequence + offset,
@@ -76,9 +116,7 @@ bool Admission::may_add_unheld(const OrderDescriptor& descriptor) const {
   const SessionSlot slot = get_slot(session);
   if (!context_.has_slot(slot)) return false;
   const SessionCursor& committed = context_.table.get_cursor(slot);
-  if (!PendingOrders::is_in_window(committed, session, sequence)) {
-    return committed.is_next_event(session, sequence);
-  }
+  if (!is_in_window(session, sequence)) return committed.is_next_event(session, sequence);
   return get_generation(session) == committed.generation || sequence == 0 ||
          pending_.get_versions(slot).find_version(
              session, 0, [](const PendingOrder& open) { return open.is_held; }) != nullptr;
@@ -105,7 +143,11 @@ void Admission::prefetch_versions(ByteSpan descriptors) const {
     if (PendingOrder* version = pending_.get_versions(slot).find_version(descriptor)) [[likely]] {
       version->echo_mask |= source_bit;
       version->first_mask |= first_bit;
-      return ready_slots_.push_slot_if(slot, is_ready(*version));
+      return ready_slots_.push_slot_if(slot, is_echoed(*version));
+    }
+    if (pending_.get_versions(slot).find_version(descriptor.session, descriptor.sequence,
+                                                 is_ordinary) != nullptr) {
+      direct_firms_.note_different_order(get_firm(slot));
     }
     if (may_add_unheld(OrderDescriptor(descriptor))) {
       PendingOrder* version = pending_.add_unheld_version(source, OrderDescriptor(descriptor));
@@ -177,7 +219,7 @@ bool Admission::add_to_block(SlotState& state, const PendingOrder& version) {
   replaced_cursors_[order_count_] = state.voted;
   block_[order_count_++] = &version;
   state.voted.advance_past({descriptor.session, descriptor.sequence, version.type});
-  if (descriptor.sequence == 0) state.expedited_end = 0;
+  if (descriptor.sequence == 0) state.expedited_end = state.resent_end = 0;
   return true;
 }
 
@@ -200,7 +242,10 @@ void Admission::prefetch_turn(SessionSlot slot) const {
 bool Admission::take_turn(SessionSlot slot) {
   SlotState& state = slots_[slot];
   const VersionTable& versions = pending_.get_versions(slot);
-  const auto is_ready_version = [this](const PendingOrder& version) { return is_ready(version); };
+  const bool is_direct = direct_firms_.is_direct(slot);
+  const auto is_ready_version = [&](const PendingOrder& version) {
+    return (is_direct && is_ordinary(version)) || is_echoed(version);
+  };
   const std::size_t turn_end = block_size_ + kBytesPerTurn;
   const PendingOrder* version = nullptr;
   while ((version = find_next(slot, state.voted, versions, is_ready_version)) != nullptr &&
@@ -216,10 +261,13 @@ bool Admission::take_turn(SessionSlot slot) {
   return true;
 }
 
-const PendingOrder* Admission::find_named_order(SessionSlot slot, ByteSpan& descriptors) const {
+const PendingOrder* Admission::find_named_order(SessionSlot slot, ByteSpan& descriptors) {
+  refused_slot_ = slot;
   if (slot == kDescribedEntry) [[unlikely]] {
     OrderDescriptor descriptor;
-    return read_value(descriptors, descriptor) ? pending_.find_held(descriptor) : nullptr;
+    if (!read_value(descriptors, descriptor)) return nullptr;
+    refused_slot_ = get_slot(descriptor.session);
+    return pending_.find_held(descriptor);
   }
   if (!slots_.has_slot(slot)) return nullptr;
   const SessionCursor& voted = slots_[slot].voted;

@@ -1,16 +1,17 @@
 #pragma once
 
-#include "consensus/admission/echo_sender.h"
+#include "consensus/admission/direct_firms.h"
 
 namespace slotlog::consensus {
 
-// Decides which orders a block may contain: held, echoed by every member, and each the next of its
-// session in the voted log. The leader collects the echoes.
+// Decides which orders a block may contain: held, echoed by every member or of a direct firm, and
+// each the next of its session in the voted log. The leader collects the echoes.
 class Admission {
  public:
   using OrderList = std::span<const PendingOrder* const>;
 
-  Admission(LaneContext& context, PendingOrders& pending, EchoSender& echoes);
+  Admission(LaneContext& context, PendingOrders& pending, EchoSender& echoes,
+            DirectFirms& direct_firms);
 
   // Holds the order, or acknowledges it again if it is committed.
   void add_order(const Order& order, const Digest& digest, bool is_signed);
@@ -31,7 +32,10 @@ class Admission {
   [[nodiscard]] bool has_ready_orders() const { return !ready_slots_.is_empty(); }
   // The leader's next block, taken from the sessions in turn. Extends the voted log.
   OrderList take_ready_orders();
-  // Whether a ProposeBlock may name this ready order by its slot alone.
+  [[nodiscard]] bool is_echoed(const PendingOrder& version) const {
+    return version.is_held & (version.echo_mask == member_echo_mask_);
+  }
+  // Whether a ProposeBlock may name this echoed order by its slot alone.
   [[nodiscard]] bool is_first_everywhere(const PendingOrder& version) const {
     return (version.first_mask & member_echo_mask_) == member_echo_mask_ &&
            version.type == EntryType::kOrder;
@@ -39,11 +43,23 @@ class Admission {
   // Extends the voted log by the entries of a ProposeBlock. Does nothing, and returns none, if one
   // is not held, is not next in its session or follows a command, or if the block is too large.
   OrderList take_named_orders(ByteSpan slots, ByteSpan descriptors);
+  // The slot of the entry at which take_named_orders() last failed. It may be any value.
+  [[nodiscard]] SessionSlot get_refused_slot() const { return refused_slot_; }
   // Reverts the last take_ready_orders() or take_named_orders().
   void revert_block();
 
   [[nodiscard]] bool is_voted(SessionId session, std::uint64_t sequence) const {
     return slots_[get_slot(session)].voted.is_resolved(session, sequence);
+  }
+  // Moves the start of the session's window past this order.
+  void note_prepared_order(const OrderDescriptor& order) {
+    SlotState& state = slots_[get_slot(order.session)];
+    state.prepared_session = order.session;
+    state.prepared_end = order.sequence + 1;
+  }
+  // Whether this order, or a later one of its session, has arrived signed or twice.
+  [[nodiscard]] bool is_resent(const OrderDescriptor& order) const {
+    return order.sequence < slots_[get_slot(order.session)].resent_end;
   }
   // The one member for which the slot's next held entry waits: on the leader, the one that has not
   // echoed it, and elsewhere the leader.
@@ -52,28 +68,38 @@ class Admission {
  private:
   struct SlotState {
     SessionCursor voted;
-    // The end of the sequences that expedite_orders() named in this generation.
+    // The end of the sequences of this generation that expedite_orders() named, and that were
+    // resent.
     std::uint64_t expedited_end = 0;
+    std::uint64_t resent_end = 0;
+    // Those of the last order that was acknowledged as prepared.
+    SessionId prepared_session{};
+    std::uint64_t prepared_end = 0;
   };
 
-  [[nodiscard]] bool is_ready(const PendingOrder& version) const {
-    return version.is_held & (version.echo_mask == member_echo_mask_);
+  [[nodiscard]] static bool is_ordinary(const PendingOrder& version) {
+    return version.is_unsigned && version.is_own_first() && version.type == EntryType::kOrder;
   }
   template <class Predicate>
   static const PendingOrder* find_next(SessionSlot slot, const SessionCursor& voted,
                                        const VersionTable& versions, const Predicate& predicate);
+  [[nodiscard]] bool is_in_window(SessionId session, std::uint64_t sequence) const;
+  // For an order that is signed, or that PendingOrders has refused. Returns as hold_order() does.
+  [[gnu::noinline]] PendingOrder* hold_unusual_order(const Order& order, const Digest& digest,
+                                                     bool is_signed);
   [[nodiscard]] bool may_add_unheld(const OrderDescriptor& descriptor) const;
   void prefetch_versions(ByteSpan descriptors) const;
   void prefetch_turn(SessionSlot slot) const;
   // Returns false if the block is full.
   bool take_turn(SessionSlot slot);
-  [[nodiscard]] const PendingOrder* find_named_order(SessionSlot slot, ByteSpan& descriptors) const;
+  [[nodiscard]] const PendingOrder* find_named_order(SessionSlot slot, ByteSpan& descriptors);
   // Returns false, and does nothing, if the block is full.
   bool add_to_block(SlotState& state, const PendingOrder& version);
 
   LaneContext& context_;
   PendingOrders& pending_;
   EchoSender& echoes_;
+  DirectFirms& direct_firms_;
 
   SlotMap<SlotState> slots_;
   // Each slot that may have a ready order.
@@ -84,6 +110,7 @@ class Admission {
   std::array<SessionCursor, kMaxBlockOrderCount> replaced_cursors_{};
   std::size_t order_count_ = 0;
   std::size_t block_size_ = 0;
+  SessionSlot refused_slot_{};
 };
 
 }  // namespace slotlog::consensus

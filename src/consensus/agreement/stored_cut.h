@@ -13,6 +13,7 @@ class StoredCut {
       : view_(cut.view),
         parent_(cut.parent),
         timestamp_ns_(cut.timestamp_ns),
+        attempt_(cut.attempt),
         ranges_size_(cut.ranges.size()),
         lists_(cut.ranges.size() + cut.block_digests.size(), boost::container::default_init) {
     copy_bytes(cut.ranges, lists_.data());
@@ -21,7 +22,8 @@ class StoredCut {
 
   [[nodiscard]] protocol::Propose get_cut() const {
     const ByteSpan lists(lists_.data(), lists_.size());
-    return {view_, parent_, timestamp_ns_, lists.first(ranges_size_), lists.subspan(ranges_size_)};
+    return {view_,   parent_, timestamp_ns_, lists.first(ranges_size_), lists.subspan(ranges_size_),
+            attempt_};
   }
   [[nodiscard]] std::uint64_t get_batch_number() const { return parent_.batch_number + 1; }
   [[nodiscard]] std::size_t get_size() const { return sizeof(StoredCut) + lists_.size(); }
@@ -30,6 +32,7 @@ class StoredCut {
   protocol::View view_;
   protocol::Position parent_;
   std::uint64_t timestamp_ns_;
+  std::uint64_t attempt_;
   std::size_t ranges_size_;
   boost::container::small_vector<std::byte, 168> lists_;
 };

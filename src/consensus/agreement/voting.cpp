@@ -19,7 +19,11 @@ void Voting::reset_view() {
   for (Peer& peer : peers_.values) {
     peer.voted.clear();
     peer.prepared.clear();
+    peer.retracted.reset();
   }
+  context_.attempt = 0;
+  retract_.reset();
+  needs_retraction_ = false;
   cuts_.clear();
   prepared_end_ = synced_prepared_end_ = 0;
   unsynced_prepares_.clear();
@@ -28,11 +32,15 @@ void Voting::reset_view() {
 
 void Voting::start_view(const Position& start) {
   start_ = start;
+  start_attempt(start);
+  // A follower whose store is full cannot match a later vote until `start` commits.
+  if (uses_matching() && context_.is_leader()) registers_.send_vote(context_.vote_record.voted);
+}
+
+void Voting::start_attempt(const Position& start) {
   for (Peer& peer : peers_.values) peer.stall_time = context_.get_time();
   if (!ledger_.has_uncommitted_command(start)) ledger_.rebase_lanes(start);
   record_vote(*ledger_.get_tree().find_tip(start));
-  // A follower whose store is full cannot match a later vote until `start` commits.
-  if (uses_matching() && context_.is_leader()) registers_.send_vote(context_.vote_record.voted);
   has_unsent_vote_ = true;
   if (context_.sync_queue != nullptr) start_group_number_ = context_.sync_queue->get_group_number();
 }
@@ -77,8 +85,8 @@ void Voting::resume_after_command() {
 }
 
 void Voting::propose_batches(Duration commit_latency) {
-  if (!context_.is_leader()) return;
-  // A proposal waits for no sync, and must not overtake the certificate of the view's start.
+  if (!context_.is_leader() || is_retracting()) return;
+  // A proposal waits for no sync, and must not overtake the messages that start its attempt.
   if (context_.sync_gate && context_.sync_gate->get_released_number() < start_group_number_) return;
   for (std::size_t count = 0; lanes_.has_uncut_blocks(); ++count) {
     if (count == kMaxProposalsPerPass) return context_.clock.request_pass();
@@ -101,7 +109,7 @@ bool Voting::propose_batch() {
   context_.send_to_members(cut);
   // On a disk the followers sync while the leader does, so its vote follows separately.
   if (context_.sync_queue != nullptr && is_full_view(cut.view)) {
-    context_.send_to_members(Vote{context_.vote_record.voted});
+    context_.send_to_members(make_vote());
   }
   if (uses_matching()) {
     registers_.send_vote(context_.vote_record.voted);
@@ -131,6 +139,7 @@ bool Voting::append_cut(const Propose& cut) {
 void Voting::handle_proposal(ReplicaId source, const Propose& cut) {
   if (context_.phase != Phase::kActive || cut.view != context_.get_view()) return;
   if (source != get_leader(cut.view)) return context_.report_invalid(source);
+  if (cut.attempt != context_.attempt || is_retracting()) return;
   // Otherwise the proposal is a repeat or follows a lost one, or this replica is behind.
   if (cut.parent.batch_number != tip_.position.batch_number + cuts_.size() ||
       count_uncommitted() + cuts_.size() >= kMaxFollowerDepth) {
@@ -142,7 +151,7 @@ void Voting::handle_proposal(ReplicaId source, const Propose& cut) {
 }
 
 void Voting::vote_for_waiting_cuts() {
-  if (context_.is_leader()) return;
+  if (context_.is_leader() || is_retracting()) return;
   while (!cuts_.empty()) {
     const std::uint64_t batch_number = cuts_.front().get_batch_number();
     if (!vote_for_cut(cuts_.front().get_cut())) return;
@@ -159,17 +168,20 @@ bool Voting::vote_for_cut(const Propose& cut) {
   const ReplicaId leader = get_leader(cut.view);
   const LaneBlocks::CutState state = lanes_.collect_blocks(cut);
   if (state == LaneBlocks::CutState::kInvalid || cut.timestamp_ns < tip_.timestamp_ns) {
-    context_.report_invalid(leader);
+    // A liar can make two correct replicas start a later attempt at different positions.
+    if (context_.attempt == 0) context_.report_invalid(leader);
     return true;
   }
-  if (state == LaneBlocks::CutState::kIncomplete || !append_cut(cut)) return false;
+  needs_retraction_ |= state == LaneBlocks::CutState::kDifferent;
+  if (state != LaneBlocks::CutState::kComplete || !append_cut(cut)) return false;
   if (context_.sync_queue == nullptr) peers_[leader].voted.add_assertion(tip_.position, voted_log_);
   has_unsent_vote_ = true;
   return true;
 }
 
 void Voting::handle_vote(ReplicaId source, const Vote& vote) {
-  if (!is_from_member(source, vote.subject.view)) return;
+  if (!is_from_member(source, vote.subject.view) || vote.attempt != context_.attempt) return;
+  peers_[source].has_voted = true;
   peers_[source].voted.add_assertion(vote.subject.position, voted_log_);
 }
 
@@ -188,9 +200,12 @@ void Voting::send_positions() {
     last_match_vote_time_ = context_.get_time();
   }
   if (std::exchange(has_unsent_vote_, false)) {
-    context_.send_to_members(Vote{context_.vote_record.voted});
+    context_.send_to_members(make_vote());
   }
-  if (is_full_view(context_.get_view())) prepare_voted();
+  if (is_full_view(context_.get_view())) {
+    prepare_voted();
+    if (context_.settings.acknowledges_early) lanes_.prepare_cuts(find_durable_prepared_end());
+  }
   if (!context_.is_leader()) return;
   for (const ReplicaId peer : context_.peers) {
     if (is_member(context_.get_view(), peer)) resend_proposals(peer);
@@ -201,7 +216,7 @@ void Voting::prepare_voted() {
   const Peer& first = peers_[context_.peers[0]];
   const Peer& second = peers_[context_.peers[1]];
   const std::uint64_t voted_end = std::min(first.voted.get_end(), second.voted.get_end());
-  if (voted_end > prepared_end_) {
+  if (voted_end > prepared_end_ && !is_retracting()) {
     const Position* position = voted_log_.find_position(voted_end - 1);
     if (position == nullptr) return;
     prepared_end_ = voted_end;
@@ -236,7 +251,7 @@ void Voting::commit_prepared() {
 
 void Voting::repeat_positions(ReplicaId peer) {
   if (!is_member(context_.get_view(), peer)) return;
-  context_.send_message(peer, Vote{context_.vote_record.voted});
+  context_.send_message(peer, make_vote());
   if (prepared_end_ > 0) context_.send_message(peer, Prepared{context_.vote_record.prepared});
   if (uses_matching()) registers_.send_vote(context_.vote_record.voted);
 }
@@ -261,6 +276,11 @@ void Voting::resend_proposals(ReplicaId peer_id) {
 
 std::optional<ReplicaId> Voting::find_late_member(std::uint64_t batch_number) const {
   if (!is_full_view(context_.get_view())) return context_.get_partner();
+  if (is_retracting()) {
+    const auto [first, second] = context_.peers;
+    if (peers_[first].retracted.has_value() == peers_[second].retracted.has_value()) return {};
+    return peers_[first].retracted ? second : first;
+  }
   for (const auto tracker : {&Peer::voted, &Peer::prepared}) {
     const auto is_late = [&](ReplicaId peer) {
       return (peers_[peer].*tracker).get_end() <= batch_number;

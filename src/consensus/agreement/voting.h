@@ -7,7 +7,8 @@
 namespace slotlog::consensus {
 
 // The tail broadcast of a view: the leader proposes cuts of its lanes' blocks, and each member
-// votes for them. In a full view it also prepares and commits them.
+// votes for them. In a full view it also prepares and commits them, or retracts its unprepared
+// votes.
 class Voting {
  public:
   Voting(Context& context, Ledger& ledger, LaneBlocks& lanes, RegisterClient& registers)
@@ -20,8 +21,18 @@ class Voting {
   void handle_proposal(ReplicaId source, const Propose& cut);
   void handle_vote(ReplicaId source, const Vote& vote);
   void handle_prepared(ReplicaId source, const Prepared& prepared);
+  void handle_retract(ReplicaId source, const Retract& retract);
+  // Requests a retraction, unless one is deferred.
+  void handle_missing_order(const MissingOrder& report);
 
   // The rest requires Phase::kActive.
+
+  // Sends and repeats Retract, and enters the next attempt when both peers have sent theirs.
+  void advance_retraction();
+  // It has sent Retract in this attempt.
+  [[nodiscard]] bool is_retracting() const {
+    return retract_ && retract_->attempt == context_.attempt;
+  }
 
   // The lanes are suspended while the voted log has an uncommitted operator's command, so that
   // every later entry is admitted under that command. This resumes them once that log has
@@ -31,7 +42,7 @@ class Voting {
   void propose_batches(Duration commit_latency);
   // Votes for the proposals whose blocks the lanes have now reported.
   void vote_for_waiting_cuts();
-  // Sends the newest vote and prepared position.
+  // Sends the newest vote and prepared position, and has the lanes acknowledge what is prepared.
   void send_positions();
   // Commits what all three replicas have prepared.
   void commit_prepared();
@@ -50,6 +61,9 @@ class Voting {
   struct Peer {
     PrefixTracker voted;
     PrefixTracker prepared;
+    // In this attempt: whether it has sent a vote, and the position of its Retract.
+    bool has_voted = false;
+    std::optional<Position> retracted;
     // The leader resends proposals when `voted` has stayed at `stalled_end` since `stall_time`.
     std::uint64_t stalled_end = 0;
     MonotonicTime stall_time;
@@ -74,6 +88,15 @@ class Voting {
   // One past the batch number that this replica has prepared durably; 0 if there is none.
   std::uint64_t find_durable_prepared_end();
   void resend_proposals(ReplicaId peer);
+  // Continues the voted log from `start`, which the tree contains.
+  void start_attempt(const Position& start);
+  [[nodiscard]] Vote make_vote() const { return {context_.vote_record.voted, context_.attempt}; }
+
+  // voting_retraction.cpp
+  // No retraction removes this position.
+  [[nodiscard]] const Position& get_retained_position() const;
+  [[nodiscard]] bool may_retract();
+  void cut_back_voted_log();
 
   Context& context_;
   Ledger& ledger_;
@@ -98,6 +121,14 @@ class Voting {
   MonotonicTime last_match_vote_time_;
   // On the leader, its uncommitted cuts. On a follower, those after `tip_`. Consecutive.
   std::deque<StoredCut> cuts_;
+
+  // Set by the inputs of one pass: this replica cannot vote for the leader's next cut.
+  bool needs_retraction_ = false;
+  // The last one sent in this view.
+  std::optional<Retract> retract_;
+  MonotonicTime retract_time_;
+  MonotonicTime attempt_time_;
+  std::uint64_t attempt_start_number_ = 0;
 };
 
 }  // namespace slotlog::consensus

@@ -12,12 +12,12 @@ constexpr std::size_t kMaxStandbyBytes = std::size_t{1} << 20;
 }  // namespace
 
 void BlockFollower::reset_view() {
-  restart_numbers(0);
+  restart_numbers({});
   has_refused_block_ = false;
 }
 
-void BlockFollower::restart_numbers(std::uint64_t command_count) {
-  command_count_ = command_count;
+void BlockFollower::restart_numbers(const Series& series) {
+  series_ = series;
   next_number_ = 0;
   received_.clear();
   received_bytes_ = 0;
@@ -28,22 +28,25 @@ void BlockFollower::handle_block(ReplicaId source, const ProposeBlock& block) {
   if (block.view != context_.get_view() || !(is_member || context_.phase == Phase::kNonMember)) {
     return;
   }
-  if (source != get_leader(block.view) || has_refused_block_)
+  if (source != get_leader(block.view) || has_refused_block_ ||
+      (block.is_direct && !is_full_view(block.view))) {
     return context_.report_invalid(source);
-  if (block.command_count > command_count_) restart_numbers(block.command_count);
-  if (block.command_count < command_count_ || block.number < next_number_ ||
-      block.number == UINT64_MAX ||
+  }
+  const Series series{block.attempt, block.command_count};
+  if (series > series_) restart_numbers(series);
+  if (series < series_ || block.number < next_number_ || block.number == UINT64_MAX ||
       (is_member && (block.number > next_number_ || received_bytes_ > kMaxReceivedBytes))) {
     return;
   }
   next_number_ = block.number + 1;
   if (is_member && received_.empty() && can_build_block() &&
-      build_block(block.slots, block.descriptors)) {
+      build_block(block.slots, block.descriptors, block.is_direct)) {
     return;
   }
   received_.push_back({block.number,
                        {block.slots.begin(), block.slots.end(), &pool_},
-                       {block.descriptors.begin(), block.descriptors.end(), &pool_}});
+                       {block.descriptors.begin(), block.descriptors.end(), &pool_},
+                       block.is_direct});
   received_bytes_ += received_.back().get_size();
   while (!is_member && received_bytes_ > kMaxStandbyBytes) drop_oldest_block();
 }
@@ -55,25 +58,31 @@ void BlockFollower::build_blocks() {
     while (!received_.empty() && received_.front().number < first_kept) drop_oldest_block();
     const auto block = std::ranges::lower_bound(received_, number, {}, &ReceivedBlock::number);
     if (block == received_.end() || block->number != number ||
-        !build_block(block->slots, block->descriptors)) {
+        !build_block(block->slots, block->descriptors, block->is_direct)) {
       return;
     }
   }
 }
 
 bool BlockFollower::can_build_block() {
-  return !has_refused_block_ && command_count_ == context_.get_command_count() &&
+  return !has_refused_block_ && series_ == Series{context_.attempt, context_.get_command_count()} &&
          log_.get_blocks().size() < kMaxUncommittedBlocks && log_.can_append_block();
 }
 
-bool BlockFollower::build_block(ByteSpan slots, ByteSpan descriptors) {
+// After a retraction a liar may have made this replica's voted log differ from the leader's.
+bool BlockFollower::build_block(ByteSpan slots, ByteSpan descriptors, bool is_direct) {
   const Admission::OrderList orders = admission_.take_named_orders(slots, descriptors);
+  if (orders.empty() && is_direct) {
+    waiter_.wait_for_order(admission_.get_refused_slot(), slots);
+    return false;
+  }
   if (orders.empty()) {
-    has_refused_block_ = context_.is_sealed_member();
+    has_refused_block_ = context_.is_sealed_member() && context_.attempt == 0;
     if (has_refused_block_) context_.report_invalid(get_leader(context_.get_view()));
     return false;
   }
-  if (log_.append_block(orders)) return true;
+  waiter_.finish_wait();
+  if (log_.append_block(orders, is_direct)) return true;
   admission_.revert_block();
   return false;
 }

@@ -3,21 +3,24 @@
 #include <deque>
 #include <memory_resource>
 
-#include "consensus/lane/lane_log.h"
+#include "consensus/lane/order_waiter.h"
 
 namespace slotlog::consensus {
 
 // The other replicas' side of a lane: it builds the leader's blocks in number order, from the
 // orders that it holds.
 //
-// A member echoed every entry, so it suspects a leader whose block it cannot build. The non-member
-// waits for the order, or for the core to fetch the batch and resume the lane after it.
+// A member suspects a leader whose block of echoed entries it cannot build. For a direct block it
+// waits briefly, and then has the core retract. The non-member waits for the order, or for the core
+// to fetch the batch and resume the lane after it.
 class BlockFollower {
  public:
   BlockFollower(LaneContext& context, Admission& admission, LaneLog& log)
-      : context_(context), admission_(admission), log_(log) {}
+      : context_(context), admission_(admission), log_(log), waiter_(context, log) {}
 
   void reset_view();
+  // Call when the lane resumes.
+  void reset_wait() { waiter_.cancel_wait(); }
   void handle_block(ReplicaId source, const ProposeBlock& block);
   // Builds the blocks that had to wait.
   void build_blocks();
@@ -27,24 +30,29 @@ class BlockFollower {
     std::uint64_t number = 0;
     std::pmr::vector<std::byte> slots;
     std::pmr::vector<std::byte> descriptors;
+    bool is_direct = false;
 
     [[nodiscard]] std::size_t get_size() const {
       return sizeof(ReceivedBlock) + slots.size() + descriptors.size();
     }
   };
 
-  void restart_numbers(std::uint64_t command_count);
+  // Blocks are numbered from 0 in each attempt, and for each number of commands.
+  using Series = std::pair<std::uint64_t, std::uint64_t>;
+
+  void restart_numbers(const Series& series);
   [[nodiscard]] bool can_build_block();
   // False if the block has to wait.
-  bool build_block(ByteSpan slots, ByteSpan descriptors);
+  bool build_block(ByteSpan slots, ByteSpan descriptors, bool is_direct);
   void drop_oldest_block();
 
   LaneContext& context_;
   Admission& admission_;
   LaneLog& log_;
-  // That of the received blocks. The leader may apply a command before this lane does.
-  std::uint64_t command_count_ = 0;
-  // One block is accepted per number, command count and view, and a member accepts no gap.
+  OrderWaiter waiter_;
+  // That of the received blocks. The leader may reach it before this lane does.
+  Series series_;
+  // One block is accepted per number, series and view, and a member accepts no gap.
   std::uint64_t next_number_ = 0;
   // In number order. The non-member may have to build a block again, so it keeps each until it has
   // committed.

@@ -31,7 +31,8 @@ bool BlockProposer::propose_block() {
   const Admission::OrderList orders = admission_.take_ready_orders();
   if (orders.empty()) return false;
   const std::uint64_t number = log_.get_next_number();
-  if (!log_.append_block(orders)) {
+  const auto is_echoed = [this](const PendingOrder* order) { return admission_.is_echoed(*order); };
+  if (!log_.append_block(orders, /*is_direct=*/!std::ranges::all_of(orders, is_echoed))) {
     admission_.revert_block();
     return false;
   }
@@ -39,8 +40,13 @@ bool BlockProposer::propose_block() {
   slots_.clear();
   descriptors_.clear();
   for (const PendingOrder* order : orders) {
-    if (admission_.is_first_everywhere(*order)) [[likely]] {
-      slots_.push_back(get_slot(order->descriptor.session));
+    const SessionSlot slot = get_slot(order->descriptor.session);
+    if (!is_echoed(order)) {
+      slots_.push_back(slot);
+    } else if (admission_.is_first_everywhere(*order)) {
+      slots_.push_back(slot);
+      // The followers defer a retraction until the attempt has committed something.
+      if (log_.get_first_number() > 0) direct_firms_.note_echoed_order(get_firm(slot));
     } else {
       add_described_entry(order->descriptor);
     }
@@ -55,8 +61,13 @@ void BlockProposer::add_described_entry(const OrderDescriptor& descriptor) {
 }
 
 ProposeBlock BlockProposer::make_block(std::uint64_t number) const {
-  return {context_.get_view(), number, std::as_bytes(std::span(slots_)), descriptors_,
-          context_.get_command_count()};
+  return {context_.get_view(),
+          number,
+          std::as_bytes(std::span(slots_)),
+          descriptors_,
+          context_.get_command_count(),
+          context_.attempt,
+          log_.get_blocks()[number - log_.get_first_number()].is_direct};
 }
 
 void BlockProposer::repeat_stalled_blocks() {

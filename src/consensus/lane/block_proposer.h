@@ -8,8 +8,8 @@ namespace slotlog::consensus {
 // not commit.
 class BlockProposer {
  public:
-  BlockProposer(LaneContext& context, Admission& admission, LaneLog& log)
-      : context_(context), admission_(admission), log_(log) {}
+  BlockProposer(LaneContext& context, Admission& admission, DirectFirms& direct_firms, LaneLog& log)
+      : context_(context), admission_(admission), direct_firms_(direct_firms), log_(log) {}
 
   // Both require the leader.
   void propose_blocks();
@@ -22,6 +22,7 @@ class BlockProposer {
 
   LaneContext& context_;
   Admission& admission_;
+  DirectFirms& direct_firms_;
   LaneLog& log_;
   MonotonicTime last_proposal_time_;
   // The oldest uncommitted block has been `stalled_number_` since `last_repeat_time_` at least.

@@ -19,7 +19,8 @@ constexpr Duration kBusyPeriod = 100ms;
 Lane::Components::Components(const Settings& settings, LaneId id,
                              const Authenticator& authenticator, BlockStore& store,
                              const SessionTable& table, LaneEnvironment& environment)
-    : context(settings, id, authenticator, table, environment), log(context, pending, store) {
+    : context(settings, id, authenticator, table, environment),
+      log(context, pending, admission, acknowledger, store) {
   apply_registry();
 }
 
@@ -31,6 +32,10 @@ void Lane::Components::route_peer_message(ReplicaId source, ByteSpan bytes) {
       admission.handle_echo(source, message);
     } else if constexpr (std::is_same_v<Message, ProposeBlock>) {
       follower.handle_block(source, message);
+    } else if constexpr (std::is_same_v<Message, DirectFirmSet>) {
+      direct_firms.handle_firm_set(source, message);
+    } else if constexpr (std::is_same_v<Message, LateOrders>) {
+      direct_firms.handle_late_orders(message);
     } else if constexpr (std::is_same_v<Message, SignedOrders>) {
       resends.add_resend(source, message);
     } else if constexpr (std::is_same_v<Message, CommandRequest>) {
@@ -62,10 +67,13 @@ void Lane::Components::handle_input(const CoreState& state) {
   context.failure_timeout = Duration(state.failure_timeout_ns);
   context.delay_threshold = Duration(state.delay_threshold_ns);
   if (is_new_view || previous_phase == Phase::kStarting) {
+    context.attempt = 0;
+    direct_firms.revoke_all_firms();
     echoes.restart_echoes();
     admission.reset_view();
     follower.reset_view();
     delays.reset_view();
+    acknowledger.reset_view();
   }
   if (state.phase == Phase::kActive && context.status.started_view != state.view) {
     context.status.started_view = state.view;
@@ -81,6 +89,10 @@ void Lane::Components::handle_input(const VotedEntries& input) {
 void Lane::Components::handle_input(const ResumeBlocks& input) {
   admission.reset_voted_log(std::exchange(voted_entries_, {}));
   log.resume_blocks(input.next_number);
+  follower.reset_wait();
+  if (std::exchange(context.attempt, input.attempt) != input.attempt) {
+    direct_firms.handle_retraction();
+  }
 }
 
 void Lane::Components::handle_input(const CommitCommand& input) {
@@ -90,6 +102,7 @@ void Lane::Components::handle_input(const CommitCommand& input) {
   if (input.entry.type != EntryType::kAdministration) return;
   apply_registry();
   remove_void_entries();
+  direct_firms.revoke_all_firms();
   echoes.restart_echoes();
   const AdminCommand& command = registry.get_last_command().command;
   for (std::uint32_t number = 0; has_firm_subject(command.action) && number < kSessionsPerFirm;
@@ -139,6 +152,7 @@ void Lane::Components::answer_session_query(const SessionQuery& query) {
 void Lane::Components::send_session_state(const SessionQuery& query, bool is_delayed) {
   const SessionTable& table = context.table;
   if (!context.may_report_commits() || !context.has_slot(query.slot)) return;
+  acknowledger.send_committed_through(query.slot);
   const SessionCursor& cursor = table.get_cursor(query.slot);
   const ByteVector history =
       query.includes_history ? table.encode_history(query.slot) : ByteVector{};
@@ -158,10 +172,12 @@ void Lane::Components::finish_pass() {
   } else {
     follower.build_blocks();
   }
+  acknowledger.send_due_messages();
   const bool is_busy = context.get_time() < arrival_time_ + kBusyPeriod;
   if (is_busy && !context.clock.is_due(timer_time_ + kTimerInterval)) return;
   timer_time_ = context.get_time();
   echoes.repeat_echoes(is_busy);
+  direct_firms.send_firm_set(is_busy);
   run_timers();
   send_status();
 }

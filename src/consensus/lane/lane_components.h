@@ -26,18 +26,21 @@ class Lane::Components {
   LaneContext context;
   PendingOrders pending{context.table.get_firm_count(), context.settings.lane_count};
   EchoSender echoes{context, pending};
-  Admission admission{context, pending, echoes};
+  DirectFirms direct_firms{context, echoes};
+  Admission admission{context, pending, echoes, direct_firms};
   FirmGate gate{context};
   SessionMonitor sessions{context, admission};
   OperatorCommands commands{context, admission};
   DelayMonitor delays{context, admission, gate};
   SignedResends resends{context, admission, gate, delays};
+  EarlyAcknowledger acknowledger{context};
   LaneLog log;
-  BlockProposer proposer{context, admission, log};
+  BlockProposer proposer{context, admission, direct_firms, log};
   BlockFollower follower{context, admission, log};
   LoadMeter load;
 
  private:
+  void handle_input(const PrepareBlocks& input) { log.prepare_blocks(input); }
   void handle_input(const CommitBlocks& input) { log.commit_blocks(input); }
   void handle_input(const CoreState& state);
   void handle_input(const SuspendBlocks& input) { log.suspend_blocks(input); }

@@ -22,7 +22,21 @@ class LaneEnvironment {
 
   // These go to the link that the session's slot is attached to, if any.
   virtual void send_acknowledgment(const protocol::Acknowledgment& acknowledgment) = 0;
+  virtual void send_prepared_acknowledgment(
+      const protocol::PreparedAcknowledgment& acknowledgment) = 0;
+  // Does nothing if a message of the same view on that link has covered `required_index`.
+  virtual void send_committed_through(protocol::SessionSlot slot,
+                                      const protocol::CommittedThrough& committed,
+                                      protocol::LogIndex required_index) = 0;
   virtual void send_session_state(const protocol::SessionState& state) = 0;
+
+  // False while a CommittedThrough for each link would cost more than prepared acknowledgments
+  // save.
+  [[nodiscard]] virtual bool has_few_links() const { return true; }
+
+  // A block waits for an order of `slot`, so its link should be read before the others. Returns
+  // whether that link has unread input.
+  virtual bool request_orders(protocol::SessionSlot slot) = 0;
 
   // Runs Authenticator::verify_orders on another thread, then calls Lane::handle_verification.
   virtual void request_verification(VerificationId id, const protocol::SignedOrders& orders) = 0;

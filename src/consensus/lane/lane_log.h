@@ -4,23 +4,31 @@
 #include <deque>
 
 #include "consensus/admission/admission.h"
+#include "consensus/lane/early_acknowledger.h"
 
 namespace slotlog::consensus {
 
-// A lane's part of the log: it stores and reports blocks, and applies and acknowledges commits.
+// A lane's part of the log: it stores and reports blocks, and acknowledges and applies them.
 class LaneLog {
  public:
   struct Entry {
     OrderDescriptor descriptor;
     EntryType type = EntryType::kOrder;
+    bool has_prepared_acknowledgment = false;
   };
   struct Block {
     std::size_t order_count = 0;
     MonotonicTime store_time;
+    bool is_direct = false;
   };
 
-  LaneLog(LaneContext& context, PendingOrders& pending, BlockStore& store)
-      : context_(context), pending_(pending), store_(store) {}
+  LaneLog(LaneContext& context, PendingOrders& pending, Admission& admission,
+          EarlyAcknowledger& acknowledger, BlockStore& store)
+      : context_(context),
+        pending_(pending),
+        admission_(admission),
+        acknowledger_(acknowledger),
+        store_(store) {}
 
   void suspend_blocks(const SuspendBlocks& input);
   void resume_blocks(std::uint64_t next_number);
@@ -29,8 +37,10 @@ class LaneLog {
     return is_running_ && context_.clock.is_due(retry_time_);
   }
   // Stores and reports the next block. False if the region is full.
-  [[nodiscard]] bool append_block(Admission::OrderList orders);
+  [[nodiscard]] bool append_block(Admission::OrderList orders, bool is_direct);
+  void report_missing_order() { context_.send_to_core(MissingOrder{run_number_}); }
 
+  void prepare_blocks(const PrepareBlocks& input);
   void commit_blocks(const CommitBlocks& input);
   void commit_entries(const CommitEntries& input);
 
@@ -43,17 +53,27 @@ class LaneLog {
   [[nodiscard]] Duration get_commit_latency() const { return commit_latency_; }
 
  private:
+  [[nodiscard]] std::size_t count_entries(std::size_t first_offset, std::size_t block_count) const;
+  // Calls `visitor` with `count` entries from `offset` on, and the Acknowledgment of each.
+  template <class Visitor>
+  void visit_indexed_entries(std::size_t offset, std::size_t count, LogIndex first_index,
+                             const Visitor& visitor);
   // Returns whether the lane held a version of the entry.
   bool apply_entry(const Acknowledgment& acknowledgment, EntryType type);
 
   LaneContext& context_;
   PendingOrders& pending_;
+  Admission& admission_;
+  EarlyAcknowledger& acknowledger_;
   BlockStore& store_;
   bool is_running_ = false;
   std::uint64_t run_number_ = 0;
   std::uint64_t first_number_ = 0;
   std::deque<Block> blocks_;
   boost::circular_buffer<Entry> entries_{kMaxBlockOrderCount};
+  // The prepared prefixes of `blocks_` and `entries_`.
+  std::size_t prepared_block_count_ = 0;
+  std::size_t prepared_entry_count_ = 0;
   Duration commit_latency_{};
   MonotonicTime retry_time_;
 };

@@ -50,6 +50,7 @@ void LaneBlocks::suspend_lanes() {
   ++run_number_;
   uncut_count_ = 0;
   taken_cuts_.clear();
+  prepared_count_ = 0;
   for (std::size_t index = 0; index < lanes_.size(); ++index) {
     lanes_[index].reports.clear();
     context_.send_to_lane(static_cast<LaneId>(index),
@@ -69,7 +70,8 @@ void LaneBlocks::resume_lanes(const Position& base, ByteSpan ranges) {
   for (std::size_t index = 0; index < lanes_.size(); ++index) {
     BlockRange range;
     lanes_[index].next_number = read_value(ranges, range) ? range.first_number : 0;
-    context_.send_to_lane(static_cast<LaneId>(index), ResumeBlocks{lanes_[index].next_number});
+    context_.send_to_lane(static_cast<LaneId>(index),
+                          ResumeBlocks{lanes_[index].next_number, context_.attempt});
   }
 }
 
@@ -106,8 +108,9 @@ Propose LaneBlocks::choose_cut(std::uint64_t timestamp_ns) {
       block_digests_.push_back(lane.reports[offset].digest);
     }
   }
-  return {context_.get_view(), *tip_, timestamp_ns, ranges_,
-          std::as_bytes(std::span(block_digests_))};
+  return {
+      context_.get_view(), *tip_, timestamp_ns, ranges_, std::as_bytes(std::span(block_digests_)),
+      context_.attempt};
 }
 
 // A cut takes every block since the previous one, once. Otherwise a lying leader could skip or
@@ -125,16 +128,17 @@ LaneBlocks::CutState LaneBlocks::collect_blocks(const Propose& cut) {
     if (range.count > lane.reports.size()) return CutState::kIncomplete;
     for (std::size_t offset = 0; offset < range.count; ++offset) {
       const BlockReport& report = lane.reports[offset];
-      if (report.digest != digests[cut_.blocks.size()] || !add_block(cut_, report)) {
-        return CutState::kInvalid;
+      if (report.digest != digests[cut_.blocks.size()]) {
+        return report.is_direct ? CutState::kDifferent : CutState::kInvalid;
       }
+      if (!add_block(cut_, report)) return CutState::kInvalid;
     }
   }
   return cut_.blocks.size() == digests.size() ? CutState::kComplete : CutState::kInvalid;
 }
 
-void LaneBlocks::take_cut(const Position& position, bool is_published) {
-  TakenCut& taken = taken_cuts_.emplace_back(TakenCut{position, cut_.has_command});
+void LaneBlocks::take_cut(const Position& position, LogIndex first_index, bool is_published) {
+  TakenCut& taken = taken_cuts_.emplace_back(TakenCut{position, first_index, cut_.has_command});
   for (const StoredBlock& block : cut_.blocks) {
     const std::size_t index = get_value(block.lane);
     ++taken.block_counts[index];
@@ -147,16 +151,29 @@ void LaneBlocks::take_cut(const Position& position, bool is_published) {
   tip_ = position;
 }
 
-void LaneBlocks::commit_oldest_cut(LogIndex first_index) {
-  send_committed_entries();
-  const TakenCut& cut = taken_cuts_.front();
+template <class Input>
+void LaneBlocks::send_blocks(const TakenCut& cut) {
+  LogIndex first_index = cut.first_index;
   for (std::size_t index = 0; index < lanes_.size(); ++index) {
     if (cut.block_counts[index] == 0) continue;
-    context_.send_to_lane(static_cast<LaneId>(index),
-                          CommitBlocks{first_index, cut.block_counts[index]});
+    context_.send_to_lane(static_cast<LaneId>(index), Input{first_index, cut.block_counts[index]});
     first_index = LogIndex{get_value(first_index) + cut.order_counts[index]};
   }
+}
+
+void LaneBlocks::prepare_cuts(std::uint64_t prepared_end) {
+  for (; prepared_count_ < taken_cuts_.size() &&
+         taken_cuts_[prepared_count_].position.batch_number < prepared_end;
+       ++prepared_count_) {
+    send_blocks<PrepareBlocks>(taken_cuts_[prepared_count_]);
+  }
+}
+
+void LaneBlocks::commit_oldest_cut() {
+  send_committed_entries();
+  send_blocks<CommitBlocks>(taken_cuts_.front());
   taken_cuts_.pop_front();
+  if (prepared_count_ > 0) --prepared_count_;
 }
 
 void LaneBlocks::add_committed_batch(const DigestedBatch& batch) {

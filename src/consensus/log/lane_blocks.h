@@ -15,7 +15,8 @@ namespace slotlog::consensus {
 // new run, in which no earlier report counts.
 class LaneBlocks {
  public:
-  enum class CutState : std::uint8_t { kComplete, kIncomplete, kInvalid };
+  // kDifferent: this replica has built another version of a direct block.
+  enum class CutState : std::uint8_t { kComplete, kIncomplete, kDifferent, kInvalid };
   // The blocks of one complete cut.
   struct Cut {
     boost::container::static_vector<StoredBlock, kMaxBatchBlockCount> blocks;
@@ -29,6 +30,10 @@ class LaneBlocks {
   explicit LaneBlocks(Context& context) : context_(context), lanes_(context.settings.lane_count) {}
 
   void add_report(LaneId lane, const BlockReport& report);
+
+  [[nodiscard]] bool is_current_run(std::uint64_t run_number) const {
+    return run_number == run_number_;
+  }
 
   void suspend_lanes();
   // After suspend_lanes(), gives the lanes each uncommitted batch up to the base, in log order.
@@ -48,7 +53,9 @@ class LaneBlocks {
   [[nodiscard]] const Cut& get_cut() const { return cut_; }
   // The batch of get_cut() is stored at `position`, which becomes the tip. `is_published` is false
   // if the store had that batch already, and so does not refer to these blocks.
-  void take_cut(const Position& position, bool is_published);
+  void take_cut(const Position& position, LogIndex first_index, bool is_published);
+  // This replica has durably prepared its voted log below the batch number `prepared_end`.
+  void prepare_cuts(std::uint64_t prepared_end);
 
   // Whether the batch at `position` consists of the lanes' oldest blocks.
   [[nodiscard]] bool is_oldest_cut(const Position& position) const {
@@ -56,7 +63,7 @@ class LaneBlocks {
   }
   [[nodiscard]] bool has_command_in_oldest_cut() const { return taken_cuts_.front().has_command; }
   // Commits that batch in the lanes.
-  void commit_oldest_cut(LogIndex first_index);
+  void commit_oldest_cut();
   // Collects the entries of a committed batch that the lanes did not build.
   void add_committed_batch(const DigestedBatch& batch);
   void send_committed_entries();
@@ -73,11 +80,15 @@ class LaneBlocks {
   };
   struct TakenCut {
     Position position;
+    LogIndex first_index{};
     bool has_command = false;
     std::array<std::uint8_t, kMaxLaneCount> block_counts{};
     std::array<std::uint16_t, kMaxLaneCount> order_counts{};
   };
 
+  // Sends an Input to each lane that has blocks in `cut`.
+  template <class Input>
+  void send_blocks(const TakenCut& cut);
   void add_entries(const DigestedBatch& batch);
   template <class Input>
   void send_entries();
@@ -90,6 +101,8 @@ class LaneBlocks {
   bool has_entries_ = false;
   // The uncommitted cuts of this run, in log order.
   std::deque<TakenCut> taken_cuts_;
+  // Its prefix that the lanes know as prepared.
+  std::size_t prepared_count_ = 0;
   Cut cut_;
   // Rotates, so that no lane can fill every batch.
   std::size_t first_lane_ = 0;

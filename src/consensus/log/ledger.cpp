@@ -41,6 +41,7 @@ bool Ledger::has_uncommitted_command(const Position& position) {
 std::optional<LogTip> Ledger::append_cut(const Propose& cut) {
   const LogTip* parent = tree_.find_tip(cut.parent);
   SLOTLOG_ASSERT(parent != nullptr);
+  const LogIndex first_index = parent->next_index;
   const LaneBlocks::Cut& content = lanes_.get_cut();
   const Position position =
       compute_position(cut.parent, cut.timestamp_ns, crypto::cast_to_digests(cut.block_digests));
@@ -55,7 +56,7 @@ std::optional<LogTip> Ledger::append_cut(const Propose& cut) {
     if (!handle) return std::nullopt;
     add_node(cut.parent, header, *handle);
   }
-  lanes_.take_cut(position, is_new);
+  lanes_.take_cut(position, first_index, is_new);
   return protocol::get_tip(header);
 }
 
@@ -90,7 +91,6 @@ bool Ledger::commit_position(const Position& position) {
 // A lane hears of a commit only once the store has it.
 void Ledger::commit_batch(const BatchTree::Node& node) {
   const Position& position = node.tip.position;
-  const LogIndex first_index = get_tip().next_index;
   const bool is_cut = lanes_.is_oldest_cut(position);
   if (!is_cut || lanes_.has_command_in_oldest_cut()) [[unlikely]] {
     const Position* lane_tip = lanes_.find_tip();
@@ -101,7 +101,7 @@ void Ledger::commit_batch(const BatchTree::Node& node) {
   }
   log_size_ += tree_.count_bytes(position);
   tree_.advance_root(node.tip);
-  if (is_cut) lanes_.commit_oldest_cut(first_index);
+  if (is_cut) lanes_.commit_oldest_cut();
   if (!commands_.empty()) apply_commands();
 }
 

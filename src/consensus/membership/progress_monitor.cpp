@@ -45,12 +45,14 @@ void ProgressMonitor::check_progress() {
     if (is_member(context_.get_view(), peer)) check_member(peer);
   }
   const std::uint64_t committed = ledger_.get_committed().batch_number;
+  if (probe_ && probe_->attempt != context_.attempt) probe_.reset();
   if (probe_ && committed >= probe_->batch_number) {
     commit_latency_ += (context_.get_time() - probe_->start_time - commit_latency_) / 8;
     probe_.reset();
   }
-  if (!probe_ && voting_.get_voted().batch_number > committed) {
-    probe_ = Probe{voting_.get_voted().batch_number, context_.get_time()};
+  const std::uint64_t awaited = voting_.get_voted().batch_number + voting_.is_retracting();
+  if (!probe_ && awaited > committed) {
+    probe_ = Probe{awaited, context_.get_time(), context_.attempt};
   }
   if (probe_) check_probe(*probe_);
 }

@@ -32,6 +32,7 @@ class ProgressMonitor {
   struct Probe {
     std::uint64_t batch_number = 0;
     MonotonicTime start_time;
+    std::uint64_t attempt = 0;
   };
 
   void check_member(ReplicaId peer);

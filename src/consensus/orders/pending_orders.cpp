@@ -105,7 +105,8 @@ bool PendingOrders::is_in_standby_window(const SessionCursor& committed, const O
          order.sequence - committed.next_sequence < get_window_factor() * kWindow;
 }
 
-PendingOrder* PendingOrders::hold_order(const Order& order, const Digest& digest, bool is_signed) {
+PendingOrder* PendingOrders::hold_order(const Order& order, const Digest& digest, bool is_signed,
+                                        std::size_t exempt_bytes) {
   VersionTable& table = slots_[get_slot(order.session)];
   PendingOrder* version = nullptr;
   bool is_first = true;
@@ -121,7 +122,8 @@ PendingOrder* PendingOrders::hold_order(const Order& order, const Digest& digest
     return version;
   }
   if (!is_signed) {
-    if (table.unsigned_bytes + order.payload.size() > get_window_factor() * kMaxUnsignedBytes) {
+    if (table.unsigned_bytes + order.payload.size() >
+        get_window_factor() * kMaxUnsignedBytes + exempt_bytes) {
       return nullptr;
     }
     table.unsigned_bytes += static_cast<std::uint32_t>(order.payload.size());

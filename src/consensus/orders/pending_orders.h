@@ -32,8 +32,9 @@ class PendingOrders {
 
   // Returns the version if this call made it held, or renewed it after its echo expired. Of
   // unsigned versions only the first is kept; SignedResends bounds the signed ones.
+  // `exempt_bytes` raises the session's limit on unsigned bytes.
   PendingOrder* hold_order(const protocol::Order& order, const protocol::Digest& digest,
-                           bool is_signed);
+                           bool is_signed, std::size_t exempt_bytes = 0);
   // Adds an unheld version that `source` echoed, and that the table lacks. Returns nullptr if
   // `source` has one for that entry already, so each session's window is its own quota.
   [[gnu::noinline]] PendingOrder* add_unheld_version(protocol::ReplicaId source,

@@ -68,6 +68,8 @@ struct BasicContext {
   Duration delay_threshold = settings.min_timeout;
   Phase phase = Phase::kStarting;
   bool is_recovering = false;
+  // The retractions in this view.
+  std::uint64_t attempt = 0;
   PerReplica<MonotonicTime> verification_resume_times;
   ByteVector message_buffer;
 

@@ -58,6 +58,14 @@ struct VotedEntries {
 
 struct ResumeBlocks {
   std::uint64_t next_number = 0;
+  std::uint64_t attempt = 0;
+};
+
+// The lane's oldest `block_count` unprepared blocks are durably prepared in the current view, at
+// consecutive indexes.
+struct PrepareBlocks {
+  protocol::LogIndex first_index{};
+  std::uint8_t block_count = 0;
 };
 
 // The lane's oldest `block_count` blocks have committed, at consecutive indexes.
@@ -90,8 +98,9 @@ struct RequestTick {
   protocol::LogIndex last_index{};
 };
 
-using LaneInput = std::variant<CommitBlocks, CoreState, SuspendBlocks, VotedEntries, ResumeBlocks,
-                               CommitEntries, CommitCommand, RepeatEchoes, RequestTick>;
+using LaneInput =
+    std::variant<PrepareBlocks, CommitBlocks, CoreState, SuspendBlocks, VotedEntries, ResumeBlocks,
+                 CommitEntries, CommitCommand, RepeatEchoes, RequestTick>;
 
 // The lane has stored its next block.
 struct BlockReport {
@@ -102,6 +111,13 @@ struct BlockReport {
   // Its last entry is an operator's command. No other entry can be one.
   bool ends_batch = false;
   protocol::Digest digest{};
+  // ProposeBlock::is_direct.
+  bool is_direct = false;
+};
+
+// The lane has waited in vain for an order of a direct block. Repeated while that lasts.
+struct MissingOrder {
+  std::uint64_t run_number = 0;
 };
 
 // Sent when it has changed, at a bounded rate. The counts are totals since the start.
@@ -152,7 +168,8 @@ struct SlowMember {
   std::int64_t duration_ns = 0;
 };
 
-using LaneReport = std::variant<BlockReport, LaneStatus, LaneSuspicion, PeerFault, SlowMember>;
+using LaneReport =
+    std::variant<BlockReport, LaneStatus, LaneSuspicion, PeerFault, SlowMember, MissingOrder>;
 
 // A list of entries is sent before it would exceed this.
 inline constexpr std::size_t kMaxLaneInputSize = 32 * 1024;

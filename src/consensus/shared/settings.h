@@ -35,6 +35,12 @@ struct Settings {
   Duration expiry_interval = std::chrono::milliseconds(500);
   Duration min_probation = std::chrono::milliseconds(2);
   Duration max_probation = std::chrono::seconds(10);
+  // Whether a full view acknowledges orders when they are prepared, which saves one message delay.
+  // Off for firms on shared memory, where the added records cost a busy lane more than that delay.
+  // See journal/message-delays.md.
+  bool acknowledges_early = true;
+  // A firm becomes direct after this many echoed orders in a row.
+  std::uint32_t direct_order_count = 16;
   // A follower refuses a timestamp further from its own clock.
   Duration max_clock_skew = std::chrono::seconds(1);
   // How long a session must be silent before this replica derives a disconnect; 0 for never.
@@ -47,6 +53,10 @@ struct Settings {
   // Bounds fetched batches that nothing proves yet. At least twice the checkpoint interval, and
   // twice `depth_limit_bytes`.
   std::size_t max_staged_bytes = std::size_t{256} << 20;
+
+  // After a retraction no firm is direct for at least this long, and a replica defers the next one
+  // for half as long.
+  [[nodiscard]] Duration get_min_direct_backoff() const { return 4 * min_timeout; }
 };
 
 }  // namespace slotlog::consensus

@@ -109,6 +109,7 @@ struct Context : BasicContext<Context> {
   // Both report it, so a correct one does. Replacing either would not help.
   bool are_peers_overloaded = false;
   PerReplica<PeerCounters> counters;
+  std::uint64_t retraction_count = 0;
   PerReplica<MonotonicTime> fault_times;
   std::vector<LaneStatus> lane_statuses{settings.lane_count};
 };

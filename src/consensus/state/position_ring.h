@@ -33,6 +33,9 @@ class PositionRing {
     return found != nullptr && found->digest == position.digest;
   }
 
+  // Forgets the positions from the batch number `end` on. The next ones must be put in order.
+  void truncate(std::uint64_t end) { end_ = std::min(end_, end); }
+
   void clear() {
     ++generation_;
     end_ = 0;
@@ -69,10 +72,12 @@ class PrefixTracker {
   // One past the highest asserted batch number; 0 if there is none.
   [[nodiscard]] std::uint64_t get_end() const { return end_; }
 
-  void clear() {
+  // Forgets every assertion but that of the voted log below the batch number `end`.
+  void reset_to(std::uint64_t end) {
     early_.clear();
-    end_ = 0;
+    end_ = end;
   }
+  void clear() { reset_to(0); }
 
  private:
   PositionRing early_;

@@ -46,6 +46,9 @@ struct Status {
   // Another process runs as this replica, so this one must end.
   bool is_superseded = false;
   std::uint64_t view_change_count = 0;
+  // Since the start, and in this view.
+  std::uint64_t retraction_count = 0;
+  std::uint64_t attempt = 0;
   Duration timeout{};
   protocol::PerReplica<PeerCounters> peers;
   ClockStatus clock;

@@ -27,6 +27,7 @@ Connection& ConnectionTable::add_connection(LinkLease link) {
   connection.link = std::move(link);
   connection.has_costly_flush = connection.link->has_costly_flush();
   if (connection.has_costly_flush) add_bundle(connection);
+  connection.position = connections_.size();
   watches_.push_back(connection.link->get_watch());
   connections_.push_back(&connection);
   return connection;
@@ -41,6 +42,7 @@ void ConnectionTable::remove_connection(std::size_t position) {
   watches_[position] = watches_.back();
   watches_.pop_back();
   connections_[position] = connections_.back();
+  connections_[position]->position = position;
   connections_.pop_back();
 }
 

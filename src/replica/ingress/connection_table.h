@@ -19,8 +19,12 @@ struct Connection {
   protocol::FirmId firm{};
   bool has_costly_flush = false;
   std::uint32_t unflushed_count = 0;
+  // The latest one sent on the link, alone or in an acknowledgment.
+  protocol::CommittedThrough committed_through;
   // The link is not read before this time.
   MonotonicTime resume_time{};
+  // In ConnectionTable::get_connections().
+  std::size_t position = 0;
   // When the link last carried a record.
   MonotonicTime input_time{};
   // KeyRevocation::get_command_count() when the link's latest Attach went to the verifier.

@@ -47,6 +47,8 @@ std::size_t Ingress::read_requests(MonotonicTime now) {
   for (; read_count_ < ready_positions_.size() && request_count < kRequestsPerPass; ++read_count_) {
     prefetch_ready_link(read_count_ + kPrefetchedLinkCount);
     const std::size_t position = ready_positions_[read_count_];
+    // read_connections() may have emptied it, and a failed read counts against its firm.
+    if (!connections_->get_watches()[position].has_data()) continue;
     Connection& connection = *connections_->get_connections()[position];
     request_count += read_connection(connection);
     connections_->get_watches()[position] = connection.link->get_watch();
@@ -80,6 +82,19 @@ void Ingress::prefetch_ready_link(std::size_t index) const {
   const std::size_t position = ready_positions_[index];
   connections_->get_watches()[position].prefetch_lines(1, kShortOrderLineCount);
   prefetch_for_read(&*connections_->get_connections()[position]->link);
+}
+
+std::size_t Ingress::read_connections(std::span<const ConnectionId> ids, MonotonicTime now) {
+  now_ = now;
+  handler_.begin_pass(now);
+  std::size_t record_count = 0;
+  for (const ConnectionId id : ids) {
+    Connection* connection = connections_->find_connection(id);
+    if (connection == nullptr || !connection->link->has_input()) continue;
+    record_count += read_connection(*connection);
+    connections_->get_watches()[connection->position] = connection->link->get_watch();
+  }
+  return record_count;
 }
 
 std::size_t Ingress::maintain_links(MonotonicTime now) {

@@ -15,6 +15,8 @@ class Ingress {
 
   // Reads the next few links that have input. Returns a work count, 0 only if no link has any.
   std::size_t read_requests(MonotonicTime now);
+  // Reads these links out of turn, and ignores those that have ended. Returns the same.
+  std::size_t read_connections(std::span<const ConnectionId> ids, MonotonicTime now);
   // The work that no order waits for. Returns a work count.
   std::size_t maintain_links(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_next_deadline() const {

@@ -20,16 +20,50 @@ void LaneRouter::send_to_replica(ReplicaId replica, ByteSpan message) {
 }
 
 void LaneRouter::send_acknowledgment(const Acknowledgment& acknowledgment) {
-  Connection* connection = find_owner(acknowledgment.session);
+  Connection* connection = find_owner(get_slot(acknowledgment.session));
   if (connection == nullptr) return;
   connections_->send_response(*connection, acknowledgment);
   latency_sampler_->record_acknowledgment(acknowledgment, now_);
 }
 
+void LaneRouter::send_prepared_acknowledgment(const PreparedAcknowledgment& acknowledgment) {
+  Connection* connection = find_owner(get_slot(acknowledgment.order.session));
+  if (connection == nullptr) return;
+  connections_->send_response(*connection, acknowledgment);
+  connection->committed_through = acknowledgment.committed;
+  latency_sampler_->record_acknowledgment(acknowledgment.order, now_);
+}
+
+void LaneRouter::send_committed_through(SessionSlot slot, const CommittedThrough& committed,
+                                        LogIndex required_index) {
+  Connection* connection = find_owner(slot);
+  if (connection == nullptr ||
+      connection->committed_through >= CommittedThrough{committed.view, required_index}) {
+    return;
+  }
+  connections_->send_response(*connection, committed);
+  connection->committed_through = committed;
+}
+
 void LaneRouter::send_session_state(const SessionState& state) {
   Connection* requester = connections_->requester;
-  Connection* connection = requester != nullptr ? requester : find_owner(state.session);
+  Connection* connection = requester != nullptr ? requester : find_owner(get_slot(state.session));
   if (connection != nullptr) connections_->send_response(*connection, state);
+}
+
+// With many links, most are quiet, and nearly every order would take a second packet.
+bool LaneRouter::has_few_links() const {
+  constexpr std::size_t kMaxLinkCount = 16;
+  return connections_->get_connections().size() <= kMaxLinkCount;
+}
+
+bool LaneRouter::request_orders(SessionSlot slot) {
+  const Connection* connection = find_owner(slot);
+  if (connection == nullptr) return false;
+  if (awaited_connections_.empty() || awaited_connections_.back() != connection->id) {
+    awaited_connections_.push_back(connection->id);
+  }
+  return now_ >= connection->resume_time && connection->link->has_input();
 }
 
 void LaneRouter::request_verification(consensus::VerificationId id, const SignedOrders& orders) {

@@ -20,17 +20,28 @@ class LaneRouter final : public consensus::LaneEnvironment {
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
   void send_to_core(ByteSpan report) override { reports_.send_message(report); }
   void send_acknowledgment(const protocol::Acknowledgment& acknowledgment) override;
+  void send_prepared_acknowledgment(
+      const protocol::PreparedAcknowledgment& acknowledgment) override;
+  void send_committed_through(protocol::SessionSlot slot,
+                              const protocol::CommittedThrough& committed,
+                              protocol::LogIndex required_index) override;
   void send_session_state(const protocol::SessionState& state) override;
+  [[nodiscard]] bool has_few_links() const override;
+  bool request_orders(protocol::SessionSlot slot) override;
   void request_verification(consensus::VerificationId id,
                             const protocol::SignedOrders& orders) override;
 
+  // The connections that blocks wait for. The caller reads them and clears the list.
+  [[nodiscard]] std::vector<ConnectionId>& get_awaited_connections() {
+    return awaited_connections_;
+  }
   // Releases what was sent to the peers and to the core.
   void flush_messages();
   [[nodiscard]] bool has_backlog() const { return reports_.has_backlog(); }
 
  private:
-  [[nodiscard]] Connection* find_owner(protocol::SessionId session) const {
-    return connections_->find_connection(slots_->get_owner(get_slot(session)));
+  [[nodiscard]] Connection* find_owner(protocol::SessionSlot slot) const {
+    return connections_->find_connection(slots_->get_owner(slot));
   }
 
   LaneChannel* channel_;
@@ -40,6 +51,7 @@ class LaneRouter final : public consensus::LaneEnvironment {
   ConnectionTable* connections_;
   LatencySampler* latency_sampler_;
   LosslessSender reports_;
+  std::vector<ConnectionId> awaited_connections_;
   MonotonicTime now_{};
   bool has_unflushed_records_ = false;
 };

@@ -31,7 +31,9 @@ std::size_t LaneStage::run_pass(MonotonicTime now) {
   reader_.begin_pass(now);
 
   std::size_t work_count = read_core_inputs();
-  if (const std::size_t message_count = read_peers()) {
+  std::size_t message_count = read_peers();
+  message_count += read_awaited_links();
+  if (message_count != 0) {
     work_count += message_count;
     send_outputs();
   }
@@ -41,6 +43,14 @@ std::size_t LaneStage::run_pass(MonotonicTime now) {
   send_outputs();
   connections_.flush_responses();
   return work_count + connections_.has_unflushed_responses();
+}
+
+std::size_t LaneStage::read_awaited_links() {
+  std::vector<ConnectionId>& connections = router_.get_awaited_connections();
+  if (connections.empty()) return 0;
+  const std::size_t request_count = ingress_.read_connections(connections, now_);
+  connections.clear();
+  return request_count;
 }
 
 void LaneStage::send_outputs() {

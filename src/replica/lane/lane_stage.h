@@ -27,6 +27,7 @@ class LaneStage final : public Stage {
   void prefetch_inputs() const;
   std::size_t read_peers();
   std::size_t read_core_inputs();
+  std::size_t read_awaited_links();
   std::size_t run_maintenance();
   void send_outputs();
 

@@ -22,7 +22,8 @@ bool SharedStatus::publish_core_status(consensus::Status status, MonotonicTime n
   const auto unneeded_peer =
       find_unneeded_peer(status).value_or(protocol::ReplicaId{protocol::kReplicaCount});
   const LivenessFlags flags{status.is_live, status.membership == consensus::Membership::kRecovering,
-                            status.is_changing_view, get_value(unneeded_peer)};
+                            status.is_changing_view, get_value(unneeded_peer),
+                            protocol::get_leader(status.view)};
   if (flags == liveness_.load(std::memory_order_relaxed)) return false;
   liveness_.store(flags, std::memory_order_relaxed);
   return true;

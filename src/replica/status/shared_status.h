@@ -42,7 +42,7 @@ class SharedStatus {
   // Its `durable_index` is 0, so that it compares equal until a flag changes.
   [[nodiscard]] protocol::Liveness get_liveness() const {
     const LivenessFlags flags = liveness_.load(std::memory_order_relaxed);
-    return {flags.is_live, flags.is_recovering, flags.is_changing_view};
+    return {flags.is_live, flags.is_recovering, flags.is_changing_view, {}, flags.leader};
   }
   // Writer stage.
   void publish_durable_index(protocol::LogIndex index) { durable_index_.store(index); }
@@ -63,12 +63,13 @@ class SharedStatus {
   [[nodiscard]] std::size_t get_firm_count() const { return drop_counts_.size(); }
 
  private:
-  struct alignas(4) LivenessFlags {
+  struct alignas(8) LivenessFlags {
     bool is_live;
     bool is_recovering;
     bool is_changing_view;
     // kReplicaCount if there is none.
     std::uint8_t unneeded_peer;
+    protocol::ReplicaId leader{};
 
     bool operator==(const LivenessFlags&) const = default;
   };

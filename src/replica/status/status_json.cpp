@@ -82,6 +82,7 @@ Json make_summary_json(const StatusReport& report) {
           {"committed_batch_count", core.committed.position.batch_number},
           {"lag_batch_count", core.lag_batch_count},
           {"view_change_count", core.view_change_count},
+          {"retraction_count", core.retraction_count},
           {"failure_timeout_us", core.timeout / std::chrono::microseconds(1)},
           {"suspicions", suspicions},
           {"clock_warning", describe_clock_problems(core.clock)},

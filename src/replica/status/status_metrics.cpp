@@ -83,6 +83,8 @@ void add_core_metrics(const StatusReport& report, MetricsText& metrics) {
   metrics.add_metric("view", "The view number.", get_value(core.view));
   metrics.add_metric("leader", "The leader's id.", get_value(get_leader(core.view)));
   metrics.add_metric("view_changes_total", "View changes since the start.", core.view_change_count);
+  metrics.add_metric("retractions_total", "Retractions of unprepared votes since the start.",
+                     core.retraction_count);
   metrics.add_metric("failure_timeout_seconds", "The adaptive failure timeout.",
                      Seconds(core.timeout).count());
   metrics.add_metric("invalid_client_signatures_total", "Signed resends that failed verification.",

@@ -48,6 +48,8 @@ void draw_storage(Random& random, ClusterParameters& parameters) {
       parameters.checkpoint_interval_bytes * draw_choice(random, {2, 64});
   parameters.trim_percent = draw_choice(random, {0, 10, 100, 100});
   parameters.hold_duration = draw_choice<Duration>(random, {0ms, 0ms, 20ms});
+  // Their load never ends, so without a hold each downloaded checkpoint can be out of date.
+  if (parameters.faulty_client_count > 0) parameters.hold_duration = 20ms;
 }
 
 // Without checkpoints, a lone peer's batches commit only by their depth below a voted position.
@@ -136,6 +138,8 @@ RunPlan draw_run_plan(std::uint64_t seed) {
   plan.leaves_memnode_down = random.draw_chance(25);
   draw_catch_up(random, plan);
   parameters.settings.lane_count = draw_choice(random, {1U, 2U, 2U, 3U});
+  parameters.settings.direct_order_count = draw_choice(random, {1U, 1U, 4U, 16U});
+  parameters.settings.acknowledges_early = random.draw_chance(70);
   return plan;
 }
 

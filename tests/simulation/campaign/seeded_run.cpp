@@ -44,6 +44,7 @@ class SeededRun {
             injector_.get_fault_count(),
             world.checker.get_entries().size(),
             world.checker.get_view_count(),
+            world.checker.get_retraction_count(),
             installation_count,
             world.scheduler.get_time() - Scheduler::kStartTime};
   }
@@ -138,6 +139,7 @@ RunStatistics& RunStatistics::operator+=(const RunStatistics& other) {
   fault_count += other.fault_count;
   entry_count += other.entry_count;
   view_count += other.view_count;
+  retraction_count += other.retraction_count;
   installation_count += other.installation_count;
   simulated_time += other.simulated_time;
   return *this;

@@ -13,6 +13,7 @@ struct RunStatistics {
   std::uint64_t fault_count = 0;
   std::uint64_t entry_count = 0;
   std::uint64_t view_count = 0;
+  std::uint64_t retraction_count = 0;
   std::uint64_t installation_count = 0;
   Duration simulated_time{};
 

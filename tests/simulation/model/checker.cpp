@@ -13,8 +13,29 @@ void Checker::record_submission(const Order& order) {
   submitted_.insert(compute_order_digest(order));
 }
 
-void Checker::record_publication(ReplicaId replica, const Position& position) {
-  holders_[position.digest].insert(replica);
+void Checker::record_publication(ReplicaId replica, const BatchHeader& header) {
+  holders_[header.position.digest].insert(replica);
+  next_indexes_[header.position.digest] = get_tip(header).next_index;
+}
+
+LogIndex Checker::get_next_index(const Position& position) const {
+  const auto found = next_indexes_.find(position.digest);
+  return found == next_indexes_.end() ? LogTip{}.next_index : found->second;
+}
+
+void Checker::record_prepared_order(ReplicaId replica, View view, const Acknowledgment& order) {
+  if (prepared_orders_[replica].try_emplace({view, order.index}, order).first->second != order) {
+    throw Violation("replica {} prepared two orders at index {} of {}", get_value(replica),
+                    get_value(order.index), format_view(view));
+  }
+}
+
+void Checker::check_committed_through(ReplicaId replica, const CommittedThrough& committed) {
+  auto& orders = prepared_orders_[replica];
+  for (auto order = orders.lower_bound({committed.view});
+       order != orders.end() && order->first <= committed; order = orders.erase(order)) {
+    check_acknowledgment(replica, order->second);
+  }
 }
 
 void Checker::check_commit(ReplicaId replica, const BatchPointer& batch) {
@@ -53,6 +74,11 @@ void Checker::append_batch(const BatchPointer& batch) {
 
 void Checker::append_entry(const Order& order, const Digest& digest) {
   const LogIndex index{entries_.size() + 1};
+  if (const auto accepted = accepted_digests_.extract(index);
+      accepted && accepted.mapped() != digest) {
+    throw Violation("P1: {}/{} committed at index {}, where a client had accepted another order",
+                    format_session(order.session), order.sequence, get_value(index));
+  }
   check_origin(order, digest);
   if (order.type == EntryType::kAdministration || order.type == EntryType::kTick) {
     check_command_sequence(order);
@@ -123,20 +149,21 @@ void Checker::check_acknowledgment(ReplicaId replica, const Acknowledgment& ackn
   }
 }
 
-void Checker::check_accepted_commit(const Order& order, LogIndex index) const {
+void Checker::check_accepted_commit(const Order& order, LogIndex index) {
   const Entry* entry = find_entry(index);
-  if (entry == nullptr || entry->acknowledgment.session != order.session ||
-      entry->acknowledgment.sequence != order.sequence ||
-      !std::ranges::equal(entry->payload, order.payload)) {
-    throw Violation("P1: a client accepted {}/{} at index {}, where it is not committed",
+  const Digest digest = compute_order_digest(order);
+  if (digest != (entry != nullptr ? entry->acknowledgment.digest
+                                  : accepted_digests_.try_emplace(index, digest).first->second)) {
+    throw Violation("P1: a client accepted {}/{} at index {}, which another order has",
                     format_session(order.session), order.sequence, get_value(index));
   }
 }
 
-bool Checker::check_vote(ReplicaId replica, const RankedPosition& subject) {
+bool Checker::check_vote(ReplicaId replica, const RankedPosition& subject, std::uint64_t attempt) {
   views_.insert(subject.view);
+  if (attempt > 0 && attempt != kEveryAttempt) later_attempts_.emplace(subject.view, attempt);
   const Digest& digest = subject.position.digest;
-  const auto [recorded, is_new] = votes_[replica].try_emplace(get_rank(subject), digest);
+  const auto [recorded, is_new] = votes_[replica].try_emplace({get_rank(subject), attempt}, digest);
   if (recorded->second != digest) {
     throw Violation("replica {} supported two chains at batch {} of {}", get_value(replica),
                     subject.position.batch_number, format_view(subject.view));

@@ -69,7 +69,8 @@ bool Cluster::run_until(const std::function<bool()>& condition, Duration timeout
 }
 
 bool Cluster::are_clients_finished() const {
-  return std::ranges::all_of(clients, &CorrectClient::is_finished);
+  return std::ranges::all_of(clients, &CorrectClient::is_finished) &&
+         !world.checker.has_uncommitted_acceptance();
 }
 
 bool Cluster::is_in_full_view() const {

@@ -30,6 +30,13 @@ void FaultyClient::send_random_requests() {
   const Order first = draw_first_order();
   const std::size_t count = random.draw_between(1, 3);
   std::vector<Order> orders = draw_version(first, count);
+  // Correct orders make the firm direct.
+  if (random.draw_chance(30)) {
+    for (const ReplicaId replica : kReplicaIds) {
+      for (const Order& order : orders) send_unsigned_order(replica, order);
+    }
+    return;
+  }
   const std::uint64_t signed_percent = random.draw_element(std::array{0, 0, 50, 100});
   for (const ReplicaId replica : kReplicaIds) {
     if (random.draw_chance(25)) continue;

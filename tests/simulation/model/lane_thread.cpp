@@ -112,11 +112,32 @@ void ReplicaProcess::LaneThread::send_to_core(ByteSpan report) {
   process_.request_pass();
 }
 
+template <class Response>
+void ReplicaProcess::LaneThread::send_if_attached(SessionSlot slot, const Response& response) {
+  if (!attached_slots_.contains(slot)) return;
+  process_.send_message<ClientResponse>(make_address(get_firm(slot)), response);
+}
+
 void ReplicaProcess::LaneThread::send_acknowledgment(const Acknowledgment& acknowledgment) {
   if (process_.is_correct_) check_client_output(process_.get_sender(), acknowledgment);
-  if (!attached_slots_.contains(get_slot(acknowledgment.session))) return;
-  process_.send_message<ClientResponse>(make_address(get_firm(acknowledgment.session)),
-                                        acknowledgment);
+  send_if_attached(get_slot(acknowledgment.session), acknowledgment);
+}
+
+void ReplicaProcess::LaneThread::send_prepared_acknowledgment(
+    const PreparedAcknowledgment& acknowledgment) {
+  if (process_.is_correct_) check_client_output(process_.get_sender(), acknowledgment);
+  committed_through_[get_firm(acknowledgment.order.session)] = acknowledgment.committed;
+  send_if_attached(get_slot(acknowledgment.order.session), acknowledgment);
+}
+
+void ReplicaProcess::LaneThread::send_committed_through(SessionSlot slot,
+                                                        const CommittedThrough& committed,
+                                                        LogIndex required_index) {
+  if (process_.is_correct_) world_.checker.check_committed_through(process_.id_, committed);
+  CommittedThrough& latest = committed_through_[get_firm(slot)];
+  if (latest >= CommittedThrough{committed.view, required_index}) return;
+  latest = committed;
+  send_if_attached(slot, committed);
 }
 
 void ReplicaProcess::LaneThread::send_session_state(const SessionState& state) {

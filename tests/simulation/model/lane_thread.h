@@ -39,10 +39,20 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
   void handle_request(Address client, const protocol::SessionQuery& query);
   [[nodiscard]] bool is_attached(Address client, protocol::SessionSlot slot) const;
 
+  template <class Response>
+  void send_if_attached(protocol::SessionSlot slot, const Response& response);
+
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
   void send_to_core(ByteSpan report) override;
   void send_acknowledgment(const protocol::Acknowledgment& acknowledgment) override;
+  void send_prepared_acknowledgment(
+      const protocol::PreparedAcknowledgment& acknowledgment) override;
+  void send_committed_through(protocol::SessionSlot slot,
+                              const protocol::CommittedThrough& committed,
+                              protocol::LogIndex required_index) override;
   void send_session_state(const protocol::SessionState& state) override;
+  // Each pass reads every link.
+  bool request_orders(protocol::SessionSlot /*slot*/) override { return false; }
   void request_verification(consensus::VerificationId id,
                             const protocol::SignedOrders& orders) override;
 
@@ -57,6 +67,8 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
   std::vector<Verification> verifications_;
   std::size_t outstanding_verification_count_ = 0;
   std::set<protocol::SessionSlot> attached_slots_;
+  // The latest on each link.
+  std::map<protocol::FirmId, protocol::CommittedThrough> committed_through_;
   bool is_answering_query_ = false;
 };
 

@@ -74,7 +74,8 @@ struct Formatter {
                    ? " *"
                    : fmt::format(" f{}.{}", get_value(get_firm(slot)), get_session_number(slot));
     });
-    return fmt::format("{{{} #{}{}{}}}", format_view(block.view), block.number, slots,
+    return fmt::format("{{{} a{} #{}{}{}{}}}", format_view(block.view), block.attempt, block.number,
+                       block.is_direct ? " direct" : "", slots,
                        format_descriptors(block.descriptors));
   }
   static std::string format_value(const Propose& propose) {
@@ -82,7 +83,7 @@ struct Formatter {
     visit_list<BlockRange>(propose.ranges, [&](const BlockRange& range) {
       ranges += fmt::format(" #{}+{}", range.first_number, range.count);
     });
-    return fmt::format("{{{} parent={}{}}}", format_view(propose.view),
+    return fmt::format("{{{} a{} parent={}{}}}", format_view(propose.view), propose.attempt,
                        format_position(propose.parent), ranges);
   }
   static std::string format_value(const ViewState& state) {

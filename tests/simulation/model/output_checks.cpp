@@ -37,8 +37,8 @@ void check_stored(const Sender& sender, View view, bool is_stored, std::string_v
 }
 
 // A repeated vote may name a batch that the replica has discarded for a higher view's commit.
-void check_support(const Sender& sender, const RankedPosition& subject) {
-  if (!sender.checker.check_vote(sender.id, subject)) return;
+void check_support(const Sender& sender, const RankedPosition& subject, std::uint64_t attempt = 0) {
+  if (!sender.checker.check_vote(sender.id, subject, attempt)) return;
   if (!is_member(subject.view, sender.id) ||
       !(sender.store.has_position(subject.position) || is_overtaken(sender, subject.view))) {
     throw Violation("replica {} supported {} in {} without being a member that stores it",
@@ -47,19 +47,30 @@ void check_support(const Sender& sender, const RankedPosition& subject) {
   }
 }
 
-void check_vote(const Sender& sender, const RankedPosition& subject) {
+bool may_be_retracted(const consensus::Status& status, View view, std::uint64_t attempt) {
+  return status.retraction_count > 0 &&
+         std::pair(view, attempt) < std::pair(status.view, status.attempt);
+}
+
+void check_vote(const Sender& sender, const RankedPosition& subject, std::uint64_t attempt = 0) {
   check_intact(sender, "a vote");
+  if (sender.store.is_on_disk() && may_be_retracted(sender.get_status(), subject.view, attempt)) {
+    // The same sync may have stored its retraction.
+    return static_cast<void>(sender.checker.check_vote(sender.id, subject, attempt));
+  }
   const Buffer& buffer = sender.store.get_buffer();
   check_stored(sender, subject.view,
                get_rank(subject) <= get_rank(buffer.vote_record.voted) &&
                    has_started_view(sender, subject.view),
                "a vote");
-  check_support(sender, subject);
+  check_support(sender, subject, attempt);
 }
 
-void check_message(const Sender& sender, const Vote& vote) { check_vote(sender, vote.subject); }
+void check_message(const Sender& sender, const Vote& vote) {
+  check_vote(sender, vote.subject, vote.attempt);
+}
 void check_message(const Sender& sender, const Prepared& vote) {
-  check_vote(sender, vote.subject);
+  check_vote(sender, vote.subject, Checker::kEveryAttempt);
   const RankedPosition& recorded = sender.store.get_buffer().vote_record.prepared;
   const bool is_extended = sender.store.is_on_disk() && get_rank(vote.subject) < get_rank(recorded);
   check_stored(sender, vote.subject.view, vote.subject == recorded || is_extended, "Prepared");
@@ -79,7 +90,7 @@ void check_message(const Sender& sender, const Certify& certify) {
 }
 void check_message(const Sender& sender, const Propose& propose) {
   const RankedPosition subject{propose.view, adversary::compute_proposed_position(propose)};
-  if (!sender.store.is_on_disk()) return check_vote(sender, subject);
+  if (!sender.store.is_on_disk()) return check_vote(sender, subject, propose.attempt);
   // It is no vote, but it needs the stored start of its view.
   check_intact(sender, "Propose");
   check_stored(sender, propose.view, has_started_view(sender, propose.view), "Propose");
@@ -128,6 +139,23 @@ void check_memnode_output(const Sender& sender, ByteSpan message) {
 void check_client_output(const Sender& sender, const Acknowledgment& acknowledgment) {
   check_intact(sender, "an acknowledgment");
   sender.checker.check_acknowledgment(sender.id, acknowledgment);
+}
+
+// The lane may run after the core has prepared in a later view.
+void check_client_output(const Sender& sender, const PreparedAcknowledgment& acknowledgment) {
+  check_intact(sender, "a prepared acknowledgment");
+  const auto& [order, committed] = acknowledgment;
+  const RankedPosition& prepared = sender.store.get_buffer().vote_record.prepared;
+  const bool is_stored = prepared.view == committed.view
+                             ? order.index < sender.checker.get_next_index(prepared.position)
+                             : prepared.view > committed.view;
+  if (!is_stored || !is_full_view(committed.view)) {
+    throw Violation("replica {} acknowledged index {} as prepared in {}, but has stored {} of {}",
+                    get_value(sender.id), get_value(order.index), format_view(committed.view),
+                    format_position(prepared.position), format_view(prepared.view));
+  }
+  sender.checker.check_committed_through(sender.id, committed);
+  sender.checker.record_prepared_order(sender.id, committed.view, order);
 }
 
 }  // namespace slotlog::simulation

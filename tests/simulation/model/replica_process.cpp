@@ -223,7 +223,9 @@ void ReplicaProcess::run_sync_round() {
   });
 }
 
-Sender ReplicaProcess::get_sender() const { return {id_, *memory_->store, world_.checker}; }
+Sender ReplicaProcess::get_sender() const {
+  return {id_, *memory_->store, world_.checker, [this] { return memory_->core->get_status(); }};
+}
 
 void ReplicaProcess::send_to_replica(ReplicaId replica, ByteSpan message) {
   if (is_correct_) check_peer_output(get_sender(), message);
@@ -265,7 +267,7 @@ void ReplicaProcess::forward_to_log_service(ReplicaId source, ByteSpan message) 
 }
 
 void ReplicaProcess::observe_publication(const BatchPointer& batch) {
-  world_.checker.record_publication(id_, batch->header.position);
+  world_.checker.record_publication(id_, batch->header);
 }
 
 void ReplicaProcess::observe_commit(const BatchPointer& batch) {

@@ -142,10 +142,10 @@ TEST_P(Admission, LateDetachDoesNotLeaveAClientDependentOnALiar) {
   get_network().set_filter([&](const Envelope& envelope) {
     if (envelope.source == client) {
       has_resend = has_resend || envelope.bytes[0] == kMessageType<ClientRequest, SignedOrders>;
-    } else if (envelope.destination == client &&
-               envelope.bytes[0] == kMessageType<ClientResponse, Acknowledgment>) {
+    } else if (envelope.destination == client && is_acknowledgment(envelope)) {
       if (envelope.source == make_address(kOtherFollower)) return std::exchange(has_resend, false);
-      if (envelope.source == make_address(kFollower)) ++acknowledgment_count;
+      acknowledgment_count += envelope.source == make_address(kFollower) &&
+                              envelope.bytes[0] != kMessageType<ClientResponse, CommittedThrough>;
     }
     return true;
   });

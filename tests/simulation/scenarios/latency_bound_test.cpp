@@ -134,6 +134,20 @@ TEST_P(LatencyBound, NoBehaviorKeepsAnyFirmSlow) {
   }
 }
 
+// After a retraction, a block that a follower cannot build is no evidence against the leader.
+TEST_P(LatencyBound, LeaderThatLiesAfterARetractionIsReplaced) {
+  for (const std::uint32_t firm_count : {1, 4}) {
+    parameters_.correct_client_count = firm_count;
+    start_cluster(kLeader, {"repeat-blocks"});
+    start_load();
+    send_as(kLeader, kFollower, Retract{{get_status(kLeader).view, {}}});
+    wait_until("the view has a new attempt", [&] { return get_status(kFollower).attempt == 1; });
+    get_replica(kLeader).start_misbehaving();
+    EXPECT_AT_MOST(measure_load(300ms).maximum, firm_count == 1 ? 100ms : 25ms);
+    EXPECT_AT_MOST(measure_load(100ms).median, kFastLatency);
+  }
+}
+
 TEST_P(LatencyBound, LiesInViewChangesCostAboutTwoTimeouts) {
   for (parameters_.seed = 1; parameters_.seed <= 20; ++parameters_.seed) {
     for (const ReplicaId liar : {kLeader, kOtherFollower}) {
@@ -326,6 +340,7 @@ TEST_P(LatencyBound, MajorityOfFirmsChangesTheViewAtABoundedRate) {
 
 // Each pair is as slow as the last, so the replicas replace each other in turn.
 TEST_P(LatencyBound, FullViewReturnsWhileEveryMemberIsSlow) {
+  parameters_.settings.direct_order_count = UINT32_MAX;
   parameters_.settings.max_probation = 1s;
   parameters_.order_interval = 4ms;
   start_cluster();
@@ -522,7 +537,7 @@ TEST_P(LatencyBound, FullPipelineAddsNoLatencyOnASlowNetwork) {
     cluster_->run_for(1s);
   }
   start_load();
-  EXPECT_AT_MOST(measure_load(50ms).maximum, 10ms);
+  EXPECT_AT_MOST(measure_load(50ms).maximum, 7ms);
 }
 
 TEST_P(LatencyBound, SmallOrderDoesNotWaitForAnotherSessionsLargeOrders) {

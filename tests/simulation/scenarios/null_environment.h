@@ -6,7 +6,7 @@
 // For tests that run one replica, or a part of it, without a cluster.
 namespace slotlog::simulation {
 
-struct NullObserver final : SimulatedStore::Observer {
+struct NullObserver : SimulatedStore::Observer {
   void prepare_write() override {}
   void observe_publication(const BatchPointer&) override {}
   void observe_commit(const BatchPointer&) override {}

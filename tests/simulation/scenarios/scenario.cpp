@@ -7,6 +7,12 @@
 
 namespace slotlog::simulation {
 
+bool is_acknowledgment(const Envelope& envelope) {
+  return envelope.bytes[0] == kMessageType<ClientResponse, Acknowledgment> ||
+         envelope.bytes[0] == kMessageType<ClientResponse, PreparedAcknowledgment> ||
+         envelope.bytes[0] == kMessageType<ClientResponse, CommittedThrough>;
+}
+
 std::string format_pair_path(const testing::TestParamInfo<consensus::PairPath>& info) {
   return info.param == consensus::PairPath::kSigned ? "Signed" : "Unsigned";
 }

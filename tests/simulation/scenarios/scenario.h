@@ -75,6 +75,9 @@ inline constexpr ReplicaId kLeader{0};
 inline constexpr ReplicaId kFollower{1};
 inline constexpr ReplicaId kOtherFollower{2};
 
+// Whether the message to a client is an acknowledgment of either kind, or a CommittedThrough.
+bool is_acknowledgment(const Envelope& envelope);
+
 std::string format_pair_path(const testing::TestParamInfo<consensus::PairPath>& info);
 
 #define SLOTLOG_INSTANTIATE_SCENARIOS(Suite)                                                  \

@@ -92,17 +92,17 @@ ScriptedPeers::Batch ScriptedPeers::make_batch(const LogTip& parent, std::uint64
   return batch;
 }
 
-void ScriptedPeers::propose_batch(View view, const Batch& batch) {
+void ScriptedPeers::propose_batch(View view, const Batch& batch, std::uint64_t attempt) {
   const std::uint64_t number = batch.parent.batch_number - start_batch_number_;
   ByteVector slots;
   append_value(slots, kDescribedEntry);
   ByteVector descriptors;
   append_value(descriptors, batch.descriptor);
-  receive_lane_message(kLiar, ProposeBlock{view, number, slots, descriptors});
+  receive_lane_message(kLiar, ProposeBlock{view, number, slots, descriptors, 0, attempt});
   ByteVector ranges;
   append_value(ranges, BlockRange{number, 1});
-  receive_message(
-      kLiar, Propose{view, batch.parent, batch.tip.timestamp_ns, ranges, batch.descriptor.digest});
+  receive_message(kLiar, Propose{view, batch.parent, batch.tip.timestamp_ns, ranges,
+                                 batch.descriptor.digest, attempt});
 }
 
 void ScriptedPeers::send_to_lane(LaneId /*lane*/, ByteSpan message) {

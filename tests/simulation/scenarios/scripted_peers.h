@@ -18,6 +18,7 @@ using namespace protocol;
 // that a seeded run breaks too rarely to notice.
 class ScriptedPeers : public testing::Test,
                       private NullEnvironment,
+                      private NullObserver,
                       private consensus::LaneEnvironment {
  protected:
   static constexpr ReplicaId kLiar{0};
@@ -52,7 +53,7 @@ class ScriptedPeers : public testing::Test,
   void propose_start(View view, const Position& start, const PositionCertificate& base = {});
   // Gives the replica the next order of one session, and returns the batch of that order.
   Batch make_batch(const LogTip& parent, std::uint64_t timestamp_ns = 1);
-  void propose_batch(View view, const Batch& batch);
+  void propose_batch(View view, const Batch& batch, std::uint64_t attempt = 0);
 
   static Authenticator get_authenticator(ReplicaId signer);
   static PositionCertificate make_certificate(const RankedPosition& subject);
@@ -66,6 +67,7 @@ class ScriptedPeers : public testing::Test,
     }
     return std::nullopt;
   }
+  void forget_messages() { sent_messages_.clear(); }
   [[nodiscard]] RankedPosition get_last_vote() const {
     return find_last_message<Vote>().value_or(Vote{}).subject;
   }
@@ -80,27 +82,32 @@ class ScriptedPeers : public testing::Test,
   bool applies_writes_ = true;
   // The wall clock shows the same value.
   MonotonicTime now_;
+  // Block numbers count from the start of the last attempt.
+  std::uint64_t start_batch_number_ = 0;
+  // Precedes each write to the store, at which the process could be killed.
+  std::function<void(const SimulatedStore&)> before_write_ = [](const SimulatedStore&) {};
 
  private:
+  void prepare_write() override { before_write_(store_); }
   void send_to_replica(ReplicaId replica, ByteSpan message) override;
   void send_to_memnode(MemnodeId node, ByteSpan message) override;
   void send_to_lane(LaneId lane, ByteSpan message) override;
   void send_to_core(ByteSpan report) override;
   void send_acknowledgment(const Acknowledgment&) override {}
+  void send_prepared_acknowledgment(const PreparedAcknowledgment&) override {}
+  void send_committed_through(SessionSlot, const CommittedThrough&, LogIndex) override {}
   void send_session_state(const SessionState&) override {}
+  bool request_orders(SessionSlot) override { return false; }
   void request_verification(consensus::VerificationId, const SignedOrders&) override {}
   void answer_request(const MemnodeRequest& request);
 
   MachineImage image_;
-  NullObserver observer_;
-  SimulatedStore store_{image_, parameters_, observer_};
+  SimulatedStore store_{image_, parameters_, *this};
   const Authenticator authenticator_ = get_authenticator(kTested);
   std::optional<consensus::Core> core_;
   std::optional<consensus::Lane> lane_;
   std::vector<ByteVector> lane_inputs_;
   std::vector<ByteVector> lane_reports_;
-  // Block numbers count from the start position of the last view.
-  std::uint64_t start_batch_number_ = 0;
   std::vector<ByteVector> sent_messages_;
   std::vector<MemnodeRequest> requests_;
 };

@@ -24,6 +24,10 @@ class ClientTest : public testing::TestWithParam<Transport> {
  protected:
   void run_step() {
     cluster_.poll_cluster();
+    poll_client();
+  }
+
+  void poll_client() {
     client_.wait(100us);
     outcomes_.insert(outcomes_.end(), client_.get_outcomes().begin(), client_.get_outcomes().end());
   }
@@ -249,6 +253,26 @@ TEST_P(ClientTest, NamesTheCauseOfBadInput) {
 TEST_P(ClientTest, WakeEndsAWait) {
   const std::jthread waker([&] { client_.wake(); });
   client_.wait(Duration::max());
+}
+
+// The replicas stop before the end, so that they answer no resend.
+TEST_P(ClientTest, OneCommittedThroughCoversEverySessionOfItsLink) {
+  constexpr protocol::View kView{9};
+  const std::array sessions{open_session(0), open_session(0)};
+  cluster_.get_replicas().prepared_view = kView;
+  cluster_.is_silent[ReplicaId{2}] = true;
+  const std::size_t entry_count = cluster_.get_replicas().get_log().size() + sessions.size();
+  for (const SessionHandle session : sessions) submit_order(session);
+  wait_until([&] { return cluster_.get_replicas().get_log().size() == entry_count; });
+  for (const ReplicaId replica : {ReplicaId{0}, ReplicaId{1}}) {
+    for (link::Link* link : cluster_.list_links(replica)) {
+      cluster_.send_message<protocol::ClientResponse>(
+          *link, protocol::CommittedThrough{kView, protocol::LogIndex{entry_count}});
+    }
+  }
+  ASSERT_TRUE(
+      run_until([&] { return outcomes_.size() == sessions.size(); }, [&] { poll_client(); }));
+  EXPECT_TRUE(std::ranges::all_of(outcomes_, &Outcome::is_committed));
 }
 
 INSTANTIATE_TEST_SUITE_P(Transports, ClientTest,

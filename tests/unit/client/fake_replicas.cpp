@@ -75,8 +75,12 @@ bool FakeReplicas::commit_next_candidate() {
         make_batch_record(table_.get_tip(), records_.size() + 1, {&order, 1}));
     log_.push_back({order.session, order.sequence, digest, table_.get_tip().next_index});
     table_.apply_batch({read_batch_record(record).value(), {&digest, 1}});
+    ClientResponse response = log_.back();
+    if (prepared_view && order.type == EntryType::kOrder) {
+      response = PreparedAcknowledgment{log_.back(), {*prepared_view}};
+    }
     for (const ReplicaId replica : kReplicaIds) {
-      if (links_[replica].contains(slot)) sender_(replica, links_[replica][slot], log_.back());
+      if (links_[replica].contains(slot)) sender_(replica, links_[replica][slot], response);
     }
     candidates_.erase(Digest(digest));
     return true;

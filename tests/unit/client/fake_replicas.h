@@ -27,6 +27,8 @@ class FakeReplicas {
   // One batch record per entry.
 
   std::size_t required_copy_count = 3;
+  // If set, orders get prepared acknowledgments of this view, and no CommittedThrough.
+  std::optional<protocol::View> prepared_view;
 
  private:
   struct Candidate {

@@ -146,6 +146,97 @@ class SessionTest : public testing::Test {
   MonotonicTime now_{1h};
 };
 
+// The test speaks for the replicas about the session's one outstanding order.
+class PreparedOrderTest : public SessionTest {
+ protected:
+  static constexpr LogIndex kIndex{7};
+
+  PreparedOrderTest() {
+    process_.submit_order();
+    const ByteVector payload(8, std::byte{7});
+    const SessionId session = process_.session.get_id();
+    order_ = {session, 1, compute_order_digest({session, 1, EntryType::kOrder, payload}), kIndex};
+  }
+
+  template <class Response>
+  void send_response(std::uint8_t replica, const Response& response) {
+    process_.session.handle_response(ReplicaId{replica}, response, now_);
+  }
+  void send_prepared(std::uint8_t replica, std::uint64_t view) {
+    send_response(replica, PreparedAcknowledgment{order_, {View{view}}});
+  }
+  [[nodiscard]] bool is_accepted() const { return !process_.results.empty(); }
+
+  Process& process_ = open_process();
+  Acknowledgment order_;
+};
+
+TEST_F(PreparedOrderTest, NeedsAllThreeReplicasInOneView) {
+  send_prepared(0, 9);
+  send_prepared(1, 18);
+  send_prepared(2, 18);
+  send_prepared(2, 18);
+  EXPECT_FALSE(is_accepted());
+  send_prepared(0, 18);
+  ASSERT_TRUE(is_accepted());
+  EXPECT_EQ(process_.results[0].index, kIndex);
+}
+
+TEST_F(PreparedOrderTest, CommittedAcknowledgmentCountsAsPreparedInAnyView) {
+  send_response(0, order_);
+  send_prepared(0, 9);
+  send_prepared(1, 18);
+  EXPECT_FALSE(is_accepted());
+  send_prepared(2, 18);
+  EXPECT_TRUE(is_accepted());
+}
+
+TEST_F(PreparedOrderTest, CommittedThroughItsIndexMakesTwoReplicasAQuorum) {
+  send_response(0, order_);
+  send_prepared(1, 9);
+  send_response(1, CommittedThrough{View{9}, LogIndex{6}});
+  EXPECT_FALSE(is_accepted());
+  send_response(1, CommittedThrough{View{9}, kIndex});
+  EXPECT_TRUE(is_accepted());
+}
+
+TEST_F(PreparedOrderTest, CommittedThroughOfAnotherViewCommitsNothing) {
+  send_response(0, order_);
+  send_prepared(1, 9);
+  send_response(1, CommittedThrough{View{18}, kIndex});
+  EXPECT_FALSE(is_accepted());
+  send_prepared(1, 9);
+  EXPECT_FALSE(is_accepted());
+  send_response(1, order_);
+  EXPECT_TRUE(is_accepted());
+}
+
+TEST_F(PreparedOrderTest, CommitOutlastsTheSendersView) {
+  send_prepared(1, 9);
+  send_response(1, CommittedThrough{View{9}, kIndex});
+  send_response(1, CommittedThrough{View{18}});
+  send_response(0, order_);
+  EXPECT_TRUE(is_accepted());
+}
+
+TEST_F(PreparedOrderTest, ClaimOfALiarDoesNotOutlastItsLink) {
+  send_response(1, CommittedThrough{View{18}, LogIndex{UINT64_MAX}});
+  process_.session.handle_connect(ReplicaId{1}, now_);
+  send_response(0, order_);
+  send_prepared(1, 18);
+  EXPECT_FALSE(is_accepted());
+}
+
+TEST_F(PreparedOrderTest, IndexThatALaterViewChangesIsNoFalseAcknowledgment) {
+  send_prepared(0, 9);
+  order_.index = LogIndex{8};
+  send_response(1, order_);
+  send_response(2, order_);
+  ASSERT_TRUE(is_accepted());
+  EXPECT_EQ(process_.results[0].index, LogIndex{8});
+  EXPECT_EQ(process_.false_counts[ReplicaId{0}], 0);
+}
+
 TEST_F(SessionTest, OpensCommitsAndClosesWithoutASignature) {
   Process& process = start_process();
   EXPECT_EQ(process.submit_order(), SubmitStatus::kBackPressure);

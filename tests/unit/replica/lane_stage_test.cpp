@@ -257,6 +257,36 @@ TEST_F(LaneStageTest, SendsAnAcknowledgmentOnlyToTheSlotsLink) {
   EXPECT_THAT(take_responses<Acknowledgment>(*other_link), IsEmpty());
 }
 
+TEST_F(LaneStageTest, SendsACommittedThroughUnlessTheLinkHadOneOfThatView) {
+  const auto link = connect_firm(1);
+  send_request(*link, Attach{kSlot});
+  run_until_idle();
+  const Acknowledgment order{make_session_id(kSlot, 1), 2, {}, LogIndex{9}};
+  environment_->send_prepared_acknowledgment({order, {View{9}, LogIndex{5}}});
+  const CommittedThrough committed{View{9}, LogIndex{9}};
+  environment_->send_committed_through(kSlot, committed, LogIndex{5});
+  EXPECT_THAT(take_responses<CommittedThrough>(*link), IsEmpty());
+
+  const CommittedThrough next_view{View{18}, LogIndex{9}};
+  for (const CommittedThrough& message : {committed, committed, next_view}) {
+    environment_->send_committed_through(kSlot, message, order.index);
+  }
+  EXPECT_THAT(take_responses<CommittedThrough>(*link), ElementsAre(committed, next_view));
+}
+
+TEST_F(LaneStageTest, ReadsAnAwaitedLinkOnceAndSaysWhetherItHasInput) {
+  const auto link = connect_firm(1);
+  EXPECT_FALSE(environment_->request_orders(kSlot));
+  send_request(*link, Attach{kSlot});
+  run_until_idle();
+  EXPECT_FALSE(environment_->request_orders(kSlot));
+  send_request(*link, make_order(kSlot, 1));
+  EXPECT_TRUE(environment_->request_orders(kSlot));
+  EXPECT_THAT(take_sequences(), ElementsAre(1));
+  send_request(*link, make_order(kSlot, 2));
+  EXPECT_THAT(take_sequences(), ElementsAre(2));
+}
+
 TEST_F(LaneStageTest, ReportsLivenessOnChangeAndWhenTheOrderingStageStalls) {
   const auto link = connect_firm(1);
   EXPECT_TRUE(take_responses<Liveness>(*link).at(0).is_live);

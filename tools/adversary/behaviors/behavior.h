@@ -43,7 +43,12 @@ class Behavior {
                                         protocol::MemnodeRequest& /*request*/) {
     return Verdict::kPass;
   }
+  // Gets committed and prepared acknowledgments alike.
   virtual Verdict filter_acknowledgment(protocol::Acknowledgment& /*acknowledgment*/) {
+    return Verdict::kPass;
+  }
+  // Also gets the one in each prepared acknowledgment.
+  virtual Verdict filter_committed_through(protocol::CommittedThrough& /*committed*/) {
     return Verdict::kPass;
   }
   virtual Verdict filter_session_state(protocol::SessionState& /*state*/) { return Verdict::kPass; }
@@ -62,13 +67,19 @@ class Behavior {
 struct BehaviorType {
   std::string_view name;
   std::unique_ptr<Behavior> (*create)(Context& context);
+  bool needs_echoes = false;
 };
 
+// For a behavior that lies in echoes. The replica then also keeps every firm from being direct.
+inline constexpr bool kNeedsEchoes = true;
+
 template <class Implementation>
-BehaviorType define_behavior(std::string_view name) {
-  return {name, [](Context& context) -> std::unique_ptr<Behavior> {
+BehaviorType define_behavior(std::string_view name, bool needs_echoes = false) {
+  return {name,
+          [](Context& context) -> std::unique_ptr<Behavior> {
             return std::make_unique<Implementation>(context);
-          }};
+          },
+          needs_echoes};
 }
 
 // One function per source file.
@@ -79,6 +90,7 @@ std::vector<BehaviorType> list_delay_behaviors();
 std::vector<BehaviorType> list_message_behaviors();
 std::vector<BehaviorType> list_order_behaviors();
 std::vector<BehaviorType> list_register_behaviors();
+std::vector<BehaviorType> list_retraction_behaviors();
 std::vector<BehaviorType> list_view_behaviors();
 std::vector<BehaviorType> list_vote_behaviors();
 

@@ -182,9 +182,9 @@ std::vector<BehaviorType> list_block_behaviors() {
           define_behavior<RepeatBlocks>("repeat-blocks"),
           define_behavior<StarveLane>("starve-lane"),
           define_behavior<FalsifyCuts>("false-cuts"),
-          define_behavior<NameForeignSessions>("foreign-sessions"),
-          define_behavior<FalsifyFirstEchoes>("false-first-echoes"),
-          define_behavior<FalsifyCommandCounts>("false-command-counts")};
+          define_behavior<NameForeignSessions>("foreign-sessions", kNeedsEchoes),
+          define_behavior<FalsifyFirstEchoes>("false-first-echoes", kNeedsEchoes),
+          define_behavior<FalsifyCommandCounts>("false-command-counts", kNeedsEchoes)};
 }
 
 }  // namespace slotlog::adversary

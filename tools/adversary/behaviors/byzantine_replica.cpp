@@ -72,7 +72,8 @@ ByzantineLane::ByzantineLane(const Plan& plan, const consensus::Settings& settin
                              const SessionTable& table, LaneEnvironment& environment)
     : InterceptedLaneEnvironment(plan.get_options(), settings.id, authenticator, environment),
       Lane(settings, id, authenticator, store, table, *this),
-      plan_(plan) {}
+      plan_(plan),
+      peer_(list_peers(settings.id)[0]) {}
 
 void ByzantineLane::set_time(MonotonicTime now) {
   if (plan_.is_triggered()) {
@@ -99,6 +100,8 @@ void ByzantineLane::handle_peer_message(ReplicaId source, ByteSpan message) {
 }
 
 void ByzantineLane::finish_pass() {
+  if (const auto report = interceptor_.end_direct_firms())
+    Lane::handle_peer_message(peer_, *report);
   Lane::finish_pass();
   interceptor_.finish_pass();
 }

@@ -96,10 +96,24 @@ class InterceptedLaneEnvironment : public consensus::LaneEnvironment, private Ou
   void send_acknowledgment(const protocol::Acknowledgment& acknowledgment) override {
     interceptor_.send_acknowledgment(acknowledgment);
   }
+  void send_prepared_acknowledgment(
+      const protocol::PreparedAcknowledgment& acknowledgment) override {
+    interceptor_.send_prepared_acknowledgment(acknowledgment);
+  }
+  void send_committed_through(protocol::SessionSlot slot,
+                              const protocol::CommittedThrough& committed,
+                              protocol::LogIndex required_index) override {
+    protocol::CommittedThrough result = committed;
+    if (interceptor_.filter_committed_through(result)) {
+      target_.send_committed_through(slot, result, required_index);
+    }
+  }
   void send_session_state(const protocol::SessionState& state) override {
     protocol::SessionState result = state;
     if (interceptor_.filter_session_state(result)) target_.send_session_state(result);
   }
+  [[nodiscard]] bool has_few_links() const override { return target_.has_few_links(); }
+  bool request_orders(protocol::SessionSlot slot) override { return target_.request_orders(slot); }
   void request_verification(consensus::VerificationId id,
                             const protocol::SignedOrders& orders) override {
     target_.request_verification(id, orders);
@@ -116,6 +130,10 @@ class InterceptedLaneEnvironment : public consensus::LaneEnvironment, private Ou
   }
   void write_acknowledgment(const protocol::Acknowledgment& acknowledgment) override {
     target_.send_acknowledgment(acknowledgment);
+  }
+  void write_prepared_acknowledgment(
+      const protocol::PreparedAcknowledgment& acknowledgment) override {
+    target_.send_prepared_acknowledgment(acknowledgment);
   }
 };
 
@@ -156,6 +174,7 @@ class ByzantineLane : public InterceptedLaneEnvironment, public consensus::Lane 
 
  private:
   const Plan& plan_;
+  protocol::ReplicaId peer_;
   consensus::Status core_status_;
   std::uint64_t status_version_ = 0;
 };

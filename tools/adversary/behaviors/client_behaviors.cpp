@@ -18,7 +18,7 @@ class SendFalseAcknowledgments final : public Behavior {
                                context_.status.committed.next_index};
     context_.record_injection();
     context_.outputs.write_acknowledgment(early);
-    context_.outputs.write_acknowledgment(early);
+    context_.outputs.write_prepared_acknowledgment({early, {context_.status.view}});
     return Verdict::kPass;
   }
 
@@ -36,6 +36,26 @@ class SendFalseAcknowledgments final : public Behavior {
     state.next_sequence += context_.random.draw_below(3);
     state.is_open = context_.random.draw_chance(50);
     if (context_.random.draw_chance(50)) state.history = {};
+    return Verdict::kPass;
+  }
+};
+
+// Reports each order as committed when it is only prepared, sometimes in another view.
+class ClaimEarlyCommits final : public Behavior {
+ public:
+  using Behavior::Behavior;
+
+  // This also covers a lane that sends no prepared acknowledgments.
+  Verdict filter_order(const Order& order, const Digest& /*digest*/) override {
+    context_.record_injection();
+    context_.outputs.write_prepared_acknowledgment(
+        {{order.session, 0}, {context_.status.view, LogIndex{UINT64_MAX}}});
+    return Verdict::kPass;
+  }
+
+  Verdict filter_committed_through(CommittedThrough& committed) override {
+    committed.index = LogIndex{UINT64_MAX};
+    if (context_.random.draw_chance(1)) committed.view = View{get_value(committed.view) + 1};
     return Verdict::kPass;
   }
 };
@@ -75,6 +95,7 @@ class MisreportCommits final : public WithholdAcknowledgments {
 
 std::vector<BehaviorType> list_client_behaviors() {
   return {define_behavior<SendFalseAcknowledgments>("false-acknowledgments"),
+          define_behavior<ClaimEarlyCommits>("claim-early-commits"),
           define_behavior<WithholdAcknowledgments>("withhold-acknowledgments"),
           define_behavior<MisreportCommits>("misreport-commits")};
 }

@@ -23,6 +23,8 @@ class Outputs {
   virtual void write_to_replica(protocol::ReplicaId replica, ByteSpan message) = 0;
   virtual void write_to_memnode(protocol::MemnodeId /*node*/, ByteSpan /*message*/) {}
   virtual void write_acknowledgment(const protocol::Acknowledgment& /*acknowledgment*/) {}
+  virtual void write_prepared_acknowledgment(
+      const protocol::PreparedAcknowledgment& /*acknowledgment*/) {}
 };
 
 // What the behaviors of one core or lane share. Its send functions bypass every behavior, and count

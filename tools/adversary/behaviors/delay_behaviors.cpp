@@ -173,9 +173,9 @@ class DelaySignedFirm final : public IgnoreUnsignedFirm {
 std::vector<BehaviorType> list_delay_behaviors() {
   return {define_behavior<StallUnderTimeout>("stall-under-timeout"),
           define_behavior<DelayVotes>("delay-votes"),
-          define_behavior<DelayEchoes>("delay-echoes"),
-          define_behavior<DelayEchoesSlightly>("delay-echoes-slightly"),
-          define_behavior<WithholdEchoes>("withhold-echoes"),
+          define_behavior<DelayEchoes>("delay-echoes", kNeedsEchoes),
+          define_behavior<DelayEchoesSlightly>("delay-echoes-slightly", kNeedsEchoes),
+          define_behavior<WithholdEchoes>("withhold-echoes", kNeedsEchoes),
           define_behavior<IgnoreUnsignedOrders>("ignore-unsigned-orders"),
           define_behavior<IgnoreUnsignedFirm>("ignore-unsigned-firm"),
           define_behavior<DelaySignedFirm>("delay-signed-firm")};

@@ -13,8 +13,9 @@ using namespace protocol;
 // The others concern only the core's messages.
 std::vector<BehaviorType> list_lane_behavior_types() {
   std::vector<BehaviorType> types;
-  for (const auto& group : {list_block_behaviors(), list_order_behaviors(), list_client_behaviors(),
-                            list_message_behaviors(), list_delay_behaviors()}) {
+  for (const auto& group :
+       {list_block_behaviors(), list_order_behaviors(), list_client_behaviors(),
+        list_message_behaviors(), list_delay_behaviors(), list_retraction_behaviors()}) {
     types.insert(types.end(), group.begin(), group.end());
   }
   return types;
@@ -46,6 +47,7 @@ Interceptor::Interceptor(Options options, ReplicaId id, const Authenticator& aut
     const auto type = std::ranges::find(types, name, &BehaviorType::name);
     if (type != types.end()) {
       behaviors_.push_back(type->create(context_));
+      needs_echoes_ |= type->needs_echoes && outputs.is_lane();
     } else if (!outputs.is_lane()) {
       throw InputError("unknown behavior '" + name + "'");
     }
@@ -114,6 +116,17 @@ void Interceptor::finish_pass() {
   }
 }
 
+// This only prepares for a behavior, so it is no injection.
+std::optional<ByteSpan> Interceptor::end_direct_firms() {
+  if (!is_active_ || !needs_echoes_ || context_.now < next_attack_time_) return std::nullopt;
+  const View view = context_.status.view;
+  const ByteSpan report =
+      encode_message<PeerMessage>(LateOrders{view, UINT64_MAX, FirmId{UINT32_MAX}}, input_buffer_);
+  if (get_leader(view) == context_.id) return report;
+  context_.outputs.write_to_replica(get_leader(view), report);
+  return std::nullopt;
+}
+
 MonotonicTime Interceptor::get_next_deadline() const {
   if (!is_active_) return MonotonicTime::max();
   MonotonicTime deadline = next_attack_time_;
@@ -146,6 +159,23 @@ void Interceptor::send_acknowledgment(const Acknowledgment& acknowledgment) {
   if (!apply_filters(&Behavior::filter_acknowledgment, result)) return;
   if (result != acknowledgment) context_.record_injection();
   context_.outputs.write_acknowledgment(result);
+}
+
+void Interceptor::send_prepared_acknowledgment(const PreparedAcknowledgment& acknowledgment) {
+  PreparedAcknowledgment result = acknowledgment;
+  if (!apply_filters(&Behavior::filter_acknowledgment, result.order) ||
+      !filter_committed_through(result.committed)) {
+    return;
+  }
+  if (result.order != acknowledgment.order) context_.record_injection();
+  context_.outputs.write_prepared_acknowledgment(result);
+}
+
+bool Interceptor::filter_committed_through(CommittedThrough& committed) {
+  const CommittedThrough original = committed;
+  const bool is_passed = apply_filters(&Behavior::filter_committed_through, committed);
+  if (committed != original) context_.record_injection();
+  return is_passed;
 }
 
 bool Interceptor::filter_lane_report(ByteSpan report) {

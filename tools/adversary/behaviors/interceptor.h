@@ -26,6 +26,9 @@ class Interceptor {
   // These return the message that the core gets, if any. It is valid until the next filter call.
   std::optional<ByteSpan> filter_peer_message(protocol::ReplicaId source, ByteSpan message);
   std::optional<ByteSpan> filter_memnode_message(protocol::MemnodeId source, ByteSpan message);
+  // If a behavior needs echoes, reports a long wait to the leader. Returns that report if it is for
+  // the honest lane. Call before finish_pass().
+  std::optional<ByteSpan> end_direct_firms();
   void finish_pass();
   // A pass is due at this time, even if the core needs none.
   [[nodiscard]] MonotonicTime get_next_deadline() const;
@@ -33,6 +36,9 @@ class Interceptor {
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message);
   void send_to_memnode(protocol::MemnodeId node, ByteSpan message);
   void send_acknowledgment(const protocol::Acknowledgment& acknowledgment);
+  void send_prepared_acknowledgment(const protocol::PreparedAcknowledgment& acknowledgment);
+  // Returns whether to send `committed`, which it may change.
+  [[nodiscard]] bool filter_committed_through(protocol::CommittedThrough& committed);
   // Returns whether the core gets this encoded LaneReport.
   [[nodiscard]] bool filter_lane_report(ByteSpan report);
   // Returns whether to send `state`, which it may change.
@@ -47,6 +53,7 @@ class Interceptor {
 
   Context context_;
   std::vector<std::unique_ptr<Behavior>> behaviors_;
+  bool needs_echoes_ = false;
   bool is_active_ = false;
   MonotonicTime next_attack_time_;
   ByteVector input_buffer_;

@@ -35,6 +35,8 @@ inline protocol::Position* find_committed(protocol::PeerMessage& message) {
 inline bool is_lane_message(const protocol::PeerMessage& message) {
   using namespace protocol;
   return std::holds_alternative<Echo>(message) || std::holds_alternative<ProposeBlock>(message) ||
+         std::holds_alternative<DirectFirmSet>(message) ||
+         std::holds_alternative<LateOrders>(message) ||
          std::holds_alternative<SignedOrders>(message) ||
          std::holds_alternative<CommandRequest>(message) ||
          std::holds_alternative<TickRequest>(message);

@@ -89,7 +89,7 @@ class SignEverything final : public Behavior {
  private:
   void support_position(ReplicaId peer, const RankedPosition& subject) {
     if (std::exchange(last_supported_[peer], subject) == subject) return;
-    context_.send_to_replica(peer, Vote{subject});
+    context_.send_to_replica(peer, Vote{subject, context_.status.attempt});
     context_.send_to_replica(peer, Prepared{subject});
     context_.send_to_replica(peer, Committed{subject.position});
     if (!is_full_view(subject.view)) context_.send_vote_to_memnodes(subject);
@@ -180,7 +180,8 @@ class ProposeFalseTimestamps final : public Behavior {
                                      tip.position,
                                      falsify_timestamp(tip.timestamp_ns),
                                      {},
-                                     vote->subject.position.digest});
+                                     vote->subject.position.digest,
+                                     vote->attempt});
     }
     return Verdict::kPass;
   }

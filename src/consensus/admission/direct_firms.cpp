@@ -1,0 +1,102 @@
+#include "consensus/admission/direct_firms.h"
+
+namespace slotlog::consensus {
+namespace {
+
+// The lanes together may wait for one part in this many.
+constexpr int kTimePerWait = 100;
+constexpr Duration kWaitBurst = std::chrono::seconds(1);
+
+std::byte make_bit(std::uint32_t firm) { return std::byte{1} << firm % 8; }
+
+}  // namespace
+
+DirectFirms::DirectFirms(LaneContext& context, EchoSender& echoes)
+    : context_(context),
+      echoes_(echoes),
+      bitmap_((context.table.get_firm_count() + 7) / 8),
+      firms_(context.table.get_firm_count()) {}
+
+void DirectFirms::revoke_all_firms() {
+  std::ranges::fill(bitmap_, std::byte{});
+  for (Firm& firm : firms_) firm.echoed_count = 0;
+  has_unsent_revocation_ = true;
+}
+
+void DirectFirms::handle_retraction() {
+  revoke_all_firms();
+  echoes_.repeat_all_echoes();
+  start_backoff(retraction_backoff_, 1);
+}
+
+// A peer's cluster.toml may list another number of firms.
+void DirectFirms::handle_firm_set(ReplicaId source, const DirectFirmSet& message) {
+  if (message.view != context_.get_view() || source != get_leader(message.view) ||
+      !is_full_view(message.view) || message.attempt != context_.attempt || !echoes_.is_echoing()) {
+    return;
+  }
+  bool has_revocation = false;
+  for (std::size_t index = 0; index < bitmap_.size(); ++index) {
+    const std::byte bits = index < message.bitmap.size() ? message.bitmap[index] : std::byte{};
+    has_revocation |= (std::exchange(bitmap_[index], bits) & ~bits) != std::byte{};
+  }
+  if (has_revocation) echoes_.repeat_all_echoes();
+}
+
+void DirectFirms::note_echoed_order(FirmId firm_id) {
+  Firm& firm = firms_[get_value(firm_id)];
+  if (!is_choosing() ||
+      context_.get_time() <
+          std::max({firm.backoff.end_time, retraction_backoff_.end_time, wait_end_time_}) ||
+      ++firm.echoed_count < context_.settings.direct_order_count) {
+    return;
+  }
+  firm.may_be_penalized = true;
+  bitmap_[get_value(firm_id) / 8] |= make_bit(get_value(firm_id));
+}
+
+void DirectFirms::handle_late_orders(const LateOrders& report) {
+  if (report.view != context_.get_view() || !is_choosing()) return;
+  if (get_value(report.firm) < firms_.size()) {
+    penalize_firm(report.firm, report.is_missing ? kRetractionPenalty : 1);
+  }
+  // A liar's debt is bounded, because nothing is charged while no firm is direct.
+  if (context_.get_time() < wait_end_time_) return;
+  const Duration wait(
+      std::min<std::uint64_t>(report.wait_ns, context_.settings.min_timeout.count()));
+  const MonotonicTime repaid_time = wait_limiter_.force_charge(
+      context_.get_time(), wait * kTimePerWait * context_.settings.lane_count, kWaitBurst);
+  if (repaid_time <= context_.get_time()) return;
+  revoke_all_firms();
+  wait_end_time_ = repaid_time + context_.settings.get_min_direct_backoff();
+}
+
+// It doubles, less the time since its end.
+void DirectFirms::start_backoff(Backoff& backoff, int factor) const {
+  const MonotonicTime now = context_.get_time();
+  const Duration decay = std::max(now - backoff.end_time, Duration{});
+  backoff.length =
+      std::max(std::min(2 * backoff.length - decay, factor * context_.settings.max_probation),
+               factor * context_.settings.get_min_direct_backoff());
+  backoff.end_time = now + backoff.length;
+}
+
+void DirectFirms::penalize_firm(FirmId firm_id, int factor) {
+  if (!is_choosing()) return;
+  Firm& firm = firms_[get_value(firm_id)];
+  firm.echoed_count = 0;
+  if (!std::exchange(firm.may_be_penalized, false)) return;
+  start_backoff(firm.backoff, factor);
+  bitmap_[get_value(firm_id) / 8] &= ~make_bit(get_value(firm_id));
+  has_unsent_revocation_ = true;
+}
+
+void DirectFirms::send_firm_set(bool is_busy) {
+  if (!is_choosing()) return;
+  if (std::exchange(has_unsent_revocation_, false) ||
+      (is_busy && context_.clock.fire_timer(send_time_, context_.timeout))) {
+    context_.send_to_peers(DirectFirmSet{context_.get_view(), context_.attempt, bitmap_});
+  }
+}
+
+}  // namespace slotlog::consensus
