@@ -50,7 +50,7 @@ A send on loopback includes the receiver's whole network stack. Its profile is f
   a packet per firm and millisecond at most, 1.5M/s is about 430,000 such orders a second: 17 cores of kernel time,
   beside the 15 threads of the replicas. A replica's share is 6.5 us per such order, plus about 0.75 us per order.
 
-So fewer message delays, or kernel bypass, are the remaining levers. (The second design found another: fewer sends.)
+So fewer message delays, or kernel bypass, are the remaining levers. (The second design found another, fewer sends.)
 
 ## Threads and pacing
 
@@ -188,6 +188,19 @@ The p50 in us, single runs, each row from adjacent runs with six message delays:
 - **28 spinning threads need the machine.** With the contention detector switched off and other work on four cores, three
   of eight runs had a p50 of 430 to 970 us.
 
+### Result
+
+Three alternating runs of 0.5 s, in a fast period of the host. The last column is a preliminary build of
+early acknowledgments and proposals without echoes, on top of bundles.
+
+| p50 (us) | `587a8ef` | Bundles, six message delays | Bundles, four delays | Target |
+|---|---|---|---|---|
+| 0.1M/s | 62, 63, 68 | 72, 81, 68 | 56, 58, 52 | 38 |
+| 1.5M/s | 134, 142, 138 | 149, 142, 122 | 99, 108, 88 | 69 |
+
+Offered 8M/s for 0.2 s, `587a8ef` committed 4.35, 4.47 and 4.48M/s, and bundles 4.90, 4.24 and 4.38M/s. **So the targets for
+latency and for the highest rate are still missed.** Bundles alone only remove most of what lanes had cost.
+
 ### Where an order's time goes
 
 Median times after the submission, in us, from timestamps on every 16th order. The build has the four message delays of
@@ -257,7 +270,7 @@ which was the reason to try it. So it stays an experiment. A network card with z
 60 clients per pass, at about 55 us each, and submitted at most 256 orders per pass. That capped a thread at 120,000 orders/s,
 and filled the busiest firms' windows. It now polls four clients per pass in turn, and those with 64 orders outstanding.
 Latency still counts from the scheduled time. Offered 1.5M/s for 0.5 s, the generator committed 0.78M and 0.97M/s before,
-and 1.29M and 1.47M/s after, with a p50 of 2.2 and 2.1 ms. The library did not change, and single firms' links share
+and 1.29M and 1.47M/s after, with a p50 of 2.2 and 2.1 ms. Three later runs of 1 s gave 1.43, 1.49 and 1.49M/s. The library did not change, and single firms' links share
 no datagram, as those of separate processes could not.
 
 ## Gateways
@@ -275,6 +288,9 @@ no datagram, as those of separate processes could not.
 
 One gateway answered less when offered 0.75M/s than when offered 1.5M/s, which showed that it batched too little. Its
 output thread read at most 16 records per engine, and then sent to each connection among them. It now sends in turns, as a lane does.
+Three alternating runs with one gateway on the network confirmed the latency at 0.75M/s (p50 114, 107 and 142 ms before; 69, 58 and
+51 ms after), but not a higher rate: offered 1.5M/s, 0.92, 0.70 and 0.58M/s before, and 0.54, 0.80 and 0.65M/s after. One gateway's
+limit has not been profiled.
 
 ## A killed leader
 
