@@ -201,6 +201,18 @@ early acknowledgments and proposals without echoes, on top of bundles.
 Offered 8M/s for 0.2 s, `587a8ef` committed 4.35, 4.47 and 4.48M/s, and bundles 4.90, 4.24 and 4.38M/s. **So the targets for
 latency and for the highest rate are still missed.** Bundles alone only remove most of what lanes had cost.
 
+Commit `63161a8`, which has both, ten minutes later:
+
+| | `587a8ef` | `63161a8` |
+|---|---|---|
+| p50 at 0.1M/s (us) | 74, 73, 75 | 62, 63, 59 |
+| p50 at 1.5M/s (us) | 153, 151, 151 | 103, 115, 97 |
+| p99 at 1.5M/s (ms) | 3.2, 14, 2.7 | 1.6, 1.6, 1.1 |
+| Committed when offered 8M/s (M/s) | | 3.8, 4.2 |
+
+At an MTU of 1500, in single runs against the first design, it had a p50 of 110 against 134 us at 1M/s, and of 93 against 125 us
+at 0.1M/s with 1% loss.
+
 ### Where an order's time goes
 
 Median times after the submission, in us, from timestamps on every 16th order. The build has the four message delays of
