@@ -110,7 +110,10 @@ The first 17 runs had left two results unexplained. Running every behavior in bo
 | `equivocate` kept p50 at 230 to 285 us | Its second vote took over its request id on the memory nodes, so it committed late. It also sent the non-member false cuts, so the second acknowledgment waited for a fetch | A node refuses a second position for a batch: 27 us. A liar that withholds both on purpose still adds that delay, which is below the threshold |
 | p50 of 35 to 50 us beside any adversary that stayed a member | Its five threads took one mutex in each pass | The lanes copy the core's status when it changes |
 | 100 equivocating firms doubled p50 (17 to 36 us) | 25 firms per lane, each allowed 2% of it and 10,000 uncommitted orders per second | 0.1% and 1,000: 21 to 23 us |
-| A replica that paused for 30 ms stayed 100 to 200 ms behind until the load ended | See below | It returns within about 60 ms of resuming |
+| A replica that paused for 30 ms stayed 100 to 200 ms behind until the load ended | See below | It returned 50 to 60 ms after resuming in most runs. Three runs took 0.2 to over 2 s, for a cause that we did not find |
+| `fail-after-readmission` stalled 1.54% of 31 s | The debt counted each 11 ms gap, but not the backlog after it | Twice the debt, and twice the free debt: 0.82% |
+| 2 to 5 view changes per second in overload | Orders had become so cheap that a follower's passes stayed under 64 entries | 32 entries: none in three runs |
+| 18 view changes in an overload by 4 KB orders | Such orders make few entries per pass. And a replica with space left suspected a full peer, but the other two then formed the pair | Payload counts as load, and two overloaded peers make the third overloaded: 1 |
 
 **The paused replica.** Its lag settled at 21,000 batches, which was the capacity of its buffer of cuts. Whenever the fetch reached that
 buffer, the ordering thread and four lanes freed thousands of cuts and blocks through the heap's one lock, and the fetch fell
@@ -137,7 +140,7 @@ scenario. `tests/simulation/mutations.toml` removes the rules one at a time, and
   full view first, and then stalled a pair with each peer. Halving the timeout for the first two pairs gave under 25 ms.
 - A peer counted as overdue after three pings. With a 10 ms timeout, a 1 ms stall of the correct peer then made a
   replica choose the liar that it had just suspected. Overdue now means half of the timeout.
-- A debt of 200 costs refused the fifth prompt return of a replica that paused twice a second. It is 150.
+- A debt of 200 costs refused the fifth prompt return of a replica that paused twice a second. It became 150, and later 300 with twice the free debt.
 - The latency bound of the seeded runs failed in 2 of 2,000 seeds. The orders of one outage had each raised the client's
   resend timeout, from 3 to 118 ms. The client now takes one sample per round trip, as the replicas do for pongs.
 - Every exclusion added debt. On a host with a load average of 115, each pair was slow, the pairs replaced each other
