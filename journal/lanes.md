@@ -123,7 +123,7 @@ variants every 8 ms of one run, which resolves about 2%. Each row is one run, an
 | Sweep all links in each pass / spin on the inputs alone in the core / in the lanes / send a cut before storing it | 21.6: 21.6 / 22.1 / 21.6 / 21.9 |
 | Six of these together, at 1.5M/s and at 0.1M/s | 21.6: 23.4, and 13.2: 12.9 |
 
-None was kept. Waiting only moves from one hop to the next; the number of hops and of records decides.
+None was worth keeping then. Waiting only moves from one hop to the next; the number of hops and of records decides.
 
 ### Balanced lanes gain less than their shares suggest
 
@@ -156,6 +156,8 @@ In ns per message. OpenSSL stays: orders are short, and seldom come in sixteens.
 | A session's second and later orders of one client pass, and consecutive acknowledgments to it, share a ring record on shared memory too | One client thread: 1.8 to 3.0M/s with 4 firms, and 1.3 to 1.6M/s with 600. p50 at 4M/s: 52 to 43 us. Nothing at 1.5M/s |
 | A lane sweeps all links at once and then reads those with input, instead of one group of 32 per pass with a look at its peers between groups | It matters where a lane has 300 links or more. On 16 cores, 23.9 and 22.1 to 18.3 and 20.1 us, where `587a8ef` took 17. Switched within a run, whole sweeps gained 6% there, 16% on 8 cores and 6% at 3.5M/s |
 | Each link's sleep word is in one of 64 lines of its page. They had all shared a cache set, and a thread writes all of them to sleep and to wake | On 2 cores at 20,000/s, the writes fell from 16% to 5% of a replica's time. With the row above, the p50 fell from 4-6 ms to 0.5-1.2 ms, where `587a8ef` has 0.7-2.6. Starting each ring at another offset gained nothing |
+| Cached stores on the links between replicas | Switched within runs: 12.2 to 11.3 us, and 21.4 to 20.6 us at 4M/s, with [direct firms](message-delays.md). Before those it gained 0 to 2% |
+| No separate floor of 3 us between cuts | Nothing: 12.2 and 12.2 us, and 21.4 to 20.4 us at 4M/s |
 | The writer merges blocks straight into its staging buffer | One copy of every payload less |
 
 The writer limits 4 KB orders: two thirds of its time on tmpfs is the kernel's allocation and copy. Part of the loss

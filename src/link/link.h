@@ -28,6 +28,7 @@ struct LinkParameters {
   crypto::PublicKey peer_key{};
   // The dialer's choice. It distinguishes several links between the same two identities.
   std::uint8_t link_index = 0;
+  bool is_between_replicas = false;
 };
 
 // An authenticated connection: one ring in each direction. Records arrive whole and in order, but

@@ -5,9 +5,10 @@
 namespace slotlog::ring {
 
 enum class StoreMode : std::uint8_t {
-  // For a ring that the writer's own thread reads back.
+  // For a ring that the writer's own thread reads back, and for one of a few that are always busy.
   kCached,
-  // For a ring that another core polls. Non-temporal stores never wait for that core to give up a
+  // For one of many rings that other cores poll. Non-temporal stores never wait for that core to
+  // give up a
   // line, and keep the ring out of the writer's cache.
   kStreaming,
 };

@@ -91,7 +91,7 @@ void Voting::propose_batches(Duration commit_latency) {
   for (std::size_t count = 0; lanes_.has_uncut_blocks(); ++count) {
     if (count == kMaxProposalsPerPass) return context_.clock.request_pass();
     const std::uint64_t depth = count_uncommitted();
-    const Duration spacing = std::max(kMinCutSpacing, get_pipeline_spacing(depth, commit_latency));
+    const Duration spacing = get_pipeline_spacing(depth, commit_latency);
     if (depth >= kPipelineDepth || has_reached_byte_limit() ||
         !context_.clock.is_due(std::max(last_proposal_time_ + spacing, store_retry_time_)) ||
         !propose_batch()) {

@@ -13,7 +13,6 @@ constexpr Duration get_message_spacing(Duration commit_latency) {
   return std::clamp<Duration>(commit_latency / 4, std::chrono::microseconds(2),
                               std::chrono::microseconds(8));
 }
-inline constexpr Duration kMinCutSpacing = std::chrono::microseconds(3);
 
 // Over a long round trip, spreads half of the pipeline evenly over one commit latency while `depth`
 // cuts or blocks are uncommitted.

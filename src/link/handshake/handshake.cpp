@@ -88,6 +88,8 @@ ChannelStatus Handshake::run_steps() {
 
 std::unique_ptr<Link> Handshake::create_link(Connection::Hooks hooks) {
   try {
+    parameters_.is_between_replicas = get_credentials().identity.role == Role::kReplica &&
+                                      parameters_.peer.role == Role::kReplica;
     auto link = channel_->create_link(parameters_, std::move(hooks));
     if (!link) fail_handshake(FailureReason::kMalformedHandshake, "the ring cannot be sealed");
     return link;

@@ -23,7 +23,8 @@ SharedMemoryLink::ControlWords& SharedMemoryLink::get_control_words(MutableByteS
 
 SharedMemoryLink::SharedMemoryLink(Connection::Handle connection, const LinkParameters& parameters,
                                    Side side)
-    : Link(std::move(connection), parameters, ring::StoreMode::kStreaming),
+    : Link(std::move(connection), parameters,
+           parameters.is_between_replicas ? ring::StoreMode::kCached : ring::StoreMode::kStreaming),
       own_sleep_word_(get_control_words(get_connection().get_inbound_region()).sleep),
       peer_sleep_word_(get_control_words(get_connection().get_outbound_region()).sleep) {
   allow_descriptor_passing(get_connection().get_socket(), false);
