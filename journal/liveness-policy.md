@@ -124,6 +124,9 @@ from 4M to 1.5M orders/s. Each now has a pool of its own, and a quarter of the c
 - That moving the lanes to each fetched batch was the cost. Skipping it turned many slow passes into single ones of 30 ms.
 - That a smaller buffer of cuts would do. The lag then fell to 2,000 batches, until the lanes stalled for 40 ms to free their blocks.
 
+Two runs of `sign-everything` as a follower had a p50 of 96 and 173 us from one second after the lie, and in one the last orders committed
+1.8 s late. We did not find the cause. One run with early acknowledgments did not show it.
+
 **Mutations.** Of 40 further ways to remove a rule, 18 passed every scenario that the search ran. `MembershipRules` and `PairSelection` now have a scenario for 17.
 The other was the core's check for overload on a slow member's report, which repeated the lanes' check and is deleted.
 
