@@ -222,3 +222,54 @@ other, which is two faults.
 
 Not checked: the full rate, the gateway, a lying engine, packet loss and slow disks between machines. The suite's
 repetition found one open bug in readmission on a slow disk, which [cluster-tests.md](cluster-tests.md) describes.
+
+## Fifth audit: every firm, at the full rate
+
+Another model that wrote none of the product did this one. The earlier campaigns sent 1,000 orders per second from four firms and
+allowed any number of refusals, so they could not find a starved firm, a refusal or a stall.
+
+### The promises
+
+`docs/guarantees.md` lists those on safety, each with its tests. These are the ones on availability and latency, from the
+requirements and from `guarantees.md`, `liveness.md`, `client.md` and `gateway.md`:
+
+| Promise | Checked under load by |
+|---|---|
+| One replica that crashes, stalls, lies, loses its disk or has a wrong clock causes no refusal | Each firm's record |
+| It stops commits for about one failure timeout, or three with a liar; an overloaded replica waits 1 s | Each order's latency: the limit is 1 s, and the maximum is printed |
+| No liar censors a firm or keeps it slow, and signing adds about 0.2 ms | The same limit for each firm; the slowest firm's median is printed |
+| A crashing client, gateway or engine harms no other firm | Each firm's record |
+| A gateway user stays connected through one fault, and gets each answer once, in order, across logins | The user's record |
+| With two replicas down nothing commits, orders are refused, and service resumes with no operator | Marked intervals of the record |
+| The fast path returns after a fault | A full view within 60 s |
+| The median commit is under 20 us at 1.5M orders/s | Printed only: engines and recording share the cores |
+| Refusals start after 80 ms; faulty firms cost others under 1%; 2,000 sessions; 3M orders/s | Not here. `bench/` measures them |
+| Memory and latency do not grow over a day | The soak, for as long as it runs |
+
+### Recording 1.5 million orders per second
+
+| Option | Why not, or why |
+|---|---|
+| `slotlog bench --client-per-firm` beside the slow recorded firms | It keeps one hash per session and a total of refusals, so it cannot say when a firm was refused, and a killed generator reports nothing |
+| `submit` and `tail --json`, as before | The Python harness handles a few thousand lines per second |
+| Fixed-size records in a shared mapping, checked with NumPy | Chosen. The record survives SIGKILL, and 14 million orders are checked in about 7 s |
+
+Two wrong guesses cost time. Reading the records with `numpy.fromfile` took 29 of the checker's 36 s, because fresh memory is slow
+on this virtual machine; they are mapped instead. And without retention a wiped replica was not back within 17 s at the full
+rate, probably for the same reason, as the logs grew by 0.8 GB per second in a tmpfs. In another run it took 7 s.
+
+### Review of early acknowledgments and retraction
+
+The review, before they were merged, found no fork or loss with one liar.
+
+| Finding | State |
+|---|---|
+| A client kept a replica's highest `CommittedThrough` across reconnections. A liar could plant a future view, so that its correct successor's prepared acknowledgments were ignored, or counted as committed | Fixed: a new link forgets it |
+| A session's window started at its voted orders. On the leader those advance with each block, so a faulty firm could queue 16 MiB per session ahead of the others | Fixed: it starts at the prepared orders |
+
+### Tests changed after failures
+
+| Change | As strict? |
+|---|---|
+| The memory node's fuzzer accepts a query to the other nodes | No. It accepted any number of queries after any request. It now expects exactly one per node, only after a raise that reaches its bound, and fails if every raise queries |
+| `move_leadership` hands over instead of pausing the leader | Yes: the command succeeds only on a status with that leader in a full view. The helper now also reads the status itself |
