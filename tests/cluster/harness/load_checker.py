@@ -45,10 +45,14 @@ def find_load_violations(record: LoadRecord, max_latency_seconds: float) -> list
 
 
 def summarize_faults(record: LoadRecord) -> Iterator[dict[str, object]]:
-    """Per fault, the latencies of the orders scheduled during it, and the slowest firm's."""
+    """Per fault, the latencies of the orders scheduled during it, and the slowest firm's.
+
+    It omits the gateway's user, whose latency includes the engines and Python.
+    """
+    clients = [orders for name, orders in record.clients.items() if not name.startswith("gateway")]
     for fault in record.faults:
         firm_arrays, latency_arrays, refused_count = [], [], 0
-        for orders in record.clients.values():
+        for orders in clients:
             times = orders["schedule_time_ns"]
             is_scheduled = (times >= fault.start_ns) & (times < fault.end_ns)
             is_committed = is_scheduled & (orders["status"] == Status.COMMITTED)
@@ -62,6 +66,7 @@ def summarize_faults(record: LoadRecord) -> Iterator[dict[str, object]]:
             firm_ids, starts = np.unique(firms[by_firm], return_index=True)
             medians = [np.median(part) for part in np.split(latencies_us[by_firm], starts[1:])]
             summary |= {"p50_us": int(np.median(latencies_us)), "max_us": int(latencies_us.max()),
+                        "firm_of_max": int(firms[np.argmax(latencies_us)]),
                         "slowest_firm": int(firm_ids[np.argmax(medians)]),
                         "slowest_firm_p50_us": int(max(medians))}
         yield summary
