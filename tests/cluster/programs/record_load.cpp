@@ -2,6 +2,7 @@
 // its outcome. It runs until SIGTERM, and then waits for the outstanding orders.
 
 #include <iostream>
+#include <thread>
 
 #include "base/shutdown_signal.h"
 #include "bench/arrival_queue.h"
@@ -45,7 +46,7 @@ class LoadRecorder {
     }
   }
 
-  void run_load(bool is_spinning) {
+  void run_load(bool is_spinning, Duration pass_interval) {
     start_time_ns_ = get_unix_time_ns();
     for (std::size_t index = 0; index < firms_.size(); ++index) queue_next_arrival(index);
     while (!is_shutdown_requested()) {
@@ -53,6 +54,7 @@ class LoadRecorder {
       submit_due_orders(offset);
       const Duration idle_time = std::min(queue_.get_first_offset() - offset, kMaxWait);
       record_outcomes(is_spinning ? Duration{} : idle_time);
+      std::this_thread::sleep_for(pass_interval);
     }
     const MonotonicTime deadline = MonotonicTime::clock::now() + kDrainTimeout;
     while ((outstanding_count_ > 0 || !blocked_.empty()) &&
@@ -165,6 +167,10 @@ class RecordLoadCommand final : public cli::Command {
         .set_range(1, protocol::kMaxFirmCount);
     parser.add_option("--shard", shard_, "This process, from 0");
     parser.add_flag("--spin", is_spinning_, "Never sleep between orders");
+    parser
+        .add_option("--pass-interval", pass_interval_,
+                    "Seconds of sleep after each pass, so that more orders share a packet")
+        .set_range(0, 1);
   }
 
   cli::ExitCode run() override {
@@ -177,7 +183,7 @@ class RecordLoadCommand final : public cli::Command {
     LoadRecorder recorder(client_options_, std::move(shards[shard_]), workload_.seed, output_path_);
     recorder.open_sessions();
     std::cerr << "ready\n";
-    recorder.run_load(is_spinning_);
+    recorder.run_load(is_spinning_, pass_interval_);
     return cli::ExitCode::kSuccess;
   }
 
@@ -188,6 +194,7 @@ class RecordLoadCommand final : public cli::Command {
   std::uint32_t shard_count_ = 1;
   std::uint32_t shard_ = 0;
   bool is_spinning_ = false;
+  Duration pass_interval_{};
 };
 
 }  // namespace
