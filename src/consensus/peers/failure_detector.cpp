@@ -56,12 +56,13 @@ void FailureDetector::update_timeouts() {
 
   context_.timeout = std::min(backoff_factor * (retry_floor + network_time + memnode_time / 2),
                               settings.max_timeout / 3);
-  silence_timeout_ =
-      std::min(settings.min_timeout + kRetriesPerFailure * network_time + memnode_time + pause_time,
-               settings.max_timeout);
+  const Duration uncapped_timeout =
+      settings.min_timeout + kRetriesPerFailure * network_time + memnode_time + pause_time;
+  silence_timeout_ = std::min(uncapped_timeout, settings.max_timeout);
+  // A third of the capped timeout could be less than a view change takes on a slow disk.
   const bool is_trial =
       !is_full_view(context_.get_view()) && pair_count_ > 0 && pair_count_ < kPairShapeCount;
-  unloaded_timeout_ = std::min(is_trial ? silence_timeout_ / 3 : backoff_factor * silence_timeout_,
+  unloaded_timeout_ = std::min(is_trial ? uncapped_timeout / 3 : backoff_factor * silence_timeout_,
                                settings.max_timeout);
   context_.are_peers_overloaded = std::ranges::all_of(context_.peers, [this](ReplicaId peer) {
     return !is_silent(peer) && get_peer_state(peer).is_overloaded;

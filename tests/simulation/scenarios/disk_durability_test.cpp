@@ -133,5 +133,19 @@ TEST_P(DiskDurability, ReplicaWhoseDiskHangsIsExcludedAndReadmitted) {
   wait_for_full_view();
 }
 
+// The failure timeout is at its cap, and a view change takes more than a third of that. Each pair
+// with the liar lasts long enough to reset the backoff.
+TEST_P(DiskDurability, CorrectPairFormsAgainstACensorWhenSyncsAreSlow) {
+  parameters_.max_sync_time = 900us;
+  parameters_.settings.max_timeout = 4ms;
+  for (parameters_.seed = 1; parameters_.seed <= 30; ++parameters_.seed) {
+    start_cluster(kLeader, {"censor-firm"});
+    get_replica(kLeader).start_misbehaving();
+    const MonotonicTime start_time = cluster_->world.scheduler.get_time();
+    commit_orders(3);
+    EXPECT_LT(cluster_->world.scheduler.get_time() - start_time, 100ms) << "seed " << parameters_.seed;
+  }
+}
+
 }  // namespace
 }  // namespace slotlog::simulation
