@@ -20,6 +20,8 @@ class DelayMonitor {
   DelayMonitor(LaneContext& context, const Admission& admission, const FirmGate& gate);
 
   void reset_view();
+  // An order that was voted, and so waited for the leader, may now wait for its own firm.
+  void handle_retraction() { unsigned_scores_.awaited_member.reset(); }
   // An unsigned order has arrived.
   void note_order(const Order& order) {
     const std::size_t firm = get_value(get_firm(order.session));

@@ -92,6 +92,7 @@ void Lane::Components::handle_input(const ResumeBlocks& input) {
   follower.reset_wait();
   if (std::exchange(context.attempt, input.attempt) != input.attempt) {
     direct_firms.handle_retraction();
+    delays.handle_retraction();
   }
 }
 

@@ -107,6 +107,23 @@ TEST_P(DirectFirms, FaultyOrderCostsOneRetractionAndOnlyItsFirmStaysEchoed) {
   }
 }
 
+// Nothing else commits in that firm's lane, so no prompt sample follows the late one.
+TEST_P(DirectFirms, RetractedOrderThatNeverCommitsCausesNoViewChange) {
+  parameters_.settings.lane_count = 3;
+  for (parameters_.seed = 1; parameters_.seed <= 5; ++parameters_.seed) {
+    start_load();
+    FaultyClient& client = cluster_->faulty_clients[0];
+    send_correct_orders(client);
+    cluster_->run_for(5ms);
+    for (const ReplicaId id : {kLeader, kFollower}) {
+      client.send_unsigned_order(id, get_next_order(client));
+    }
+    cluster_->run_for(50ms);
+    EXPECT_EQ(count_retractions(), 1U);
+    EXPECT_EQ(cluster_->count_view_changes(), view_change_count_) << "seed " << parameters_.seed;
+  }
+}
+
 TEST_P(DirectFirms, LateFirmIsEchoedAgainWithoutARetraction) {
   start_load();
   FaultyClient& client = cluster_->faulty_clients[0];
