@@ -143,7 +143,8 @@ TEST_P(DiskDurability, CorrectPairFormsAgainstACensorWhenSyncsAreSlow) {
     get_replica(kLeader).start_misbehaving();
     const MonotonicTime start_time = cluster_->world.scheduler.get_time();
     commit_orders(3);
-    EXPECT_LT(cluster_->world.scheduler.get_time() - start_time, 100ms) << "seed " << parameters_.seed;
+    EXPECT_LT(cluster_->world.scheduler.get_time() - start_time, 100ms)
+        << "seed " << parameters_.seed;
   }
 }
 
