@@ -273,3 +273,33 @@ The review, before they were merged, found no fork or loss with one liar.
 |---|---|
 | The memory node's fuzzer accepts a query to the other nodes | No. It accepted any number of queries after any request. It now expects exactly one per node, only after a raise that reaches its bound, and fails if every raise queries |
 | `move_leadership` hands over instead of pausing the leader | Yes: the command succeeds only on a status with that leader in a full view. The helper now also reads the status itself |
+| `AvailabilityTest` expects refusals after 1 s of silence, not after 80 ms | It tests a changed promise, with exact times as before and more cases. No test requires a refusal within 80 ms of mere silence any more |
+| `Restart.ClientsRefuseOrdersWhileTwoReplicasAreDown` gives the first client its closed links | No. That client keeps the old bound but has more evidence, and a client without closed links gets 1.5 grace periods instead of one. `docs/client.md` allows that: outage reports count after half a period |
+
+### Results
+
+Machines are virtual, with 8 vCPUs unless stated. The record of each campaign had its nine planted violations found.
+
+| Commit | Run | Result |
+|---|---|---|
+| `63161a8` | Four clusters on separate machines, both durabilities and pair paths, 50,000 orders/s: five partitions, a clock step, a power loss and an outage | 93 million orders, no violation; the longest wait outside the outage was 0.48 s |
+| `3f56b59` | The same clusters: six process faults each, and all 62 behaviors in both roles | 141 million orders, no violation and no refusal; the longest wait was 0.61 s |
+| `1bba4ec` | The campaign under load at 81,800 orders/s on one machine | All 86 cases pass |
+| `1bba4ec` | `ctest` and the cluster tests, in ten shards on machines of two cores | All pass |
+| `63161a8` | `make test`'s targets in a fresh Debian 12 root, with its package cache for npm | All pass |
+| `63161a8` | About 850,000 simulator seeds | 47 fail, three of them by a permanent stall |
+| `1bba4ec` | One million seeds | 18 fail, none by a stall |
+
+The clusters on separate machines had 20 firms with a pass of 2 ms, and a limit of 3 s per order. With 100 firms and no pacing, the
+client machine's tunnel was saturated: orders waited for up to 100 s and some were refused. On the 32-vCPU machine, three cases at
+1.5M orders/s exceeded the limit of 1 s for the busiest firm while sanitizer tests took eight of the cores. A session has 256 orders
+outstanding, so that firm's 215,000 orders/s need a commit within 1.2 ms.
+
+| Finding | State |
+|---|---|
+| With a censoring liar and a disk so slow that the failure timeout is at its cap, the correct pair never formed: its view change took more than the trial timeout, a third of the cap, and the liar's pairs reset the backoff | Fixed: the trial timeout is a third of the uncapped value |
+| One direct firm, alone in its lane, caused a view change by withholding one order from a follower. The delay monitor kept charging a member for the retracted order | Fixed: a retraction ends that charge |
+| A liar that targets one busy firm delays it by 0.2 to 0.5 s before the firm signs or the liar is replaced | Open, and stated in `docs/guarantees.md`. The guess is that its samples fall just when a resend commits, and so count as flowing. Extending such samples helped a firm of 54,000 orders/s but not the busiest, in one run on a disturbed machine, and was dropped |
+| In ten seeds, faulty firms cause a view change; in eight of them there are three. The two with one firm stall the view for about 1 ms in a later attempt | Open. Seeds 97695 and 372420 |
+| In seven seeds an order exceeds the simulator's latency bound, by up to 2.3 times | Open. Seeds 406385 and 896683 |
+| In seed 466112 a vote that waited for a sync left after its batch had been discarded for a higher view's commit, but before that view's seal was synced | Open. The vote was stored when it was cast, and the simulator allows the same for a repeated vote, so its check seems too strict |
