@@ -291,8 +291,9 @@ Machines are virtual, with 8 vCPUs unless stated. The record of each campaign ha
 | `1bba4ec` | One million seeds | 18 fail, none by a stall |
 
 The clusters on separate machines had 20 firms with a pass of 2 ms, and a limit of 3 s per order. With 100 firms and no pacing, the
-client machine's tunnel was saturated: orders waited for up to 100 s and some were refused. On the 32-vCPU machine, three cases at
-1.5M orders/s exceeded the limit of 1 s for the busiest firm while sanitizer tests took eight of the cores. A session has 256 orders
+client machine's tunnel was saturated: orders waited for up to 100 s and some were refused. On the 32-vCPU machine, some cases at
+1.5M orders/s exceeded the limit of 1 s: two while sanitizer tests took eight of the cores, and on `1bba4ec` `kill_replica`, whose
+median was 0.8 ms already before the fault, and `ignore-unsigned-orders`. In the first three only the busiest firm waited. A session has 256 orders
 outstanding, so that firm's 215,000 orders/s need a commit within 1.2 ms.
 
 | Finding | State |
