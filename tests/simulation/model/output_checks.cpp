@@ -54,11 +54,15 @@ bool may_be_retracted(const consensus::Status& status, View view, std::uint64_t 
 
 void check_vote(const Sender& sender, const RankedPosition& subject, std::uint64_t attempt = 0) {
   check_intact(sender, "a vote");
+  const Buffer& buffer = sender.store.get_buffer();
   if (sender.store.is_on_disk() && may_be_retracted(sender.get_status(), subject.view, attempt)) {
-    // The same sync may have stored its retraction.
+    // The same sync may have stored its retraction, which lowers the position but not the view.
+    check_stored(
+        sender, subject.view,
+        subject.view <= buffer.vote_record.voted.view && has_started_view(sender, subject.view),
+        "a vote");
     return static_cast<void>(sender.checker.check_vote(sender.id, subject, attempt));
   }
-  const Buffer& buffer = sender.store.get_buffer();
   check_stored(sender, subject.view,
                get_rank(subject) <= get_rank(buffer.vote_record.voted) &&
                    has_started_view(sender, subject.view),
