@@ -289,6 +289,11 @@ Machines are virtual, with 8 vCPUs unless stated. The record of each campaign ha
 | `63161a8` | `make test`'s targets in a fresh Debian 12 root, with its package cache for npm | All pass |
 | `63161a8` | About 850,000 simulator seeds | 47 fail, three of them by a permanent stall |
 | `1bba4ec` | One million seeds | 18 fail, none by a stall |
+| `1bba4ec` | The clusters on separate machines again: six process faults, and 62 behaviors in both roles | 162 million orders, no violation and no refusal; the longest wait was 0.58 s |
+| `1bba4ec` | The campaign under load at 1.5M orders/s, on 32 vCPUs | 84 of 86 cases pass, and two exceed the latency limit. Eight of them, with disk durability, were run by the code's author |
+| `1bba4ec` | The 45 cluster tests over soft-RoCE, by the code's author | All pass. One of 13 guests hung in its kernel's boot, so a guest now boots again after 180 s |
+| `b65b191` | A soak of 50 minutes at 100,000 orders/s, with 133 faults | Passes |
+| `3f56b59` | A soak of 28 minutes, with 127 faults | Fails its memory check alone: one engine grew 1.27 times, where the limit is 1.25, and was flat in the second half |
 
 The clusters on separate machines had 20 firms with a pass of 2 ms, and a limit of 3 s per order. With 100 firms and no pacing, the
 client machine's tunnel was saturated: orders waited for up to 100 s and some were refused. On the 32-vCPU machine, some cases at

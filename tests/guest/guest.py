@@ -12,6 +12,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -22,6 +23,9 @@ IS_HOST_SUPPORTED = platform.machine() == "x86_64"
 # The emulator copies byte by byte for `rep movsb`, which the kernel uses if it sees these features.
 # That would break the atomicity of aligned 8-byte words, which rings require of an adapter.
 CPU_MODEL = "max,-erms,-fsrm"
+# Under the multi-threaded emulator a guest's kernel occasionally hangs while it boots.
+BOOT_TIMEOUT_SECONDS = 180
+BOOT_ATTEMPT_COUNT = 3
 
 
 def build_image() -> None:
@@ -49,11 +53,11 @@ class Guest:
         (exchange_directory / "source_directory").write_text(str(SOURCE_DIRECTORY))
         (exchange_directory / "command.sh").write_text(
             f"set -e\nexport SLOTLOG_TEST_RDMA=1\ncd {shlex.quote(str(SOURCE_DIRECTORY))}\n"
-            f"{command}\n")
+            f": > /exchange/has_booted\n{command}\n")
         # Without address randomization the emulator reuses translated code across processes.
         kernel_parameters = ("console=ttyS0 quiet panic=-1 mitigations=off norandmaps tsc=reliable "
                              f"address={address} init_system={'systemd' if uses_systemd else ''}")
-        self._process = subprocess.Popen([
+        emulator_command = [
             "setpriv", "--pdeathsig", "KILL",
             "qemu-system-x86_64", "-accel", "tcg,thread=multi", "-cpu", CPU_MODEL, "-m", "4G",
             "-smp", str(core_count or min(4, len(os.sched_getaffinity(0)))),
@@ -63,7 +67,24 @@ class Guest:
             *make_share_arguments("usr", Path("/usr")),
             *make_share_arguments("source", SOURCE_DIRECTORY),
             *make_share_arguments("exchange", exchange_directory, is_read_only=False),
-            *extra_arguments], stdin=subprocess.DEVNULL, pass_fds=inherited_descriptors)
+            *extra_arguments]
+        for _ in range(BOOT_ATTEMPT_COUNT):
+            self._process = subprocess.Popen(emulator_command, stdin=subprocess.DEVNULL,
+                                             pass_fds=inherited_descriptors)
+            if self._wait_for_boot(exchange_directory / "has_booted"):
+                return
+            self.cut_power()
+        raise RuntimeError(f"the guest did not boot within {BOOT_TIMEOUT_SECONDS} s "
+                           f"in {BOOT_ATTEMPT_COUNT} attempts")
+
+    def _wait_for_boot(self, marker_path: Path) -> bool:
+        """Returns False if the emulator is still running, and the command has not started."""
+        deadline = time.monotonic() + BOOT_TIMEOUT_SECONDS
+        while self.is_running() and not marker_path.exists():
+            if time.monotonic() > deadline:
+                return False
+            time.sleep(0.1)
+        return True
 
     def is_running(self) -> bool:
         return self._process.poll() is None
