@@ -1,4 +1,5 @@
 #include "replica/ingress/ingress.h"
+
 #include <bit>
 
 namespace slotlog::replica {
@@ -49,9 +50,7 @@ std::size_t Ingress::read_requests(MonotonicTime now) {
     const std::size_t position = ready_positions_[read_count_];
     // read_connections() may have emptied it, and a failed read counts against its firm.
     if (!connections_->get_watches()[position].has_data()) continue;
-    Connection& connection = *connections_->get_connections()[position];
-    request_count += read_connection(connection);
-    connections_->get_watches()[position] = connection.link->get_watch();
+    request_count += read_connection(*connections_->get_connections()[position]);
   }
   return request_count + continues_sweep;
 }
@@ -92,7 +91,6 @@ std::size_t Ingress::read_connections(std::span<const ConnectionId> ids, Monoton
     Connection* connection = connections_->find_connection(id);
     if (connection == nullptr || !connection->link->has_input()) continue;
     record_count += read_connection(*connection);
-    connections_->get_watches()[connection->position] = connection->link->get_watch();
   }
   return record_count;
 }
@@ -144,6 +142,7 @@ std::size_t Ingress::read_connection(Connection& connection) {
     byte_count += record->size();
   } while (record_count < record_share && byte_count < record_share * kBytesPerShare &&
            link.has_input());
+  connections_->get_watches()[connection.position] = link.get_watch();
   return record_count;
 }
 
