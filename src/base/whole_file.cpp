@@ -33,6 +33,20 @@ void replace_file_durably(const std::filesystem::path& path, ByteSpan contents) 
   sync_path(std::filesystem::absolute(path).parent_path());
 }
 
+void copy_file_durably(const std::filesystem::path& source, const std::filesystem::path& target) {
+  namespace fs = std::filesystem;
+  if (!fs::exists(source)) return;
+  const fs::path temporary_path = target.parent_path() / "copy.tmp";
+  create_directories_durably(target.parent_path());
+  // copy_file() keeps the owner of a target that exists.
+  fs::remove(temporary_path);
+  const File temporary_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL);
+  fs::copy_file(source, temporary_path, fs::copy_options::overwrite_existing);
+  sync_path(temporary_path);
+  fs::rename(temporary_path, target);
+  sync_path(target.parent_path());
+}
+
 void sync_path(const std::filesystem::path& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open() || ::fsync(file.get()) != 0) throw_system_error("fsync of " + path.string());

@@ -14,6 +14,10 @@ std::optional<ByteVector> read_whole_file(const std::filesystem::path& path);
 // After a crash or power loss, `path` has either its old contents or `contents`.
 void replace_file_durably(const std::filesystem::path& path, ByteSpan contents);
 
+// The same with the contents of `source`, which may be large. Creates the directory of `target`.
+// Does nothing if `source` does not exist.
+void copy_file_durably(const std::filesystem::path& source, const std::filesystem::path& target);
+
 // Calls fsync on a file, or on a directory to make its entries durable.
 void sync_path(const std::filesystem::path& path);
 

@@ -40,7 +40,29 @@ bool is_newer(const StateRecord& record, const std::optional<StateRecord>& other
   return !other || get_version(record) > get_version(*other);
 }
 
+std::optional<StateRecord> decode_live_file(ByteSpan bytes, const StoreOptions& options) {
+  if (bytes.size() < kLiveFileSize) return std::nullopt;
+  const auto complete_sequence =
+      protocol::decode_value<std::uint64_t>(bytes.first(sizeof(std::uint64_t)));
+  std::optional<StateRecord> newest;
+  for (const std::size_t offset : {kPageSize, 2 * kPageSize}) {
+    const auto record = read_state_record(bytes.subspan(offset, kStateRecordSize), options.owner,
+                                          options.live_path);
+    if (record && record->sequence >= complete_sequence && is_newer(*record, newest)) {
+      newest = record;
+    }
+  }
+  return newest;
+}
+
 }  // namespace
+
+std::optional<StateRecord> read_stored_record(const StoreOptions& options) {
+  const auto shutdown_record = read_shutdown_record(options.data_directory, options.owner);
+  const auto live_record =
+      decode_live_file(read_whole_file(options.live_path).value_or(ByteVector{}), options);
+  return shutdown_record && is_newer(*shutdown_record, live_record) ? shutdown_record : live_record;
+}
 
 StateStore::StateStore(StoreOptions options)
     : options_(std::move(options)),
@@ -109,14 +131,7 @@ std::uint64_t& StateStore::get_complete_sequence() const {
 }
 
 std::optional<StateRecord> StateStore::read_live_record() const {
-  std::optional<StateRecord> newest;
-  for (const std::uint64_t slot_index : {0, 1}) {
-    const auto record = read_state_record(get_slot(slot_index), options_.owner, options_.live_path);
-    if (record && record->sequence >= get_complete_sequence() && is_newer(*record, newest)) {
-      newest = record;
-    }
-  }
-  return newest;
+  return decode_live_file(mapping_.get_bytes(), options_);
 }
 
 void StateStore::write_live_record() {

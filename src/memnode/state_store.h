@@ -15,6 +15,9 @@ struct StoreOptions {
   bool is_on_disk = false;
 };
 
+// The record that the stopped node would start with; nothing if it is blank. Changes no file.
+std::optional<StateRecord> read_stored_record(const StoreOptions& options);
+
 // A memory node's files. The live file has two slots, which saves overwrite alternately, and the
 // sequence of the last complete save. So a save that a crash interrupts falls back to its
 // predecessor, and a complete one that is damaged later makes the node blank.

@@ -95,9 +95,10 @@ std::optional<SessionTable> decode_table_file(ByteSpan bytes, const Options& opt
       get_checkpoint_directory(options.data_directory).string(), options.firm_count));
 }
 
-SessionTable load_newest_table(const Options& options) {
+SessionTable load_newest_table(const Options& options, std::uint64_t last_batch_number) {
   const auto paths = list_table_files(options.data_directory);
   for (auto path = paths.rbegin(); path != paths.rend(); ++path) {
+    if (*path > get_table_path(options.data_directory, last_batch_number)) continue;
     if (auto table = read_table_file(*path, options)) return std::move(*table);
   }
   return SessionTable(options.firm_count);
@@ -166,6 +167,14 @@ std::uint64_t compact_checkpoint_journal(const std::filesystem::path& data_direc
     const auto entry = decode_journal_entry(remaining);
     return entry && (entry->certificate.checkpoint.position.batch_number >= batch_number ||
                      remaining.size() <= kMinKeptJournalSize);
+  });
+}
+
+void truncate_checkpoint_journal(const std::filesystem::path& data_directory,
+                                 std::uint64_t last_batch_number) {
+  filter_journal(data_directory, [&](ByteSpan remaining) {
+    const auto entry = decode_journal_entry(remaining);
+    return entry && entry->certificate.checkpoint.position.batch_number <= last_batch_number;
   });
 }
 

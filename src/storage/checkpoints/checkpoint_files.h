@@ -22,8 +22,9 @@ std::vector<std::filesystem::path> list_table_files(const std::filesystem::path&
 // cluster or is not understood.
 std::optional<ByteSpan> get_encoded_table(ByteSpan file_bytes, const Options& options);
 std::optional<protocol::SessionTable> decode_table_file(ByteSpan bytes, const Options& options);
-// The newest undamaged table, or that of the empty log.
-protocol::SessionTable load_newest_table(const Options& options);
+// The newest undamaged table up to `last_batch_number`, or that of the empty log.
+protocol::SessionTable load_newest_table(const Options& options,
+                                         std::uint64_t last_batch_number = UINT64_MAX);
 // Atomic and durable. `table` is an encoded SessionTable.
 void write_table_file(const Options& options, const std::filesystem::path& path, ByteSpan table);
 
@@ -56,6 +57,10 @@ inline constexpr std::uint64_t kMinKeptJournalSize = 512 * 1024;
 // Returns the new size.
 std::uint64_t compact_checkpoint_journal(const std::filesystem::path& data_directory,
                                          std::uint64_t batch_number);
+
+// Durably removes the entries above `last_batch_number`, and damaged ones.
+void truncate_checkpoint_journal(const std::filesystem::path& data_directory,
+                                 std::uint64_t last_batch_number);
 
 // Durably removes damaged journal entries, and tables that are damaged or precede `log_start`.
 // Returns the tips of the remaining tables.

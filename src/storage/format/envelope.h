@@ -16,6 +16,7 @@ inline constexpr std::size_t kEnvelopeHeaderSize = 16;
 enum class EnvelopeType : std::uint32_t {
   kDiskState = 0x5453'4C53,            // SLST
   kShutdownRecord = 0x4453'4C53,       // SLSD
+  kRecoveryInput = 0x4952'4C53,        // SLRI
   kBlockHeader = 0x4B42'4C53,          // SLBK
   kTable = 0x4254'4C53,                // SLTB
   kCheckpoint = 0x5043'4C53,           // SLCP

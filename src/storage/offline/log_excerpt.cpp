@@ -17,20 +17,6 @@ namespace {
 namespace fs = std::filesystem;
 using protocol::LogTip;
 
-// Does nothing if `source` does not exist.
-void copy_file_durably(const fs::path& source, const fs::path& target) {
-  if (!fs::exists(source)) return;
-  const fs::path temporary_path = target.parent_path() / "copy.tmp";
-  create_directories_durably(target.parent_path());
-  // copy_file() keeps the owner of a target that exists.
-  fs::remove(temporary_path);
-  const File temporary_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL);
-  fs::copy_file(source, temporary_path, fs::copy_options::overwrite_existing);
-  sync_path(temporary_path);
-  fs::rename(temporary_path, target);
-  sync_path(target.parent_path());
-}
-
 void copy_log(const fs::path& source, const fs::path& target, const LogTip& start) {
   for (const SegmentId id : list_segments(source)) {
     if (id < make_segment_id(start)) continue;

@@ -28,6 +28,15 @@ std::optional<Block> SegmentReader::read_next_records(std::uint64_t offset) {
   return block;
 }
 
+std::optional<Block> SegmentReader::find_valid_block(std::uint64_t offset) {
+  for (const std::uint64_t file_size = get_file_size(); offset < file_size;) {
+    if (auto block = read_block(offset)) return block;
+    const auto header = decode_block_header(get_cached_bytes(offset), offset);
+    offset = header ? offset + header->block_size : skip_damaged_header(offset);
+  }
+  return std::nullopt;
+}
+
 SegmentReader::SearchResult SegmentReader::find_block(LogTarget target) {
   SearchResult result;
   const std::uint64_t file_size = get_file_size();
