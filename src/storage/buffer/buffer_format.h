@@ -74,7 +74,8 @@ enum class EntryState : std::uint8_t { kUncommitted, kCommitted, kDiscarded };
 // and the StoredBlocks. Then padding to a cache line.
 struct EntryHeader {
   // The EntryState in the low byte. Above it, in a buffer on disk, the number of the sync that
-  // makes this state durable. The only field that changes after publication.
+  // makes this state durable, and in shared memory make_state_guard(). The only field that changes
+  // after publication.
   std::uint64_t state_word = 0;
   // In a buffer on disk, covers the rest of the entry.
   std::uint64_t checksum = 0;
@@ -86,6 +87,14 @@ struct EntryHeader {
 
 constexpr std::uint64_t make_state_word(EntryState state, std::uint64_t sync_number) {
   return sync_number << 8 | static_cast<std::uint8_t>(state);
+}
+
+inline constexpr unsigned kStateGuardShift = 48;
+
+// Takes the place of the sync number in shared memory. It repeats `state` in the word's top byte,
+// which is 0 on a disk and in the entries of releases up to 0.3.0.
+constexpr std::uint64_t make_state_guard(EntryState state) {
+  return (std::uint64_t{0xF0} ^ static_cast<std::uint8_t>(state)) << kStateGuardShift;
 }
 
 constexpr std::uint64_t get_entry_size(std::uint64_t record_size, std::uint64_t order_count) {
@@ -133,6 +142,10 @@ class Entry {
   }
   [[nodiscard]] std::uint64_t get_sync_number() const {
     return get_state_word().load(std::memory_order_relaxed) >> 8;
+  }
+  [[nodiscard]] bool has_valid_state_guard() const {
+    return get_sync_number() >> kStateGuardShift == 0 ||
+           get_sync_number() == make_state_guard(get_state());
   }
   void set_state(EntryState state, std::uint64_t sync_number) const {
     get_state_word().store(make_state_word(state, sync_number), std::memory_order_release);

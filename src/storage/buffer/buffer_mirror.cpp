@@ -38,7 +38,7 @@ BufferMirror::BufferMirror(const File& file, BufferMemory memory)
       root_file_(file.get_path(), O_WRONLY | O_NOFOLLOW),
       memory_(memory),
       page_(kDirectIoAlignment) {
-  static_assert(get_envelope_size(Root{}) <= kExtensionOffset);
+  static_assert(get_envelope_size(Root{}) + get_envelope_size(StateChecksums{}) <= kExtensionOffset);
   static_assert(kExtensionOffset + get_envelope_size(RootExtension{}) <= kSectorSize);
 }
 
@@ -58,10 +58,18 @@ bool BufferMirror::load_roots() {
   const auto extension = decode_leading_envelope<RootExtension>(EnvelopeType::kBufferRootExtension,
                                                                 bytes.subspan(kExtensionOffset));
   if (!extension) return false;
+  const ByteSpan checksum_bytes =
+      bytes.subspan(get_envelope_size(Root{}), get_envelope_size(StateChecksums{}));
+  const auto checksums =
+      decode_envelope<StateChecksums>(EnvelopeType::kBufferStates, checksum_bytes);
+  const auto is_zero = [](std::byte value) { return value == std::byte{0}; };
+  if (!checksums && !std::ranges::all_of(checksum_bytes, is_zero)) return false;
+  if (checksums) root_state_checksum_ = checksums->confirmed;
   resolved_offset_ = extension->confirmed_resolved_offset;
   if (has_tentative_entries(*extension)) {
     root_ = extension->tentative;
     resolved_offset_ = extension->tentative_resolved_offset;
+    if (checksums) root_state_checksum_ = checksums->tentative;
   }
   return true;
 }
@@ -106,7 +114,10 @@ bool BufferMirror::load_entries() {
     }
     return entry.get_header().checksum == compute_entry_checksum(offset, entry);
   };
-  return memory_.visit_entries(root_.tail.offset, root_.head, load_entry) == root_.head;
+  if (memory_.visit_entries(root_.tail.offset, root_.head, load_entry) != root_.head) return false;
+  // Not `state_checksum_`, because a recovering replica cuts the buffer before its first sync.
+  return !root_state_checksum_ ||
+         root_state_checksum_ == StateChecksum().update_checksum(memory_, resolved_offset_);
 }
 
 void BufferMirror::sync_buffer(std::uint64_t first_changed_offset, std::uint64_t resolved_offset) {
@@ -125,9 +136,10 @@ void BufferMirror::sync_buffer(std::uint64_t first_changed_offset, std::uint64_t
                   header.vote_record.get_value(),
                   root_.view_record_count + (has_view_changed ? 1 : 0)};
   const std::uint64_t entries_checksum = seal_entries();
+  const std::uint64_t state_checksum = state_checksum_.update_checksum(memory_, resolved_offset);
   const bool only_appends = first_offset == root_.head && !has_view_changed;
   if (only_appends) {
-    write_roots({resolved_offset_, root, resolved_offset, entries_checksum});
+    write_roots({resolved_offset_, root, resolved_offset, entries_checksum}, state_checksum);
     root_file_.start_write_back(0, page_.size());
   }
   write_entries(first_offset);
@@ -136,11 +148,12 @@ void BufferMirror::sync_buffer(std::uint64_t first_changed_offset, std::uint64_t
 
   root_ = root;
   resolved_offset_ = resolved_offset;
+  root_state_checksum_ = state_checksum;
   synced_view_version_ = header.view_record.get_version();
   first_reverted_offset_ = UINT64_MAX;
   // Unsynced, it still outlives `kill -9`, so that damage to the newest entries is not mistaken for
   // an interrupted sync.
-  write_roots({resolved_offset, root, resolved_offset});
+  write_roots({resolved_offset, root, resolved_offset}, state_checksum);
   if (!only_appends) file_->sync_data();
 }
 
@@ -183,9 +196,12 @@ void BufferMirror::write_view_record(std::uint64_t view_record_count) {
   file_->write_at(get_view_slot_offset(view_record_count), page_);
 }
 
-void BufferMirror::write_roots(const RootExtension& extension) {
+void BufferMirror::write_roots(const RootExtension& extension, std::uint64_t tentative_state_checksum) {
   std::ranges::fill(page_, std::byte{0});
   write_envelope(EnvelopeType::kBufferRoot, root_, page_);
+  write_envelope(EnvelopeType::kBufferStates,
+                 StateChecksums{root_state_checksum_.value_or(0), tentative_state_checksum},
+                 std::span(page_).subspan(get_envelope_size(root_)));
   write_envelope(EnvelopeType::kBufferRootExtension, extension,
                  std::span(page_).subspan(kExtensionOffset));
   root_file_.write_at(0, page_);

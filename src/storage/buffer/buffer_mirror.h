@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/buffer/buffer_format.h"
+#include "storage/buffer/state_checksum.h"
 #include "storage/format/envelope.h"
 
 namespace slotlog::storage {
@@ -51,6 +51,12 @@ class BufferMirror {
     std::uint64_t entries_checksum = 0;
   };
 
+  // Directly follows the confirmed root. Releases up to 0.3.0 write zeros there and read nothing.
+  struct StateChecksums {
+    std::uint64_t confirmed = 0;
+    std::uint64_t tentative = 0;
+  };
+
   [[nodiscard]] bool load_roots();
   [[nodiscard]] bool has_tentative_entries(const RootExtension& extension) const;
   [[nodiscard]] bool load_header();
@@ -60,7 +66,7 @@ class BufferMirror {
   void write_entries(std::uint64_t first_offset);
   void write_range(std::uint64_t file_begin, std::uint64_t file_end) const;
   void write_view_record(std::uint64_t view_record_count);
-  void write_roots(const RootExtension& extension);
+  void write_roots(const RootExtension& extension, std::uint64_t tentative_state_checksum);
 
   const File* file_;
   // The same file without O_DIRECT, so that the roots' write overlaps that of the entries.
@@ -69,6 +75,9 @@ class BufferMirror {
   AlignedBuffer page_;
   Root root_;
   std::uint64_t resolved_offset_ = 0;
+  // That of `root_`; nothing if the file has none.
+  std::optional<std::uint64_t> root_state_checksum_;
+  StateChecksum state_checksum_;
   std::optional<std::uint64_t> synced_view_version_;
   // The first entry whose state load_buffer() rolled back, until the next sync.
   std::uint64_t first_reverted_offset_ = UINT64_MAX;

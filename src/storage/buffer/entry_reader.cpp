@@ -5,6 +5,7 @@ namespace slotlog::storage {
 using namespace protocol;
 
 bool EntryReader::is_readable(Entry entry) const {
+  if (!entry.has_valid_state_guard()) return false;
   if (!entry.is_cut()) return true;
   const BatchHeader header = entry.get_batch_header();
   return is_valid(header) && header.order_count == entry.get_header().order_count &&

@@ -74,6 +74,9 @@ std::optional<Entry> WriteAheadBuffer::reserve_entry(const EntryHeader& header,
   if (head_ + size > write_limit_ && !extend_write_limit(head_ + size)) return std::nullopt;
   const Entry entry = memory_.get_entry(head_);
   entry.get_header() = header;
+  if (mirror_ == nullptr) {
+    entry.set_state(EntryState::kUncommitted, make_state_guard(EntryState::kUncommitted));
+  }
   return entry;
 }
 
@@ -164,7 +167,7 @@ void WriteAheadBuffer::discard_batch(BatchHandle handle) {
 }
 
 void WriteAheadBuffer::resolve_entry(std::uint64_t offset, Entry entry, EntryState state) {
-  entry.set_state(state, mirror_ == nullptr ? 0 : mirror_->get_next_sync_number());
+  entry.set_state(state, mirror_ == nullptr ? make_state_guard(state) : mirror_->get_next_sync_number());
   if (state != EntryState::kCommitted || offset != oldest_uncommitted_) {
     first_changed_offset_ = std::min(first_changed_offset_, offset);
   }

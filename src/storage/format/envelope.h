@@ -23,6 +23,7 @@ enum class EnvelopeType : std::uint32_t {
   kLogStart = 0x534C'4C53,             // SLLS
   kBufferRoot = 0x5452'4C53,           // SLRT
   kBufferRootExtension = 0x5852'4C53,  // SLRX
+  kBufferStates = 0x5342'4C53,         // SLBS
   kBufferView = 0x5756'4C53,           // SLVW
   kOutputIndex = 0x494F'4C53,          // SLOI
   kSnapshotHeader = 0x4E53'4C53,       // SLSN
