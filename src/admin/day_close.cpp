@@ -22,9 +22,11 @@ struct Tally {
   bool has_working_node = false;
 };
 
+bool is_reachable(const Json& node) { return get_field(node, "reachable") == true; }
+
 // Both return why the node has not finished the close at `index`; empty if it has.
 std::string find_replica_problem(const Json& replica, std::uint64_t index) {
-  if (get_field(replica, "reachable") != true) return "is unreachable";
+  if (!is_reachable(replica)) return "is unreachable";
   if (get_number(replica, "certified_index") < index) return "has no certificate yet";
   if (get_number(replica, "sealed_index") < index) return "has not closed the segment";
   if (get_field(replica, "archived_index").is_null() ||
@@ -42,6 +44,19 @@ std::string find_engine_problem(const Json& engine, std::uint64_t index) {
                      format_value(get_field(engine, "state")));
 }
 
+// Of a replica that has finished the close. Empty if it has archived the whole day, or has no
+// archive_command.
+std::string find_archive_gap(const Json& replica) {
+  const std::uint64_t first_index = get_number(replica, "archived_first_index");
+  if (first_index <= get_number(replica, "closed_day_first_index")) return {};
+  return fmt::format("replica-{} can confirm its archive only from index {} on",
+                     get_number(replica, "id"), first_index);
+}
+
+bool is_filling_archive_gap(const Json& replica) {
+  return get_field(replica, "backfilling") == true && !find_archive_gap(replica).empty();
+}
+
 Tally count_nodes(const Json& status, const std::string& role, std::uint64_t index,
                   std::string (*find_problem)(const Json&, std::uint64_t)) {
   Tally tally;
@@ -51,7 +66,7 @@ Tally count_nodes(const Json& status, const std::string& role, std::uint64_t ind
       tally.finished_ids.push_back(get_number(node, "id"));
     } else {
       tally.problems.push_back(fmt::format("{}-{} {}", role, get_number(node, "id"), problem));
-      tally.has_working_node |= get_field(node, "reachable") == true;
+      tally.has_working_node |= is_reachable(node);
     }
   }
   return tally;
@@ -77,14 +92,20 @@ class CloseMonitor {
       progress_ = progress;
       client_->restart_timeout();
     }
-    // One replica's claim cannot make the close wait for engines that the cluster lacks.
-    has_engines_ |= count_with_field(status.at("engines"), "snapshot_index") >= 2;
+    // One replica's claim of an engine is overruled only by both of the others.
+    const Json& replicas = status.at("replicas");
+    const std::ptrdiff_t engine_count = count_with_field(status.at("engines"), "snapshot_index");
+    has_engines_ |= engine_count >= 2;
+    const bool needs_engines =
+        has_engines_ ||
+        (engine_count == 1 && !std::all_of(replicas.begin(), replicas.end(), is_reachable));
     replicas_ = count_nodes(status, "replica", index_, find_replica_problem);
-    if (has_engines_) engines_ = count_nodes(status, "engine", index_, find_engine_problem);
+    engines_ = needs_engines ? count_nodes(status, "engine", index_, find_engine_problem) : Tally{};
     if (replicas_.finished_ids.size() >= 2 &&
-        (!has_engines_ || engines_.finished_ids.size() >= 2)) {
+        (!needs_engines || engines_.finished_ids.size() >= 2)) {
       end_time_ = std::min(end_time_, Clock::now() + kThirdNodeTimeout);
-      const bool is_working = replicas_.has_working_node || engines_.has_working_node;
+      const bool is_working = replicas_.has_working_node || engines_.has_working_node ||
+                              std::any_of(replicas.begin(), replicas.end(), is_filling_archive_gap);
       if (!is_working || Clock::now() >= end_time_) return {};
       client_->restart_timeout();
     }
@@ -94,15 +115,24 @@ class CloseMonitor {
   }
 
   [[nodiscard]] Json make_result(const Json& status, std::uint64_t day_number) const {
-    const auto has_archived = [&](std::uint64_t id) {
-      return get_number(status.at("replicas").at(id), "archived_index") >= index_;
-    };
+    std::vector<std::uint64_t> replica_ids;
+    std::vector<std::string> problems = list_problems();
+    std::size_t archive_count = 0;
+    for (const std::uint64_t id : replicas_.finished_ids) {
+      const Json& replica = status.at("replicas").at(id);
+      if (std::string gap = find_archive_gap(replica); !gap.empty()) {
+        problems.push_back(std::move(gap));
+        continue;
+      }
+      replica_ids.push_back(id);
+      if (get_number(replica, "archived_index") >= index_) ++archive_count;
+    }
     return {{"day", day_number},
             {"index", index_},
-            {"archived", std::ranges::count_if(replicas_.finished_ids, has_archived) >= 2},
-            {"replicas", replicas_.finished_ids},
+            {"archived", archive_count >= 2},
+            {"replicas", replica_ids},
             {"engines", engines_.finished_ids},
-            {"pending", list_problems()}};
+            {"pending", problems}};
   }
 
  private:

@@ -99,6 +99,10 @@ void check_disks(const Json& status, Messages& messages) {
         count > 0) {
       messages.push_back(fmt::format("{} has {} segments that await repair", replica.name, count));
     }
+    if (replica.get_field("backfilling") == true) {
+      messages.push_back(fmt::format("{} is fetching the retained entries before index {}",
+                                     replica.name, get_number(*replica.entry, "first_index")));
+    }
   }
 }
 

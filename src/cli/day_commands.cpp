@@ -47,7 +47,9 @@ class CloseDayCommand final : public OperatorCommand {
     }
     Json result = admin::wait_for_day_close(client);
     if (result.at("archived") != true) {
-      spdlog::warn("the replicas have no archive_command, so the day is only on their disks");
+      spdlog::warn(
+          "the day is not confirmed in two archives: the replicas have no archive_command, or "
+          "`pending` names a gap");
     }
     for (const Json& problem : result.at("pending")) spdlog::warn("{}", problem.get<std::string>());
     return result;

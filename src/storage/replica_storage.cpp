@@ -7,6 +7,7 @@
 #include "storage/checkpoints/installation.h"
 #include "storage/checkpoints/transfer_files.h"
 #include "storage/format/replica_lock.h"
+#include "storage/maintenance/log_backfiller.h"
 #include "storage/maintenance/segment_repairer.h"
 #include "storage/queued_store.h"
 #include "storage/segments/committed_log_reader.h"
@@ -29,9 +30,30 @@ File claim_data_directory(const Options& options) {
   return lock;
 }
 
+// Once a backfill has lowered the log's start, only this explains a log that is ahead of the
+// buffer.
+void record_installed_log(const Inspection& inspection) {
+  DoubleBuffered<BufferTail>& tail = inspection.buffer->get_memory().get_header().tail;
+  tail.set_value({tail.get_value().offset, std::max(tail.get_value().durable_batch_number,
+                                                    inspection.log_start.position.batch_number)});
+}
+
+// Its predecessor is closed and may be archived, so it must not grow.
+void keep_empty_last_segment(const SegmentCatalog& catalog, Inspection& inspection) {
+  const SegmentId id = make_segment_id(inspection.durable_tip);
+  SegmentReader reader;
+  reader.open_segment(catalog.get_path(id));
+  if (const auto block = reader.read_block(0);
+      block && block->header.tip == inspection.durable_tip) {
+    inspection.segment_end = {id, block->get_end_offset()};
+  }
+}
+
 Inspection open_replica_files(const Options& options, SegmentCatalog& catalog) {
   Inspection inspection = inspect_replica(options, catalog);
   prepare_replica_files(options, inspection);
+  record_installed_log(inspection);
+  keep_empty_last_segment(catalog, inspection);
   catalog.set_durable_point({inspection.durable_tip, inspection.pending_begin});
   return inspection;
 }
@@ -51,6 +73,7 @@ class ReplicaStorage::Components {
         repairer(options, catalog, writer, create_reader()),
         disk(options),
         trimmer(options, catalog, tables, disk),
+        backfiller(options, catalog, trimmer, disk),
         transfer(options, catalog, tables, disk, trimmer.get_policy()) {
     load_checkpoints();
     check_disk_space();
@@ -124,7 +147,10 @@ class ReplicaStorage::Components {
   SegmentRepairer repairer;
   DiskMonitor disk;
   LogTrimmer trimmer;
+  LogBackfiller backfiller;
   TransferFiles transfer;
+  // The repairs that the trimmer knows of.
+  std::uint64_t repaired_count = 0;
   protocol::LogIndex close_index{};
   std::mutex disk_error_mutex;
   std::string disk_error;
@@ -182,10 +208,18 @@ Duration ReplicaStorage::poll_writer() {
   }
 }
 
-// The repairer comes second, so that it abandons a range that was just trimmed.
-void ReplicaStorage::poll_maintenance(MonotonicTime now, const Send& send) {
-  components_->trimmer.poll_retention(now);
+// The trimmer comes first, so that the others abandon a range that was just trimmed.
+bool ReplicaStorage::poll_maintenance(MonotonicTime now, const Send& send) {
+  LogTrimmer& trimmer = components_->trimmer;
+  const std::uint64_t repaired_count = components_->repairer.get_repaired_count();
+  if (std::exchange(components_->repaired_count, repaired_count) != repaired_count) {
+    trimmer.invalidate_segments();
+  }
+  trimmer.get_policy().set_backfill_hold(components_->backfiller.is_advancing(now));
+  const bool has_backlog = trimmer.poll_retention(now);
   components_->repairer.poll_repair(now, send);
+  components_->backfiller.poll_backfill(now, send);
+  return has_backlog;
 }
 
 void ReplicaStorage::close_day(protocol::LogIndex index) {
@@ -198,12 +232,16 @@ void ReplicaStorage::close_day(protocol::LogIndex index) {
 
 bool ReplicaStorage::handle_repair_message(protocol::ReplicaId source, ByteSpan message,
                                            const Send& send) {
-  return components_->repairer.handle_message(source, message, send);
+  const auto decoded = protocol::decode_message<protocol::PeerMessage>(message);
+  return decoded && (components_->backfiller.handle_message(source, *decoded, send) ||
+                     components_->repairer.handle_message(source, *decoded, send));
 }
 
 protocol::TransferStore& ReplicaStorage::get_transfer_store() { return components_->transfer; }
 
 bool ReplicaStorage::is_disk_full() const { return components_->cursors.is_disk_full; }
+
+bool ReplicaStorage::is_backfilling() const { return components_->backfiller.is_pending(); }
 
 bool ReplicaStorage::is_installation_requested() const {
   return components_->transfer.find_installation() != nullptr;
@@ -237,7 +275,8 @@ StorageStatus ReplicaStorage::get_status() const {
           .disk_space = components_->disk.get_space(),
           .retention = components_->trimmer.get_status(),
           .has_obsolete_mark = components_->store.has_obsolete_mark(),
-          .certified_index = components_->tables.get_certified_index()};
+          .certified_index = components_->tables.get_certified_index(),
+          .is_backfilling = is_backfilling()};
 }
 
 void ReplicaStorage::install_requested_checkpoint() {

@@ -29,6 +29,8 @@ struct StorageStatus {
   bool has_obsolete_mark = false;
   // The last entry of the newest checkpoint that is on the disk with two signatures.
   protocol::LogIndex certified_index{};
+  // See ReplicaStorage::is_backfilling().
+  bool is_backfilling = false;
 };
 
 // Everything that one replica stores. It starts no thread: each group of calls below belongs to
@@ -69,8 +71,9 @@ class ReplicaStorage {
   Duration poll_writer();
 
   // Maintenance thread, such as the checkpointer's; blocks on the disk. Trims expired segments,
-  // checks the others at a low rate and refetches damaged ones. Call it at least every 50 ms.
-  void poll_maintenance(MonotonicTime now, const Send& send);
+  // checks the others at a low rate, and fetches damaged and older ones. Call it at least every
+  // 50 ms, and at once if it returns true.
+  bool poll_maintenance(MonotonicTime now, const Send& send);
   // Once the committed entry `index` is durable, closes its segment and archives up to there.
   void close_day(protocol::LogIndex index);
   // Handles an encoded RepairRequest or RepairResponse. Returns false for any other message.
@@ -87,6 +90,8 @@ class ReplicaStorage {
   // The store refuses new batches, because the disk is down to its reserve. One atomic load.
   [[nodiscard]] bool is_disk_full() const;
   [[nodiscard]] bool is_installation_requested() const;
+  // A peer may have entries before the log's start that this replica must still store or archive.
+  [[nodiscard]] bool is_backfilling() const;
 
   // After all other threads have stopped, in place of shut_down(). Requires
   // is_installation_requested(). The next ReplicaStorage has the new log and the same buffer.

@@ -56,12 +56,15 @@ MaintenanceStage::MaintenanceStage(protocol::ReplicaId id, std::uint64_t checkpo
 std::size_t MaintenanceStage::run_pass(MonotonicTime now) {
   if (now >= next_poll_time_) {
     follow_log(now);
-    checkpointer_.forget_trimmed_checkpoints(
-        storage_->get_transfer_store().get_first_batch_number());
+    // The segments that a backfill adds need their certificates.
+    if (!storage_->is_backfilling()) {
+      checkpointer_.forget_trimmed_checkpoints(
+          storage_->get_transfer_store().get_first_batch_number());
+    }
     checkpointer_.run_timers(now);
     transfer_.run_timers(now, checkpointer_.get_next_batch_number());
     storage_->close_day(checkpointer_.get_day().previous_close_index);
-    storage_->poll_maintenance(now, send_);
+    if (storage_->poll_maintenance(now, send_)) next_poll_time_ = now;
   }
   std::size_t request_count = 0;
   for (PeerChannel& channel : channels_->peers) request_count += handle_requests(channel);

@@ -98,12 +98,14 @@ Json make_summary_json(const StatusReport& report) {
 
 Json make_day_json(const StatusReport& report) {
   const storage::RetentionStatus& retention = report.storage.retention;
+  const std::optional<storage::ArchivedRange>& archived = retention.archived_range;
   return {{"day", report.day.number},
           {"trading", get_state_name(report.day.state)},
           {"certified_index", get_value(report.storage.certified_index)},
           {"sealed_index", get_value(retention.sealed_index)},
-          {"archived_index",
-           retention.archived_index ? Json(get_value(*retention.archived_index)) : Json()}};
+          {"archived_first_index", archived ? Json(get_value(archived->first)) : Json()},
+          {"archived_index", archived ? Json(get_value(archived->last)) : Json()},
+          {"closed_day_first_index", get_value(retention.closed_day_first_index)}};
 }
 
 Json make_engine_json(const EngineSummary& engine) {
@@ -130,6 +132,7 @@ Json make_health_json(const StatusReport& report) {
           {"clock_skewed",
            std::ranges::any_of(report.core.clock.is_peer_skewed.values, std::identity{})},
           {"disk_stalled", health.is_disk_stalled},
+          {"backfilling", report.storage.is_backfilling},
           {"session_count", health.active_slot_count},
           {"session_bitmaps", health.active_slots.encode_texts()}};
 }

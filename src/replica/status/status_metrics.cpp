@@ -164,9 +164,9 @@ void add_day_metrics(const StatusReport& report, MetricsText& metrics) {
                      protocol::TradingState::kHalted, protocol::get_state_name);
   metrics.add_metric("certified_index", "The last entry of the newest certified checkpoint.",
                      get_value(report.storage.certified_index));
-  if (const auto index = report.storage.retention.archived_index) {
+  if (const auto range = report.storage.retention.archived_range) {
     metrics.add_metric("archived_index", "The last entry that archive_command has stored.",
-                       get_value(*index));
+                       get_value(range->last));
   }
 }
 

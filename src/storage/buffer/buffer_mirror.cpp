@@ -38,7 +38,8 @@ BufferMirror::BufferMirror(const File& file, BufferMemory memory)
       root_file_(file.get_path(), O_WRONLY | O_NOFOLLOW),
       memory_(memory),
       page_(kDirectIoAlignment) {
-  static_assert(get_envelope_size(Root{}) + get_envelope_size(StateChecksums{}) <= kExtensionOffset);
+  static_assert(get_envelope_size(Root{}) + get_envelope_size(StateChecksums{}) <=
+                kExtensionOffset);
   static_assert(kExtensionOffset + get_envelope_size(RootExtension{}) <= kSectorSize);
 }
 
@@ -196,7 +197,8 @@ void BufferMirror::write_view_record(std::uint64_t view_record_count) {
   file_->write_at(get_view_slot_offset(view_record_count), page_);
 }
 
-void BufferMirror::write_roots(const RootExtension& extension, std::uint64_t tentative_state_checksum) {
+void BufferMirror::write_roots(const RootExtension& extension,
+                               std::uint64_t tentative_state_checksum) {
   std::ranges::fill(page_, std::byte{0});
   write_envelope(EnvelopeType::kBufferRoot, root_, page_);
   write_envelope(EnvelopeType::kBufferStates,

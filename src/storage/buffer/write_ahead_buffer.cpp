@@ -167,7 +167,8 @@ void WriteAheadBuffer::discard_batch(BatchHandle handle) {
 }
 
 void WriteAheadBuffer::resolve_entry(std::uint64_t offset, Entry entry, EntryState state) {
-  entry.set_state(state, mirror_ == nullptr ? make_state_guard(state) : mirror_->get_next_sync_number());
+  entry.set_state(state,
+                  mirror_ == nullptr ? make_state_guard(state) : mirror_->get_next_sync_number());
   if (state != EntryState::kCommitted || offset != oldest_uncommitted_) {
     first_changed_offset_ = std::min(first_changed_offset_, offset);
   }

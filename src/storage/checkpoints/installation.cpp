@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "base/file_io.h"
 #include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
+#include "storage/format/state_files.h"
 #include "storage/segments/log_start.h"
 
 namespace slotlog::storage {
@@ -31,6 +33,7 @@ void install_checkpoint(const Options& options, const protocol::CertifiedTable& 
   std::optional<std::uint64_t> journal_size;
   append_to_checkpoint_journal(directory, {&entry, 1}, journal_size);
   write_table_file(options, get_incoming_path(directory, table->get_tip()), checkpoint.table);
+  remove_file_durably(get_original_log_marker_path(directory));
   // This write decides between the two logs.
   write_log_start(directory, table->get_tip());
   finish_installation(directory);

@@ -28,6 +28,7 @@ enum class EnvelopeType : std::uint32_t {
   kOutputIndex = 0x494F'4C53,          // SLOI
   kSnapshotHeader = 0x4E53'4C53,       // SLSN
   kArchiveCursor = 0x4341'4C53,        // SLAC
+  kArchiveRecord = 0x5241'4C53,        // SLAR
 };
 
 // Writes the header of `envelope`, whose body is in place.

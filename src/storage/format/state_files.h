@@ -32,8 +32,8 @@ std::filesystem::path get_disk_state_path(const std::filesystem::path& data_dire
 std::optional<DiskState> read_disk_state(const std::filesystem::path& data_directory);
 void write_disk_state(const std::filesystem::path& data_directory, const DiskState& state);
 
-// An empty file that exists from `init` until the first state with `is_recovering`. While it does,
-// no other directory of this replica has written a segment.
+// An empty file that exists from `init` until the first state with `is_recovering`, installation or
+// backfill. While it does, this replica has written each batch of its log exactly once.
 std::filesystem::path get_original_log_marker_path(const std::filesystem::path& data_directory);
 
 std::filesystem::path get_shutdown_record_path(const std::filesystem::path& data_directory);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/format/state_files.h"
 #include "storage/segments/log_start.h"
 #include "storage/segments/segment_reader.h"
 
@@ -25,8 +26,9 @@ LogTrimmer::LogTrimmer(const Options& options, SegmentCatalog& catalog, TableInd
       tables_(&tables),
       disk_(&disk),
       policy_(options, catalog),
-      archiver_(options, catalog) {
-  if (!options.retention.archive_command.empty()) status_.archived_index.emplace();
+      record_(options, catalog.get_log_start().next_index),
+      archiver_(options, catalog, record_) {
+  if (!options.retention.archive_command.empty()) status_.archived_range.emplace();
   update_limit();
 }
 
@@ -37,41 +39,68 @@ void LogTrimmer::update_limit() {
   status_.limit = limit;
 }
 
-void LogTrimmer::poll_retention(MonotonicTime now) {
-  if (now < due_time_) return;
+bool LogTrimmer::poll_retention(MonotonicTime now) {
+  if (now < due_time_) return false;
+  bool is_checking = false;
   try {
-    policy_.update_segments();
-    if (!removal_) removal_ = plan_removal(now);
-    const bool is_archived = archive_segments(now);
-    if (is_archived && removal_) {
-      remove_segments(*removal_);
-      removal_.reset();
-    } else if (is_archived) {
-      due_time_ = now + kCheckInterval;
-    }
-    if (is_archived) set_error({});
+    policy_.update_segments(now);
+    is_checking = advance_retention(now) == SegmentArchiver::State::kChecking;
   } catch (const std::runtime_error& error) {
     due_time_ = now + kRetryInterval;
     set_error(error.what());
   }
   publish_status();
+  return is_checking;
+}
+
+SegmentArchiver::State LogTrimmer::advance_retention(MonotonicTime now) {
+  using State = SegmentArchiver::State;
+  if (archiver_.has_job()) {
+    if (const State state = archiver_.poll_archiving(now); state != State::kIdle) return state;
+    set_error({});
+  }
+  const std::optional<Removal> removal = plan_removal(now);
+  if (start_archiving(removal)) return archiver_.poll_archiving(now);
+  if (removal) {
+    remove_segments(*removal);
+  } else {
+    due_time_ = now + kCheckInterval;
+  }
+  set_error({});
+  return State::kIdle;
+}
+
+void LogTrimmer::invalidate_segments() {
+  policy_.invalidate_segments();
+  archiver_.invalidate_segments();
+}
+
+bool LogTrimmer::needs_older_segments(MonotonicTime now) {
+  const protocol::LogIndex index = get_last_index(catalog_->get_log_start());
+  if (index == protocol::LogIndex{}) return false;
+  policy_.update_segments(now);
+  // A replica with its original log has trimmed every earlier entry itself.
+  return !policy_.has_log_start_expired(now) ||
+         (!options_->retention.archive_command.empty() && !record_.contains_range({index, index}) &&
+          !fs::exists(get_original_log_marker_path(options_->data_directory)));
 }
 
 void LogTrimmer::publish_status() {
   const std::deque<ClosedSegment>& segments = policy_.get_segments();
   const SegmentId open_segment =
       segments.empty() ? catalog_->get_first_segment() : segments.back().next;
-  const ClosedSegment* unarchived = find_unarchived_segment();
-  const auto get_previous_index = [](SegmentId id) {
-    return protocol::LogIndex{get_value(id.first_index) - 1};
-  };
+  std::optional<ArchivedRange> archived_range;
+  if (!options_->retention.archive_command.empty()) {
+    const auto unfinished = std::ranges::find_if_not(
+        segments, std::bind_front(&SegmentArchiver::is_finished, &archiver_));
+    archived_range = record_.find_last_range(
+        (unfinished == segments.end() ? open_segment : unfinished->id).first_index);
+  }
   const std::scoped_lock lock(status_mutex_);
   status_.segment_bytes = policy_.get_byte_count();
-  status_.sealed_index = get_previous_index(open_segment);
-  if (status_.archived_index) {
-    status_.archived_index =
-        get_previous_index(unarchived != nullptr ? unarchived->id : open_segment);
-  }
+  status_.sealed_index = protocol::LogIndex{get_value(open_segment.first_index) - 1};
+  status_.archived_range = archived_range;
+  status_.closed_day_first_index = record_.get_closed_day_first_index();
 }
 
 // The log can start only at a segment whose header is valid, so a damaged one joins its
@@ -92,23 +121,20 @@ std::optional<LogTrimmer::Removal> LogTrimmer::plan_removal(MonotonicTime now) {
   return removal;
 }
 
-const ClosedSegment* LogTrimmer::find_unarchived_segment() const {
-  const auto found = std::ranges::partition_point(
-      policy_.get_segments(), std::bind_front(&SegmentArchiver::is_archived, &archiver_));
-  return found == policy_.get_segments().end() ? nullptr : &*found;
-}
-
-// A damaged segment that has not expired waits for its repair.
-bool LogTrimmer::archive_segments(MonotonicTime now) {
-  while (const ClosedSegment* segment = find_unarchived_segment()) {
-    if (!removal_ || policy_.get_segments()[removal_->segment_count - 1].id < segment->id) {
-      if (removal_ || segment->id.first_index > close_index_) return true;
-      if (std::ranges::count(catalog_->list_damaged_segments(), segment->id) != 0) return true;
-    }
-    if (!archiver_.poll_archiving(*segment, now)) return false;
-    set_error({});
+// A damaged segment waits for its repair until its removal is due.
+bool LogTrimmer::start_archiving(const std::optional<Removal>& removal) {
+  const std::deque<ClosedSegment>& segments = policy_.get_segments();
+  const std::vector<SegmentId> damaged = catalog_->list_damaged_segments();
+  for (std::size_t index = 0; index < (removal ? removal->segment_count : segments.size());
+       ++index) {
+    const ClosedSegment& segment = segments[index];
+    if (!removal && segment.id.first_index > record_.get_close_index()) break;
+    const bool is_damaged = std::ranges::binary_search(damaged, segment.id);
+    if (archiver_.is_finished(segment) || (is_damaged && !removal)) continue;
+    archiver_.start_archiving(segment, is_damaged);
+    return true;
   }
-  return true;
+  return false;
 }
 
 // Readers and a restart learn the new start before any file is missing.

@@ -15,8 +15,11 @@ struct RetentionStatus {
   protocol::LogIndex limit = kNoRetentionLimit;
   // The last entry of the closed segments.
   protocol::LogIndex sealed_index{};
-  // The last entry for which archive_command has succeeded; nothing without that command.
-  std::optional<protocol::LogIndex> archived_index;
+  // The newest entries, without a gap, for which archive_command has succeeded, before the first
+  // segment that awaits it; nothing without that command.
+  std::optional<ArchivedRange> archived_range;
+  // See ArchiveRecord::get_closed_day_first_index().
+  protocol::LogIndex closed_day_first_index{1};
   // Since the start.
   std::uint64_t trimmed_segment_count = 0;
   // Why the oldest segment could not be archived or removed; empty after a success.
@@ -31,10 +34,15 @@ class LogTrimmer {
   LogTrimmer(const Options& options, SegmentCatalog& catalog, TableIndex& tables,
              const DiskMonitor& disk);
 
-  // Blocks on the disk, but not on archive_command.
-  void poll_retention(MonotonicTime now);
+  // Blocks on the disk, but not on archive_command. Returns whether more work is due at once.
+  bool poll_retention(MonotonicTime now);
   // The last entry of the latest closed trading day.
-  void set_close_index(protocol::LogIndex index) { close_index_ = index; }
+  void set_close_index(protocol::LogIndex index) { record_.add_close_index(index); }
+  // Segment files were replaced, or added before the log's start.
+  void invalidate_segments();
+  // Whether the entry before the log's start is within the retention limits, or may be missing from
+  // this replica's archive. Blocks on the disk.
+  bool needs_older_segments(MonotonicTime now);
   RetentionPolicy& get_policy() { return policy_; }
   // Any thread.
   [[nodiscard]] RetentionStatus get_status() const;
@@ -48,11 +56,10 @@ class LogTrimmer {
 
   void update_limit();
   std::optional<Removal> plan_removal(MonotonicTime now);
-  // Null if all closed segments are archived.
-  [[nodiscard]] const ClosedSegment* find_unarchived_segment() const;
-  // Returns whether all that `removal_` and the closed days need is archived. Throws if the command
-  // fails.
-  bool archive_segments(MonotonicTime now);
+  // Starts archiving the oldest segment that `removal` needs, or without one, that a closed day
+  // needs. Returns false if there is none.
+  bool start_archiving(const std::optional<Removal>& removal);
+  SegmentArchiver::State advance_retention(MonotonicTime now);
   void publish_status();
   void remove_segments(const Removal& removal);
   void set_error(const std::string& error);
@@ -62,9 +69,8 @@ class LogTrimmer {
   TableIndex* tables_;
   const DiskMonitor* disk_;
   RetentionPolicy policy_;
-  std::optional<Removal> removal_;
+  ArchiveRecord record_;
   SegmentArchiver archiver_;
-  protocol::LogIndex close_index_{};
   MonotonicTime due_time_{};
 
   mutable std::mutex status_mutex_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/segments/segment_reader.h"
+
 namespace slotlog::storage {
 namespace {
 
@@ -15,27 +17,96 @@ constexpr std::uint64_t kMaxHeldBytes = std::uint64_t{8} << 30;
 
 }  // namespace
 
-void RetentionPolicy::update_segments() {
-  if (!open_segment_) {
-    const SegmentId first = catalog_->get_first_segment();
-    for (const SegmentId id : list_segments(options_->data_directory)) {
-      if (id < first) add_segment(id, first);
-    }
-    open_segment_ = first;
-  }
+RetentionPolicy::RetentionPolicy(const Options& options, SegmentCatalog& catalog)
+    : options_(&options),
+      catalog_(&catalog),
+      clock_(make_wall_time(catalog.get_durable_point().tip.timestamp_ns),
+             options.retention.max_age) {}
+
+void RetentionPolicy::update_segments(MonotonicTime now) {
+  if (!open_segment_) return list_all_segments(now);
   while (const auto next = catalog_->find_next_segment(*open_segment_)) {
-    add_segment(*open_segment_, *next);
+    byte_count_ += segments_.emplace_back(read_segment(*open_segment_, *next, now)).size;
     open_segment_ = next;
   }
 }
 
-// A lost segment counts as empty and old.
-void RetentionPolicy::add_segment(SegmentId id, SegmentId next) {
+void RetentionPolicy::list_all_segments(MonotonicTime now) {
+  std::deque<ClosedSegment> segments;
+  SegmentId id = catalog_->get_first_segment();
+  for (const SegmentId earlier : list_segments(options_->data_directory)) {
+    if (earlier < id) segments.push_back(read_segment(earlier, id, now));
+  }
+  while (const auto next = catalog_->find_next_segment(id)) {
+    segments.push_back(read_segment(id, *next, now));
+    id = *next;
+  }
+  byte_count_ = 0;
+  for (ClosedSegment& segment : segments) {
+    const auto known = std::ranges::lower_bound(segments_, segment.end, {}, &ClosedSegment::end);
+    const bool is_known = known != segments_.end() && known->end == segment.end;
+    if (is_known) segment.list_time = known->list_time;
+    segment.was_closed_earlier = !is_known || known->was_closed_earlier;
+    byte_count_ += segment.size;
+  }
+  segments_ = std::move(segments);
+  open_segment_ = id;
+}
+
+ClosedSegment RetentionPolicy::read_segment(SegmentId id, SegmentId next, MonotonicTime now) {
   const std::filesystem::path path = catalog_->get_path(id);
   std::error_code error;
   const std::uint64_t size = std::filesystem::file_size(path, error);
-  segments_.push_back({id, next, error ? 0 : size, std::filesystem::last_write_time(path, error)});
-  byte_count_ += segments_.back().size;
+  if (error) catalog_->mark_damaged(id);
+  ClosedSegment segment{id, next, next, error ? 0 : size, now};
+  if (id < catalog_->get_first_segment()) {
+    SegmentReader reader;
+    reader.open_segment(path);
+    const auto tip = reader.find_tip();
+    segment.end = tip ? std::max(id, make_segment_id(*tip)) : id;
+  }
+  return segment;
+}
+
+// The later of the file's time and the last batch's timestamp, because either clock may have been
+// behind. A time in the future is ignored.
+std::optional<WallTime> RetentionPolicy::read_close_time(const ClosedSegment& segment) const {
+  std::optional<WallTime> close_time;
+  const auto add_time = [&](WallTime time) {
+    if (time <= std::chrono::system_clock::now() && time > close_time) close_time = time;
+  };
+  std::error_code error;
+  const auto file_time = std::filesystem::last_write_time(catalog_->get_path(segment.id), error);
+  if (!error) add_time(std::chrono::file_clock::to_sys(file_time));
+  if (const auto tip = find_segment_parent(*catalog_, segment.end)) {
+    add_time(make_wall_time(tip->timestamp_ns));
+  }
+  return close_time;
+}
+
+bool RetentionPolicy::is_beyond_age(ClosedSegment& segment, MonotonicTime now) const {
+  const std::chrono::seconds max_age = options_->retention.max_age;
+  if (max_age.count() == 0) return false;
+  if (now - segment.list_time > max_age) return true;
+  if (segment.was_closed_earlier && !segment.close_time) {
+    segment.close_time = read_close_time(segment);
+  }
+  return segment.close_time && clock_.get_age(*segment.close_time, now) > max_age;
+}
+
+bool RetentionPolicy::has_log_start_expired(MonotonicTime now) const {
+  const RetentionOptions& limits = options_->retention;
+  const SegmentId first = catalog_->get_first_segment();
+  std::uint64_t log_bytes = 0;
+  for (const ClosedSegment& segment : segments_) log_bytes += segment.id < first ? 0 : segment.size;
+  if (limits.bytes != 0 && log_bytes >= limits.bytes) return true;
+  // The chain proves the first batch's timestamp, but not that of a start that a peer has named.
+  SegmentReader reader;
+  reader.open_segment(catalog_->get_path(first));
+  ByteSpan records = reader.read_next_records(0).value_or(Block{}).records;
+  const auto record = protocol::read_batch_record(records);
+  return limits.max_age.count() != 0 && record &&
+         clock_.get_age(make_wall_time(record->header.timestamp_ns), now) > limits.max_age;
 }
 
 void RetentionPolicy::forget_oldest_segment() {
@@ -59,24 +130,22 @@ std::uint64_t RetentionPolicy::get_first_held_batch_number(MonotonicTime now) {
   for (const Hold& hold : peer_holds_.values) {
     if (now < hold.end_time) batch_number = std::min(batch_number, hold.batch_number);
   }
-  return batch_number;
+  return has_backfill_hold_ ? catalog_->get_first_segment().first_batch_number : batch_number;
 }
 
 std::size_t RetentionPolicy::count_expired_segments(protocol::LogIndex last_index,
                                                     std::uint64_t headroom_bytes,
                                                     MonotonicTime now) {
   const RetentionOptions& limits = options_->retention;
-  const auto oldest_time = std::filesystem::file_time_type::clock::now() - limits.max_age;
   const std::uint64_t first_held = get_first_held_batch_number(now);
   std::size_t expired_count = 0;
   std::size_t unheld_count = 0;
   std::uint64_t expired_bytes = 0;
-  for (const ClosedSegment& segment : segments_) {
+  for (ClosedSegment& segment : segments_) {
     const bool is_beyond_size =
         limits.bytes != 0 && byte_count_ - expired_bytes - segment.size >= limits.bytes;
-    const bool is_beyond_age = limits.max_age.count() != 0 && segment.write_time < oldest_time;
     const bool is_trimmable = get_value(segment.next.first_index) - 1 <= get_value(last_index);
-    if (!is_trimmable || !(is_beyond_size || is_beyond_age)) break;
+    if (!is_trimmable || !(is_beyond_size || is_beyond_age(segment, now))) break;
     ++expired_count;
     expired_bytes += segment.size;
     if (segment.next.first_batch_number <= first_held) ++unheld_count;

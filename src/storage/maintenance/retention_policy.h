@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "base/time.h"
 #include "storage/format/options.h"
+#include "storage/maintenance/retention_clock.h"
 #include "storage/segments/segment_catalog.h"
 
 namespace slotlog::storage {
@@ -13,19 +13,28 @@ struct ClosedSegment {
   SegmentId id;
   // The segment that follows it.
   SegmentId next;
+  // Follows its last entry. That is `next`, unless an installation left a gap in between.
+  SegmentId end;
   std::uint64_t size = 0;
-  std::filesystem::file_time_type write_time;
+  // When this process first listed it.
+  MonotonicTime list_time;
+  // Otherwise it was closed at `list_time`.
+  bool was_closed_earlier = false;
+  // Read on demand, and only if `was_closed_earlier`.
+  std::optional<WallTime> close_time;
 };
 
 // Lists the closed segments and decides which of them have expired.
 class RetentionPolicy {
  public:
   // The references must outlive this object.
-  RetentionPolicy(const Options& options, const SegmentCatalog& catalog)
-      : options_(&options), catalog_(&catalog) {}
+  RetentionPolicy(const Options& options, SegmentCatalog& catalog);
 
-  // Adds the segments that were closed since the last call. Blocks on the disk.
-  void update_segments();
+  // Adds the segments that were closed since the last call, and marks a missing one as damaged.
+  // Blocks on the disk.
+  void update_segments(MonotonicTime now);
+  // Makes the next update list all segments again, because files were replaced or added.
+  void invalidate_segments() { open_segment_.reset(); }
   // Oldest first, including those that an installation left before the log's start.
   [[nodiscard]] const std::deque<ClosedSegment>& get_segments() const { return segments_; }
   [[nodiscard]] std::uint64_t get_byte_count() const { return byte_count_; }
@@ -34,11 +43,15 @@ class RetentionPolicy {
   // See protocol::TransferStore::hold_batches().
   void hold_batches(protocol::ReplicaId peer, std::uint64_t batch_number, MonotonicTime now);
 
+  // Holds the whole log, so that older segments can be added before its start.
+  void set_backfill_hold(bool is_held) { has_backfill_hold_ = is_held; }
+
   // The number of oldest segments that exceed the size or age limit and end at or before
-  // `last_index`. While `headroom_bytes` allows, it omits those that a peer holds or that await
-  // repair.
+  // `last_index`. While `headroom_bytes` allows, it omits those that are held or await repair.
   std::size_t count_expired_segments(protocol::LogIndex last_index, std::uint64_t headroom_bytes,
                                      MonotonicTime now);
+  // Whether a segment that ends at the log's start would exceed a limit. Blocks on the disk.
+  [[nodiscard]] bool has_log_start_expired(MonotonicTime now) const;
 
  private:
   struct Hold {
@@ -46,18 +59,23 @@ class RetentionPolicy {
     MonotonicTime end_time;
   };
 
-  void add_segment(SegmentId id, SegmentId next);
+  void list_all_segments(MonotonicTime now);
+  ClosedSegment read_segment(SegmentId id, SegmentId next, MonotonicTime now);
+  [[nodiscard]] std::optional<WallTime> read_close_time(const ClosedSegment& segment) const;
+  bool is_beyond_age(ClosedSegment& segment, MonotonicTime now) const;
   [[nodiscard]] std::uint64_t get_first_held_batch_number(MonotonicTime now);
 
   const Options* options_;
-  const SegmentCatalog* catalog_;
+  SegmentCatalog* catalog_;
+  RetentionClock clock_;
   std::deque<ClosedSegment> segments_;
   std::uint64_t byte_count_ = 0;
-  // The first segment that is not in `segments_`; nothing before the first update.
+  // The first segment that is not in `segments_`; nothing if they must all be listed.
   std::optional<SegmentId> open_segment_;
   protocol::PerReplica<Hold> peer_holds_;
   // Of the oldest damaged segment.
   Hold repair_hold_;
+  bool has_backfill_hold_ = false;
 };
 
 }  // namespace slotlog::storage

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/whole_file.h"
 #include "storage/format/state_files.h"
 #include "storage/segments/archived_segments.h"
@@ -12,69 +14,128 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::minutes kArchiveTimeout{10};
+// Bounds the time of one call.
+constexpr std::uint64_t kMaxCheckedBytesPerStep = 4 * kFrameSize;
 
 // Holds the uniquely named hard link that archive_command is reading.
 fs::path get_link_directory(const Options& options) { return options.data_directory / "archiving"; }
 
-fs::path get_cursor_path(const Options& options) { return options.data_directory / "archived"; }
+ArchivedRange get_range(const ClosedSegment& segment) {
+  return {segment.id.first_index, protocol::LogIndex{get_value(segment.end.first_index) - 1}};
+}
 
 }  // namespace
 
-SegmentArchiver::SegmentArchiver(const Options& options, const SegmentCatalog& catalog)
-    : options_(&options), catalog_(&catalog) {
-  fs::remove_all(get_link_directory(options));
-  const auto bytes = read_whole_file(get_cursor_path(options));
-  const auto cursor =
-      bytes ? decode_envelope<Cursor>(EnvelopeType::kArchiveCursor, *bytes) : std::nullopt;
-  if (cursor && cursor->cluster == options.owner.cluster) cursor_ = *cursor;
-}
-
-// A replica that has lost state may have written a longer segment from the same index.
-bool SegmentArchiver::is_archived(const ClosedSegment& segment) const {
+bool SegmentArchiver::is_finished(const ClosedSegment& segment) const {
   return options_->retention.archive_command.empty() ||
-         (segment.id.first_index <= cursor_.first_index &&
-          segment.next.first_index <= cursor_.end_index);
+         record_->contains_range(get_range(segment)) || abandoned_segments_.contains(segment.id);
 }
 
-bool SegmentArchiver::poll_archiving(const ClosedSegment& segment, MonotonicTime now) {
-  const fs::path path = catalog_->get_path(segment.id);
+void SegmentArchiver::start_archiving(const ClosedSegment& segment, bool is_damaged) {
+  auto job = std::make_unique<Job>();
+  job->segment = segment;
+  job->is_damaged = is_damaged;
+  if (!is_damaged) job->scanner.emplace().open_segment(catalog_->get_path(segment.id), segment.id);
+  job_ = std::move(job);
+}
+
+// A running command continues, because killing it could leave a partial file in the archive.
+void SegmentArchiver::invalidate_segments() {
+  if (job_ && !job_->process) job_.reset();
+  abandoned_segments_.erase(abandoned_segments_.lower_bound(catalog_->get_first_segment()),
+                            abandoned_segments_.end());
+}
+
+SegmentArchiver::State SegmentArchiver::poll_archiving(MonotonicTime now) {
+  if (!job_) return State::kIdle;
+  try {
+    if (job_->scanner) return check_segment(now);
+    return job_->process ? poll_command(now) : start_command(now);
+  } catch (const std::runtime_error&) {
+    job_.reset();
+    throw;
+  }
+}
+
+SegmentArchiver::State SegmentArchiver::check_segment(MonotonicTime now) {
+  SegmentScanner& scanner = *job_->scanner;
+  const std::uint64_t end_offset = scanner.get_offset() + kMaxCheckedBytesPerStep;
+  while (scanner.read_next_block()) {
+    if (scanner.get_offset() >= end_offset) return State::kChecking;
+  }
+  job_->is_damaged = !scanner.is_complete(job_->segment.end);
+  job_->scanner.reset();
+  // No repair covers a segment before the log's start.
+  if (!job_->is_damaged || job_->segment.id < catalog_->get_first_segment()) {
+    return start_command(now);
+  }
+  catalog_->mark_damaged(job_->segment.id);
+  job_.reset();
+  return State::kIdle;
+}
+
+SegmentArchiver::State SegmentArchiver::start_command(MonotonicTime now) {
+  const fs::path path = catalog_->get_path(job_->segment.id);
   // The first block has no records.
-  if (!process_ && fs::exists(path) && fs::file_size(path) > kBlockAlignment) {
-    process_.emplace(options_->retention.archive_command, prepare_archive_path(segment.id),
-                     options_->owner.replica);
-    deadline_ = now + kArchiveTimeout;
+  if (job_->is_damaged && (!fs::exists(path) || fs::file_size(path) <= kBlockAlignment)) {
+    return finish_job();
   }
-  const std::optional<int> exit_status = process_ ? process_->poll_exit_status() : 0;
-  if (!exit_status && now < deadline_) return false;
-  process_.reset();
-  fs::remove_all(get_link_directory(*options_));
-  if (exit_status != 0) {
-    throw std::runtime_error(
-        fmt::format("archive_command {} for {}",
-                    exit_status ? fmt::format("exited with status {}", *exit_status)
-                                : fmt::format("ran for {} minutes", kArchiveTimeout.count()),
-                    path.string()));
-  }
-  save_cursor(segment);
-  return true;
+  File lock(path.parent_path(), O_RDONLY | O_DIRECTORY);
+  const bool is_locked = lock.try_lock();
+  lock_deadline_ =
+      is_locked ? MonotonicTime::max() : std::min(lock_deadline_, now + kArchiveTimeout);
+  if (!is_locked && now < lock_deadline_) return State::kAwaitingCommand;
+  job_->process.emplace(options_->retention.archive_command, prepare_archive_path(),
+                        options_->owner.replica, std::move(lock));
+  job_->deadline = now + kArchiveTimeout;
+  return State::kAwaitingCommand;
 }
 
-fs::path SegmentArchiver::prepare_archive_path(SegmentId id) const {
+SegmentArchiver::State SegmentArchiver::poll_command(MonotonicTime now) {
+  const std::optional<int> exit_status = job_->process->poll_exit_status();
+  if (!exit_status && now < job_->deadline) return State::kAwaitingCommand;
+  job_->process.reset();
+  fs::remove_all(get_link_directory(*options_));
+  if (exit_status == 0) return finish_job();
+  throw std::runtime_error(
+      fmt::format("archive_command {} for {}",
+                  exit_status ? fmt::format("exited with status {}", *exit_status)
+                              : fmt::format("ran for {} minutes", kArchiveTimeout.count()),
+                  catalog_->get_path(job_->segment.id).string()));
+}
+
+// If the disk is too full for the record, the next step is a removal, which frees space.
+SegmentArchiver::State SegmentArchiver::finish_job() {
+  const std::unique_ptr<Job> job = std::move(job_);
+  const ArchivedRange range = get_range(job->segment);
+  const SegmentId id = job->segment.id;
+  if (!job->is_damaged) {
+    record_->add_range(range);
+  } else if (id < catalog_->get_first_segment() ||
+             std::ranges::count(catalog_->list_damaged_segments(), id) != 0) {
+    abandoned_segments_.insert(id);
+    options_->report_event(fmt::format(
+        "warning: {} is damaged and was not repaired, so this replica's archive lacks some or all "
+        "of indexes {} to {}",
+        catalog_->get_path(id).string(), get_value(range.first), get_value(range.last)));
+  }
+  return State::kIdle;
+}
+
+// A repair or a restart may have extended a segment that is archived under its ordinary name.
+fs::path SegmentArchiver::prepare_archive_path() const {
+  const SegmentId id = job_->segment.id;
   fs::path path = catalog_->get_path(id);
-  if (fs::exists(get_original_log_marker_path(options_->data_directory))) return path;
   const fs::path directory = get_link_directory(*options_);
   fs::remove_all(directory);
+  if (fs::exists(get_original_log_marker_path(options_->data_directory)) && !job_->is_damaged &&
+      !record_->contains_range({id.first_index, id.first_index})) {
+    return path;
+  }
   create_directories_durably(directory);
   fs::path link_path = directory / make_unique_segment_name(path, id);
   fs::create_hard_link(path, link_path);
   return link_path;
-}
-
-// If the disk is full, the next call for this segment is a removal, which frees space.
-void SegmentArchiver::save_cursor(const ClosedSegment& segment) {
-  cursor_ = {options_->owner.cluster, segment.id.first_index, segment.next.first_index};
-  replace_file_durably(get_cursor_path(*options_),
-                       encode_envelope(EnvelopeType::kArchiveCursor, cursor_));
 }
 
 }  // namespace slotlog::storage

@@ -1,40 +1,61 @@
 #pragma once
 
 #include "storage/maintenance/archive_process.h"
+#include "storage/maintenance/archive_record.h"
 #include "storage/maintenance/retention_policy.h"
+#include "storage/segments/segment_scanner.h"
 
 namespace slotlog::storage {
 
-// Runs archive_command for the closed segments, oldest first, and stores how far it has come. A
-// crash between the two repeats the command for one segment.
+// Archives one closed segment at a time: checks its blocks, runs archive_command, and records its
+// entries. A crash before the last step repeats the command.
 class SegmentArchiver {
  public:
-  // The references must outlive this object.
-  SegmentArchiver(const Options& options, const SegmentCatalog& catalog);
+  enum class State : std::uint8_t { kIdle, kChecking, kAwaitingCommand };
 
-  // Always true without an archive_command.
-  [[nodiscard]] bool is_archived(const ClosedSegment& segment) const;
-  // Starts or checks the command for `segment`, the oldest that is not archived. Returns whether it
-  // has succeeded, and throws if it has failed. Blocks on the disk, but not on the command.
-  bool poll_archiving(const ClosedSegment& segment, MonotonicTime now);
+  // The references must outlive this object.
+  SegmentArchiver(const Options& options, SegmentCatalog& catalog, ArchiveRecord& record)
+      : options_(&options), catalog_(&catalog), record_(&record) {}
+
+  // Whether `segment` may be removed: it is archived, the command has run for what is left of it,
+  // or there is no archive_command.
+  [[nodiscard]] bool is_finished(const ClosedSegment& segment) const;
+  [[nodiscard]] bool has_job() const { return job_ != nullptr; }
+  // Requires !has_job(). With `is_damaged`, the command gets the file as it is, and its entries
+  // do not count as archived.
+  void start_archiving(const ClosedSegment& segment, bool is_damaged);
+  // Marks a segment of the log that fails the check as damaged, and runs no command for it. After
+  // an exception, as for a failed command, the state is State::kIdle. Blocks on the disk, but not
+  // on the command.
+  State poll_archiving(MonotonicTime now);
+  // Discards what was read from files that may have been replaced.
+  void invalidate_segments();
 
  private:
-  // The latest archived segment. Recovery can change the entries, so it names the generation.
-  struct Cursor {
-    protocol::ClusterId cluster;
-    protocol::LogIndex first_index{};
-    protocol::LogIndex end_index{};
+  struct Job {
+    ClosedSegment segment;
+    bool is_damaged = false;
+    // Until the check ends.
+    std::optional<SegmentScanner> scanner;
+    std::optional<ArchiveProcess> process;
+    MonotonicTime deadline;
   };
 
+  State check_segment(MonotonicTime now);
+  State start_command(MonotonicTime now);
+  State poll_command(MonotonicTime now);
+  State finish_job();
   // Returns a path of the segment whose file name no other segment of this replica has had.
-  [[nodiscard]] std::filesystem::path prepare_archive_path(SegmentId id) const;
-  void save_cursor(const ClosedSegment& segment);
+  [[nodiscard]] std::filesystem::path prepare_archive_path() const;
 
   const Options* options_;
-  const SegmentCatalog* catalog_;
-  Cursor cursor_;
-  std::optional<ArchiveProcess> process_;
-  MonotonicTime deadline_{};
+  SegmentCatalog* catalog_;
+  ArchiveRecord* record_;
+  std::unique_ptr<Job> job_;
+  // The damaged segments that are finished.
+  std::set<SegmentId> abandoned_segments_;
+  // Ends the wait for the processes of a killed command.
+  MonotonicTime lock_deadline_ = MonotonicTime::max();
 };
 
 }  // namespace slotlog::storage

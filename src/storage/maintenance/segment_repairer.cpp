@@ -115,12 +115,11 @@ void SegmentRepairer::switch_peer() {
   retry_interval_.double_delay();
 }
 
-bool SegmentRepairer::handle_message(ReplicaId source, ByteSpan message, const Send& send) {
-  const auto decoded = decode_message<PeerMessage>(message);
-  if (!decoded) return false;
-  if (const auto* request = std::get_if<RepairRequest>(&*decoded)) {
+bool SegmentRepairer::handle_message(ReplicaId source, const PeerMessage& message,
+                                     const Send& send) {
+  if (const auto* request = std::get_if<RepairRequest>(&message)) {
     handle_request(source, *request, send);
-  } else if (const auto* response = std::get_if<RepairResponse>(&*decoded)) {
+  } else if (const auto* response = std::get_if<RepairResponse>(&message)) {
     handle_response(source, *response, send);
   } else {
     return false;

@@ -21,7 +21,8 @@ class SegmentRepairer {
                   std::unique_ptr<LogReader> reader);
 
   void poll_repair(MonotonicTime now, const Send& send);
-  bool handle_message(protocol::ReplicaId source, ByteSpan message, const Send& send);
+  bool handle_message(protocol::ReplicaId source, const protocol::PeerMessage& message,
+                      const Send& send);
 
   // Thread-safe.
   [[nodiscard]] std::uint64_t get_repaired_count() const { return repaired_count_; }

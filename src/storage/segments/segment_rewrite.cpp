@@ -19,10 +19,10 @@ std::optional<RepairRange> find_repair_range(const SegmentCatalog& catalog, Segm
 }
 
 SegmentRewrite::SegmentRewrite(const protocol::ClusterId& cluster, SegmentCatalog& catalog,
-                               const RepairRange& range)
+                               const RepairRange& range, std::string_view temporary_name)
     : catalog_(&catalog),
       range_(range),
-      temporary_path_(catalog.get_path(SegmentId{}).replace_filename("repair.tmp")),
+      temporary_path_(catalog.get_path(SegmentId{}).replace_filename(temporary_name)),
       appender_(cluster) {
   appender_.create_segment(temporary_path_, range.begin);
 }
@@ -39,7 +39,12 @@ bool SegmentRewrite::append_records(ByteSpan records) {
     const protocol::LogTip tip = protocol::get_tip(record->header);
     const bool is_at_end = tip.position.batch_number >= range_.end.position.batch_number ||
                            tip.next_index >= range_.end.next_index;
-    if (is_at_end && tip != range_.end) return false;
+    if (is_at_end && tip != range_.end) {
+      if (tip.position == range_.end.position && tip.next_index == range_.end.next_index) {
+        corrected_end_ = tip;
+      }
+      return false;
+    }
     if (!appender_.has_staging_space()) appender_.flush_records();
     appender_.stage_record(*record);
   }
@@ -50,6 +55,11 @@ void SegmentRewrite::replace_segments() {
   SLOTLOG_ASSERT(is_complete());
   const SegmentId id = make_segment_id(range_.begin);
   appender_.flush_records();
+  const std::chrono::sys_time<std::chrono::nanoseconds> log_time{
+      std::chrono::nanoseconds(range_.end.timestamp_ns)};
+  std::filesystem::last_write_time(
+      temporary_path_,
+      std::chrono::file_clock::from_sys(std::min(log_time, std::chrono::system_clock::now())));
   std::filesystem::rename(temporary_path_, catalog_->get_path(id));
   sync_path(temporary_path_.parent_path());
   remove_segments_after(*catalog_, id, make_segment_id(range_.end));

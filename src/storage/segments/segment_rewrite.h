@@ -19,8 +19,9 @@ std::optional<RepairRange> find_repair_range(const SegmentCatalog& catalog, Segm
 // chain has reached the range's end, so no unverified byte is ever readable.
 class SegmentRewrite {
  public:
+  // Concurrent rewrites need different values of `temporary_name`.
   SegmentRewrite(const protocol::ClusterId& cluster, SegmentCatalog& catalog,
-                 const RepairRange& range);
+                 const RepairRange& range, std::string_view temporary_name = "repair.tmp");
   SegmentRewrite(SegmentRewrite&&) = delete;
   ~SegmentRewrite();
 
@@ -32,13 +33,16 @@ class SegmentRewrite {
 
   // Ignores records after the range. False proves that these or earlier records were wrong.
   [[nodiscard]] bool append_records(ByteSpan records);
-  // Requires is_complete().
+  // The range's end with its true timestamp, if append_records() failed only on that timestamp.
+  [[nodiscard]] std::optional<protocol::LogTip> get_corrected_end() const { return corrected_end_; }
+  // Requires is_complete(). The file gets the time of its last batch, from which retention counts.
   void replace_segments();
 
  private:
   SegmentCatalog* catalog_;
   RepairRange range_;
   std::filesystem::path temporary_path_;
+  std::optional<protocol::LogTip> corrected_end_;
   SegmentAppender appender_;
   std::vector<protocol::Digest> order_digests_;
 };

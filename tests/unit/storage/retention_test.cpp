@@ -131,6 +131,7 @@ TEST_F(Retention, AgeLimitRemovesOnlyOldSegments) {
   for (const fs::path& path : {paths[0], paths[1]}) {
     fs::last_write_time(path, fs::file_time_type::clock::now() - std::chrono::minutes(61));
   }
+  replica.run_retention_until([&] { return get_first_batch_number() > 1; });
   replica.trim_log();
   paths.erase(paths.begin(), paths.begin() + 2);
   EXPECT_EQ(replica.list_segment_paths(), paths);

@@ -1,0 +1,79 @@
+#include "storage/maintenance/archive_record.h"
+
+#include "base/whole_file.h"
+#include "storage/format/envelope.h"
+
+namespace slotlog::storage {
+namespace {
+
+namespace icl = boost::icl;
+using protocol::LogIndex;
+using Interval = icl::discrete_interval<std::uint64_t>;
+
+struct RecordFile {
+  protocol::ClusterId cluster;
+  ArchivedRange closed_day;
+  // A list of ArchivedRange.
+  ByteSpan ranges;
+};
+
+// The file of releases up to 0.3.0: the latest archived segment.
+struct CursorFile {
+  protocol::ClusterId cluster;
+  LogIndex first_index{};
+  LogIndex end_index{};
+};
+
+std::filesystem::path get_record_path(const Options& options) {
+  return options.data_directory / "archived";
+}
+
+Interval make_interval(const ArchivedRange& range) {
+  return Interval::right_open(get_value(range.first), get_value(range.last) + 1);
+}
+
+ArchivedRange make_range(const Interval& interval) {
+  return {LogIndex{icl::first(interval)}, LogIndex{icl::last(interval)}};
+}
+
+}  // namespace
+
+ArchiveRecord::ArchiveRecord(const Options& options, LogIndex first_index) : options_(&options) {
+  const ByteVector bytes = read_whole_file(get_record_path(options)).value_or(ByteVector{});
+  const auto record = decode_envelope<RecordFile>(EnvelopeType::kArchiveRecord, bytes);
+  if (record && record->cluster == options.owner.cluster) {
+    closed_day_ = record->closed_day;
+    protocol::visit_list<ArchivedRange>(
+        record->ranges, [&](const ArchivedRange& range) { indexes_.add(make_interval(range)); });
+  }
+  // A cursor passed over gaps, so it proves nothing about the entries before the retained log.
+  const auto cursor = decode_envelope<CursorFile>(EnvelopeType::kArchiveCursor, bytes);
+  if (cursor && cursor->cluster == options.owner.cluster) {
+    indexes_.add(Interval::right_open(get_value(std::min(first_index, cursor->first_index)),
+                                      get_value(cursor->end_index)));
+  }
+}
+
+bool ArchiveRecord::contains_range(const ArchivedRange& range) const {
+  return icl::contains(indexes_, make_interval(range));
+}
+
+ArchivedRange ArchiveRecord::find_last_range(LogIndex end_index) const {
+  const auto earlier = indexes_ & Interval::right_open(0, get_value(end_index));
+  return earlier.empty() ? ArchivedRange{} : make_range(*earlier.rbegin());
+}
+
+void ArchiveRecord::add_range(const ArchivedRange& range) {
+  indexes_.add(make_interval(range));
+  ByteVector ranges;
+  for (const Interval& interval : indexes_) protocol::append_value(ranges, make_range(interval));
+  replace_file_durably(get_record_path(*options_),
+                       encode_envelope(EnvelopeType::kArchiveRecord,
+                                       RecordFile{options_->owner.cluster, closed_day_, ranges}));
+}
+
+void ArchiveRecord::add_close_index(LogIndex index) {
+  if (index > closed_day_.last) closed_day_ = {LogIndex{get_value(closed_day_.last) + 1}, index};
+}
+
+}  // namespace slotlog::storage

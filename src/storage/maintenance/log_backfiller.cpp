@@ -1,0 +1,221 @@
+#include "storage/maintenance/log_backfiller.h"
+
+#include <fmt/format.h>
+
+#include "storage/format/state_files.h"
+#include "storage/segments/log_start.h"
+#include "storage/segments/segment_reader.h"
+
+namespace slotlog::storage {
+namespace {
+
+using namespace protocol;
+
+// A RepairRequest with this first batch number asks for the start of a range that ends with its
+// last batch. The response holds that LogTip, or nothing if the sender has trimmed the batch.
+// Release 0.3.0 accepts the request too, and answers with nothing.
+constexpr std::uint64_t kRangeQuery = 0;
+// Holds a segment of the default size.
+constexpr std::uint64_t kMaxRangeBytes = 320 * kFrameSize;
+constexpr std::uint32_t kMaxUnansweredCount = 4;
+constexpr Duration kProgressTimeout = std::chrono::seconds(30);
+
+// The log before the segment that holds `batch_number`, or before a frame of it if the range would
+// exceed kMaxRangeBytes. Nothing if the batch is damaged or not written yet.
+std::optional<LogTip> find_range_begin(const SegmentCatalog& catalog, std::uint64_t batch_number) {
+  SegmentReader reader;
+  reader.open_segment(catalog.get_path(catalog.find_segment({batch_number})));
+  const auto block = reader.find_block({batch_number}).block;
+  if (!block) return std::nullopt;
+  const std::uint64_t end = get_frame_end(block->header.offset);
+  const auto header = reader.read_header(end - std::min(end, kMaxRangeBytes));
+  return header ? std::optional(header->parent) : std::nullopt;
+}
+
+// Nothing if the answer is unknown. The peer then asks again.
+std::optional<ByteVector> make_range_answer(const SegmentCatalog& catalog,
+                                            std::uint64_t batch_number) {
+  ByteVector answer;
+  if (catalog.is_trimmed({batch_number})) return answer;
+  try {
+    const auto begin = find_range_begin(catalog, batch_number);
+    if (!begin) return std::nullopt;
+    append_value(answer, *begin);
+    return answer;
+  } catch (const std::system_error&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+LogBackfiller::LogBackfiller(const Options& options, SegmentCatalog& catalog, LogTrimmer& trimmer,
+                             const DiskMonitor& disk)
+    : options_(&options),
+      catalog_(&catalog),
+      trimmer_(&trimmer),
+      disk_(&disk),
+      log_start_(catalog.get_log_start()),
+      peer_(list_peers(options.owner.replica).front()) {}
+
+bool LogBackfiller::is_advancing(MonotonicTime now) const {
+  return is_pending_ && now < progress_time_ + kProgressTimeout;
+}
+
+void LogBackfiller::poll_backfill(MonotonicTime now, const Send& send) {
+  if (!is_pending_) return;
+  now_ = now;
+  if (catalog_->get_log_start() != log_start_) {
+    is_pending_ = false;
+    return end_attempt();
+  }
+  if (attempt_start_time_ && now > *attempt_start_time_ + attempt_timeout_.get_delay()) {
+    attempt_timeout_.double_delay();
+    return abandon_attempt("the transfer timed out");
+  }
+  if (now < retry_time_) return;
+  if (unanswered_count_ == kMaxUnansweredCount) return abandon_attempt("it does not answer");
+  try {
+    attempt_start_time_ ? send_request(send) : start_attempt(send);
+  } catch (const std::system_error& error) {
+    abandon_attempt(error.what());
+  }
+}
+
+void LogBackfiller::start_attempt(const Send& send) {
+  is_pending_ = std::ranges::count(lacks_older_batches_.values, true) < 2 &&
+                trimmer_->needs_older_segments(now_);
+  if (!is_pending_) return;
+  // After the correction in append_records(), a repair must first rewrite the header.
+  const SegmentId first = make_segment_id(log_start_);
+  if (read_segment_parent(catalog_->get_path(first), first).value_or(log_start_) != log_start_) {
+    retry_time_ = now_ + retry_interval_.get_delay();
+    return catalog_->mark_damaged(first);
+  }
+  attempt_start_time_ = now_;
+  send_request(send);
+}
+
+void LogBackfiller::send_request(const Send& send) {
+  ++unanswered_count_;
+  retry_time_ = now_ + retry_interval_.get_delay();
+  const RepairRequest request{rewrite_ ? rewrite_->get_next_batch_number() : kRangeQuery,
+                              log_start_.position.batch_number};
+  send(peer_, encode_message<PeerMessage>(request, message_buffer_));
+}
+
+bool LogBackfiller::handle_message(ReplicaId source, const PeerMessage& message, const Send& send) {
+  if (const auto* request = std::get_if<RepairRequest>(&message);
+      request != nullptr && request->first_batch_number == kRangeQuery) {
+    if (const auto answer = make_range_answer(*catalog_, request->last_batch_number)) {
+      send(source,
+           encode_message<PeerMessage>(RepairResponse{kRangeQuery, *answer}, message_buffer_));
+    }
+    return true;
+  }
+  const auto* response = std::get_if<RepairResponse>(&message);
+  if (response == nullptr || !catalog_->is_trimmed({response->first_batch_number})) return false;
+  if (attempt_start_time_ && source == peer_ && catalog_->get_log_start() == log_start_) {
+    handle_response(*response, send);
+  }
+  return true;
+}
+
+void LogBackfiller::handle_response(const RepairResponse& response, const Send& send) {
+  try {
+    if (!rewrite_ && response.first_batch_number == kRangeQuery) {
+      handle_range(response.records, send);
+    } else if (rewrite_ && response.first_batch_number == rewrite_->get_next_batch_number()) {
+      append_records(response.records, send);
+    }
+  } catch (const std::system_error& error) {
+    abandon_attempt(error.what());
+  }
+}
+
+void LogBackfiller::handle_range(ByteSpan encoded_begin, const Send& send) {
+  lacks_older_batches_[peer_] = encoded_begin.empty();
+  if (encoded_begin.empty()) {
+    end_attempt();
+    return start_attempt(send);
+  }
+  // A late answer about the previous range names the log's start.
+  const auto begin = decode_value<LogTip>(encoded_begin);
+  if (!begin || begin->position.batch_number >= log_start_.position.batch_number ||
+      (begin->position.batch_number == 0 && *begin != LogTip{})) {
+    return;
+  }
+  rewrite_.emplace(options_->owner.cluster, *catalog_, RepairRange{*begin, log_start_},
+                   "backfill.tmp");
+  unanswered_count_ = 0;
+  send_request(send);
+}
+
+void LogBackfiller::append_records(ByteSpan records, const Send& send) {
+  received_byte_count_ += records.size();
+  if (records.empty()) return abandon_attempt("it lacks the batches that it named");
+  if (received_byte_count_ > kMaxRangeBytes) return abandon_attempt("its range is too large");
+  // New orders need the remaining space more than old ones do.
+  if (const DiskSpace space = disk_->get_space();
+      space.capacity_bytes != 0 &&
+      space.headroom_bytes < options_->segment_bytes + options_->disk_reserve_bytes) {
+    return abandon_attempt("this replica's disk is almost full");
+  }
+  if (!rewrite_->append_records(records)) {
+    // The chain after a start proves all of it but the timestamp, which a faulty peer can falsify.
+    if (const auto start = rewrite_->get_corrected_end()) set_log_start(*start);
+    return abandon_attempt("the batches do not end at the log's start");
+  }
+  unanswered_count_ = 0;
+  progress_time_ = now_;
+  if (!rewrite_->is_complete()) return send_request(send);
+  add_segment();
+  attempt_timeout_.set_delay(4 * (now_ - *attempt_start_time_));
+  retry_interval_.reset_delay();
+  end_attempt();
+  start_attempt(send);
+}
+
+// Until the start is written, a restart ignores the new file.
+void LogBackfiller::add_segment() {
+  const auto [begin, end] = rewrite_->get_range();
+  // This replica may have archived another segment under the same name.
+  remove_file_durably(get_original_log_marker_path(options_->data_directory));
+  trimmer_->invalidate_segments();
+  rewrite_->replace_segments();
+  // The catalog does not list the files that an installation left before the start.
+  for (const SegmentId id : list_segments(options_->data_directory)) {
+    if (make_segment_id(begin) < id && id < make_segment_id(end)) {
+      remove_file_durably(catalog_->get_path(id));
+    }
+  }
+  set_log_start(begin);
+  options_->report_event(fmt::format("fetched the older indexes {} to {} from replica {}",
+                                     get_value(begin.next_index), get_value(get_last_index(end)),
+                                     get_value(peer_)));
+}
+
+void LogBackfiller::set_log_start(const LogTip& start) {
+  write_log_start(options_->data_directory, start);
+  catalog_->set_log_start(start);
+  log_start_ = start;
+}
+
+void LogBackfiller::end_attempt() {
+  attempt_start_time_.reset();
+  rewrite_.reset();
+  received_byte_count_ = unanswered_count_ = 0;
+  peer_ = get_third_replica(options_->owner.replica, peer_);
+}
+
+void LogBackfiller::abandon_attempt(std::string_view reason) {
+  if (std::exchange(reported_failures_[peer_], reason) != reason) {
+    options_->report_event(fmt::format(
+        "fetching older segments from replica {} will be retried: {}", get_value(peer_), reason));
+  }
+  end_attempt();
+  retry_time_ = now_ + retry_interval_.get_delay();
+  retry_interval_.double_delay();
+}
+
+}  // namespace slotlog::storage

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/backoff.h"
+#include "protocol/peer_messages.h"
+#include "storage/replica_storage.h"
+#include "storage/segments/segment_rewrite.h"
+
+namespace slotlog::storage {
+
+// Extends the log backwards with the segments that the peers retain, as after a checkpoint
+// installation. A peer names the start of a range that ends at the log's start, and sends its
+// batches. They count only once their chain has reached that trusted position.
+//
+// The peers take turns, one attempt each, and an attempt has a timeout and a size limit. So a
+// faulty peer only delays the backfill.
+class LogBackfiller {
+ public:
+  using Send = ReplicaStorage::Send;
+
+  // The references must outlive this object.
+  LogBackfiller(const Options& options, SegmentCatalog& catalog, LogTrimmer& trimmer,
+                const DiskMonitor& disk);
+
+  void poll_backfill(MonotonicTime now, const Send& send);
+  // Returns false unless `message` is a range query, or a response about batches before the log.
+  bool handle_message(protocol::ReplicaId source, const protocol::PeerMessage& message,
+                      const Send& send);
+
+  // True until retention needs no older entry, or both peers have none. Thread-safe.
+  [[nodiscard]] bool is_pending() const { return is_pending_; }
+  // Whether it is pending and has advanced recently.
+  [[nodiscard]] bool is_advancing(MonotonicTime now) const;
+
+ private:
+  void start_attempt(const Send& send);
+  void handle_response(const protocol::RepairResponse& response, const Send& send);
+  void handle_range(ByteSpan encoded_begin, const Send& send);
+  void append_records(ByteSpan records, const Send& send);
+  void add_segment();
+  void set_log_start(const protocol::LogTip& start);
+  void end_attempt();
+  void abandon_attempt(std::string_view reason);
+  void send_request(const Send& send);
+
+  const Options* options_;
+  SegmentCatalog* catalog_;
+  LogTrimmer* trimmer_;
+  const DiskMonitor* disk_;
+  // Trimming beyond it ends the backfill.
+  protocol::LogTip log_start_;
+  std::atomic<bool> is_pending_ = log_start_ != protocol::LogTip{};
+  // By each peer's latest answer.
+  protocol::PerReplica<bool> lacks_older_batches_;
+  protocol::PerReplica<std::string> reported_failures_;
+
+  protocol::ReplicaId peer_;
+  // Nothing between attempts.
+  std::optional<MonotonicTime> attempt_start_time_;
+  // Doubles when it expires, so that a slow link succeeds in the end.
+  Backoff attempt_timeout_{std::chrono::seconds(10), std::chrono::hours(24)};
+  // Nothing until the peer has named the range.
+  std::optional<SegmentRewrite> rewrite_;
+  std::uint64_t received_byte_count_ = 0;
+  std::uint32_t unanswered_count_ = 0;
+  Backoff retry_interval_{std::chrono::milliseconds(200), std::chrono::milliseconds(1600)};
+  MonotonicTime now_ = std::chrono::steady_clock::now();
+  MonotonicTime progress_time_ = now_;
+  MonotonicTime retry_time_{};
+  ByteVector message_buffer_;
+};
+
+}  // namespace slotlog::storage

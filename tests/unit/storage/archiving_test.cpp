@@ -1,0 +1,82 @@
+#include "base/whole_file.h"
+#include "storage/format/envelope.h"
+#include "unit/storage/test_replica.h"
+
+namespace slotlog::storage {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace protocol;
+
+class Archiving : public testing::Test {
+ protected:
+  Archiving() {
+    fs::create_directory(archive);
+    replica.options.segment_bytes = 16 * 1024;
+    replica.options.retention.archive_command = "cp -n \"$1\" " + archive.string();
+  }
+
+  ArchivedRange get_archived_range() {
+    return replica.get_storage().get_status().retention.archived_range.value();
+  }
+
+  LogIndex close_day() {
+    const LogIndex index = replica.get_storage().get_durable_index();
+    replica.get_storage().close_day(index);
+    replica.flush();
+    replica.run_retention_until([&] { return get_archived_range().last == index; });
+    return index;
+  }
+
+  TestLog log;
+  TestReplica replica{log, 0, kMemoryFileSystem};
+  fs::path archive = replica.options.lock_path.parent_path() / "archive";
+};
+
+TEST_F(Archiving, RestartDoesNotExtendTheSegmentOfAClosedDay) {
+  replica.start();
+  replica.write_blocks(1);
+  close_day();
+  const fs::path closed = replica.list_segment_paths().front();
+  replica.commit_batches(1);
+  replica.crash();
+  replica.start();
+  replica.flush();
+  EXPECT_EQ(fs::file_size(closed), fs::file_size(archive / closed.filename()));
+  replica.expect_log();
+}
+
+TEST_F(Archiving, SegmentThatNoPeerRepairsIsTrimmedAndReportedAsAGap) {
+  replica.options.retention.bytes = 1;
+  replica.start();
+  replica.write_blocks(6);
+  replica.write_certified_checkpoint();
+  replica.write_blocks(1);
+  replica.write_certified_checkpoint();
+  fs::remove(replica.list_segment_paths().front());
+  close_day();
+  EXPECT_EQ(get_archived_range().first, log.get_tip(9).next_index);
+}
+
+TEST_F(Archiving, CursorOfAnEarlierReleaseIsContinued) {
+  struct Cursor {
+    ClusterId cluster;
+    LogIndex first_index;
+    LogIndex end_index;
+  };
+  replica.start();
+  replica.write_blocks(7);
+  replica.crash();
+  replace_file_durably(
+      replica.options.data_directory / "archived",
+      encode_envelope(EnvelopeType::kArchiveCursor,
+                      Cursor{replica.options.owner.cluster, log.get_tip(9).next_index,
+                             log.get_tip(18).next_index}));
+  replica.start();
+  close_day();
+  EXPECT_EQ(get_archived_range().first, LogIndex{1});
+  EXPECT_EQ(std::distance(fs::directory_iterator(archive), {}), 1);
+}
+
+}  // namespace
+}  // namespace slotlog::storage

@@ -1,0 +1,153 @@
+#include <deque>
+
+#include "protocol/peer_messages.h"
+#include "storage/segments/segment_verification.h"
+#include "unit/storage/test_replica.h"
+
+namespace slotlog::storage {
+namespace {
+
+using namespace protocol;
+
+constexpr std::uint64_t kBatchCount = 150;
+
+// Replica 0 has installed a checkpoint at the end of the log that its peers hold.
+class Backfill : public testing::Test {
+ protected:
+  Backfill() {
+    for (std::uint8_t id = 0; id < kReplicaCount; ++id) {
+      TestReplica& replica = replicas.emplace_back(log, id, kMemoryFileSystem);
+      replica.options.segment_bytes = 32 * 1024;
+      replica.start();
+      replica.write_blocks(id == 0 ? 20 : kBatchCount / (id + 1), id + 1);
+    }
+    get_storage().get_transfer_store().request_installation(make_certified_table(log, kBatchCount));
+    get_storage().install_requested_checkpoint();
+    replicas[0].start();
+  }
+
+  ReplicaStorage& get_storage(std::size_t id = 0) { return replicas[id].get_storage(); }
+
+  ReplicaStorage::Send make_sender(std::size_t source) {
+    return [this, source](ReplicaId target, ByteSpan bytes) {
+      ByteVector message(bytes.begin(), bytes.end());
+      const auto decoded = decode_message<PeerMessage>(bytes);
+      if (const auto* response = std::get_if<RepairResponse>(&*decoded)) {
+        ByteVector records(response->records.begin(), response->records.end());
+        if (!filter_response(source, response->first_batch_number, records)) return;
+        ByteVector buffer;
+        const ByteSpan changed = encode_message<PeerMessage>(
+            RepairResponse{response->first_batch_number, records}, buffer);
+        message.assign(changed.begin(), changed.end());
+      }
+      messages.emplace_back(source, get_value(target), std::move(message));
+    };
+  }
+
+  void run_backfill() {
+    for (int step = 0; step < 2000 && get_storage().is_backfilling(); ++step) {
+      now += std::chrono::milliseconds(50);
+      get_storage().poll_maintenance(now, make_sender(0));
+      replicas[0].flush();
+      for (; !messages.empty(); messages.pop_front()) {
+        const auto& [source, target, message] = messages.front();
+        get_storage(target).handle_repair_message(static_cast<ReplicaId>(source), message,
+                                                  make_sender(target));
+      }
+    }
+  }
+
+  void expect_whole_log() {
+    EXPECT_FALSE(get_storage().is_backfilling());
+    EXPECT_EQ(replicas[0].start().damage, "");
+    EXPECT_EQ(get_storage().get_status().first_index, LogIndex{1});
+    replicas[0].expect_log();
+    const std::filesystem::path& directory = replicas[0].options.data_directory;
+    for (const SegmentId id : list_segments(directory)) {
+      const SegmentVerification result = verify_segment(get_segment_path(directory, id), id);
+      EXPECT_FALSE(result.damage);
+      EXPECT_EQ(result.parent, std::exchange(tip, result.tip));
+    }
+  }
+
+  TestLog log;
+  std::deque<TestReplica> replicas;
+  std::deque<std::tuple<std::size_t, std::size_t, ByteVector>> messages;
+  MonotonicTime now = std::chrono::steady_clock::now();
+  std::optional<LogTip> tip = LogTip{};
+  // May change `records`, and returns whether the response arrives. Batch 0 names a range.
+  std::function<bool(std::size_t source, std::uint64_t batch_number, ByteVector& records)>
+      filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return true; };
+};
+
+TEST_F(Backfill, RestoresTheLogAndLeavesTheReplicaIntact) {
+  EXPECT_TRUE(get_storage().is_backfilling());
+  run_backfill();
+  expect_whole_log();
+}
+
+TEST_F(Backfill, StopsAtTheSizeLimit) {
+  replicas[0].options.retention.bytes = 30 * 1024;
+  replicas[0].start();
+  run_backfill();
+  EXPECT_FALSE(get_storage().is_backfilling());
+  EXPECT_GT(get_storage().get_status().first_index, log.get_tip(20).next_index);
+  EXPECT_LT(get_storage().get_status().first_index, log.get_tip(kBatchCount - 14).next_index);
+  replicas[0].expect_log();
+}
+
+TEST_F(Backfill, OnePeersDenialDoesNotEndIt) {
+  bool is_reachable = false;
+  filter_response = [&](std::size_t source, std::uint64_t, ByteVector& records) {
+    if (source == 1) records.clear();
+    return source == 1 || is_reachable;
+  };
+  run_backfill();
+  EXPECT_TRUE(get_storage().is_backfilling());
+  is_reachable = true;
+  run_backfill();
+  expect_whole_log();
+}
+
+TEST_F(Backfill, EndsOnceBothPeersHaveTrimmed) {
+  filter_response = [](std::size_t, std::uint64_t, ByteVector& records) {
+    records.clear();
+    return true;
+  };
+  run_backfill();
+  EXPECT_FALSE(get_storage().is_backfilling());
+}
+
+TEST_F(Backfill, ContinuesAfterARestartWithOnePeerDown) {
+  int range_count = 0;
+  filter_response = [&](std::size_t source, std::uint64_t batch_number, ByteVector&) {
+    return source == 2 && (batch_number != 0 || ++range_count <= 3);
+  };
+  run_backfill();
+  EXPECT_EQ(replicas[0].start().damage, "");
+  EXPECT_TRUE(get_storage().is_backfilling());
+  range_count = -100;
+  run_backfill();
+  expect_whole_log();
+}
+
+TEST_F(Backfill, AlteredBatchesAreRefused) {
+  filter_response = [](std::size_t source, std::uint64_t batch_number, ByteVector& records) {
+    if (source == 1 && batch_number != 0) records.back() ^= std::byte{1};
+    return true;
+  };
+  run_backfill();
+  expect_whole_log();
+}
+
+TEST_F(Backfill, FalseTimestampOfARangeIsCorrected) {
+  filter_response = [](std::size_t source, std::uint64_t batch_number, ByteVector& records) {
+    if (source == 1 && batch_number == 0) std::fill_n(records.rbegin(), 8, std::byte{0});
+    return true;
+  };
+  run_backfill();
+  expect_whole_log();
+}
+
+}  // namespace
+}  // namespace slotlog::storage
