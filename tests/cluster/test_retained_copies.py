@@ -10,6 +10,7 @@ import pytest
 
 from harness.clocks import set_clock_offset, start_with_offset_clock
 from harness.cluster import MEMNODES, REPLICA_IDS, REPLICAS, Cluster
+from harness.engines import start_engine
 from harness.storage import flip_bit, list_segments, wait_until_durable, wait_until_verified
 from harness.waiting import wait_until
 
@@ -105,6 +106,16 @@ def test_close_day_does_not_count_an_archive_that_lacks_part_of_the_day(cluster:
     cluster.wait_for_full_view()
     result = close_day(cluster)
     assert (result["archived"], result["replicas"]) == (True, [0, 1, 2])
+
+
+def test_close_day_waits_for_an_engine_that_one_of_two_replicas_reports(cluster: Cluster) -> None:
+    cluster.start()
+    start_engine(cluster, 0)
+    wait_until(lambda: cluster.get_status()["engines"], "replica-0 reports its engine")
+    assert json.loads(cluster.read_output("close-day"))["engines"] == []
+    cluster.stop_nodes("replica-2")
+    result = cluster.run_command("close-day", "--wait", "--timeout", 3)
+    assert result.returncode == 1, result.stdout
 
 
 @pytest.mark.parametrize("is_wrong_at_start", [False, True])
