@@ -7,6 +7,7 @@ import pytest
 
 from harness.cluster import NODES, REPLICA_IDS, Cluster
 from harness.storage import list_segments, wait_until_durable
+from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
@@ -50,10 +51,14 @@ def test_wiped_and_outdated_replicas_start_with_the_excerpt(cluster: Cluster,
     cluster.stop_nodes(*sorted(cluster.nodes, reverse=True))
     recover_through_excerpts(cluster, tmp_path / "recovery")
     cluster.commit_orders(100)
-    cluster.check_promises((1,))
+    wait_until(lambda: all(cluster.get_replica_status(replica_id)["first_index"] == 1
+                           for replica_id in REPLICA_IDS), "the older segments are fetched")
+    cluster.check_promises()
     wait_until_durable(cluster)
     logs = [cluster.read_log(replica_id) for replica_id in REPLICA_IDS]
-    assert logs[0] == logs[2] == logs[1][-len(logs[0]):] and logs[0][0]["index"] > 1
+    assert logs[0] == logs[2] == logs[1] and logs[0][0]["index"] == 1
+    for node in ("replica-0", "replica-2"):
+        assert "fetched the older indexes 1 to" in cluster.nodes[node].read_stderr()
     assert (cluster.get_data_directory("replica-2") / "superseded-1").is_dir()
 
 
