@@ -1,10 +1,11 @@
 """Loads the C library, and converts the arguments and results that its functions share."""
 
 import ctypes
+import enum
 import os
 import struct
 from collections.abc import Callable, Iterator
-from typing import Any, NoReturn
+from typing import Any, NoReturn, Self
 
 from slotlog.errors import (IndexNotRetainedError, InputError, NoFreeSessionError,
                             OrderRefusedError, Recovery, RecoveryError, SlotlogError,
@@ -74,15 +75,27 @@ def convert_timeout(timeout_seconds: float) -> int:
     return int(min(max(timeout_seconds, 0), 1e9) * 1e9)
 
 
+class ExtensibleEnum(enum.IntEnum):
+    """A later C library may add values. Each becomes a member named UNKNOWN_<value>."""
+
+    @classmethod
+    def _missing_(cls, value: object) -> Self | None:
+        if not isinstance(value, int):
+            return None
+        member = int.__new__(cls, value)
+        member._name_, member._value_ = f"UNKNOWN_{value}", value
+        return member
+
+
 class ArrayOutput:
     """The pair of output parameters through which a function returns an array of structures."""
 
     def __init__(self, element_format: str) -> None:
         self._element = struct.Struct(element_format)
         self._address = ctypes.c_void_p()
-        self._count = ctypes.c_size_t()
-        self.arguments = (ctypes.byref(self._address), ctypes.byref(self._count))
+        self.count = ctypes.c_size_t()
+        self.arguments = (ctypes.byref(self._address), ctypes.byref(self.count))
 
     def unpack_elements(self) -> Iterator[tuple[Any, ...]]:
-        size = self._count.value * self._element.size
+        size = self.count.value * self._element.size
         return self._element.iter_unpack(ctypes.string_at(self._address, size) if size else b"")

@@ -1,21 +1,31 @@
 """Ownership of one object of the C library."""
 
+import abc
 import ctypes
 import struct
 import threading
 import weakref
-from collections.abc import Callable
-from typing import Any, Self
+from collections.abc import Callable, Iterator
+from typing import Any, Generic, Self, TypeVar
 
-from slotlog._library import raise_error
+from slotlog._library import ArrayOutput, convert_timeout, raise_error
 from slotlog.errors import InputError
 
+Result = TypeVar("Result")
 
-class NativeObject:
-    """ctypes releases the GIL, so a lock admits one thread at a time to the C object."""
+
+class NativeObject(abc.ABC, Generic[Result]):
+    """ctypes releases the GIL, so a lock admits one thread at a time to the C object.
+
+    A signal handler may raise after any call, or at the end of a loop's iteration. So the results
+    of a wait stay in this object until they are returned, and no call separates the two steps.
+    """
 
     def __init__(self, create: Callable[..., int], destroy: Callable[..., int],
-                 *arguments: object) -> None:
+                 result_format: str, *arguments: object) -> None:
+        # Its count is 0 once the elements are in `_results`.
+        self._output = ArrayOutput(result_format)
+        self._results: list[Result] = []
         self._lock = threading.RLock()
         # Guards the handle during a wake-up, which must not wait for `_lock`.
         self._wake_lock = threading.RLock()
@@ -30,7 +40,7 @@ class NativeObject:
     def close(self) -> None:
         """Frees the object and drops its connections. Later calls raise InputError."""
         with self._lock, self._wake_lock:
-            self._handle.value = None
+            self._handle.value, self._output.count.value, self._results = None, 0, []
             self._destroy()
 
     def __enter__(self) -> Self:
@@ -39,8 +49,31 @@ class NativeObject:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    @abc.abstractmethod
+    def _convert_results(self, elements: Iterator[tuple[Any, ...]]) -> list[Result]:
+        """Copies everything that the elements point to."""
+
+    def _store_results(self) -> None:
+        if self._output.count.value:
+            results = self._convert_results(self._output.unpack_elements())
+            self._results, self._output.count.value = results, 0
+
+    def _fetch_results(self, wait: Callable[..., int], timeout_seconds: float) -> None:
+        with self._lock:
+            self._store_results()
+            if not self._results:
+                self._call_function(wait, convert_timeout(timeout_seconds), *self._output.arguments)
+                self._store_results()
+
+    def _take_results(self, wait: Callable[..., int], timeout_seconds: float) -> list[Result]:
+        self._fetch_results(wait, timeout_seconds)
+        results, self._results = self._results, []
+        return results
+
     def _call_function(self, function: Callable[..., int], *arguments: object) -> None:
         with self._lock:
+            # The call may invalidate the array of an interrupted wait.
+            self._store_results()
             if result := function(self._handle, *arguments):
                 self._raise_error(result)
 

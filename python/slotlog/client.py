@@ -1,13 +1,12 @@
 """Submitting orders."""
 
-import enum
 from array import array
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from ctypes import byref, c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
-from typing import NamedTuple, NewType
+from typing import Any, NamedTuple, NewType
 
-from slotlog._library import (RECOVERY_FORMAT, ArrayOutput, PathArgument, check_unsigned,
-                              convert_timeout, declare_function, encode_directory, encode_optional)
+from slotlog._library import (RECOVERY_FORMAT, ArrayOutput, ExtensibleEnum, PathArgument,
+                              check_unsigned, declare_function, encode_directory, encode_optional)
 from slotlog._native_object import NativeObject
 from slotlog.errors import Recovery
 
@@ -43,7 +42,7 @@ _find_recovery = declare_function("client_find_recovery", c_void_p, c_uint64, c_
 Session = NewType("Session", int)
 
 
-class SessionStatus(enum.IntEnum):
+class SessionStatus(ExtensibleEnum):
     OPENING = 0
     OPEN = 1
     CLOSING = 2
@@ -78,7 +77,7 @@ class CommittedOrder(NamedTuple):
     log_index: int
 
 
-class OrderState(enum.IntEnum):
+class OrderState(ExtensibleEnum):
     # The history cannot answer. Only the log can.
     UNKNOWN = 0
     COMMITTED = 1
@@ -91,14 +90,20 @@ class OrderResolution(NamedTuple):
     log_index: int
 
 
-class Client(NativeObject):
+def _check_session(session: Session) -> int:
+    return check_unsigned("session", session, 32)
+
+
+class Client(NativeObject[Outcome]):
     """Connects, reconnects and resends inside wait(), so call it regularly."""
 
     def __init__(self, cluster_directory: PathArgument, *,
                  uses_connection_per_session: bool = False) -> None:
-        super().__init__(_create, _destroy, encode_directory(cluster_directory),
+        super().__init__(_create, _destroy, "QQQI?0Q", encode_directory(cluster_directory),
                          bool(uses_connection_per_session))
-        self._outcomes = ArrayOutput("QQQI?0Q")
+
+    def _convert_results(self, elements: Iterator[tuple[Any, ...]]) -> list[Outcome]:
+        return list(map(Outcome._make, elements))
 
     def open_session(self, firm: int, number: int | None = None, *,
                      fetches_history: bool = False) -> Session:
@@ -110,11 +115,11 @@ class Client(NativeObject):
 
     def close_session(self, session: Session) -> None:
         """Logs a close entry after the outstanding orders. The status then becomes CLOSED."""
-        self._call_function(_close_session, session)
+        self._call_function(_close_session, _check_session(session))
 
     def release_session(self, session: Session) -> None:
         """Frees a session that has ended. open_session() may then return the same value."""
-        self._call_function(_release_session, session)
+        self._call_function(_release_session, _check_session(session))
 
     def submit(self, session: Session, payload: bytes, user_data: int = 0) -> bool:
         """Never blocks. Returns False under back pressure: wait, then submit the order again.
@@ -123,6 +128,7 @@ class Client(NativeObject):
         """
         if not isinstance(payload, bytes):
             raise TypeError(f"payload is {type(payload).__name__}, expected bytes")
+        _check_session(session)
         check_unsigned("user_data", user_data, 64)
         with self._lock:
             result = _submit(self._handle, session, payload, len(payload), user_data)
@@ -141,6 +147,7 @@ class Client(NativeObject):
         data, sizes = b"".join(payloads), array("I", map(len, payloads))
         if sum(sizes) != len(data):
             raise TypeError("payloads has an element whose items are not bytes")
+        _check_session(session)
         accepted_count = c_size_t()
         with self._lock:
             result = _submit_batch(self._handle, session, data, sizes.tobytes(), len(sizes),
@@ -156,9 +163,7 @@ class Client(NativeObject):
 
     def wait(self, timeout_seconds: float = 0.1) -> list[Outcome]:
         """Polls until there are outcomes, a status changes or the timeout expires; once for 0."""
-        with self._lock:
-            self._call_function(_wait, convert_timeout(timeout_seconds), *self._outcomes.arguments)
-            return list(map(Outcome._make, self._outcomes.unpack_elements()))
+        return self._take_results(_wait, timeout_seconds)
 
     def wake(self) -> None:
         """Ends the current or next wait() from another thread."""
@@ -172,18 +177,21 @@ class Client(NativeObject):
         return bool(self._read_structure("?", _is_available)[0])
 
     def get_session_state(self, session: Session) -> SessionState:
-        *fields, status = self._read_structure("IIQQIi", _get_session_state, session)
-        return SessionState._make([*fields, SessionStatus(status)])
+        with self._lock:
+            *fields, outstanding_count, status = self._read_structure(
+                "IIQQIi", _get_session_state, _check_session(session))
+            outstanding_count += sum(outcome.session == session for outcome in self._results)
+        return SessionState._make([*fields, outstanding_count, SessionStatus(status)])
 
     def explain_refusal(self, session: Session) -> str:
         """Why the session accepts no orders now. Empty if it does."""
-        return self._read_text(_explain_refusal, session)
+        return self._read_text(_explain_refusal, _check_session(session))
 
     def resolve_order(self, session: Session, cluster_generation: int, generation: int,
                       sequence: int) -> OrderResolution:
         """Whether an order of an earlier session committed. Requires `fetches_history`."""
         index, state = self._read_structure(
-            "Qi0Q", _resolve_order, session,
+            "Qi0Q", _resolve_order, _check_session(session),
             check_unsigned("cluster_generation", cluster_generation, 64),
             check_unsigned("generation", generation, 64), check_unsigned("sequence", sequence, 64))
         return OrderResolution(OrderState(state), index)
@@ -197,13 +205,13 @@ class Client(NativeObject):
         """
         orders = ArrayOutput("QQQ")
         with self._lock:
-            self._call_function(_get_history, session,
+            self._call_function(_get_history, _check_session(session),
                                 encode_optional("from_generation", from_generation),
                                 *orders.arguments)
             return list(map(CommittedOrder._make, orders.unpack_elements()))
 
     def get_durable_index(self) -> int:
-        """The highest index that two replicas last reported on disk."""
+        """The highest index that two replicas have reported on disk."""
         return int(self._read_structure("Q", _get_durable_index)[0])
 
     def get_cluster_generation(self) -> int:

@@ -1,11 +1,11 @@
 """Reading the engines' output."""
 
-import enum
+from collections.abc import Iterator
 from ctypes import c_bool, c_char_p, c_uint32, c_uint64, c_void_p, string_at
-from typing import NamedTuple, NewType
+from typing import Any, NamedTuple, NewType
 
-from slotlog._library import (ArrayOutput, PathArgument, check_unsigned, convert_timeout,
-                              declare_function, encode_directory, encode_optional)
+from slotlog._library import (ExtensibleEnum, PathArgument, check_unsigned, declare_function,
+                              encode_directory, encode_optional)
 from slotlog._native_object import NativeObject
 
 _create = declare_function("output_reader_create", c_char_p, c_void_p)
@@ -26,7 +26,7 @@ _get_cluster_generation = declare_function("output_reader_get_cluster_generation
 Stream = NewType("Stream", int)
 
 
-class StreamStatus(enum.IntEnum):
+class StreamStatus(ExtensibleEnum):
     OPENING = 0
     OPEN = 1
     NOT_RETAINED = 2
@@ -55,12 +55,19 @@ class OutputMessage(NamedTuple):
     payload: bytes
 
 
-class OutputReader(NativeObject):
+def _check_stream(stream: Stream) -> int:
+    return check_unsigned("stream", stream, 64)
+
+
+class OutputReader(NativeObject[OutputMessage]):
     """Each stream delivers its firm's messages once, in sequence, when two engines sent them."""
 
     def __init__(self, cluster_directory: PathArgument) -> None:
-        super().__init__(_create, _destroy, encode_directory(cluster_directory))
-        self._messages = ArrayOutput("QQQPII")
+        super().__init__(_create, _destroy, "QQQPII", encode_directory(cluster_directory))
+
+    def _convert_results(self, elements: Iterator[tuple[Any, ...]]) -> list[OutputMessage]:
+        return [OutputMessage(stream, firm, sequence, index, string_at(address, size))
+                for stream, sequence, index, address, size, firm in elements]
 
     def open_stream(self, firm: int, from_sequence: int = 1, *,
                     from_generation: int | None = None,
@@ -76,27 +83,27 @@ class OutputReader(NativeObject):
         return Stream(stream)
 
     def close_stream(self, stream: Stream) -> None:
-        self._call_function(_close_stream, stream)
+        with self._lock:
+            self._call_function(_close_stream, _check_stream(stream))
+            self._results = [message for message in self._results if message.stream != stream]
 
     def set_stream_paused(self, stream: Stream, is_paused: bool) -> None:
         """A paused stream delivers nothing and loses nothing."""
-        self._call_function(_set_stream_paused, stream, is_paused)
+        self._call_function(_set_stream_paused, _check_stream(stream), is_paused)
 
     def wait(self, timeout_seconds: float = 0.1) -> list[OutputMessage]:
         """Polls until there are messages, a stream's status changes or the timeout expires."""
-        with self._lock:
-            self._call_function(_wait, convert_timeout(timeout_seconds), *self._messages.arguments)
-            return [OutputMessage(stream, firm, sequence, index, string_at(address, size))
-                    for stream, sequence, index, address, size, firm
-                    in self._messages.unpack_elements()]
+        return self._take_results(_wait, timeout_seconds)
 
     def wake(self) -> None:
         """Ends the current or next wait() from another thread."""
         self._call_wake_function(_wake)
 
     def get_stream_state(self, stream: Stream) -> StreamState:
-        next_sequence, last_sequence, status = self._read_structure(
-            "QQi0Q", _get_stream_state, stream)
+        with self._lock:
+            next_sequence, last_sequence, status = self._read_structure(
+                "QQi0Q", _get_stream_state, _check_stream(stream))
+            next_sequence -= sum(message.stream == stream for message in self._results)
         return StreamState(next_sequence, last_sequence, StreamStatus(status))
 
     def get_cluster_generation(self) -> int:
@@ -104,7 +111,7 @@ class OutputReader(NativeObject):
 
     def explain_status(self, stream: Stream) -> str:
         """Why the stream is not open. Empty if it is."""
-        return self._read_text(_explain_status, stream)
+        return self._read_text(_explain_status, _check_stream(stream))
 
     def explain_stall(self) -> str:
         """Why the output has stalled. Empty unless it has."""
@@ -112,5 +119,5 @@ class OutputReader(NativeObject):
 
     def get_day(self, stream: Stream) -> OutputDay | None:
         """The latest trading day that two engines have reported."""
-        day = OutputDay(*self._read_structure("QQI0Q", _get_day, stream))
+        day = OutputDay(*self._read_structure("QQI0Q", _get_day, _check_stream(stream)))
         return day if day.number else None

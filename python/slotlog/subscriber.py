@@ -1,13 +1,13 @@
 """Reading the log."""
 
-import enum
+import functools
 import struct
 from collections.abc import Iterator
 from ctypes import c_char_p, c_size_t, c_uint32, c_uint64, c_void_p, create_string_buffer, string_at
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from slotlog._library import (ArrayOutput, PathArgument, check_unsigned, convert_timeout,
-                              declare_function, encode_directory, encode_optional, raise_error)
+from slotlog._library import (ExtensibleEnum, PathArgument, check_unsigned, declare_function,
+                              encode_directory, encode_optional, raise_error)
 from slotlog._native_object import NativeObject
 
 _TWO_REPLICAS = 0xFFFFFFFF
@@ -21,7 +21,7 @@ _get_cluster_generation = declare_function("subscriber_get_cluster_generation", 
 _decode_command = declare_function("decode_command", c_char_p, c_size_t, c_void_p)
 
 
-class EntryKind(enum.IntEnum):
+class EntryKind(ExtensibleEnum):
     ORDER = 0
     SESSION_OPEN = 1
     SESSION_CLOSE = 2
@@ -30,7 +30,8 @@ class EntryKind(enum.IntEnum):
     TICK = 5
 
 
-_ENTRY_KINDS = tuple(EntryKind)
+# Calling an enumeration costs more than the rest of an entry.
+_get_entry_kind = functools.cache(EntryKind)
 
 
 class AdminCommand(NamedTuple):
@@ -72,7 +73,7 @@ class SubscriberState(NamedTuple):
     is_connected: bool
 
 
-class Subscriber(NativeObject):
+class Subscriber(NativeObject[Entry]):
     """Reads the committed log in order with no gaps. Iterating over it follows the log forever."""
 
     def __init__(self, cluster_directory: PathArgument, *, replica: int = 0, from_index: int = 1,
@@ -83,32 +84,39 @@ class Subscriber(NativeObject):
         Raises RecoveryError if an entry before `from_index` was replaced after the cluster
         generation `from_generation`, by default 1.
         """
-        super().__init__(_create, _destroy, encode_directory(cluster_directory),
+        super().__init__(_create, _destroy, "QQIIQQPIi", encode_directory(cluster_directory),
                          _TWO_REPLICAS if requires_two_replicas
                          else check_unsigned("replica", replica, 31),
                          check_unsigned("from_index", from_index, 64),
                          encode_optional("from_generation", from_generation),
                          check_unsigned("subscriber_id", subscriber_id, 32))
-        self._entries = ArrayOutput("QQIIQQPIi")
+
+    def _convert_results(self, elements: Iterator[tuple[Any, ...]]) -> list[Entry]:
+        return [Entry(index, timestamp_ns, firm, number, generation, sequence,
+                      string_at(address, size), _get_entry_kind(kind))
+                for index, timestamp_ns, firm, number, generation, sequence, address, size, kind
+                in elements]
 
     def wait(self, timeout_seconds: float = 0.1) -> list[Entry]:
         """Polls until there are entries, the committed index changes or the timeout expires."""
-        with self._lock:
-            self._call_function(_wait, convert_timeout(timeout_seconds), *self._entries.arguments)
-            return [Entry(index, timestamp_ns, firm, number, generation, sequence,
-                          string_at(address, size), _ENTRY_KINDS[kind])
-                    for index, timestamp_ns, firm, number, generation, sequence, address, size, kind
-                    in self._entries.unpack_elements()]
+        return self._take_results(_wait, timeout_seconds)
 
     def __iter__(self) -> Iterator[Entry]:
         while True:
-            yield from self.wait()
+            while not self._results:
+                self._fetch_results(_wait, timeout_seconds=0.1)
+            # pop() would be a call, after which a signal handler may raise.
+            entry = self._results[0]
+            del self._results[0]
+            yield entry
 
     def get_cluster_generation(self) -> int:
         return int(self._read_structure("Q", _get_cluster_generation)[0])
 
     def get_state(self) -> SubscriberState:
-        next_index, committed_index, first_index, has_committed_index, is_connected = (
-            self._read_structure("QQQ??0Q", _get_state))
+        with self._lock:
+            next_index, committed_index, first_index, has_committed_index, is_connected = (
+                self._read_structure("QQQ??0Q", _get_state))
+            next_index -= len(self._results)
         return SubscriberState(next_index, committed_index if has_committed_index else None,
                                first_index, is_connected)
