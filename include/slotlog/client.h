@@ -190,7 +190,7 @@ class Client {
   [[nodiscard]] std::span<const CommittedOrder> get_history(
       SessionHandle session, std::optional<std::uint64_t> from_generation = {}) const;
 
-  // The highest index that two replicas last reported on disk. A recovery after a power loss keeps
+  // The highest index that two replicas have reported on disk. A recovery after a power loss keeps
   // the orders up to it. Replicas report every 20 ms while a session is connected.
   [[nodiscard]] std::uint64_t get_durable_index() const;
   // Nothing unless `slotlog recover` ran after the cluster generation `from_generation`. It reads

@@ -33,6 +33,9 @@ bool BatchQuorum::poll_records(MonotonicTime now, ByteVector& records) {
     discard_old_batches(replica);
     client::skip_if_behind(source, next_index_);
   }
+  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
+    if (sources_[replica].discard_if_disconnected(next_index_)) unmatched_[replica] = {};
+  }
   while (const BatchRecord* batch = find_agreed_batch()) {
     records.insert(records.end(), batch->bytes.begin(), batch->bytes.end());
     next_index_ = get_value(get_tip(batch->header).next_index);

@@ -159,7 +159,7 @@ std::span<const CommittedOrder> Client::get_history(
 }
 
 std::uint64_t Client::get_durable_index() const {
-  return get_value(client::get_quorum_value(implementation_->get_context().durable_indexes));
+  return get_value(implementation_->get_context().durable_index);
 }
 
 std::optional<Recovery> Client::find_recovery(std::uint64_t from_generation) const {

@@ -34,7 +34,8 @@ struct ClientContext {
   Availability availability;
   ring::ReadBuffer receive_buffer{kMaxResponseSize};
   protocol::PerReplica<std::uint64_t> false_acknowledgment_counts;
-  protocol::PerReplica<protocol::LogIndex> durable_indexes;
+  // The highest index that two replicas have reported on disk.
+  protocol::LogIndex durable_index{};
   // Two replicas have refused a link because they run another cluster generation.
   bool is_generation_refused = false;
 

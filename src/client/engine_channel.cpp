@@ -123,7 +123,7 @@ void EngineChannel::handle_rejection(link::FailureReason reason) {
 
 std::size_t EngineChannel::read_responses(link::Link& link) {
   const bool is_closed = link.is_closed();
-  bool is_intact = true;
+  bool is_intact = !channel_->is_link_outdated();
   std::size_t record_count = 0;
   for (; is_intact && record_count < kMaxReadsPerPoll; ++record_count) {
     const std::optional<ByteSpan> record = link.receive(read_buffer_);
@@ -135,6 +135,8 @@ std::size_t EngineChannel::read_responses(link::Link& link) {
   }
   if (!is_intact || (is_closed && record_count == 0)) {
     channel_->drop_link();
+    // The copies of a replaced liar would vote beside those of the next one.
+    streams_->visit_active_slots([this](Slot& slot) { slot.stream.reset_copy(engine_); });
   } else if (consumed_bytes_ >= credited_bytes_ + kOutputRingBytes / 4) {
     credited_bytes_ = consumed_bytes_;
     send_request(RingCredit{consumed_bytes_});

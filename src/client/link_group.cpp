@@ -202,7 +202,8 @@ void LinkGroup::route_response(ReplicaId replica, const protocol::Liveness& live
   // If the thread was descheduled during this pass, `now` may precede the report by more than the
   // grace period.
   context_->availability.record_report(replica, liveness, MonotonicTime::clock::now());
-  context_->durable_indexes[replica] = liveness.durable_index;
+  durable_indexes_[replica] = liveness.durable_index;
+  context_->durable_index = std::max(context_->durable_index, get_quorum_value(durable_indexes_));
   context_->write_order.record_leader(replica, liveness.leader);
 }
 
@@ -303,9 +304,11 @@ std::size_t LinkGroup::maintain_connection(ReplicaId replica, MonotonicTime now)
   if (const link::Link* link = connection.channel.get_link()) {
     connection.read_credit =
         std::min(connection.read_credit + kCreditPerMaintenance, max_read_credit_);
-    const bool is_closed = link->is_closed();
-    const std::size_t work_count = read_responses(replica, now);
-    if (!is_closed || work_count > 0) return work_count;
+    if (!connection.channel.is_link_outdated()) {
+      const bool is_closed = link->is_closed();
+      const std::size_t work_count = read_responses(replica, now);
+      if (!is_closed || work_count > 0) return work_count;
+    }
     context_->availability.record_closed_link(replica);
     drop_link(replica);
   }
@@ -320,6 +323,7 @@ std::size_t LinkGroup::maintain_connection(ReplicaId replica, MonotonicTime now)
 void LinkGroup::drop_link(ReplicaId replica) {
   send_bundle();
   broadcaster_.forget_replica(replica);
+  durable_indexes_[replica] = {};
   for (LinkedSession* linked : sessions_) linked->get_session().handle_disconnect(replica);
   get_connection(replica).channel.drop_link();
 }

@@ -139,6 +139,8 @@ class LinkGroup {
   CommitBroadcaster broadcaster_;
   // Indexed by slot, in a shared group.
   std::vector<LinkedSession*> sessions_by_slot_;
+  // The latest report on each open link.
+  protocol::PerReplica<protocol::LogIndex> durable_indexes_;
   MonotonicTime next_rejection_check_time_{};
   // The key that the links authenticate with.
   crypto::PublicKey link_key_;

@@ -10,7 +10,8 @@
 namespace slotlog::client {
 namespace {
 
-// A replica sends heartbeats on an idle stream, so silence means that a request was lost.
+// A replica sends heartbeats on an idle stream, so silence may mean that a message was lost. It may
+// also mean a slow link or rare polls, so it repeats the subscription and keeps the stream.
 constexpr Duration kSilenceTimeout = std::chrono::seconds(1);
 // Bounds the rate of subscriptions to a replica that keeps sending invalid data.
 constexpr Duration kMinRestartInterval = std::chrono::milliseconds(10);
@@ -57,7 +58,11 @@ void LogSource::send_request(link::Link& link, const Request& request) {
 std::span<const Entry> LogSource::poll_entries(MonotonicTime now) {
   entries_.clear();
   stream_.clear_batches();
-  if (channel_.adopt_link()) restart_time_ = now;
+  if (is_connected() && channel_.is_link_outdated()) channel_.drop_link();
+  if (channel_.adopt_link()) {
+    stream_.restart_stream();
+    restart_time_ = now;
+  }
   link::Link* link = channel_.get_link();
   if (link == nullptr) return {};
   const bool is_closed = link->is_closed();
@@ -67,7 +72,7 @@ std::span<const Entry> LogSource::poll_entries(MonotonicTime now) {
   } else if (first_index_) {
     restart_time_ = now + kSilenceTimeout;
   } else if (now >= restart_time_) {
-    send_request(*link, stream_.restart_stream());
+    send_request(*link, stream_.get_subscription());
     subscription_time_ = now;
     restart_time_ = now + kSilenceTimeout;
   } else if (const auto credit = stream_.take_credit()) {
@@ -80,6 +85,17 @@ void LogSource::skip_to_index(std::uint64_t index) {
   stream_.skip_to_index(index);
   first_index_.reset();
   restart_time_ = subscription_time_ + kMinRestartInterval;
+}
+
+bool LogSource::discard_if_disconnected(std::uint64_t index) {
+  if (is_connected() && !channel_.get_link()->is_closed() && !channel_.is_link_outdated()) {
+    return false;
+  }
+  channel_.drop_link();
+  has_unread_input_ = false;
+  stream_.clear_committed_index();
+  skip_to_index(index);
+  return true;
 }
 
 std::optional<LogSource::Failure> LogSource::get_failure() const {
@@ -120,9 +136,9 @@ void LogSource::handle_message(const protocol::LogData& data, MonotonicTime now)
   const LogStream::Result result = stream_.handle_data(data, entries_);
   if (result == LogStream::Result::kMalformed) channel_.count_malformed_message();
   if (result == LogStream::Result::kIgnored) return;
-  if (result == LogStream::Result::kAccepted) data_time_ = now;
-  restart_time_ = result == LogStream::Result::kAccepted ? now + kSilenceTimeout
-                                                         : subscription_time_ + kMinRestartInterval;
+  if (result != LogStream::Result::kAccepted) return skip_to_index(stream_.get_next_index());
+  data_time_ = now;
+  restart_time_ = now + kSilenceTimeout;
 }
 
 void LogSource::handle_message(const protocol::LogError& error, MonotonicTime /*now*/) {

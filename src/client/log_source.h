@@ -29,8 +29,12 @@ class LogSource {
 
   // The result is valid until the next call.
   std::span<const Entry> poll_entries(MonotonicTime now);
-  // Continues at `index`, which is above the next index.
+  // Continues at `index` with a new stream.
   void skip_to_index(std::uint64_t index);
+  // For a quorum, in which a replica votes only while its link is open and has the pinned key:
+  // otherwise a replaced liar would vote beside the next one. Returns true if the caller must discard
+  // this source's unmatched entries. The source then continues at `index`.
+  [[nodiscard]] bool discard_if_disconnected(std::uint64_t index);
 
   [[nodiscard]] std::optional<Failure> get_failure() const;
   [[nodiscard]] bool is_connected() const { return channel_.get_link() != nullptr; }

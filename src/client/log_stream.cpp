@@ -52,7 +52,8 @@ bool decode_entries(const protocol::BatchRecord& record, std::uint64_t first_ind
 protocol::Subscribe LogStream::restart_stream() {
   stream_offset_ = 0;
   byte_limit_ = window_bytes_;
-  return {++stream_id_, protocol::LogIndex{next_index_}, byte_limit_};
+  ++stream_id_;
+  return get_subscription();
 }
 
 LogStream::Result LogStream::handle_data(const protocol::LogData& data,

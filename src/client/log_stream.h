@@ -30,14 +30,19 @@ class LogStream {
 
   // Abandons the current stream. Returns the request for a new one that starts at the next index.
   protocol::Subscribe restart_stream();
+  // The request for the current stream. Repeating it discards nothing that is in transit.
+  [[nodiscard]] protocol::Subscribe get_subscription() const {
+    return {stream_id_, protocol::LogIndex{next_index_}, byte_limit_};
+  }
   // Appends the message's new entries, which point into it. A malformed message may still yield
   // the valid entries before its defect.
   Result handle_data(const protocol::LogData& data, std::vector<Entry>& entries);
   // Ignores the rest of the current stream, so that the next one starts at `index`.
   void skip_to_index(std::uint64_t index) {
     next_index_ = index;
-    ++stream_id_;
+    restart_stream();
   }
+  void clear_committed_index() { committed_index_.reset(); }
   // Returns a request once a quarter of the window has been consumed.
   std::optional<protocol::Credit> take_credit();
 

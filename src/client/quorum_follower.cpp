@@ -27,6 +27,7 @@ std::span<const Entry> QuorumFollower::poll_entries(MonotonicTime now) {
   entries_.clear();
   for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
     if (unmatched_[replica].empty()) read_source(replica, now);
+    if (sources_[replica].discard_if_disconnected(next_index_)) unmatched_[replica] = {};
   }
   while (const Entry* entry = find_agreed_entry()) accept_entry(*entry);
   update_committed_index(now);
@@ -86,7 +87,7 @@ void QuorumFollower::update_committed_index(MonotonicTime now) {
   const bool is_unanimous = *std::ranges::max_element(reports) == index;
   if (committed_index_ || is_unanimous || *std::ranges::min_element(reports) ||
       now >= report_deadline_) {
-    committed_index_ = index;
+    committed_index_ = std::max(committed_index_, index);
   }
 }
 

@@ -54,8 +54,7 @@ std::size_t Session::count_bindings(Binding binding) const {
 
 void Session::handle_connect(ReplicaId replica, MonotonicTime now) {
   if (has_ended()) return;
-  // The link may lead to the correct successor of a liar.
-  forget_prepared_orders(replica);
+  handle_disconnect(replica);
   attach_replica(replica);
   schedule_probe(now);
   if (phase_ == Phase::kQuerying) {
@@ -63,7 +62,20 @@ void Session::handle_connect(ReplicaId replica, MonotonicTime now) {
   }
 }
 
-void Session::handle_disconnect(ReplicaId replica) { bindings_[replica] = Binding::kDisconnected; }
+// A replica votes only while its link is open. Otherwise the claims of a liar that has been replaced
+// would form a quorum with those of the next liar. The next link asks for everything again.
+void Session::handle_disconnect(ReplicaId replica) {
+  bindings_[replica] = Binding::kDisconnected;
+  for (std::size_t offset = 0; offset < window_.get_size(); ++offset) {
+    window_.get_pending(offset).acknowledged_indexes[replica] = {};
+  }
+  forget_prepared_orders(replica);
+  next_generations_[replica] = 0;
+  has_foreign_open_[replica] = false;
+  history_digests_[replica].reset();
+  delay_report_times_[replica] = {};
+  reports_.forget_replica(replica);
+}
 
 void Session::attach_replica(ReplicaId replica) {
   if (bindings_[replica] != Binding::kRejected) bindings_[replica] = Binding::kRequested;

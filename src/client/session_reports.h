@@ -11,20 +11,23 @@ class SessionReports {
   // `own_session` has generation 0 until the session has opened.
   void add_report(protocol::ReplicaId replica, const protocol::SessionState& state,
                   protocol::SessionId own_session);
+  // Keeps what two replicas have already agreed on.
+  void forget_replica(protocol::ReplicaId replica);
 
   [[nodiscard]] protocol::LogIndex get_disconnect_index() const { return disconnect_index_; }
   [[nodiscard]] protocol::FirmStatus get_firm_status() const { return firm_status_; }
   [[nodiscard]] bool is_halted() const { return is_halted_; }
   [[nodiscard]] Duration get_order_interval() const;
   // The sequence of the session's close entry; 0 while it is open.
-  [[nodiscard]] std::uint64_t get_close_sequence() const;
+  [[nodiscard]] std::uint64_t get_close_sequence() const { return close_sequence_; }
 
  private:
   protocol::FirmStatus firm_status_ = protocol::FirmStatus::kActive;
   bool is_halted_ = false;
-  protocol::PerReplica<bool> halts_;
+  std::uint64_t close_sequence_ = 0;
+  protocol::PerReplica<std::optional<bool>> halts_;
   protocol::LogIndex disconnect_index_{};
-  protocol::PerReplica<protocol::FirmStatus> firm_statuses_;
+  protocol::PerReplica<std::optional<protocol::FirmStatus>> firm_statuses_;
   protocol::PerReplica<protocol::LogIndex> disconnect_indexes_;
   protocol::PerReplica<std::uint64_t> order_intervals_ns_;
   protocol::PerReplica<std::uint64_t> close_sequences_;

@@ -43,12 +43,13 @@ ClusterConfig load_cluster_config(const std::filesystem::path& directory) {
   }
 }
 
-bool reload_identities(ClusterConfig& config) {
+bool reload_identities(ClusterConfig& config, std::uint64_t& file_generation) {
   const std::filesystem::path path = get_config_path(config.directory);
   const auto version = read_file_version(path);
   if (!config.file_version || !version || version == config.file_version) return false;
   try {
     ClusterConfig loaded = read_config_file(path);
+    if (loaded.cluster_id == config.cluster_id) file_generation = loaded.generation;
     if (loaded.get_cluster_id() == config.get_cluster_id()) {
       loaded.settings = config.settings;
       check_cluster_config(loaded);

@@ -14,8 +14,9 @@ inline constexpr std::int64_t kConfigFormatVersion = 1;
 [[nodiscard]] ClusterConfig load_cluster_config(const std::filesystem::path& directory);
 
 // If cluster.toml has changed since `config` was loaded, takes its keys and addresses and returns
-// true. It ignores a file that is invalid, or is of another cluster or generation.
-bool reload_identities(ClusterConfig& config);
+// true. It takes nothing from a file that is invalid, or is of another cluster or generation.
+// `file_generation` receives the generation of a changed, valid file of the same cluster.
+bool reload_identities(ClusterConfig& config, std::uint64_t& file_generation);
 
 // Atomically and durably replaces cluster.toml in `config.directory`.
 void save_cluster_config(const ClusterConfig& config);

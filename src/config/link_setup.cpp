@@ -41,7 +41,8 @@ link::Credentials make_credentials(const std::shared_ptr<LiveConfig>& config,
                 const auto address = config->get_config()->get_address(node);
                 return address == config->get_initial_config().get_address(node) ? std::nullopt
                                                                                  : address;
-              }};
+              },
+          .find_later_generation = [config] { return config->find_later_generation(); }};
 }
 
 link::NetworkOptions make_network_options(const Settings& settings) {

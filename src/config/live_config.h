@@ -21,12 +21,15 @@ class LiveConfig {
   [[nodiscard]] std::shared_ptr<const ClusterConfig> get_config() const;
   // Checks the file first.
   std::shared_ptr<const ClusterConfig> reload_config();
+  // The file's generation at the latest reload_config(), if that is above the initial one.
+  [[nodiscard]] std::optional<std::uint64_t> find_later_generation();
 
  private:
   const ClusterConfig initial_;
   // Held during file access, which get_config() must not wait for.
   std::mutex reload_mutex_;
   ClusterConfig reloaded_;
+  std::uint64_t file_generation_ = 0;
   mutable std::mutex snapshot_mutex_;
   std::shared_ptr<const ClusterConfig> snapshot_;
 };

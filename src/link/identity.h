@@ -51,6 +51,8 @@ struct Credentials {
   KeyDirectory find_public_key;
   // Optional. An acceptor's address, if it differs from the one that the process started with.
   std::function<std::optional<NetworkEndpoint>(const PeerIdentity&)> find_new_address;
+  // Optional. The generation that has replaced `cluster`'s, as of the latest find_public_key().
+  std::function<std::optional<std::uint64_t>()> find_later_generation;
 };
 
 // Equal at both ends of one connection and different for every other connection.

@@ -11,7 +11,8 @@
 namespace slotlog::protocol {
 
 // Starts a stream at the batch that holds `from_index`, and ends the link's previous stream. A
-// subscriber that lost a message subscribes again with a new `stream_id`.
+// subscriber that lost a message subscribes again with a new `stream_id`. With the id of the current
+// stream, it acts as a Credit.
 struct Subscribe {
   std::uint64_t stream_id = 0;
   LogIndex from_index{};

@@ -78,6 +78,7 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
   [[nodiscard]] std::unique_ptr<Link> take_link() { return ready_links_.pop_link(); }
 
   [[nodiscard]] bool is_connected() const { return is_connected_; }
+  [[nodiscard]] bool is_link_outdated() const { return is_link_outdated_; }
 
   [[nodiscard]] std::optional<ConnectFailure> get_last_failure() const {
     const std::lock_guard lock(failure_mutex_);
@@ -114,12 +115,42 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
     endpoint_name_ = format_endpoint(options_.endpoint);
   }
 
+  [[nodiscard]] std::optional<std::uint64_t> find_later_generation() const {
+    if (!options_.watches_credentials || !credentials_.find_later_generation) return std::nullopt;
+    return credentials_.find_later_generation();
+  }
+
+  // All connectors of a process check at the same instant, so the thread wakes once for them.
+  void schedule_link_check() {
+    using std::chrono::seconds;
+    retry_timer_.expires_at(std::chrono::floor<seconds>(MonotonicTime::clock::now()) + seconds(1));
+    run_at_expiry(&Worker::check_link);
+  }
+
+  void check_link() {
+    if (!is_connected_) return;
+    const auto key = credentials_.find_public_key(options_.peer);
+    is_link_outdated_ = (key && *key != request_.peer_key) || find_later_generation().has_value();
+    schedule_link_check();
+  }
+
+  void run_at_expiry(void (Worker::*step)()) {
+    retry_timer_.async_wait([run_step = guard_step(step)](const auto& error) {
+      if (!error) run_step();
+    });
+  }
+
   void start_attempt() {
     auto& token = get_process_service<DialerLoop>().attempt_tokens[endpoint_name_];
     if (!token) token = std::make_shared<bool>();
     if (token.use_count() > kMaxAttemptsPerEndpoint) return schedule_attempt();
     attempt_token_ = token;
     refresh_acceptor();
+    if (const auto generation = find_later_generation()) {
+      return fail_attempt({FailureReason::kOtherGeneration,
+                           fmt::format("cluster.toml has cluster generation {}, expected {}",
+                                       *generation, credentials_.cluster.generation)});
+    }
     if (const auto* endpoint = std::get_if<UnixEndpoint>(&options_.endpoint)) {
       start_handshake(std::make_unique<UnixChannel>(connect_unix_socket(*endpoint), Side::kDialer));
       return;
@@ -156,6 +187,8 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
     ready_links_.pop_link().reset();
     connect_time_ = MonotonicTime::clock::now();
     is_connected_ = true;
+    is_link_outdated_ = false;
+    if (options_.watches_credentials) schedule_link_check();
     report_outcome(std::nullopt, std::move(link));
   }
 
@@ -200,9 +233,7 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
     retry_delay_ =
         std::min(retry_delay_, is_over_quota ? kMaxQuotaRetryDelay : options_.max_retry_delay);
     retry_timer_.expires_after(retry_delay_);
-    retry_timer_.async_wait([start = guard_step(&Worker::start_attempt)](const auto& error) {
-      if (!error) start();
-    });
+    run_at_expiry(&Worker::start_attempt);
     retry_delay_ *= 2;
   }
 
@@ -225,6 +256,7 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
 
   LinkQueue ready_links_;
   std::atomic<bool> is_connected_ = false;
+  std::atomic<bool> is_link_outdated_ = false;
   mutable std::mutex failure_mutex_;
   std::optional<ConnectFailure> last_failure_;
 };
@@ -238,6 +270,8 @@ Connector::Connector(Credentials credentials, ConnectorOptions options) {
 std::unique_ptr<Link> Connector::take_link() { return worker_->take_link(); }
 
 bool Connector::is_connected() const { return worker_->is_connected(); }
+
+bool Connector::is_link_outdated() const { return worker_->is_link_outdated(); }
 
 std::optional<ConnectFailure> Connector::get_last_failure() const {
   return worker_->get_last_failure();

@@ -22,6 +22,9 @@ struct ConnectorOptions {
   bool carries_many_sessions = false;
   // See LinkParameters.
   std::uint8_t link_index = 0;
+  // For a client. Enables Connector::is_link_outdated(), and fails every attempt with
+  // FailureReason::kOtherGeneration while the credentials name a later generation.
+  bool watches_credentials = false;
   // Called on the dialer thread after each attempt, typically Poller::wake. Never called after the
   // Connector's destructor has returned.
   std::function<void()> on_attempt_finished;
@@ -50,6 +53,10 @@ class Connector {
 
   // Whether the latest link is open. Thread-safe.
   [[nodiscard]] bool is_connected() const;
+
+  // Whether the latest link's acceptor key or cluster generation has been replaced, which is checked
+  // once per second. The owner must then destroy the link. Thread-safe; one atomic load.
+  [[nodiscard]] bool is_link_outdated() const;
 
   // Why the latest attempt failed; nothing if it succeeded or none has finished. Takes a lock.
   [[nodiscard]] std::optional<ConnectFailure> get_last_failure() const;

@@ -52,6 +52,10 @@ std::size_t SubscriberStream::read_requests(ring::ReadBuffer& read_buffer) {
 }
 
 void SubscriberStream::handle_request(const Subscribe& request) {
+  // A subscriber repeats its request while the stream's messages are still in transit.
+  if (cursor_ && cursor_->stream_id == request.stream_id) {
+    return handle_request(Credit{request.stream_id, request.byte_limit});
+  }
   cursor_ = Cursor{.stream_id = request.stream_id,
                    .next_index = std::max(request.from_index, LogIndex{1}),
                    .byte_limit = request.byte_limit};

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "config/config_file.h"
 #include "protocol/service_messages.h"
 #include "slotlog/subscriber.h"
 #include "unit/client/mock_cluster.h"
@@ -111,6 +112,40 @@ TEST_F(QuorumSubscriberTest, EntriesThatOneReplicaInventsAreNotDelivered) {
   EXPECT_TRUE(subscriber_.wait(10ms).empty());
   EXPECT_EQ(subscriber_.get_next_index(), kEntryCount + 1);
   EXPECT_EQ(subscriber_.get_committed_index(), kEntryCount);
+}
+
+// Replica 0 has sent false entries, and replica 1 will send the same.
+class SuccessiveLiarsTest : public QuorumSubscriberTest {
+ protected:
+  SuccessiveLiarsTest() {
+    logs_[0].falsified = Falsified::kPayload;
+    logs_[1].last_index = 0;
+    logs_[2].is_silent = true;
+    read_until([&] { return subscriber_.get_committed_index().has_value(); });
+    logs_[0].is_silent = true;
+  }
+
+  void expect_no_quorum_with_second_liar() {
+    logs_[1] = {.falsified = Falsified::kPayload};
+    answer_counts_[1] = 0;
+    cluster_.close_links(ReplicaId{1});
+    read_until([&] { return answer_counts_[1] > 0; });
+    EXPECT_EQ(last_index_, 0U);
+  }
+};
+
+TEST_F(SuccessiveLiarsTest, EntriesDoNotOutlastTheirLink) {
+  cluster_.close_links(ReplicaId{0});
+  read_until([&] { return !cluster_.list_links(ReplicaId{0}).empty(); });
+  expect_no_quorum_with_second_liar();
+}
+
+TEST_F(SuccessiveLiarsTest, EntriesDoNotOutlastTheirKey) {
+  config::ClusterConfig config = cluster_.get_config();
+  config.public_keys[0][0] = crypto::SecretKey::generate_key().get_public_key();
+  config::save_cluster_config(config);
+  read_until([&] { return subscriber_.get_connect_error().find("pinned") != std::string::npos; });
+  expect_no_quorum_with_second_liar();
 }
 
 TEST_F(QuorumSubscriberTest, AReplicaWithATrimmedLogReplacesOneThatStops) {

@@ -227,6 +227,44 @@ TEST_F(PreparedOrderTest, ClaimOfALiarDoesNotOutlastItsLink) {
   EXPECT_FALSE(is_accepted());
 }
 
+TEST_F(PreparedOrderTest, CommittedAcknowledgmentDoesNotOutlastItsLink) {
+  send_response(0, order_);
+  process_.session.handle_disconnect(ReplicaId{0});
+  send_response(1, order_);
+  EXPECT_FALSE(is_accepted());
+  send_response(2, order_);
+  EXPECT_TRUE(is_accepted());
+}
+
+TEST_F(PreparedOrderTest, ReportDoesNotOutlastItsLink) {
+  const SessionId id = process_.session.get_id();
+  for (const SessionState& lie : std::initializer_list<SessionState>{
+           {.session = make_session_id(kSlot, 9), .is_open = true},
+           {.session = id, .next_sequence = 2},
+           {.session = id, .is_open = true, .disconnect_index = kIndex},
+           {.session = id, .is_open = true, .firm_status = FirmStatus::kRevoked},
+           {.session = id, .is_open = true, .is_halted = true}}) {
+    for (const std::uint8_t liar : {std::uint8_t{0}, std::uint8_t{1}}) {
+      send_response(liar, lie);
+      process_.session.handle_disconnect(ReplicaId{liar});
+    }
+    EXPECT_EQ(process_.session.check_order(1), SubmitStatus::kAccepted);
+    EXPECT_EQ(process_.session.get_notice_count(), 0U);
+  }
+}
+
+TEST_F(PreparedOrderTest, AgreedReportOutlastsItsLinks) {
+  SessionState state{.session = process_.session.get_id(), .is_open = true, .is_halted = true};
+  send_response(0, state);
+  send_response(1, state);
+  process_.session.handle_disconnect(ReplicaId{0});
+  state.is_halted = false;
+  send_response(2, state);
+  EXPECT_EQ(process_.session.check_order(1), SubmitStatus::kHalted);
+  send_response(1, state);
+  EXPECT_EQ(process_.session.check_order(1), SubmitStatus::kAccepted);
+}
+
 TEST_F(PreparedOrderTest, IndexThatALaterViewChangesIsNoFalseAcknowledgment) {
   send_prepared(0, 9);
   order_.index = LogIndex{8};

@@ -1,0 +1,42 @@
+"""A TCP proxy on loopback that limits the rate of responses, and can stall them."""
+
+import contextlib
+import socket
+import socketserver
+import threading
+import time
+from collections.abc import Iterator
+
+CHUNK_BYTES = 16 << 10
+
+
+@contextlib.contextmanager
+def run_proxy(target_port: int, bytes_per_second: int, stall_offset: int,
+              stall_seconds: float) -> Iterator[int]:
+    """Yields its port. Each connection stalls once, after `stall_offset` bytes of responses."""
+
+    def forward_requests(client: socket.socket, target: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            while chunk := client.recv(CHUNK_BYTES):
+                target.sendall(chunk)
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with (contextlib.suppress(OSError),
+                  socket.create_connection(("127.0.0.1", target_port)) as target):
+                threading.Thread(target=forward_requests, args=(self.request, target),
+                                 daemon=True).start()
+                offset = 0
+                while chunk := target.recv(CHUNK_BYTES):
+                    is_stalled = offset <= stall_offset < offset + len(chunk)
+                    time.sleep(stall_seconds if is_stalled else len(chunk) / bytes_per_second)
+                    self.request.sendall(chunk)
+                    offset += len(chunk)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield server.server_address[1]
+        finally:
+            server.shutdown()

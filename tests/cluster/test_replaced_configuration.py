@@ -1,0 +1,52 @@
+"""A running client trusts only the keys and the cluster generation of its current cluster.toml."""
+
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import NODES, Cluster
+from harness.engines import start_engines
+from harness.python_package import load_package, wait_for_status
+from harness.waiting import wait_until
+
+
+@pytest.mark.parametrize("transport", ["network"])
+@pytest.mark.parametrize("is_old_site_running", [False, True])
+def test_clients_leave_a_superseded_site(cluster: Cluster, monkeypatch: pytest.MonkeyPatch,
+                                         tmp_path: Path, is_old_site_running: bool) -> None:
+    slotlog = load_package(cluster, monkeypatch)
+    cluster.start(client_grace_period_us=60_000_000)
+    start_engines(cluster)
+    cluster.commit_orders(1)
+    wait_until(lambda: cluster.get_replica_status(0)["durable_index"] >= 3, "the log is on disk")
+    shutil.copytree(cluster.get_data_directory("replica-0") / "segments", tmp_path / "archive")
+    result = cluster.run_command("init", "--from-cluster", cluster.directory, "--from-archive",
+                                 tmp_path / "archive", directory=tmp_path / "successor")
+    assert result.returncode == 0, result.stderr
+    directory = tmp_path / "firm"
+    shutil.copytree(cluster.directory / "keys", directory / "keys")
+    shutil.copy(cluster.directory / "cluster.toml", directory)
+
+    with (slotlog.Client(directory) as client, slotlog.Subscriber(directory) as subscriber,
+          slotlog.OutputReader(directory) as reader):
+        def wait_for_stream(status: object) -> None:
+            wait_until(lambda: [reader.wait(0), reader.get_stream_state(stream).status][1] == status,
+                       f"the stream has status {status}")
+
+        session, stream = client.open_session(0), reader.open_stream(0)
+        wait_for_stream(slotlog.StreamStatus.OPEN)
+        wait_until(subscriber.wait, "the subscriber has an entry")
+        wait_for_status(client, session, slotlog.SessionStatus.OPEN)
+        if not is_old_site_running:
+            cluster.kill_nodes(*NODES)
+        shutil.copy(tmp_path / "successor" / "cluster.toml", directory)
+
+        wait_for_status(client, session, slotlog.SessionStatus.REJECTED)
+        assert re.search("cluster generation 2, expected 1", client.explain_refusal(session))
+        assert client.find_recovery(1).cluster_generation == 2
+        wait_for_status(client, client.open_session(1), slotlog.SessionStatus.REJECTED)
+        wait_for_stream(slotlog.StreamStatus.REJECTED)
+        with pytest.raises(slotlog.SubscriptionError, match="cluster generation 2"):
+            wait_until(lambda: subscriber.wait() is None, "the subscriber fails")
