@@ -153,8 +153,7 @@ class CloseMonitor {
 
 }  // namespace
 
-Json wait_for_day_close(OperatorClient& client) {
-  const protocol::TradingDay day = query_day(client);
+Json wait_for_day_close(OperatorClient& client, const protocol::TradingDay& day) {
   if (day.number == 1) throw InputError("no day has been closed");
   CloseMonitor monitor(client, get_value(day.previous_close_index));
   const Json status =

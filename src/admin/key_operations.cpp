@@ -64,8 +64,12 @@ LogIndex add_firm(OperatorClient& client, std::uint32_t firm, std::uint32_t rate
     throw InputError(
         fmt::format("the cluster has firm {} already, so this cluster.toml is out of date", firm));
   }
-  const LogIndex index =
+  LogIndex index =
       client.commit_command({AdminAction::kAddFirm, firm, rate_limit, change.get_public_key()});
+  // An interrupted run may have added the firm with another limit.
+  if (answer.state.key != crypto::PublicKey{} && answer.state.firm.rate_limit != rate_limit) {
+    index = client.commit_command({AdminAction::kSetRateLimit, firm, rate_limit});
+  }
   change.save_files();
   return index;
 }

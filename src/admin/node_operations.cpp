@@ -49,6 +49,17 @@ void check_replacement(const OperatorClient& client, const NodeReplacement& repl
   }
 }
 
+void check_no_later_hand_over(OperatorClient& client, std::uint64_t own_number) {
+  const std::uint64_t last_number = client.query_registry({}).state.last_command.number;
+  for (std::uint64_t number = own_number + 1; number <= last_number; ++number) {
+    if (const AdminCommand command = client.query_command(number);
+        command.action == AdminAction::kHandOver) {
+      throw std::runtime_error(fmt::format(
+          "the command committed, but a later hand-over names replica-{}", command.subject));
+    }
+  }
+}
+
 }  // namespace
 
 void wait_until_healthy(const OperatorClient& client,
@@ -59,11 +70,14 @@ void wait_until_healthy(const OperatorClient& client,
 
 void hand_over_leadership(OperatorClient& client, ReplicaId leader) {
   MonotonicTime retry_time{};
+  std::optional<std::uint64_t> own_number;
   client.wait_for_status([&](const Json& status) -> std::string {
     if (std::string problem = find_missing_member(status); !problem.empty()) return problem;
     if (get_leader(View{get_number(status.at("replicas").front(), "view")}) == leader) return {};
     if (std::chrono::steady_clock::now() >= retry_time) {
-      client.commit_command({AdminAction::kHandOver, get_value(leader)});
+      if (own_number) check_no_later_hand_over(client, *own_number);
+      own_number =
+          client.execute_command({AdminAction::kHandOver, get_value(leader)}).last_command.number;
       retry_time = std::chrono::steady_clock::now() + kHandoverRetryInterval;
     }
     return "the replicas have not followed the command";

@@ -28,8 +28,10 @@ crypto::SecretKey read_operator_key(const config::ClusterConfig& config,
   return config::read_key_file(config::get_key_path(config.directory, identity));
 }
 
-bool is_repeatable(AdminAction action) {
-  return action != AdminAction::kCloseDay && action != AdminAction::kSendMessage;
+std::uint32_t generate_nonce() {
+  std::uint32_t nonce = 0;
+  crypto::fill_random(std::as_writable_bytes(std::span(&nonce, 1)));
+  return nonce;
 }
 
 }  // namespace
@@ -68,37 +70,56 @@ SignedCommand OperatorClient::sign_command(const AdminCommand& command,
   return signed_command;
 }
 
-// If another operator's command takes the number, this one is signed again with the next.
-LogIndex OperatorClient::commit_command(const AdminCommand& command, ByteSpan message) {
-  const std::optional<KeyOwner> key_owner = find_key_owner(command);
+// The replicas refuse a second entry of these commands.
+bool OperatorClient::is_applied_permanently(const AdminCommand& command,
+                                            const RegistryState& state) const {
+  if (command.action == AdminAction::kRevokeFirm) return state.firm.status == FirmStatus::kRevoked;
+  const bool replaces_own_key =
+      find_key_owner(command) == KeyOwner{KeyRole::kOperator, operator_id_};
+  return (command.action == AdminAction::kAddFirm || replaces_own_key) && state.key == command.key;
+}
+
+RegistryState OperatorClient::execute_command(const AdminCommand& command, ByteSpan message) {
   std::optional<SignedCommand> sent;
+  try {
+    return send_until_committed(set_nonce(command, generate_nonce()), message, sent);
+  } catch (const std::runtime_error& error) {
+    if (!sent) throw;
+    throw std::runtime_error(fmt::format(
+        "the outcome of {} is unknown: {}. It may have committed, or still may; check `slotlog "
+        "tail` before you run it again",
+        get_action_name(command.action), error.what()));
+  }
+}
+
+// Two equal answers may both be stale, so only an entry with this run's bytes proves a success. The
+// command is signed again only when another one is known to have taken its number.
+RegistryState OperatorClient::send_until_committed(const AdminCommand& command, ByteSpan message,
+                                                   std::optional<SignedCommand>& sent) {
+  const KeyOwner owner =
+      find_key_owner(command).value_or(KeyOwner{KeyRole::kFirm, command.subject});
   for (; Clock::now() + kCommandInterval < deadline_;
        std::this_thread::sleep_for(kCommandInterval)) {
-    const RegistryState state =
-        query_registry(key_owner.value_or(KeyOwner{KeyRole::kFirm, command.subject})).state;
-    const std::string_view conflict = find_firm_conflict(command, state.firm);
-    if (state.last_command == sent || (key_owner && state.key == command.key)) {
-      return state.last_index;
+    const RegistryState state = query_registry(owner).state;
+    if (sent && sent->number <= state.last_command.number) {
+      const RegistryState outcome = sent->number == state.last_command.number
+                                        ? state
+                                        : links_->query_command(sent->number, deadline_);
+      if (outcome.last_command == sent) return outcome;
+      sent.reset();
     }
-    if (!conflict.empty()) {
+    if (is_applied_permanently(command, state)) {
+      return {.last_index = has_firm_subject(command.action) ? state.firm.revision : state.last_index};
+    }
+    if (const std::string_view conflict = find_firm_conflict(command, state.firm);
+        !conflict.empty()) {
       throw InputError(fmt::format("{} does not apply to firm {}: {}",
                                    get_action_name(command.action), command.subject, conflict));
     }
-    if (sent && sent->number < state.last_command.number && !is_repeatable(command.action)) {
-      throw std::runtime_error(fmt::format(
-          "other commands committed at the same time, so it is unknown whether {} did; check "
-          "`slotlog tail` before you run it again",
-          get_action_name(command.action)));
-    }
-    if (!sent || sent->number <= state.last_command.number) {
-      sent = sign_command(command, state.last_command.number + 1);
-    }
+    if (!sent) sent = sign_command(command, state.last_command.number + 1);
     links_->send_request(CommandRequest{*sent, message});
   }
-  throw std::runtime_error(fmt::format(
-      "the command has not committed within the timeout, and still may; check `slotlog {}` before "
-      "you run it again",
-      is_repeatable(command.action) ? "status" : "tail"));
+  throw std::runtime_error("the command has not committed within the timeout");
 }
 
 Json OperatorClient::query_status() const {

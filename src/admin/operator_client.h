@@ -30,9 +30,18 @@ class OperatorClient {
   protocol::RegistryAnswer query_registry(const protocol::KeyOwner& owner);
   // The same for an owner that must have a key.
   protocol::RegistryState query_known_owner(const protocol::KeyOwner& owner);
-  // Returns the index of the command's entry, or of a later command's. `message` is that of
+  // Logs at most one entry, and returns its index. If the command cannot commit twice and is in the
+  // log already, it returns that entry's index or a later one. `message` is that of
   // AdminAction::kSendMessage.
-  protocol::LogIndex commit_command(const AdminCommand& command, ByteSpan message = {});
+  protocol::LogIndex commit_command(const AdminCommand& command, ByteSpan message = {}) {
+    return execute_command(command, message).last_index;
+  }
+  // The same, but returns the last command and the trading day as of that index.
+  protocol::RegistryState execute_command(const AdminCommand& command, ByteSpan message = {});
+  // The committed command with this number.
+  AdminCommand query_command(std::uint64_t number) {
+    return links_->query_command(number, deadline_).last_command.command;
+  }
 
   [[nodiscard]] Json query_status() const;
   // Each replica's whole answer.
@@ -45,6 +54,11 @@ class OperatorClient {
  private:
   [[nodiscard]] protocol::SignedCommand sign_command(const AdminCommand& command,
                                                      std::uint64_t number) const;
+  [[nodiscard]] bool is_applied_permanently(const AdminCommand& command,
+                                            const protocol::RegistryState& state) const;
+  // `sent` receives each signed command before it is sent.
+  protocol::RegistryState send_until_committed(const AdminCommand& command, ByteSpan message,
+                                               std::optional<protocol::SignedCommand>& sent);
 
   config::ClusterConfig config_;
   std::uint32_t operator_id_;

@@ -57,8 +57,15 @@ void OperatorLinks::send_request(const OperatorRequest& request) {
 }
 
 RegistryAnswer OperatorLinks::query_registry(const KeyOwner& owner, MonotonicTime deadline) {
+  return run_query(RegistryQuery{++request_id_, owner}, deadline);
+}
+
+RegistryState OperatorLinks::query_command(std::uint64_t number, MonotonicTime deadline) {
+  return run_query(CommandQuery{++request_id_, number}, deadline).state;
+}
+
+RegistryAnswer OperatorLinks::run_query(const OperatorRequest& query, MonotonicTime deadline) {
   link::IdleStrategy idle_strategy(poller_, {.mode = link::IdleMode::kSleep});
-  const RegistryQuery query{++request_id_, owner};
   Answers answers;
   for (MonotonicTime repeat_time{};;) {
     poller_.poll_network();

@@ -20,6 +20,8 @@ class OperatorLinks {
   void send_request(const protocol::OperatorRequest& request);
   // Throws std::runtime_error if two replicas refuse the key, or have not agreed by `deadline`.
   protocol::RegistryAnswer query_registry(const protocol::KeyOwner& owner, MonotonicTime deadline);
+  // The same for the state after the committed command `number`, without an owner.
+  protocol::RegistryState query_command(std::uint64_t number, MonotonicTime deadline);
 
  private:
   struct Channel {
@@ -29,6 +31,8 @@ class OperatorLinks {
   };
   using Answers = protocol::PerReplica<std::optional<protocol::RegistryAnswer>>;
 
+  protocol::RegistryAnswer run_query(const protocol::OperatorRequest& query,
+                                     MonotonicTime deadline);
   // Returns a work count.
   std::size_t poll_channel(Channel& channel, Answers& answers);
   [[nodiscard]] bool is_refused() const;

@@ -61,12 +61,11 @@ Row make_engine_row(const Json& engine) {
 
 // Empty unless two replicas report a halt.
 std::string format_halt(const Json& replicas) {
-  const auto is_halted = [](const Json& replica) {
-    const Json state = get_field(replica, "trading");
-    return state == "halted" || state == "halting";
+  const auto has_state = [&](std::string_view state) {
+    return std::count_if(replicas.begin(), replicas.end(), [&](const Json& replica) { return get_field(replica, "trading") == state; }) >= 2;
   };
-  return std::count_if(replicas.begin(), replicas.end(), is_halted) >= 2 ? " Trading is halted."
-                                                                         : "";
+  if (has_state("halted")) return " Trading is halted.";
+  return has_state("halting") ? " A halt has begun, but orders can still commit." : "";
 }
 
 // A node's reason for not serving, its storage problems, and each source from which it refused a

@@ -42,18 +42,13 @@ void wait_for_drain(const OperatorClient& client) {
 TradingDay query_day(OperatorClient& client) { return client.query_registry({}).state.day; }
 
 LogIndex halt_trading(OperatorClient& client) {
-  if (query_day(client).state != TradingState::kHalted) {
-    client.commit_command({AdminAction::kBeginHalt});
-    wait_for_drain(client);
-    return client.commit_command({AdminAction::kHalt});
-  }
-  return query_day(client).state_index;
+  client.commit_command({AdminAction::kBeginHalt});
+  wait_for_drain(client);
+  return client.execute_command({AdminAction::kHalt}).day.state_index;
 }
 
 LogIndex resume_trading(OperatorClient& client) {
-  const TradingDay day = query_day(client);
-  return day.state == TradingState::kOpen ? day.state_index
-                                          : client.commit_command({AdminAction::kResume});
+  return client.execute_command({AdminAction::kResume}).day.state_index;
 }
 
 LogIndex send_operator_message(OperatorClient& client, ByteSpan message) {

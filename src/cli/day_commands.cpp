@@ -24,7 +24,7 @@ class HaltCommand final : public OperatorCommand {
 
 class ResumeCommand final : public OperatorCommand {
   void add_own_options(OptionParser& parser) override {
-    parser.set_footer("Does nothing unless trading is halted.\n\nExample: slotlog resume demo");
+    parser.set_footer("Changes nothing unless trading is halted.\n\nExample: slotlog resume demo");
   }
   Json run_operation(admin::OperatorClient& client) override {
     return {{"state", "open"}, {"index", get_value(admin::resume_trading(client))}};
@@ -41,11 +41,12 @@ class CloseDayCommand final : public OperatorCommand {
   }
 
   Json run_operation(admin::OperatorClient& client) override {
-    if (!only_waits_) {
-      const protocol::LogIndex index = client.commit_command({AdminAction::kCloseDay});
-      spdlog::info("the day ended at index {}", get_value(index));
-    }
-    Json result = admin::wait_for_day_close(client);
+    const protocol::TradingDay day = only_waits_
+                                         ? admin::query_day(client)
+                                         : client.execute_command({AdminAction::kCloseDay}).day;
+    if (!only_waits_)
+      spdlog::info("the day ended at index {}", get_value(day.previous_close_index));
+    Json result = admin::wait_for_day_close(client, day);
     if (result.at("archived") != true) {
       spdlog::warn(
           "the day is not confirmed in two archives: the replicas have no archive_command, or "

@@ -5,7 +5,8 @@ namespace slotlog {
 
 std::optional<AdminCommand> decode_command(const Entry& entry) {
   const auto decoded = protocol::decode_command_payload(entry.signed_command);
-  return decoded ? std::optional(decoded->signed_command.command) : std::nullopt;
+  if (!decoded) return std::nullopt;
+  return protocol::set_nonce(decoded->signed_command.command, 0);
 }
 
 std::span<const std::byte> get_operator_message(const Entry& entry) {

@@ -136,9 +136,13 @@ void LogSource::handle_message(const protocol::LogData& data, MonotonicTime now)
   const LogStream::Result result = stream_.handle_data(data, entries_);
   if (result == LogStream::Result::kMalformed) channel_.count_malformed_message();
   if (result == LogStream::Result::kIgnored) return;
-  if (result != LogStream::Result::kAccepted) return skip_to_index(stream_.get_next_index());
-  data_time_ = now;
-  restart_time_ = now + kSilenceTimeout;
+  if (result == LogStream::Result::kAccepted) {
+    data_time_ = now;
+    restart_time_ = now + kSilenceTimeout;
+  } else {
+    stream_.restart_stream();
+    restart_time_ = subscription_time_ + kMinRestartInterval;
+  }
 }
 
 void LogSource::handle_message(const protocol::LogError& error, MonotonicTime /*now*/) {

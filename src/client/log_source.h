@@ -32,8 +32,8 @@ class LogSource {
   // Continues at `index` with a new stream.
   void skip_to_index(std::uint64_t index);
   // For a quorum, in which a replica votes only while its link is open and has the pinned key:
-  // otherwise a replaced liar would vote beside the next one. Returns true if the caller must discard
-  // this source's unmatched entries. The source then continues at `index`.
+  // otherwise a replaced liar would vote beside the next one. Returns true if the caller must
+  // discard this source's unmatched entries. The source then continues at `index`.
   [[nodiscard]] bool discard_if_disconnected(std::uint64_t index);
 
   [[nodiscard]] std::optional<Failure> get_failure() const;

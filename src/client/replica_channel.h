@@ -26,12 +26,14 @@ class ReplicaChannel {
   // The same for another listener that proves a replica's key, such as its engine.
   ReplicaChannel(const link::Credentials& credentials, const link::ConnectorOptions& options,
                  link::Poller& poller)
-      : poller_(&poller), options_(options) { dial_with(credentials); }
+      : poller_(&poller), options_(options) {
+    dial_with(credentials);
+  }
 
   // Null while disconnected.
   [[nodiscard]] link::Link* get_link() const { return link_.get(); }
-  // Whether the link's key or generation is no longer that of cluster.toml. Drop such a link without
-  // reading it. Requires a link.
+  // Whether the link's key or generation is no longer that of cluster.toml. Drop such a link
+  // without reading it. Requires a link.
   [[nodiscard]] bool is_link_outdated() const { return connector_->is_link_outdated(); }
   // Returns true if the channel was disconnected and now has a link.
   bool adopt_link();

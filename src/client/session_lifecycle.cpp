@@ -62,8 +62,9 @@ void Session::handle_connect(ReplicaId replica, MonotonicTime now) {
   }
 }
 
-// A replica votes only while its link is open. Otherwise the claims of a liar that has been replaced
-// would form a quorum with those of the next liar. The next link asks for everything again.
+// A replica votes only while its link is open. Otherwise the claims of a liar that has been
+// replaced would form a quorum with those of the next liar. The next link asks for everything
+// again.
 void Session::handle_disconnect(ReplicaId replica) {
   bindings_[replica] = Binding::kDisconnected;
   for (std::size_t offset = 0; offset < window_.get_size(); ++offset) {

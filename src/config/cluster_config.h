@@ -34,10 +34,12 @@ struct FormerReplicaKey {
   bool operator==(const FormerReplicaKey&) const = default;
 };
 
-// Two writes within one tick of the kernel's clock give a file the same modification time.
+// Tools can set a file's modification time, but not its change time. Two writes within one tick of the
+// kernel's clock give it the same change time.
 struct FileVersion {
-  std::filesystem::file_time_type write_time;
-  std::uintmax_t size = 0;
+  std::uint64_t inode = 0;
+  Duration change_time{};
+  std::int64_t size = 0;
 
   bool operator==(const FileVersion&) const = default;
 };

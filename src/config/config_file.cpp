@@ -1,6 +1,7 @@
 #include "config/config_file.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <system_error>
 
@@ -12,10 +13,9 @@ namespace slotlog::config {
 namespace {
 
 std::optional<FileVersion> read_file_version(const std::filesystem::path& path) {
-  std::error_code error;
-  const auto write_time = std::filesystem::last_write_time(path, error);
-  if (error) return std::nullopt;
-  return FileVersion{write_time, std::filesystem::file_size(path, error)};
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) return std::nullopt;
+  return FileVersion{status.st_ino, std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec), status.st_size};
 }
 
 // Throws InputError for the file's contents, and std::system_error for a failure to read them.

@@ -24,6 +24,15 @@ std::string_view get_action_name(AdminAction action) {
 
 namespace protocol {
 
+AdminCommand set_nonce(AdminCommand command, std::uint32_t nonce) {
+  if (command.action == AdminAction::kSetRateLimit) {
+    write_value(command.key.data(), nonce);
+  } else if (command.action != AdminAction::kAddFirm) {
+    command.rate_limit = nonce;
+  }
+  return command;
+}
+
 bool is_valid(const CommandRequest& request) {
   const AdminCommand& command = request.signed_command.command;
   if (command.action != AdminAction::kSendMessage) return request.message.empty();

@@ -34,6 +34,10 @@ constexpr bool is_valid(const SignedCommand& signed_command) {
          (command.action >= AdminAction::kHandOver ? kReplicaCount : kMaxFirmCount);
 }
 
+// Stores `nonce` in a field that the action does not use, so that two runs of one command sign
+// different bytes. kAddFirm has no such field, and applies only once. 0 removes the nonce.
+AdminCommand set_nonce(AdminCommand command, std::uint32_t nonce);
+
 // A command on its way to the log.
 struct CommandRequest {
   SignedCommand signed_command;

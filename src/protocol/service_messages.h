@@ -11,8 +11,8 @@
 namespace slotlog::protocol {
 
 // Starts a stream at the batch that holds `from_index`, and ends the link's previous stream. A
-// subscriber that lost a message subscribes again with a new `stream_id`. With the id of the current
-// stream, it acts as a Credit.
+// subscriber that lost a message subscribes again with a new `stream_id`. With the id of the
+// current stream, it acts as a Credit.
 struct Subscribe {
   std::uint64_t stream_id = 0;
   LogIndex from_index{};
@@ -95,8 +95,15 @@ struct RegistryQuery {
   KeyOwner owner;
 };
 
+// Asks for the RegistryAnswer as of the command with this number, without an owner. A replica
+// answers only for a command that it has committed recently.
+struct CommandQuery {
+  std::uint64_t request_id = 0;
+  std::uint64_t command_number = 0;
+};
+
 // A CommandRequest has no answer. Its sender repeats it until two replicas report it committed.
-using OperatorRequest = std::variant<StatusRequest, RegistryQuery, CommandRequest>;
+using OperatorRequest = std::variant<StatusRequest, RegistryQuery, CommandRequest, CommandQuery>;
 
 // `json` is the node's element of the output of `slotlog status --json`.
 struct StatusResponse {

@@ -1,6 +1,5 @@
 """A running client trusts only the keys and the cluster generation of its current cluster.toml."""
 
-import re
 import shutil
 from pathlib import Path
 
@@ -32,8 +31,11 @@ def test_clients_leave_a_superseded_site(cluster: Cluster, monkeypatch: pytest.M
     with (slotlog.Client(directory) as client, slotlog.Subscriber(directory) as subscriber,
           slotlog.OutputReader(directory) as reader):
         def wait_for_stream(status: object) -> None:
-            wait_until(lambda: [reader.wait(0), reader.get_stream_state(stream).status][1] == status,
-                       f"the stream has status {status}")
+            def has_status() -> object:
+                reader.wait(0)
+                return reader.get_stream_state(stream).status == status
+
+            wait_until(has_status, f"the stream has status {status}")
 
         session, stream = client.open_session(0), reader.open_stream(0)
         wait_for_stream(slotlog.StreamStatus.OPEN)
@@ -44,7 +46,7 @@ def test_clients_leave_a_superseded_site(cluster: Cluster, monkeypatch: pytest.M
         shutil.copy(tmp_path / "successor" / "cluster.toml", directory)
 
         wait_for_status(client, session, slotlog.SessionStatus.REJECTED)
-        assert re.search("cluster generation 2, expected 1", client.explain_refusal(session))
+        assert "cluster generation 2, expected 1" in client.explain_refusal(session)
         assert client.find_recovery(1).cluster_generation == 2
         wait_for_status(client, client.open_session(1), slotlog.SessionStatus.REJECTED)
         wait_for_stream(slotlog.StreamStatus.REJECTED)

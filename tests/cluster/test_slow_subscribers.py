@@ -1,6 +1,5 @@
 """A subscriber advances at any link speed and polling rate."""
 
-import re
 import shutil
 import time
 from pathlib import Path
@@ -22,7 +21,7 @@ def test_tail_resumes_after_a_stall_of_a_slow_link(cluster: Cluster, tmp_path: P
     directory = tmp_path / "remote"
     shutil.copytree(cluster.directory / "keys", directory / "keys")
     text = (cluster.directory / "cluster.toml").read_text()
-    port = int(re.findall(r'address = "127.0.0.1:(\d+)"', text)[0])
+    port = int(cluster.read_config()["replica_addresses"][0].rpartition(":")[2])
     # One credit window takes over a second.
     with run_proxy(port, 800_000, stall_offset=300_000, stall_seconds=1.5) as proxy_port:
         (directory / "cluster.toml").write_text(text.replace(f':{port}"', f':{proxy_port}"'))

@@ -54,8 +54,8 @@ class Connector {
   // Whether the latest link is open. Thread-safe.
   [[nodiscard]] bool is_connected() const;
 
-  // Whether the latest link's acceptor key or cluster generation has been replaced, which is checked
-  // once per second. The owner must then destroy the link. Thread-safe; one atomic load.
+  // Whether the latest link's acceptor key or cluster generation has been replaced, which is
+  // checked once per second. The owner must then destroy the link. Thread-safe; one atomic load.
   [[nodiscard]] bool is_link_outdated() const;
 
   // Why the latest attempt failed; nothing if it succeeded or none has finished. Takes a lock.

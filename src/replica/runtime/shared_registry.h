@@ -1,11 +1,13 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <mutex>
 
 #include "config/key_owner.h"
 #include "link/link.h"
+#include "protocol/service_messages.h"
 
 namespace slotlog::replica {
 
@@ -16,6 +18,8 @@ class SharedRegistry {
  public:
   void publish_registry(const protocol::Registry& registry);
   [[nodiscard]] RegistryPointer get_registry() const;
+  // The state after a recently published command, without an owner's record and key.
+  [[nodiscard]] std::optional<protocol::RegistryState> find_command(std::uint64_t number) const;
   // Whether get_registry() would return a later one. One load.
   [[nodiscard]] bool has_replaced(const protocol::Registry& registry) const {
     return command_count_.load(std::memory_order_acquire) != registry.get_command_count();
@@ -26,6 +30,7 @@ class SharedRegistry {
   alignas(ring::kLineSize) std::atomic<std::uint64_t> command_count_ = 0;
   alignas(ring::kLineSize) mutable std::mutex mutex_;
   RegistryPointer registry_ = std::make_shared<const protocol::Registry>();
+  std::deque<protocol::RegistryState> recent_commands_;
 };
 
 [[nodiscard]] inline bool is_link_void(const protocol::Registry& registry, const link::Link& link) {

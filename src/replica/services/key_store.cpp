@@ -58,4 +58,9 @@ RegistryAnswer KeyStore::answer_query(const RegistryQuery& query) const {
           config_->get_initial_config().get_firm_capacity()};
 }
 
+std::optional<RegistryAnswer> KeyStore::answer_query(const CommandQuery& query) const {
+  const auto state = shared_registry_->find_command(query.command_number);
+  return state ? std::optional(RegistryAnswer{query.request_id, *state}) : std::nullopt;
+}
+
 }  // namespace slotlog::replica

@@ -22,6 +22,8 @@ class KeyStore final : public config::NodeKeyring {
   // The result refers to this object.
   [[nodiscard]] link::Credentials make_credentials(protocol::ReplicaId id) const;
   [[nodiscard]] protocol::RegistryAnswer answer_query(const protocol::RegistryQuery& query) const;
+  [[nodiscard]] std::optional<protocol::RegistryAnswer> answer_query(
+      const protocol::CommandQuery& query) const;
 
  private:
   [[nodiscard]] std::optional<crypto::PublicKey> find_valid_key(

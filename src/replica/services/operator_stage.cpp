@@ -45,6 +45,12 @@ void OperatorStage::handle_request(link::Link& link, const RegistryQuery& query)
   link.send(encode_message<OperatorResponse>(keys_->answer_query(query), buffer_));
 }
 
+void OperatorStage::handle_request(link::Link& link, const CommandQuery& query) {
+  if (const auto answer = keys_->answer_query(query)) {
+    link.send(encode_message<OperatorResponse>(*answer, buffer_));
+  }
+}
+
 void OperatorStage::handle_request(link::Link& /*link*/, const CommandRequest& request) {
   if (command_lane_->commands.push_value(request)) command_lane_->poller->wake();
 }

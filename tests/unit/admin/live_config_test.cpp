@@ -111,6 +111,16 @@ TEST_F(LiveConfigTest, RereadsAFileThatCouldNotBeOpened) {
   EXPECT_EQ(live_->reload_config()->find_public_key(kIdentity), key);
 }
 
+TEST_F(LiveConfigTest, ReadsAFileWithTheSameSizeAndModificationTime) {
+  const std::filesystem::path path = config::get_config_path(config_.directory);
+  replace_key();
+  reload_config();
+  const auto write_time = std::filesystem::last_write_time(path);
+  const crypto::PublicKey key = replace_key();
+  std::filesystem::last_write_time(path, write_time);
+  EXPECT_EQ(live_->reload_config()->find_public_key(kIdentity), key);
+}
+
 TEST_F(LiveConfigTest, IgnoresAnIncompleteFileAndAnotherGeneration) {
   std::ofstream(config::get_config_path(config_.directory)) << "format_version = 1\n";
   EXPECT_EQ(*reload_config(), config_);
