@@ -109,7 +109,8 @@ RegistryState OperatorClient::send_until_committed(const AdminCommand& command, 
       sent.reset();
     }
     if (is_applied_permanently(command, state)) {
-      return {.last_index = has_firm_subject(command.action) ? state.firm.revision : state.last_index};
+      return {.last_index =
+                  has_firm_subject(command.action) ? state.firm.revision : state.last_index};
     }
     if (const std::string_view conflict = find_firm_conflict(command, state.firm);
         !conflict.empty()) {

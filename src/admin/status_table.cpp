@@ -62,7 +62,9 @@ Row make_engine_row(const Json& engine) {
 // Empty unless two replicas report a halt.
 std::string format_halt(const Json& replicas) {
   const auto has_state = [&](std::string_view state) {
-    return std::count_if(replicas.begin(), replicas.end(), [&](const Json& replica) { return get_field(replica, "trading") == state; }) >= 2;
+    return std::count_if(replicas.begin(), replicas.end(), [&](const Json& replica) {
+             return get_field(replica, "trading") == state;
+           }) >= 2;
   };
   if (has_state("halted")) return " Trading is halted.";
   return has_state("halting") ? " A halt has begun, but orders can still commit." : "";

@@ -34,9 +34,10 @@ struct FormerReplicaKey {
   bool operator==(const FormerReplicaKey&) const = default;
 };
 
-// Tools can set a file's modification time, but not its change time. Two writes within one tick of the
-// kernel's clock give it the same change time.
+// Tools can set a file's modification time, but not its change time. Two writes within one tick of
+// the kernel's clock give it the same change time.
 struct FileVersion {
+  std::filesystem::file_time_type write_time;
   std::uint64_t inode = 0;
   Duration change_time{};
   std::int64_t size = 0;

@@ -12,10 +12,15 @@
 namespace slotlog::config {
 namespace {
 
+Duration convert_time(const timespec& time) {
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 std::optional<FileVersion> read_file_version(const std::filesystem::path& path) {
   struct stat status {};
   if (::stat(path.c_str(), &status) != 0) return std::nullopt;
-  return FileVersion{status.st_ino, std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec), status.st_size};
+  return FileVersion{std::chrono::file_clock::from_sys(WallTime(convert_time(status.st_mtim))),
+                     status.st_ino, convert_time(status.st_ctim), status.st_size};
 }
 
 // Throws InputError for the file's contents, and std::system_error for a failure to read them.
