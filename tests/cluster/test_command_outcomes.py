@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from harness.cluster import Cluster
-from harness.waiting import wait_until
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
@@ -20,8 +20,10 @@ def list_actions(cluster: Cluster) -> list[str]:
 
 def test_paused_resume_does_not_undo_a_later_halt(cluster: Cluster) -> None:
     cluster.start()
+    cluster.read_output("halt")
     round_count = 8
-    command = [cluster.program, "tail", str(cluster.directory), "--replica", "0", "--follow"]
+    command = ["timeout", str(2 * TIMEOUT_SECONDS), cluster.program, "tail", str(cluster.directory),
+               "--replica", "0", "--follow"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as tail:
         assert tail.stdout
         try:
@@ -32,10 +34,10 @@ def test_paused_resume_does_not_undo_a_later_halt(cluster: Cluster) -> None:
                 cluster.read_output("halt")
                 resume.resume()
                 assert resume.wait_for_exit() == 0, resume.read_stderr()
-                assert json.loads(resume.read_stdout())["index"] == (index if index > 1 else 0)
+                assert json.loads(resume.read_stdout())["index"] == index
         finally:
-            tail.kill()
-    assert list_actions(cluster) == ["resume", "begin_halt", "halt"] * round_count
+            tail.terminate()
+    assert list_actions(cluster)[2:] == ["resume", "begin_halt", "halt"] * round_count
 
 
 @pytest.mark.parametrize("command", ["halt", "resume"])

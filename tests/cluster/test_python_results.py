@@ -10,7 +10,7 @@ from typing import Any
 
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import REPLICAS, Cluster
 from harness.engines import start_engines
 from harness.ouch import format_enter_order
 from harness.python_package import PACKAGE_DIRECTORY, load_package, wait_for_status
@@ -83,8 +83,13 @@ def test_signal_discards_no_result(cluster: Cluster, slotlog: ModuleType) -> Non
         reader.open_stream(0)
         wait_for_status(client, session, slotlog.SessionStatus.OPEN)
         for sequence, sources in enumerate(itertools.permutations([client, subscriber, reader]), 1):
+            # The result must arrive during a wait that has a signal pending.
+            for node in REPLICAS:
+                cluster.nodes[node].pause()
             assert client.submit(session, format_enter_order(sequence))
             client.flush()
+            for node in REPLICAS:
+                threading.Timer(0.2, cluster.nodes[node].resume).start()
             with interrupt_package():
                 assert [read_next_result(source).sequence for source in sources] == [sequence] * 3
     assert interrupt_count > 0

@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import NODES, Cluster
-from harness.engines import start_engines
+from harness.engines import start_engine, start_engines
+from harness.ouch import format_enter_order
 from harness.python_package import load_package, wait_for_status
 from harness.waiting import wait_until
 
@@ -52,3 +53,33 @@ def test_clients_leave_a_superseded_site(cluster: Cluster, monkeypatch: pytest.M
         wait_for_stream(slotlog.StreamStatus.REJECTED)
         with pytest.raises(slotlog.SubscriptionError, match="cluster generation 2"):
             wait_until(lambda: subscriber.wait() is None, "the subscriber fails")
+
+
+@pytest.mark.parametrize("transport", ["network"])
+def test_output_of_a_replaced_engine_does_not_vote(cluster: Cluster, tmp_path: Path,
+                                                   monkeypatch: pytest.MonkeyPatch) -> None:
+    slotlog = load_package(cluster, monkeypatch)
+    cluster.start(client_grace_period_us=60_000_000)
+    for replica_id in (0, 1):
+        start_engine(cluster, replica_id)
+    submitter = cluster.start_submitter(firm=0)
+    submitter.send_payloads([format_enter_order(1)])
+    assert submitter.finish() == 0
+    directory = tmp_path / "firm"
+    shutil.copytree(cluster.directory / "keys", directory / "keys")
+    config_path = Path(shutil.copy(cluster.directory / "cluster.toml", directory))
+    new_key = cluster.run_command("generate-key", directory=tmp_path / "new.key").stdout.strip()
+
+    with slotlog.OutputReader(directory) as reader:
+        stream = reader.open_stream(0)
+        reader.set_stream_paused(stream, True)
+        wait_until(lambda: reader.wait() or reader.get_stream_state(stream).last_sequence,
+                   "both engines have sent the message")
+        config_path.write_text(
+            config_path.read_text().replace(cluster.read_config()["engine_keys"][0], new_key))
+        wait_until(lambda: reader.wait() or "engine-0 is unreachable" in reader.explain_stall(),
+                   "the reader has left the replaced engine")
+        reader.set_stream_paused(stream, False)
+        assert not reader.wait()
+        start_engine(cluster, 2)
+        wait_until(reader.wait, "two current engines have sent the message")

@@ -1,0 +1,189 @@
+"""Every accepted order is sent and gets an outcome, and every refusal is true."""
+
+import os
+import shutil
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from types import ModuleType
+from typing import Any
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.python_package import PACKAGE_DIRECTORY, load_package, wait_for_status
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.parametrize("transport", ["network"])
+
+PROGRAM_PREFIX = """
+import os, sys, time, slotlog
+def is_opened(client, session, seconds):
+    deadline = time.monotonic() + seconds
+    while not client.get_session_state(session).status and time.monotonic() < deadline:
+        client.wait()
+    return bool(client.get_session_state(session).status)
+client = slotlog.Client(sys.argv[1])
+session = client.open_session(0)
+"""
+
+
+def expect_failure(reason: str, is_racy: bool = False) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=not is_racy)
+
+
+@pytest.fixture
+def slotlog(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> ModuleType:
+    cluster.start(lane_count=1, disconnect_timeout_us=60_000_000)
+    return load_package(cluster, monkeypatch)
+
+
+@pytest.fixture
+def client(cluster: Cluster, slotlog: ModuleType) -> Iterator[Any]:
+    with slotlog.Client(cluster.directory) as client:
+        yield client
+
+
+@pytest.fixture
+def session(client: Any, slotlog: ModuleType) -> Any:
+    session = client.open_session(0)
+    wait_for_status(client, session, slotlog.SessionStatus.OPEN)
+    return session
+
+
+def poll_client(client: Any, seconds: float) -> None:
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        client.wait()
+
+
+def start_program(cluster: Cluster, text: str) -> subprocess.Popen[bytes]:
+    environment = os.environ | {"PYTHONPATH": str(PACKAGE_DIRECTORY),
+                                "LD_LIBRARY_PATH": str(cluster.bin_directory.parent / "lib")}
+    return subprocess.Popen([sys.executable, "-c", PROGRAM_PREFIX + text, cluster.directory],
+                            env=environment, stdin=subprocess.PIPE)
+
+
+def count_entries(cluster: Cluster, entry_type: str, expected_count: int) -> int:
+    """Waits for `expected_count`, for far less than the cluster's disconnect timeout."""
+    deadline, count = time.monotonic() + 5, 0
+    while count < expected_count and time.monotonic() < deadline:
+        count = sum(entry["type"] == entry_type for entry in cluster.read_log(0))
+    return count
+
+
+@expect_failure("flush() sends one output buffer")
+def test_flush_sends_a_whole_burst(cluster: Cluster, client: Any, session: Any) -> None:
+    poll_client(client, 0.5)
+    count = client.submit_batch(session, [b"x" * 256] * 200)
+    client.flush()
+    assert count_entries(cluster, "order", count) == count == 200
+
+
+@expect_failure("the new session takes the old one's number and responses")
+def test_session_ends_after_a_key_rotation(cluster: Cluster, slotlog: ModuleType,
+                                           client: Any) -> None:
+    client.open_session(0)
+    old_session = client.open_session(1)
+    wait_for_status(client, old_session, slotlog.SessionStatus.OPEN)
+    cluster.read_output("rotate-key", "firm-1")
+    client.open_session(1)
+    poll_client(client, 5)
+    assert client.get_session_state(old_session).status >= slotlog.SessionStatus.CLOSED
+
+
+@expect_failure("the time without links counts as the replicas' silence")
+def test_reopened_session_is_not_refused(slotlog: ModuleType, client: Any, session: Any) -> None:
+    client.close_session(session)
+    wait_for_status(client, session, slotlog.SessionStatus.CLOSED)
+    client.release_session(session)
+    poll_client(client, 3)
+    assert "live view" not in client.explain_refusal(client.open_session(0))
+
+
+@expect_failure("a queued report of the halt takes effect before that of the resume", is_racy=True)
+def test_paused_client_ignores_a_halt_that_has_ended(cluster: Cluster, client: Any,
+                                                     session: Any) -> None:
+    cluster.read_output("halt")
+    time.sleep(3.5)
+    cluster.read_output("resume")
+    time.sleep(0.5)
+    for _ in range(10):
+        client.wait()
+        assert "halted" not in client.explain_refusal(session)
+
+
+@expect_failure("explain_refusal() does not check the window")
+def test_full_window_is_explained(client: Any, session: Any) -> None:
+    client.submit_batch(session, [b"x"] * 256)
+    assert client.explain_refusal(session)
+
+
+@expect_failure("the object's lock is unfair", is_racy=True)
+def test_second_thread_runs_after_one_wait(client: Any, session: Any) -> None:
+    wait_count, is_finished = 0, threading.Event()
+
+    def run_waits() -> None:
+        nonlocal wait_count
+        while not is_finished.is_set():
+            client.wait(0.02)
+            wait_count += 1
+
+    thread = threading.Thread(target=run_waits)
+    thread.start()
+    try:
+        for _ in range(60):
+            time.sleep(0.01)
+            initial_count = wait_count
+            client.flush()
+            assert wait_count - initial_count <= 5
+    finally:
+        is_finished.set()
+        thread.join()
+
+
+@expect_failure("the child inherits a lock that the dialer thread holds", is_racy=True)
+def test_forked_child_connects(cluster: Cluster, slotlog: ModuleType) -> None:
+    with start_program(cluster, """
+for firm in range(1, 5):
+    if os.fork() == 0:
+        client = slotlog.Client(sys.argv[1])
+        os._exit(not is_opened(client, client.open_session(firm), 5))
+    time.sleep(0.001)
+sys.exit(any([os.wait()[1] for _ in range(4)]))
+""") as process:
+        assert process.wait() == 0
+
+
+@expect_failure("the child keeps the parent's sockets")
+def test_forked_child_does_not_delay_the_disconnect(cluster: Cluster, slotlog: ModuleType) -> None:
+    with start_program(cluster, """
+is_opened(client, session, 60)
+time.sleep(0.5)
+if os.fork() == 0:
+    client.close()
+    sys.stdin.read()
+os._exit(0)
+""") as process:
+        process.wait()
+        assert count_entries(cluster, "session_disconnect", 1) == 1
+
+
+@expect_failure("a member that had no link waits for the disconnect timeout", is_racy=True)
+def test_client_with_two_links_is_disconnected_promptly(cluster: Cluster, slotlog: ModuleType,
+                                                        tmp_path: Path) -> None:
+    directory, config = tmp_path / "firm", cluster.read_config()
+    shutil.copytree(cluster.directory / "keys", directory / "keys")
+    address = config["replica_addresses"][2]
+    text = (cluster.directory / "cluster.toml").read_text()
+    (directory / "cluster.toml").write_text(
+        text.replace(address, address.replace("127.0.0.1", "127.0.0.2")))
+    process = cluster.start_command("submit", "--firm", 0, "--timeout", 50, directory=directory)
+    process.stdin.write(b"order\n")
+    wait_until(process.read_stdout, "the order has an outcome")
+    cluster.wait_for_full_view()
+    process.kill()
+    assert count_entries(cluster, "session_disconnect", 1) == 1
