@@ -145,11 +145,11 @@ class Standby {
     if (!tip) return;
     has_records_ = true;
     status_.durable_index = get_value(get_last_index(*tip));
-    status_.is_restorable = copy_.has_session_table();
+    status_.is_restorable = copy_.is_restorable();
     if (!status_.is_restorable && !std::exchange(has_warned_, true)) {
       spdlog::warn(
-          "the copy starts after index 1, so no cluster can start from it until {} also has the "
-          "earlier segments, or the `checkpoints` directory of a replica is beside it",
+          "the copy is not restorable until {} has the log without a gap, from index 1 or through "
+          "the newest table of a replica's `checkpoints` directory beside it",
           storage::get_segment_directory(options_->output_directory).string());
     }
   }

@@ -11,6 +11,7 @@
 #include "cli/standard_output.h"
 #include "cli/time_range.h"
 #include "config/config_file.h"
+#include "config/storage_options.h"
 #include "slotlog/subscriber.h"
 
 namespace slotlog::cli {
@@ -115,8 +116,9 @@ class TailCommand final : public Command {
         *archive_path_ / fmt::format("replica-{}", replica_.value_or(0));
     storage::Archive archive(replica_ && exists(replica_path) ? replica_path : *archive_path_);
     if (!options_.cluster_directory.empty()) {
-      archive.check_cluster_name(
-          config::load_cluster_config(options_.cluster_directory).cluster_id);
+const config::ClusterConfig config = config::load_cluster_config(options_.cluster_directory);
+archive.check_cluster_name(config.cluster_id);
+archive.set_first_void_indexes(config::list_first_void_indexes(config));
     }
     const auto history = audit::open_archive_history(archive);
     try {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "config/layout.h"
 
@@ -22,7 +24,8 @@ storage::Options make_storage_options(const ClusterConfig& config, protocol::Rep
                         std::chrono::seconds(config.settings.retention_seconds),
                         config.settings.archive_command, get_retain_from_path(config, id)},
           .disk_reserve_bytes = config.settings.disk_reserve_bytes,
-          .disk_warning_percent = config.settings.disk_warning_percent};
+          .disk_warning_percent = config.settings.disk_warning_percent,
+.first_void_indexes = list_first_void_indexes(config, /*includes_disputed=*/false)};
 }
 
 protocol::PerReplica<storage::Options> make_storage_options(const ClusterConfig& config) {
@@ -31,6 +34,21 @@ protocol::PerReplica<storage::Options> make_storage_options(const ClusterConfig&
     options[id] = make_storage_options(config, id);
   }
   return options;
+}
+
+storage::FirstVoidIndexes list_first_void_indexes(const ClusterConfig& config,
+                                                  bool includes_disputed) {
+  storage::FirstVoidIndexes indexes;
+  const std::vector<std::uint64_t>& first_indexes = config.generation_first_indexes;
+  std::uint64_t generation = config.generation;
+  std::uint64_t lowest_index = UINT64_MAX;
+  for (auto index = first_indexes.rbegin(); index != first_indexes.rend(); ++index) {
+    if (includes_disputed || std::ranges::count(config.disputed_generations, generation) == 0) {
+      lowest_index = std::min(lowest_index, *index);
+    }
+    indexes[--generation] = protocol::LogIndex{lowest_index};
+  }
+  return indexes;
 }
 
 void check_archive(const ClusterConfig& config, const protocol::ClusterId& writer,

@@ -11,6 +11,10 @@ namespace slotlog::config {
 [[nodiscard]] protocol::PerReplica<storage::Options> make_storage_options(
     const ClusterConfig& config);
 
+// Omits the generations whose recovery `config` does not record.
+[[nodiscard]] storage::FirstVoidIndexes list_first_void_indexes(const ClusterConfig& config,
+                                                                bool includes_disputed = true);
+
 // Throws InputError unless the log at `path`, which `writer` wrote up to `tip`, can be a prefix of
 // the log of `config`.
 void check_archive(const ClusterConfig& config, const protocol::ClusterId& writer,

@@ -9,7 +9,7 @@
 #include "storage/format/order_digests.h"
 #include "storage/format/ownership.h"
 #include "storage/offline/generation.h"
-#include "storage/segments/archived_segments.h"
+#include "storage/segments/segment_adoption.h"
 #include "storage/segments/log_start.h"
 
 namespace slotlog::storage {
@@ -55,7 +55,7 @@ void select_log(const Options& options) {
                           fmt::format("is not of generation {}", options.owner.cluster.generation));
   }
   finish_installation(options.data_directory);
-  adopt_archived_segments(get_segment_directory(options.data_directory));
+  adopt_archived_segments(options);
   if (can_replay_log(options)) return;
   mark_recovering(options, read_disk_state(options.data_directory));
   move_log_aside(options, "is trimmed and has no valid session table");

@@ -2,7 +2,8 @@
 
 #include <functional>
 
-#include "storage/segments/archived_segments.h"
+#include "storage/format/options.h"
+#include "storage/segments/segment_chain.h"
 #include "storage/segments/segment_reader.h"
 
 namespace slotlog::storage {
@@ -11,20 +12,15 @@ namespace slotlog::storage {
 // or data directory. Nothing if there are none.
 std::optional<std::filesystem::path> find_segment_directory(const std::filesystem::path& path);
 
-// The log through `batch_number`, which may be the batch before the segment at `path`. Nothing if
-// the segment lacks it.
-std::optional<protocol::LogTip> read_segment_tip(const std::filesystem::path& path,
-                                                 std::uint64_t batch_number);
-
-// Reads the segments of a directory, which may overlap, up to their end at construction. It changes
-// no file. Damage and missing segments throw std::runtime_error when a read meets them.
+// Reads the log that link_segment_files() finds in a directory, up to its end at construction. It
+// changes no file. Damage and missing segments throw std::runtime_error when a read meets them.
 class Archive {
  public:
-  // Throws InputError if `path` has no segments.
+  // Throws InputError if `path` has no segments, or those of several clusters.
   explicit Archive(const std::filesystem::path& path);
 
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
-  [[nodiscard]] const std::vector<ArchivedSegment>& get_segments() const { return segments_; }
+  [[nodiscard]] const std::vector<SegmentFile>& get_segments() const { return segments_; }
   // A replica or a standby may be appending to the last segment.
   [[nodiscard]] bool may_grow() const { return may_grow_; }
   // With the generation that wrote the last valid block.
@@ -36,6 +32,9 @@ class Archive {
   // Throws InputError unless the segments are of the cluster `name`.
   void check_cluster_name(const protocol::ClusterName& name) const;
 
+  // Makes visit_batches() throw at the first entry that these recoveries may have replaced.
+  void set_first_void_indexes(FirstVoidIndexes indexes) { first_void_indexes_ = std::move(indexes); }
+
   // Calls `visitor` with each batch from the one that holds `index`, while it returns true. Each
   // has been verified against the chain.
   using BatchVisitor = std::function<bool(const protocol::DigestedBatch&)>;
@@ -46,16 +45,21 @@ class Archive {
   [[nodiscard]] std::optional<protocol::LogTip> read_tip(std::uint64_t batch_number);
 
  private:
-  using SegmentIterator = std::vector<ArchivedSegment>::const_iterator;
-
+  void find_start();
   void find_end();
-  [[nodiscard]] SegmentIterator find_next_segment(LogTarget target) const;
+  // The first selected segment that starts after `target`; null if there is none.
+  [[nodiscard]] const SegmentFile* find_next_segment(LogTarget target) const;
   // Leaves the block's segment open.
   std::optional<Block> find_block(LogTarget target);
-  [[noreturn]] void throw_missing_index(protocol::LogIndex index);
+  [[noreturn]] void throw_missing_index(protocol::LogIndex index) const;
+  // Throws if the batch that ends at `tip`, in the open segment, is void or disputed.
+  void check_history(const protocol::LogTip& tip) const;
 
   std::filesystem::path directory_;
-  std::vector<ArchivedSegment> segments_;
+  std::vector<SegmentFile> segments_;
+  // The first segment with `is_conflicting`.
+  std::optional<ArchivedSegment> conflicting_segment_;
+  FirstVoidIndexes first_void_indexes_;
   bool may_grow_ = false;
   protocol::ClusterId cluster_;
   protocol::LogTip start_;
@@ -63,7 +67,7 @@ class Archive {
   // Describes invalid bytes after `tip_`; empty if there are none.
   std::string end_damage_;
   SegmentReader reader_;
-  std::filesystem::path open_path_;
+  std::size_t open_segment_index_ = 0;
 };
 
 }  // namespace slotlog::storage

@@ -8,58 +8,57 @@
 namespace slotlog::storage {
 namespace {
 
-using protocol::LogTip;
+// `result` has the damage within `segment`, if there is any.
+std::optional<Damage> find_damage(const Archive& archive, const SegmentFile& segment,
+                                  const SegmentVerification& result) {
+  const protocol::LogIndex next_index = result.tip ? result.tip->next_index : segment.id.first_index;
+  const bool is_being_written =
+      archive.may_grow() && result.is_cut && next_index >= archive.get_tip().next_index;
+  if (result.damage && !is_being_written) return result.damage;
+  if (segment.named_last_index >= next_index) {
+    return Damage{segment.path, result.valid_size,
+                  fmt::format("the file ends before index {}, which its name states",
+                              get_value(segment.named_last_index))};
+  }
+  if (segment.damage_offset && !segment.is_cut) {
+    return Damage{segment.path, *segment.damage_offset, "a read of the block failed"};
+  }
+  if (segment.is_conflicting) {
+    return Damage{segment.path, 0, "it does not match the chain of the other segments"};
+  }
+  return std::nullopt;
+}
 
-// Why `result` does not continue or overlap the log that ends at `tip` in the segment `tip_path`.
-// Empty if it does.
-std::string find_discontinuity(const LogTip& tip, const std::filesystem::path& tip_path,
-                               const std::filesystem::path& path,
-                               const SegmentVerification& result) {
-  if (*result.parent == tip) return {};
-  if (result.parent->next_index > tip.next_index) {
-    return fmt::format("indexes {} to {} are missing before it", get_value(tip.next_index),
-                       get_value(get_last_index(*result.parent)));
+// `previous` is the selected segment before `segment`, and is not linked to it.
+std::string describe_gap(const SegmentFile& previous, const SegmentFile& segment) {
+  if (segment.id.first_index <= previous.tip->next_index) {
+    return "it does not continue the chain of " + previous.path.filename().string();
   }
-  const std::uint64_t batch_number =
-      std::min(tip.position.batch_number, result.tip->position.batch_number);
-  const auto common_tip = read_segment_tip(path, batch_number);
-  if (result.parent->position.batch_number < tip.position.batch_number && common_tip &&
-      common_tip == read_segment_tip(tip_path, batch_number)) {
-    return {};
-  }
-  return "it does not continue the chain of " + tip_path.filename().string();
+  return fmt::format("indexes {} to {} are missing before it", get_value(previous.tip->next_index),
+                     get_value(segment.id.first_index) - 1);
 }
 
 }  // namespace
 
 ReplicaVerification verify_archive(const Archive& archive, std::size_t thread_count) {
-  const std::vector<ArchivedSegment>& segments = archive.get_segments();
+  const std::vector<SegmentFile>& segments = archive.get_segments();
   std::vector<SegmentVerification> results(segments.size());
   run_in_parallel(segments.size(), thread_count, [&](std::size_t index) {
     results[index] = verify_segment(segments[index].path, segments[index].id);
   });
   ReplicaVerification report{
-      .start = archive.get_start(), .tip = archive.get_start(), .segment_count = segments.size()};
-  // Empty after a damaged segment, which already explains a gap.
-  std::filesystem::path tip_path;
+      .start = archive.get_start(), .tip = archive.get_tip(), .segment_count = segments.size()};
+  // Null after a damaged segment, which already explains a gap.
+  const SegmentFile* previous = nullptr;
   for (std::size_t index = 0; index < segments.size(); ++index) {
-    const std::filesystem::path& path = segments[index].path;
-    const SegmentVerification& result = results[index];
-    if (result.parent && !tip_path.empty()) {
-      std::string reason = find_discontinuity(report.tip, tip_path, path, result);
-      if (!reason.empty()) report.damage.push_back({path, 0, std::move(reason)});
+    const SegmentFile& segment = segments[index];
+    if (segment.is_selected && segment.parent && previous != nullptr && !previous->is_linked) {
+      report.damage.push_back({segment.path, 0, describe_gap(*previous, segment)});
     }
-    if (result.tip && result.tip->next_index >= report.tip.next_index) {
-      report.tip = *result.tip;
-      tip_path = path;
-    }
-    const bool is_being_written =
-        archive.may_grow() && index + 1 == segments.size() && result.is_cut;
-    if (result.damage && !is_being_written) {
-      report.damage.push_back(*result.damage);
-      tip_path.clear();
-    }
-    report.byte_count += result.valid_size;
+    const std::optional<Damage> damage = find_damage(archive, segment, results[index]);
+    if (damage) report.damage.push_back(*damage);
+    if (segment.is_selected || !segment.tip) previous = damage ? nullptr : &segment;
+    report.byte_count += results[index].valid_size;
   }
   return report;
 }

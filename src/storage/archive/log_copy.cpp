@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/assertion.h"
 #include "base/parallel.h"
+#include "base/whole_file.h"
 #include "storage/archive/archive.h"
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/segments/segment_verification.h"
@@ -44,6 +47,36 @@ void check_successor(const DigestedBatch& batch, const LogTip& parent, const Opt
                                        options.data_directory.string()));
 }
 
+// For a file without a valid block, the lowest value that it can have with an entry.
+LogIndex get_end_index(const SegmentFile& file) {
+  return std::max(file.named_last_index, file.tip ? get_last_index(*file.tip) : file.id.first_index);
+}
+
+// The files that may end the log in `directory`, the longest first.
+std::vector<SegmentFile> list_last_segments(const std::filesystem::path& directory) {
+  std::vector<SegmentFile> files = read_segment_files(directory);
+  link_segment_files(files);
+  std::erase_if(files, [](const SegmentFile& file) { return file.has_other_history(); });
+  std::ranges::stable_sort(files, std::greater(), [](const SegmentFile& file) {
+    return std::tuple(get_end_index(file), file.id, file.has_unique_name());
+  });
+  return files;
+}
+
+// Keeps all of `file` under a unique name, and only its first `valid_size` bytes under its own.
+void preserve_damaged_segment(const SegmentFile& file, std::uint64_t valid_size) {
+  const std::filesystem::path directory = file.path.parent_path();
+  std::filesystem::path source = file.path;
+  if (valid_size > 0) {
+    source = directory / "damaged.tmp";
+    copy_file(file.path, source, std::filesystem::copy_options::overwrite_existing);
+    sync_path(source);
+  }
+  std::filesystem::rename(source, directory / make_unique_segment_name(source, file.id));
+  sync_path(directory);
+  if (valid_size > 0) resize_file(file.path, valid_size);
+}
+
 }  // namespace
 
 LogCopy::LogCopy(Options options, std::uint64_t checkpoint_interval_bytes)
@@ -53,32 +86,72 @@ LogCopy::LogCopy(Options options, std::uint64_t checkpoint_interval_bytes)
   continue_last_segment();
   if (!has_segment_) return;
   Archive archive(options_.data_directory);
+  has_gap_ = std::ranges::any_of(archive.get_segments(), [&](const SegmentFile& file) {
+    return file.is_selected && !file.is_linked && file.tip->next_index < get_tip()->next_index;
+  });
   load_table(archive.get_start());
-  if (!table_) return;
+  if (!table_ || table_->get_tip().next_index >= get_tip()->next_index) return;
   archive.visit_batches(table_->get_tip().next_index, [this](const DigestedBatch& batch) {
     check_successor(batch, table_->get_tip(), options_);
     apply_to_table(batch);
-    return true;
+    return table_->get_tip() != appender_.get_tip();
   });
 }
 
 void LogCopy::continue_last_segment() {
   const std::filesystem::path directory = get_segment_directory(options_.data_directory);
   if (!std::filesystem::exists(directory)) return;
-  for (auto segments = list_archived_segments(directory); !segments.empty(); segments.pop_back()) {
-    const auto& [id, path] = segments.back();
-    const SegmentVerification result = verify_segment(path, id);
+  std::vector<SegmentFile> files = list_last_segments(directory);
+  for (std::size_t index = 0; index < files.size();) {
+    const SegmentFile& file = files[index++];
+    const SegmentVerification result = verify_segment(file.path, file.id);
     if (result.damage) {
-      options_.report_event(fmt::format("{}: offset {}: {}; copying the rest again", path.string(),
-                                        result.damage->offset, result.damage->reason));
+      options_.report_event(fmt::format("{}: offset {}: {}; copying the rest again",
+                                        file.path.string(), result.damage->offset,
+                                        result.damage->reason));
     }
-    if (result.tip) {
-      appender_.continue_segment(path, result.valid_size, *result.tip);
+    if (result.tip && (!result.damage || result.is_cut) &&
+        get_end_index(file) < result.tip->next_index) {
+      appender_.continue_segment(file.path, result.valid_size, *result.tip);
       has_segment_ = true;
-      return;
+      return exclude_replaced_segments();
     }
-    remove_file_durably(path);
+    if (file.has_unique_name()) {
+      damaged_segments_.push_back(file);
+    } else if (std::filesystem::file_size(file.path) <= kBlockAlignment) {
+      // The first block has no records.
+      remove_file_durably(file.path);
+    } else {
+      preserve_damaged_segment(file, result.valid_size);
+      damaged_segments_.clear();
+      files = list_last_segments(directory);
+      index = 0;
+    }
   }
+  if (!damaged_segments_.empty() && damaged_segments_.back().parent) {
+    create_segment(*damaged_segments_.back().parent);
+  }
+}
+
+void LogCopy::exclude_replaced_segments() {
+  std::erase_if(damaged_segments_, [this](const SegmentFile& file) {
+    if (get_end_index(file) >= appender_.get_tip().next_index) return false;
+    options_.report_event(fmt::format("the copy no longer needs {}",
+                                      exclude_segment_file(file.path, "damaged").string()));
+    return true;
+  });
+}
+
+void LogCopy::create_segment(const LogTip& parent) {
+  const auto path = get_segment_path(options_.data_directory, make_segment_id(parent));
+  if (std::filesystem::exists(path)) exclude_segment_file(path, "void");
+  appender_.create_segment(path, parent);
+  has_segment_ = true;
+}
+
+bool LogCopy::is_restorable() const {
+  return table_ && table_->get_tip().next_index <= appender_.get_tip().next_index && !has_gap_ &&
+         damaged_segments_.empty();
 }
 
 void LogCopy::load_table(const LogTip& start) {
@@ -92,9 +165,7 @@ std::optional<LogTip> LogCopy::get_tip() const {
 
 void LogCopy::start_after(const LogTip& parent) {
   SLOTLOG_ASSERT(!has_segment_);
-  appender_.create_segment(get_segment_path(options_.data_directory, make_segment_id(parent)),
-                           parent);
-  has_segment_ = true;
+  create_segment(parent);
   load_table(parent);
 }
 
@@ -104,8 +175,7 @@ void LogCopy::stage_batch(const DigestedBatch& batch) {
   check_successor(batch, parent, options_);
   if (appender_.get_segment_size() >= std::max(options_.segment_bytes, 2 * kBlockAlignment)) {
     flush_batches();
-    appender_.create_segment(get_segment_path(options_.data_directory, make_segment_id(parent)),
-                             parent);
+    create_segment(parent);
   } else if (!appender_.has_staging_space()) {
     flush_batches();
   }
@@ -129,6 +199,7 @@ void LogCopy::append_records(ByteSpan records) {
     });
   }
   flush_batches();
+  exclude_replaced_segments();
 }
 
 void LogCopy::apply_to_table(const DigestedBatch& batch) {

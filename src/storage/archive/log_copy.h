@@ -3,6 +3,7 @@
 #include "protocol/session_table.h"
 #include "storage/format/options.h"
 #include "storage/segments/segment_appender.h"
+#include "storage/segments/segment_chain.h"
 
 namespace slotlog::storage {
 
@@ -10,14 +11,14 @@ namespace slotlog::storage {
 // session table at the replicas' checkpoints, so that a cluster can continue the log.
 class LogCopy {
  public:
-  // Continues what `options.data_directory` holds, after removing a torn or damaged end of its last
-  // segment.
+  // Continues what `options.data_directory` holds, after removing a torn end. It continues before
+  // any damage in the last segment, which stays readable until its batches are copied again.
   LogCopy(Options options, std::uint64_t checkpoint_interval_bytes);
 
   // Nothing until the copy has a segment.
   [[nodiscard]] std::optional<protocol::LogTip> get_tip() const;
-  // False if the copy has neither the log from index 1 nor a table that stands for the rest.
-  [[nodiscard]] bool has_session_table() const { return table_.has_value(); }
+  // Whether the copy has no gap, and has the log from index 1 or a table within its segments.
+  [[nodiscard]] bool is_restorable() const;
 
   // Requires that the copy has no segment.
   void start_after(const protocol::LogTip& parent);
@@ -31,6 +32,8 @@ class LogCopy {
 
  private:
   void continue_last_segment();
+  void exclude_replaced_segments();
+  void create_segment(const protocol::LogTip& parent);
   void load_table(const protocol::LogTip& start);
   void apply_to_table(const protocol::DigestedBatch& batch);
   void store_checkpoint();
@@ -39,6 +42,9 @@ class LogCopy {
   std::uint64_t checkpoint_interval_bytes_;
   SegmentAppender appender_;
   bool has_segment_ = false;
+  bool has_gap_ = false;
+  // The damaged segments that may have batches after the tip.
+  std::vector<SegmentFile> damaged_segments_;
   // May be ahead of the segments.
   std::optional<protocol::SessionTable> table_;
   std::optional<std::uint64_t> journal_size_;

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -32,6 +33,9 @@ struct RetentionOptions {
   std::filesystem::path limit_path;
 };
 
+// For each earlier generation, the first of its indexes that a recovery has replaced.
+using FirstVoidIndexes = std::map<std::uint64_t, protocol::LogIndex>;
+
 struct Options {
   Owner owner;
   std::uint32_t firm_count = 0;
@@ -52,6 +56,9 @@ struct Options {
   std::uint64_t disk_reserve_bytes = 0;
   // Of the disk's capacity, above the reserve.
   std::uint64_t disk_warning_percent = 0;
+
+  // Omits disputed recoveries, which keep entries beyond their index.
+  FirstVoidIndexes first_void_indexes;
 
   // Receives text for the operator's log, on any thread.
   std::function<void(std::string_view)> report_event = [](std::string_view) {};

@@ -10,17 +10,21 @@ namespace slotlog::storage {
 struct ArchivedSegment {
   SegmentId id;
   std::filesystem::path path;
+  // As a unique name states it; 0 if it is unknown.
+  protocol::LogIndex named_last_index{};
+
+  [[nodiscard]] bool has_unique_name() const { return path.filename() != format_segment_name(id); }
 };
 
 // For the closed segment `id` at `path`.
 std::string make_unique_segment_name(const std::filesystem::path& path, SegmentId id);
 
-// The segments in `directory` with either kind of name, in log order. If any has a unique name, it
-// omits those whose entries another one contains. Consecutive ones may still overlap.
+// The segments in `directory` with either kind of name, ordered by their first batches.
 std::vector<ArchivedSegment> list_archived_segments(const std::filesystem::path& directory);
 
-// Durably gives the listed segments in `directory` their ordinary names, and appends ".redundant"
-// to the names of the omitted ones. Does nothing if no segment has a unique name.
-void adopt_archived_segments(const std::filesystem::path& directory);
+// Durably appends "." and `suffix` to the name, so that nothing reads the file. It replaces no
+// other file, and returns the new path.
+std::filesystem::path exclude_segment_file(const std::filesystem::path& path,
+                                           std::string_view suffix);
 
 }  // namespace slotlog::storage

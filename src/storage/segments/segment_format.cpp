@@ -60,6 +60,13 @@ void finish_block(BlockHeader header, SegmentSalt salt, MutableByteSpan block) {
   write_envelope(EnvelopeType::kBlockHeader, header, block);
 }
 
+std::optional<protocol::BatchHeader> find_batch_header(const Block& block, LogTarget target) {
+  for (ByteSpan records = block.records; const auto record = protocol::read_batch_record(records);) {
+    if (target.is_within(get_tip(record->header))) return record->header;
+  }
+  return std::nullopt;
+}
+
 SegmentId parse_segment_id(std::string_view name) {
   return {parse_name_field(name, 0),
           protocol::LogIndex{parse_name_field(name, kNameDigitCount + 1)}};

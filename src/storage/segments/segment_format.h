@@ -77,6 +77,9 @@ struct LogTarget {
   }
 };
 
+// The header of the first batch of `block` that reaches `target`.
+std::optional<protocol::BatchHeader> find_batch_header(const Block& block, LogTarget target);
+
 // The name of a segment. The default value is that of the first segment of a log.
 struct SegmentId {
   std::uint64_t first_batch_number = 1;

@@ -83,6 +83,21 @@ std::optional<protocol::LogTip> SegmentReader::find_tip() {
   return tip;
 }
 
+std::optional<BlockHeader> SegmentReader::find_last_header() {
+  std::optional<BlockHeader> last;
+  for (std::uint64_t end = get_file_size(); !last && end > 0;) {
+    const std::uint64_t begin = align_down(end - 1, kFrameSize);
+    for (std::uint64_t offset = begin; offset < end;) {
+      const auto block = read_block(offset);
+      const auto header = decode_block_header(get_cached_bytes(offset), offset);
+      if (block) last = header;
+      offset = header ? offset + header->block_size : skip_damaged_header(offset);
+    }
+    end = begin;
+  }
+  return last;
+}
+
 // Returns the offset of the next sector with the salt, or else of the next frame. Any other sector
 // may hold a payload, and must not be decoded.
 std::uint64_t SegmentReader::skip_damaged_header(std::uint64_t offset) {

@@ -33,6 +33,8 @@ class SegmentReader {
   SegmentSalt find_salt();
   // The log after the last valid block of the last frame that has one.
   std::optional<protocol::LogTip> find_tip();
+  // The header of the last valid block, even if a damaged one precedes it.
+  std::optional<BlockHeader> find_last_header();
 
  private:
   [[nodiscard]] std::uint64_t skip_damaged_header(std::uint64_t offset);

@@ -1,0 +1,148 @@
+#include "storage/segments/segment_adoption.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/whole_file.h"
+#include "storage/checkpoints/checkpoint_files.h"
+#include "storage/format/ownership.h"
+#include "storage/segments/log_start.h"
+#include "storage/segments/segment_chain.h"
+#include "storage/segments/segment_appender.h"
+#include "storage/segments/segment_reader.h"
+
+namespace slotlog::storage {
+namespace {
+
+namespace fs = std::filesystem;
+using protocol::LogTip;
+
+bool has_void_batches(const SegmentFile& file) {
+  return file.has_other_history() && !file.is_conflicting;
+}
+
+// Replaces `file` by a copy that ends at its last batch of the log. The original stays as ".void".
+void remove_void_batches(const Options& options, const SegmentFile& file) {
+  const fs::path temporary_path = file.path.parent_path() / "adoption.tmp";
+  SegmentReader reader;
+  reader.open_segment(file.path);
+  const std::optional<Block> block = reader.find_block({*file.last_batch_number}).block;
+  if (!block) {
+    throw InputError(fmt::format("{} is damaged at batch {} and has void entries; remove it",
+                                 file.path.string(), *file.last_batch_number));
+  }
+  fs::remove(temporary_path);
+  fs::copy_file(file.path, temporary_path);
+  fs::permissions(temporary_path, fs::perms::owner_write, fs::perm_options::add);
+  SegmentAppender appender(block->header.cluster);
+  appender.continue_segment(temporary_path, block->header.offset, block->header.parent);
+  for (ByteSpan records = block->records;
+       appender.get_tip().position.batch_number < *file.last_batch_number;) {
+    appender.stage_record(protocol::read_batch_record(records).value());
+  }
+  appender.flush_records();
+  // The copy gets a segment's name first, so that an interruption leaves the batches in the log.
+  const fs::path path = file.path.parent_path() / make_unique_segment_name(temporary_path, file.id);
+  fs::rename(temporary_path, path);
+  sync_path(path.parent_path());
+  options.report_event(fmt::format("kept the batches of {} only through batch {}",
+                                   exclude_segment_file(file.path, "void").string(),
+                                   *file.last_batch_number));
+  fs::rename(path, file.path);
+}
+
+// An unreadable file with an ordinary name stays for its repair, unless other files have its batch.
+bool needs_repair(const SegmentFile& file, std::span<const SegmentFile> files) {
+  return !file.tip && !file.has_unique_name() &&
+         std::ranges::none_of(files, [&](const SegmentFile& other) {
+           return other.is_selected &&
+                  (other.id == file.id ||
+                   (other.id < file.id && other.last_batch_number >= file.id.first_batch_number));
+         });
+}
+
+// The log starts after the last missing segment, but not after a table, which a start may replay
+// from. Damage is no such gap, because a peer can repair it.
+LogTip find_log_start(const fs::path& data_directory, std::span<const SegmentFile> files) {
+  const std::vector<fs::path> tables = list_table_files(data_directory);
+  const auto find_table = [&](const LogTip& tip) {
+    return std::ranges::lower_bound(tables,
+                                    get_table_path(data_directory, tip.position.batch_number));
+  };
+  std::optional<LogTip> start;
+  bool follows_gap = false;
+  for (const SegmentFile& file : files) {
+    if (needs_repair(file, files)) follows_gap = false;
+    if (!file.is_selected) continue;
+    if (file.parent && find_table(*file.parent) != tables.end() &&
+        (!start || (follows_gap && find_table(*file.parent) == find_table(*start)))) {
+      start = file.parent;
+    }
+    follows_gap = !file.is_linked && !file.damage_offset;
+  }
+  return start.value_or(LogTip{});
+}
+
+void rename_files(const Options& options, std::span<const SegmentFile> files) {
+  // The excluded files come first, because one of them may have the name that another one needs.
+  for (const SegmentFile& file : files) {
+    if (file.is_selected || needs_repair(file, files)) continue;
+    if (file.tip && !has_void_batches(file)) {
+      exclude_segment_file(file.path, "redundant");
+    } else {
+      const fs::path path = exclude_segment_file(file.path, file.tip ? "void" : "damaged");
+      options.report_event(fmt::format("{} is not part of the log", path.string()));
+    }
+  }
+  for (const SegmentFile& file : files) {
+    if (!file.is_selected) continue;
+    if (has_void_batches(file)) remove_void_batches(options, file);
+    fs::rename(file.path, get_segment_path(options.data_directory, file.id));
+  }
+  sync_path(get_segment_directory(options.data_directory));
+}
+
+}  // namespace
+
+void adopt_archived_segments(const Options& options) {
+  const fs::path directory = get_segment_directory(options.data_directory);
+  if (!fs::exists(directory)) return;
+  const bool has_start = fs::exists(get_log_start_path(options.data_directory));
+  const bool is_restored = !has_start || std::ranges::any_of(list_archived_segments(directory),
+                                                             &ArchivedSegment::has_unique_name);
+  std::vector<SegmentFile> files;
+  try {
+    files = read_segment_files(directory);
+    for (const SegmentFile& file : files) {
+      if (file.tip) check_cluster(file.cluster, options.owner.cluster, file.path.string());
+    }
+    link_segment_files(files, [&](const SegmentFile& file) {
+      const auto index = options.first_void_indexes.find(file.cluster.generation);
+      return is_restored && index != options.first_void_indexes.end() &&
+             index->second < file.tip->next_index;
+    });
+  } catch (const std::system_error&) {
+    // An ordinary start does not need the segments before the newest table.
+    if (is_restored) throw;
+    return;
+  }
+  if (!is_restored && std::ranges::none_of(files, has_void_batches)) return;
+  if (const auto file = std::ranges::find_if(files, &SegmentFile::is_conflicting);
+      file != files.end()) {
+    throw InputError(fmt::format(
+        "{} and a later segment are of different histories of generation {}; no file was changed",
+        file->path.string(), file->cluster.generation));
+  }
+  rename_files(options, files);
+  if (has_start) return;
+  if (const LogTip start = find_log_start(options.data_directory, files); start != LogTip{}) {
+    write_log_start(options.data_directory, start);
+    options.report_event(fmt::format("the segments form a log from index {}; the index before it "
+                                     "is in no segment of that chain",
+                                     get_value(start.next_index)));
+  }
+}
+
+}  // namespace slotlog::storage
