@@ -26,7 +26,8 @@ class SignatureSource {
         channel_(config, credentials, replica, client::LinkSharing::kNone, poller) {}
 
   void poll_replica(const ExtractQuery& query, MonotonicTime now) {
-    channel_.adopt_link();
+    // A replica that has restarted scans from the start.
+    if (channel_.adopt_link()) next_index_ = {};
     link::Link* link = channel_.get_link();
     if (proof_ || link == nullptr) return;
     // Each request has one answer, so this bounds the work for a faulty replica.

@@ -20,11 +20,16 @@ constexpr int kNiceValue = 10;
 }  // namespace
 
 ExtractAnswer ExtractSigner::answer_query(const ExtractQuery& query, MonotonicTime now) {
+  if (signed_answer_ && signed_answer_->claim.query == query) return *signed_answer_;
   const bool has_ended =
       scan_.valid() && scan_.wait_for(Duration::zero()) == std::future_status::ready;
   if (scan_.valid() && query == query_) {
     expiry_time_ = now + kRequestTimeout;
-    return has_ended ? scan_.get() : ExtractAnswer{ExtractState::kScanning, next_index_, {query}};
+    if (!has_ended) return {ExtractState::kScanning, next_index_, {query}};
+    const ExtractAnswer answer = scan_.get();
+    if (answer.state == ExtractState::kSigned) signed_answer_ = answer;
+    // The index of an abandoned scan would hide the progress of the next one.
+    if (answer.state != ExtractState::kScanning) return answer;
   }
   if (scan_.valid() && (!has_ended || now < expiry_time_.load())) {
     return {ExtractState::kBusy, {}, {query}};

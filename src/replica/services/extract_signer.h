@@ -36,6 +36,8 @@ class ExtractSigner {
 
   // These describe `scan_` while it is valid.
   protocol::ExtractQuery query_;
+  // The latest one, for concurrent exports of the same query.
+  std::optional<protocol::ExtractAnswer> signed_answer_;
   std::atomic<MonotonicTime> expiry_time_;
   std::atomic<protocol::LogIndex> next_index_;
   std::future<protocol::ExtractAnswer> scan_;
