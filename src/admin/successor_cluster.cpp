@@ -6,6 +6,8 @@
 #include "base/errors.h"
 #include "base/whole_file.h"
 #include "config/config_file.h"
+#include "config/key_file.h"
+#include "config/key_owner.h"
 #include "config/layout.h"
 #include "config/storage_options.h"
 #include "storage/archive/archive.h"
@@ -28,8 +30,9 @@ void copy_client_keys(const ClusterConfig& predecessor, const ClusterConfig& con
            fs::copy_options::recursive | fs::copy_options::skip_existing);
 }
 
-// Leaves what a replica has after a power loss: a committed log and no votes.
-void restore_replica(const ClusterConfig& config, storage::Archive& archive) {
+// Leaves what a replica has after a power loss: a committed log and no votes. Returns the
+// registry at the end of that log.
+protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive& archive) {
   const storage::Options options = config::make_storage_options(config, protocol::ReplicaId{0});
   const fs::path archive_root = archive.get_directory().parent_path();
   if (archive.may_grow() && fs::exists(storage::get_checkpoint_directory(archive_root))) {
@@ -54,6 +57,22 @@ void restore_replica(const ClusterConfig& config, storage::Archive& archive) {
   storage::write_log_start(options.data_directory, start);
   storage::write_disk_state(options.data_directory,
                             {.owner = options.owner, .is_recovering = true});
+  return copy.get_registry();
+}
+
+// The predecessor's cluster.toml may be older than the log's `add-firm` and `rotate-key` commands.
+void apply_logged_keys(const protocol::Registry& registry, ClusterConfig& config) {
+  for (const link::Role role : config::kKeyRoles) {
+    std::vector<crypto::PublicKey>& keys = config.public_keys[protocol::get_value(role)];
+    for (std::uint32_t id = 0; id <= keys.size(); ++id) {
+      const crypto::PublicKey* key = registry.find_key(config::find_key_owner({role, id}).value());
+      if (key == nullptr) continue;
+      if (id == keys.size()) keys.emplace_back();
+      keys[id] = *key;
+      const fs::path path = config::get_key_path(config.directory, {role, id});
+      if (fs::exists(path) && config::read_key_file(path).get_public_key() != *key) fs::remove(path);
+    }
+  }
 }
 
 }  // namespace
@@ -63,12 +82,12 @@ ClusterConfig create_successor_cluster(const fs::path& directory, const ClusterP
   const ClusterConfig& predecessor = plan.predecessor.value();
   storage::Archive archive(archive_path);
   config::check_archive(predecessor, archive.get_cluster(), archive.get_tip(), archive_path);
-  create_cluster(directory, plan, [&](const ClusterConfig& config) {
+  create_cluster(directory, plan, [&](ClusterConfig config) {
     copy_client_keys(predecessor, config);
     for (const storage::Options& options : config::make_storage_options(config).values) {
       create_directories_durably(options.data_directory);
     }
-    restore_replica(config, archive);
+    apply_logged_keys(restore_replica(config, archive), config);
     ClusterRecovery recovery(config, protocol::ReplicaId{0});
     if (const std::string problem = recovery.find_problem(); !problem.empty()) {
       throw std::runtime_error(problem);

@@ -19,6 +19,8 @@ class LogCopy {
   [[nodiscard]] std::optional<protocol::LogTip> get_tip() const;
   // Whether the copy has no gap, and has the log from index 1 or a table within its segments.
   [[nodiscard]] bool is_restorable() const;
+  // Requires is_restorable().
+  [[nodiscard]] const protocol::Registry& get_registry() const { return table_.value().get_registry(); }
 
   // Requires that the copy has no segment.
   void start_after(const protocol::LogTip& parent);
