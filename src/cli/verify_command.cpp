@@ -142,8 +142,9 @@ class VerifyCommand final : public Command {
     const config::NodeKeyring keyring(crypto::SecretKey::generate_key(),
                                       std::make_shared<config::LiveConfig>(config));
     const protocol::Authenticator authenticator(config.get_cluster_id(), keyring);
-    const storage::Verification verification = storage::verify_replicas(
-        config::make_storage_options(config), thread_count_, &authenticator);
+    const auto replicas = config::make_storage_options(config);
+    storage::Verification verification = storage::verify_replicas(replicas, thread_count_, &authenticator);
+    storage::check_checkpoints_exist(replicas, config.settings.checkpoint_interval_bytes, verification);
     (prints_json_ ? print_json : print_text)(verification);
     return verification.has_passed() ? ExitCode::kSuccess : ExitCode::kFailure;
   }

@@ -23,6 +23,8 @@ using namespace protocol;
 
 // Longer than a write of a running replica is visible half done.
 constexpr auto kRereadDelay = std::chrono::milliseconds(200);
+// How long a running replica may take to store its first table.
+constexpr auto kTableTimeout = std::chrono::seconds(3);
 
 struct SegmentTask {
   std::filesystem::path path;
@@ -156,6 +158,7 @@ void join_segments(const Options& options, Snapshot& snapshot, ReplicaVerificati
     end = result.damage ? std::nullopt : std::optional(Damage{path, result.valid_size});
     report.tip = result.tip.value_or(report.tip);
     report.byte_count += result.valid_size;
+    report.records_size += result.records_size;
   }
   report.segment_count = snapshot.segments.size();
   const auto& record = snapshot.shutdown_record;
@@ -249,6 +252,30 @@ Verification verify_replicas(const PerReplica<Options>& replicas, std::size_t th
   if (authenticator != nullptr)
     check_signed_checkpoints(replicas, checkpoints, *authenticator, verification);
   return verification;
+}
+
+void check_checkpoints_exist(const PerReplica<Options>& replicas,
+                             std::uint64_t checkpoint_interval_bytes, Verification& verification) {
+  const auto needs_table = [&](ReplicaId id) {
+    const ReplicaVerification& report = verification.replicas[id];
+    return (report.start != LogTip{} || report.records_size >= checkpoint_interval_bytes) &&
+           !is_copied_archive(replicas[id]);
+  };
+  const auto has_table = [&](ReplicaId id) {
+    return verification.replicas[id].skip_reason.empty() &&
+           !list_table_files(replicas[id].data_directory).empty();
+  };
+  if (std::ranges::none_of(kReplicaIds, needs_table)) return;
+  for (auto count = kTableTimeout / kRereadDelay; count > 0; --count) {
+    if (std::ranges::any_of(kReplicaIds, has_table)) return;
+    std::this_thread::sleep_for(kRereadDelay);
+  }
+  for (const ReplicaId id : kReplicaIds) {
+    if (!needs_table(id)) continue;
+    verification.replicas[id].damage.push_back(
+        {get_checkpoint_directory(replicas[id].data_directory), 0,
+         "the log has passed a checkpoint, but no replica has one; the log may have been cut"});
+  }
 }
 
 }  // namespace slotlog::storage

@@ -21,6 +21,8 @@ struct ReplicaVerification {
   protocol::LogIndex signed_index{};
   std::uint64_t segment_count = 0;
   std::uint64_t byte_count = 0;
+  // Without block headers and padding.
+  std::uint64_t records_size = 0;
   // At most one per file.
   std::vector<Damage> damage;
   // Why the replica was not examined; empty if it was.
@@ -49,5 +51,10 @@ struct Verification {
 Verification verify_replicas(const protocol::PerReplica<Options>& replicas,
                              std::size_t thread_count,
                              const protocol::Authenticator* authenticator = nullptr);
+
+// Reports damage if a verified log has passed a checkpoint, but none of the replicas has a table.
+// Nothing else would then show that the logs were cut.
+void check_checkpoints_exist(const protocol::PerReplica<Options>& replicas,
+                             std::uint64_t checkpoint_interval_bytes, Verification& verification);
 
 }  // namespace slotlog::storage

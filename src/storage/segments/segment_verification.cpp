@@ -60,6 +60,7 @@ SegmentVerification verify_segment(const std::filesystem::path& path, SegmentId 
     if (!result.parent) result.parent = block->header.parent;
     result.cluster = block->header.cluster.name;
     result.tip = block->header.tip;
+    result.records_size += block->records.size();
     result.valid_size = block->get_end_offset();
   } while (result.valid_size < size);
   return result;

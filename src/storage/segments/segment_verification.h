@@ -12,6 +12,8 @@ struct SegmentVerification {
   // As the valid blocks state it.
   std::optional<protocol::ClusterName> cluster;
   std::uint64_t valid_size = 0;
+  // Without headers and padding.
+  std::uint64_t records_size = 0;
   std::optional<Damage> damage;
   // The damage is only that the file ends within a block, as it may while it is written.
   bool is_cut = false;
