@@ -30,6 +30,7 @@ bool BatchQuorum::poll_records(MonotonicTime now, ByteVector& records) {
     client::LogSource& source = sources_[replica];
     has_input |= !source.poll_entries(now).empty();
     unmatched_[replica] = source.get_stream().get_batches();
+    update_send_time(replica, now);
     discard_old_batches(replica);
     client::skip_if_behind(source, next_index_);
   }
@@ -43,6 +44,27 @@ bool BatchQuorum::poll_records(MonotonicTime now, ByteVector& records) {
   }
   if (!has_input) client::check_quorum_failures(sources_, next_index_);
   return has_input;
+}
+
+void BatchQuorum::update_send_time(std::size_t replica, MonotonicTime now) {
+  SendTimeEstimator& estimator = send_times_[replica];
+  if (!sources_[replica].is_connected()) {
+    estimator.handle_disconnection(now);
+  } else if (unmatched_[replica].empty()) {
+    estimator.handle_heartbeat(sources_[replica].get_data_time());
+  } else {
+    estimator.handle_batch(convert_log_time(unmatched_[replica].back().header.timestamp_ns, now), now);
+  }
+}
+
+CommitReports BatchQuorum::list_reports() const {
+  CommitReports reports;
+  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
+    const auto send_time = send_times_[replica].get_send_time();
+    const auto index = sources_[replica].get_stream().get_committed_index();
+    if (send_time && index) reports[replica] = {*send_time, *index};
+  }
+  return reports;
 }
 
 void BatchQuorum::discard_old_batches(std::size_t replica) {

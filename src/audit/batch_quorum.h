@@ -1,5 +1,6 @@
 #pragma once
 
+#include "audit/copy_lag.h"
 #include "client/log_source.h"
 
 namespace slotlog::audit {
@@ -18,15 +19,18 @@ class BatchQuorum {
 
   // The second highest that the replicas have reported.
   [[nodiscard]] std::optional<std::uint64_t> get_committed_index() const;
+  [[nodiscard]] CommitReports list_reports() const;
   [[nodiscard]] std::size_t count_connected_replicas() const;
 
  private:
+  void update_send_time(std::size_t replica, MonotonicTime now);
   void discard_old_batches(std::size_t replica);
   [[nodiscard]] const protocol::BatchRecord* find_agreed_batch() const;
 
   std::vector<client::LogSource> sources_;
   // Per replica, the batches of its last poll that are not yet matched.
   std::array<std::span<const protocol::BatchRecord>, protocol::kReplicaCount> unmatched_;
+  std::array<SendTimeEstimator, protocol::kReplicaCount> send_times_;
   std::uint64_t next_index_;
 };
 

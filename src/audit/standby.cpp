@@ -81,7 +81,7 @@ class Standby {
         finish_write();
       }
       if (!write_.valid() && (now >= write_time_ || !has_room)) start_write(now);
-      update_lag(now);
+      update_lag();
       if (now >= report_time_) report_status(now);
       const bool is_writing = write_.valid() || !pending_records_.empty();
       const MonotonicTime deadline = std::min(is_writing ? now + kWriteInterval / 5 : report_time_,
@@ -145,6 +145,7 @@ class Standby {
     if (!tip) return;
     has_records_ = true;
     status_.durable_index = get_value(get_last_index(*tip));
+    if (status_.durable_index > 0) tip_time_ = convert_log_time(tip->timestamp_ns, Clock::now());
     status_.is_restorable = copy_.is_restorable();
     if (!status_.is_restorable && !std::exchange(has_warned_, true)) {
       spdlog::warn(
@@ -154,29 +155,19 @@ class Standby {
     }
   }
 
-  void update_lag(MonotonicTime now) {
+  void update_lag() {
     status_.connected_replica_count = quorum_->count_connected_replicas();
     const std::optional<std::uint64_t> committed_index = quorum_->get_committed_index();
     status_.committed_index = std::max(committed_index.value_or(0), status_.durable_index);
-    if (!sample_ && committed_index && status_.connected_replica_count >= 2) {
-      sample_ = {now, *committed_index};
-    }
-    if (sample_ && status_.durable_index >= sample_->committed_index) {
-      reached_time_ = std::exchange(sample_, std::nullopt)->time;
-    }
+    progress_.add_reports(quorum_->list_reports(), status_.durable_index);
   }
 
   void report_status(MonotonicTime now) {
-    status_.lag = now - reached_time_;
+    status_.lag = std::max(Duration::zero(), now - progress_.get_complete_time().value_or(tip_time_));
     status_.committed_index = std::max(status_.committed_index, status_.durable_index);
     options_->report_status(status_);
     report_time_ = now + kReportInterval;
   }
-
-  struct Sample {
-    MonotonicTime time;
-    std::uint64_t committed_index = 0;
-  };
 
   const config::ClusterConfig* config_;
   const StandbyOptions* options_;
@@ -190,8 +181,9 @@ class Standby {
   bool has_warned_ = false;
 
   StandbyStatus status_;
-  std::optional<Sample> sample_;
-  MonotonicTime reached_time_ = Clock::now();
+  CopyProgress progress_;
+  // Of the copy's last entry, or of the start while it has none.
+  MonotonicTime tip_time_ = Clock::now();
   MonotonicTime report_time_;
   MonotonicTime write_time_;
 

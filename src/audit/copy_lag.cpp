@@ -1,0 +1,51 @@
+#include "audit/copy_lag.h"
+
+#include "client/second_highest.h"
+
+namespace slotlog::audit {
+namespace {
+
+// Half of a stream's heartbeat interval. Heartbeats that were queued arrive closer together.
+constexpr Duration kMinHeartbeatSpacing = std::chrono::milliseconds(50);
+// Bounds the error that one retransmitted heartbeat causes.
+constexpr Duration kMaxAdvancePerHeartbeat = std::chrono::milliseconds(500);
+
+}  // namespace
+
+MonotonicTime convert_log_time(std::uint64_t timestamp_ns, MonotonicTime now) {
+  const auto wall_time_ns = static_cast<std::uint64_t>(
+      std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count());
+  return now - std::chrono::nanoseconds(wall_time_ns - std::min(wall_time_ns, timestamp_ns));
+}
+
+void SendTimeEstimator::handle_batch(MonotonicTime batch_time, MonotonicTime arrival_time) {
+  send_time_ = std::max(send_time_, batch_time);
+  arrival_time_ = arrival_time;
+}
+
+void SendTimeEstimator::handle_heartbeat(MonotonicTime arrival_time) {
+  if (arrival_time - arrival_time_ >= kMinHeartbeatSpacing) {
+    send_time_ = std::min(arrival_time_, send_time_ + kMaxAdvancePerHeartbeat);
+  }
+  arrival_time_ = std::max(arrival_time_, arrival_time);
+}
+
+void CopyProgress::add_reports(const CommitReports& reports, std::uint64_t durable_index) {
+  for (std::size_t replica = 0; replica < reports.size(); ++replica) {
+    const std::optional<CommitReport>& report = reports[replica];
+    std::optional<CommitReport>& pending = pending_reports_[replica];
+    if (report && (!pending || report->committed_index <= pending->committed_index)) {
+      pending = report;
+    }
+    if (pending && pending->committed_index <= durable_index) {
+      reached_times_[replica] = pending->send_time;
+      pending = report;
+    }
+  }
+}
+
+std::optional<MonotonicTime> CopyProgress::get_complete_time() const {
+  return client::get_second_highest(reached_times_);
+}
+
+}  // namespace slotlog::audit
