@@ -5,41 +5,22 @@ import re
 import shutil
 import urllib.request
 from pathlib import Path
-from typing import Any
 
 import pytest
 
 from harness.audit import (SMALL_SEGMENTS, assert_failure, commit_mixed_orders,
-                           link_replica_to_fork, read_entries, start_archiving_cluster,
-                           wait_until_trimmed)
+                           link_replica_to_fork, parse_entries, read_entries,
+                           start_archiving_cluster, wait_until_trimmed)
 from harness.cluster import NODES, REPLICAS, Cluster
 from harness.engines import start_engine
 from harness.load import run_checked_load
 from harness.ouch import format_enter_order
 from harness.process import Process
+from harness.standby import read_report, start_standby, wait_until_copied
 from harness.storage import list_segments
 from harness.waiting import wait_until
 
 ONLY_SHM = pytest.mark.parametrize("transport", ["shm"])
-
-
-def start_standby(cluster: Cluster, copy: Path, *arguments: object,
-                  directory: Path | None = None) -> Process:
-    return cluster.start_command("standby", "--output", copy, "--report-interval", 0.1, *arguments,
-                                 directory=directory)
-
-
-def read_report(standby: Process) -> dict[str, Any]:
-    assert standby.is_running(), standby.read_stderr()
-    lines = standby.read_stdout().split("\n")[:-1]
-    report: dict[str, Any] = json.loads(lines[-1]) if lines else {}
-    return report
-
-
-def wait_until_copied(cluster: Cluster, standby: Process) -> None:
-    index = cluster.get_replica_status(1)["committed_index"]
-    wait_until(lambda: read_report(standby).get("durable_index", 0) >= index,
-               f"the standby has index {index}")
 
 
 def continue_at_second_site(cluster: Cluster, copy: Path, *arguments: object) -> None:
@@ -142,7 +123,11 @@ def test_a_copy_with_entries_that_a_recovery_replaced_is_kept(cluster: Cluster,
     assert standby.wait_for_exit() == 1
     assert_failure(cluster.run_command("standby", "--output", tmp_path / "copy"), 2,
                    "a recovery replaced")
-    assert read_entries(cluster, "--archive", tmp_path / "copy") == log
+    assert_failure(cluster.run_command("tail", "--archive", tmp_path / "copy"), 1,
+                   "a recovery replaced")
+    tail = cluster.start_process(
+        "tail", [cluster.program, "tail", "--archive", tmp_path / "copy", "--json"])
+    assert tail.wait_for_exit() == 0 and parse_entries(tail.read_stdout()) == log
 
 
 def test_a_new_cluster_continues_the_copy(cluster: Cluster, tmp_path: Path) -> None:

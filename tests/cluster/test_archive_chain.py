@@ -1,0 +1,230 @@
+"""Only the chain decides which files of an archive, a copy or a restored replica form the log."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness.audit import (SMALL_SEGMENTS, assert_failure, commit_mixed_orders, format_range,
+                           parse_entries, read_entries, start_archiving_cluster,
+                           wait_until_trimmed)
+from harness.checker import Entry
+from harness.cluster import NODES, Cluster
+from harness.standby import read_report, start_standby, wait_until_copied
+from harness.storage import flip_bit, hash_stored_files, list_segments, wait_until_durable
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.parametrize("transport", ["shm"])
+
+
+def parse_first_index(segment: Path) -> int:
+    return int(segment.stem.split("-")[1])
+
+
+def copy_with_unique_names(segments: list[Path], directory: Path, salt: int = 0) -> None:
+    """Copies all but the last segment, as a replica that has lost state archives them."""
+    directory.mkdir(exist_ok=True)
+    for segment, successor in zip(segments, segments[1:]):
+        last_index = parse_first_index(successor) - 1
+        shutil.copy(segment, directory / f"{segment.stem}-{last_index:020}-{salt:08x}.segment")
+
+
+def restore_archive(cluster: Cluster, archive: Path) -> None:
+    """Requires that replica 0 is stopped."""
+    directory = cluster.get_data_directory("replica-0") / "segments"
+    shutil.copytree(archive, directory, dirs_exist_ok=True)
+    (directory / "start").unlink()
+
+
+def assert_successor_ends_at(cluster: Cluster, copy: Path, index: int) -> None:
+    result = cluster.run_command("init", "--from-cluster", cluster.directory, "--from-archive",
+                                 copy, directory=copy.parent / "successor")
+    assert result.returncode == 0 and f"through index {index}" in result.stderr, result
+
+
+def test_a_segment_within_the_last_one_does_not_end_the_copy(cluster: Cluster,
+                                                             tmp_path: Path) -> None:
+    cluster.start()
+    copy = tmp_path / "copy"
+    standby = start_standby(cluster, copy)
+    for segment_count in (2, 3):
+        cluster.commit_orders(20)
+        cluster.read_output("close-day")
+        wait_until(lambda: len(list_segments(cluster, "replica-0")) == segment_count,
+                   "replica 0 has closed its segment")
+    cluster.commit_orders(20)
+    wait_until_durable(cluster)
+    wait_until_copied(cluster, standby)
+    assert standby.terminate() == 0
+    log = cluster.read_log(0)
+    shutil.copy(list_segments(cluster, "replica-0")[1], copy / "segments")
+    assert read_entries(cluster, "--archive", copy) == log
+    assert_successor_ends_at(cluster, copy, len(log))
+
+    standby = start_standby(cluster, copy)
+    commit_mixed_orders(cluster, 1)
+    wait_until_copied(cluster, standby)
+    assert read_report(standby)["restorable"]
+    assert read_entries(cluster, "--archive", copy) == cluster.read_log(0)
+
+
+@pytest.mark.parametrize("round_count, offset", [(1, 20), (4, 20), (4, 4096 + 200)])
+def test_a_standby_keeps_a_damaged_segment(cluster: Cluster, tmp_path: Path, round_count: int,
+                                           offset: int) -> None:
+    cluster.start(**SMALL_SEGMENTS)
+    copy = tmp_path / "copy"
+    standby = start_standby(cluster, copy)
+    commit_mixed_orders(cluster, round_count)
+    wait_until_copied(cluster, standby)
+    log = cluster.read_log(0)
+    assert standby.terminate() == 0
+    cluster.stop_nodes(*reversed(NODES))
+    segment = max((copy / "segments").iterdir())
+    flip_bit(segment, offset)
+    contents = segment.read_bytes()
+
+    for _ in range(2):
+        standby = start_standby(cluster, copy)
+        wait_until(lambda: read_report(standby), "the standby reports")
+        assert not read_report(standby)["restorable"] and standby.terminate() == 0
+    if offset < 4096:  # The first block has no entry.
+        assert_successor_ends_at(cluster, copy, len(log))
+
+    cluster.start_nodes(*NODES)
+    standby = start_standby(cluster, copy)
+    wait_until(lambda: read_report(standby).get("restorable"), "the copy is restorable")
+    wait_until_copied(cluster, standby)
+    cluster.read_output("verify", "--archive", copy)
+    assert read_entries(cluster, "--archive", copy) == log
+    assert [path.read_bytes() for path in copy.glob("segments/*.damaged")] == [contents]
+
+
+def test_a_destroyed_first_or_last_file_is_an_error(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.start(**SMALL_SEGMENTS)
+    commit_mixed_orders(cluster)
+    for position, damage in ((0, "empty"), (0, "zeros"), (-1, "empty"), (-1, "zeros"),
+                             (-1, "first_block_only")):
+        archive = tmp_path / f"{damage}{position}"
+        copy_with_unique_names(list_segments(cluster, "replica-0"), archive)
+        cluster.read_output("verify", "--archive", archive)
+        path = sorted(archive.iterdir())[position]
+        path.write_bytes({"empty": b"", "zeros": bytes(path.stat().st_size),
+                          "first_block_only": path.read_bytes()[:4096]}[damage])
+        for command in ("verify", "tail"):
+            assert_failure(cluster.run_command(command, "--archive", archive), 1, path.name)
+
+
+def archive_void_orders(cluster: Cluster, archive: Path) -> list[Entry]:
+    """Archives replica 0's log, recovers from a shorter one and returns the void entries."""
+    cluster.start(**SMALL_SEGMENTS)
+    commit_mixed_orders(cluster, 3)
+    valid_count = len(cluster.read_log(2))
+    cluster.stop_nodes("replica-2")
+    cluster.commit_orders(1000, firm=3, payload_size=1000)
+    cluster.wait_for_entry(cluster.get_last_acknowledged_index())
+    void_entries = cluster.read_log(0)[valid_count:]
+    cluster.stop_nodes(*reversed(list(cluster.nodes)))
+    copy_with_unique_names(list_segments(cluster, "replica-0"), archive)
+    for node in ("replica-0", "replica-1"):
+        shutil.rmtree(cluster.get_data_directory(node))
+    # The segments of generation 2 then start within those of generation 1.
+    cluster.set_setting("segment_bytes", 64 << 10)
+    cluster.read_output("recover", "--confirm")
+    return void_entries
+
+
+@pytest.mark.parametrize("round_count", [2, 12])
+def test_an_archive_yields_no_void_entry(cluster: Cluster, tmp_path: Path,
+                                         round_count: int) -> None:
+    archive = tmp_path / "archive"
+    void_entries = archive_void_orders(cluster, archive)
+    result = cluster.run_command("tail", "--archive", archive, "--json")
+    assert_failure(result, 1, "a recovery replaced")
+    assert len(parse_entries(result.stdout)) == void_entries[0]["index"] - 1
+
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    commit_mixed_orders(cluster, round_count)
+    for segment in list_segments(cluster, "replica-0"):
+        shutil.copy(segment, archive)
+    assert read_entries(cluster, "--archive", archive) == cluster.read_log(0)
+    cluster.read_output("verify", "--archive", archive)
+    extract = tmp_path / "extract.jsonl"
+    cluster.read_output(
+        "export", "--archive", archive, "--firm", 3, "--output", extract,
+        *format_range(void_entries[0]["timestamp_ns"], void_entries[-1]["timestamp_ns"]))
+    assert json.loads(cluster.read_output("verify-export", extract))["order_count"] == 0
+
+
+@pytest.mark.parametrize("round_count", [0, 2, 12])
+def test_a_restored_replica_serves_no_void_entry(cluster: Cluster, tmp_path: Path,
+                                                 round_count: int) -> None:
+    first_void_index = archive_void_orders(cluster, tmp_path / "archive")[0]["index"]
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    if round_count > 0:
+        commit_mixed_orders(cluster, round_count)
+    log = cluster.read_log(0)
+    cluster.stop_nodes(*reversed(NODES))
+    # Only the archive then has the start of the log.
+    for segment in [path for path in list_segments(cluster, "replica-0")
+                    if parse_first_index(path) < first_void_index][:-1]:
+        segment.unlink()
+    restore_archive(cluster, tmp_path / "archive")
+    cluster.start_nodes("replica-0")
+    assert cluster.read_log(0) == log
+    assert list(cluster.get_data_directory("replica-0").glob("segments/*.void"))
+
+
+@pytest.mark.parametrize("removes_start", [False, True])
+def test_a_replica_refuses_the_archive_of_another_cluster(cluster: Cluster, tmp_path: Path,
+                                                          removes_start: bool) -> None:
+    def write_log() -> None:
+        cluster.start(**SMALL_SEGMENTS)
+        commit_mixed_orders(cluster, 6)
+        cluster.stop_nodes(*reversed(NODES))
+
+    write_log()
+    foreign_segment = shutil.copy(list_segments(cluster, "replica-0")[0], tmp_path)
+    shutil.rmtree(cluster.directory)
+    write_log()
+    directory = cluster.get_data_directory("replica-0") / "segments"
+    shutil.copy(foreign_segment, directory)
+    if removes_start:
+        (directory / "start").unlink()
+    hashes = hash_stored_files(cluster)
+    replica = cluster.start_command("replica", "--id", 0)
+    assert replica.wait_for_exit() == 2 and "another cluster" in replica.read_stderr()
+    assert hash_stored_files(cluster) == hashes
+
+
+@pytest.mark.parametrize("missing_position", [0, 1])
+def test_a_restored_log_starts_after_the_last_missing_segment(cluster: Cluster, tmp_path: Path,
+                                                              missing_position: int) -> None:
+    start_archiving_cluster(cluster, tmp_path / "archive")
+    wait_until_trimmed(cluster, 1500)
+    cluster.stop_nodes("replica-0")
+    archive = tmp_path / "archive" / "replica-0"
+    segments = sorted(archive.iterdir())
+    segments[missing_position].unlink()
+    restore_archive(cluster, archive)
+    cluster.set_setting("retention_bytes", 0)
+    cluster.start_nodes("replica-0")
+    first_index = parse_first_index(segments[missing_position + 1])
+    assert cluster.get_replica_status(0)["first_index"] == first_index
+    assert cluster.read_log(0)[0]["index"] == first_index
+    cluster.wait_until_healthy()
+
+
+def test_verify_fails_for_a_cut_log_without_checkpoints(cluster: Cluster) -> None:
+    cluster.start(**SMALL_SEGMENTS)
+    commit_mixed_orders(cluster)
+    cluster.stop_nodes(*reversed(NODES))
+    cluster.read_output("verify")
+    for replica_id in range(3):
+        directory = cluster.get_data_directory(f"replica-{replica_id}")
+        for path in (*list_segments(cluster, f"replica-{replica_id}")[3:], directory / "shutdown"):
+            path.unlink()
+        shutil.rmtree(directory / "checkpoints")
+    assert_failure(cluster.run_command("verify"), 1, "no replica has one")

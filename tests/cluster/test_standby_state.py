@@ -1,0 +1,75 @@
+"""The lag that a standby reports, and the keys of a cluster from its copy."""
+
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import NODES, REPLICAS, Cluster
+from harness.process import Process
+from harness.standby import read_report, start_standby, wait_until_copied
+from harness.storage import wait_until_durable
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.parametrize("transport", ["network"])
+
+
+def wait_for_reports(standby: Process, report_count: int) -> None:
+    line_count = standby.read_stdout().count("\n") + report_count
+    wait_until(lambda: standby.read_stdout().count("\n") >= line_count, "the standby reports")
+
+
+def test_the_lag_covers_a_silence_and_a_restart(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.start()
+    standby = start_standby(cluster, tmp_path / "copy")
+    cluster.commit_orders(10)
+    wait_until_durable(cluster)
+    wait_until_copied(cluster, standby)
+    for node in REPLICAS:
+        cluster.nodes[node].send_signal(signal.SIGSTOP)
+    # The standby has then read the last messages.
+    wait_for_reports(standby, 3)
+    silence_time = time.monotonic()
+    for _ in range(2):
+        wait_for_reports(standby, 3)
+        silence_seconds = time.monotonic() - silence_time
+        wait_for_reports(standby, 2)
+        assert read_report(standby)["lag_seconds"] >= silence_seconds
+        standby.kill()
+        standby = start_standby(cluster, tmp_path / "copy")
+    for node in REPLICAS:
+        cluster.nodes[node].send_signal(signal.SIGCONT)
+    wait_until(lambda: read_report(standby).get("lag_seconds", 1) < 1, "the lag ends")
+
+
+def test_a_successor_has_the_keys_of_its_log(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.initialize()
+    outdated_directory = shutil.copytree(cluster.directory, tmp_path / "outdated")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    standby = start_standby(cluster, tmp_path / "copy", directory=outdated_directory)
+    cluster.read_output("add-firm")
+    for owner in ("firm-1", "operator-0"):
+        cluster.read_output("rotate-key", owner)
+    wait_until_durable(cluster)
+    wait_until_copied(cluster, standby)
+    assert standby.terminate() == 0
+    cluster.stop_nodes(*reversed(NODES))
+    config, key_directory = cluster.read_config(), cluster.directory / "keys"
+
+    cluster.directory = tmp_path / "successor"
+    cluster.read_output("init", "--from-cluster", outdated_directory, "--from-archive",
+                        tmp_path / "copy")
+    for key in ("firm_keys", "operator_keys", "subscriber_keys"):
+        assert cluster.read_config()[key] == config[key]
+    added_firm = len(config["firm_keys"]) - 1
+    for owner in ("firm-1", f"firm-{added_firm}", "operator-0"):
+        assert not (cluster.directory / "keys" / f"{owner}.key").exists()
+        shutil.copy(key_directory / f"{owner}.key", cluster.directory / "keys")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    for firm in (0, 1, added_firm):
+        cluster.commit_orders(1, firm)
+    cluster.read_output("halt")
