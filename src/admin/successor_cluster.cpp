@@ -33,7 +33,8 @@ void copy_client_keys(const ClusterConfig& predecessor, const ClusterConfig& con
 // Leaves what a replica has after a power loss: a committed log and no votes. Returns the
 // registry at the end of that log.
 protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive& archive) {
-  const storage::Options options = config::make_storage_options(config, protocol::ReplicaId{0});
+  storage::Options options = config::make_storage_options(config, protocol::ReplicaId{0});
+  options.firm_count = protocol::kMaxFirmCount;
   const fs::path archive_root = archive.get_directory().parent_path();
   if (archive.may_grow() && fs::exists(storage::get_checkpoint_directory(archive_root))) {
     storage::copy_checkpoints(archive_root, options.data_directory);
@@ -70,7 +71,8 @@ void apply_logged_keys(const protocol::Registry& registry, ClusterConfig& config
       if (id == keys.size()) keys.emplace_back();
       keys[id] = *key;
       const fs::path path = config::get_key_path(config.directory, {role, id});
-      if (fs::exists(path) && config::read_key_file(path).get_public_key() != *key) fs::remove(path);
+      if (fs::exists(path) && config::read_key_file(path).get_public_key() != *key)
+        fs::remove(path);
     }
   }
 }

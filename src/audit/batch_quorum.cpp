@@ -46,6 +46,8 @@ bool BatchQuorum::poll_records(MonotonicTime now, ByteVector& records) {
   return has_input;
 }
 
+void BatchQuorum::check_start() const { client::check_quorum_start(sources_, next_index_); }
+
 void BatchQuorum::update_send_time(std::size_t replica, MonotonicTime now) {
   SendTimeEstimator& estimator = send_times_[replica];
   if (!sources_[replica].is_connected()) {
@@ -53,7 +55,8 @@ void BatchQuorum::update_send_time(std::size_t replica, MonotonicTime now) {
   } else if (unmatched_[replica].empty()) {
     estimator.handle_heartbeat(sources_[replica].get_data_time());
   } else {
-    estimator.handle_batch(convert_log_time(unmatched_[replica].back().header.timestamp_ns, now), now);
+    estimator.handle_batch(convert_log_time(unmatched_[replica].back().header.timestamp_ns, now),
+                           now);
   }
 }
 

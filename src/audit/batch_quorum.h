@@ -15,6 +15,8 @@ class BatchQuorum {
   // Appends the next records, and returns whether any replica sent something. Throws
   // SubscriptionError if two replicas cannot send the next batch.
   bool poll_records(MonotonicTime now, ByteVector& records);
+  // See client::check_quorum_start().
+  void check_start() const;
   [[nodiscard]] MonotonicTime get_next_deadline(MonotonicTime now) const;
 
   // The second highest that the replicas have reported.

@@ -22,7 +22,9 @@ using CommitReports = std::array<std::optional<CommitReport>, protocol::kReplica
 class SendTimeEstimator {
  public:
   // The messages of the next link are sent after `now`.
-  void handle_disconnection(MonotonicTime now) { send_time_ = arrival_time_ = disconnection_time_ = now; }
+  void handle_disconnection(MonotonicTime now) {
+    send_time_ = arrival_time_ = disconnection_time_ = now;
+  }
   // A batch is sent after its timestamp.
   void handle_batch(MonotonicTime batch_time, MonotonicTime arrival_time);
   // Does nothing if `arrival_time` is that of the previous message.

@@ -119,7 +119,7 @@ ExtractProof export_from_archive(const config::ClusterConfig& config, const Expo
   const auto keys = load_replica_keys(config);
   storage::Archive archive(archive_path);
   config::check_archive(config, archive.get_cluster(), archive.get_tip(), archive_path);
-archive.set_first_void_indexes(config::list_first_void_indexes(config));
+  archive.set_first_void_indexes(config::list_first_void_indexes(config));
   ExtractWriter writer(options.output_path);
   const auto history = open_archive_history(archive);
   ExtractProof proof{config.get_cluster_id(), find_range(*history, options)};

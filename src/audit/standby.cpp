@@ -103,6 +103,7 @@ class Standby {
     try {
       const bool has_input = quorum_->poll_records(now, pending_records_);
       has_records_ |= !pending_records_.empty();
+      if (!has_records_) quorum_->check_start();
       return has_input;
     } catch (const IndexNotRetainedError& error) {
       if (has_records_) {
@@ -163,7 +164,8 @@ class Standby {
   }
 
   void report_status(MonotonicTime now) {
-    status_.lag = std::max(Duration::zero(), now - progress_.get_complete_time().value_or(tip_time_));
+    status_.lag =
+        std::max(Duration::zero(), now - progress_.get_complete_time().value_or(tip_time_));
     status_.committed_index = std::max(status_.committed_index, status_.durable_index);
     options_->report_status(status_);
     report_time_ = now + kReportInterval;

@@ -116,9 +116,9 @@ class TailCommand final : public Command {
         *archive_path_ / fmt::format("replica-{}", replica_.value_or(0));
     storage::Archive archive(replica_ && exists(replica_path) ? replica_path : *archive_path_);
     if (!options_.cluster_directory.empty()) {
-const config::ClusterConfig config = config::load_cluster_config(options_.cluster_directory);
-archive.check_cluster_name(config.cluster_id);
-archive.set_first_void_indexes(config::list_first_void_indexes(config));
+      const config::ClusterConfig config = config::load_cluster_config(options_.cluster_directory);
+      archive.check_cluster_name(config.cluster_id);
+      archive.set_first_void_indexes(config::list_first_void_indexes(config));
     }
     const auto history = audit::open_archive_history(archive);
     try {

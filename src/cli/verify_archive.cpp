@@ -13,11 +13,13 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-Json compare_with_replicas(storage::Archive& archive, const config::ClusterConfig& config) {
+Json compare_with_replicas(storage::Archive& archive, const config::ClusterConfig& config,
+                           std::vector<storage::Damage>& damage) {
   Json comparisons = Json::array();
   for (const storage::Options& options : config::make_storage_options(config).values) {
     const auto comparison = storage::compare_with_replica(archive, options.data_directory);
     if (!comparison) continue;
+    if (comparison->damage) damage.push_back(*comparison->damage);
     comparisons.push_back({{"replica", get_value(options.owner.replica)},
                            {"last_index", get_value(comparison->last_index)},
                            {"equal", comparison->is_equal}});
@@ -54,8 +56,9 @@ ExitCode run_archive_verification(const std::filesystem::path& path,
                                   std::size_t thread_count, bool prints_json) {
   storage::Archive archive(path);
   if (config) archive.check_cluster_name(config->cluster_id);
-  const storage::ReplicaVerification result = storage::verify_archive(archive, thread_count);
-  const Json comparisons = config ? compare_with_replicas(archive, *config) : Json::array();
+  storage::ReplicaVerification result = storage::verify_archive(archive, thread_count);
+  const Json comparisons =
+      config ? compare_with_replicas(archive, *config, result.damage) : Json::array();
   const bool has_passed = result.damage.empty() &&
                           std::all_of(comparisons.begin(), comparisons.end(),
                                       [](const Json& entry) { return entry["equal"] == true; });

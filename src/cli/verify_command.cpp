@@ -143,8 +143,10 @@ class VerifyCommand final : public Command {
                                       std::make_shared<config::LiveConfig>(config));
     const protocol::Authenticator authenticator(config.get_cluster_id(), keyring);
     const auto replicas = config::make_storage_options(config);
-    storage::Verification verification = storage::verify_replicas(replicas, thread_count_, &authenticator);
-    storage::check_checkpoints_exist(replicas, config.settings.checkpoint_interval_bytes, verification);
+    storage::Verification verification =
+        storage::verify_replicas(replicas, thread_count_, &authenticator);
+    storage::check_checkpoints_exist(replicas, config.settings.checkpoint_interval_bytes,
+                                     verification);
     (prints_json_ ? print_json : print_text)(verification);
     return verification.has_passed() ? ExitCode::kSuccess : ExitCode::kFailure;
   }

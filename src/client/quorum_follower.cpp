@@ -32,6 +32,7 @@ std::span<const Entry> QuorumFollower::poll_entries(MonotonicTime now) {
   while (const Entry* entry = find_agreed_entry()) accept_entry(*entry);
   update_committed_index(now);
   if (entries_.empty()) check_quorum_failures(sources_, next_index_);
+  if (next_index_ == from_index_) check_quorum_start(sources_, next_index_);
   return entries_;
 }
 
@@ -120,6 +121,20 @@ void check_quorum_failures(std::span<const LogSource> sources, std::uint64_t nex
     }
     earlier = std::move(failure);
   }
+}
+
+void check_quorum_start(std::span<const LogSource> sources, std::uint64_t next_index) {
+  std::optional<LogSource::Failure> trimming_failure;
+  bool has_unreachable_source = false;
+  for (const LogSource& source : sources) {
+    if (source.get_stream().get_next_index() != next_index) continue;
+    if (auto failure = source.get_failure(); failure && failure->first_index) {
+      trimming_failure = std::move(failure);
+    } else if (!source.is_connected() && source.get_channel().get_connect_failure()) {
+      has_unreachable_source = true;
+    }
+  }
+  if (trimming_failure && has_unreachable_source) throw_failure(*trimming_failure);
 }
 
 }  // namespace slotlog::client

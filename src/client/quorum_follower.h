@@ -10,6 +10,9 @@ namespace slotlog::client {
 void skip_if_behind(LogSource& source, std::uint64_t next_index);
 // Throws SubscriptionError if two replicas cannot deliver it.
 void check_quorum_failures(std::span<const LogSource> sources, std::uint64_t next_index);
+// For a reader that has delivered nothing. Throws IndexNotRetainedError if one replica has trimmed
+// it and another is unreachable, with the first index that the reachable ones share.
+void check_quorum_start(std::span<const LogSource> sources, std::uint64_t next_index);
 [[nodiscard]] std::array<std::optional<std::uint64_t>, protocol::kReplicaCount>
 list_committed_indexes(std::span<const LogSource> sources);
 
@@ -19,7 +22,7 @@ class QuorumFollower final : public LogFollower {
  public:
   // `sources` has one element per replica, each at `from_index`.
   QuorumFollower(std::vector<LogSource> sources, std::uint64_t from_index)
-      : sources_(std::move(sources)), next_index_(from_index) {}
+      : sources_(std::move(sources)), from_index_(from_index), next_index_(from_index) {}
 
   std::span<const Entry> poll_entries(MonotonicTime now) override;
   [[nodiscard]] MonotonicTime get_next_deadline(MonotonicTime now) const override;
@@ -43,6 +46,7 @@ class QuorumFollower final : public LogFollower {
   // Per replica, its entries from next_index_ on that have been read.
   std::array<std::span<const Entry>, protocol::kReplicaCount> unmatched_;
   std::array<std::uint64_t, protocol::kReplicaCount> false_entry_counts_{};
+  std::uint64_t from_index_;
   std::uint64_t next_index_;
   std::optional<std::uint64_t> committed_index_;
   // Until then, the first committed index waits for the third replica's report.

@@ -25,7 +25,7 @@ storage::Options make_storage_options(const ClusterConfig& config, protocol::Rep
                         config.settings.archive_command, get_retain_from_path(config, id)},
           .disk_reserve_bytes = config.settings.disk_reserve_bytes,
           .disk_warning_percent = config.settings.disk_warning_percent,
-.first_void_indexes = list_first_void_indexes(config, /*includes_disputed=*/false)};
+          .first_void_indexes = list_first_void_indexes(config, /*includes_disputed=*/false)};
 }
 
 protocol::PerReplica<storage::Options> make_storage_options(const ClusterConfig& config) {

@@ -9,8 +9,8 @@
 #include "storage/format/order_digests.h"
 #include "storage/format/ownership.h"
 #include "storage/offline/generation.h"
-#include "storage/segments/segment_adoption.h"
 #include "storage/segments/log_start.h"
+#include "storage/segments/segment_adoption.h"
 
 namespace slotlog::storage {
 namespace {

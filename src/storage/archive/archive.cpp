@@ -52,7 +52,8 @@ void Archive::find_start() {
     if (segment.id < first->id ? segment.tip && !segment.is_conflicting : !segment.is_selected) {
       continue;
     }
-    if (!segment.parent) throw std::runtime_error(segment.path.string() + " is damaged at offset 0");
+    if (!segment.parent)
+      throw std::runtime_error(segment.path.string() + " is damaged at offset 0");
     start_ = *segment.parent;
     return;
   }
@@ -67,13 +68,14 @@ void Archive::find_end() {
   cluster_ = last->cluster;
   tip_ = *last->tip;
   for (const SegmentFile& segment : segments_) {
-    if (!segment.damage_offset || segment.has_other_history() || (segment.is_cut && may_grow_)) continue;
+    if (!segment.damage_offset || segment.has_other_history() || (segment.is_cut && may_grow_))
+      continue;
     // Without a unique name, only a segment that starts after the damage bounds the lost part.
     const LogIndex damaged_index = segment.tip ? segment.tip->next_index : segment.id.first_index;
     if (segment.named_last_index == LogIndex{} ? damaged_index >= last->id.first_index
                                                : segment.named_last_index >= tip_.next_index) {
-      end_damage_ = fmt::format("{} is damaged at offset {}", segment.path.string(),
-                                *segment.damage_offset);
+      end_damage_ =
+          fmt::format("{} is damaged at offset {}", segment.path.string(), *segment.damage_offset);
     }
   }
 }
@@ -93,7 +95,9 @@ std::optional<Block> Archive::find_block(LogTarget target) {
   // The order of the names is not that of the indexes if the files are of several histories.
   for (open_segment_index_ = segments_.size(); open_segment_index_ > 0;) {
     const SegmentFile& segment = segments_[--open_segment_index_];
-    if (!segment.last_batch_number || starts_after(segment, target) || !target.is_within(*segment.tip)) continue;
+    if (!segment.last_batch_number || starts_after(segment, target) ||
+        !target.is_within(*segment.tip))
+      continue;
     reader_.open_segment(segment.path);
     const auto block = reader_.find_block(target).block;
     const auto header = block ? find_batch_header(*block, target) : std::nullopt;

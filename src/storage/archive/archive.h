@@ -33,7 +33,9 @@ class Archive {
   void check_cluster_name(const protocol::ClusterName& name) const;
 
   // Makes visit_batches() throw at the first entry that these recoveries may have replaced.
-  void set_first_void_indexes(FirstVoidIndexes indexes) { first_void_indexes_ = std::move(indexes); }
+  void set_first_void_indexes(FirstVoidIndexes indexes) {
+    first_void_indexes_ = std::move(indexes);
+  }
 
   // Calls `visitor` with each batch from the one that holds `index`, while it returns true. Each
   // has been verified against the chain.

@@ -11,7 +11,8 @@ namespace {
 // `result` has the damage within `segment`, if there is any.
 std::optional<Damage> find_damage(const Archive& archive, const SegmentFile& segment,
                                   const SegmentVerification& result) {
-  const protocol::LogIndex next_index = result.tip ? result.tip->next_index : segment.id.first_index;
+  const protocol::LogIndex next_index =
+      result.tip ? result.tip->next_index : segment.id.first_index;
   const bool is_being_written =
       archive.may_grow() && result.is_cut && next_index >= archive.get_tip().next_index;
   if (result.damage && !is_being_written) return result.damage;
@@ -36,6 +37,31 @@ std::string describe_gap(const SegmentFile& previous, const SegmentFile& segment
   }
   return fmt::format("indexes {} to {} are missing before it", get_value(previous.tip->next_index),
                      get_value(segment.id.first_index) - 1);
+}
+
+SegmentSalt read_salt(const SegmentFile& segment) {
+  SegmentReader reader;
+  reader.open_segment(segment.path);
+  return reader.find_salt();
+}
+
+// A cut between two blocks leaves a valid file. Its salt identifies the original.
+std::optional<Damage> find_incomplete_copy(const Archive& archive, const Archive& replica) {
+  if (archive.may_grow()) return std::nullopt;
+  for (const SegmentFile& copy : archive.get_segments()) {
+    if (copy.tip != archive.get_tip() || copy.damage_offset) continue;
+    for (const SegmentFile& original : replica.get_segments()) {
+      if (original.id != copy.id || !original.is_linked ||
+          original.tip->next_index <= copy.tip->next_index)
+        continue;
+      if (const SegmentSalt salt = read_salt(copy); salt == kNoSalt || salt != read_salt(original))
+        continue;
+      return Damage{copy.path, file_size(copy.path),
+                    fmt::format("the file ends before index {}, with which {} ends",
+                                get_value(get_last_index(*original.tip)), original.path.string())};
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -76,7 +102,8 @@ std::optional<ArchiveComparison> compare_with_replica(Archive& archive,
   const auto archived_tip = archive.read_tip(batch_number);
   const auto replica_tip = replica->read_tip(batch_number);
   if (batch_number == 0 || !archived_tip || !replica_tip) return std::nullopt;
-  return ArchiveComparison{get_last_index(*archived_tip), archived_tip == replica_tip};
+  return ArchiveComparison{get_last_index(*archived_tip), archived_tip == replica_tip,
+                           find_incomplete_copy(archive, *replica)};
 }
 
 }  // namespace slotlog::storage

@@ -12,6 +12,8 @@ struct ArchiveComparison {
   // The end of the shorter log, whose position covers every entry before it.
   protocol::LogIndex last_index{};
   bool is_equal = false;
+  // Set if the archive ends with an incomplete copy of one of the replica's closed segments.
+  std::optional<Damage> damage;
 };
 
 // Nothing if the replica's segments are missing, or have no position in common with `archive`.

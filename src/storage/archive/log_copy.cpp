@@ -49,7 +49,8 @@ void check_successor(const DigestedBatch& batch, const LogTip& parent, const Opt
 
 // For a file without a valid block, the lowest value that it can have with an entry.
 LogIndex get_end_index(const SegmentFile& file) {
-  return std::max(file.named_last_index, file.tip ? get_last_index(*file.tip) : file.id.first_index);
+  return std::max(file.named_last_index,
+                  file.tip ? get_last_index(*file.tip) : file.id.first_index);
 }
 
 // The files that may end the log in `directory`, the longest first.
@@ -65,16 +66,13 @@ std::vector<SegmentFile> list_last_segments(const std::filesystem::path& directo
 
 // Keeps all of `file` under a unique name, and only its first `valid_size` bytes under its own.
 void preserve_damaged_segment(const SegmentFile& file, std::uint64_t valid_size) {
-  const std::filesystem::path directory = file.path.parent_path();
-  std::filesystem::path source = file.path;
-  if (valid_size > 0) {
-    source = directory / "damaged.tmp";
-    copy_file(file.path, source, std::filesystem::copy_options::overwrite_existing);
-    sync_path(source);
+  const auto path = file.path.parent_path() / make_unique_segment_name(file.path, file.id);
+  if (valid_size == 0) {
+    std::filesystem::rename(file.path, path);
+    return sync_path(path.parent_path());
   }
-  std::filesystem::rename(source, directory / make_unique_segment_name(source, file.id));
-  sync_path(directory);
-  if (valid_size > 0) resize_file(file.path, valid_size);
+  copy_file_durably(file.path, path);
+  resize_file(file.path, valid_size);
 }
 
 }  // namespace
@@ -83,13 +81,23 @@ LogCopy::LogCopy(Options options, std::uint64_t checkpoint_interval_bytes)
     : options_(std::move(options)),
       checkpoint_interval_bytes_(checkpoint_interval_bytes),
       appender_(options_.owner.cluster) {
+  // The log may add any number of firms after cluster.toml was read.
+  options_.firm_count = kMaxFirmCount;
   continue_last_segment();
   if (!has_segment_) return;
   Archive archive(options_.data_directory);
-  has_gap_ = std::ranges::any_of(archive.get_segments(), [&](const SegmentFile& file) {
-    return file.is_selected && !file.is_linked && file.tip->next_index < get_tip()->next_index;
-  });
-  load_table(archive.get_start());
+  LogIndex first_index = archive.get_start().next_index;
+  const SegmentFile* previous = nullptr;
+  for (const SegmentFile& file : archive.get_segments()) {
+    if (!file.is_selected) continue;
+    if (previous != nullptr && !previous->is_linked) {
+      has_gap_ = true;
+      first_index = file.id.first_index;
+      options_.report_event(fmt::format("no segment of the copy leads to {}", file.path.string()));
+    }
+    previous = &file;
+  }
+  load_table(first_index);
   if (!table_ || table_->get_tip().next_index >= get_tip()->next_index) return;
   archive.visit_batches(table_->get_tip().next_index, [this](const DigestedBatch& batch) {
     check_successor(batch, table_->get_tip(), options_);
@@ -154,9 +162,9 @@ bool LogCopy::is_restorable() const {
          damaged_segments_.empty();
 }
 
-void LogCopy::load_table(const LogTip& start) {
+void LogCopy::load_table(LogIndex first_index) {
   table_ = load_newest_table(options_);
-  if (table_->get_tip().next_index < start.next_index) table_.reset();
+  if (table_->get_tip().next_index < first_index) table_.reset();
 }
 
 std::optional<LogTip> LogCopy::get_tip() const {
@@ -166,7 +174,7 @@ std::optional<LogTip> LogCopy::get_tip() const {
 void LogCopy::start_after(const LogTip& parent) {
   SLOTLOG_ASSERT(!has_segment_);
   create_segment(parent);
-  load_table(parent);
+  load_table(parent.next_index);
 }
 
 void LogCopy::stage_batch(const DigestedBatch& batch) {

@@ -20,7 +20,9 @@ class LogCopy {
   // Whether the copy has no gap, and has the log from index 1 or a table within its segments.
   [[nodiscard]] bool is_restorable() const;
   // Requires is_restorable().
-  [[nodiscard]] const protocol::Registry& get_registry() const { return table_.value().get_registry(); }
+  [[nodiscard]] const protocol::Registry& get_registry() const {
+    return table_.value().get_registry();
+  }
 
   // Requires that the copy has no segment.
   void start_after(const protocol::LogTip& parent);
@@ -36,7 +38,8 @@ class LogCopy {
   void continue_last_segment();
   void exclude_replaced_segments();
   void create_segment(const protocol::LogTip& parent);
-  void load_table(const protocol::LogTip& start);
+  // Ignores a table that ends before `first_index`.
+  void load_table(protocol::LogIndex first_index);
   void apply_to_table(const protocol::DigestedBatch& batch);
   void store_checkpoint();
 

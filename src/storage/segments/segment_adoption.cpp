@@ -9,8 +9,8 @@
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/format/ownership.h"
 #include "storage/segments/log_start.h"
-#include "storage/segments/segment_chain.h"
 #include "storage/segments/segment_appender.h"
+#include "storage/segments/segment_chain.h"
 #include "storage/segments/segment_reader.h"
 
 namespace slotlog::storage {
@@ -139,9 +139,10 @@ void adopt_archived_segments(const Options& options) {
   if (has_start) return;
   if (const LogTip start = find_log_start(options.data_directory, files); start != LogTip{}) {
     write_log_start(options.data_directory, start);
-    options.report_event(fmt::format("the segments form a log from index {}; the index before it "
-                                     "is in no segment of that chain",
-                                     get_value(start.next_index)));
+    options.report_event(
+        fmt::format("the segments form a log from index {}; the index before it "
+                    "is in no segment of that chain",
+                    get_value(start.next_index)));
   }
 }
 

@@ -61,7 +61,8 @@ void finish_block(BlockHeader header, SegmentSalt salt, MutableByteSpan block) {
 }
 
 std::optional<protocol::BatchHeader> find_batch_header(const Block& block, LogTarget target) {
-  for (ByteSpan records = block.records; const auto record = protocol::read_batch_record(records);) {
+  for (ByteSpan records = block.records;
+       const auto record = protocol::read_batch_record(records);) {
     if (target.is_within(get_tip(record->header))) return record->header;
   }
   return std::nullopt;

@@ -28,8 +28,8 @@ std::optional<Block> SegmentReader::read_next_records(std::uint64_t offset) {
   return block;
 }
 
-std::optional<Block> SegmentReader::find_valid_block(std::uint64_t offset) {
-  for (const std::uint64_t file_size = get_file_size(); offset < file_size;) {
+std::optional<Block> SegmentReader::find_valid_block(std::uint64_t offset, std::uint64_t end) {
+  for (end = std::min(end, get_file_size()); offset < end;) {
     if (auto block = read_block(offset)) return block;
     const auto header = decode_block_header(get_cached_bytes(offset), offset);
     offset = header ? offset + header->block_size : skip_damaged_header(offset);
@@ -87,11 +87,9 @@ std::optional<BlockHeader> SegmentReader::find_last_header() {
   std::optional<BlockHeader> last;
   for (std::uint64_t end = get_file_size(); !last && end > 0;) {
     const std::uint64_t begin = align_down(end - 1, kFrameSize);
-    for (std::uint64_t offset = begin; offset < end;) {
-      const auto block = read_block(offset);
-      const auto header = decode_block_header(get_cached_bytes(offset), offset);
-      if (block) last = header;
-      offset = header ? offset + header->block_size : skip_damaged_header(offset);
+    for (auto block = find_valid_block(begin, end); block;
+         block = find_valid_block(block->get_end_offset(), end)) {
+      last = block->header;
     }
     end = begin;
   }

@@ -23,8 +23,8 @@ class SegmentReader {
   std::optional<Block> read_block(std::uint64_t offset);
   // The first block with records at or after `offset`. Nothing if a block before it is damaged.
   std::optional<Block> read_next_records(std::uint64_t offset);
-  // The first valid block at or after `offset`, where a block starts. It skips damaged ones.
-  std::optional<Block> find_valid_block(std::uint64_t offset);
+  // The first valid block from `offset`, where a block starts, to `end`. It skips damaged ones.
+  std::optional<Block> find_valid_block(std::uint64_t offset, std::uint64_t end = UINT64_MAX);
   // Finds the block that holds `target`.
   SearchResult find_block(LogTarget target);
   // Reads one sector instead of a frame, and does not check the rest of the block.
