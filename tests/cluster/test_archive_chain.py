@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -228,3 +229,47 @@ def test_verify_fails_for_a_cut_log_without_checkpoints(cluster: Cluster) -> Non
             path.unlink()
         shutil.rmtree(directory / "checkpoints")
     assert_failure(cluster.run_command("verify"), 1, "no replica has one")
+
+
+def test_verify_fails_for_an_archive_that_is_cut_between_blocks(cluster: Cluster,
+                                                                tmp_path: Path) -> None:
+    cluster.start(**SMALL_SEGMENTS)
+    commit_mixed_orders(cluster, 6)
+    (tmp_path / "archive").mkdir()
+    for segment, size in zip(list_segments(cluster, "replica-0"), (None, 4096)):
+        (tmp_path / "archive" / segment.name).write_bytes(segment.read_bytes()[:size])
+    assert_failure(cluster.run_command("verify", "--archive", tmp_path / "archive"), 1,
+                   "the file ends before index")
+
+
+@pytest.mark.parametrize("copy_options", [
+    "-n", pytest.param("-f", marks=pytest.mark.xfail(
+        reason="cp replaces a live segment by an archived file of the same name", strict=True))])
+def test_restoring_an_interrupted_copy_keeps_the_live_segment(cluster: Cluster, tmp_path: Path,
+                                                              copy_options: str) -> None:
+    cluster.start(**SMALL_SEGMENTS)
+    commit_mixed_orders(cluster, 6)
+    log = cluster.read_log(0)
+    cluster.stop_nodes(*reversed(NODES))
+    segment = list_segments(cluster, "replica-0")[0]
+    (tmp_path / segment.name).write_bytes(segment.read_bytes()[:128 << 10])
+    subprocess.run(["cp", copy_options, tmp_path / segment.name, segment.parent], check=False)
+    (segment.parent / "start").unlink()
+    cluster.start_nodes("replica-0")
+    cluster.get_replica_status(0)
+    assert read_entries(cluster, "--archive", segment.parent) == log
+
+
+def test_quorum_readers_start_on_a_trimmed_log_with_one_replica_down(cluster: Cluster,
+                                                                     tmp_path: Path) -> None:
+    cluster.start(retention_bytes=1 << 30, **SMALL_SEGMENTS)
+    commit_mixed_orders(cluster)
+    cluster.stop_nodes("replica-0")
+    cluster.set_setting("retention_bytes", 512 << 10)
+    cluster.start_nodes("replica-0")
+    wait_until(lambda: cluster.get_replica_status(0)["first_index"] > 1, "replica 0 has trimmed")
+    last_entry = cluster.read_log(1)[-1]
+    cluster.kill_nodes("replica-2")
+    assert read_entries(cluster, "--quorum")[-1] == last_entry
+    cluster.read_output("export", "--firm", 0, "--output", tmp_path / "extract.jsonl")
+    wait_until_copied(cluster, start_standby(cluster, tmp_path / "copy"))

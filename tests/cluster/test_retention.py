@@ -171,6 +171,8 @@ def check_restored_archives(cluster: Cluster, tmp_path: Path) -> None:
                         segment_directory], check=True)
         (segment_directory / "start").unlink()
     cluster.start_nodes(*NODES)
+    wait_until(lambda: all(cluster.get_replica_status(replica_id)["first_index"] == 1
+                           for replica_id in range(3)), "every replica has filled its gaps")
     cluster.check_promises()
 
 

@@ -45,8 +45,11 @@ def test_the_lag_covers_a_silence_and_a_restart(cluster: Cluster, tmp_path: Path
 
 
 def test_a_successor_has_the_keys_of_its_log(cluster: Cluster, tmp_path: Path) -> None:
-    cluster.initialize()
+    cluster.initialize(spare_firm_count=1)
     outdated_directory = shutil.copytree(cluster.directory, tmp_path / "outdated")
+    # The added firm then exceeds the capacity that the standby's file states.
+    path = outdated_directory / "cluster.toml"
+    path.write_text(path.read_text().replace("spare_firm_count = 1", "spare_firm_count = 0"))
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
     standby = start_standby(cluster, tmp_path / "copy", directory=outdated_directory)
@@ -73,3 +76,23 @@ def test_a_successor_has_the_keys_of_its_log(cluster: Cluster, tmp_path: Path) -
     for firm in (0, 1, added_firm):
         cluster.commit_orders(1, firm)
     cluster.read_output("halt")
+
+
+@pytest.mark.xfail(reason="a generation has no identity other than its number", strict=True)
+def test_a_successor_does_not_reuse_the_generation_of_a_recovery(cluster: Cluster,
+                                                                 tmp_path: Path) -> None:
+    cluster.initialize()
+    outdated_directory = shutil.copytree(cluster.directory, tmp_path / "outdated")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    standby = start_standby(cluster, tmp_path / "copy", directory=outdated_directory)
+    cluster.commit_orders(10)
+    wait_until_copied(cluster, standby)
+    assert standby.terminate() == 0
+    cluster.cut_power(*NODES)
+    cluster.read_output("recover", "--confirm")
+    generation = cluster.read_config()["generation"]
+    cluster.directory = tmp_path / "successor"
+    cluster.read_output("init", "--from-cluster", outdated_directory, "--from-archive",
+                        tmp_path / "copy")
+    assert cluster.read_config()["generation"] != generation
