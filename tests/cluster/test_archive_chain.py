@@ -77,7 +77,17 @@ def test_a_standby_keeps_a_damaged_segment(cluster: Cluster, tmp_path: Path, rou
     copy = tmp_path / "copy"
     standby = start_standby(cluster, copy)
     commit_mixed_orders(cluster, round_count)
-    wait_until_copied(cluster, standby)
+
+    def append_to_last_segment() -> bool:
+        """Returns whether that segment then has valid blocks after its first one with entries."""
+        wait_until_copied(cluster, standby)
+        last_segment = max((copy / "segments").iterdir())
+        cluster.commit_orders(1)
+        wait_until_durable(cluster)
+        wait_until_copied(cluster, standby)
+        return max((copy / "segments").iterdir()) == last_segment
+
+    wait_until(append_to_last_segment, "the last segment has two blocks with entries")
     log = cluster.read_log(0)
     assert standby.terminate() == 0
     cluster.stop_nodes(*reversed(NODES))
