@@ -89,7 +89,7 @@ def test_signal_discards_no_result(cluster: Cluster, slotlog: ModuleType) -> Non
             assert client.submit(session, format_enter_order(sequence))
             client.flush()
             for node in REPLICAS:
-                threading.Timer(0.2, cluster.nodes[node].resume).start()
+                threading.Timer(0.225, cluster.nodes[node].resume).start()
             with interrupt_package():
                 assert [read_next_result(source).sequence for source in sources] == [sequence] * 3
     assert interrupt_count > 0
