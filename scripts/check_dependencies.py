@@ -38,7 +38,7 @@ CONSENSUS_DEPENDENCIES: dict[str, list[str]] = {
     "orders": ["shared"],
     "admission": ["orders", "lane"],
     "lane": ["admission"],
-    "checkpoint": [],
+    "checkpoint": ["shared"],
     "time": ["state"],
     "state": ["shared", "time"],
     "log": ["state"],

@@ -110,6 +110,7 @@ void Core::Components::advance_log() {
   if (commits_through_memnodes) pair_commit.advance_commit();
   ledger.commit_reported();
   catch_up.advance_fetch();
+  uncommitted_service.serve_due_requests();
   report_commits();
   if (context.phase == Phase::kActive) voting.resume_after_command();
   if (context.phase == Phase::kActive && context.is_signed_pair()) signed_path.advance_rounds();
@@ -261,6 +262,7 @@ Status Core::Components::get_status() const {
   status.peers = context.counters;
   status.clock = context.log_clock.get_status(status.committed);
   status.lag_batch_count = ledger.count_missing_batches();
+  status.fetch = catch_up.get_progress();
   for (const MemnodeId node : kMemnodeIds) {
     status.is_memnode_answering[node] = registers.is_answering(node);
   }

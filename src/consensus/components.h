@@ -5,6 +5,7 @@
 #include "consensus/agreement/standby.h"
 #include "consensus/agreement/startup.h"
 #include "consensus/agreement/view_change.h"
+#include "consensus/catch_up/uncommitted_service.h"
 #include "consensus/core.h"
 #include "consensus/membership/handover.h"
 #include "consensus/membership/pair_selector.h"
@@ -36,6 +37,7 @@ class Core::Components {
   RegisterClient registers{context};
   Startup startup;
   CatchUp catch_up{context, ledger, detector};
+  UncommittedService uncommitted_service{context, ledger};
   Voting voting{context, ledger, lanes, registers};
   SignedPath signed_path{context, ledger, voting, registers};
   PairCommit pair_commit{context, ledger, registers, catch_up};

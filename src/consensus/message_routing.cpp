@@ -99,7 +99,7 @@ class Core::Components::PeerRouter {
   void operator()(const FetchRequest& request) {
     if (request.first_batch_number > core_.ledger.get_committed().batch_number ||
         context_.is_recovering) {
-      core_.catch_up.serve_uncommitted(source_, request);
+      core_.uncommitted_service.handle_request(source_, request);
     } else {
       forward_message();
     }

@@ -102,7 +102,7 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
       extract_signer_(storage_, config.get_cluster_id(), keys_),
       delivery_(storage_, channels_.delivery, extract_signer_, engine_),
       maintenance_(id, config.settings.checkpoint_interval_bytes, authenticator_, storage_,
-                   channels_),
+                   channels_, shared_status_),
       writer_(storage_, channels_.writer, shared_status_),
       operator_(channels_, keys_,
                 [this] {

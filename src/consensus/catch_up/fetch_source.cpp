@@ -8,20 +8,25 @@ using namespace std::chrono_literals;
 constexpr int kReadTimeoutFactor = 4;
 constexpr Duration kMinRequestDuration = 4ms;
 constexpr Duration kMeasurementDuration = 50ms;
-// After this time a peer is tried again, whatever its last rate. Each trial discards the latest
-// response, so the time is also at least that of several measurements.
+// A measurement is valid for this time, or for a multiple of its duration if that is longer.
 constexpr Duration kMeasurementLifetime = 5s;
 constexpr int kMinMeasurementsPerTrial = 8;
+// The duration of a smaller request shows the peer's latency, not its rate.
+constexpr std::size_t kMinMeasuredBytes = kMaxBatchRecordSize / 4;
+// Asks for one batch. A slow peer still sends the responses to the requests that timed out.
+constexpr std::size_t kProbeBudget = 1;
 
 }  // namespace
 
-FetchSource::FetchSource(Context& context, const FailureDetector& detector)
-    : context_(context), detector_(detector), peer_(context.peers[0]) {
+FetchSource::FetchSource(Context& context, const FailureDetector& detector, ReplicaId peer)
+    : context_(context), detector_(detector), peer_(peer) {
   std::memcpy(&last_request_id_, context.settings.start_nonce.data(), sizeof(last_request_id_));
 }
 
 void FetchSource::send_request(std::uint64_t first_batch_number, const Position& target) {
-  const Request request{++last_request_id_, request_budget_, has_request(), context_.get_time()};
+  is_abandoned_ = false;
+  const Request request{++last_request_id_, was_unanswered_ ? kProbeBudget : request_budget_,
+                        has_request(), context_.get_time()};
   (request.is_continuation ? next_ : request_) = request;
   context_.send_message(
       peer_, FetchRequest{request.id, request.is_continuation ? kContinueFetch : first_batch_number,
@@ -34,19 +39,19 @@ bool FetchSource::has_timed_out() {
                                                read_timeout_.get_delay()));
 }
 
-bool FetchSource::is_expected(ReplicaId source, const FetchResponse& response) const {
-  return request_ && source == peer_ && response.request_id == request_->id;
+bool FetchSource::is_expected(const FetchResponse& response) const {
+  return request_ && response.request_id == request_->id;
 }
 
 bool FetchSource::add_response(const FetchResponse& response) {
   request_->byte_count += response.records.size();
+  request_->is_committed = response.is_committed;
   return request_->byte_count <= kMaxFetchBytes + kMaxBatchRecordSize;
 }
 
 bool FetchSource::finish_request(bool is_answered) {
   const Request request = *std::exchange(request_, std::exchange(next_, std::nullopt));
   measure_request(request);
-  // Both peers share the timeout, so a correct one's responses undo what a liar added to it.
   if (is_answered) {
     read_timeout_.set_delay(
         std::max(read_timeout_.get_delay() * 3 / 4,
@@ -54,7 +59,8 @@ bool FetchSource::finish_request(bool is_answered) {
   } else if (!is_silent()) {
     read_timeout_.double_delay();
   }
-  has_filled_budget_ = request.byte_count >= request.budget;
+  was_unanswered_ = !is_answered && request.byte_count == 0;
+  has_filled_budget_ = request.is_committed && request.byte_count >= request.budget;
   if (!has_filled_budget_) cancel_requests();
   if (request_) request_->start_time = context_.get_time();
   return request.byte_count == 0 && !request.is_continuation;
@@ -66,10 +72,6 @@ void FetchSource::cancel_requests() {
   has_filled_budget_ = false;
 }
 
-double FetchSource::Measurement::get_rate() const {
-  return static_cast<double>(byte_count) / static_cast<double>(duration.count() + 1);
-}
-
 // The budget adapts so that two requests occupy the link for a fraction of the timeout, yet cover
 // its round trip.
 void FetchSource::measure_request(const Request& request) {
@@ -79,25 +81,19 @@ void FetchSource::measure_request(const Request& request) {
   } else if (request.byte_count >= request_budget_) {
     request_budget_ = std::min(request_budget_ * 2, kMaxFetchBytes);
   }
+  if (request.byte_count < kMinMeasuredBytes) return;
   current_ = {current_.byte_count + request.byte_count, current_.duration + duration,
               context_.get_time()};
-  if (current_.duration >= kMeasurementDuration) measurements_[peer_] = std::exchange(current_, {});
+  if (current_.duration >= kMeasurementDuration) last_complete_ = std::exchange(current_, {});
 }
 
-bool FetchSource::is_other_peer_faster() const {
-  const Measurement& own = measurements_[peer_];
-  const Measurement& other = measurements_[get_other_peer()];
-  if (!has_alternative() || own.end_time != context_.get_time()) return false;
-  return own.end_time - other.end_time >
-             std::max(kMeasurementLifetime, kMinMeasurementsPerTrial * own.duration) ||
-         other.get_rate() > 2 * own.get_rate();
-}
-
-void FetchSource::switch_peer(bool has_failed) {
-  if (has_failed) measurements_[peer_] = {0, {}, context_.get_time()};
-  current_ = {};
-  peer_ = get_other_peer();
-  cancel_requests();
+Duration FetchSource::estimate_duration(std::size_t byte_count) const {
+  const Measurement& last = last_complete_;
+  const Duration lifetime =
+      std::max(kMeasurementLifetime, kMinMeasurementsPerTrial * last.duration);
+  if (last.byte_count == 0 || context_.get_time() > last.end_time + lifetime) return {};
+  return last.duration * static_cast<std::int64_t>(byte_count) /
+         static_cast<std::int64_t>(last.byte_count);
 }
 
 }  // namespace slotlog::consensus

@@ -5,38 +5,40 @@
 
 namespace slotlog::consensus {
 
-// The peer that batches are fetched from, and the requests to it. It measures each peer's rate, so
-// a liar keeps the role only by serving about as fast as the correct peer.
+// The requests to one peer that batches are fetched from, with their timeout and that peer's rate.
 class FetchSource {
  public:
-  FetchSource(Context& context, const FailureDetector& detector);
+  FetchSource(Context& context, const FailureDetector& detector, ReplicaId peer);
 
   [[nodiscard]] ReplicaId get_peer() const { return peer_; }
   [[nodiscard]] ReplicaId get_other_peer() const {
     return get_third_replica(context_.get_id(), peer_);
   }
   [[nodiscard]] bool is_silent() const { return detector_.is_silent(peer_); }
-  [[nodiscard]] bool has_alternative() const { return !detector_.is_silent(get_other_peer()); }
-  [[nodiscard]] bool is_other_peer_faster() const;
-  // `has_failed` discards the peer's measured rate, because its bytes were of no use.
-  void switch_peer(bool has_failed);
+  // How long the peer takes to send `byte_count` bytes; 0 without a recent measurement.
+  [[nodiscard]] Duration estimate_duration(std::size_t byte_count) const;
 
   [[nodiscard]] bool has_request() const { return request_.has_value(); }
   // The peer has more than one request's worth to send.
   [[nodiscard]] bool is_streaming() const { return request_ && has_filled_budget_; }
-  [[nodiscard]] bool can_send_request() const { return !request_ || (is_streaming() && !next_); }
+  [[nodiscard]] bool can_send_request() const {
+    return !request_ || (is_streaming() && !next_ && !is_abandoned_);
+  }
   // While a request is outstanding, this asks for what follows it, so that the peer never waits.
   void send_request(std::uint64_t first_batch_number, const Position& target);
   // Whether the oldest request is overdue. Sets a timer otherwise.
   bool has_timed_out();
 
   // Whether `response` answers the oldest request.
-  [[nodiscard]] bool is_expected(ReplicaId source, const FetchResponse& response) const;
+  [[nodiscard]] bool is_expected(const FetchResponse& response) const;
   // Counts an expected response. False if the peer has sent more than any request allows.
   [[nodiscard]] bool add_response(const FetchResponse& response);
   // Ends the oldest request. Returns true if it asked for a specific batch and got nothing.
   bool finish_request(bool is_answered);
   void cancel_requests();
+  // The responses to the outstanding requests are not needed. They still complete the measurement.
+  void abandon_requests() { is_abandoned_ = true; }
+  [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }
 
  private:
   struct Request {
@@ -45,14 +47,14 @@ class FetchSource {
     bool is_continuation = false;
     MonotonicTime start_time;
     std::size_t byte_count = 0;
+    // Only a response from the peer's committed log can be continued.
+    bool is_committed = false;
   };
 
   struct Measurement {
     std::size_t byte_count = 0;
     Duration duration{};
     MonotonicTime end_time;
-
-    [[nodiscard]] double get_rate() const;
   };
 
   void measure_request(const Request& request);
@@ -66,6 +68,8 @@ class FetchSource {
   std::optional<Request> next_;
   // Of the last finished request.
   bool has_filled_budget_ = false;
+  bool was_unanswered_ = false;
+  bool is_abandoned_ = false;
   std::size_t request_budget_ = kMaxBatchRecordSize;
 
   // The part of the request timeout that covers the source's disk. A late response is discarded,
@@ -73,8 +77,7 @@ class FetchSource {
   Backoff read_timeout_{std::chrono::milliseconds(20), std::chrono::seconds(20)};
 
   Measurement current_;
-  // The last complete measurement of each peer.
-  PerReplica<Measurement> measurements_;
+  Measurement last_complete_;
 };
 
 }  // namespace slotlog::consensus

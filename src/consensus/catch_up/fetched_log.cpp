@@ -15,6 +15,12 @@ void FetchedLog::append_records(ReplicaId source, const FetchResponse& response,
                          response.is_committed ? std::optional(source) : std::nullopt);
 }
 
+void FetchedLog::discard_unproved() {
+  staged_.discard_above(proved_number_);
+  trusted_number_ = proved_number_;
+  stored_number_ = std::min(stored_number_, proved_number_);
+}
+
 void FetchedLog::discard_all() {
   staged_.reset_base(ledger_.get_tree().get_root());
   proved_number_ = trusted_number_ = stored_number_ = ledger_.get_committed().batch_number;
@@ -28,8 +34,11 @@ bool FetchedLog::follow_ledger() {
     return false;
   }
   raise_evidence(committed.batch_number, committed.batch_number);
-  // A view change may have discarded stored batches.
-  if (!ledger_.get_tree().contains(staged_.get_position(stored_number_))) stored_number_ = 0;
+  // A view change may have discarded stored batches, which then need evidence again.
+  if (!ledger_.get_tree().contains(staged_.get_position(stored_number_))) {
+    stored_number_ = 0;
+    trusted_number_ = proved_number_;
+  }
   stored_number_ = std::max(stored_number_, committed.batch_number);
   return true;
 }
@@ -40,7 +49,7 @@ bool FetchedLog::is_staged(const Position& position) const {
 }
 
 bool FetchedLog::is_compatible(const Position& position) const {
-  return position.batch_number <= trusted_number_ || position.batch_number > get_tip_number() ||
+  return position.batch_number <= proved_number_ || position.batch_number > get_tip_number() ||
          is_staged(position);
 }
 
@@ -84,15 +93,21 @@ bool FetchedLog::store_next_batch() {
   return true;
 }
 
-void FetchedLog::store_batches() {
+std::size_t FetchedLog::store_batches() {
   if (context_.environment.has_lane_backlog()) {
-    return context_.clock.request_pass_at(context_.get_time() + kLaneBacklogDelay);
+    context_.clock.request_pass_at(context_.get_time() + kLaneBacklogDelay);
+    return 0;
   }
-  std::size_t byte_count = 0;
-  while (can_store_batch() && byte_count < kMaxStoredBytesPerPass && store_next_batch()) {
-    byte_count += staged_.find_batch(stored_number_)->batch.record.bytes.size();
+  std::size_t new_byte_count = 0;
+  for (std::size_t byte_count = 0; can_store_batch() && byte_count < kMaxStoredBytesPerPass;) {
+    const auto& record = staged_.find_batch(stored_number_ + 1)->batch.record;
+    const bool is_new = !ledger_.get_tree().contains(record.header.position);
+    if (!store_next_batch()) break;
+    byte_count += record.bytes.size();
+    if (is_new) new_byte_count += record.bytes.size();
   }
   ledger_.commit_position(staged_.get_position(std::min(proved_number_, stored_number_)));
+  return new_byte_count;
 }
 
 }  // namespace slotlog::consensus

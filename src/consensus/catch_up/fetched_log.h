@@ -27,19 +27,19 @@ class FetchedLog {
   // Requires that the records continue the staged chain.
   void append_records(ReplicaId source, const FetchResponse& response,
                       std::span<const Digest> order_digests);
-  void discard_untrusted() { staged_.discard_above(trusted_number_); }
+  void discard_unproved();
   void discard_all();
   // Drops the committed batches. Returns false, and drops all, if the log has left their chain.
   bool follow_ledger();
 
   // `peer` reports `position` committed, which proves it if the other peer served it as committed.
   void add_confirmation(ReplicaId peer, const Position& position);
-  // Both return false if an untrusted staged batch conflicts with `position`.
+  // Both return false if an unproved staged batch conflicts with `position`.
   [[nodiscard]] bool add_committed_position(const Position& position);
   [[nodiscard]] bool add_voted_position(const Position& position);
 
-  // Stores and commits a bounded number of batches.
-  void store_batches();
+  // Stores and commits a bounded number of batches. Returns the size of those new to the ledger.
+  std::size_t store_batches();
 
  private:
   [[nodiscard]] bool is_staged(const Position& position) const;

@@ -11,8 +11,6 @@ using namespace protocol;
 
 // One for an offer and one for a chunk.
 constexpr std::uint32_t kMaxVerificationsPerTick = 2;
-// A replica keeps fetching batches if it would reach the offer within this many timeouts.
-constexpr std::uint64_t kMaxCatchUpTimeouts = 256;
 // A report wakes three threads of the peer, so an idle replica sends few.
 constexpr std::uint64_t kTicksPerIdleReport = 4;
 
@@ -71,7 +69,7 @@ void CheckpointFetcher::handle_chunk(ReplicaId source, const TableChunk& chunk) 
   }
 }
 
-void CheckpointFetcher::run_tick(std::uint64_t next_batch_number) {
+void CheckpointFetcher::run_tick(std::uint64_t next_batch_number, const FetchProgress& progress) {
   ++tick_;
   const bool has_advanced =
       std::exchange(next_batch_number_, next_batch_number) != next_batch_number;
@@ -82,7 +80,7 @@ void CheckpointFetcher::run_tick(std::uint64_t next_batch_number) {
     peers_[id].verification_count = 0;
     expire_offer(peers_[id]);
   }
-  update_need();
+  update_need(progress);
   for (const ReplicaId id : peer_ids_) {
     Peer& peer = peers_[id];
     if (!needs_checkpoint_ || (peer.download && peer.download->has_failed())) peer.download.reset();
@@ -102,19 +100,18 @@ std::uint64_t CheckpointFetcher::get_highest_offer() const {
   return std::max(peers_[peer_ids_[0]].first_batch_number, peers_[peer_ids_[1]].first_batch_number);
 }
 
-void CheckpointFetcher::update_need() {
-  const auto offer_count = std::ranges::count_if(
-      peers_.values, [](const Peer& peer) { return peer.first_batch_number != 0; });
-  if (offer_count != 1) {
-    needs_checkpoint_ = offer_count == 2;
-  } else if (tick_ - window_tick_ >= settings_.timeout_tick_count) {
-    needs_checkpoint_ = (next_batch_number_ - window_batch_number_) * kMaxCatchUpTimeouts <
-                        get_highest_offer() - next_batch_number_;
-  } else {
-    return;
+void CheckpointFetcher::update_need(const FetchProgress& progress) {
+  const auto has_offer = [this](ReplicaId id) { return peers_[id].first_batch_number != 0; };
+  if (has_offer(peer_ids_[0]) == has_offer(peer_ids_[1])) {
+    needs_checkpoint_ = has_offer(peer_ids_[0]);
+    return monitor_.reset();
   }
-  window_tick_ = tick_;
-  window_batch_number_ = next_batch_number_;
+  const ReplicaId source = *std::ranges::find_if_not(peer_ids_, has_offer);
+  const FetchMonitor::Sample sample{next_batch_number_, get_highest_offer(),
+                                    progress.committed_byte_count, progress.peers[source]};
+  if (!monitor_ || monitor_->get_source() != source) monitor_.emplace(settings_, source, sample);
+  monitor_->add_sample(sample);
+  needs_checkpoint_ = monitor_->is_too_slow();
 }
 
 void CheckpointFetcher::advance_download(ReplicaId peer_id) {

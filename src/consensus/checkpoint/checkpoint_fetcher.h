@@ -1,5 +1,6 @@
 #pragma once
 
+#include "consensus/checkpoint/fetch_monitor.h"
 #include "consensus/checkpoint/table_download.h"
 #include "consensus/checkpoint/transfer_settings.h"
 #include "protocol/authenticator.h"
@@ -21,7 +22,7 @@ class CheckpointFetcher {
   void handle_offer(protocol::ReplicaId source, const protocol::CheckpointOffer& offer);
   void handle_chunk(protocol::ReplicaId source, const protocol::TableChunk& chunk);
   // `next_batch_number` follows this replica's committed log.
-  void run_tick(std::uint64_t next_batch_number);
+  void run_tick(std::uint64_t next_batch_number, const FetchProgress& progress);
 
  private:
   struct Peer {
@@ -39,7 +40,7 @@ class CheckpointFetcher {
   bool verify_certificate(Peer& peer, const protocol::CheckpointCertificate& certificate);
   void expire_offer(Peer& peer) const;
   [[nodiscard]] std::uint64_t get_highest_offer() const;
-  void update_need();
+  void update_need(const FetchProgress& progress);
   void advance_download(protocol::ReplicaId peer_id);
   template <class Message>
   void send_message(protocol::ReplicaId peer, const Message& message);
@@ -54,9 +55,8 @@ class CheckpointFetcher {
   protocol::PerReplica<Peer> peers_;
   std::uint64_t tick_ = 0;
   std::uint64_t next_batch_number_ = 0;
-  // The start of the current measurement of this replica's progress.
-  std::uint64_t window_tick_ = 0;
-  std::uint64_t window_batch_number_ = 0;
+  // Observes the peer without an offer, while the other has one.
+  std::optional<FetchMonitor> monitor_;
   bool needs_checkpoint_ = false;
   ByteVector message_buffer_;
 };

@@ -36,11 +36,12 @@ bool CheckpointTransfer::handle_message(ReplicaId source, ByteSpan message) {
   return true;
 }
 
-void CheckpointTransfer::run_timers(MonotonicTime now, std::uint64_t next_batch_number) {
+void CheckpointTransfer::run_timers(MonotonicTime now, std::uint64_t next_batch_number,
+                                    const FetchProgress& progress) {
   if (now < next_tick_time_) return;
   next_tick_time_ = now + tick_interval_;
   server_.run_tick();
-  fetcher_.run_tick(next_batch_number);
+  fetcher_.run_tick(next_batch_number, progress);
 }
 
 }  // namespace slotlog::consensus

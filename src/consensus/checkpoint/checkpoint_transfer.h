@@ -18,7 +18,8 @@ class CheckpointTransfer {
   // any other message.
   bool handle_message(protocol::ReplicaId source, ByteSpan message);
   // Call at least once per tick. `next_batch_number` follows this replica's committed log.
-  void run_timers(MonotonicTime now, std::uint64_t next_batch_number);
+  void run_timers(MonotonicTime now, std::uint64_t next_batch_number,
+                  const FetchProgress& progress);
 
  private:
   Duration tick_interval_;

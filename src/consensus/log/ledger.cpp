@@ -93,7 +93,8 @@ void Ledger::commit_batch(const BatchTree::Node& node) {
   const Position& position = node.tip.position;
   const bool is_cut = lanes_.is_oldest_cut(position);
   if (!is_cut || lanes_.has_command_in_oldest_cut()) [[unlikely]] {
-    const Position* lane_tip = lanes_.find_tip();
+    // A suspension forgets the cuts, so it must not precede the commit of one.
+    const Position* lane_tip = is_cut ? nullptr : lanes_.find_tip();
     if (lane_tip != nullptr && !tree_.extends(*lane_tip, position)) lanes_.suspend_lanes();
     const DigestedBatch batch = context_.store.get_batch(node.handle);
     if (!is_cut) lanes_.add_committed_batch(batch);

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include "base/time.h"
+#include "consensus/shared/fetch_progress.h"
 #include "protocol/position.h"
 #include "protocol/view.h"
 
@@ -54,6 +55,7 @@ struct Status {
   ClockStatus clock;
   // How far the highest position that a peer reports committed is ahead.
   std::uint64_t lag_batch_count = 0;
+  FetchProgress fetch;
   protocol::PerMemnode<bool> is_memnode_answering;
   protocol::PerMemnode<std::uint64_t> malformed_memnode_messages;
   std::uint64_t invalid_client_signatures = 0;

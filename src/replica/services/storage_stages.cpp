@@ -40,9 +40,11 @@ std::size_t WriterStage::run_pass(MonotonicTime now) {
 
 MaintenanceStage::MaintenanceStage(protocol::ReplicaId id, std::uint64_t checkpoint_interval_bytes,
                                    const protocol::Authenticator& authenticator,
-                                   storage::ReplicaStorage& storage, Channels& channels)
+                                   storage::ReplicaStorage& storage, Channels& channels,
+                                   const SharedStatus& shared_status)
     : storage_(&storage),
       channels_(&channels),
+      shared_status_(&shared_status),
       send_([&channels](protocol::ReplicaId peer, ByteSpan message) {
         channels.get_peer_channel(peer).maintenance_messages.push_bytes(message);
         channels.log_service.poller->wake();
@@ -55,14 +57,20 @@ MaintenanceStage::MaintenanceStage(protocol::ReplicaId id, std::uint64_t checkpo
 
 std::size_t MaintenanceStage::run_pass(MonotonicTime now) {
   if (now >= next_poll_time_) {
-    follow_log(now);
+    const bool is_current = follow_log(now);
     // The segments that a backfill adds need their certificates.
     if (!storage_->is_backfilling()) {
       checkpointer_.forget_trimmed_checkpoints(
           storage_->get_transfer_store().get_first_batch_number());
     }
     checkpointer_.run_timers(now);
-    transfer_.run_timers(now, checkpointer_.get_next_batch_number());
+    const consensus::Status status = shared_status_->get_core_status(now);
+    // A checkpointer that replays the local log needs nothing that the peers have trimmed.
+    if (is_current) {
+      transfer_.run_timers(now, checkpointer_.get_next_batch_number(), status.fetch);
+    } else if (status.committed.position.batch_number >= checkpointer_.get_next_batch_number()) {
+      transfer_.run_timers(now, status.committed.position.batch_number + 1, status.fetch);
+    }
     storage_->close_day(checkpointer_.get_day().previous_close_index);
     if (storage_->poll_maintenance(now, send_)) next_poll_time_ = now;
   }
@@ -80,16 +88,16 @@ std::size_t MaintenanceStage::handle_requests(PeerChannel& channel) {
   });
 }
 
-void MaintenanceStage::follow_log(MonotonicTime now) {
+bool MaintenanceStage::follow_log(MonotonicTime now) {
   std::size_t batch_count = 0;
   for (; batch_count < kBatchesPerPass; ++batch_count) {
     const auto batch = reader_->read_digested_batch(checkpointer_.get_next_batch_number());
     if (!batch) break;
     checkpointer_.apply_batch(*batch);
   }
-  if (batch_count < kBatchesPerPass) {
-    next_poll_time_ = now + (batch_count != 0 ? kBusyPollInterval : kIdlePollInterval);
-  }
+  if (batch_count == kBatchesPerPass) return false;
+  next_poll_time_ = now + (batch_count != 0 ? kBusyPollInterval : kIdlePollInterval);
+  return true;
 }
 
 }  // namespace slotlog::replica

@@ -47,17 +47,19 @@ class MaintenanceStage final : public Stage {
  public:
   MaintenanceStage(protocol::ReplicaId id, std::uint64_t checkpoint_interval_bytes,
                    const protocol::Authenticator& authenticator, storage::ReplicaStorage& storage,
-                   Channels& channels);
+                   Channels& channels, const SharedStatus& shared_status);
 
   std::size_t run_pass(MonotonicTime now) override;
   [[nodiscard]] MonotonicTime get_next_deadline() const override { return next_poll_time_; }
 
  private:
   std::size_t handle_requests(PeerChannel& channel);
-  void follow_log(MonotonicTime now);
+  // Returns false if further committed batches wait for the checkpointer.
+  bool follow_log(MonotonicTime now);
 
   storage::ReplicaStorage* storage_;
   Channels* channels_;
+  const SharedStatus* shared_status_;
   storage::ReplicaStorage::Send send_;
   std::unique_ptr<storage::LogReader> reader_;
   consensus::Checkpointer checkpointer_;

@@ -190,12 +190,14 @@ void ReplicaProcess::run_storage_round() {
       const BatchPointer& batch = store.get_committed()[checkpointer.get_next_batch_number() - 1];
       checkpointer.apply_batch(batch->get_digested_batch());
     }
-    if (world_.random.draw_chance(world_.parameters.trim_percent)) {
+    if (world_.parameters.only_trimming_replica.value_or(id_) == id_ &&
+        world_.random.draw_chance(world_.parameters.trim_percent)) {
       store.trim_log(memory_->checkpoints->get_last_trimmable_index());
       checkpointer.forget_trimmed_checkpoints(memory_->checkpoints->get_first_batch_number());
     }
     checkpointer.run_timers(get_time());
-    memory_->transfer->run_timers(get_time(), checkpointer.get_next_batch_number());
+    memory_->transfer->run_timers(get_time(), checkpointer.get_next_batch_number(),
+                                  memory_->core->get_status().fetch);
   }
   run_in_background(world_.random.draw_duration(kMaxBackgroundDelay, kMaxStorageRoundInterval),
                     [this] { run_storage_round(); });

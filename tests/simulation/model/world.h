@@ -32,6 +32,8 @@ struct ClusterParameters {
   std::uint64_t checkpoint_interval_bytes = 8192;
   // The chance that one round of a replica's writer trims its log.
   std::uint64_t trim_percent = 0;
+  // If set, the other replicas keep their whole log.
+  std::optional<protocol::ReplicaId> only_trimming_replica;
   // How long an advancing peer postpones trimming. Only a catch-up under load depends on it.
   Duration hold_duration{};
   consensus::TransferSettings transfer_settings{

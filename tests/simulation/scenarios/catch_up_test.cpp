@@ -54,7 +54,6 @@ TEST_P(CatchUp, NeedsNoCheckpointWhileTheOtherPeerIsRecovering) {
   wait_for_full_view();
 }
 
-// A change of the source discards the batches that have no evidence yet.
 TEST_P(CatchUp, KeepsItsProgressWithSlowSources) {
   constexpr std::size_t kLogBytes = 8 * kMaxBatchRecordSize;
   parameters_.settings.max_staged_bytes = consensus::Settings{}.max_staged_bytes;

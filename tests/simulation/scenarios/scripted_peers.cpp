@@ -48,9 +48,13 @@ void ScriptedPeers::run_passes() {
 }
 
 void ScriptedPeers::receive_message(ReplicaId source, const PeerMessage& message) {
+  receive_core_message(source, message);
+  run_passes();
+}
+
+void ScriptedPeers::receive_core_message(ReplicaId source, const PeerMessage& message) {
   ByteVector buffer;
   core_->handle_peer_message(source, encode_message<PeerMessage>(message, buffer));
-  run_passes();
 }
 
 void ScriptedPeers::receive_lane_message(ReplicaId source, const PeerMessage& message) {

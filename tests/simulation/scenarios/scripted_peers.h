@@ -42,7 +42,8 @@ class ScriptedPeers : public testing::Test,
   // Runs passes for a simulated millisecond, and answers the register requests on two nodes.
   void run_passes();
   void receive_message(ReplicaId source, const PeerMessage& message);
-  // These two run no pass.
+  // These three run no pass.
+  void receive_core_message(ReplicaId source, const PeerMessage& message);
   void receive_lane_message(ReplicaId source, const PeerMessage& message);
   void receive_order(const Order& order) {
     lane_->handle_order(order, compute_order_digest(order));

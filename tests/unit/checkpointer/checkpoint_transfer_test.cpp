@@ -95,7 +95,13 @@ class CheckpointTransferTest : public testing::Test {
     for (; count > 0; --count) {
       now_ += kSettings.tick_interval;
       get_node(kFetcher).next_batch_number += batches_per_tick;
-      for (Node& node : nodes_) node.transfer.run_timers(now_, node.next_batch_number);
+      for (PeerFetchProgress& peer : progress.peers.values) {
+        peer.batch_count += progress_per_tick.batch_count;
+        peer.byte_count += progress_per_tick.byte_count;
+        peer.wait_duration += progress_per_tick.wait_duration;
+      }
+      if (batches_per_tick != 0) progress.committed_byte_count += progress_per_tick.byte_count;
+      for (Node& node : nodes_) node.transfer.run_timers(now_, node.next_batch_number, progress);
       for (; !queue_.empty(); queue_.pop_front()) {
         const Envelope envelope = queue_.front();
         if (!filter(envelope)) continue;
@@ -115,6 +121,9 @@ class CheckpointTransferTest : public testing::Test {
   }
 
   std::function<bool(const Envelope&)> filter = [](const Envelope&) { return true; };
+  FetchProgress progress;
+  // Its batches are received in addition to the committed ones.
+  PeerFetchProgress progress_per_tick{.wait_duration = kSettings.tick_interval};
 
  private:
   std::deque<Node> nodes_;
@@ -134,6 +143,29 @@ TEST_F(CheckpointTransferTest, OneOfferIsIgnoredWhileTheOtherPeerServesTheLog) {
   get_node(kFaulty).trim_log(5000);
   run_ticks(100, 10);
   EXPECT_EQ(get_installed_batch_number(), 0U);
+}
+
+TEST_F(CheckpointTransferTest, OneOfferIsIgnoredWhileTheOtherPeerIsNotAsked) {
+  get_node(kFaulty).trim_log(5000);
+  progress_per_tick.wait_duration = {};
+  run_ticks(100);
+  EXPECT_EQ(get_installed_batch_number(), 0U);
+}
+
+TEST_F(CheckpointTransferTest, OneOfferIsIgnoredAtAnyDistanceWhileTheOtherPeerIsFast) {
+  get_node(kFaulty).trim_log(1'000'000'000);
+  progress_per_tick.byte_count = kSettings.sufficient_fetch_bytes / 8;
+  run_ticks(600 * kSettings.timeout_tick_count, 1);
+  EXPECT_EQ(get_installed_batch_number(), 0U);
+}
+
+TEST_F(CheckpointTransferTest, UnprovedBatchesDeferAnInstallationForOnePeriod) {
+  get_node(kCorrect).trim_log(5000);
+  progress_per_tick.batch_count = 10;
+  run_ticks(255 * kSettings.timeout_tick_count);
+  EXPECT_EQ(get_installed_batch_number(), 0U);
+  run_ticks(2 * kSettings.timeout_tick_count);
+  EXPECT_EQ(get_installed_batch_number(), 5000U);
 }
 
 TEST_F(CheckpointTransferTest, OfferBeyondItsCertificateIsIgnored) {

@@ -6,6 +6,12 @@ namespace {
 
 using namespace protocol;
 
+bool is_catch_up_request(const PeerMessage& message) {
+  return std::holds_alternative<FetchRequest>(message) ||
+         std::holds_alternative<PositionQuery>(message) ||
+         std::holds_alternative<CheckpointQuery>(message);
+}
+
 // Claims to be ahead, and serves a well-formed chain of forged orders that branches off the real
 // log. Its position answers and checkpoint votes support that chain.
 class ServeForgedBatches final : public Behavior {
@@ -73,10 +79,7 @@ class ObstructCatchUp final : public Behavior {
   using Behavior::Behavior;
 
   Verdict filter_peer_input(ReplicaId /*source*/, PeerMessage& message) override {
-    const bool is_request = std::holds_alternative<FetchRequest>(message) ||
-                            std::holds_alternative<PositionQuery>(message) ||
-                            std::holds_alternative<CheckpointQuery>(message);
-    return is_request ? Verdict::kDrop : Verdict::kPass;
+    return is_catch_up_request(message) ? Verdict::kDrop : Verdict::kPass;
   }
 
   void run_attack() override {
@@ -98,12 +101,68 @@ class TrickleBatches final : public Behavior {
   void run_attack() override { context_.send_to_peers(Committed{context_.draw_false_position()}); }
 };
 
+// Claims to be ahead, answers each request at once with no batch, and gives no evidence.
+class ServeNoBatches : public Behavior {
+ public:
+  using Behavior::Behavior;
+
+  Verdict filter_peer_input(ReplicaId source, PeerMessage& message) override {
+    if (const auto* request = std::get_if<FetchRequest>(&message)) handle_request(source, *request);
+    return is_catch_up_request(message) ? Verdict::kDrop : Verdict::kPass;
+  }
+
+  void run_attack() override { context_.send_to_peers(Committed{context_.draw_false_position()}); }
+
+ private:
+  virtual void handle_request(ReplicaId source, const FetchRequest& request) {
+    context_.send_to_replica(source, FetchResponse{request.request_id, true, true, {}});
+  }
+};
+
+// Answers with one large false batch per attack interval instead. It looks like a fast source, and
+// its chain stays below the target, where the evidence would contradict it.
+class StallWithFalseBatches final : public ServeNoBatches {
+ public:
+  using ServeNoBatches::ServeNoBatches;
+
+  void run_attack() override {
+    ServeNoBatches::run_attack();
+    for (const ReplicaId peer : context_.list_peers()) {
+      if (const auto request = std::exchange(requests_[peer], {})) send_false_batch(peer, *request);
+    }
+  }
+
+ private:
+  void handle_request(ReplicaId source, const FetchRequest& request) override {
+    requests_[source] = request;
+  }
+
+  void send_false_batch(ReplicaId peer, const FetchRequest& request) {
+    LogTip& tip = tips_[peer];
+    if (request.first_batch_number != tip.position.batch_number + 1) {
+      tip = context_.find_committed_tip(request.first_batch_number - 1);
+    }
+    const ByteVector payload(kMaxPayloadSize);
+    const std::vector<Order> orders(kMaxBatchRecordSize / kMaxPayloadSize - 1,
+                                    Order{SessionId{1}, 1, EntryType::kOrder, payload});
+    const ByteVector record = make_batch_record(tip, tip.timestamp_ns, orders);
+    ByteSpan input = record;
+    tip = get_tip(read_batch_record(input)->header);
+    context_.send_to_replica(peer, FetchResponse{request.request_id, false, true, record});
+  }
+
+  PerReplica<std::optional<FetchRequest>> requests_;
+  PerReplica<LogTip> tips_;
+};
+
 }  // namespace
 
 std::vector<BehaviorType> list_catch_up_behaviors() {
   return {define_behavior<ServeForgedBatches>("bad-catch-up-data"),
           define_behavior<ObstructCatchUp>("obstruct-catch-up"),
-          define_behavior<TrickleBatches>("trickle-catch-up")};
+          define_behavior<TrickleBatches>("trickle-catch-up"),
+          define_behavior<ServeNoBatches>("empty-catch-up"),
+          define_behavior<StallWithFalseBatches>("stall-catch-up")};
 }
 
 }  // namespace slotlog::adversary

@@ -1,0 +1,123 @@
+// One correct peer that has the batches is enough, whatever the other answers.
+#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/scripted_peers.h"
+
+namespace slotlog::simulation {
+namespace {
+
+class FetchSources : public Scenario {
+ protected:
+  static constexpr std::size_t kLogBytes = 10 * kMaxBatchRecordSize;
+
+  FetchSources() {
+    parameters_.max_payload_size = 1024;
+    parameters_.buffer_bytes = 8 * kLogBytes;
+    // The first evidence is several requests away.
+    parameters_.checkpoint_interval_bytes = 4 * kMaxBatchRecordSize;
+  }
+
+  void run_follower_outage() {
+    get_replica(kFollower).kill_process();
+    commit_orders(2 * kLogBytes / parameters_.max_payload_size / parameters_.correct_client_count);
+  }
+
+  void wait_for_trimming(ReplicaId id) {
+    wait_until("the peer has trimmed its log",
+               [&] { return get_replica(id).get_image().disk.trimmed_batch_count > 0; });
+  }
+
+  void delay_batches(Duration delay) {
+    drop_messages<FetchResponse>(
+        [=, this](const Envelope& envelope, const FetchResponse& response) {
+          if (!response.records.empty()) deliver_later(envelope, delay);
+          return !response.records.empty();
+        });
+  }
+
+  Duration measure_catch_up() {
+    const MonotonicTime start_time = cluster_->world.scheduler.get_time();
+    get_replica(kFollower).start_process();
+    wait_for_replication();
+    return cluster_->world.scheduler.get_time() - start_time;
+  }
+};
+SLOTLOG_INSTANTIATE_SCENARIOS(FetchSources);
+
+TEST_P(FetchSources, RecoveringPeerDiscardsNoProgress) {
+  parameters_.checkpoint_interval_bytes = 2 * kLogBytes;
+  for (const Duration delay : {20ms, 900ms}) {
+    start_cluster();
+    run_follower_outage();
+    get_replica(kOtherFollower).stop_and_get_image() = {.disk = {}};
+    delay_batches(delay);
+    get_replica(kOtherFollower).start_process();
+    get_replica(kFollower).start_process();
+    const std::uint64_t batch_count = cluster_->world.checker.get_batch_count();
+    ASSERT_TRUE(
+        cluster_->run_until([&] { return cluster_->has_replicated(batch_count); }, 30 * delay));
+    commit_orders(5);
+  }
+}
+
+TEST_P(FetchSources, EmptyResponsesDiscardNoProgress) {
+  for (const ReplicaId liar : {kLeader, kOtherFollower}) {
+    start_cluster(liar, {"empty-catch-up"});
+    run_follower_outage();
+    get_replica(liar).start_misbehaving();
+    delay_batches(20ms);
+    EXPECT_LT(measure_catch_up(), 400ms);
+  }
+}
+
+TEST_P(FetchSources, OneTrimmedPeerCausesNoInstallation) {
+  parameters_.trim_percent = 100;
+  for (const ReplicaId trimmed : {kLeader, kOtherFollower}) {
+    parameters_.only_trimming_replica = trimmed;
+    start_cluster();
+    run_follower_outage();
+    wait_for_trimming(trimmed);
+    delay_batches(20ms);
+    EXPECT_LT(measure_catch_up(), 400ms);
+    EXPECT_EQ(get_replica(kFollower).get_installation_count(), 0U);
+  }
+}
+
+TEST_P(FetchSources, FalseBatchesCauseNoDelay) {
+  for (const ReplicaId liar : {kLeader, kOtherFollower}) {
+    start_cluster(liar, {"stall-catch-up"});
+    run_follower_outage();
+    get_replica(liar).start_misbehaving();
+    EXPECT_LT(measure_catch_up(), 30ms);
+  }
+}
+
+TEST_P(FetchSources, FalseBatchesAndAnOfferCauseNoInstallation) {
+  parameters_.trim_percent = 100;
+  for (const ReplicaId liar : {kLeader, kOtherFollower}) {
+    parameters_.only_trimming_replica = liar;
+    start_cluster(liar, {"stall-catch-up"});
+    run_follower_outage();
+    wait_for_trimming(liar);
+    get_replica(liar).start_misbehaving();
+    delay_batches(20ms);
+    EXPECT_LT(measure_catch_up(), 400ms);
+    EXPECT_EQ(get_replica(kFollower).get_installation_count(), 0U);
+  }
+}
+
+TEST_F(ScriptedPeers, RateLimitDefersARequestForUncommittedBatches) {
+  start_replica();
+  propose_start(kMemberView, {});
+  const Batch voted = make_batch({});
+  propose_batch(kMemberView, voted);
+  receive_core_message(kOtherPeer, FetchRequest{1, 1, voted.tip.position});
+  receive_core_message(kOtherPeer, FetchRequest{2, 1, voted.tip.position});
+  EXPECT_EQ(find_last_message<FetchResponse>().value().request_id, 1U);
+  run_passes();
+  const FetchResponse response = find_last_message<FetchResponse>().value();
+  EXPECT_EQ(response.request_id, 2U);
+  EXPECT_TRUE(std::ranges::equal(response.records, voted.record));
+}
+
+}  // namespace
+}  // namespace slotlog::simulation
