@@ -18,19 +18,45 @@ namespace {
 using protocol::ReplicaId;
 using storage::RecoveryPlan;
 
-// A replica whose directory was not copied from its host would count as empty, and a recovery on
-// each host would start three different logs under one generation.
-std::optional<std::filesystem::path> find_uncollected_directory(
-    const config::ClusterConfig& config) {
+bool has_several_hosts(const config::ClusterConfig& config) {
   std::set<std::string> hosts;
-  std::optional<std::filesystem::path> missing_directory;
   for (const ReplicaId id : protocol::kReplicaIds) {
-    const link::PeerIdentity replica{link::Role::kReplica, get_value(id)};
-    if (const auto& address = config.get_address(replica)) hosts.insert(address->host);
-    const std::filesystem::path directory = config::get_data_directory(config, replica);
-    if (!std::filesystem::exists(directory)) missing_directory = directory;
+    if (const auto& address = config.get_address({link::Role::kReplica, get_value(id)}))
+      hosts.insert(address->host);
   }
-  return hosts.size() > 1 ? missing_directory : std::nullopt;
+  return hosts.size() > 1;
+}
+
+// A replica whose directory was not copied from its host would count as empty, and a recovery on
+// each host would start three different logs under one generation. `init` and `recover` also leave
+// directories behind in which no replica runs.
+std::string find_uncollected_directory(const config::ClusterConfig& config,
+                                       const storage::LogRecovery& logs, bool is_source_chosen) {
+  for (const ReplicaId id : protocol::kReplicaIds) {
+    const std::filesystem::path directory =
+        config::get_data_directory(config, {link::Role::kReplica, get_value(id)});
+    const bool has_entries = logs.get_plan().replicas[id].committed != protocol::LogTip{};
+    const bool is_unused = logs.has_initial_state(id) && !(has_entries && is_source_chosen);
+    if (!is_unused && std::filesystem::exists(directory)) continue;
+    return fmt::format(
+        "{} {}; add it with --export on that replica's host, or create it empty if its disk is "
+        "lost{}",
+        directory.string(), is_unused ? "is of a replica that never started there" : "is missing",
+        has_entries ? ". If the replica never started anywhere, name the log to keep with --source"
+                    : "");
+  }
+  return {};
+}
+
+// The state that `init` writes shows nothing about the replicas.
+auto read_registers(const config::ClusterConfig& config) {
+  std::vector<protocol::PerReplica<protocol::Register>> registers;
+  for (const protocol::MemnodeId id : protocol::kMemnodeIds) {
+    const auto record = read_memnode_record(config, id);
+    if (record && record->state != memnode::NodeState{})
+      registers.push_back(record->state.registers);
+  }
+  return registers;
 }
 
 std::string format_replica(ReplicaId id, const RecoveryPlan::Replica& replica) {
@@ -71,7 +97,8 @@ std::optional<std::uint64_t> find_disputed_index(const config::ClusterConfig& co
   return index < get_value(plan.kept.next_index) ? std::optional(index) : std::nullopt;
 }
 
-std::string format_loss(const RecoveryPlan& plan, std::optional<std::uint64_t> disputed_index) {
+std::string format_loss(const RecoveryPlan& plan, std::optional<std::uint64_t> disputed_index,
+                        std::size_t memnode_count) {
   if (disputed_index) {
     return fmt::format(
         "May be lost: any order acknowledged with an index above {0}, where the replicas' logs "
@@ -79,9 +106,23 @@ std::string format_loss(const RecoveryPlan& plan, std::optional<std::uint64_t> d
         "index above {0} must be rebuilt.\n",
         *disputed_index - 1);
   }
+  // Each start of a replica raises its epoch on two memory nodes, so any two reveal an old copy.
+  if (plan.is_lossless && memnode_count >= 2) {
+    return "Lost: no acknowledged order, because two replicas are intact, and the memory nodes "
+           "show "
+           "that neither is an old copy.\n";
+  }
+  if (plan.is_lossless && plan.count_intact_replicas() == protocol::kReplicaCount) {
+    return "Lost: no acknowledged order, because three replicas are intact. This assumes that at "
+           "most one was restored from a backup.\n";
+  }
   if (plan.is_lossless) {
-    return "Lost: no acknowledged order, because two replicas are intact. This assumes that "
-           "neither was restored from a backup since it last started.\n";
+    return fmt::format(
+        "May be lost: any order acknowledged with an index above {}, but only if an intact replica "
+        "was "
+        "restored from a backup. The state of two memory nodes would show that, and this directory "
+        "has {}.\n",
+        get_value(get_last_index(plan.kept)), memnode_count);
   }
   return fmt::format(
       "May be lost: any order acknowledged with an index above {0}. Every such order and "
@@ -105,11 +146,17 @@ void restore_retention_limits(const config::ClusterConfig& config, const Recover
 
 }  // namespace
 
-ClusterRecovery::ClusterRecovery(config::ClusterConfig config, std::optional<ReplicaId> source)
+ClusterRecovery::ClusterRecovery(config::ClusterConfig config, std::optional<ReplicaId> source,
+                                 bool truncates_at_damage)
     : config_(std::move(config)),
       is_source_chosen_(source.has_value()),
       memnode_locks_(lock_memnodes(config_)),
-      logs_(make_reporting_storage_options(config_), source),
+      // It signs nothing, so any key serves as its own.
+      keyring_(crypto::SecretKey::generate_key(), std::make_shared<config::LiveConfig>(config_)),
+      authenticator_(config_.get_cluster_id(), keyring_),
+      options_{&authenticator_, read_registers(config_), has_several_hosts(config_),
+               truncates_at_damage},
+      logs_(make_reporting_storage_options(config_), source, options_),
       disputed_index_(find_disputed_index(config_, logs_.get_plan())) {}
 
 std::string ClusterRecovery::format_report() const {
@@ -118,33 +165,53 @@ std::string ClusterRecovery::format_report() const {
   for (const ReplicaId id : protocol::kReplicaIds) report += format_replica(id, plan.replicas[id]);
   report += fmt::format("Kept: {} entries, from replica-{}.\n",
                         get_value(get_last_index(plan.kept)), get_value(plan.source));
-  report +=
-      format_range({}, plan.start, "committed, proved by a checkpoint, and not in these files");
+  report += format_range(
+      {}, plan.start,
+      plan.is_start_proved
+          ? "committed, proved by a checkpoint or by two replicas, and not in these files"
+          : "committed according to one replica, and not in these files");
   report += format_range(plan.start, plan.committed_twice, "committed, proved by two replicas");
   report +=
       format_range(plan.committed_twice, plan.committed, "committed according to one replica");
   report += format_range(plan.committed, plan.kept, "voted for, and possibly acknowledged");
-  return report + format_loss(plan, disputed_index_) +
+  if (plan.is_truncated) {
+    report +=
+        fmt::format("Discarded: batch {}, which is damaged on every replica, and all later ones.\n",
+                    plan.kept.position.batch_number + 1);
+  }
+  return report + format_loss(plan, disputed_index_, options_.registers.size()) +
          fmt::format("Generation {} starts at index {}. Links refuse generation {}.\n",
                      config_.generation + 1, get_value(plan.kept.next_index), config_.generation);
 }
 
 std::string ClusterRecovery::find_problem() const {
   const RecoveryPlan& plan = logs_.get_plan();
-  if (const auto directory = find_uncollected_directory(config_)) {
-    return fmt::format(
-        "{} is missing; add it with --export on that replica's host, or create it empty if its "
-        "disk is lost",
-        directory->string());
+  if (options_.are_directories_copied) {
+    std::string problem = find_uncollected_directory(config_, logs_, is_source_chosen_);
+    if (!problem.empty()) return problem;
   }
   if (plan.has_divergence() && !is_source_chosen_) {
-    return "the committed logs diverge, so a replica lied; name the log to keep with --source";
-  }
-  if (plan.missing_batch_number) {
+    if (std::ranges::any_of(plan.replicas.values, [](const RecoveryPlan::Replica& replica) {
+          return replica.is_divergent && !replica.is_behind_source;
+        })) {
+      return "the committed logs diverge, so a replica lied; name the log to keep with --source";
+    }
     return fmt::format(
-        "batch {} is damaged on every replica; restore its segment from a backup, or remove each "
-        "replica's checkpoints directory to keep only the log before the damage",
-        *plan.missing_batch_number);
+        "the log of replica-{} starts after another ends, and no signed checkpoint proves it; copy "
+        "the replicas' directories in full, or name the log to keep with --source",
+        get_value(plan.source));
+  }
+  if (plan.missing_batch_number && !plan.is_truncated) {
+    return fmt::format("batch {} is damaged on every replica; restore its segment from a backup{}",
+                       *plan.missing_batch_number,
+                       plan.can_truncate
+                           ? ", or add --truncate-at-damage to keep only the log before it"
+                           : ". --truncate-at-damage would need a session table before it: restore "
+                             "one, or copy the replicas' directories in full");
+  }
+  if (plan.has_conflicting_votes() && !is_source_chosen_) {
+    return "the replicas voted for different entries, and no certificate shows which may have been "
+           "acknowledged; name the log to keep with --source";
   }
   return {};
 }

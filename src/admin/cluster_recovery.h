@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/file_io.h"
-#include "config/cluster_config.h"
+#include "config/node_keyring.h"
 #include "storage/offline/log_recovery.h"
 
 namespace slotlog::admin {
@@ -10,7 +10,8 @@ namespace slotlog::admin {
 class ClusterRecovery {
  public:
   // Locks all six nodes and changes nothing. Throws if one is running.
-  ClusterRecovery(config::ClusterConfig config, std::optional<protocol::ReplicaId> source);
+  ClusterRecovery(config::ClusterConfig config, std::optional<protocol::ReplicaId> source,
+                  bool truncates_at_damage = false);
 
   // What is kept and what may be lost, as lines of text.
   [[nodiscard]] std::string format_report() const;
@@ -25,6 +26,9 @@ class ClusterRecovery {
   config::ClusterConfig config_;
   bool is_source_chosen_;
   std::vector<File> memnode_locks_;
+  config::NodeKeyring keyring_;
+  protocol::Authenticator authenticator_;
+  storage::RecoveryOptions options_;
   storage::LogRecovery logs_;
   // The first kept index at which another entry may have been acknowledged.
   std::optional<std::uint64_t> disputed_index_;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "admin/local_nodes.h"
 #include "admin/recovery_steps.h"
 #include "base/directory_contents.h"
@@ -32,14 +34,20 @@ void export_local_replicas(const config::ClusterConfig& config,
   copy.settings.socket_directory = config::Settings().socket_directory;
   const auto replicas = make_reporting_storage_options(config);
   for (const link::PeerIdentity& node : list_local_nodes(config)) {
-    if (node.role != link::Role::kReplica) continue;
     const std::filesystem::path excerpt_directory = config::get_data_directory(copy, node);
     if (has_files(excerpt_directory)) {
       throw InputError(fmt::format("{} exists and has files, expected a new directory",
                                    excerpt_directory.string()));
     }
+    if (node.role != link::Role::kReplica) continue;
     storage::export_excerpt(replicas[get_replica_id(node)], excerpt_directory);
     mark_engine(config, copy, get_replica_id(node));
+  }
+  for (const link::PeerIdentity& node : list_local_nodes(config)) {
+    if (node.role != link::Role::kMemnode) continue;
+    if (const auto record = read_memnode_record(config, protocol::kMemnodeIds.at(node.id))) {
+      memnode::write_shutdown_record(config::get_data_directory(copy, node), *record);
+    }
   }
   create_directories_durably(copy.directory);
   config::save_cluster_config(copy);
@@ -59,6 +67,13 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
   }
   const std::vector<File> memnode_locks = lock_memnodes(config);
   const auto replicas = make_reporting_storage_options(config);
+  // Every refusal precedes the first change.
+  std::map<protocol::ReplicaId, storage::ExcerptImport> imports;
+  for (const link::PeerIdentity& node : list_local_nodes(config)) {
+    if (node.role != link::Role::kReplica) continue;
+    const protocol::ReplicaId id = get_replica_id(node);
+    imports.try_emplace(id, replicas[id], config::get_data_directory(recovered, node));
+  }
   config.generation = recovered.generation;
   config.generation_first_indexes = recovered.generation_first_indexes;
   config.disputed_generations = recovered.disputed_generations;
@@ -66,8 +81,7 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
   for (const link::PeerIdentity& node : list_local_nodes(config)) {
     if (node.role == link::Role::kReplica) {
       mark_engine(recovered, config, get_replica_id(node));
-      storage::import_excerpt(replicas[get_replica_id(node)],
-                              config::get_data_directory(recovered, node));
+      imports.at(get_replica_id(node)).replace_files();
     } else {
       reset_memnode(config, protocol::kMemnodeIds.at(node.id));
     }

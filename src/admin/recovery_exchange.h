@@ -5,7 +5,8 @@
 // Carries recovery between the hosts of a cluster and one directory, without whole logs.
 namespace slotlog::admin {
 
-// Adds cluster.toml and an excerpt of each local replica to `directory`.
+// Adds cluster.toml, an excerpt of each local replica and the state of each local memory node to
+// `directory`.
 void export_local_replicas(const config::ClusterConfig& config,
                            const std::filesystem::path& directory);
 

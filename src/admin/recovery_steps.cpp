@@ -7,7 +7,7 @@
 #include "config/layout.h"
 #include "config/storage_options.h"
 #include "memnode/genesis.h"
-#include "memnode/state_record.h"
+#include "memnode/state_store.h"
 
 namespace slotlog::admin {
 namespace {
@@ -39,6 +39,18 @@ protocol::PerReplica<storage::Options> make_reporting_storage_options(
     options.report_event = [](std::string_view text) { spdlog::info("{}", text); };
   }
   return replicas;
+}
+
+std::optional<memnode::StateRecord> read_memnode_record(const config::ClusterConfig& config,
+                                                        protocol::MemnodeId id) {
+  memnode::StoreOptions options{{{config.cluster_id, config.generation + 1}, id},
+                                config::get_data_directory(config, get_identity(id)),
+                                config::get_live_state_path(config, get_identity(id))};
+  // An interrupted recovery has left the next generation.
+  const auto next_record = memnode::read_stored_record(options);
+  if (next_record && next_record->state == memnode::NodeState{}) return std::nullopt;
+  options.owner.cluster = config.get_cluster_id();
+  return memnode::read_stored_record(options);
 }
 
 void reset_memnode(const config::ClusterConfig& config, protocol::MemnodeId id) {

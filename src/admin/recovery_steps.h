@@ -4,6 +4,7 @@
 
 #include "base/file_io.h"
 #include "config/cluster_config.h"
+#include "memnode/state_record.h"
 #include "storage/format/options.h"
 
 // What recovery in one directory and its exchange between hosts both do to stopped nodes.
@@ -11,6 +12,9 @@ namespace slotlog::admin {
 
 // Throws if a memory node of this directory is running.
 [[nodiscard]] std::vector<File> lock_memnodes(const config::ClusterConfig& config);
+// The state of the stopped node in the generation of `config`. Nothing if it has none.
+[[nodiscard]] std::optional<memnode::StateRecord> read_memnode_record(
+    const config::ClusterConfig& config, protocol::MemnodeId id);
 // Gives the stopped node empty registers in the generation of `config`.
 void reset_memnode(const config::ClusterConfig& config, protocol::MemnodeId id);
 // Whether the replica has a retain-from-index file.

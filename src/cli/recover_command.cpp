@@ -18,18 +18,23 @@ class RecoverCommand final : public Command {
     const Option source =
         parser.add_option("--source", source_, "Keep this replica's log instead of the longest")
             .set_range(0, 2);
+    const Option truncate =
+        parser.add_flag("--truncate-at-damage", truncates_at_damage_,
+                        "Keep only the log before a batch that is damaged on every replica");
     const Option export_option = parser
                                      .add_option("--export", export_directory_,
                                                  "Only copy the end of this host's replica to PATH")
                                      .set_value_name("PATH")
                                      .exclude_option(confirm)
-                                     .exclude_option(source);
+                                     .exclude_option(source)
+                                     .exclude_option(truncate);
     parser
         .add_option("--import", import_directory_,
                     "Only move this host's nodes to the generation that was confirmed in PATH")
         .set_value_name("PATH")
         .exclude_option(confirm)
         .exclude_option(source)
+        .exclude_option(truncate)
         .exclude_option(export_option);
     parser.set_footer(
         "For a cluster that refuses orders because two replicas are recovering, no replica has the "
@@ -55,7 +60,7 @@ class RecoverCommand final : public Command {
   [[nodiscard]] ExitCode recover_cluster(const config::ClusterConfig& config) const {
     std::optional<protocol::ReplicaId> source;
     if (source_) source = static_cast<protocol::ReplicaId>(*source_);
-    admin::ClusterRecovery recovery(config, source);
+    admin::ClusterRecovery recovery(config, source, truncates_at_damage_);
     fmt::print("{}", recovery.format_report());
     std::fflush(stdout);
     if (const std::string problem = recovery.find_problem(); !problem.empty()) {
@@ -77,6 +82,7 @@ class RecoverCommand final : public Command {
   std::optional<std::filesystem::path> export_directory_;
   std::optional<std::filesystem::path> import_directory_;
   bool is_confirmed_ = false;
+  bool truncates_at_damage_ = false;
   std::optional<std::uint32_t> source_;
 };
 

@@ -73,6 +73,8 @@ void prepare_replica_files(const Options& options, Inspection& inspection) {
   record_directory_owner(options.data_directory, make_directory_owner(options.owner));
   if (!inspection.buffer) create_buffer(options, inspection);
   inspection.buffer->get_memory().get_header().format_version = kFormatVersion;
+  detach_suffix(options, inspection);
+  inspection.buffered_suffix = ByteVector();
   if (is_damaged) clear_protocol_state(inspection);
   write_log_start(options.data_directory, inspection.log_start);
 }

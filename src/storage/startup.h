@@ -9,7 +9,7 @@ void select_log(const Options& options);
 
 // Turns what inspect_replica() found into files that a replica can continue. It durably marks a
 // damaged replica as recovering before it changes anything else. Afterwards `inspection` has a disk
-// state, and a buffer whose entries are all valid.
+// state, and a buffer whose entries are all valid. Valid blocks after its log are detached.
 void prepare_replica_files(const Options& options, Inspection& inspection);
 
 // Publishes the batches of a shutdown record in `store`.

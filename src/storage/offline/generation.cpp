@@ -6,6 +6,7 @@
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/format/ownership.h"
 #include "storage/format/state_files.h"
+#include "storage/segments/archived_segments.h"
 #include "storage/segments/segment_reader.h"
 
 namespace slotlog::storage {
@@ -16,8 +17,8 @@ std::filesystem::path get_superseded_path(const std::filesystem::path& data_dire
 }
 
 // Nothing if the first header is damaged. Throws for another cluster or a later generation.
-std::optional<protocol::ClusterId> read_segment_cluster(const Options& options, SegmentId id) {
-  const std::filesystem::path path = get_segment_path(options.data_directory, id);
+std::optional<protocol::ClusterId> read_segment_cluster(const Options& options,
+                                                        const std::filesystem::path& path) {
   SegmentReader reader;
   reader.open_segment(path);
   const auto header = reader.read_header(0);
@@ -26,12 +27,26 @@ std::optional<protocol::ClusterId> read_segment_cluster(const Options& options, 
   return header->cluster;
 }
 
-// Without a state file, only the newest readable segment header can show the generation.
+// With either kind of name, in log order.
+std::vector<ArchivedSegment> list_segment_files(const Options& options) {
+  const std::filesystem::path directory = get_segment_directory(options.data_directory);
+  return std::filesystem::exists(directory) ? list_archived_segments(directory)
+                                            : std::vector<ArchivedSegment>{};
+}
+
+// Without a state file, only the newest valid block can show the generation. A recovery continues
+// a segment of the previous one.
 bool has_current_segments(const Options& options) {
-  const std::vector<SegmentId> segments = list_segments(options.data_directory);
-  for (auto id = segments.rbegin(); id != segments.rend(); ++id) {
-    if (const auto cluster = read_segment_cluster(options, *id)) {
-      return *cluster == options.owner.cluster;
+  const std::vector<ArchivedSegment> segments = list_segment_files(options);
+  std::optional<protocol::ClusterId> cluster;
+  SegmentReader reader;
+  for (auto segment = segments.rbegin(); !cluster && segment != segments.rend(); ++segment) {
+    reader.open_segment(segment->path);
+    for (auto block = reader.find_valid_block(0); block;
+         block = reader.find_valid_block(block->get_end_offset())) {
+      cluster = block->header.cluster;
+      check_cluster(*cluster, options.owner.cluster, segment->path.string());
+      if (cluster == options.owner.cluster) return true;
     }
   }
   return false;
@@ -44,16 +59,28 @@ bool is_current_generation(const Options& options) {
   check_directory_owner(directory, make_directory_owner(options.owner));
   const auto state = read_disk_state(directory);
   if (state) check_owner(state->owner, options.owner, directory.string());
-  if (const auto record = read_shutdown_record(directory)) {
+  const auto record = read_shutdown_record(directory);
+  if (record) {
     check_owner(record->owner, options.owner, get_shutdown_record_path(directory).string());
   }
-  return state ? state->owner == options.owner : has_current_segments(options);
+  if (state) return state->owner == options.owner;
+  return (record && record->owner == options.owner) || has_current_segments(options);
 }
 
 void check_segment_clusters(const Options& options, const SegmentCatalog& catalog, SegmentId first,
                             SegmentId last) {
   for (std::optional id = first; id && *id <= last; id = catalog.find_next_segment(*id)) {
-    read_segment_cluster(options, *id);
+    read_segment_cluster(options, catalog.get_path(*id));
+  }
+}
+
+void refuse_unadopted_segments(const Options& options) {
+  for (const ArchivedSegment& segment : list_segment_files(options)) {
+    if (segment.path == get_segment_path(options.data_directory, segment.id)) continue;
+    throw std::runtime_error(
+        fmt::format("{} is a restored segment that is not part of the log yet; start replica {} "
+                    "and stop it with SIGTERM",
+                    segment.path.string(), get_value(options.owner.replica)));
   }
 }
 
@@ -77,10 +104,6 @@ void move_log_aside(const Options& options, std::string_view reason) {
   sync_path(data_directory);
   options.report_event(fmt::format(
       "moved a log that {} to {}; delete it when it is no longer needed", reason, target.string()));
-}
-
-bool has_superseded_log(const std::filesystem::path& data_directory) {
-  return std::filesystem::exists(get_superseded_path(data_directory, 1));
 }
 
 }  // namespace slotlog::storage

@@ -14,10 +14,12 @@ namespace slotlog::storage {
 void check_segment_clusters(const Options& options, const SegmentCatalog& catalog, SegmentId first,
                             SegmentId last = {UINT64_MAX});
 
+// Throws if the data directory has a restored segment under its archive name, which only a start
+// adopts.
+void refuse_unadopted_segments(const Options& options);
+
 // Moves the log and its checkpoints, if there are any, to a new subdirectory `superseded-N`.
 // `reason` continues "a log that".
 void move_log_aside(const Options& options, std::string_view reason);
-// Whether move_log_aside() has moved a log in `data_directory`.
-[[nodiscard]] bool has_superseded_log(const std::filesystem::path& data_directory);
 
 }  // namespace slotlog::storage

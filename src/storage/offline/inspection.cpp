@@ -89,6 +89,11 @@ void check_log_length(Inspection& inspection, std::uint64_t committed_batch_numb
                          get_batch_count(inspection.table), source, committed_batch_number));
 }
 
+bool has_valid_batch_header(Entry entry) {
+  const BatchHeader header = entry.get_batch_header();
+  return is_valid(header) && header.record_size == entry.get_header().record_size;
+}
+
 // Checks the entries of a surviving buffer in order, and applies those that extend the table.
 class BufferReplay {
  public:
@@ -105,10 +110,9 @@ class BufferReplay {
   bool replay_entry(std::uint64_t offset, Entry entry) {
     if (!reader_.is_readable(entry)) return false;
     if (entry.get_state() == EntryState::kDiscarded) return true;
-    const BatchHeader header = entry.get_batch_header();
-    if (!is_valid(header) || header.record_size != entry.get_header().record_size) return false;
+    if (!has_valid_batch_header(entry)) return false;
     if (entry.get_state() == EntryState::kCommitted) {
-      return replay_committed(entry, header.position, offset + entry.get_size());
+      return replay_committed(entry, entry.get_batch_header().position, offset + entry.get_size());
     }
     if (entry.get_state() != EntryState::kUncommitted) return false;
     const DigestedBatch batch = reader_.read_batch(entry);
@@ -170,6 +174,37 @@ void inspect_buffer(Inspection& inspection) {
   check_log_length(inspection, replay.get_committed_batch_number(), "write-ahead buffer");
 }
 
+ByteVector read_committed_records(const BufferMemory& memory, LogTip parent) {
+  ByteVector records;
+  std::vector<Digest> digests;
+  EntryReader reader(memory);
+  const BufferHeader& header = memory.get_header();
+  memory.visit_entries(
+      header.tail.get_value().offset, header.head, [&](std::uint64_t, Entry entry) {
+        if (!reader.is_readable(entry)) return false;
+        if (entry.get_state() != EntryState::kCommitted) return true;
+        if (!has_valid_batch_header(entry)) return false;
+        if (entry.get_batch_header().position.batch_number != parent.position.batch_number + 1)
+          return true;
+        const BatchRecord record = reader.read_batch(entry).record;
+        if (!verify_batch_record(record, parent, digests)) return false;
+        records.insert(records.end(), record.bytes.begin(), record.bytes.end());
+        parent = get_tip(record.header);
+        return true;
+      });
+  return records;
+}
+
+void inspect_suffix(const SegmentCatalog& catalog, Inspection& inspection) {
+  inspection.suffix = scan_log_suffix(catalog, inspection.table.get_tip(), inspection.segment_end);
+  inspection.first_cut_segment =
+      catalog.find_segment({.batch_number = inspection.durable_tip.position.batch_number + 1});
+  if (inspection.buffer && inspection.suffix.has_blocks) {
+    inspection.buffered_suffix =
+        read_committed_records(inspection.buffer->get_memory(), inspection.suffix.synced_tip);
+  }
+}
+
 // Both exist after a crash during a start or a shutdown, and then hold the same state.
 void select_buffer_or_record(const Options& options, Inspection& inspection) {
   auto& record = inspection.shutdown_record;
@@ -186,13 +221,16 @@ void select_buffer_or_record(const Options& options, Inspection& inspection) {
 
 }  // namespace
 
-bool can_replay_log(const Options& options) {
+bool can_replay_log(const Options& options, std::uint64_t last_table_batch_number) {
   const LogTip start = read_log_start(options.data_directory);
-  return start == LogTip{} || load_newest_table(options).get_tip().next_index >= start.next_index;
+  return start == LogTip{} ||
+         load_newest_table(options, last_table_batch_number).get_tip().next_index >=
+             start.next_index;
 }
 
-Inspection inspect_replica(const Options& options, const SegmentCatalog& catalog) {
-  const SessionTable checkpoint_table = load_newest_table(options);
+Inspection inspect_replica(const Options& options, const SegmentCatalog& catalog,
+                           std::uint64_t last_table_batch_number) {
+  const SessionTable checkpoint_table = load_newest_table(options, last_table_batch_number);
   Inspection inspection{.log_start = catalog.get_log_start(),
                         .checkpoint_table = checkpoint_table,
                         .table = checkpoint_table};
@@ -211,7 +249,16 @@ Inspection inspect_replica(const Options& options, const SegmentCatalog& catalog
                                        "buffer {} is missing or damaged",
                                        options.buffer_path.string()));
   }
+  inspect_suffix(catalog, inspection);
   return inspection;
+}
+
+void detach_suffix(const Options& options, const Inspection& inspection) {
+  // The records come first, because only the segments show which log they continue.
+  if (!inspection.buffered_suffix.empty()) {
+    detach_records(options, inspection.suffix.synced_tip, inspection.buffered_suffix);
+  }
+  if (inspection.suffix.has_blocks) detach_segments(options, inspection.first_cut_segment);
 }
 
 }  // namespace slotlog::storage

@@ -2,7 +2,7 @@
 
 #include "storage/buffer/buffer_file.h"
 #include "storage/format/state_files.h"
-#include "storage/segments/segment_sequence.h"
+#include "storage/offline/detached_log.h"
 
 namespace slotlog::storage {
 
@@ -21,6 +21,11 @@ struct Inspection {
   // The part of the prefix that needs no buffer, and the block that ends there, if one does.
   protocol::LogTip durable_tip;
   std::optional<SegmentEnd> segment_end;
+  // The valid blocks after the prefix, and the first segment that a continuation would cut.
+  LogSuffix suffix;
+  SegmentId first_cut_segment;
+  // The buffer's committed batches that continue the suffix instead of the prefix.
+  ByteVector buffered_suffix;
 
   // At most one is set.
   std::unique_ptr<BufferFile> buffer;
@@ -30,11 +35,19 @@ struct Inspection {
   std::uint64_t pending_end = 0;
 };
 
+// Both functions ignore the tables above `last_table_batch_number`.
+
 // False if the log is trimmed and every table that could replace the trimmed part is damaged.
-[[nodiscard]] bool can_replay_log(const Options& options);
+[[nodiscard]] bool can_replay_log(const Options& options,
+                                  std::uint64_t last_table_batch_number = UINT64_MAX);
 
 // Requires can_replay_log(). Changes no file. The work is bounded by the log after the newest
 // table. Throws InputError for undamaged data that is foreign, newer or not understood.
-Inspection inspect_replica(const Options& options, const SegmentCatalog& catalog);
+Inspection inspect_replica(const Options& options, const SegmentCatalog& catalog,
+                           std::uint64_t last_table_batch_number = UINT64_MAX);
+
+// Durably saves the committed batches after the prefix, which a continuation of the log would
+// destroy.
+void detach_suffix(const Options& options, const Inspection& inspection);
 
 }  // namespace slotlog::storage

@@ -7,9 +7,12 @@
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/format/replica_lock.h"
 #include "storage/format/state_files.h"
+#include "storage/maintenance/retention_limit.h"
 #include "storage/offline/generation.h"
+#include "storage/offline/recovery_input.h"
+#include "storage/offline/tip_reader.h"
 #include "storage/segments/log_start.h"
-#include "storage/segments/segment_catalog.h"
+#include "storage/segments/segment_scanner.h"
 
 namespace slotlog::storage {
 namespace {
@@ -17,33 +20,68 @@ namespace {
 namespace fs = std::filesystem;
 using protocol::LogTip;
 
-void copy_log(const fs::path& source, const fs::path& target, const LogTip& start) {
+void copy_segments(const fs::path& source, const fs::path& target, SegmentId first) {
   for (const SegmentId id : list_segments(source)) {
-    if (id < make_segment_id(start)) continue;
+    if (id < first) continue;
     copy_file_durably(get_segment_path(source, id), get_segment_path(target, id));
   }
+}
+
+void copy_log(const fs::path& source, const fs::path& target, const LogTip& start) {
+  copy_segments(source, target, make_segment_id(start));
   copy_checkpoints(source, target);
   copy_file_durably(get_shutdown_record_path(source), get_shutdown_record_path(target));
 }
 
-// One segment before the newest table's, so that the logs of replicas that are close overlap.
+// One segment before the newest table's, so that the logs of replicas that are close overlap. An
+// engine whose replica starts with the excerpt also needs the entries after its snapshot.
 LogTip choose_excerpt_start(const Options& options) {
   const SegmentCatalog catalog(options.data_directory);
   const std::uint64_t batch_number = load_newest_table(options).get_tip().position.batch_number;
-  std::optional id = catalog.find_segment({.batch_number = batch_number});
+  std::optional id =
+      std::min(catalog.find_segment({.batch_number = batch_number}),
+               catalog.find_segment({.index = read_retention_limit(options.retention.limit_path)}));
   while ((id = catalog.find_previous_segment(*id))) {
     if (const auto parent = find_segment_parent(catalog, *id)) return *parent;
   }
   return catalog.get_log_start();
 }
 
-void check_converted(const Owner& owner, const fs::path& excerpt_directory) {
-  const auto state = read_disk_state(excerpt_directory);
-  if (!state || state->owner != owner || state->is_recovering) {
-    throw InputError(fmt::format("{} is not a complete copy of replica {} in generation {}",
-                                 excerpt_directory.string(), get_value(owner.replica),
-                                 owner.cluster.generation));
+// `excerpt` is of the next generation. Returns the end of the kept log.
+LogTip check_converted(const Options& excerpt) {
+  std::string damage = "its state or session tables are missing";
+  const auto state = read_disk_state(excerpt.data_directory);
+  if (state && state->owner == excerpt.owner && can_replay_log(excerpt)) {
+    const Inspection inspection = inspect_replica(excerpt, SegmentCatalog(excerpt.data_directory));
+    if (inspection.damage.empty()) return inspection.durable_tip;
+    damage = inspection.damage;
   }
+  throw InputError(fmt::format("{} is not a complete copy of replica {} in generation {}: {}",
+                               excerpt.data_directory.string(), get_value(excerpt.owner.replica),
+                               excerpt.owner.cluster.generation, damage));
+}
+
+// Whether valid blocks lead from the start of the log in `directory` to `tip`.
+bool has_all_blocks(const fs::path& directory, const LogTip& tip) {
+  SegmentScanner scanner;
+  for (LogTip parent = read_log_start(directory); parent != tip;) {
+    const SegmentId id = make_segment_id(parent);
+    scanner.open_segment(get_segment_path(directory, id), id);
+    while (scanner.read_next_block()) {
+    }
+    const LogTip end = scanner.get_tip().value_or(parent);
+    if (end.next_index <= parent.next_index) return false;
+    parent = end;
+  }
+  return true;
+}
+
+Options make_next_options(const Options& options, const fs::path& data_directory) {
+  Options next = options;
+  ++next.owner.cluster.generation;
+  next.data_directory = data_directory;
+  next.buffer_path = data_directory / options.buffer_path.filename();
+  return next;
 }
 
 }  // namespace
@@ -52,6 +90,7 @@ void export_excerpt(const Options& options, const fs::path& excerpt_directory) {
   const File lock = acquire_replica_lock(options);
   const fs::path& directory = options.data_directory;
   static_cast<void>(is_current_generation(options));
+  refuse_unadopted_segments(options);
   if (options.is_buffer_on_disk) {
     copy_file_durably(options.buffer_path, excerpt_directory / options.buffer_path.filename());
   } else if (fs::exists(options.buffer_path) && !fs::exists(get_shutdown_record_path(directory))) {
@@ -63,30 +102,62 @@ void export_excerpt(const Options& options, const fs::path& excerpt_directory) {
   const LogTip start = choose_excerpt_start(options);
   write_log_start(excerpt_directory, start);
   copy_log(directory, excerpt_directory, start);
+  for (const fs::path& detached_directory : list_detached_directories(options)) {
+    const fs::path target = excerpt_directory / detached_directory.filename();
+    const SegmentCatalog catalog(detached_directory);
+    if (!scan_log_suffix(catalog, start).has_blocks) continue;
+    write_log_start(target, {});
+    copy_segments(detached_directory, target, catalog.find_segment({.index = start.next_index}));
+  }
   copy_file_durably(get_disk_state_path(directory), get_disk_state_path(excerpt_directory));
 }
 
-void import_excerpt(const Options& options, const fs::path& excerpt_directory) {
-  const File lock = acquire_replica_lock(options);
-  const fs::path& directory = options.data_directory;
-  Owner owner = options.owner;
-  ++owner.cluster.generation;
-  check_converted(owner, excerpt_directory);
-  // Refuses another node's volume. An interrupted import has left the next generation.
-  static_cast<void>(is_current_generation({.owner = owner, .data_directory = directory}));
+ExcerptImport::ExcerptImport(Options options, fs::path excerpt_directory)
+    : options_(std::move(options)),
+      excerpt_directory_(std::move(excerpt_directory)),
+      replica_(options_) {
+  const LogTip kept = check_converted(make_next_options(options_, excerpt_directory_));
+  TipReader reader(excerpt_directory_);
+  const auto is_kept = [&](const LogTip& tip) {
+    return reader.read_tip(tip.position.batch_number) == tip;
+  };
+  const LogTip& claimed = replica_.get_claimed_tip();
+  // There is no input if the operator declared the replica lost.
+  const auto input = read_recovery_input(excerpt_directory_, options_.owner);
+  if (input && !replica_.is_converted() && claimed != LogTip{} && !is_kept(claimed) &&
+      input != make_recovery_input(options_.owner, replica_)) {
+    throw InputError(
+        fmt::format("replica {} has changed since it was exported: its log ends at index {}, and "
+                    "the recovery in {} saw it end at index {}. "
+                    "No file was changed; export every host again, to a new directory",
+                    get_value(options_.owner.replica), get_value(get_last_index(claimed)),
+                    excerpt_directory_.string(), get_value(get_last_index(input->claimed))));
+  }
+  is_log_redundant_ = !replica_.has_suffix() && replica_.has_log() &&
+                      is_kept(replica_.get_committed_tip()) &&
+                      has_all_blocks(excerpt_directory_, kept);
+}
 
-  const LogTip start = read_log_start(excerpt_directory);
+void ExcerptImport::replace_files() const {
+  const fs::path& directory = options_.data_directory;
+  const Owner owner = make_next_options(options_, directory).owner;
+  const LogTip start = read_log_start(excerpt_directory_);
   const SegmentId first = make_segment_id(start);
   // A position names its whole prefix, so the segments before an equal one are the kept log's.
-  const bool is_continued = !has_superseded_log(excerpt_directory) &&
+  const bool is_continued = fs::exists(get_segment_path(directory, first)) &&
                             find_segment_parent(SegmentCatalog(directory), first) == start;
-  if (!is_continued) move_log_aside(options, "the kept log does not continue");
+  if (!is_continued) move_log_aside(options_, "the kept log does not continue");
   write_disk_state(directory, {.owner = owner, .is_recovering = true});
-  if (!is_continued) write_log_start(directory, start);
+  if (!is_continued) {
+    write_log_start(directory, start);
+  } else if (!is_log_redundant_) {
+    detach_checkpoints(options_, start.position.batch_number);
+    detach_segments(options_, first);
+  }
   SegmentCatalog catalog(directory);
   remove_segments_after(catalog, first);
-  copy_log(excerpt_directory, directory, start);
-  remove_file_durably(options.buffer_path);
+  copy_log(excerpt_directory_, directory, start);
+  remove_file_durably(options_.buffer_path);
   write_disk_state(directory, {.owner = owner});
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/format/options.h"
+#include "storage/offline/stopped_replica.h"
 
 // An excerpt is a data directory whose log is trimmed to little more than a restart would read.
 // Operator recovery can run on three excerpts, so its cost does not grow with the log.
@@ -12,6 +12,21 @@ void export_excerpt(const Options& options, const std::filesystem::path& excerpt
 
 // Replaces the end of the replica's log, and its state, by an excerpt that recovery has converted
 // to the next generation. `options` are of the old one. If it is interrupted, it can be repeated.
-void import_excerpt(const Options& options, const std::filesystem::path& excerpt_directory);
+class ExcerptImport {
+ public:
+  // Locks the replica and changes nothing. Throws InputError if the excerpt is incomplete, or if
+  // the replica holds batches that the recovery neither saw in it nor kept.
+  ExcerptImport(Options options, std::filesystem::path excerpt_directory);
+
+  // Blocks that the excerpt lacks are moved aside.
+  void replace_files() const;
+
+ private:
+  Options options_;
+  std::filesystem::path excerpt_directory_;
+  StoppedReplica replica_;
+  // The excerpt has an undamaged copy of every block that it replaces.
+  bool is_log_redundant_ = false;
+};
 
 }  // namespace slotlog::storage

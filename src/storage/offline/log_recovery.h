@@ -1,46 +1,18 @@
 #pragma once
 
-#include <memory>
-#include <optional>
-
-#include "protocol/batch_record.h"
-#include "storage/format/options.h"
+#include "storage/offline/recovery_plan.h"
 
 namespace slotlog::storage {
 
-class StoppedReplica;
-
-struct RecoveryPlan {
-  struct Replica {
-    // Empty if the replica is intact.
-    std::string damage;
-    protocol::LogTip committed;
-    // Its committed log is not provably a prefix of the kept log, and is moved aside.
-    bool is_divergent = false;
-    // Its committed log ends before the source's starts, and is moved aside too.
-    bool is_behind_source = false;
-  };
-
-  protocol::PerReplica<Replica> replicas;
-  protocol::ReplicaId source{};
-  // The log that the next generation continues, and its trimmed prefix.
-  protocol::LogTip kept;
-  protocol::LogTip start;
-  // Prefixes of `kept`: what one replica committed, and what two did. If `is_lossless`, `kept`
-  // continues with the batches that the source voted for, which may have been acknowledged.
-  // Otherwise other orders may have been acknowledged at their indexes, and they are discarded.
-  protocol::LogTip committed;
-  protocol::LogTip committed_twice;
-  // The prefix of `kept` in which no other order can have been acknowledged. It is shorter only if
-  // a replica committed other entries, and the third does not refute them.
-  protocol::LogTip undisputed;
-  // Two replicas are intact, so one of them voted for every acknowledged order, and `kept` holds
-  // all that they voted for last.
-  bool is_lossless = false;
-  // A batch of `kept` that is damaged on every replica, which makes recovery impossible.
-  std::optional<std::uint64_t> missing_batch_number;
-
-  [[nodiscard]] bool has_divergence() const;
+struct RecoveryOptions {
+  // If it is null, no signature is checked.
+  const protocol::Authenticator* authenticator = nullptr;
+  // Of each memory node whose state is at hand.
+  std::vector<protocol::PerReplica<protocol::Register>> registers;
+  // The replicas ran in other directories, so the files of one that never started may be outdated.
+  bool are_directories_copied = false;
+  // Ends the kept log before a batch that is damaged on every replica.
+  bool truncates_at_damage = false;
 };
 
 // Gives three stopped replicas one common log in the next generation.
@@ -48,27 +20,29 @@ class LogRecovery {
  public:
   // Locks and reads the replicas, and changes nothing. Without `source`, it keeps the longest log.
   LogRecovery(const protocol::PerReplica<Options>& replicas,
-              std::optional<protocol::ReplicaId> source);
-  ~LogRecovery();
+              std::optional<protocol::ReplicaId> source, const RecoveryOptions& options = {});
 
   [[nodiscard]] const RecoveryPlan& get_plan() const { return plan_; }
+  // Whether its files are as `init` or the previous recovery wrote them.
+  [[nodiscard]] bool has_initial_state(protocol::ReplicaId id) const;
 
-  // Requires that no batch is missing. If it is interrupted, a new LogRecovery completes the work.
+  // Requires that no kept batch is missing. If it is interrupted, a new LogRecovery completes the
+  // work.
   void start_next_generation();
 
  private:
-  [[nodiscard]] protocol::ReplicaId choose_source() const;
-  [[nodiscard]] std::optional<protocol::ReplicaId> find_highest_claim() const;
-  void complete_plan();
-  [[nodiscard]] protocol::LogTip find_undisputed_tip(protocol::ReplicaId divergent_replica);
-  [[nodiscard]] std::optional<std::uint64_t> find_missing_batch();
+  // The log before the first batch that is damaged on every replica.
+  [[nodiscard]] std::optional<protocol::LogTip> find_missing_batch();
+  void truncate_plan(const protocol::LogTip& tip);
   // Reads the successor of `parent` in the kept log, from any replica that has it undamaged.
   std::optional<protocol::BatchRecord> read_kept_batch(const protocol::LogTip& parent);
   void convert_replica(protocol::ReplicaId id);
   void extend_segments(const Options& options, const StoppedReplica* prefix);
+  void add_checkpoints(const Options& options) const;
 
   protocol::PerReplica<Options> options_;
-  protocol::PerReplica<std::unique_ptr<StoppedReplica>> replicas_;
+  StoppedReplicas replicas_;
+  RecoveryEvidence evidence_;
   RecoveryPlan plan_;
   std::vector<protocol::Digest> order_digests_;
 };

@@ -117,7 +117,7 @@ TEST_F(OperatorTest, RecoveryRefusesARunningReplica) {
 
 TEST_F(OperatorTest, RecoveryAfterTotalPowerLossKeepsTheLongestLog) {
   start_replicas({20, 40, 30});
-  replicas[1].write_checkpoint();
+  replicas[1].write_certified_checkpoint();
   replicas[1].commit_batches(5);
   for (TestReplica& replica : replicas) cut_power(replica);
   {
@@ -140,6 +140,8 @@ TEST_F(OperatorTest, RecoveryWithTwoIntactReplicasKeepsTheHighestVote) {
   vote_for_batches(replicas[1], branch, View{3}, 33);
   for (const std::uint64_t number : {32, 33, 34}) replicas[1].publish_batch(log.get_batch(number));
   replicas[1].get_store().save_vote_record({.voted = {View{4}, log.get_tip(34).position}});
+  const RankedPosition view_start{View{4}, log.get_tip(31).position};
+  replicas[1].get_store().save_view_record({{View{4}}, {view_start}, view_start});
   replicas[0].shut_down();
   replicas[1].crash();
   replicas[2].crash();

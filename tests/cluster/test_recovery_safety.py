@@ -1,0 +1,289 @@
+"""A start, `recover` and `--import` destroy no valid block, and prove a report of no loss."""
+
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import MEMNODES, NODES, REPLICA_IDS, REPLICAS, Cluster
+from harness.storage import (back_up_replica, flip_bit, hash_stored_files, list_segments,
+                             wait_until_durable)
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.parametrize("transport", ["shm"])
+
+NO_CHECKPOINTS = {"checkpoint_interval_bytes": 32 << 20, "write_ahead_buffer_bytes": 128 << 20}
+NO_LOSS = "Lost: no acknowledged order"
+
+
+def stop_cluster(cluster: Cluster) -> None:
+    cluster.stop_nodes(*sorted(cluster.nodes, reverse=True))
+
+
+def start_cluster(cluster: Cluster) -> None:
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+
+
+def write_segments(cluster: Cluster) -> None:
+    cluster.commit_orders(4000, payload_size=2000)
+    wait_until_durable(cluster)
+
+
+def lose_disks(cluster: Cluster, *nodes: str) -> None:
+    for node in nodes:
+        cluster.remove_shared_memory(node)
+        shutil.rmtree(cluster.get_data_directory(node))
+
+
+def damage_first_batch(segment: Path) -> tuple[int, int]:
+    """Returns the number and the first index of the damaged batch."""
+    flip_bit(segment, 5000)
+    batch_number, index = map(int, segment.stem.split("-"))
+    return batch_number, index
+
+
+def confirm_recovery(cluster: Cluster, directory: Path, *arguments: object) -> str:
+    result = cluster.run_command("recover", "--confirm", *arguments, directory=directory)
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def recover_cluster(cluster: Cluster, uses_export: bool, *arguments: object) -> str:
+    if not uses_export:
+        return confirm_recovery(cluster, cluster.directory, *arguments)
+    directory = cluster.directory.with_name("recovery")
+    cluster.read_output("recover", "--export", directory)
+    report = confirm_recovery(cluster, directory, *arguments)
+    cluster.read_output("recover", "--import", directory)
+    return report
+
+
+def read_all_segments(cluster: Cluster, node: str) -> set[bytes]:
+    return {path.read_bytes() for path in cluster.get_data_directory(node).rglob("*.segment")}
+
+
+def check_continued_log(cluster: Cluster, first_new_index: int) -> None:
+    assert cluster.read_config()["generation_first_indexes"] == [first_new_index]
+    start_cluster(cluster)
+    cluster.commit_orders(1000, firm=1, payload_size=2000)
+    wait_until_durable(cluster)
+    cluster.read_output("verify")
+
+
+@pytest.mark.parametrize("uses_export", [False, True])
+@pytest.mark.parametrize("starts_first", [False, True])
+def test_recover_joins_logs_with_damage_in_different_segments(
+        cluster: Cluster, starts_first: bool, uses_export: bool) -> None:
+    cluster.start(**NO_CHECKPOINTS)
+    write_segments(cluster)
+    cluster.cut_power(*NODES)
+    lose_disks(cluster, "replica-2")
+    damage_first_batch(list_segments(cluster, "replica-0")[0])
+    damage_first_batch(list_segments(cluster, "replica-1")[2])
+    if starts_first:
+        cluster.start_nodes(*NODES)
+        wait_until(lambda: all(cluster.get_replica_status(replica_id)["state"] == "recovering"
+                               for replica_id in REPLICA_IDS), "every replica is recovering")
+        stop_cluster(cluster)
+    recover_cluster(cluster, uses_export)
+    start_cluster(cluster)
+    assert cluster.read_config()["generation_first_indexes"][0] > 4000
+    cluster.check_promises()
+
+
+@pytest.mark.parametrize("uses_export", [False, True])
+def test_recover_names_a_damaged_batch_after_the_newest_checkpoint(cluster: Cluster,
+                                                                   uses_export: bool) -> None:
+    cluster.start(**NO_CHECKPOINTS)
+    write_segments(cluster)
+    cluster.cut_power(*NODES)
+    lose_disks(cluster, "replica-1", "replica-2")
+    batch_number, index = damage_first_batch(list_segments(cluster, "replica-0")[1])
+    hashes = hash_stored_files(cluster)
+    result = cluster.run_command("recover", "--confirm")
+    assert f"batch {batch_number} is damaged on every replica" in result.stderr
+    assert result.returncode == 1 and hash_stored_files(cluster) == hashes
+
+    segments = read_all_segments(cluster, "replica-0")
+    report = recover_cluster(cluster, uses_export, "--truncate-at-damage")
+    assert f"May be lost: any order acknowledged with an index above {index - 1}." in report
+    assert segments <= read_all_segments(cluster, "replica-0")
+    check_continued_log(cluster, index)
+
+
+def test_advice_of_recover_keeps_a_trimmed_log_up_to_the_damage(cluster: Cluster) -> None:
+    cluster.start(retention_bytes=1 << 20, **NO_CHECKPOINTS)
+    for _ in range(2):
+        write_segments(cluster)
+        cluster.read_output("close-day")
+    wait_until(lambda: cluster.get_replica_status(0)["first_index"] > 1, "the log is trimmed")
+    stop_cluster(cluster)
+    lose_disks(cluster, "replica-1", "replica-2")
+    _, index = damage_first_batch(list_segments(cluster, "replica-0")[-3])
+    advice = re.search(r"or add (--[a-z-]+)", cluster.run_command("recover", "--confirm").stderr)
+    assert advice
+    assert f"Kept: {index - 1} entries" in recover_cluster(cluster, False, advice[1])
+    check_continued_log(cluster, index)
+
+
+def test_import_of_an_outdated_export_changes_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.start()
+    cluster.commit_orders(10)
+    stop_cluster(cluster)
+    cluster.read_output("recover", "--export", tmp_path / "outdated")
+    start_cluster(cluster)
+    cluster.commit_orders(10)
+    stop_cluster(cluster)
+    confirm_recovery(cluster, tmp_path / "outdated")
+    hashes = hash_stored_files(cluster)
+    result = cluster.run_command("recover", "--import", tmp_path / "outdated")
+    assert result.returncode == 2 and "has changed since it was exported" in result.stderr
+    assert hash_stored_files(cluster) == hashes
+    assert NO_LOSS in recover_cluster(cluster, uses_export=True)
+    start_cluster(cluster)
+    cluster.check_promises()
+
+
+def test_import_of_an_incomplete_copy_changes_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.start()
+    cluster.commit_orders(10)
+    stop_cluster(cluster)
+    cluster.read_output("recover", "--export", tmp_path / "recovery")
+    confirm_recovery(cluster, tmp_path / "recovery")
+    min((tmp_path / "recovery").glob("replica-2/data/segments/*.segment")).unlink()
+    hashes = hash_stored_files(cluster)
+    result = cluster.run_command("recover", "--import", tmp_path / "recovery")
+    assert result.returncode == 2 and "not a complete copy of replica 2" in result.stderr
+    assert hash_stored_files(cluster) == hashes
+
+
+def test_replica_that_was_declared_lost_imports_and_rejoins(cluster: Cluster,
+                                                            tmp_path: Path) -> None:
+    cluster.start()
+    cluster.commit_orders(10)
+    cluster.read_output("close-day")
+    wait_until_durable(cluster)
+    cluster.stop_nodes("replica-0")
+    cluster.commit_orders(2000, payload_size=2000)
+    cluster.read_output("close-day")
+    stop_cluster(cluster)
+    lose_disks(cluster, "replica-1")
+    cluster.read_output("recover", "--export", tmp_path / "recovery")
+    shutil.rmtree(tmp_path / "recovery" / "replica-2" / "data")
+    report = confirm_recovery(cluster, tmp_path / "recovery")
+    segments = read_all_segments(cluster, "replica-2")
+    cluster.read_output("recover", "--import", tmp_path / "recovery")
+    assert segments <= read_all_segments(cluster, "replica-2")
+    check_continued_log(cluster, int(re.findall(r"starts at index (\d+)", report)[0]))
+
+
+def test_recover_refuses_a_trimmed_fork_without_a_certificate(cluster: Cluster,
+                                                              tmp_path: Path) -> None:
+    cluster.start()
+    cluster.commit_orders(10)
+    stop_cluster(cluster)
+    shutil.copytree(cluster.directory, tmp_path / "common")
+    start_cluster(cluster)
+    write_segments(cluster)
+    cluster.read_output("close-day")
+    stop_cluster(cluster)
+    cluster.directory.rename(tmp_path / "fork")
+    (tmp_path / "common").rename(cluster.directory)
+    start_cluster(cluster)
+    cluster.commit_orders(10, firm=1)
+    stop_cluster(cluster)
+    lose_disks(cluster, "replica-2")
+    (tmp_path / "fork/replica-2/data/checkpoints/journal").unlink()
+    (tmp_path / "fork/replica-2/data").rename(cluster.get_data_directory("replica-2"))
+    cluster.read_output("recover", "--export", tmp_path / "recovery")
+    result = cluster.run_command("recover", "--confirm", directory=tmp_path / "recovery")
+    assert result.returncode == 1 and "--source" in result.stderr
+    assert NO_LOSS not in result.stdout and "proved" not in result.stdout
+
+
+def test_recover_refuses_the_directory_in_which_init_wrote_the_bundles(cluster: Cluster) -> None:
+    cluster.read_output("init", "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", "--colocate-memnodes")
+    for arguments in (["--confirm"], ["--confirm", "--source=0"]):
+        result = cluster.run_command("recover", *arguments)
+        assert result.returncode == 1 and "add it with --export" in result.stderr
+        assert NO_LOSS not in result.stdout
+
+
+@pytest.mark.parametrize("uses_export, has_memnodes", [(False, True), (True, True), (False, False)])
+def test_restored_backup_does_not_prove_that_nothing_is_lost(cluster: Cluster, uses_export: bool,
+                                                             has_memnodes: bool) -> None:
+    cluster.start()
+    cluster.commit_orders(10)
+    cluster.stop_nodes("replica-2")
+    backup_directory = back_up_replica(cluster, "replica-0")
+    cluster.commit_orders(10)
+    stop_cluster(cluster)
+    lose_disks(cluster, *REPLICAS[:2], *(() if has_memnodes else MEMNODES))
+    backup_directory.rename(cluster.get_data_directory("replica-0"))
+    report = recover_cluster(cluster, uses_export)
+    assert "May be lost: any order" in report
+    assert ("it is an old copy, of epoch" in report) == has_memnodes
+
+
+def test_excerpt_has_the_entries_that_the_engine_needs(cluster: Cluster) -> None:
+    cluster.start()
+    write_segments(cluster)
+    stop_cluster(cluster)
+    lose_disks(cluster, "replica-1", "replica-2")
+    limit_path = cluster.directory / "replica-0" / "engine" / "retain-from-index"
+    limit_path.parent.mkdir(exist_ok=True)
+    limit_path.write_text("1500\n")
+    recover_cluster(cluster, uses_export=True)
+    start_cluster(cluster)
+    assert cluster.get_replica_status(1)["first_index"] <= 1500
+
+
+def test_recover_does_not_ignore_segments_with_archive_names(cluster: Cluster) -> None:
+    cluster.start(**NO_CHECKPOINTS)
+    write_segments(cluster)
+    cluster.cut_power(*NODES)
+    lose_disks(cluster, "replica-1", "replica-2")
+    (cluster.get_data_directory("replica-0") / "state").unlink()
+    for path in list_segments(cluster, "replica-0"):
+        path.rename(path.with_stem(f"{path.stem}-{0:020}-0000abcd"))
+    result = cluster.run_command("recover", "--confirm")
+    assert result.returncode == 1 and "start replica 0 and stop it" in result.stderr
+    cluster.start_nodes("replica-0")
+    cluster.get_replica_status(0)
+    stop_cluster(cluster)
+    recover_cluster(cluster, uses_export=False)
+    start_cluster(cluster)
+    cluster.check_promises()
+
+
+def test_damaged_state_file_does_not_hide_a_recovered_log(cluster: Cluster) -> None:
+    cluster.start()
+    cluster.commit_orders(10)
+    stop_cluster(cluster)
+    recover_cluster(cluster, uses_export=False)
+    start_cluster(cluster)
+    cluster.commit_orders(10)
+    wait_until_durable(cluster)
+    cluster.cut_power(*NODES)
+    lose_disks(cluster, "replica-0", "replica-1")
+    flip_bit(cluster.get_data_directory("replica-2") / "state", 20)
+    assert "Kept: 0 entries" not in recover_cluster(cluster, uses_export=False)
+    start_cluster(cluster)
+    cluster.check_promises()
+
+
+def test_recover_refuses_an_outdated_config_once_the_next_generation_ran(cluster: Cluster) -> None:
+    cluster.initialize()
+    config_path = cluster.directory / "cluster.toml"
+    outdated_config = config_path.read_text()
+    recover_cluster(cluster, uses_export=False)
+    start_cluster(cluster)
+    cluster.commit_orders(10)
+    stop_cluster(cluster)
+    config_path.write_text(outdated_config)
+    hashes = hash_stored_files(cluster)
+    result = cluster.run_command("recover", "--confirm")
+    assert result.returncode == 2 and "generation 2" in result.stderr
+    assert hash_stored_files(cluster) == hashes
