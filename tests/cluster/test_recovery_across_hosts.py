@@ -1,5 +1,6 @@
 """`slotlog recover` on excerpts of the logs, and readers that resume after it."""
 
+import json
 import shutil
 from pathlib import Path
 

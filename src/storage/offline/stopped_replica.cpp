@@ -14,8 +14,8 @@ namespace {
 using namespace protocol;
 
 RankedPosition find_claim(const ViewRecord& view_record, const RankedPosition& vote) {
-  return std::ranges::max(std::array{vote, view_record.highest_signed, view_record.certificate.subject}, {},
-                          get_rank);
+  return std::ranges::max(
+      std::array{vote, view_record.highest_signed, view_record.certificate.subject}, {}, get_rank);
 }
 
 }  // namespace
