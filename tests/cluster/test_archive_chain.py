@@ -283,3 +283,17 @@ def test_quorum_readers_start_on_a_trimmed_log_with_one_replica_down(cluster: Cl
     assert read_entries(cluster, "--quorum")[-1] == last_entry
     cluster.read_output("export", "--firm", 0, "--output", tmp_path / "extract.jsonl")
     wait_until_copied(cluster, start_standby(cluster, tmp_path / "copy"))
+
+
+@pytest.mark.xfail(reason="of two reports, the lower one counts as the log's end", strict=False)
+def test_quorum_tail_does_not_end_at_a_lagging_replica(cluster: Cluster) -> None:
+    cluster.start()
+    cluster.commit_orders(10)
+    wait_until_durable(cluster)
+    cluster.cut_power("replica-2")
+    cluster.commit_orders(10)
+    cluster.stop_nodes("replica-1")
+    cluster.start_nodes("replica-2")
+    result = cluster.run_command("tail", "--quorum", "--json", "--timeout", 3)
+    assert (result.returncode == 1
+            or len(parse_entries(result.stdout)) >= cluster.get_last_acknowledged_index())
