@@ -177,7 +177,7 @@ void Exchange::handle_order(const slotlog::Entry& entry) {
   if (const auto enter = ouch::decode_message<ouch::EnterOrder>(entry.payload)) {
     enter_order(entry, *enter);
   } else if (const auto cancel = ouch::decode_message<ouch::CancelOrder>(entry.payload)) {
-    cancel_order(entry.session, *cancel);
+    cancel_order(entry, *cancel);
   } else {
     ++statistics_.ignored_count;
   }
@@ -186,8 +186,8 @@ void Exchange::handle_order(const slotlog::Entry& entry) {
 void Exchange::enter_order(const slotlog::Entry& entry, const ouch::EnterOrder& request) {
   OrderState order = make_order(entry, request.terms);
   Firm& firm = get_firm(order.firm);
-  const TokenSet::Result token_result =
-      firm.used_tokens.add_token(order.token, order.session_number);
+  const TokenSet::Result token_result = firm.used_tokens.add_token(
+      order.token, entry.is_legacy ? std::nullopt : std::optional(order.session_number));
   // A firm resends what it is unsure about, so a repetition gets no answer.
   if (token_result == TokenSet::Result::kRepeated) {
     ++statistics_.repeated_token_count;
@@ -216,12 +216,21 @@ void Exchange::enter_order(const slotlog::Entry& entry, const ouch::EnterOrder& 
                                           .reason = CancelReason::kImmediate});
 }
 
+Order* Exchange::find_order(const slotlog::Entry& entry, const ouch::Token& token) const {
+  const std::uint32_t first_number = entry.is_legacy ? 0 : entry.session.number;
+  const std::size_t end_number = entry.is_legacy ? kSessionsPerFirm : first_number + 1;
+  for (std::uint32_t number = first_number; number < end_number; ++number) {
+    const auto found = orders_.find(make_order_key(entry.session.firm, number, token));
+    if (found != orders_.end()) return found->second;
+  }
+  return nullptr;
+}
+
 // A request that would cancel nothing gets no answer.
-void Exchange::cancel_order(const slotlog::SessionIdentity& session,
-                            const ouch::CancelOrder& request) {
-  const auto found = orders_.find(make_order_key(session.firm, session.number, request.token));
-  if (found == orders_.end()) return;
-  Order& order = *found->second;
+void Exchange::cancel_order(const slotlog::Entry& entry, const ouch::CancelOrder& request) {
+  Order* found = find_order(entry, request.token);
+  if (found == nullptr) return;
+  Order& order = *found;
   const std::uint32_t new_size = std::max<std::uint32_t>(request.shares, order.executed_shares);
   const std::uint32_t size = order.executed_shares + order.open_shares;
   if (new_size < size) cancel_shares(order, size - new_size, CancelReason::kUser);

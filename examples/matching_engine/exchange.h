@@ -23,7 +23,8 @@ struct Statistics {
 };
 
 // A continuous auction of limit orders for any number of stocks. Each order of the log is one OUCH
-// message, and so is each message of the output. An OUCH account is one session number of a firm.
+// message, and so is each message of the output. An OUCH account is one session number of a firm,
+// or the whole firm for an entry that `is_legacy`.
 class Exchange final : public slotlog::StateMachine {
  public:
   static constexpr std::size_t kMaxOpenOrdersPerFirm = 1'000'000;
@@ -73,7 +74,9 @@ class Exchange final : public slotlog::StateMachine {
   void cancel_resting_orders(const std::optional<ouch::Stock>& stock, ouch::CancelReason reason);
   void handle_order(const slotlog::Entry& entry);
   void enter_order(const slotlog::Entry& entry, const ouch::EnterOrder& request);
-  void cancel_order(const slotlog::SessionIdentity& session, const ouch::CancelOrder& request);
+  void cancel_order(const slotlog::Entry& entry, const ouch::CancelOrder& request);
+  // The open order with `token` in the account of `entry`, or null.
+  [[nodiscard]] Order* find_order(const slotlog::Entry& entry, const ouch::Token& token) const;
   void cancel_session_orders(const slotlog::SessionIdentity& session);
   void match_order(OrderState& incoming);
   void execute_shares(OrderState& order, ouch::Executed message);

@@ -25,10 +25,15 @@ bool TokenSet::has_key(const Key& key) const {
   return key <= Key{first_key[0], first_key[1], last_counter};
 }
 
-TokenSet::Result TokenSet::add_token(const ouch::Token& token, std::uint8_t account) {
+TokenSet::Result TokenSet::add_token(const ouch::Token& token,
+                                     std::optional<std::uint8_t> account) {
   Key key = make_key(token);
-  if (has_firm_scope_ && has_key(key)) return Result::kRepeated;
-  key[1] |= (std::uint64_t{account} + 1) << kScopeShift;
+  if (account) {
+    if (has_firm_scope_ && has_key(key)) return Result::kRepeated;
+    key[1] |= (std::uint64_t{*account} + 1) << kScopeShift;
+  } else {
+    has_firm_scope_ = true;
+  }
   const std::uint64_t counter = key[2];
   const auto has_same_text = [&](auto range) {
     return range != ranges_.end() && range->first[0] == key[0] && range->first[1] == key[1];

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -18,7 +19,8 @@ class TokenSet {
 
   enum class Result { kAdded, kRepeated, kFull };
 
-  Result add_token(const ouch::Token& token, std::uint8_t account);
+  // Without `account`, the token counts as used by all of the firm's accounts.
+  Result add_token(const ouch::Token& token, std::optional<std::uint8_t> account);
   [[nodiscard]] std::size_t get_range_count() const { return ranges_.size(); }
 
   void save_state(std::vector<std::byte>& bytes) const;

@@ -58,6 +58,9 @@ struct Entry {
   // previous entry. Commands and ticks share a sequence of their own, from 1.
   std::uint64_t sequence = 0;
   EntryKind kind = EntryKind::kOrder;
+  // A release before 0.3.0 committed it, so an engine answered it by that release's rules. An
+  // Engine clears this for the entries that it has since replayed under 0.3.0.
+  bool is_legacy = false;
   // Empty unless `kind` is kOrder.
   std::span<const std::byte> payload;
   // Empty unless `kind` is kAdministration: the command with its operator's signature.

@@ -37,6 +37,9 @@ class LogSource {
   [[nodiscard]] bool discard_if_disconnected(std::uint64_t index);
 
   [[nodiscard]] std::optional<Failure> get_failure() const;
+  [[nodiscard]] const std::optional<protocol::ProgressAnswer>& get_progress() const {
+    return progress_;
+  }
   [[nodiscard]] bool is_connected() const { return channel_.get_link() != nullptr; }
   // When the next poll is due without new input; `now` if the ring may have unread messages.
   [[nodiscard]] MonotonicTime get_next_deadline(MonotonicTime now) const;
@@ -50,12 +53,16 @@ class LogSource {
   void handle_message(const protocol::LogData& data, MonotonicTime now);
   void handle_message(const protocol::LogError& error, MonotonicTime now);
   void handle_message(const protocol::ExtractAnswer& /*answer*/, MonotonicTime /*now*/) {}
+  void handle_message(const protocol::ProgressAnswer& answer, MonotonicTime /*now*/) {
+    progress_ = answer;
+  }
   template <class Request>
   void send_request(link::Link& link, const Request& request);
 
   protocol::ReplicaId replica_;
   ReplicaChannel channel_;
   LogStream stream_;
+  std::optional<protocol::ProgressAnswer> progress_;
   MonotonicTime subscription_time_{};
   MonotonicTime data_time_{};
   // When to subscribe again, unless valid data arrives first.

@@ -20,13 +20,15 @@ static_assert(protocol::get_value(EntryKind::kOrder) == get_value(EntryType::kOr
                   get_value(EntryType::kAdministration) &&
               protocol::get_value(EntryKind::kTick) == get_value(EntryType::kTick));
 
-Entry make_entry(const protocol::Order& order, std::uint64_t index, std::uint64_t timestamp_ns) {
+Entry make_entry(const protocol::Order& order, std::uint64_t index,
+                 const protocol::BatchHeader& header) {
   return {.index = index,
-          .timestamp_ns = timestamp_ns,
+          .timestamp_ns = header.timestamp_ns,
           .session = make_identity(order.session),
           .sequence = protocol::get_event_number(order.sequence) -
                       (order.type == EntryType::kSessionDisconnect ? 1 : 0),
           .kind = static_cast<EntryKind>(order.type),
+          .is_legacy = header.block_count == 0,
           .payload = order.type == EntryType::kOrder ? order.payload : ByteSpan(),
           .signed_command = order.type == EntryType::kAdministration ? order.payload : ByteSpan()};
 }
@@ -40,7 +42,7 @@ bool decode_entries(const protocol::BatchRecord& record, std::uint64_t first_ind
   const bool is_decoded =
       protocol::visit_list<protocol::Order>(record.get_orders(), [&](const auto& order) {
         if (index >= first_index) {
-          entries.push_back(make_entry(order, index, record.header.timestamp_ns));
+          entries.push_back(make_entry(order, index, record.header));
         }
         ++index;
       });

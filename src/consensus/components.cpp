@@ -263,6 +263,11 @@ Status Core::Components::get_status() const {
   status.clock = context.log_clock.get_status(status.committed);
   status.lag_batch_count = ledger.count_missing_batches();
   status.fetch = catch_up.get_progress();
+  for (const ReplicaId peer : context.peers) {
+    if (const Heartbeat& state = detector.get_peer_state(peer); state.is_working) {
+      status.peer_commits[peer] = {state.committed.batch_number, detector.get_ping_time(peer)};
+    }
+  }
   for (const MemnodeId node : kMemnodeIds) {
     status.is_memnode_answering[node] = registers.is_answering(node);
   }

@@ -75,7 +75,7 @@ class Engine::Implementation {
   void restore_state(const Restore& restore) {
     ++restore_count_;
     if (restore.snapshot.empty()) {
-      output_.push_command(OutputRestart{});
+      output_.push_command(OutputRestart{.valid_index = restore.valid_output_index});
     } else {
       state_.restore_snapshot(restore.snapshot, restore.valid_output_index);
       context_.report_event(fmt::format("restored snapshot {}", state_.get_index()));
@@ -104,13 +104,22 @@ class Engine::Implementation {
       const bool needs_snapshot = --remaining_count == 0 ||
                                   (entry.kind == EntryKind::kAdministration && is_day_close(entry));
       if (needs_snapshot && !snapshots_.has_room()) break;
-      state_.apply_entry(entry);
+      apply_entry(entry);
       applied_timestamp_ns_ = entry.timestamp_ns;
       if (needs_snapshot) take_snapshot();
       if (remaining_count == 0) remaining_count = interval;
     }
     state_.flush_output();
     context_.applied_index.store(state_.get_index(), std::memory_order_relaxed);
+  }
+
+  void apply_entry(const Entry& entry) {
+    if (!entry.is_legacy || entry.index <= snapshots_.get_last_legacy_index()) [[likely]] {
+      return state_.apply_entry(entry);
+    }
+    Entry replayed_entry = entry;
+    replayed_entry.is_legacy = false;
+    state_.apply_entry(replayed_entry);
   }
 
   void take_snapshot() {

@@ -19,16 +19,20 @@ static_assert(ring::get_record_footprint(2 * (kFullRecordBytes + kMaxOutputChunk
 
 }  // namespace
 
-std::size_t FirmLink::run_pass(MonotonicTime now, EngineState state,
+std::size_t FirmLink::run_pass(MonotonicTime now, MonotonicTime key_time, EngineState state,
                                ring::ReadBuffer& read_buffer) {
-  const std::size_t request_count = read_requests(now, read_buffer);
-  return request_count + send_responses(now, state);
+  // During the replay after a start, keys are valid that later entries make void.
+  const std::size_t request_count =
+      key_time == MonotonicTime{} ? 0 : read_requests(now, read_buffer);
+  return request_count + send_responses(now, key_time, state);
 }
 
 void FirmLink::check_keys() {
   if (!gate_->is_key_valid(link_->get_peer().id, link_->get_peer_key())) is_broken_ = true;
   for (Stream& stream : streams_) {
-    if (stream.permit && !gate_->is_key_valid(stream.cursor.firm, *stream.permit)) {
+    if (stream.deferred_request) {
+      admit_deferred_request(stream, MonotonicTime::clock::now());
+    } else if (stream.permit && !gate_->is_key_valid(stream.cursor.firm, *stream.permit)) {
       stream.permit = nullptr;
     }
   }
@@ -57,10 +61,18 @@ void FirmLink::handle_request(const OpenOutput& request, MonotonicTime now) {
     is_broken_ = true;
     return;
   }
-  streams_.insert(position, {.id = request.stream_id,
-                             .cursor = {get_value(request.firm), request.from_sequence},
-                             .permit = gate_->admit_stream(request, link_->get_peer().id,
-                                                           link_->get_channel_binding(), now)});
+  const auto stream =
+      streams_.insert(position, {.id = request.stream_id,
+                                 .cursor = {get_value(request.firm), request.from_sequence},
+                                 .deferred_request = std::make_unique<OpenOutput>(request),
+                                 .refusal_time = MonotonicTime::clock::now()});
+  admit_deferred_request(*stream, now);
+}
+
+void FirmLink::admit_deferred_request(Stream& stream, MonotonicTime now) {
+  stream.permit = gate_->admit_stream(*stream.deferred_request, link_->get_peer().id,
+                                      link_->get_channel_binding(), now);
+  if (stream.permit) stream.deferred_request = nullptr;
 }
 
 void FirmLink::handle_request(const OutputCredit& credit, MonotonicTime /*now*/) {
@@ -95,7 +107,7 @@ void FirmLink::append_response(const Response& response) {
 }
 
 // A heartbeat is not work: it must not keep an idle thread spinning.
-std::size_t FirmLink::send_responses(MonotonicTime now, EngineState state) {
+std::size_t FirmLink::send_responses(MonotonicTime now, MonotonicTime key_time, EngineState state) {
   if (sent_bytes_ > consumed_bytes_ + kMaxUnreadRingBytes) return 0;
   record_.clear();
   for (std::size_t count = streams_.size(); count > 0 && record_.size() < kFullRecordBytes;
@@ -104,6 +116,8 @@ std::size_t FirmLink::send_responses(MonotonicTime now, EngineState state) {
     const auto stream = streams_.begin() + static_cast<std::ptrdiff_t>(next_stream_index_);
     if (stream->permit) {
       append_chunk(*stream);
+      ++next_stream_index_;
+    } else if (stream->deferred_request && key_time < stream->refusal_time) {
       ++next_stream_index_;
     } else {
       append_response(OutputRefusal{stream->id});

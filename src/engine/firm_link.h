@@ -17,10 +17,12 @@ class FirmLink {
   FirmLink(std::unique_ptr<link::Link> link, OutputHistory& history, StreamGate& gate)
       : link_(std::move(link)), history_(&history), gate_(&gate) {}
 
-  // Reads a few requests and sends at most one ring record. Returns the work count.
-  std::size_t run_pass(MonotonicTime now, protocol::EngineState state,
+  // Reads a few requests and sends at most one ring record. Returns the work count. `key_time` is
+  // Progress::get_caught_up_time().
+  std::size_t run_pass(MonotonicTime now, MonotonicTime key_time, protocol::EngineState state,
                        ring::ReadBuffer& read_buffer);
-  // Ends each stream, and the link, whose firm has been revoked or has a new key.
+  // Ends each stream, and the link, whose firm has been revoked or has a new key. Admits each
+  // deferred stream whose key has become valid.
   void check_keys();
   // A link that lost a request or carried an invalid one is closed too, and its reader redials.
   [[nodiscard]] bool has_ended() const { return is_broken_ || link_->is_closed(); }
@@ -36,6 +38,9 @@ class FirmLink {
     std::uint32_t sent_day_number = 0;
     // Null for a stream whose refusal has not been sent yet.
     StreamGate::Permit permit;
+    // A request that was not admitted is refused only once the keys are as recent as its arrival.
+    std::unique_ptr<protocol::OpenOutput> deferred_request;
+    MonotonicTime refusal_time{};
   };
 
   std::size_t read_requests(MonotonicTime now, ring::ReadBuffer& read_buffer);
@@ -44,7 +49,9 @@ class FirmLink {
   void handle_request(const protocol::CloseOutput& request, MonotonicTime now);
   void handle_request(const protocol::RingCredit& credit, MonotonicTime now);
   [[nodiscard]] std::vector<Stream>::iterator find_stream(std::uint64_t id);
-  std::size_t send_responses(MonotonicTime now, protocol::EngineState state);
+  std::size_t send_responses(MonotonicTime now, MonotonicTime key_time,
+                             protocol::EngineState state);
+  void admit_deferred_request(Stream& stream, MonotonicTime now);
   void append_chunk(Stream& stream);
   template <class Response>
   void append_response(const Response& response);

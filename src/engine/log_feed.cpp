@@ -53,10 +53,17 @@ MonotonicTime LogFeed::get_data_time() const {
   return time;
 }
 
+std::optional<protocol::ProgressAnswer> LogFeed::get_progress() const {
+  return subscription_ ? get_local_source().get_progress() : std::nullopt;
+}
+
+const client::LogSource& LogFeed::get_local_source() const {
+  return subscription_->get_follower().get_sources()[reads_peers_ ? context_->options.replica : 0];
+}
+
 void LogFeed::send_request(const protocol::SubscriberRequest& request) {
   if (!subscription_) return;
-  const auto sources = subscription_->get_follower().get_sources();
-  link::Link* link = sources[reads_peers_ ? context_->options.replica : 0].get_channel().get_link();
+  link::Link* link = get_local_source().get_channel().get_link();
   if (link == nullptr) return;
   link->send(protocol::encode_message<protocol::SubscriberRequest>(request, send_buffer_));
   link->flush();

@@ -22,10 +22,14 @@ class LogFeed {
   [[nodiscard]] std::uint64_t get_committed_index() const;
   // When a replica last sent entries or a heartbeat.
   [[nodiscard]] MonotonicTime get_data_time() const;
+  // The latest answer of the engine's replica. A replica of 0.3.0 sends none.
+  [[nodiscard]] std::optional<protocol::ProgressAnswer> get_progress() const;
   // To the engine's replica. It may be lost.
   void send_request(const protocol::SubscriberRequest& request);
 
  private:
+  // Requires a subscription.
+  [[nodiscard]] const client::LogSource& get_local_source() const;
   bool try_subscribe();
   void handle_error(const std::exception& error, std::string_view awaited_input);
 

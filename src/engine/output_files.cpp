@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 #include <future>
+#include <thread>
 
 #include "base/whole_file.h"
 #include "engine/indexed_files.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr std::string_view kBlocksExtension = ".output";
 constexpr std::string_view kIndexExtension = ".index";
 constexpr std::size_t kWriteSize = 1024 * 1024;
+constexpr Duration kWriteRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kErrorReportInterval = std::chrono::seconds(1);
 
 struct IndexFile {
@@ -26,29 +28,58 @@ struct IndexFile {
   ByteSpan blocks;
 };
 
+void remove_files(const std::filesystem::path& directory, std::uint64_t first_index) {
+  remove_file_durably(make_indexed_path(directory, first_index, kIndexExtension));
+  std::filesystem::remove(make_indexed_path(directory, first_index, kBlocksExtension));
+}
+
+// The blocks have their index beside them after a crash at any step.
+void move_files(const std::filesystem::path& source, const std::filesystem::path& target,
+                std::uint64_t first_index) {
+  replace_file_durably(make_indexed_path(target, first_index, kIndexExtension),
+                       read_whole_file(make_indexed_path(source, first_index, kIndexExtension))
+                           .value_or(ByteVector()));
+  std::filesystem::rename(make_indexed_path(source, first_index, kBlocksExtension),
+                          make_indexed_path(target, first_index, kBlocksExtension));
+  sync_path(target);
+  remove_files(source, first_index);
+}
+
 }  // namespace
 
 OutputFiles::OutputFiles(Context& context, std::function<void()> on_progress)
     : context_(&context),
       directory_(context.directory / "output"),
+      pending_directory_(directory_ / "pending"),
       on_progress_(std::move(on_progress)),
       buffer_(kWriteSize + protocol::kMaxOutputChunkBytes) {
-  create_directories_durably(directory_);
+  create_directories_durably(pending_directory_);
 }
 
-std::vector<OutputSegment> OutputFiles::recover_segments(std::uint64_t last_index) {
+std::vector<OutputSegment> OutputFiles::recover_segments(std::uint64_t restored_index,
+                                                         std::uint64_t valid_index) {
   std::promise<void> writer_idle;
   post_write([this] { write_buffer(); });
-  post_write([&] { writer_idle.set_value(); });
+  should_retry_.store(false);
+  boost::asio::post(writer_, [&] {
+    has_abandoned_write_ = false;
+    writer_idle.set_value();
+  });
   writer_idle.get_future().wait();
+  should_retry_.store(true);
 
+  for (const std::uint64_t first_index : list_file_indexes(pending_directory_, kBlocksExtension)) {
+    move_files(pending_directory_, directory_, first_index);
+  }
   std::vector<OutputSegment> segments;
   for (const std::uint64_t first_index : list_file_indexes(directory_, kBlocksExtension)) {
-    std::optional<OutputSegment> segment = load_index(first_index);
-    if (segment && segment->last_index <= last_index) {
-      segments.push_back(std::move(*segment));
+    std::optional<OutputSegment> segment = load_index(directory_, first_index);
+    if (!segment || segment->last_index > valid_index) {
+      remove_files(directory_, first_index);
+    } else if (segment->last_index > restored_index) {
+      move_files(directory_, pending_directory_, first_index);
     } else {
-      remove_files(first_index);
+      segments.push_back(std::move(*segment));
     }
   }
   return segments;
@@ -63,11 +94,12 @@ void OutputFiles::append_block(const BlockLocation& location,
 void OutputFiles::finish_segment(const OutputSegment& segment) {
   post_write([this] { write_buffer(); });
   if (!segment.blocks.empty()) post_write([this, segment] { write_index(segment); });
+  post_write([this, index = segment.last_index] { remove_pending_segments(index); });
   post_write([this, index = segment.last_index] { context_->synced_output_index.store(index); });
 }
 
 void OutputFiles::remove_segment(std::uint64_t first_index) {
-  post_write([this, first_index] { remove_files(first_index); });
+  post_write([this, first_index] { remove_files(directory_, first_index); });
 }
 
 std::shared_ptr<BlockRead> OutputFiles::read_block(const BlockLocation& location) {
@@ -83,16 +115,22 @@ std::shared_ptr<BlockRead> OutputFiles::read_block(const BlockLocation& location
 }
 
 void OutputFiles::post_write(std::function<void()> job) {
-  boost::asio::post(writer_, [this, job = std::move(job)] {
+  boost::asio::post(writer_, [this, job = std::move(job)] { retry_write(job); });
+}
+
+void OutputFiles::retry_write(const std::function<void()>& job) {
+  while (!has_abandoned_write_) {
     try {
-      job();
+      return job();
     } catch (const std::system_error& error) {
-      const MonotonicTime now = MonotonicTime::clock::now();
-      if (now < next_report_time_) return;
-      next_report_time_ = now + kErrorReportInterval;
-      context_->report_event(fmt::format("cannot store output: {}", error.what()));
+      if (const MonotonicTime now = MonotonicTime::clock::now(); now >= next_report_time_) {
+        next_report_time_ = now + kErrorReportInterval;
+        context_->report_event(fmt::format("cannot store output: {}", error.what()));
+      }
     }
-  });
+    has_abandoned_write_ = !should_retry_.load();
+    std::this_thread::sleep_for(kWriteRetryDelay);
+  }
 }
 
 void OutputFiles::buffer_block(const BlockLocation& location,
@@ -107,18 +145,15 @@ void OutputFiles::buffer_block(const BlockLocation& location,
   if (buffer_size_ >= kWriteSize) write_buffer();
 }
 
-// Keeps the last partial page, which the next write repeats. It advances after a failure too.
+// Keeps the last partial page, which the next write repeats. It does not throw.
 void OutputFiles::write_buffer() {
   if (buffered_blocks_.empty()) return;
-  std::exception_ptr failure;
-  try {
+  retry_write([this] {
     const File file(make_indexed_path(directory_, buffer_segment_, kBlocksExtension),
                     O_WRONLY | O_CREAT | O_DIRECT);
     file.write_at(buffer_offset_,
                   ByteSpan(buffer_).first(storage::align_up(buffer_size_, kDirectIoAlignment)));
-  } catch (const std::system_error&) {
-    failure = std::current_exception();
-  }
+  });
   const std::size_t full_page_bytes = storage::align_down(buffer_size_, kDirectIoAlignment);
   buffer_offset_ += full_page_bytes;
   buffer_size_ -= full_page_bytes;
@@ -126,7 +161,6 @@ void OutputFiles::write_buffer() {
   for (const auto& block : buffered_blocks_) backlog_bytes_ -= block->records.size();
   buffered_blocks_.clear();
   on_progress_();
-  if (failure) std::rethrow_exception(failure);
 }
 
 void OutputFiles::write_index(const OutputSegment& segment) {
@@ -139,13 +173,15 @@ void OutputFiles::write_index(const OutputSegment& segment) {
                                IndexFile{context_->config.cluster_id, segment.last_index, blocks}));
 }
 
-void OutputFiles::remove_files(std::uint64_t first_index) const {
-  remove_file_durably(make_indexed_path(directory_, first_index, kIndexExtension));
-  std::filesystem::remove(make_indexed_path(directory_, first_index, kBlocksExtension));
+void OutputFiles::remove_pending_segments(std::uint64_t replayed_index) const {
+  for (const std::uint64_t first_index : list_file_indexes(pending_directory_, kBlocksExtension)) {
+    if (first_index <= replayed_index) remove_files(pending_directory_, first_index);
+  }
 }
 
-std::optional<OutputSegment> OutputFiles::load_index(std::uint64_t first_index) const {
-  const auto path = make_indexed_path(directory_, first_index, kIndexExtension);
+std::optional<OutputSegment> OutputFiles::load_index(const std::filesystem::path& directory,
+                                                     std::uint64_t first_index) const {
+  const auto path = make_indexed_path(directory, first_index, kIndexExtension);
   const auto bytes = read_whole_file(path);
   if (!bytes) return std::nullopt;
   const auto file =

@@ -48,15 +48,18 @@ struct BlockRead {
 };
 
 // Stores each segment as a file of blocks and an index file, on background threads. A failed write
-// is reported and leaves blocks that cannot be read, which the other two engines still have.
+// is reported and retried, while its blocks stay in memory and no later snapshot is signed.
 class OutputFiles {
  public:
   // `on_progress` is called from the background threads. `context` must outlive this object.
   OutputFiles(Context& context, std::function<void()> on_progress);
+  ~OutputFiles() { should_retry_.store(false); }
 
-  // Returns the segments that end at or below `last_index` and deletes the others. Blocks until
-  // earlier writes have finished.
-  std::vector<OutputSegment> recover_segments(std::uint64_t last_index);
+  // Deletes the segments that end above `valid_index`, and returns those that end at or below
+  // `restored_index`. Those in between are pending: they wait in a subdirectory until a replay
+  // replaces them or a later call returns them. Blocks until earlier writes have finished.
+  std::vector<OutputSegment> recover_segments(std::uint64_t restored_index,
+                                              std::uint64_t valid_index);
 
   // The blocks of a segment follow each other from offset 0.
   void append_block(const BlockLocation& location, std::shared_ptr<const OutputBlock> block);
@@ -71,17 +74,22 @@ class OutputFiles {
 
  private:
   void post_write(std::function<void()> job);
+  // Repeats `job` while it throws std::system_error and `should_retry_` is set.
+  void retry_write(const std::function<void()>& job);
   void buffer_block(const BlockLocation& location, std::shared_ptr<const OutputBlock> block);
   void write_buffer();
   void write_index(const OutputSegment& segment);
-  void remove_files(std::uint64_t first_index) const;
-  [[nodiscard]] std::optional<OutputSegment> load_index(std::uint64_t first_index) const;
+  void remove_pending_segments(std::uint64_t replayed_index) const;
+  [[nodiscard]] std::optional<OutputSegment> load_index(const std::filesystem::path& directory,
+                                                        std::uint64_t first_index) const;
   [[nodiscard]] std::shared_ptr<const OutputBlock> load_block(const BlockLocation& location) const;
 
   Context* context_;
   std::filesystem::path directory_;
+  std::filesystem::path pending_directory_;
   std::function<void()> on_progress_;
   std::atomic<std::uint64_t> backlog_bytes_ = 0;
+  std::atomic<bool> should_retry_ = true;
 
   // The writer's: the end of a segment from an aligned offset on, and its blocks not yet written.
   std::uint64_t buffer_segment_ = 0;
@@ -89,6 +97,8 @@ class OutputFiles {
   std::size_t buffer_size_ = 0;
   storage::AlignedBuffer buffer_;
   std::vector<std::shared_ptr<const OutputBlock>> buffered_blocks_;
+  // Later jobs are then skipped, so that no index file or snapshot covers unwritten blocks.
+  bool has_abandoned_write_ = false;
   MonotonicTime next_report_time_{};
 
   // Their destructors abandon the jobs that have not started.

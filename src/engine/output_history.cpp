@@ -38,7 +38,7 @@ void OutputHistory::restart_history(std::uint64_t index, std::uint64_t valid_ind
   open_segment_ = {.first_index = index + 1};
   segments_.clear();
   stored_bytes_ = 0;
-  for (const OutputSegment& segment : files_.recover_segments(valid_index)) {
+  for (const OutputSegment& segment : files_.recover_segments(index, valid_index)) {
     for (const BlockLocation& location : segment.blocks) {
       // Only the output of a log that operator recovery replaced can exceed the snapshot's.
       if (location.end_sequence > get_last_sequence(location.firm) + 1) continue;

@@ -28,7 +28,7 @@ class OutputHistory {
   OutputHistory(Context& context, std::function<void()> wake);
 
   // Continues after the entry `index`, when firm N has `message_counts[N]` messages. Stored output
-  // up to `valid_index` stays readable. Invalidates all cursors.
+  // up to `valid_index` is kept. Invalidates all cursors.
   void restart_history(std::uint64_t index, std::uint64_t valid_index,
                        std::span<const std::uint64_t> message_counts);
   // `record` is an encoded OutputRecord.

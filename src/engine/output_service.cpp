@@ -36,6 +36,11 @@ link::ListenerOptions make_listener_options(const Context& context, link::Poller
           .allowed_roles = {link::Role::kFirm, link::Role::kEngine},
           .on_link_ready = [&poller] { poller.wake(); },
           .choose_ring_sizes = choose_ring_sizes,
+          .get_key_time =
+              [&context](const link::PeerIdentity& peer) {
+                return peer.role == link::Role::kFirm ? context.progress.get_caught_up_time()
+                                                      : MonotonicTime::max();
+              },
           .max_links_per_peer = kMaxLinksPerIdentity,
           .max_firm_link_bytes = config.settings.firm_link_memory_bytes,
           .network = {.use_datagrams = false}};
@@ -66,9 +71,11 @@ std::size_t OutputService::run_pass(MonotonicTime now) {
     if (!command) break;
     std::visit([this](const auto& held) { handle_command(held); }, *command);
   }
+  // It precedes the check of the keys, so that they are at least as recent.
+  const MonotonicTime key_time = context_->progress.get_caught_up_time();
   work_count += update_links();
   const protocol::EngineState state = context_->progress.get_state(now);
-  for (FirmLink& link : links_) work_count += link.run_pass(now, state, read_buffer_);
+  for (FirmLink& link : links_) work_count += link.run_pass(now, key_time, state, read_buffer_);
   return work_count;
 }
 

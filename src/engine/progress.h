@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
@@ -14,6 +15,12 @@ class Progress {
  public:
   // From the applying thread: it has applied all that its replica had committed at `time`.
   void set_current_time(MonotonicTime time) { current_time_.store(time); }
+  // From the applying thread: it has applied all that the cluster had committed at `time`.
+  void set_caught_up_time(MonotonicTime time) { caught_up_time_.store(time); }
+  void set_durable_index(protocol::LogIndex index) {
+    const std::lock_guard lock(mutex_);
+    durable_index_ = index;
+  }
   void set_marks(std::vector<protocol::OutputMark> marks) {
     const std::lock_guard lock(mutex_);
     marks_ = std::move(marks);
@@ -28,9 +35,17 @@ class Progress {
     const std::lock_guard lock(mutex_);
     return marks_;
   }
+  // MonotonicTime{} during the replay after a start.
+  [[nodiscard]] MonotonicTime get_caught_up_time() const { return caught_up_time_.load(); }
+  // Of the engine's replica; nothing before its first report.
+  [[nodiscard]] std::optional<protocol::LogIndex> get_durable_index() const {
+    const std::lock_guard lock(mutex_);
+    return durable_index_;
+  }
   [[nodiscard]] std::uint8_t get_peer_count() const { return peer_count_.load(); }
   [[nodiscard]] protocol::EngineState get_state(MonotonicTime now) const {
     if (is_diverged_.load()) return protocol::EngineState::kDiverged;
+    if (get_caught_up_time() == MonotonicTime{}) return protocol::EngineState::kLagging;
     return now - protocol::kEngineStallTimeout < current_time_.load()
                ? protocol::EngineState::kRunning
                : protocol::EngineState::kLagging;
@@ -38,10 +53,12 @@ class Progress {
 
  private:
   std::atomic<MonotonicTime> current_time_ = MonotonicTime::min();
+  std::atomic<MonotonicTime> caught_up_time_{};
   std::atomic<std::uint8_t> peer_count_ = 0;
   std::atomic<bool> is_diverged_ = false;
   mutable std::mutex mutex_;
   std::vector<protocol::OutputMark> marks_;
+  std::optional<protocol::LogIndex> durable_index_;
 };
 
 }  // namespace slotlog::engine

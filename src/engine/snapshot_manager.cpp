@@ -84,6 +84,7 @@ void SnapshotManager::run_tick(MonotonicTime now) {
   follow_peer(peers_[0], peers_[1], now);
   follow_peer(peers_[1], peers_[0], now);
   if (should_restore(get_accepted_index())) restore_newest();
+  store_.apply_retention();
   scrub_snapshots(now);
   check_own_key(now);
 }
@@ -107,7 +108,7 @@ void SnapshotManager::restore_at_start_up() {
     if (restore_newest()) return;
   }
   ++restore_count_;
-  restores_.push_value({});
+  restores_.push_value({.valid_output_index = store_.get_verified_output_index()});
 }
 
 void SnapshotManager::sign_saved_state() {
@@ -225,7 +226,10 @@ bool SnapshotManager::restore_newest() {
   const std::uint64_t index = get_accepted_index();
   std::optional<ByteVector> bytes = store_.load_snapshot(LogIndex{index});
   if (!bytes) return false;
-  restores_.push_value({std::move(*bytes), divergence_ ? divergence_->correct_index : index});
+  const std::uint64_t valid_output_index =
+      divergence_ ? divergence_->correct_index
+                  : std::max(index, store_.get_verified_output_index());
+  restores_.push_value({std::move(*bytes), valid_output_index});
   ++restore_count_;
   passed_index_ = index;
   divergence_.reset();
@@ -237,7 +241,7 @@ bool SnapshotManager::restore_newest() {
 void SnapshotManager::scrub_snapshots(MonotonicTime now) {
   if (now < scrub_time_) return;
   scrub_time_ = now + kScrubInterval;
-  static_cast<void>(store_.load_snapshot(LogIndex{get_accepted_index()}));
+  store_.scrub_snapshots();
 }
 
 void SnapshotManager::publish_status(MonotonicTime now) {

@@ -22,7 +22,7 @@ struct SavedState {
 struct Restore {
   // Empty only in the first Restore, if there is no snapshot.
   ByteVector snapshot;
-  // Stored output above this index is wrong or will be produced again.
+  // Stored output above this index may be wrong.
   std::uint64_t valid_output_index = 0;
 };
 
@@ -43,6 +43,9 @@ class SnapshotManager {
   }
   // Sets the fields about accepted, fetched, damaged and divergent snapshots.
   [[nodiscard]] EngineStatus get_status() const;
+  [[nodiscard]] std::uint64_t get_last_legacy_index() const {
+    return store_.get_last_legacy_index();
+  }
   void rethrow_failure() const { thread_.rethrow_failure(); }
 
   // For the output service.

@@ -9,6 +9,7 @@
 #include "config/layout.h"
 #include "engine/indexed_files.h"
 #include "storage/format/envelope.h"
+#include "storage/maintenance/retention_limit.h"
 
 namespace slotlog::engine {
 namespace {
@@ -17,6 +18,10 @@ using namespace protocol;
 using storage::EnvelopeType;
 
 constexpr std::string_view kExtension = ".snapshot";
+// An empty file, whose name has the last legacy index.
+constexpr std::string_view kLegacyExtension = ".legacy";
+// A copy of the header of the highest snapshot that was ever stored.
+constexpr std::string_view kLatestCertificateName = "latest-certificate";
 constexpr std::size_t kKeptSnapshotCount = 2;
 
 // A file is this in an envelope, and then the snapshot. The signatures are not checked again,
@@ -32,10 +37,15 @@ static_assert(kHeaderSize == 218);
 
 LogIndex get_index(const SnapshotCertificate& certificate) { return certificate.snapshot.index; }
 
-bool is_kept_by_recovery(const Context& context, const SnapshotCertificate& certificate) {
+// The last of the snapshot's entries that operator recovery has kept.
+std::uint64_t find_last_kept_index(const Context& context, const SnapshotCertificate& certificate) {
   const auto index =
       config::find_first_reassigned_index(context.config, certificate.cluster_generation);
-  return !index || get_value(get_index(certificate)) < *index;
+  return std::min(get_value(get_index(certificate)), index ? *index - 1 : UINT64_MAX);
+}
+
+bool is_kept_by_recovery(const Context& context, const SnapshotCertificate& certificate) {
+  return find_last_kept_index(context, certificate) == get_value(get_index(certificate));
 }
 
 // Returns nothing if the file is missing, unreadable or too short.
@@ -49,6 +59,23 @@ std::optional<ByteVector> read_range(const std::filesystem::path& path, std::uin
     throw;
   }
   return std::nullopt;
+}
+
+// Returns nothing if the file is missing or its header is damaged.
+std::optional<SnapshotCertificate> read_header(const Context& context,
+                                               const std::filesystem::path& path) {
+  const std::optional<ByteVector> bytes = read_range(path, 0, kHeaderSize);
+  if (!bytes) return std::nullopt;
+  const auto header = storage::decode_envelope<FileHeader>(EnvelopeType::kSnapshotHeader, *bytes);
+  if (!header) return std::nullopt;
+  storage::check_cluster({header->cluster_id, header->certificate.cluster_generation},
+                         context.config.get_cluster_id(), path.string());
+  return header->certificate;
+}
+
+ByteVector encode_header(const Context& context, const SnapshotCertificate& certificate) {
+  return storage::encode_envelope(EnvelopeType::kSnapshotHeader,
+                                  FileHeader{context.config.cluster_id, certificate});
 }
 
 }  // namespace
@@ -73,12 +100,21 @@ bool verify_certificate(const Context& context, const SnapshotCertificate& certi
 SnapshotStore::SnapshotStore(const Context& context)
     : context_(&context), directory_(context.directory / "snapshots") {
   create_directories_durably(directory_);
+  // Throws for a header of a later release or of another cluster, before any file changes.
+  for (const std::uint64_t number : list_file_indexes(directory_, kExtension)) {
+    static_cast<void>(read_certificate(LogIndex{number}));
+  }
+  if (const auto latest = read_header(context, directory_ / kLatestCertificateName)) {
+    verified_output_index_ = find_last_kept_index(context, *latest);
+  }
+  last_legacy_index_ = load_last_legacy_index();
   write_format_marker();
   storage::record_directory_owner(context.directory, context.get_directory_owner());
   for (const std::uint64_t number : list_file_indexes(directory_, kExtension)) {
     if (number == 0) continue;
     const LogIndex index{number};
     const std::optional<SnapshotCertificate> certificate = read_certificate(index);
+    if (certificate) record_verified_output(*certificate);
     if (!certificate) {
       remove_damaged_snapshot(index);
     } else if (!is_kept_by_recovery(context, *certificate)) {
@@ -87,35 +123,76 @@ SnapshotStore::SnapshotStore(const Context& context)
       certificates_.push_back(*certificate);
     }
   }
-  write_retain_from_index();
+  const LogIndex limit =
+      storage::read_retention_limit(config::get_retain_from_path(context.config, context.replica));
+  if (limit != storage::kNoRetentionLimit) initial_durable_index_ = LogIndex{get_value(limit) + 1};
+  apply_retention();
+}
+
+// Release 0.3.0 wrote snapshot 0 but no legacy file. It replayed the entries after its newest
+// snapshot of format 1 by its own rules, and all later output depends on that replay.
+std::uint64_t SnapshotStore::load_last_legacy_index() const {
+  const std::vector<std::uint64_t> stored = list_file_indexes(directory_, kLegacyExtension);
+  if (!stored.empty()) return stored.front();
+  std::uint64_t last_index = std::filesystem::exists(get_path(LogIndex{})) ? 0 : UINT64_MAX;
+  for (const std::uint64_t number : list_file_indexes(directory_, kExtension)) {
+    const std::optional<ByteVector> header = read_range(get_path(LogIndex{number}), 0, kHeaderSize);
+    if (header && storage::get_envelope_body(EnvelopeType::kSnapshotHeader, *header) &&
+        storage::get_envelope_version(*header) == 1) {
+      last_index = std::max(last_index, number);
+    }
+  }
+  replace_file_durably(make_indexed_path(directory_, last_index, kLegacyExtension), {});
+  return last_index;
 }
 
 // Snapshot 0 is only a header. Every release reads it first, and stops at a later format version.
 void SnapshotStore::write_format_marker() const {
-  // Throws for a header of a later release or of another cluster, before any file changes.
-  for (const std::uint64_t number : list_file_indexes(directory_, kExtension)) {
-    static_cast<void>(read_certificate(LogIndex{number}));
-  }
-  replace_file_durably(get_path(LogIndex{}),
-                       storage::encode_envelope(EnvelopeType::kSnapshotHeader,
-                                                FileHeader{context_->config.cluster_id, {}}));
+  replace_file_durably(get_path(LogIndex{}), encode_header(*context_, {}));
+}
+
+void SnapshotStore::record_verified_output(const SnapshotCertificate& certificate) {
+  const std::uint64_t index = find_last_kept_index(*context_, certificate);
+  if (index <= verified_output_index_) return;
+  replace_file_durably(directory_ / kLatestCertificateName, encode_header(*context_, certificate));
+  verified_output_index_ = index;
 }
 
 void SnapshotStore::store_snapshot(const SnapshotCertificate& certificate, ByteSpan bytes) {
   const File file(directory_ / "incomplete", O_WRONLY | O_CREAT | O_TRUNC);
-  file.write_at(0, storage::encode_envelope(EnvelopeType::kSnapshotHeader,
-                                            FileHeader{context_->config.cluster_id, certificate}));
+  file.write_at(0, encode_header(*context_, certificate));
   file.write_at(kHeaderSize, bytes);
   file.sync_data();
   std::filesystem::rename(file.get_path(), get_path(get_index(certificate)));
   sync_path(directory_);
 
   certificates_.push_back(certificate);
-  while (certificates_.size() > kKeptSnapshotCount) {
-    std::filesystem::remove(get_path(get_index(certificates_.front())));
-    certificates_.pop_front();
+  record_verified_output(certificate);
+  apply_retention();
+}
+
+// The base's successor stays too, so the base advances however far the durable index lags.
+void SnapshotStore::apply_retention() {
+  const LogIndex durable_index =
+      context_->progress.get_durable_index().value_or(initial_durable_index_);
+  const auto durable_count = static_cast<std::size_t>(
+      std::ranges::upper_bound(certificates_, durable_index, {}, get_index) -
+      certificates_.begin());
+  // Newest first, so that a removal shifts no offset that is still to be checked.
+  for (std::size_t end = certificates_.size(); end > kKeptSnapshotCount; --end) {
+    const std::size_t offset = end - kKeptSnapshotCount - 1;
+    if (offset + 1 == durable_count || offset == durable_count) continue;
+    std::filesystem::remove(get_path(get_index(certificates_[offset])));
+    certificates_.erase(certificates_.begin() + static_cast<std::ptrdiff_t>(offset));
   }
-  write_retain_from_index();
+  write_retain_from_index(durable_count == 0 ? 1 : get_value(get_index(certificates_.front())));
+}
+
+void SnapshotStore::scrub_snapshots() {
+  // A copy, because load_snapshot() erases the certificate of a damaged one.
+  for (const SnapshotCertificate& certificate : std::deque(certificates_)) {
+    static_cast<void>(load_snapshot(get_index(certificate)));
+  }
 }
 
 std::optional<ByteVector> SnapshotStore::load_snapshot(LogIndex index) {
@@ -145,18 +222,12 @@ std::filesystem::path SnapshotStore::get_path(LogIndex index) const {
 }
 
 std::optional<SnapshotCertificate> SnapshotStore::read_certificate(LogIndex index) const {
-  const std::optional<ByteVector> bytes = read_range(get_path(index), 0, kHeaderSize);
-  if (!bytes) return std::nullopt;
-  const auto header = storage::decode_envelope<FileHeader>(EnvelopeType::kSnapshotHeader, *bytes);
-  if (!header) return std::nullopt;
-  const std::string path = get_path(index);
-  storage::check_cluster({header->cluster_id, header->certificate.cluster_generation},
-                         context_->config.get_cluster_id(), path);
-  if (get_index(header->certificate) != index) {
-    throw InputError(fmt::format("{} holds snapshot {}, expected {}", path,
-                                 get_value(get_index(header->certificate)), get_value(index)));
+  const std::optional<SnapshotCertificate> certificate = read_header(*context_, get_path(index));
+  if (certificate && get_index(*certificate) != index) {
+    throw InputError(fmt::format("{} holds snapshot {}, expected {}", get_path(index).string(),
+                                 get_value(get_index(*certificate)), get_value(index)));
   }
-  return header->certificate;
+  return certificate;
 }
 
 void SnapshotStore::remove_damaged_snapshot(LogIndex index) {
@@ -164,11 +235,12 @@ void SnapshotStore::remove_damaged_snapshot(LogIndex index) {
   remove_snapshot(index, "it is damaged");
 }
 
-void SnapshotStore::write_retain_from_index() const {
-  const std::string text =
-      fmt::format("{}\n", certificates_.empty() ? 1 : get_value(get_index(certificates_.front())));
+void SnapshotStore::write_retain_from_index(std::uint64_t index) {
+  if (index == retain_from_index_) return;
+  const std::string text = fmt::format("{}\n", index);
   replace_file_durably(config::get_retain_from_path(context_->config, context_->replica),
                        std::as_bytes(std::span(text)));
+  retain_from_index_ = index;
 }
 
 }  // namespace slotlog::engine

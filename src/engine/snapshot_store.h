@@ -16,8 +16,10 @@ namespace slotlog::engine {
                                const protocol::SnapshotDescriptor& snapshot,
                                const protocol::SnapshotSignature& signature);
 
-// The two newest accepted snapshots on disk. It keeps the replica from trimming the entries after
-// the older one. Its methods block, and throw std::system_error.
+// The accepted snapshots on disk: the two newest, and the base, which is the newest one that the
+// replica's durable log contains, so that operator recovery cannot make it void. It keeps the
+// replica from trimming the entries after the oldest one. Its methods block, and throw
+// std::system_error.
 class SnapshotStore {
  public:
   // Reads only the certificates. `context` must outlive the store.
@@ -27,10 +29,18 @@ class SnapshotStore {
   void store_snapshot(const protocol::SnapshotCertificate& certificate, ByteSpan bytes);
   // Returns only bytes that have the certified digest. Otherwise it deletes the snapshot.
   [[nodiscard]] std::optional<ByteVector> load_snapshot(protocol::LogIndex index);
+  // Deletes each damaged snapshot.
+  void scrub_snapshots();
+  // Follows the replica's durable index: deletes obsolete snapshots and updates retain-from-index.
+  void apply_retention();
 
   // Its index is 0 if the store is empty.
   [[nodiscard]] protocol::SnapshotCertificate get_newest() const;
   [[nodiscard]] std::uint64_t get_damaged_count() const { return damaged_count_; }
+  // An accepted snapshot has confirmed the output up to this index, even if its file is lost.
+  [[nodiscard]] std::uint64_t get_verified_output_index() const { return verified_output_index_; }
+  // Entry::is_legacy applies up to this index. It is constant, so any thread may call this.
+  [[nodiscard]] std::uint64_t get_last_legacy_index() const { return last_legacy_index_; }
 
  private:
   [[nodiscard]] std::filesystem::path get_path(protocol::LogIndex index) const;
@@ -39,13 +49,21 @@ class SnapshotStore {
   void remove_snapshot(protocol::LogIndex index, std::string_view reason);
   void remove_damaged_snapshot(protocol::LogIndex index);
   void write_format_marker() const;
-  void write_retain_from_index() const;
+  void write_retain_from_index(std::uint64_t index);
+  [[nodiscard]] std::uint64_t load_last_legacy_index() const;
+  void record_verified_output(const protocol::SnapshotCertificate& certificate);
 
   const Context* context_;
   std::filesystem::path directory_;
   // Oldest first.
   std::deque<protocol::SnapshotCertificate> certificates_;
   std::uint64_t damaged_count_ = 0;
+  std::uint64_t verified_output_index_ = 0;
+  std::uint64_t last_legacy_index_ = 0;
+  // The retain-from-index of the previous process. It applies until the replica reports.
+  protocol::LogIndex initial_durable_index_{};
+  // As last written; 0 before that.
+  std::uint64_t retain_from_index_ = 0;
 };
 
 }  // namespace slotlog::engine

@@ -12,12 +12,17 @@ constexpr Duration kReportInterval = std::chrono::milliseconds(50);
 }  // namespace
 
 void StatusReporter::report_progress(MonotonicTime now) {
+  track_replica_progress();
   if (now < report_time_) return;
   report_time_ = now + kReportInterval;
   Progress& progress = context_->progress;
   progress.set_marks(state_->list_marks());
   if (state_->get_index() >= target_index_) {
     progress.set_current_time(target_time_);
+    // A replica that sends its log without a ProgressAnswer cannot tell whether it is behind.
+    if (!feed_->get_progress() && feed_->get_data_time() != MonotonicTime{}) {
+      progress.set_caught_up_time(std::max(target_time_, progress.get_caught_up_time()));
+    }
     target_index_ = feed_->get_committed_index();
     target_time_ = std::max(target_time_, feed_->get_data_time());
   }
@@ -27,6 +32,17 @@ void StatusReporter::report_progress(MonotonicTime now) {
                                        get_engine_state_name(state), state_->get_index()));
   }
   send_report(state, {});
+  feed_->send_request(ProgressQuery{static_cast<std::uint64_t>(now.time_since_epoch().count())});
+}
+
+void StatusReporter::track_replica_progress() {
+  Progress& progress = context_->progress;
+  const std::optional<ProgressAnswer> answer = feed_->get_progress();
+  if (answer) progress.set_durable_index(answer->durable_index);
+  if (state_->get_index() < get_value(target_progress_.committed_index)) return;
+  const MonotonicTime time{Duration(target_progress_.caught_up_time_ns)};
+  if (time > progress.get_caught_up_time()) progress.set_caught_up_time(time);
+  if (answer) target_progress_ = *answer;
 }
 
 void StatusReporter::report_failure(std::string_view error) {

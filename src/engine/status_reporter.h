@@ -20,6 +20,7 @@ class StatusReporter {
   void report_failure(std::string_view error);
 
  private:
+  void track_replica_progress();
   void send_report(protocol::EngineState state, std::string_view error);
 
   Context* context_;
@@ -30,6 +31,8 @@ class StatusReporter {
   // The replica's committed index at `target_time_`, which the state has yet to reach.
   std::uint64_t target_index_ = 0;
   MonotonicTime target_time_ = MonotonicTime::min();
+  // The answer whose committed index the state has yet to reach.
+  protocol::ProgressAnswer target_progress_;
   protocol::EngineState reported_state_ = protocol::EngineState::kLagging;
 };
 

@@ -20,6 +20,7 @@ enum class FailureReason : std::uint8_t {
   kWrongAcceptor,  // The acceptor did not prove the expected identity.
   kRdmaNotAccepted,
   kRdmaPathFailed,  // TCP connects, but an RDMA write fails.
+  kKeysOutdated,    // The acceptor may lack a change of the dialer's key.
 };
 
 struct ConnectFailure {
@@ -31,7 +32,8 @@ struct ConnectFailure {
 // Whether the attempt fails again until a key or the configuration changes. This is one peer's
 // claim, and that peer may be faulty.
 [[nodiscard]] constexpr bool is_permanent(FailureReason reason) {
-  return reason >= FailureReason::kOtherVersion && reason != FailureReason::kRdmaPathFailed;
+  return reason >= FailureReason::kOtherVersion && reason != FailureReason::kRdmaPathFailed &&
+         reason != FailureReason::kKeysOutdated;
 }
 
 }  // namespace slotlog::link

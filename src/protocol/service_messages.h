@@ -50,8 +50,15 @@ constexpr bool is_valid(const EngineReport& report) {
   return report.error.size() <= EngineReport::kMaxErrorSize;
 }
 
+// An engine sends it periodically, and gets a ProgressAnswer.
+struct ProgressQuery {
+  // The engine's monotonic clock.
+  std::uint64_t time_ns = 0;
+};
+
 // A subscriber repeats an ExtractQuery until its ExtractAnswer is signed.
-using SubscriberRequest = std::variant<Subscribe, Credit, ExtractQuery, TimerDue, EngineReport>;
+using SubscriberRequest =
+    std::variant<Subscribe, Credit, ExtractQuery, TimerDue, EngineReport, ProgressQuery>;
 
 // Whole batch records, at most kMaxBatchRecordSize bytes. Sent without records at the start of a
 // stream and periodically while it is idle.
@@ -83,7 +90,17 @@ struct ExtractAnswer {
   crypto::Signature signature{};
 };
 
-using SubscriberResponse = std::variant<LogData, LogError, ExtractAnswer>;
+// Also precedes an engine's stream, so the engine recognizes a replica of 0.3.0, which sends none.
+struct ProgressAnswer {
+  // On the clock of the query. The cluster had committed nothing above `committed_index` at this
+  // time. It is 0 until the replica has caught up after its start.
+  std::uint64_t caught_up_time_ns = 0;
+  LogIndex committed_index{};
+  // Of this replica's disk.
+  LogIndex durable_index{};
+};
+
+using SubscriberResponse = std::variant<LogData, LogError, ExtractAnswer, ProgressAnswer>;
 
 struct StatusRequest {
   std::uint64_t request_id = 0;

@@ -62,7 +62,7 @@ class Replica {
   ThreadSet threads_;
   LinkRegistry registry_;
   Channels channels_;
-  EngineMonitor engine_{id_, channels_.ordering};
+  EngineMonitor engine_{id_, channels_, shared_status_};
   KeyStore keys_;
   protocol::Authenticator authenticator_;
 
@@ -93,14 +93,15 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
       shared_status_(config.get_firm_capacity(), [this] { return storage_.is_disk_full(); }),
       threads_(config.settings.lane_count, thread_plan, config.settings.idle_mode),
       channels_(id, config.get_firm_capacity(), threads_.get_pollers()),
-      keys_(secret_key_, std::make_shared<config::LiveConfig>(config), channels_.registry),
+      keys_(secret_key_, std::make_shared<config::LiveConfig>(config), channels_.registry,
+            channels_.catch_up),
       authenticator_(config.get_cluster_id(), keys_),
       core_settings_(make_core_settings(config, id, threads_.signers.size())),
       ordering_(make_ordering_options(extensions), channels_, shared_status_),
       verifier_(authenticator_, channels_),
       log_service_(storage_, channels_),
       extract_signer_(storage_, config.get_cluster_id(), keys_),
-      delivery_(storage_, channels_.delivery, extract_signer_, engine_),
+      delivery_(storage_, channels_.delivery, channels_.registry, extract_signer_, engine_),
       maintenance_(id, config.settings.checkpoint_interval_bytes, authenticator_, storage_,
                    channels_, shared_status_),
       writer_(storage_, channels_.writer, shared_status_),

@@ -51,6 +51,10 @@ class FailureDetector {
   }
   // The state in the peer's latest Pong.
   [[nodiscard]] const Heartbeat& get_peer_state(ReplicaId peer) const { return peers_[peer].state; }
+  // When the Ping left that this Pong answered.
+  [[nodiscard]] MonotonicTime get_ping_time(ReplicaId peer) const {
+    return peers_[peer].pong_time - peers_[peer].latest_round_trip;
+  }
   // The smoothed round trip of the faster peer, which a liar cannot inflate.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   // The failure timeout while this replica is not overloaded.

@@ -32,6 +32,12 @@ struct ClockStatus {
   Duration log_time_lead{};
 };
 
+// A working peer had committed no batch above `batch_number` at `ping_time`.
+struct PeerCommit {
+  std::uint64_t batch_number = 0;
+  MonotonicTime ping_time{};
+};
+
 // Trivially copyable.
 struct Status {
   Membership membership = Membership::kMember;
@@ -56,6 +62,7 @@ struct Status {
   // How far the highest position that a peer reports committed is ahead.
   std::uint64_t lag_batch_count = 0;
   FetchProgress fetch;
+  protocol::PerReplica<std::optional<PeerCommit>> peer_commits;
   protocol::PerMemnode<bool> is_memnode_answering;
   protocol::PerMemnode<std::uint64_t> malformed_memnode_messages;
   std::uint64_t invalid_client_signatures = 0;

@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace slotlog::link {
+namespace {
+
+constexpr Duration kRefusalPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kMaxRefusalDelay = std::chrono::milliseconds(500);
+
+}  // namespace
 
 AcceptorHandshake::AcceptorHandshake(std::unique_ptr<Channel> channel,
                                      const Credentials& credentials, const AcceptPolicy& policy)
@@ -28,7 +34,7 @@ void AcceptorHandshake::handle_hello(const HandshakeFrame& frame) {
     return refuse_peer(FailureReason::kRoleNotAllowed);
   }
   const auto key = get_credentials().find_public_key(peer);
-  if (!key) return refuse_peer(FailureReason::kUnknownIdentity);
+  if (!key) return refuse_key(peer, std::nullopt);
   peer_key_ = *key;
   if (hello.uses_rdma != 0 && !get_channel().select_rdma()) {
     return refuse_peer(FailureReason::kRdmaNotAccepted);
@@ -61,13 +67,36 @@ void AcceptorHandshake::send_challenge(const HandshakeFrame& hello, const RingSi
 
 void AcceptorHandshake::handle_proof(const ProofMessage& proof) {
   if (!verify_transcript(Side::kDialer, peer_key_, proof.signature)) {
-    return refuse_peer(FailureReason::kWrongKey);
+    return refuse_key(get_parameters().peer, peer_key_);
   }
   const LinkParameters& parameters = get_parameters();
   reservation_ = policy_->reserve_quota(
       parameters.peer, parameters.inbound_ring_bytes + parameters.outbound_ring_bytes);
   if (!reservation_) return refuse_peer(FailureReason::kOutOfResources);
   offer_inbound_ring();
+}
+
+void AcceptorHandshake::refuse_key(const PeerIdentity& peer,
+                                   const std::optional<crypto::PublicKey>& pinned_key) {
+  deferred_refusal_ = DeferredRefusal{peer, pinned_key, MonotonicTime::clock::now()};
+}
+
+// The time is read before the key, so that the key is at least as recent.
+bool AcceptorHandshake::poll_deferred_answer() {
+  if (!deferred_refusal_) return false;
+  const auto& [peer, pinned_key, time] = *deferred_refusal_;
+  const bool is_current = !policy_->get_key_time || policy_->get_key_time(peer) >= time;
+  const bool is_unchanged = get_credentials().find_public_key(peer) == pinned_key;
+  if (is_current && is_unchanged) {
+    refuse_peer(pinned_key ? FailureReason::kWrongKey : FailureReason::kUnknownIdentity);
+  } else if (!is_unchanged || MonotonicTime::clock::now() >= time + kMaxRefusalDelay) {
+    refuse_peer(FailureReason::kKeysOutdated);
+  }
+  return !get_failure();
+}
+
+Duration AcceptorHandshake::get_poll_interval() const {
+  return deferred_refusal_ ? kRefusalPollInterval : Handshake::get_poll_interval();
 }
 
 }  // namespace slotlog::link

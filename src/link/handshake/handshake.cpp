@@ -41,7 +41,7 @@ FailureReason decode_refusal(std::uint8_t value) {
   const auto reason = static_cast<FailureReason>(value);
   const bool is_valid =
       (reason >= FailureReason::kOutOfResources && reason <= FailureReason::kWrongKey) ||
-      reason == FailureReason::kRdmaNotAccepted;
+      reason == FailureReason::kRdmaNotAccepted || reason == FailureReason::kKeysOutdated;
   return is_valid ? reason : FailureReason::kMalformedHandshake;
 }
 
@@ -74,6 +74,8 @@ ChannelStatus Handshake::run_steps() {
     handle_channel_open();
   }
   while (!failure_ && !is_finished_) {
+    if (poll_deferred_answer()) return ChannelStatus::kPollAgain;
+    if (failure_) break;
     HandshakeFrame frame;
     const ChannelStatus status = channel_->receive_frame(frame);
     if (status != ChannelStatus::kDone) return status;
@@ -162,6 +164,10 @@ std::string Handshake::describe_refusal(FailureReason reason, const Preamble& pe
       return fmt::format("role {} is not allowed to connect", get_role_name(identity.role));
     case FailureReason::kWrongKey:
       return fmt::format("wrong key: the peer pins another key for {}", format_identity(identity));
+    case FailureReason::kKeysOutdated:
+      return fmt::format(
+          "the peer cannot confirm the key of {} until it has caught up with a working cluster",
+          format_identity(identity));
     case FailureReason::kRdmaNotAccepted:
       return "the peer accepts no RDMA links: no transport in its cluster.toml is \"rdma\"";
     default:

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.h"
 #include "link/channel.h"
 #include "link/connect_failure.h"
 
@@ -27,6 +28,10 @@ class Handshake {
 
   void fail_handshake(FailureReason reason, std::string message);
   [[nodiscard]] const std::optional<ConnectFailure>& get_failure() const { return failure_; }
+  // The delay after kPollAgain.
+  [[nodiscard]] virtual Duration get_poll_interval() const {
+    return std::chrono::microseconds(200);
+  }
   [[nodiscard]] int get_socket() const { return channel_->get_socket(); }
 
  protected:
@@ -53,6 +58,8 @@ class Handshake {
 
  private:
   virtual void handle_channel_open() {}
+  // Returns true while this end defers its answer to the latest frame.
+  virtual bool poll_deferred_answer() { return false; }
   // `index` counts the frames that this end has received. The preamble has been checked.
   virtual void handle_frame(std::size_t index, const HandshakeFrame& frame) = 0;
 

@@ -34,8 +34,7 @@ void HandshakeTask::start_task(Duration timeout, std::function<void()> on_finish
 void HandshakeTask::advance_task() {
   const ChannelStatus status = handshake_->advance_handshake();
   if (status == ChannelStatus::kPollAgain) {
-    constexpr Duration kPollInterval = std::chrono::microseconds(200);
-    poll_timer_.expires_after(kPollInterval);
+    poll_timer_.expires_after(handshake_->get_poll_interval());
     poll_timer_.async_wait(guard_step([this] { advance_task(); }));
     return;
   }

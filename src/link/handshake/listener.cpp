@@ -42,7 +42,7 @@ class Listener::Worker {
         PeerQuota::Usage{options_.max_links_per_peer, options_.max_ring_bytes_per_peer},
         options_.max_firm_link_bytes);
     policy_ = {options_.allowed_roles, options_.choose_ring_sizes,
-               std::bind_front(&PeerQuota::reserve_link, quota)};
+               std::bind_front(&PeerQuota::reserve_link, quota), options_.get_key_time};
     for (const Endpoint& endpoint : options_.endpoints) {
       wait_for_connection(ports_.emplace_back(context_, endpoint, credentials_.secret_key));
     }

@@ -21,6 +21,8 @@ struct ListenerOptions {
   // Called on the listener's thread after a link became available, typically Poller::wake.
   std::function<void()> on_link_ready;
   std::function<RingSizes(const LinkRequest&)> choose_ring_sizes = choose_default_ring_sizes;
+  // A refusal of a key is permanent only once this has passed its time. May be empty.
+  std::function<MonotonicTime(const PeerIdentity&)> get_key_time;
   Duration handshake_timeout = std::chrono::seconds(10);
   // At this count, a new connection evicts the oldest one of the source that has the most.
   std::size_t max_pending_handshakes = 1024;

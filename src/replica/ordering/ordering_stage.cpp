@@ -147,6 +147,7 @@ void OrderingStage::publish_status() {
   }
   publish_time_ = now_;
   is_published_live_ = status.is_live;
+  channels_->catch_up.apply_status(status, now_);
   if (shared_status_->publish_core_status(status, now_)) {
     for (const auto& lane : channels_->lanes) lane->poller->wake();
   }

@@ -6,6 +6,7 @@
 #include "consensus/state/environment.h"
 #include "link/poller.h"
 #include "protocol/peer_messages.h"
+#include "replica/runtime/catch_up_monitor.h"
 #include "replica/runtime/link_registry.h"
 #include "replica/runtime/message_queue.h"
 #include "replica/runtime/shared_registry.h"
@@ -160,6 +161,7 @@ struct Channels {
   link::Poller* maintenance_poller;
   SlotDirectory slots;
   SharedRegistry registry;
+  CatchUpMonitor catch_up;
 };
 
 }  // namespace slotlog::replica

@@ -21,7 +21,7 @@ std::size_t DeliveryStage::update_subscribers() {
       });
   while (LinkLease link = channel_->subscriber_links.take_lease()) {
     subscribers_.emplace_back(std::move(link),
-                              StreamReader(storage_->create_reader(), history_thread_),
+                              StreamReader(storage_->create_reader(), history_thread_), *registry_,
                               *extract_signer_, *engine_);
     ++change_count;
   }

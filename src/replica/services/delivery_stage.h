@@ -13,9 +13,11 @@ class DeliveryStage final : public Stage {
  public:
   // The references must outlive this object.
   DeliveryStage(const storage::ReplicaStorage& storage, DeliveryChannel& channel,
-                ExtractSigner& extract_signer, EngineMonitor& engine)
+                const SharedRegistry& registry, ExtractSigner& extract_signer,
+                EngineMonitor& engine)
       : storage_(&storage),
         channel_(&channel),
+        registry_(&registry),
         extract_signer_(&extract_signer),
         engine_(&engine) {}
 
@@ -29,6 +31,7 @@ class DeliveryStage final : public Stage {
 
   const storage::ReplicaStorage* storage_;
   DeliveryChannel* channel_;
+  const SharedRegistry* registry_;
   ExtractSigner* extract_signer_;
   EngineMonitor* engine_;
   HistoryThread history_thread_;

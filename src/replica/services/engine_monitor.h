@@ -8,6 +8,7 @@
 #include "link/identity.h"
 #include "protocol/service_messages.h"
 #include "replica/runtime/channels.h"
+#include "replica/status/shared_status.h"
 
 namespace slotlog::replica {
 
@@ -20,21 +21,28 @@ struct EngineSummary {
 // Handles what the replica's own engine sends besides its subscription.
 class EngineMonitor {
  public:
-  // `ordering` must outlive this object.
-  EngineMonitor(protocol::ReplicaId id, OrderingChannel& ordering)
-      : engine_{link::Role::kEngine, get_value(id)}, ordering_(&ordering) {}
+  // The references must outlive this object.
+  EngineMonitor(protocol::ReplicaId id, Channels& channels, const SharedStatus& status)
+      : engine_{link::Role::kEngine, get_value(id)},
+        ordering_(&channels.ordering),
+        catch_up_(&channels.catch_up),
+        status_(&status) {}
 
   // Delivery thread. They ignore any other `peer`.
   void handle_request(const link::PeerIdentity& peer, const protocol::TimerDue& request);
   void handle_request(const link::PeerIdentity& peer, const protocol::EngineReport& report);
   void handle_closed_link(const link::PeerIdentity& peer);
 
+  // Any thread.
+  [[nodiscard]] protocol::ProgressAnswer answer_query(const protocol::ProgressQuery& query) const;
   // Any thread. Nothing if no engine reports and none `has_files`.
   [[nodiscard]] std::optional<EngineSummary> get_summary(bool has_files) const;
 
  private:
   link::PeerIdentity engine_;
   OrderingChannel* ordering_;
+  const CatchUpMonitor* catch_up_;
+  const SharedStatus* status_;
   mutable std::mutex mutex_;
   EngineSummary summary_;
   MonotonicTime expiry_time_ = MonotonicTime::min();

@@ -9,8 +9,10 @@ using namespace protocol;
 using link::Role;
 
 KeyStore::KeyStore(const crypto::SecretKey& own_key, std::shared_ptr<config::LiveConfig> config,
-                   const SharedRegistry& shared_registry)
-    : NodeKeyring(own_key, std::move(config)), shared_registry_(&shared_registry) {}
+                   const SharedRegistry& shared_registry, const CatchUpMonitor& catch_up)
+    : NodeKeyring(own_key, std::move(config)),
+      shared_registry_(&shared_registry),
+      catch_up_(&catch_up) {}
 
 std::optional<crypto::PublicKey> KeyStore::find_valid_key(
     const link::PeerIdentity& identity) const {
@@ -42,7 +44,9 @@ link::Credentials KeyStore::make_credentials(ReplicaId id) const {
   link::Credentials credentials =
       config::make_credentials(config_, {Role::kReplica, get_value(id)}, own_key_);
   credentials.find_public_key = [this](const link::PeerIdentity& peer) {
-    return find_valid_key(peer);
+    // A subscriber needs only this replica, whose missing batches may replace its key.
+    return peer.role == Role::kSubscriber && catch_up_->is_catching_up() ? std::nullopt
+                                                                         : find_valid_key(peer);
   };
   return credentials;
 }

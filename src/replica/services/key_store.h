@@ -2,6 +2,7 @@
 
 #include "config/node_keyring.h"
 #include "protocol/service_messages.h"
+#include "replica/runtime/catch_up_monitor.h"
 #include "replica/runtime/shared_registry.h"
 
 namespace slotlog::replica {
@@ -10,9 +11,9 @@ namespace slotlog::replica {
 // subscribers and operators have those of the log, or else of cluster.toml at the start.
 class KeyStore final : public config::NodeKeyring {
  public:
-  // `shared_registry` must outlive this object.
+  // The references must outlive this object.
   KeyStore(const crypto::SecretKey& own_key, std::shared_ptr<config::LiveConfig> config,
-           const SharedRegistry& shared_registry);
+           const SharedRegistry& shared_registry, const CatchUpMonitor& catch_up);
 
   [[nodiscard]] bool verify_firm(protocol::FirmId signer, ByteSpan statement,
                                  const crypto::Signature& signature) const override;
@@ -32,6 +33,7 @@ class KeyStore final : public config::NodeKeyring {
                                    const crypto::Signature& signature) const;
 
   const SharedRegistry* shared_registry_;
+  const CatchUpMonitor* catch_up_;
 };
 
 }  // namespace slotlog::replica

@@ -42,12 +42,17 @@ link::NetworkOptions make_network_options(const config::ClusterConfig& config) {
 
 link::ListenerOptions make_listener_options(const config::ClusterConfig& config,
                                             const link::PeerIdentity& identity,
-                                            link::Poller& poller) {
+                                            const CatchUpMonitor& catch_up, link::Poller& poller) {
   return {.endpoints = config::prepare_listen_endpoints(config, identity),
           .allowed_roles = {Role::kReplica, Role::kFirm, Role::kSubscriber, Role::kOperator,
                             Role::kEngine},
           .on_link_ready = [&poller] { poller.wake(); },
           .choose_ring_sizes = choose_ring_sizes,
+          .get_key_time =
+              [&catch_up](const link::PeerIdentity& peer) {
+                return config::find_key_owner(peer) ? catch_up.get_caught_up_time()
+                                                    : MonotonicTime::max();
+              },
           .max_links_per_peer = kMaxLinksPerIdentity,
           .max_ring_bytes_per_peer = kMaxRingBytesPerIdentity,
           .max_firm_link_bytes = config.settings.firm_link_memory_bytes,
@@ -72,8 +77,8 @@ LinkStage::LinkStage(const config::ClusterConfig& config, const link::Credential
                      Channels& channels, LinkRegistry& registry)
     : channels_(&channels),
       registry_(&registry),
-      listener_(credentials,
-                make_listener_options(config, credentials.identity, *channels.control.poller)) {
+      listener_(credentials, make_listener_options(config, credentials.identity, channels.catch_up,
+                                                   *channels.control.poller)) {
   for (const link::PeerIdentity& node : config::list_nodes()) {
     const bool is_replica = node.role == Role::kReplica;
     if (is_replica && node.id <= credentials.identity.id) continue;

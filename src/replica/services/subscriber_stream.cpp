@@ -31,6 +31,8 @@ std::size_t SubscriberStream::run_pass(MonotonicTime now, ring::ReadBuffer& read
   if (records.empty() && (now < cursor_->heartbeat_time || end_trimmed_stream(*cursor_))) {
     return work_count;
   }
+  // It follows the read, so a replaced key gets no batch after the one that replaced it.
+  if (close_void_link()) return 1;
   send_records(*cursor_, records, now);
   return work_count + (records.empty() ? 0 : 1);
 }
@@ -59,6 +61,7 @@ void SubscriberStream::handle_request(const Subscribe& request) {
   cursor_ = Cursor{.stream_id = request.stream_id,
                    .next_index = std::max(request.from_index, LogIndex{1}),
                    .byte_limit = request.byte_limit};
+  if (get_peer().role == link::Role::kEngine) handle_request(ProgressQuery{});
 }
 
 void SubscriberStream::handle_request(const Credit& credit) {
@@ -69,8 +72,23 @@ void SubscriberStream::handle_request(const Credit& credit) {
 
 void SubscriberStream::handle_request(const ExtractQuery& query) {
   const ExtractAnswer answer = extract_signer_->answer_query(query, MonotonicTime::clock::now());
+  if (close_void_link()) return;
   link_->send(encode_message<SubscriberResponse>(answer, buffer_));
   link_->flush();
+}
+
+void SubscriberStream::handle_request(const ProgressQuery& query) {
+  link_->send(encode_message<SubscriberResponse>(engine_->answer_query(query), buffer_));
+  link_->flush();
+}
+
+bool SubscriberStream::close_void_link() {
+  if (checked_registry_ && !registry_->has_replaced(*checked_registry_)) return false;
+  checked_registry_ = registry_->get_registry();
+  if (!is_link_void(*checked_registry_, *link_)) return false;
+  checked_registry_ = nullptr;
+  link_->close_link();
+  return true;
 }
 
 ByteSpan SubscriberStream::read_records(Cursor& cursor, MonotonicTime now) {

@@ -5,6 +5,7 @@
 #include "base/time.h"
 #include "protocol/service_messages.h"
 #include "replica/runtime/link_registry.h"
+#include "replica/runtime/shared_registry.h"
 #include "replica/services/engine_monitor.h"
 #include "replica/services/extract_signer.h"
 #include "replica/services/stream_reader.h"
@@ -15,10 +16,11 @@ namespace slotlog::replica {
 // cursor and at most one disk read, so a slow or dead subscriber delays nothing.
 class SubscriberStream {
  public:
-  SubscriberStream(LinkLease link, StreamReader reader, ExtractSigner& extract_signer,
-                   EngineMonitor& engine)
+  SubscriberStream(LinkLease link, StreamReader reader, const SharedRegistry& registry,
+                   ExtractSigner& extract_signer, EngineMonitor& engine)
       : link_(std::move(link)),
         reader_(std::move(reader)),
+        registry_(&registry),
         extract_signer_(&extract_signer),
         engine_(&engine) {}
 
@@ -47,6 +49,7 @@ class SubscriberStream {
   void handle_request(const protocol::Subscribe& request);
   void handle_request(const protocol::Credit& credit);
   void handle_request(const protocol::ExtractQuery& query);
+  void handle_request(const protocol::ProgressQuery& query);
   void handle_request(const protocol::TimerDue& request) {
     engine_->handle_request(get_peer(), request);
   }
@@ -54,12 +57,17 @@ class SubscriberStream {
     engine_->handle_request(get_peer(), report);
   }
   [[nodiscard]] ByteSpan read_records(Cursor& cursor, MonotonicTime now);
+  // Returns whether a committed command has made the link's key void.
+  bool close_void_link();
   // Returns whether the next entry is trimmed, in which case it has sent a LogError.
   bool end_trimmed_stream(const Cursor& cursor);
   void send_records(Cursor& cursor, ByteSpan records, MonotonicTime now);
 
   LinkLease link_;
   StreamReader reader_;
+  const SharedRegistry* registry_;
+  // The latest registry in which the link's key was valid.
+  RegistryPointer checked_registry_;
   ExtractSigner* extract_signer_;
   EngineMonitor* engine_;
   bool is_read_after_close_ = false;

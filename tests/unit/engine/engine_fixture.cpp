@@ -61,7 +61,7 @@ void EngineTest::run_step() {
   for (const ReplicaId replica : kReplicaIds) {
     Host& host = hosts_[get_value(replica)];
     for (link::Link* link : cluster_.list_links(replica)) {
-      if (!host.is_replica_silent) serve_log(*link, host.first_index);
+      if (!host.is_replica_silent) serve_log(*link, host);
     }
     if (host.engine) host.engine->run_for(0s);
   }
@@ -100,21 +100,30 @@ void EngineTest::expect_equal_states() {
 void EngineTest::handle_request(link::Link& link, ByteSpan bytes) {
   const SubscriberRequest request = decode_message<SubscriberRequest>(bytes).value();
   if (const auto* subscribe = std::get_if<Subscribe>(&request)) {
-    cursors_[link.get_channel_binding()] = {*subscribe};
+    cursors_[link.get_channel_binding()] = {*subscribe, 0, ProgressQuery{}};
+  } else if (const auto* query = std::get_if<ProgressQuery>(&request)) {
+    const auto cursor = cursors_.find(link.get_channel_binding());
+    if (cursor != cursors_.end()) cursor->second.pending_query = *query;
   }
 }
 
 // The entries are so small that the first credit covers them all.
-void EngineTest::serve_log(link::Link& link, std::uint64_t first_index) {
+void EngineTest::serve_log(link::Link& link, const Host& host) {
   const auto cursor = cursors_.find(link.get_channel_binding());
   if (cursor == cursors_.end()) return;
-  auto& [request, sent_bytes] = cursor->second;
-  if (get_value(request.from_index) < first_index) {
+  auto& [request, sent_bytes, pending_query] = cursor->second;
+  if (const auto query = std::exchange(pending_query, std::nullopt)) {
+    cluster_.send_message<SubscriberResponse>(
+        link,
+        ProgressAnswer{query->time_ns, LogIndex{last_index_}, LogIndex{host.max_durable_index}});
+  }
+  if (get_value(request.from_index) < host.first_index) {
     cluster_.send_message<SubscriberResponse>(link, LogError{request.stream_id});
     cursors_.erase(cursor);
     return;
   }
-  for (std::uint64_t index = get_value(request.from_index); index <= last_index_; ++index) {
+  for (std::uint64_t index = get_value(request.from_index);
+       index <= std::min(last_index_, host.max_sent_index); ++index) {
     const FirmId firm{static_cast<std::uint32_t>(index % kActiveFirmCount)};
     const std::array payload{std::byte{1}};
     const Order order{make_session_id(make_session_slot(firm, 0), 1), index, EntryType::kOrder,

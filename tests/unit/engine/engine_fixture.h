@@ -37,6 +37,10 @@ class EngineTest : public testing::Test {
     // The replica has trimmed the entries below this.
     std::uint64_t first_index = 1;
     bool is_replica_silent = false;
+    // The replica's disk has no entry above this.
+    std::uint64_t max_durable_index = UINT64_MAX;
+    // The replica reports the entries above this as committed, but does not send them yet.
+    std::uint64_t max_sent_index = UINT64_MAX;
   };
 
   EngineTest();
@@ -72,10 +76,11 @@ class EngineTest : public testing::Test {
   struct LogCursor {
     protocol::Subscribe request;
     std::uint64_t sent_bytes = 0;
+    std::optional<protocol::ProgressQuery> pending_query;
   };
 
   void handle_request(link::Link& link, ByteSpan bytes);
-  void serve_log(link::Link& link, std::uint64_t first_index);
+  void serve_log(link::Link& link, const Host& host);
   void check_message(const OutputMessage& message);
 
   std::map<link::ChannelBinding, LogCursor> cursors_;

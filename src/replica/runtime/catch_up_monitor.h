@@ -1,0 +1,36 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "consensus/state/status.h"
+
+namespace slotlog::replica {
+
+// How recent the replica's committed log, and thus its registry of keys, is known to be.
+class CatchUpMonitor {
+ public:
+  // Ordering stage.
+  void apply_status(const consensus::Status& status, MonotonicTime now);
+
+  // Any thread. The replica has committed all that a working peer had committed at this time. It is
+  // MonotonicTime::min() until the replica has caught up once.
+  [[nodiscard]] MonotonicTime get_caught_up_time() const { return caught_up_time_.load(); }
+  // Any thread. The log up to this index contains all of that.
+  [[nodiscard]] protocol::LogIndex get_committed_index() const { return committed_index_.load(); }
+  // Any thread. True from the start until the replica has caught up. It is false for an intact
+  // replica that hears of no later batch, so that its log stays readable without a quorum.
+  [[nodiscard]] bool is_catching_up() const {
+    return get_caught_up_time() == MonotonicTime::min() && may_lack_batches_.load();
+  }
+
+ private:
+  // Per peer, the report whose batch the replica has yet to commit.
+  protocol::PerReplica<std::optional<consensus::PeerCommit>> targets_;
+  std::optional<MonotonicTime> start_time_;
+  std::atomic<MonotonicTime> caught_up_time_ = MonotonicTime::min();
+  std::atomic<protocol::LogIndex> committed_index_{};
+  std::atomic<bool> may_lack_batches_ = true;
+};
+
+}  // namespace slotlog::replica

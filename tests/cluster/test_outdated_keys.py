@@ -1,0 +1,70 @@
+"""A node that is behind neither serves an old key nor finally rejects a new one."""
+
+import json
+import shutil
+import signal
+
+import pytest
+
+from harness.administration import copy_credentials
+from harness.cluster import REPLICA_IDS, Cluster
+from harness.exchange import Exchange
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.parametrize("transport", ["network"])
+
+
+def test_wiped_replica_accepts_added_subscriber_after_catch_up(cluster: Cluster) -> None:
+    cluster.start()
+    directory = copy_credentials(cluster)
+    assert cluster.start_command("add-subscriber", directory=directory).wait_for_exit() == 0
+    tail = cluster.start_command("tail", "--replica", 1, "--subscriber", 1, "--follow", "--from", 1,
+                                 directory=directory)
+    wait_until(tail.read_stdout, "tail has started")
+    cluster.stop_nodes("replica-0", "replica-1", "replica-2")
+    shutil.rmtree(cluster.get_data_directory("replica-1"))
+    cluster.start_nodes("replica-1")
+    cluster.get_replica_status(1)
+    # This command waits for its timeout, during which `tail` dials the empty replica.
+    assert cluster.start_command("wait-healthy", "--timeout", 1).wait_for_exit() != 0
+    cluster.start_nodes("replica-0", "replica-2")
+    cluster.wait_for_full_view()
+    cluster.commit_orders(10)
+    wait_until(lambda: tail.read_stdout().count("\n") > 10 or not tail.is_running(),
+               "tail has the orders")
+    assert tail.is_running(), tail.read_stderr()
+
+
+def test_rotated_key_reads_no_later_order_from_paused_replica(cluster: Cluster) -> None:
+    cluster.start()
+    cluster.commit_orders(1)
+    for attempt in range(6):
+        cluster.wait_for_full_view()
+        tail = cluster.start_command("tail", "--replica", 1, "--follow", "--json", "--from",
+                                     cluster.get_last_acknowledged_index(),
+                                     directory=copy_credentials(cluster, f"copy-{attempt}"))
+        wait_until(tail.read_stdout, "tail has started")
+        cluster.nodes["replica-1"].send_signal(signal.SIGSTOP)
+        index = json.loads(cluster.read_output("rotate-key", "subscriber-0"))["index"]
+        cluster.commit_orders(2000)
+        cluster.nodes["replica-1"].resume()
+        assert tail.wait_for_exit() != 0
+        assert '"order"' not in "".join(line for line in tail.read_stdout().splitlines()
+                                        if json.loads(line)["index"] > index)
+
+
+def test_engines_without_replicas_accept_added_firm_after_replay(cluster: Cluster) -> None:
+    cluster.start()
+    directory = copy_credentials(cluster)
+    command = cluster.start_command("add-firm", directory=directory)
+    assert command.wait_for_exit() == 0
+    cluster.stop_nodes("replica-0", "replica-1", "replica-2")
+    exchange = Exchange(cluster)
+    exchange.start_engines(*REPLICA_IDS)
+    exchange.wait_for_value("applied_index", 0, *REPLICA_IDS)
+    reader = cluster.start_process("output", [cluster.bin_directory / "read_output", directory,
+                                              json.loads(command.read_stdout())["firm"]])
+    # This command waits for its timeout, during which the reader dials the engines.
+    assert cluster.start_command("wait-healthy", "--timeout", 1).wait_for_exit() != 0
+    cluster.start_nodes("replica-0", "replica-1", "replica-2")
+    assert reader.wait_for_exit() == 0, reader.read_stderr()

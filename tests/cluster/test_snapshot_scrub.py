@@ -1,0 +1,19 @@
+"""A running engine checks every stored snapshot."""
+
+import pytest
+
+from harness.cluster import REPLICA_IDS, Cluster
+from harness.exchange import Exchange
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+def test_damage_of_older_snapshot_is_detected(cluster: Cluster) -> None:
+    cluster.start()
+    exchange = Exchange(cluster, "--snapshot-interval", 100)
+    exchange.start_engines(*REPLICA_IDS)
+    for index in (100, 200):
+        cluster.commit_orders(100)
+        exchange.wait_for_value("snapshot_index", index, *REPLICA_IDS)
+    path = exchange.get_directory(0) / "snapshots" / f"{100:020}.snapshot"
+    path.write_bytes(path.read_bytes()[:-1])
+    exchange.wait_for_value("damaged_snapshots", 1, 0)
