@@ -261,6 +261,7 @@ Status Core::Components::get_status() const {
   status.timeout = detector.get_unloaded_timeout();
   status.peers = context.counters;
   status.clock = context.log_clock.get_status(status.committed);
+  status.timer_time = context.get_time();
   status.lag_batch_count = ledger.count_missing_batches();
   status.fetch = catch_up.get_progress();
   for (const ReplicaId peer : context.peers) {

@@ -63,6 +63,8 @@ struct Status {
   std::uint64_t lag_batch_count = 0;
   FetchProgress fetch;
   protocol::PerReplica<std::optional<PeerCommit>> peer_commits;
+  // The present time of the TimerClock, which is the base of each `ping_time`.
+  MonotonicTime timer_time{};
   protocol::PerMemnode<bool> is_memnode_answering;
   protocol::PerMemnode<std::uint64_t> malformed_memnode_messages;
   std::uint64_t invalid_client_signatures = 0;

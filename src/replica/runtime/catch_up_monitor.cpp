@@ -10,10 +10,17 @@ constexpr Duration kFirstReportTimeout = std::chrono::seconds(1);
 
 // Either peer's report suffices, so a liar that claims a later batch delays nothing.
 void CatchUpMonitor::apply_status(const consensus::Status& status, MonotonicTime now) {
+  if (!start_time_) {
+    start_time_ = now;
+    sample_ = {status.timer_time, now};
+  }
   committed_index_.store(get_last_index(status.committed));
   const auto confirm_report = [&](const std::optional<consensus::PeerCommit>& report) {
     if (!report || report->batch_number > status.committed.position.batch_number) return false;
-    if (report->ping_time > get_caught_up_time()) caught_up_time_.store(report->ping_time);
+    if (report->ping_time > sample_.timer_time) {
+      caught_up_time_.store(sample_.real_time + (report->ping_time - sample_.timer_time));
+      sample_ = {status.timer_time, now};
+    }
     return true;
   };
   for (const protocol::ReplicaId peer : protocol::kReplicaIds) {
@@ -23,7 +30,6 @@ void CatchUpMonitor::apply_status(const consensus::Status& status, MonotonicTime
     }
   }
   if (get_caught_up_time() != MonotonicTime::min()) return;
-  if (!start_time_) start_time_ = now;
   may_lack_batches_.store(now < *start_time_ + kFirstReportTimeout || status.lag_batch_count != 0 ||
                           status.membership == consensus::Membership::kRecovering);
 }

@@ -25,6 +25,14 @@ class CatchUpMonitor {
   }
 
  private:
+  // One instant on both clocks. The TimerClock omits pauses, so converting a later timer time with
+  // it never gives a real time that is too late.
+  struct ClockSample {
+    MonotonicTime timer_time;
+    MonotonicTime real_time;
+  };
+
+  ClockSample sample_;
   // Per peer, the report whose batch the replica has yet to commit.
   protocol::PerReplica<std::optional<consensus::PeerCommit>> targets_;
   std::optional<MonotonicTime> start_time_;
