@@ -31,12 +31,14 @@ class GatewayUserCommand final : public Command {
     const config::ClusterConfig config = config::load_cluster_config(directory_);
     const gateway::UserStore users(directory_);
     if (removes_user_) {
+      const File lock = users.lock_directory();
       users.remove_user(name_);
       return ExitCode::kSuccess;
     }
     if (!firm_) throw InputError("either --firm or --remove is required");
     // Fails now, and not at the first login, if the gateway lacks the firm's key.
     static_cast<void>(config::load_secret_key(config, {link::Role::kFirm, *firm_}));
+    const File lock = users.lock_directory();
     const gateway::SessionSlot slot = users.choose_slot(name_, *firm_, session_number_);
     if (!write_standard_output(users.create_user(name_, slot) + "\n")) {
       throw std::runtime_error("stdout is closed, so the password is lost; run the command again");

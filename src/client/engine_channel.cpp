@@ -24,9 +24,8 @@ void EngineChannel::open_stream(Slot& slot) {
 void EngineChannel::send_open(Slot& slot) {
   const link::Link* link = get_link();
   if (link == nullptr) return;
-  OutputStream& stream = slot.stream;
+  const OutputStream& stream = slot.stream;
   const FirmId firm{stream.get_firm()};
-  if (!stream.is_refused_by(engine_)) stream.reset_copy(engine_);
   send_request(OpenOutput{
       stream.get_id(), firm, stream.get_next_sequence(),
       slot.firm_key.sign_message(make_output_statement(firm, link->get_channel_binding()))});
@@ -88,8 +87,10 @@ void EngineChannel::dial_engine(const Slot& slot) {
   const link::Credentials credentials = config::redirect_to_engines(
       *config,
       config::make_credentials(config_, {link::Role::kFirm, dialing_firm_}, slot.firm_key));
+  // The credentials report only an address that differs from the initial one.
   const link::ConnectorOptions options{
-      .endpoint = config::get_engine_endpoint(*config, config->settings.firm_transport, engine_),
+      .endpoint = config::get_engine_endpoint(config_->get_initial_config(),
+                                              config->settings.firm_transport, engine_),
       .peer = {link::Role::kEngine, get_value(engine_)}};
   channel_.emplace(credentials, options, *poller_);
 }

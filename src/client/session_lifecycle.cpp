@@ -173,6 +173,8 @@ void Session::handle_response(ReplicaId replica, const protocol::SessionState& s
 }
 
 void Session::send_open(std::uint64_t generation) {
+  // Another open has won. A further attempt would only supersede that session.
+  if (is_close_requested_) return end_session(Phase::kClosed);
   // A later attempt keeps the backoff, so that it ends up waiting for the slower acknowledgment.
   if (std::exchange(phase_, Phase::kOpening) == Phase::kQuerying) resend_count_ = 0;
   window_.restart(protocol::make_session_id(parameters_.slot, generation));

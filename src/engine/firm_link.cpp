@@ -139,10 +139,19 @@ std::size_t FirmLink::send_responses(MonotonicTime now, MonotonicTime key_time, 
 void FirmLink::append_chunk(Stream& stream) {
   OutputCursor& cursor = stream.cursor;
   const bool knows_day = stream.sent_day_number == history_->get_days().get_day_number();
-  const bool is_idle = cursor.next_sequence > history_->get_last_sequence(cursor.firm) && knows_day;
-  if (is_idle || stream.sent_bytes >= stream.consumed_bytes + kOutputWindowBytes) return;
-  OutputChunk chunk = history_->read_chunk(cursor);
-  if (cursor.next_sequence == stream.sent_sequence && knows_day) return;
+  const std::uint64_t last_sequence = history_->get_last_sequence(cursor.firm);
+  const bool is_at_end = cursor.next_sequence > last_sequence;
+  const bool has_credit = stream.sent_bytes < stream.consumed_bytes + kOutputWindowBytes;
+  // A chunk without records needs no credit, and reports the day and the last sequence.
+  const bool needs_report = !knows_day || (is_at_end && stream.sent_last_sequence != last_sequence);
+  if (!needs_report && (is_at_end || !has_credit)) return;
+  OutputChunk chunk =
+      has_credit ? history_->read_chunk(cursor)
+                 : OutputChunk{.last_sequence = last_sequence,
+                               .current_day = history_->get_days().get_current_day(cursor.firm)};
+  if (!has_credit) chunk.first_sequence = cursor.next_sequence;
+  if (cursor.next_sequence == stream.sent_sequence && !needs_report) return;
+  stream.sent_last_sequence = last_sequence;
   chunk.stream_id = stream.id;
   append_response(chunk);
   stream.sent_bytes += chunk.records.size();

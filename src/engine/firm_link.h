@@ -35,6 +35,7 @@ class FirmLink {
     std::uint64_t consumed_bytes = 0;
     // The next sequence that the reader expects; 0 before the first chunk.
     std::uint64_t sent_sequence = 0;
+    std::uint64_t sent_last_sequence = 0;
     std::uint32_t sent_day_number = 0;
     // Null for a stream whose refusal has not been sent yet.
     StreamGate::Permit permit;

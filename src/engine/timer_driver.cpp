@@ -25,9 +25,14 @@ Duration TimerDriver::check_timer() {
   }
   const std::uint64_t wall_time_ns =
       Duration(std::chrono::system_clock::now().time_since_epoch()).count();
-  if (wall_time_ns < *timer_ns) return get_bounded_delay(wall_time_ns, *timer_ns);
-
   const MonotonicTime now = MonotonicTime::clock::now();
+  const std::uint64_t timestamp_ns = state_->get_timestamp_ns();
+  if (std::exchange(entry_timestamp_ns_, timestamp_ns) != timestamp_ns) entry_time_ = now;
+  // Log time may be ahead of this host's clock.
+  const std::uint64_t log_time_ns =
+      std::max<std::uint64_t>(wall_time_ns, timestamp_ns + Duration(now - entry_time_).count());
+  if (log_time_ns < *timer_ns) return get_bounded_delay(log_time_ns, *timer_ns);
+
   const Duration retry_delay =
       std::max(get_bounded_delay(state_->get_timestamp_ns(), *timer_ns), kMinRetryDelay);
   if (std::exchange(requested_timer_ns_, *timer_ns) != *timer_ns ||

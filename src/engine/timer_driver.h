@@ -17,6 +17,9 @@ class TimerDriver {
  private:
   const ReplicatedState* state_;
   LogFeed* feed_;
+  // The latest entry's timestamp, and when it was first seen.
+  std::uint64_t entry_timestamp_ns_ = 0;
+  MonotonicTime entry_time_ = MonotonicTime::clock::now();
   // The timer of the latest request, and when that was sent.
   std::uint64_t requested_timer_ns_ = 0;
   MonotonicTime request_time_{};

@@ -36,7 +36,9 @@ void check_generation(const Client& client) try {
 
 Gateway::Gateway(const GatewayOptions& options)
     : context_(options), listener_(options.endpoint, link::TcpTimers::kSystemDefault) {
-  context_.disconnect_slot = [this](const SessionSlot& slot) { disconnect_slot(slot); };
+  context_.disconnect_slot = [this](const SessionSlot& slot, const std::string& username) {
+    disconnect_slot(slot, username);
+  };
   // Accepted sockets inherit these.
   const int socket = listener_.get_descriptor();
   link::try_set_socket_option(socket, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
@@ -58,8 +60,9 @@ void Gateway::run_until_shutdown() {
   close_sessions();
 }
 
-bool Gateway::run_pass(MonotonicTime now) {
-  for (const epoll_event& event : epoll_.poll_events()) {
+std::size_t Gateway::poll_sockets() {
+  const std::span<const epoll_event> events = epoll_.poll_events();
+  for (const epoll_event& event : events) {
     if (event.data.ptr == &listener_) {
       may_accept_ = true;
       continue;
@@ -67,6 +70,16 @@ bool Gateway::run_pass(MonotonicTime now) {
     Entry& entry = *static_cast<Entry*>(event.data.ptr);
     entry.connection.handle_events(event.events);
     if (!std::exchange(entry.is_scheduled, true)) scheduled_entries_.push_back(&entry);
+  }
+  return events.size();
+}
+
+bool Gateway::run_pass(MonotonicTime now) {
+  // A timeout may expire only after all input from before `now` has been seen.
+  std::size_t event_count = 0;
+  while (const std::size_t batch_size = poll_sockets()) {
+    event_count += batch_size;
+    if (now < next_timer_time_ || event_count > entries_.size()) break;
   }
   context_.sessions.release_ended_sessions();
 
@@ -119,9 +132,11 @@ bool Gateway::evict_connection() {
   return true;
 }
 
-void Gateway::disconnect_slot(const SessionSlot& slot) {
+void Gateway::disconnect_slot(const SessionSlot& slot, const std::string& username) {
   for (auto& [connection, is_scheduled] : entries_) {
-    if (connection.get_slot() == slot) connection.close_connection("replaced by a new login");
+    if (connection.get_slot() == slot || connection.get_username() == username) {
+      connection.close_connection("replaced by a new login");
+    }
   }
 }
 
@@ -130,7 +145,13 @@ void Gateway::handle_timers(MonotonicTime now) {
   context_.output.check_thread();
   for (Entry& entry : entries_) entry.connection.handle_timer(now);
   remove_closed_connections();
-  if (std::exchange(context_.has_rejected_session, false)) check_generation(context_.client);
+  std::error_code ignored_error;
+  const auto write_time = std::filesystem::last_write_time(
+      context_.options.cluster_directory / "cluster.toml", ignored_error);
+  const bool has_config_changed = std::exchange(config_write_time_, write_time) != write_time;
+  if (std::exchange(context_.has_rejected_session, false) || has_config_changed) {
+    check_generation(context_.client);
+  }
   // After a failure such as EMFILE, no event announces the connections that are still queued.
   may_accept_ = true;
 }

@@ -29,10 +29,12 @@ class Gateway {
 
   // Returns whether the next pass has work without waiting.
   bool run_pass(MonotonicTime now);
+  // Returns the number of events, which is limited per call.
+  std::size_t poll_sockets();
   void accept_connection(MonotonicTime now);
   // Returns false if every connection has authenticated.
   bool evict_connection();
-  void disconnect_slot(const SessionSlot& slot);
+  void disconnect_slot(const SessionSlot& slot, const std::string& username);
   void handle_timers(MonotonicTime now);
   void remove_closed_connections();
   void close_sessions();
@@ -46,6 +48,8 @@ class Gateway {
   // The connections that need a step in every pass.
   std::vector<Entry*> scheduled_entries_;
   MonotonicTime next_timer_time_{};
+  // Of cluster.toml, when its generation was last checked.
+  std::filesystem::file_time_type config_write_time_;
 };
 
 }  // namespace slotlog::gateway

@@ -40,6 +40,8 @@ void InputConnection::handle_events(std::uint32_t epoll_events) {
 
 InputConnection::Need InputConnection::run_step(MonotonicTime now) {
   step_time_ = now;
+  // Unread orders are dropped: they would delay the session's close, and nobody gets their answers.
+  if (is_hung_up_) close_connection("the client closed the connection");
   if (!is_reading()) advance_login();
   bool needs_input = handle_packets();
   if (needs_input && reader_.is_readable()) {
@@ -52,7 +54,10 @@ InputConnection::Need InputConnection::run_step(MonotonicTime now) {
 }
 
 void InputConnection::advance_login() {
-  if (is_hung_up_) return close_connection("the client closed the connection");
+  // The client may have logged in elsewhere since, and a new session would supersede that login.
+  if (state_ <= State::kOpeningSession && reader_.has_peer_closed()) {
+    return close_connection("the client closed the connection");
+  }
   if (state_ == State::kVerifyingPassword && login_check_->is_finished.load()) {
     handle_verified_password();
   }
@@ -69,6 +74,10 @@ void InputConnection::handle_verified_password() {
   const LoginRequest& request = check->request;
   // The name is not yet trusted to be printable.
   if (is_valid_username(request.username)) peer_->name = request.username + " from " + source_;
+  if (check->has_io_error) {
+    return close_connection("the gateway cannot read its user files",
+                            RejectCode::kSessionNotAvailable);
+  }
   if (!check->slot) {
     return close_connection("wrong user name or password", RejectCode::kNotAuthorized);
   }
@@ -86,7 +95,9 @@ void InputConnection::handle_verified_password() {
         "after `slotlog recover`, a login at a sequence above 1 must name the session",
         RejectCode::kSessionNotAvailable);
   }
-  context_->disconnect_slot(*check->slot);
+  const std::string username = convert_to_upper_case(request.username);
+  context_->disconnect_slot(*check->slot, username);
+  username_ = username;
   slot_ = check->slot;
   requested_sequence_ = request.sequence;
   requested_session_name_ = request.session_name;
@@ -94,7 +105,7 @@ void InputConnection::handle_verified_password() {
 }
 
 void InputConnection::open_session() try {
-  session_ = context_->sessions.try_open_session(*slot_);
+  session_ = context_->sessions.try_open_session(*slot_, username_);
   if (session_) state_ = State::kOpeningSession;
 } catch (const std::runtime_error& error) {
   spdlog::error("{}: {}", peer_->name, error.what());
@@ -201,6 +212,7 @@ void InputConnection::handle_timer(MonotonicTime now) {
                      has_request ? std::optional(RejectCode::kSessionNotAvailable) : std::nullopt);
   }
   if (state_ != State::kActive) return;
+  is_halted_ = is_halted_ && explain_refusal() == describe_status(SubmitStatus::kHalted);
   const Duration waiting_time = now - last_progress_time_;
   if (context_->client.get_status(*session_) != SessionStatus::kOpen) {
     close_connection(explain_refusal());

@@ -21,8 +21,8 @@ struct InputContext {
   SessionPool sessions{client};
   LoginVerifier verifier;
   OutputStage output;
-  // Closes the connection that has authenticated for a slot, if there is one.
-  std::function<void(const SessionSlot&)> disconnect_slot;
+  // Closes the connections that have authenticated for a slot or as a user.
+  std::function<void(const SessionSlot&, const std::string& username)> disconnect_slot;
   // A connection has closed whose session the replicas had rejected.
   bool has_rejected_session = false;
 };
@@ -53,6 +53,8 @@ class InputConnection {
   [[nodiscard]] const std::string& get_source() const { return source_; }
   // Nothing until the password has been verified.
   [[nodiscard]] const std::optional<SessionSlot>& get_slot() const { return slot_; }
+  // In upper case. Empty until the password has been verified.
+  [[nodiscard]] const std::string& get_username() const { return username_; }
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
 
  private:
@@ -90,7 +92,7 @@ class InputConnection {
   State state_ = State::kAwaitingRequest;
   bool is_hung_up_ = false;
   bool is_back_pressured_ = false;
-  // A halt refused the latest order.
+  // The present halt has refused an order.
   bool is_halted_ = false;
   // Restarts the idle timeout or the order timeout at the end of the step.
   bool has_progressed_ = false;
@@ -103,6 +105,7 @@ class InputConnection {
   std::uint64_t requested_sequence_ = 0;
   std::string requested_session_name_;
   std::optional<SessionSlot> slot_;
+  std::string username_;
   std::optional<SessionHandle> session_;
 };
 

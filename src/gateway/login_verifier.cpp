@@ -43,6 +43,7 @@ void LoginVerifier::run_checks(const std::stop_token& stop_token) {
       check->slot = users_.authenticate_user(check->request.username, check->request.password);
     } catch (const std::exception& error) {
       spdlog::error("cannot check a login: {}", error.what());
+      check->has_io_error = dynamic_cast<const std::system_error*>(&error) != nullptr;
     }
     check->is_finished.store(true, std::memory_order_release);
     on_finished_();

@@ -18,6 +18,8 @@ struct LoginCheck {
   LoginRequest request;
   // Valid once `is_finished`. Empty if the credentials are wrong.
   std::optional<SessionSlot> slot;
+  // The credentials could not be checked.
+  bool has_io_error = false;
   std::atomic<bool> is_finished = false;
 };
 

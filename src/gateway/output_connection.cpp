@@ -46,6 +46,9 @@ void OutputConnection::reopen_stream(std::uint64_t from_sequence) {
 
 void OutputConnection::advance_login(MonotonicTime now) try {
   const OutputStreamStatus status = reader_->get_status(stream_);
+  if (status == OutputStreamStatus::kNotRetained && std::exchange(is_at_latest_message_, false)) {
+    return reopen_stream(++request_.sequence + sequence_offset_);
+  }
   if (now >= request_.login_deadline || status == OutputStreamStatus::kNotRetained) {
     return close_connection(explain_login_delay());
   }
@@ -90,6 +93,7 @@ void OutputConnection::select_day(const OutputDay& current_day, std::uint64_t la
       (is_current ? current_day.first_sequence : current_day.previous_first_sequence) - 1;
   const std::uint64_t message_count = current_day.first_sequence - 1 - sequence_offset_;
   if (request_.sequence == 0) {
+    is_at_latest_message_ = true;
     // One of the first two engines to answer may lag behind what the firm has already seen.
     const std::uint64_t newest_sequence =
         is_current ? std::max(last_sequence, *sent_sequence_) : current_day.first_sequence - 1;
@@ -149,11 +153,18 @@ void OutputConnection::set_paused(bool is_paused) {
 }
 
 void OutputConnection::handle_timer(MonotonicTime now) {
+  // The client may be far from End of Session.
+  if (const auto day = reader_->get_day(stream_); day && day->number > day_number_) {
+    peer_->is_day_closed.store(true);
+  }
   const OutputStreamStatus status = reader_->get_status(stream_);
   if (state_ == State::kActive &&
       (status == OutputStreamStatus::kNotRetained || status == OutputStreamStatus::kRejected)) {
     close_connection(reader_->explain_status(stream_));
   } else if (!buffer_.empty() || state_ == State::kEnded) {
+    // A client that drains the socket's buffer is still reading.
+    const std::size_t queued_bytes = get_queued_bytes(*peer_);
+    if (std::exchange(queued_bytes_, queued_bytes) > queued_bytes) last_send_time_ = now;
     // The last send may have been a heartbeat interval before the socket became full.
     if (now - last_send_time_ > options_->idle_timeout + kHeartbeatInterval) {
       close_connection(buffer_.empty() ? "the session has ended"

@@ -82,12 +82,16 @@ class OutputConnection {
   std::uint32_t day_number_ = 0;
   // How many messages the firm had before that day. A SoupBinTCP sequence omits them.
   std::uint64_t sequence_offset_ = 0;
+  // The login asked for sequence 0, and the stream starts at the most recent message.
+  bool is_at_latest_message_ = false;
   bool is_stall_reported_ = false;
   std::string notice_;
   MonotonicTime next_reopen_time_;
   bool is_paused_ = true;
   ByteVector buffer_;
   MonotonicTime last_send_time_;
+  // In the socket, at the latest check of the idle timeout.
+  std::size_t queued_bytes_ = 0;
 };
 
 }  // namespace slotlog::gateway

@@ -15,6 +15,8 @@ class PacketReader {
   void handle_events(std::uint32_t epoll_events);
   // Whether receive_input() could make progress.
   [[nodiscard]] bool is_readable() const { return is_readable_; }
+  // Whether the end of the input has arrived, possibly behind unread packets.
+  [[nodiscard]] bool has_peer_closed() const { return has_peer_closed_; }
   // One read. Call it only if peek_packet() is incomplete. Returns false at the end of the input.
   [[nodiscard]] bool receive_input();
 

@@ -1,5 +1,7 @@
 #include "gateway/peer.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -11,6 +13,11 @@ std::optional<std::size_t> send_output(const Peer& peer, ByteVector& output) {
   if (size < 0) return errno == EAGAIN ? std::optional<std::size_t>(0) : std::nullopt;
   output.erase(output.begin(), output.begin() + size);
   return size;
+}
+
+std::size_t get_queued_bytes(const Peer& peer) {
+  int size = 0;
+  return ::ioctl(peer.socket.get(), SIOCOUTQ, &size) == 0 ? size : 0;
 }
 
 void disconnect_peer(const Peer& peer, ByteVector output, std::string_view reason,

@@ -24,6 +24,9 @@ struct Peer {
 // nothing if the connection has failed.
 std::optional<std::size_t> send_output(const Peer& peer, ByteVector& output);
 
+// The written bytes that the client has not acknowledged.
+[[nodiscard]] std::size_t get_queued_bytes(const Peer& peer);
+
 // Sends as much of `output`, of `reason` as a Debug packet, and of the rejection as the socket
 // takes now. Then shuts the socket down, which the input thread sees as a hang-up.
 void disconnect_peer(const Peer& peer, ByteVector output, std::string_view reason,

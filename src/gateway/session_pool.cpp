@@ -2,21 +2,25 @@
 
 namespace slotlog::gateway {
 
-std::optional<SessionHandle> SessionPool::try_open_session(const SessionSlot& slot) {
+std::optional<SessionHandle> SessionPool::try_open_session(const SessionSlot& slot,
+                                                           const std::string& username) {
   if (sessions_.contains(slot)) return std::nullopt;
+  for (const SessionSlot& closing_slot : closing_slots_) {
+    if (sessions_.at(closing_slot).username == username) return std::nullopt;
+  }
   const SessionHandle session = client_->open_session({.firm = slot.firm, .number = slot.number});
-  sessions_.emplace(slot, session);
+  sessions_.emplace(slot, UserSession{session, username});
   return session;
 }
 
 void SessionPool::close_session(const SessionSlot& slot) {
-  client_->close_session(sessions_.at(slot));
+  client_->close_session(sessions_.at(slot).handle);
   closing_slots_.push_back(slot);
 }
 
 void SessionPool::release_ended_sessions() {
   std::erase_if(closing_slots_, [&](const SessionSlot& slot) {
-    const SessionHandle session = sessions_.at(slot);
+    const SessionHandle session = sessions_.at(slot).handle;
     if (client_->get_status(session) == SessionStatus::kClosing) return false;
     client_->release_session(session);
     sessions_.erase(slot);

@@ -15,16 +15,23 @@ class SessionPool {
  public:
   explicit SessionPool(Client& client) : client_(&client) {}
 
-  // Returns nothing while `slot` is in use. Throws what Client::open_session() throws.
-  [[nodiscard]] std::optional<SessionHandle> try_open_session(const SessionSlot& slot);
+  // Returns nothing while `slot` is in use or another session of `username` is closing. Throws what
+  // Client::open_session() throws.
+  [[nodiscard]] std::optional<SessionHandle> try_open_session(const SessionSlot& slot,
+                                                              const std::string& username);
   // `slot` must have a session that was not closed before.
   void close_session(const SessionSlot& slot);
   void release_ended_sessions();
   [[nodiscard]] bool is_empty() const { return sessions_.empty(); }
 
  private:
+  struct UserSession {
+    SessionHandle handle;
+    std::string username;
+  };
+
   Client* client_;
-  std::map<SessionSlot, SessionHandle> sessions_;
+  std::map<SessionSlot, UserSession> sessions_;
   std::vector<SessionSlot> closing_slots_;
 };
 

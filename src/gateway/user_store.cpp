@@ -1,7 +1,9 @@
 #include "gateway/user_store.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -23,10 +25,6 @@ struct User {
   SessionSlot slot;
   std::string password_hash;
 };
-
-std::string convert_to_upper_case(const std::string& text) {
-  return boost::to_upper_copy(text, std::locale::classic());
-}
 
 // 50 bits. The alphabet's size divides 256, so the characters are uniform.
 std::string generate_password() {
@@ -60,6 +58,10 @@ std::optional<User> read_user(const std::filesystem::path& path) try {
 
 }  // namespace
 
+std::string convert_to_upper_case(const std::string& text) {
+  return boost::to_upper_copy(text, std::locale::classic());
+}
+
 bool is_valid_username(const std::string& name) {
   return !name.empty() && name.size() <= kUsernameSize && std::ranges::all_of(name, [](char value) {
     return std::isalnum(value, std::locale::classic());
@@ -75,6 +77,32 @@ std::filesystem::path UserStore::get_user_path(const std::string& name) const {
                                  kUsernameSize));
   }
   return directory_ / (convert_to_upper_case(name) + ".toml");
+}
+
+File UserStore::lock_directory() const {
+  if (!std::filesystem::exists(directory_)) {
+    create_directories_durably(directory_);
+    std::filesystem::permissions(directory_, std::filesystem::perms::owner_all);
+  }
+  File directory(directory_, O_RDONLY | O_DIRECTORY);
+  if (::flock(directory.get_descriptor(), LOCK_EX) != 0) {
+    throw_system_error("locking " + directory_.string());
+  }
+  return directory;
+}
+
+std::filesystem::path UserStore::get_tombstone_path(const SessionSlot& slot) const {
+  return directory_ / fmt::format("firm-{}-session-{}.removed", slot.firm, slot.number);
+}
+
+void UserStore::write_tombstone(const std::string& name, std::optional<SessionSlot> next_slot) const
+    try {
+  const std::optional<User> user = read_user(get_user_path(name));
+  if (!user || user->slot == next_slot) return;
+  const std::string text = convert_to_upper_case(name);
+  replace_file_durably(get_tombstone_path(user->slot), std::as_bytes(std::span(text)));
+} catch (const InputError& error) {
+  spdlog::warn("{}; a new user may get that user's session number", error.what());
 }
 
 std::map<std::string, std::uint32_t> UserStore::list_firm_users(std::uint32_t firm) const {
@@ -106,12 +134,19 @@ SessionSlot UserStore::choose_slot(const std::string& name, std::uint32_t firm,
   }
   if (number) return {firm, *number};
   if (previous && !owners.contains(previous.mapped())) return {firm, previous.mapped()};
+  const std::string username = convert_to_upper_case(name);
   // A Client selects the lowest free number.
   for (std::uint32_t candidate = protocol::kSessionsPerFirm; candidate-- > 0;) {
-    if (!owners.contains(candidate)) return {firm, candidate};
+    if (owners.contains(candidate)) continue;
+    const auto last_owner = read_whole_file(get_tombstone_path({firm, candidate}));
+    if (!last_owner || std::ranges::equal(*last_owner, std::as_bytes(std::span(username)))) {
+      return {firm, candidate};
+    }
   }
-  throw InputError(fmt::format("all {} sessions of firm {} belong to other users",
-                               protocol::kSessionsPerFirm, firm));
+  throw InputError(
+      fmt::format("all {} sessions of firm {} belong to other users, present or removed; "
+                  "--session reuses the number and account of a removed user",
+                  protocol::kSessionsPerFirm, firm));
 }
 
 std::string UserStore::create_user(const std::string& name, const SessionSlot& slot) const {
@@ -119,10 +154,7 @@ std::string UserStore::create_user(const std::string& name, const SessionSlot& s
   std::string password = generate_password();
   const std::string text = fmt::format("firm = {}\nsession = {}\npassword_hash = \"{}\"\n",
                                        slot.firm, slot.number, crypto::hash_password(password));
-  if (!std::filesystem::exists(directory_)) {
-    create_directories_durably(directory_);
-    std::filesystem::permissions(directory_, std::filesystem::perms::owner_all);
-  }
+  write_tombstone(name, slot);
   replace_file_durably(path, std::as_bytes(std::span(text)));
   return password;
 }
@@ -132,6 +164,7 @@ void UserStore::remove_user(const std::string& name) const {
   if (!std::filesystem::exists(path)) {
     throw InputError(fmt::format("there is no user {}: {} does not exist", name, path.string()));
   }
+  write_tombstone(name, std::nullopt);
   remove_file_durably(path);
 }
 
