@@ -1,0 +1,206 @@
+"""Which connections the gateway ends, and that an ended one has no further effect."""
+
+import socket
+import struct
+import time
+import tomllib
+from contextlib import suppress
+
+import pytest
+
+from harness.cluster import FIRM_COUNT, REPLICAS, Cluster
+from harness.engines import start_engines
+from harness.gateway import Connection, Gateway, format_packet
+from harness.gateway_steps import (add_user, count_entries, create_gateway, enter_order, log_in,
+                                   wait_for_packet)
+from harness.ouch import format_enter_order
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+
+pytestmark = pytest.mark.parametrize("transport", ["shm"])
+
+
+class SmallWindowConnection(Connection):
+    """Leaves unread output in the gateway's socket buffer, as a slow line does."""
+
+    def __init__(self, port: int) -> None:
+        self.socket = socket.socket()
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+        self.socket.settimeout(TIMEOUT_SECONDS)
+        self.socket.connect(("127.0.0.1", port))
+        self._input = self.socket.makefile("rb")
+
+
+def start_gateway(cluster: Cluster, **timeouts: float) -> Gateway:
+    cluster.start(disconnect_timeout_us=60_000_000, client_grace_period_us=60_000_000)
+    start_engines(cluster)
+    return create_gateway(cluster, "gateway", **timeouts)
+
+
+def produce_output(gateway: Gateway, order_count: int) -> None:
+    """Leaves firm 0 with an Accepted and a Canceled message per order."""
+    connection = gateway.log_in(firm=0)
+    connection.send_orders(*map(format_enter_order, range(order_count)))
+    connection.read_messages(order_count)
+    gateway.log_in(firm=0, sequence=order_count + 1).read_messages(order_count)
+
+
+@pytest.mark.parametrize("is_reset", [True, False])
+def test_closed_socket_drops_its_backlog(cluster: Cluster, is_reset: bool) -> None:
+    gateway = start_gateway(cluster)
+    cluster.read_output("set-rate-limit", "--firm", 0, "--rate", 100)
+    connection = gateway.log_in(firm=0)
+    # The engine ignores these orders, so no output reveals the closed socket.
+    connection.send_orders(*[b"?"] * 2000)
+    wait_until(lambda: count_entries(cluster, "order"), "an order commits")
+    connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", is_reset, 0))
+    connection.close()
+    wait_until(lambda: "disconnected" in gateway.process.read_stderr(), "the connection ends")
+    order_count = count_entries(cluster, "order")
+    wait_until(lambda: any(entry["type"] == "session_close" and entry.get("firm") == 0
+                           for entry in cluster.read_log(0)), "the session closes")
+    assert count_entries(cluster, "order") <= min(order_count + 256, 1999)
+
+
+def test_closed_day_discards_orders_of_a_lagging_reader(cluster: Cluster) -> None:
+    gateway = start_gateway(cluster)
+    produce_output(gateway, 40_000)
+    lagging, observer = gateway.log_in(firm=0), gateway.log_in(firm=1)
+    time.sleep(1)
+    cluster.read_output("close-day")
+    observer.read_to_end_of_session()
+    wait_for_packet(gateway.log_in(firm=1), b"H")
+    lagging.send_orders(format_enter_order(1))
+    lagging.socket.sendall(format_packet(b"O"))
+    wait_until(lambda: "logged out" in gateway.process.read_stderr(), "the gateway reads the order")
+    enter_order(gateway.log_in(firm=0), 2)
+
+
+def test_slow_reader_gets_the_end_of_the_day(cluster: Cluster) -> None:
+    produce_output(start_gateway(cluster), 3000)
+    connection = SmallWindowConnection(create_gateway(cluster, "second", idle_timeout=4).port)
+    connection.socket.sendall(add_user(cluster, "SLOW", 0))
+    connection.read_acceptance()
+    cluster.start_command("close-day")
+    with suppress(ConnectionError):
+        for _ in range(100):
+            connection.socket.sendall(format_packet(b"R"))
+            connection.read_messages(50)
+            time.sleep(0.1)
+    wait_for_packet(connection, b"Z")
+
+
+def test_abandoned_login_leaves_a_later_connection_open(cluster: Cluster) -> None:
+    paused, standby = start_gateway(cluster), create_gateway(cluster, "standby")
+    request = add_user(cluster, "ALICE", 0)
+    paused.process.pause()
+    abandoned = paused.connect(request)
+    abandoned.socket.shutdown(socket.SHUT_WR)
+    connection = log_in(standby, request)
+    paused.process.resume()
+    abandoned.read_disconnection()
+    enter_order(connection, 1)
+
+
+def test_rejected_login_leaves_a_later_connection_open(cluster: Cluster) -> None:
+    first, second = start_gateway(cluster, login_timeout=1), create_gateway(cluster, "second")
+    requests = [add_user(cluster, f"U{index}", index % FIRM_COUNT) for index in range(16)]
+    stopped_nodes = ("memnode-0", "memnode-1", REPLICAS[2])
+    cluster.kill_nodes(*stopped_nodes)
+    for rejected in [first.connect(request) for request in requests]:
+        rejected.read_disconnection()
+    connections = [second.connect(request) for request in requests]
+    time.sleep(0.5)
+    cluster.start_nodes(*stopped_nodes)
+    for connection in connections:
+        wait_for_packet(connection, b"A")
+    time.sleep(4)
+    for token, connection in enumerate(connections):
+        connection.send_orders(format_enter_order(token))
+        wait_for_packet(connection, b"S", b"%014d" % token)
+
+
+def test_paused_gateway_keeps_clients_that_sent_heartbeats(cluster: Cluster) -> None:
+    gateway = start_gateway(cluster, idle_timeout=8)
+    cluster.read_output("add-firm")
+    requests = [add_user(cluster, f"U{index}", index // 8) for index in range(72)]
+    connections = []
+    for request in requests:
+        connections.append(log_in(gateway, request))
+        for connection in connections:
+            connection.socket.sendall(format_packet(b"R"))
+    gateway.process.pause()
+    time.sleep(8.5)
+    for connection in connections:
+        connection.socket.sendall(format_packet(b"R"))
+    gateway.process.resume()
+    time.sleep(0.5)
+    for connection in connections:
+        connection.socket.sendall(format_packet(b"O"))
+    for connection in connections:
+        wait_for_packet(connection, b"+", b"logged out")
+
+
+def test_concurrently_added_users_get_different_sessions(cluster: Cluster) -> None:
+    cluster.initialize()
+    commands = [cluster.start_command("gateway-user", f"U{index}", "--firm", index // 8)
+                for index in range(32)]
+    assert [command.wait_for_exit() for command in commands] == [0] * 32
+    users = [tomllib.loads(path.read_text())
+             for path in (cluster.directory / "gateway-users").glob("*.toml")]
+    assert len({(user["firm"], user["session"]) for user in users}) == 32
+
+
+def test_login_ends_the_connection_with_the_previous_session_number(cluster: Cluster) -> None:
+    gateway = start_gateway(cluster)
+    earlier = log_in(gateway, add_user(cluster, "ALICE", 0))
+    enter_order(earlier, 1)
+    log_in(gateway, add_user(cluster, "alice", 0, "--session", 3))
+    assert cluster.wait_for_entry(3)["type"] == "session_close"
+    wait_for_packet(earlier, b"+", b"replaced by a new login")
+
+
+def test_new_user_does_not_inherit_the_account_of_a_removed_one(cluster: Cluster) -> None:
+    gateway = start_gateway(cluster)
+    removed = log_in(gateway, add_user(cluster, "ALICE", 0))
+    enter_order(removed, 1)
+    cluster.read_output("gateway-user", "ALICE", "--remove")
+    added = log_in(gateway, add_user(cluster, "BOB", 0, sequence=2))
+    enter_order(added, 1)
+    removed.read_messages(1)
+    enter_order(removed, 2)
+
+
+def test_unreadable_user_file_is_not_a_wrong_password(cluster: Cluster) -> None:
+    gateway = start_gateway(cluster)
+    request = add_user(cluster, "ALICE", 0)
+    path = cluster.directory / "gateway-users" / "ALICE.toml"
+    path.unlink()
+    # Opening it fails with ELOOP, also for root.
+    path.symlink_to(path)
+    assert gateway.connect(request).read_disconnection()[0] == "S"
+
+
+def test_each_halt_reports_its_first_discarded_order(cluster: Cluster) -> None:
+    gateway = start_gateway(cluster)
+    connection = gateway.log_in(firm=0)
+    for token in range(2):
+        cluster.read_output("halt")
+        # A login is a round trip to the replicas, which report the trading state first.
+        gateway.log_in(firm=1)
+        time.sleep(1)
+        connection.send_orders(format_enter_order(token))
+        wait_for_packet(connection, b"+", b"trading is halted")
+        cluster.read_output("resume")
+        enter_order(gateway.log_in(firm=2 + token), token)
+        time.sleep(1)
+
+
+def test_gateway_without_users_exits_after_a_recovery(cluster: Cluster) -> None:
+    cluster.start()
+    create_gateway(cluster)
+    process = cluster.nodes.pop("gateway")
+    cluster.cut_power(*cluster.nodes)
+    cluster.read_output("recover", "--confirm")
+    assert process.wait_for_exit() == 1
+    assert "restart the gateway" in process.read_stderr()
