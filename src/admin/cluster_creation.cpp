@@ -116,6 +116,7 @@ void write_key_files(const ClusterConfig& config, const SecretKeys& secret_keys)
   for (const auto& [identity, key] : secret_keys) {
     sync_path(config::get_key_path(config.directory, identity));
   }
+  sync_path(config::get_key_path(config.directory, {}).parent_path());
 }
 
 // Has neither the nodes' keys nor their addresses.

@@ -55,6 +55,8 @@ fs::path KeyChange::get_pending_path() const {
 
 const crypto::SecretKey& KeyChange::prepare_pending_key() {
   const fs::path path = get_pending_path();
+  // An empty file is from a run that ended before it wrote, and so before it used, its key.
+  if (fs::exists(path) && fs::is_empty(path)) fs::remove(path);
   return generated_key_.emplace(fs::exists(path) ? config::read_key_file(path)
                                                  : generate_key_file(path));
 }

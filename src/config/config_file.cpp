@@ -72,7 +72,9 @@ bool reload_identities(ClusterConfig& config, std::uint64_t& file_generation) {
 
 void save_cluster_config(const ClusterConfig& config) {
   const std::string text = format_cluster_config(config);
-  replace_file_durably(get_config_path(config.directory), std::as_bytes(std::span(text)));
+  // A symbolic link is kept, and its target replaced.
+  replace_file_durably(std::filesystem::weakly_canonical(get_config_path(config.directory)),
+                       std::as_bytes(std::span(text)));
 }
 
 }  // namespace slotlog::config

@@ -1,6 +1,7 @@
 #include "memnode/state_store.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <atomic>
@@ -76,6 +77,9 @@ StateStore::StateStore(StoreOptions options)
   if (uses_shutdown_record || !record_) {
     // An outdated slot must not become valid again when the complete sequence falls.
     std::ranges::fill(mapping_.get_bytes().subspan(kPageSize), std::byte{});
+    // A blank node's first record has sequence 1, which the old complete sequence would invalidate.
+    sync_live_file();
+    std::atomic_ref(get_complete_sequence()).store(0, std::memory_order_release);
     record_ = shutdown_record;
   }
   if (record_ && record_->format_version != storage::kFormatVersion) {
@@ -89,6 +93,15 @@ StateStore::StateStore(StoreOptions options)
   sync_live_file();
   if (options_.is_on_disk) sync_path(options_.live_path.parent_path());
   remove_file_durably(get_shutdown_record_path(options_.data_directory));
+}
+
+StateStore::~StateStore() {
+  if (std::uncaught_exceptions() == 0) return;
+  try {
+    shut_down();
+  } catch (const std::exception& error) {
+    spdlog::error("cannot replace the live file by a shutdown record: {}", error.what());
+  }
 }
 
 std::optional<NodeState> StateStore::get_state() const {

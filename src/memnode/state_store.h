@@ -26,6 +26,8 @@ class StateStore {
   // Moves a shutdown record into the live file and durably removes it. Throws if another copy of
   // the node is running.
   explicit StateStore(StoreOptions options);
+  // Calls shut_down() if an exception ends the node, so that its state survives a reboot.
+  ~StateStore();
 
   // Nothing if the node is blank.
   [[nodiscard]] std::optional<NodeState> get_state() const;

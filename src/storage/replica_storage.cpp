@@ -76,8 +76,9 @@ class ReplicaStorage::Components {
         backfiller(options, catalog, trimmer, disk),
         transfer(options, catalog, tables, disk, trimmer.get_policy()) {
     load_checkpoints();
-    check_disk_space();
     if (files.shutdown_record) restore_uncommitted_batches(*files.shutdown_record, store);
+    // After the restore, because the buffer refuses batches while the disk is full.
+    check_disk_space();
     if (!files.damage.empty()) {
       for (const auto handle : store.list_uncommitted_batches()) store.discard_batch(handle);
     }

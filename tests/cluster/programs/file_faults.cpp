@@ -1,0 +1,74 @@
+// An LD_PRELOAD library that injects faults into the files whose paths match a pattern of fnmatch:
+//   SLOTLOG_UNREADABLE_FILES  pread fails with EIO.
+//   SLOTLOG_KILL_AT_WRITE     SIGKILL precedes pwrite.
+//   SLOTLOG_KILL_AT_SYNC      SIGKILL precedes a sync.
+//   SLOTLOG_BLOCKED_SYNCS     A sync blocks while SLOTLOG_BLOCK_FILE exists.
+//   SLOTLOG_COPIED_SYNCS      A sync copies PATH to PATH.synced: what a power loss would leave.
+
+#include <fnmatch.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <chrono>
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <filesystem>
+#include <string>
+#include <thread>
+
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path get_path(int descriptor) {
+  std::error_code ignored;
+  return fs::read_symlink("/proc/self/fd/" + std::to_string(descriptor), ignored);
+}
+
+bool matches_pattern(int descriptor, const char* variable) {
+  const char* pattern = secure_getenv(variable);
+  return pattern != nullptr && fnmatch(pattern, get_path(descriptor).c_str(), 0) == 0;
+}
+
+void inject_sync_faults(int descriptor) {
+  if (matches_pattern(descriptor, "SLOTLOG_KILL_AT_SYNC")) std::raise(SIGKILL);
+  const char* block_path = secure_getenv("SLOTLOG_BLOCK_FILE");
+  if (block_path != nullptr && matches_pattern(descriptor, "SLOTLOG_BLOCKED_SYNCS")) {
+    if (fs::exists(block_path)) std::fputs("file_faults: a sync is blocked\n", stderr);
+    while (fs::exists(block_path)) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  if (matches_pattern(descriptor, "SLOTLOG_COPIED_SYNCS")) {
+    const fs::path path = get_path(descriptor);
+    fs::copy(path, path.string() + ".synced",
+             fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  }
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc's names are reserved.
+extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
+  if (matches_pattern(descriptor, "SLOTLOG_UNREADABLE_FILES")) {
+    errno = EIO;
+    return -1;
+  }
+  return syscall(SYS_pread64, descriptor, buffer, size, offset);
+}
+
+extern "C" ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
+  if (matches_pattern(descriptor, "SLOTLOG_KILL_AT_WRITE")) std::raise(SIGKILL);
+  return syscall(SYS_pwrite64, descriptor, buffer, size, offset);
+}
+
+extern "C" int fsync(int descriptor) {
+  inject_sync_faults(descriptor);
+  return static_cast<int>(syscall(SYS_fsync, descriptor));
+}
+
+extern "C" int fdatasync(int descriptor) {
+  inject_sync_faults(descriptor);
+  return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -1,0 +1,99 @@
+"""The files of nodes and operators across failed starts, interruptions and power losses."""
+
+import os
+import socket
+
+import pytest
+
+from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
+from harness.storage import flip_bit
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.parametrize("transport", ["network"])
+
+
+def make_fault_prefix(cluster: Cluster, assignment: str) -> list[str]:
+    return ["env", f"LD_PRELOAD={cluster.bin_directory}/file_faults.so", assignment]
+
+
+def test_init_syncs_the_key_directory(cluster: Cluster) -> None:
+    cluster.command_prefix = make_fault_prefix(cluster, "SLOTLOG_COPIED_SYNCS=*/keys")
+    assert cluster.start_command("init").wait_for_exit() == 0
+    synced_names = {path.name for path in cluster.directory.glob("keys.synced/*")}
+    assert synced_names == set(os.listdir(cluster.directory / "keys"))
+
+
+def test_rejoined_memnode_keeps_its_state_in_a_power_loss(cluster: Cluster) -> None:
+    cluster.start(durability="disk")
+    cluster.commit_orders(10)
+    live_path = cluster.get_data_directory("memnode-0") / "live-state"
+    wait_until(lambda: int.from_bytes(live_path.read_bytes()[:8], "little") > 1,
+               "memnode-0 has saved twice")
+    cluster.kill_nodes(*REPLICAS, "memnode-0")
+    for slot_offset in (4096, 8192):
+        flip_bit(live_path, slot_offset + 100)
+    cluster.start_preloaded_node("memnode-0", "file_faults", SLOTLOG_COPIED_SYNCS="*/live-state")
+    cluster.wait_for_memnodes()
+    cluster.kill_nodes(*MEMNODES)
+    live_path.with_suffix(".synced").replace(live_path)
+    cluster.start_nodes("memnode-0")
+    wait_until(lambda: cluster.get_status()["memnodes"][0]["reachable"], "memnode-0 answers")
+    assert cluster.get_status()["memnodes"][0]["ready"]
+
+
+def test_failed_memnode_start_keeps_the_shutdown_record(cluster: Cluster) -> None:
+    cluster.start()
+    cluster.stop_nodes(*REPLICAS, *MEMNODES)
+    record_path = cluster.get_data_directory("memnode-0") / "shutdown-record"
+    record = record_path.read_bytes()
+    host, port = cluster.read_config()["memnode_addresses"][0].split(":")
+    with socket.create_server((host, int(port))):
+        assert cluster.run_command("memnode", "--id", 0).returncode != 0
+    assert not cluster.list_shared_memory_files("memnode-0")
+    assert record_path.read_bytes() == record
+
+
+def test_replica_starts_with_a_full_disk_and_an_uncommitted_batch(cluster: Cluster) -> None:
+    cluster.start()
+    for _ in range(6):
+        # A batch is in flight at most of these shutdowns.
+        start_index = cluster.get_replica_status(0)["committed_index"]
+        load = cluster.start_command("bench", "--rate", 100_000, "--duration", 600)
+        wait_until(lambda: cluster.get_replica_status(0)["committed_index"] > start_index + 1000,
+                   "the load is committing")
+        cluster.stop_nodes("replica-0")
+        load.kill()
+        cluster.set_setting("disk_reserve_bytes", 1 << 40)
+        cluster.start_nodes("replica-0")
+        assert cluster.get_replica_status(0)["disk_level"] == "full"
+        cluster.stop_nodes("replica-0")
+        cluster.set_setting("disk_reserve_bytes", 1 << 20)
+        cluster.start_nodes("replica-0")
+        cluster.wait_for_full_view()
+
+
+def test_rotation_is_repeatable_after_a_kill_during_key_generation(cluster: Cluster) -> None:
+    cluster.start()
+    cluster.command_prefix = make_fault_prefix(cluster, "SLOTLOG_KILL_AT_WRITE=*.key.new")
+    assert cluster.start_command("rotate-key", "firm-1").wait_for_exit() < 0
+    cluster.read_output("rotate-key", "firm-1")
+    cluster.commit_orders(1, firm=1)
+
+
+def test_rotation_updates_the_target_of_a_linked_config(cluster: Cluster) -> None:
+    cluster.initialize()
+    link_path = cluster.directory / "cluster.toml"
+    target_path = link_path.rename(cluster.directory.parent / "master.toml")
+    link_path.symlink_to(target_path)
+    old_text = target_path.read_text()
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    cluster.read_output("rotate-key", "firm-1")
+    assert link_path.is_symlink() and target_path.read_text() != old_text
+
+
+def test_replica_archives_if_its_parent_ignores_sigchld(cluster: Cluster) -> None:
+    cluster.command_prefix = ["env", "--ignore-signal=CHLD"]
+    cluster.start(archive_command="true")
+    cluster.commit_orders(10)
+    cluster.read_output("close-day", "--timeout", 20)
