@@ -1,6 +1,7 @@
 #include "admin/host_resources.h"
 
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -26,6 +27,14 @@ fs::path find_existing_ancestor(const fs::path& path) {
   fs::path ancestor = fs::absolute(path);
   while (!fs::exists(ancestor)) ancestor = ancestor.parent_path();
   return ancestor;
+}
+
+dev_t get_device_id(const fs::path& path) {
+  struct stat status {};
+  if (::stat(find_existing_ancestor(path).c_str(), &status) != 0) {
+    throw_system_error("stat of " + path.string());
+  }
+  return status.st_dev;
 }
 
 }  // namespace
@@ -57,6 +66,10 @@ bool is_tmpfs(const fs::path& path) {
     throw_system_error("statfs of " + path.string());
   }
   return status.f_type == TMPFS_MAGIC;
+}
+
+bool is_same_volume(const fs::path& path, const fs::path& other_path) {
+  return get_device_id(path) == get_device_id(other_path);
 }
 
 // A running replica may remove a file at any time.

@@ -11,6 +11,8 @@ namespace slotlog::admin {
 
 [[nodiscard]] std::uint64_t get_available_bytes(const std::filesystem::path& path);
 [[nodiscard]] bool is_tmpfs(const std::filesystem::path& path);
+[[nodiscard]] bool is_same_volume(const std::filesystem::path& path,
+                                  const std::filesystem::path& other_path);
 // Of the regular files below `path`; 0 if it does not exist.
 [[nodiscard]] std::uint64_t sum_file_sizes(const std::filesystem::path& path);
 

@@ -13,6 +13,7 @@
 #include "config/rdma_checks.h"
 #include "config/storage_options.h"
 #include "storage/buffer/buffer_file.h"
+#include "storage/segments/segment_format.h"
 
 namespace slotlog::admin {
 namespace {
@@ -56,8 +57,8 @@ class Preflight {
     check_descriptors();
     if (config::uses_transport(settings_, config::Transport::kRdma)) check_rdma();
     if (!replicas_.empty()) {
-      // Several local replicas are assumed to share one file system.
-      const auto directory = config::get_data_directory(config_, replicas_.front());
+      // The estimates assume that all local logs are on this volume.
+      const auto directory = find_fullest_log_directory();
       check_disk_space(directory);
       check_disk_speed(directory);
     }
@@ -84,11 +85,15 @@ class Preflight {
                     usable, nodes_.size(), required, rate_));
   }
 
-  // A file that a running or killed node already has needs no new space.
-  [[nodiscard]] std::uint64_t count_missing_live_state_bytes() const {
+  // A file that a running or killed node already has needs no new space. With `directory`, only the
+  // files on its volume count.
+  [[nodiscard]] std::uint64_t count_missing_live_state_bytes(
+      const std::filesystem::path& directory = {}) const {
     std::uint64_t byte_count = 0;
     for (const link::PeerIdentity& node : nodes_) {
-      if (std::filesystem::exists(config::get_live_state_path(config_, node))) continue;
+      const auto path = config::get_live_state_path(config_, node);
+      if (std::filesystem::exists(path)) continue;
+      if (!directory.empty() && !is_same_volume(path, directory)) continue;
       byte_count += kLiveStateOverhead;
       if (node.role != link::Role::kReplica) continue;
       const storage::BufferLayout layout = storage::choose_buffer_layout(
@@ -96,6 +101,22 @@ class Preflight {
       byte_count += layout.capacity + layout.regions.get_total_size();
     }
     return byte_count;
+  }
+
+  [[nodiscard]] std::uint64_t count_available_log_bytes(
+      const std::filesystem::path& directory) const {
+    const std::uint64_t available = get_available_bytes(directory);
+    return available - std::min(available, count_missing_live_state_bytes(directory));
+  }
+
+  [[nodiscard]] std::filesystem::path find_fullest_log_directory() const {
+    std::vector<std::filesystem::path> directories;
+    for (const link::PeerIdentity& replica : replicas_) {
+      directories.push_back(config::get_data_directory(config_, replica));
+      directories.push_back(storage::get_segment_directory(directories.back()));
+    }
+    return std::ranges::min(directories, {},
+                            std::bind_front(&Preflight::count_available_log_bytes, this));
   }
 
   void check_live_state() {
@@ -161,9 +182,9 @@ class Preflight {
   }
 
   void check_disk_space(const std::filesystem::path& directory) {
-    const std::uint64_t available = get_available_bytes(directory);
+    const std::uint64_t available = count_available_log_bytes(directory);
     const std::string finding =
-        fmt::format("{} has {} available", directory.string(), format_size(available));
+        fmt::format("{} has {} available for the log", directory.string(), format_size(available));
     if (available <= settings_.disk_reserve_bytes) {
       return add_check("disk space", false, CheckResult::kFailure,
                        fmt::format("{}, and disk_reserve_bytes is {}", finding,

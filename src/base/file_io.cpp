@@ -46,6 +46,13 @@ ByteSpan File::read_at(std::uint64_t offset, MutableByteSpan output) const {
   return output.first(size);
 }
 
+std::optional<ByteSpan> File::try_read_at(std::uint64_t offset, MutableByteSpan output) const try {
+  return read_at(offset, output);
+} catch (const std::system_error& error) {
+  if (!is_media_error(error)) throw;
+  return std::nullopt;
+}
+
 void File::write_at(std::uint64_t offset, ByteSpan bytes) const {
   while (!bytes.empty()) {
     const ssize_t count =

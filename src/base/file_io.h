@@ -28,6 +28,9 @@ class File {
 
   // Returns the bytes read, which are fewer than `output` holds only at the end of the file.
   [[nodiscard]] ByteSpan read_at(std::uint64_t offset, MutableByteSpan output) const;
+  // The same, but returns nothing after a media error.
+  [[nodiscard]] std::optional<ByteSpan> try_read_at(std::uint64_t offset,
+                                                    MutableByteSpan output) const;
   void write_at(std::uint64_t offset, ByteSpan bytes) const;
   void set_size(std::uint64_t size) const;
   // Starts to write the range's dirty pages, without waiting. sync_data() reports any failure.

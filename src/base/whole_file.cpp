@@ -22,6 +22,19 @@ std::optional<ByteVector> read_whole_file(const std::filesystem::path& path) try
   throw;
 }
 
+std::optional<ByteVector> read_checksummed_file(const std::filesystem::path& path) try {
+  return read_whole_file(path);
+} catch (const std::system_error& error) {
+  if (!is_media_error(error)) throw;
+  const File file(path, O_RDONLY);
+  ByteVector contents(file.get_size());
+  for (std::size_t offset = 0; offset < contents.size(); offset += kDirectIoAlignment) {
+    const std::size_t size = std::min(kDirectIoAlignment, contents.size() - offset);
+    static_cast<void>(file.try_read_at(offset, std::span(contents).subspan(offset, size)));
+  }
+  return contents;
+}
+
 void replace_file_durably(const std::filesystem::path& path, ByteSpan contents) {
   const std::filesystem::path temporary_path = path.string() + ".tmp";
   std::filesystem::remove(temporary_path);

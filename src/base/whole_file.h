@@ -11,6 +11,10 @@ namespace slotlog {
 // Returns nothing if `path` does not exist.
 std::optional<ByteVector> read_whole_file(const std::filesystem::path& path);
 
+// The same for contents whose checksums the caller verifies: a page with a media error reads as
+// zeros, and so as any other damage.
+std::optional<ByteVector> read_checksummed_file(const std::filesystem::path& path);
+
 // After a crash or power loss, `path` has either its old contents or `contents`.
 void replace_file_durably(const std::filesystem::path& path, ByteSpan contents);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "base/file_io.h"
 #include "base/whole_file.h"
 #include "config/layout.h"
@@ -55,7 +56,7 @@ std::optional<ByteVector> read_range(const std::filesystem::path& path, std::uin
   if (File(path, O_RDONLY).read_at(offset, bytes).size() != size) return std::nullopt;
   return bytes;
 } catch (const std::system_error& error) {
-  if (error.code() != std::errc::io_error && error.code() != std::errc::no_such_file_or_directory) {
+  if (!is_media_error(error) && error.code() != std::errc::no_such_file_or_directory) {
     throw;
   }
   return std::nullopt;

@@ -56,7 +56,7 @@ std::optional<StateRecord> read_shutdown_record(const std::filesystem::path& dat
                                                 const StateOwner& owner) {
   storage::check_directory_owner(data_directory, make_directory_owner(owner));
   const std::filesystem::path path = get_shutdown_record_path(data_directory);
-  const auto bytes = read_whole_file(path);
+  const auto bytes = read_checksummed_file(path);
   return bytes ? read_state_record(*bytes, owner, path) : std::nullopt;
 }
 

@@ -25,7 +25,16 @@ File open_locked_file(const std::filesystem::path& path, protocol::MemnodeId nod
   return file;
 }
 
+// Empty after a media error in any page, since the other pages may show an outdated record.
+ByteVector read_live_file(const File& file) {
+  ByteVector bytes(kLiveFileSize);
+  bytes.resize(file.try_read_at(0, bytes).value_or(ByteSpan{}).size());
+  return bytes;
+}
+
 Mapping map_live_file(const File& file) {
+  // An unreadable page cannot be mapped.
+  if (read_live_file(file).empty()) file.set_size(0);
   if (const int error = ::posix_fallocate(file.get_descriptor(), 0, kLiveFileSize); error != 0) {
     throw std::system_error(
         error, std::generic_category(),
@@ -60,8 +69,8 @@ std::optional<StateRecord> decode_live_file(ByteSpan bytes, const StoreOptions& 
 
 std::optional<StateRecord> read_stored_record(const StoreOptions& options) {
   const auto shutdown_record = read_shutdown_record(options.data_directory, options.owner);
-  const auto live_record =
-      decode_live_file(read_whole_file(options.live_path).value_or(ByteVector{}), options);
+  const auto file = File::open_existing(options.live_path, O_RDONLY);
+  const auto live_record = file ? decode_live_file(read_live_file(*file), options) : std::nullopt;
   return shutdown_record && is_newer(*shutdown_record, live_record) ? shutdown_record : live_record;
 }
 

@@ -70,8 +70,8 @@ class ReplicaStorage::Components {
         writer(options, files.buffer->get_memory(), cursors, catalog, files.segment_end),
         store(options, files.disk_state.value(), *files.buffer, cursors, files.table.get_tip()),
         checkpoints(options, tables),
-        repairer(options, catalog, writer, create_reader()),
         disk(options),
+        repairer(options, catalog, writer, disk, create_reader()),
         trimmer(options, catalog, tables, disk),
         backfiller(options, catalog, trimmer, disk),
         transfer(options, catalog, tables, disk, trimmer.get_policy()) {
@@ -145,8 +145,8 @@ class ReplicaStorage::Components {
   TableIndex tables;
   CheckpointJournal journal;
   CheckpointWriter checkpoints;
-  SegmentRepairer repairer;
   DiskMonitor disk;
+  SegmentRepairer repairer;
   LogTrimmer trimmer;
   LogBackfiller backfiller;
   TransferFiles transfer;

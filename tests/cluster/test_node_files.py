@@ -1,5 +1,6 @@
 """The files of nodes and operators across failed starts, interruptions and power losses."""
 
+import errno
 import os
 import socket
 
@@ -70,6 +71,41 @@ def test_replica_starts_with_a_full_disk_and_an_uncommitted_batch(cluster: Clust
         cluster.set_setting("disk_reserve_bytes", 1 << 20)
         cluster.start_nodes("replica-0")
         cluster.wait_for_full_view()
+
+
+def start_with_unreadable_file(cluster: Cluster, node: str, pattern: str,
+                               error_number: int = errno.EIO) -> None:
+    path = max(cluster.get_data_directory(node).glob(pattern))
+    os.link(path, cluster.directory.parent / f"{node}-{path.name}")
+    cluster.start_preloaded_node(node, "file_faults", SLOTLOG_UNREADABLE_FILES=path,
+                                 SLOTLOG_READ_ERRNO=error_number)
+
+
+@pytest.mark.parametrize("error_number", [errno.EIO, errno.EUCLEAN, errno.EBADMSG])
+def test_replicas_start_intact_with_unreadable_files(cluster: Cluster, error_number: int) -> None:
+    cluster.start()
+    cluster.commit_orders(400, payload_size=4000)
+    wait_until(lambda: all(any(cluster.get_data_directory(node).glob("checkpoints/*.table"))
+                           for node in REPLICAS), "each replica has a table")
+    cluster.stop_nodes(*REPLICAS, "memnode-0")
+    for node, pattern in [("replica-0", "checkpoints/*.table"), ("replica-1", "*/journal"),
+                          ("replica-2", "segments/start"), ("memnode-0", "shutdown-record")]:
+        start_with_unreadable_file(cluster, node, pattern, error_number)
+    cluster.wait_until_healthy()
+    assert not any("recovering, because" in cluster.nodes[node].read_stderr() for node in REPLICAS)
+    cluster.check_promises()
+
+
+@pytest.mark.parametrize("node, name", [("replica-0", "state"), ("replica-0", "live-state"),
+                                        ("memnode-0", "live-state")])
+def test_node_recovers_from_unreadable_state(cluster: Cluster, node: str, name: str) -> None:
+    cluster.start(durability="disk")
+    cluster.commit_orders(10)
+    cluster.kill_nodes(node)
+    start_with_unreadable_file(cluster, node, name)
+    cluster.wait_for_full_view()
+    cluster.wait_for_memnodes()
+    cluster.check_promises()
 
 
 def test_rotation_is_repeatable_after_a_kill_during_key_generation(cluster: Cluster) -> None:

@@ -281,6 +281,42 @@ def test_leader_at_its_disk_reserve_is_replaced_and_returns(small_disk: Path,
 
 
 @ONLY_SHM
+def test_replica_at_its_disk_reserve_stores_no_further_batch(small_disk: Path,
+                                                             cluster: Cluster) -> None:
+    cluster.initialize(disk_reserve_bytes=16 << 20)
+    move_to_disk(cluster, small_disk, "replica-2")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    cluster.commit_orders(1)
+    allocate_file(small_disk / "padding", 82 << 20)
+    wait_until(lambda: cluster.get_replica_status(2)["disk_level"] == "full", "the disk is full")
+    cluster.commit_orders(100)
+    assert cluster.get_replica_status(2)["committed_index"] < 10
+
+
+@ONLY_SHM
+def test_disk_reserve_applies_to_the_volume_of_the_segments(small_disk: Path,
+                                                            cluster: Cluster) -> None:
+    cluster.initialize(disk_reserve_bytes=100 << 20)
+    segment_directory = cluster.get_data_directory("replica-1") / "segments"
+    shutil.rmtree(segment_directory, ignore_errors=True)
+    segment_directory.symlink_to(small_disk)
+    cluster.start_nodes(*NODES)
+    assert cluster.get_replica_status(1)["disk_level"] == "full"
+    assert "FAILURE  disk space" in cluster.run_command("preflight").stdout
+
+
+@ONLY_SHM
+def test_preflight_requires_space_for_both_buffers_and_reserve(small_disk: Path,
+                                                               cluster: Cluster) -> None:
+    cluster.initialize(durability="disk", disk_reserve_bytes=64 << 20)
+    move_to_disk(cluster, small_disk, *NODES)
+    assert "FAILURE  disk space" in cluster.run_command("preflight").stdout
+    cluster.set_setting("disk_reserve_bytes", 16 << 20)
+    cluster.read_output("preflight")
+
+
+@ONLY_SHM
 def test_filling_disk_warns_then_refuses_and_loses_nothing(small_disk: Path,
                                                            cluster: Cluster) -> None:
     cluster.initialize(disk_reserve_bytes=16 << 20, disk_warning_percent=30)

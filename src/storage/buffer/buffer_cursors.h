@@ -34,7 +34,7 @@ struct BufferCursors {
   // Written by the writer after each sync, `durable_offset` last.
   alignas(2 * kCacheLineSize) std::atomic<std::uint64_t> durable_batch_number = 0;
   std::atomic<std::uint64_t> durable_offset = 0;
-  // While set, the write limits stay where they are.
+  // While set, no entry is stored, and the lanes' write limits stay where they are.
   std::atomic<bool> is_disk_full = false;
 
   std::array<LaneCursors, protocol::kMaxLaneCount> lanes;

@@ -46,8 +46,9 @@ BufferMirror::BufferMirror(const File& file, BufferMemory memory)
 bool BufferMirror::load_buffer() {
   // The previous process may have died between a write and its sync.
   file_->sync_data();
-  return file_->read_at(0, memory_.get_bytes()).size() == memory_.get_bytes().size() &&
-         load_roots() && load_header() && load_entries();
+  const auto bytes = file_->try_read_at(0, memory_.get_bytes());
+  return bytes && bytes->size() == memory_.get_bytes().size() && load_roots() && load_header() &&
+         load_entries();
 }
 
 bool BufferMirror::load_roots() {

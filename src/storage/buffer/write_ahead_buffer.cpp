@@ -70,6 +70,10 @@ void WriteAheadBuffer::create_lanes(std::uint32_t lane_count) {
 
 std::optional<Entry> WriteAheadBuffer::reserve_entry(const EntryHeader& header,
                                                      std::uint64_t size) {
+  // Not only at the write limit: padding can make a segment 30 times as large as its entries. On a
+  // disk, the caller has made this check.
+  if (mirror_ == nullptr && cursors_->is_disk_full.load(std::memory_order_relaxed))
+    return std::nullopt;
   reserved_size_ = size;
   if (head_ + size > write_limit_ && !extend_write_limit(head_ + size)) return std::nullopt;
   const Entry entry = memory_.get_entry(head_);
@@ -121,9 +125,8 @@ void WriteAheadBuffer::advance_tail() {
 }
 
 bool WriteAheadBuffer::extend_write_limit(std::uint64_t required_limit) {
-  // On a disk, the caller has checked for a full disk, and each sync advances the tail.
+  // On a disk, each sync advances the tail.
   if (mirror_ == nullptr) {
-    if (cursors_->is_disk_full.load(std::memory_order_relaxed)) return false;
     advance_tail();
     reusable_tail_ = memory_.get_header().tail.get_value().offset;
   }

@@ -30,7 +30,7 @@ std::optional<JournalEntry> decode_journal_entry(ByteSpan bytes) {
 
 std::optional<SessionTable> read_table_file(const std::filesystem::path& path,
                                             const Options& options) {
-  const auto bytes = read_whole_file(path);
+  const auto bytes = read_checksummed_file(path);
   return bytes ? decode_table_file(*bytes, options) : std::nullopt;
 }
 
@@ -40,7 +40,7 @@ template <class Predicate>
 std::uint64_t filter_journal(const std::filesystem::path& data_directory,
                              const Predicate& predicate) {
   const std::filesystem::path path = get_checkpoint_journal_path(data_directory);
-  const ByteVector bytes = read_whole_file(path).value_or(ByteVector{});
+  const ByteVector bytes = read_checksummed_file(path).value_or(ByteVector{});
   ByteVector kept;
   for (ByteSpan remaining = bytes; remaining.size() >= kJournalEntrySize;
        remaining = remaining.subspan(kJournalEntrySize)) {
@@ -137,7 +137,7 @@ CheckpointJournal decode_checkpoint_journal(ByteSpan bytes, const protocol::Clus
 }
 
 CheckpointJournal load_checkpoint_journal(const Options& options) {
-  const auto bytes = read_whole_file(get_checkpoint_journal_path(options.data_directory));
+  const auto bytes = read_checksummed_file(get_checkpoint_journal_path(options.data_directory));
   return bytes ? decode_checkpoint_journal(*bytes, options.owner.cluster) : CheckpointJournal{};
 }
 
@@ -206,7 +206,7 @@ void copy_checkpoints(const std::filesystem::path& source_data_directory,
   auto paths = list_table_files(source_data_directory);
   paths.insert(paths.begin(), get_checkpoint_journal_path(source_data_directory));
   for (const std::filesystem::path& path : paths) {
-    if (const auto bytes = read_whole_file(path)) {
+    if (const auto bytes = read_checksummed_file(path)) {
       replace_file_durably(directory / path.filename(), *bytes);
     }
   }

@@ -24,7 +24,7 @@ std::filesystem::path get_disk_state_path(const std::filesystem::path& data_dire
 }
 
 std::optional<DiskState> read_disk_state(const std::filesystem::path& data_directory) {
-  const auto bytes = read_whole_file(get_disk_state_path(data_directory));
+  const auto bytes = read_checksummed_file(get_disk_state_path(data_directory));
   return bytes ? decode_envelope<DiskState>(EnvelopeType::kDiskState, *bytes) : std::nullopt;
 }
 
@@ -61,7 +61,7 @@ std::optional<ShutdownRecord> decode_shutdown_record(ByteSpan bytes) {
 }
 
 std::optional<ShutdownRecord> read_shutdown_record(const std::filesystem::path& data_directory) {
-  const auto bytes = read_whole_file(get_shutdown_record_path(data_directory));
+  const auto bytes = read_checksummed_file(get_shutdown_record_path(data_directory));
   return bytes ? decode_shutdown_record(*bytes) : std::nullopt;
 }
 

@@ -39,7 +39,7 @@ ArchivedRange make_range(const Interval& interval) {
 }  // namespace
 
 ArchiveRecord::ArchiveRecord(const Options& options, LogIndex first_index) : options_(&options) {
-  const ByteVector bytes = read_whole_file(get_record_path(options)).value_or(ByteVector{});
+  const ByteVector bytes = read_checksummed_file(get_record_path(options)).value_or(ByteVector{});
   const auto record = decode_envelope<RecordFile>(EnvelopeType::kArchiveRecord, bytes);
   if (record && record->cluster == options.owner.cluster) {
     closed_day_ = record->closed_day;

@@ -156,9 +156,7 @@ void LogBackfiller::append_records(ByteSpan records, const Send& send) {
   if (records.empty()) return abandon_attempt("it lacks the batches that it named");
   if (received_byte_count_ > kMaxRangeBytes) return abandon_attempt("its range is too large");
   // New orders need the remaining space more than old ones do.
-  if (const DiskSpace space = disk_->get_space();
-      space.capacity_bytes != 0 &&
-      space.headroom_bytes < options_->segment_bytes + options_->disk_reserve_bytes) {
+  if (!disk_->get_space().has_headroom(options_->segment_bytes + options_->disk_reserve_bytes)) {
     return abandon_attempt("this replica's disk is almost full");
   }
   if (!rewrite_->append_records(records)) {

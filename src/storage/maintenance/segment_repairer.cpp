@@ -14,14 +14,17 @@ constexpr std::uint32_t kMaxUnansweredPerPeer = 4;
 constexpr std::uint32_t kMaxUnansweredPerRewrite = 4 * kMaxUnansweredPerPeer;
 // Bounds the time of one call.
 constexpr std::size_t kMaxLocalBytesPerStep = 4 * kFrameSize;
+constexpr std::string_view kNoSpaceReason = "the copy would use the space of disk_reserve_bytes";
 
 }  // namespace
 
 SegmentRepairer::SegmentRepairer(const Options& options, SegmentCatalog& catalog,
-                                 SegmentWriter& writer, std::unique_ptr<LogReader> reader)
+                                 SegmentWriter& writer, const DiskMonitor& disk,
+                                 std::unique_ptr<LogReader> reader)
     : options_(&options),
       catalog_(&catalog),
       writer_(&writer),
+      disk_(&disk),
       reader_(std::move(reader)),
       scrubber_(catalog),
       peer_(static_cast<ReplicaId>((get_value(options.owner.replica) + 1) % kReplicaCount)) {}
@@ -48,6 +51,8 @@ void SegmentRepairer::start_rewrite() {
   const SegmentId segment = damaged[started_count_++ % damaged.size()];
   const auto range = find_repair_range(*catalog_, segment);
   if (!range) return writer_->request_roll();
+  if (!disk_->get_space().has_headroom(options_->segment_bytes))
+    return abandon_rewrite(kNoSpaceReason);
   check_segment_clusters(*options_, *catalog_, make_segment_id(range->begin),
                          make_segment_id(range->end));
   options_->report_event(
@@ -73,6 +78,11 @@ void SegmentRepairer::continue_rewrite(const Send& send) {
 }
 
 bool SegmentRepairer::append_records(ByteSpan records) {
+  // The range may be longer than one segment, and the log grows meanwhile.
+  if (!disk_->get_space().has_headroom(records.size())) {
+    abandon_rewrite(kNoSpaceReason);
+    return false;
+  }
   if (!rewrite_->append_records(records)) {
     abandon_rewrite(fmt::format("the batches, from the disk and replica {}, contradict the chain",
                                 get_value(peer_)));

@@ -18,7 +18,7 @@ class SegmentRepairer {
 
   // The references must outlive this object.
   SegmentRepairer(const Options& options, SegmentCatalog& catalog, SegmentWriter& writer,
-                  std::unique_ptr<LogReader> reader);
+                  const DiskMonitor& disk, std::unique_ptr<LogReader> reader);
 
   void poll_repair(MonotonicTime now, const Send& send);
   bool handle_message(protocol::ReplicaId source, const protocol::PeerMessage& message,
@@ -43,6 +43,7 @@ class SegmentRepairer {
   const Options* options_;
   SegmentCatalog* catalog_;
   SegmentWriter* writer_;
+  const DiskMonitor* disk_;
   std::unique_ptr<LogReader> reader_;
   Scrubber scrubber_;
 

@@ -60,7 +60,7 @@ std::optional<std::filesystem::path> RecoveryEvidence::find_table(const Checkpoi
                                                                   const Options& options) const {
   for (const std::filesystem::path& directory : data_directories_) {
     std::filesystem::path path = get_table_path(directory, checkpoint.position.batch_number);
-    const auto bytes = read_whole_file(path);
+    const auto bytes = read_checksummed_file(path);
     const auto table = bytes ? get_encoded_table(*bytes, options) : std::nullopt;
     if (table && crypto::compute_digest({*table}) == checkpoint.table_digest) return path;
   }

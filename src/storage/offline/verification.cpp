@@ -57,7 +57,7 @@ std::string find_skip_reason(const Options& options) {
 template <class Predicate>
 void check_file(const std::filesystem::path& path, ReplicaVerification& report,
                 const Predicate& is_valid_file) try {
-  const auto bytes = read_whole_file(path);
+  const auto bytes = read_checksummed_file(path);
   if (bytes && !is_valid_file(*bytes)) report.damage.push_back({path, 0, "checksum mismatch"});
 } catch (const InputError& error) {
   report.damage.push_back({path, 0, error.what()});

@@ -20,9 +20,14 @@ struct DiskSpace {
   // What the log may still grow by: the available bytes less the reserve and the unwritten log.
   std::uint64_t headroom_bytes = 0;
   DiskLevel level = DiskLevel::kNormal;
+
+  [[nodiscard]] bool has_headroom(std::uint64_t byte_count) const {
+    return capacity_bytes == 0 || headroom_bytes >= byte_count;
+  }
 };
 
-// Watches the file system of the data directory, and reports each change of level.
+// Watches the file system of the data directory or that of its segments, whichever has less space,
+// and reports each change of level.
 class DiskMonitor {
  public:
   // `options` must outlive this object.
@@ -34,7 +39,7 @@ class DiskMonitor {
   [[nodiscard]] DiskSpace get_space() const;
 
  private:
-  void report_level(const DiskSpace& space) const;
+  void report_level(const std::filesystem::path& directory, const DiskSpace& space) const;
 
   const Options* options_;
   mutable std::mutex mutex_;

@@ -19,7 +19,7 @@ std::filesystem::path get_log_start_path(const std::filesystem::path& data_direc
 }
 
 LogTip read_log_start(const std::filesystem::path& data_directory) {
-  const auto bytes = read_whole_file(get_log_start_path(data_directory));
+  const auto bytes = read_checksummed_file(get_log_start_path(data_directory));
   if (!bytes) return {};
   if (const auto start = decode_log_start(*bytes)) return *start;
   for (const SegmentId id : list_segments(data_directory)) {
@@ -31,14 +31,16 @@ LogTip read_log_start(const std::filesystem::path& data_directory) {
 }
 
 bool is_log_start_damaged(const std::filesystem::path& data_directory) {
-  const auto bytes = read_whole_file(get_log_start_path(data_directory));
+  const auto bytes = read_checksummed_file(get_log_start_path(data_directory));
   return bytes && !decode_log_start(*bytes);
 }
 
 void write_log_start(const std::filesystem::path& data_directory, const LogTip& start) {
   const std::filesystem::path path = get_log_start_path(data_directory);
   const ByteVector bytes = encode_envelope(EnvelopeType::kLogStart, start);
-  if (const auto file = File::open_existing(path, O_WRONLY)) {
+  // A write in place would have to read a damaged sector.
+  if (const auto file = File::open_existing(path, O_WRONLY);
+      file && !is_log_start_damaged(data_directory)) {
     file->write_at(0, bytes);
     file->sync_data();
   } else {

@@ -14,7 +14,7 @@ std::filesystem::path get_log_start_path(const std::filesystem::path& data_direc
 protocol::LogTip read_log_start(const std::filesystem::path& data_directory);
 [[nodiscard]] bool is_log_start_damaged(const std::filesystem::path& data_directory);
 
-// Durable. It overwrites one sector, so once the file exists it needs no free space.
+// Durable. It overwrites one sector, so while the file is valid it needs no free space.
 void write_log_start(const std::filesystem::path& data_directory, const protocol::LogTip& start);
 
 }  // namespace slotlog::storage

@@ -109,7 +109,8 @@ void rename_files(const Options& options, std::span<const SegmentFile> files) {
 void adopt_archived_segments(const Options& options) {
   const fs::path directory = get_segment_directory(options.data_directory);
   if (!fs::exists(directory)) return;
-  const bool has_start = fs::exists(get_log_start_path(options.data_directory));
+  const bool has_start = fs::exists(get_log_start_path(options.data_directory)) &&
+                         !is_log_start_damaged(options.data_directory);
   const bool is_restored = !has_start || std::ranges::any_of(list_archived_segments(directory),
                                                              &ArchivedSegment::has_unique_name);
   std::vector<SegmentFile> files;

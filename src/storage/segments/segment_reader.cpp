@@ -130,11 +130,7 @@ void SegmentReader::fill_cache(std::uint64_t offset, std::uint64_t size) {
   cache_ = {};
   if (!file_) return;
   if (memory_.size() < size) memory_.resize(size);
-  try {
-    cache_ = file_->read_at(offset, std::span(memory_).first(size));
-  } catch (const std::system_error& error) {
-    if (error.code() != std::errc::io_error) throw;
-  }
+  cache_ = file_->try_read_at(offset, std::span(memory_).first(size)).value_or(ByteSpan{});
 }
 
 std::optional<protocol::LogTip> read_segment_parent(const std::filesystem::path& path,

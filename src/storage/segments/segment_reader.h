@@ -14,7 +14,7 @@ class SegmentReader {
     bool has_skipped_damage = false;
   };
 
-  // A missing file reads as an empty one, and a medium error (EIO) as damage. Other errors throw.
+  // A missing file reads as an empty one, and a media error as damage. Other errors throw.
   void open_segment(const std::filesystem::path& path);
   void close_segment();
 

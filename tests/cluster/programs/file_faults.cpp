@@ -1,11 +1,13 @@
 // An LD_PRELOAD library that injects faults into the files whose paths match a pattern of fnmatch:
-//   SLOTLOG_UNREADABLE_FILES  pread fails with EIO.
+//   SLOTLOG_UNREADABLE_FILES  pread fails with SLOTLOG_READ_ERRNO if the file has a second link.
+//                             A file that replaces it is therefore readable.
 //   SLOTLOG_KILL_AT_WRITE     SIGKILL precedes pwrite.
 //   SLOTLOG_KILL_AT_SYNC      SIGKILL precedes a sync.
 //   SLOTLOG_BLOCKED_SYNCS     A sync blocks while SLOTLOG_BLOCK_FILE exists.
 //   SLOTLOG_COPIED_SYNCS      A sync copies PATH to PATH.synced: what a power loss would leave.
 
 #include <fnmatch.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -50,8 +52,11 @@ void inject_sync_faults(int descriptor) {
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc's names are reserved.
 extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
-  if (matches_pattern(descriptor, "SLOTLOG_UNREADABLE_FILES")) {
-    errno = EIO;
+  struct stat status {};
+  const char* error_number = secure_getenv("SLOTLOG_READ_ERRNO");
+  if (error_number != nullptr && matches_pattern(descriptor, "SLOTLOG_UNREADABLE_FILES") &&
+      fstat(descriptor, &status) == 0 && status.st_nlink > 1) {
+    errno = std::stoi(error_number);
     return -1;
   }
   return syscall(SYS_pread64, descriptor, buffer, size, offset);

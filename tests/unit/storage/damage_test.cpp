@@ -229,6 +229,19 @@ TEST_F(RepairTest, MissingCutAndHeaderlessSegmentsAreRepairedTogether) {
   expect_repaired(replicas[0]);
 }
 
+TEST_F(RepairTest, RepairDoesNotUseTheDiskReserve) {
+  TestReplica& replica = replicas[0];
+  flip_bit(paths[0], 2 * kBlockAlignment + 500);
+  replica.options.disk_reserve_bytes = std::uint64_t{1} << 60;
+  replica.start();
+  run_repairs();
+  EXPECT_EQ(replica.get_storage().get_status().damaged_segment_count, 1U);
+  replica.options.disk_reserve_bytes = 0;
+  replica.start();
+  run_repairs();
+  expect_repaired(replica);
+}
+
 TEST_F(RepairTest, TwoDamagedReplicasRepairEachOther) {
   is_lost = [](std::size_t source, std::size_t target) { return source == 2 || target == 2; };
   flip_bit(paths[0], 2 * kBlockAlignment + 500);

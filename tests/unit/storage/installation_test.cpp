@@ -1,5 +1,6 @@
 #include <set>
 
+#include "storage/segments/log_start.h"
 #include "unit/storage/test_replica.h"
 
 namespace slotlog::storage {
@@ -71,6 +72,20 @@ TEST_P(Installation, CheckpointThatTheLogHasReachedChangesNothing) {
   install_checkpoint(kCommittedCount);
   EXPECT_EQ(restart_intact(), kCommittedCount);
   EXPECT_EQ(replica.get_storage().get_status().first_index, LogIndex{1});
+}
+
+TEST_P(Installation, DamagedStartFileIsRebuiltAfterTheGap) {
+  install_checkpoint(kCheckpointCount);
+  for (const BatchHandle handle : replica.start().uncommitted_batches) {
+    replica.get_store().discard_batch(handle);
+  }
+  replica.write_blocks(5);
+  replica.shut_down();
+  flip_bit(get_log_start_path(replica.options.data_directory), 20);
+  EXPECT_EQ(replica.start().damage, "");
+  EXPECT_EQ(replica.get_storage().get_status().first_index,
+            log.get_tip(kCheckpointCount).next_index);
+  replica.expect_log();
 }
 
 TEST_P(Installation, CrashAtAnySyncLeavesTheOldLogOrTheNewOne) {
