@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <stdexcept>
 
 namespace slotlog::protocol {
 namespace {
@@ -48,7 +47,7 @@ SessionTable::SessionTable(std::uint32_t firm_count)
     : cursors_(firm_count), histories_(firm_count), events_(firm_count) {}
 
 void SessionTable::throw_unknown_firm(FirmId firm) const {
-  throw std::out_of_range(
+  throw FirmCapacityError(
       fmt::format("the log has an entry of firm {}, but only {} firms are configured",
                   get_value(firm), get_firm_count()));
 }
@@ -78,6 +77,15 @@ std::optional<SessionTable> SessionTable::decode_table(ByteSpan bytes, std::uint
             encoded.history, [&](const Acknowledgment& order) { append_order(history, order); })) {
       return {};
     }
+  }
+  return table;
+}
+
+std::optional<SessionTable> SessionTable::decode_trusted_table(ByteSpan bytes, std::uint32_t firm_count) {
+  std::optional<SessionTable> table = decode_table(bytes, firm_count);
+  if (!table && decode_table(bytes, kMaxFirmCount)) {
+    throw FirmCapacityError(fmt::format(
+        "a session table has more than the {} firms that cluster.toml allows", firm_count));
   }
   return table;
 }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/errors.h"
 #include "base/prefetch.h"
 #include "protocol/batch_record.h"
 #include "protocol/registry.h"
@@ -11,6 +12,12 @@
 
 namespace slotlog::protocol {
 
+// The log names a firm beyond a table's firm count.
+class FirmCapacityError : public InputError {
+ public:
+  using InputError::InputError;
+};
+
 // The state of every session slot and the registry, as a function of a log prefix.
 class SessionTable {
  public:
@@ -18,6 +25,9 @@ class SessionTable {
 
   // Returns nothing if `bytes` is not the result of encode_table() for at most `firm_count` firms.
   static std::optional<SessionTable> decode_table(ByteSpan bytes, std::uint32_t firm_count);
+  // For bytes with a valid checksum or certificate. Throws FirmCapacityError if only `firm_count`
+  // prevents the decoding.
+  static std::optional<SessionTable> decode_trusted_table(ByteSpan bytes, std::uint32_t firm_count);
   // Equal log prefixes give equal bytes.
   [[nodiscard]] ByteVector encode_table() const;
 
@@ -27,6 +37,12 @@ class SessionTable {
   [[nodiscard]] std::uint32_t get_firm_count() const { return cursors_.get_firm_count(); }
   [[nodiscard]] std::size_t get_slot_count() const { return cursors_.get_slot_count(); }
   [[nodiscard]] bool has_slot(SessionSlot slot) const { return cursors_.has_slot(slot); }
+  // For the slot of an entry in the log. Throws FirmCapacityError unless has_slot(slot).
+  void require_slot(SessionSlot slot) const {
+    if (!has_slot(slot)) [[unlikely]] {
+      throw_unknown_firm(get_firm(slot));
+    }
+  }
   [[nodiscard]] const SessionCursor& get_cursor(SessionSlot slot) const { return cursors_[slot]; }
   // The index of the open, and of the latest disconnect, of the slot's session; 0 if there is none.
   [[nodiscard]] LogIndex get_open_index(SessionSlot slot) const { return events_[slot].open.index; }
@@ -83,9 +99,7 @@ class SessionTable {
   // for every earlier store's cache miss.
   void apply_order(const Order& order, const Acknowledgment& acknowledgment) {
     const SessionSlot slot = get_slot(order.session);
-    if (!has_slot(slot)) [[unlikely]] {
-      throw_unknown_firm(get_firm(slot));
-    }
+    require_slot(slot);
     cursors_[slot].advance_past(order);
     if (order.type == EntryType::kOrder) {
       append_order(histories_[slot], acknowledgment);

@@ -48,11 +48,12 @@ class Replica {
   ~Replica() { threads_.stop_threads(); }
 
   // Returns true after a shutdown, and false if a new Replica must continue an installed
-  // checkpoint.
+  // checkpoint. Throws FirmCapacityError if the log needs a Replica with room for more firms.
   bool run_until_stopped();
 
  private:
   OrderingStage::Options make_ordering_options(const Extensions& extensions);
+  void check_firm_capacity() const;
   [[nodiscard]] StatusReport collect_status() const;
 
   ReplicaId id_;
@@ -147,7 +148,8 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
 bool Replica::run_until_stopped() {
   threads_.start_threads();
   spdlog::info("replica-{} started; metrics at {}", get_value(id_), metrics_server_.get_url());
-  while (!wait_for_shutdown(kInstallationPollInterval) && !storage_.is_installation_requested()) {
+  while (!wait_for_shutdown(kInstallationPollInterval) && !storage_.is_installation_requested() && !threads_.has_capacity_error()) {
+    check_firm_capacity();
     health_.sample_storage(storage_.get_status(), std::chrono::steady_clock::now());
   }
   threads_.stop_threads();
@@ -162,6 +164,15 @@ bool Replica::run_until_stopped() {
   spdlog::info("replica-{} shut down at index {}", get_value(id_),
                get_value(storage_.get_status().committed_index));
   return true;
+}
+
+void Replica::check_firm_capacity() const {
+  const RegistryPointer registry = channels_.registry.get_registry();
+  const auto& firms = registry->get_firms();
+  const auto excess = firms.lower_bound(static_cast<protocol::FirmId>(shared_status_.get_firm_count()));
+  if (excess != firms.end() && get_value(excess->first) < protocol::kMaxFirmCount) {
+    throw protocol::FirmCapacityError(fmt::format("the log has a command for firm {}", get_value(excess->first)));
+  }
 }
 
 OrderingStage::Options Replica::make_ordering_options(const Extensions& extensions) {
@@ -182,6 +193,20 @@ StatusReport Replica::collect_status() const {
   return report;
 }
 
+// Returns true after a shutdown. Otherwise the next Replica continues as after a process crash,
+// with the firm capacity that this function leaves in `config`.
+bool run_instance(config::ClusterConfig& config, ReplicaId id, const ThreadPlan& thread_plan,
+                  const Extensions& extensions) {
+  try {
+    return std::make_unique<Replica>(config, id, thread_plan, extensions)->run_until_stopped();
+  } catch (const protocol::FirmCapacityError& error) {
+    if (config.get_firm_capacity() == protocol::kMaxFirmCount) throw;
+    config.settings.spare_firm_count += config.get_firm_capacity();
+    spdlog::warn("{}; restarting with room for {} firms", error.what(), config.get_firm_capacity());
+    return false;
+  }
+}
+
 }  // namespace
 
 void run_replica(const config::ClusterConfig& config, ReplicaId id, const Extensions& extensions,
@@ -189,7 +214,8 @@ void run_replica(const config::ClusterConfig& config, ReplicaId id, const Extens
   const ThreadPlan thread_plan = prepare_threads(config, id, pinned_cores);
   reserve_heap(kHeapBytesPerFirm * std::min<std::size_t>(config.get_firm_capacity(), 1024));
   run_unless_fenced(config, id, [&] {
-    while (!std::make_unique<Replica>(config, id, thread_plan, extensions)->run_until_stopped()) {
+    config::ClusterConfig current_config = config;
+    while (!run_instance(current_config, id, thread_plan, extensions)) {
     }
   });
 }

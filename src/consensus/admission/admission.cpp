@@ -181,6 +181,7 @@ void Admission::reset_voted_log(ByteSpan entries) {
   }
   visit_list<LaneEntry>(entries, [this](const LaneEntry& entry) {
     const Acknowledgment& key = entry.acknowledgment;
+    context_.table.require_slot(get_slot(key.session));
     slots_[get_slot(key.session)].voted.advance_past({key.session, key.sequence, entry.type});
   });
 }

@@ -121,6 +121,7 @@ void LaneLog::visit_indexed_entries(std::size_t offset, std::size_t count, LogIn
 void LaneLog::commit_entries(const CommitEntries& input) {
   visit_list<LaneEntry>(input.entries, [this](const LaneEntry& entry) {
     const Acknowledgment& acknowledgment = entry.acknowledgment;
+    context_.table.require_slot(get_slot(acknowledgment.session));
     context_.table.prefetch_history(get_slot(acknowledgment.session), acknowledgment.sequence);
   });
   visit_list<LaneEntry>(input.entries, [this](const LaneEntry& entry) {

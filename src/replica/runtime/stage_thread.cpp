@@ -6,6 +6,7 @@
 
 #include "base/core_pinning.h"
 #include "base/shutdown_signal.h"
+#include "protocol/session_table.h"
 
 namespace slotlog::replica {
 
@@ -23,6 +24,9 @@ void StageThread::start_thread() {
     try {
       if (pinned_core_) pin_calling_thread(*pinned_core_);
       polling_loop_.run_passes([this] { return run_pass(); });
+    } catch (const protocol::FirmCapacityError&) {
+      failure_ = std::current_exception();
+      has_capacity_error_ = true;
     } catch (const std::exception&) {
       failure_ = std::current_exception();
       request_shutdown();

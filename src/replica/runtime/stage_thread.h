@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <exception>
 #include <functional>
 #include <optional>
@@ -28,7 +29,8 @@ class Stage {
   [[nodiscard]] virtual bool has_clients() const { return false; }
 };
 
-// Runs stages in turn, and idles when none has work. An exception requests the process's shutdown.
+// Runs stages in turn, and idles when none has work. An exception ends the thread. Unless it is a
+// FirmCapacityError, it also requests the process's shutdown.
 class StageThread {
  public:
   // `name` has at most 15 characters.
@@ -47,6 +49,7 @@ class StageThread {
   void join_spin_group(SpinGroup& group);
   void start_thread();
   void stop_thread();
+  [[nodiscard]] bool has_capacity_error() const { return has_capacity_error_; }
   // Follows stop_thread(). Throws the exception that ended the thread, if any.
   void rethrow_failure() const;
 
@@ -62,6 +65,7 @@ class StageThread {
   SpinGroup* spin_group_ = nullptr;
   bool has_clients_ = false;
   std::exception_ptr failure_;
+  std::atomic<bool> has_capacity_error_ = false;
   std::thread thread_;
   link::PollingLoop polling_loop_;
 };

@@ -82,6 +82,10 @@ void ThreadSet::stop_threads() {
   for (StageThread& thread : threads_) thread.stop_thread();
 }
 
+bool ThreadSet::has_capacity_error() const {
+  return std::ranges::any_of(threads_, &StageThread::has_capacity_error);
+}
+
 void ThreadSet::rethrow_failure() const {
   for (const StageThread& thread : threads_) thread.rethrow_failure();
 }

@@ -19,6 +19,7 @@ class ThreadSet {
   [[nodiscard]] StagePollers get_pollers() const;
   void start_threads();
   void stop_threads();
+  [[nodiscard]] bool has_capacity_error() const;
   // Follows stop_threads(). Throws the first exception that ended a thread, if any.
   void rethrow_failure() const;
 

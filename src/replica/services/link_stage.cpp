@@ -159,8 +159,10 @@ LinkInbox* LinkStage::choose_inbox(const link::Link& link) const {
     case Role::kFirm:
       break;
   }
-  const protocol::LaneId lane =
-      get_lane(protocol::FirmId{link.get_peer().id}, static_cast<std::uint32_t>(lanes.size()));
+  // The registry has an added firm's key before the replica has restarted with room for it.
+  const protocol::FirmId firm{link.get_peer().id};
+  if (!channels_->slots.has_slot(make_session_slot(firm, 0))) return nullptr;
+  const protocol::LaneId lane = get_lane(firm, static_cast<std::uint32_t>(lanes.size()));
   return &lanes[get_value(lane)]->firm_links;
 }
 

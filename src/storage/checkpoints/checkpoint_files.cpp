@@ -88,11 +88,10 @@ std::optional<ByteSpan> get_encoded_table(ByteSpan file_bytes, const Options& op
 std::optional<SessionTable> decode_table_file(ByteSpan bytes, const Options& options) {
   const auto table = get_encoded_table(bytes, options);
   if (!table) return std::nullopt;
-  if (auto decoded = SessionTable::decode_table(*table, options.firm_count)) return decoded;
+  if (auto decoded = SessionTable::decode_trusted_table(*table, options.firm_count)) return decoded;
   throw InputError(fmt::format(
-      "a table in {} has a valid checksum, but is of a later release or has more than the {} firms "
-      "that cluster.toml allows",
-      get_checkpoint_directory(options.data_directory).string(), options.firm_count));
+      "a table in {} has a valid checksum, but is of a later release",
+      get_checkpoint_directory(options.data_directory).string()));
 }
 
 SessionTable load_newest_table(const Options& options, std::uint64_t last_batch_number) {
