@@ -81,7 +81,8 @@ std::optional<SessionTable> SessionTable::decode_table(ByteSpan bytes, std::uint
   return table;
 }
 
-std::optional<SessionTable> SessionTable::decode_trusted_table(ByteSpan bytes, std::uint32_t firm_count) {
+std::optional<SessionTable> SessionTable::decode_trusted_table(ByteSpan bytes,
+                                                               std::uint32_t firm_count) {
   std::optional<SessionTable> table = decode_table(bytes, firm_count);
   if (!table && decode_table(bytes, kMaxFirmCount)) {
     throw FirmCapacityError(fmt::format(

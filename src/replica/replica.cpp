@@ -148,7 +148,8 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
 bool Replica::run_until_stopped() {
   threads_.start_threads();
   spdlog::info("replica-{} started; metrics at {}", get_value(id_), metrics_server_.get_url());
-  while (!wait_for_shutdown(kInstallationPollInterval) && !storage_.is_installation_requested() && !threads_.has_capacity_error()) {
+  while (!wait_for_shutdown(kInstallationPollInterval) && !storage_.is_installation_requested() &&
+         !threads_.has_capacity_error()) {
     check_firm_capacity();
     health_.sample_storage(storage_.get_status(), std::chrono::steady_clock::now());
   }
@@ -169,9 +170,11 @@ bool Replica::run_until_stopped() {
 void Replica::check_firm_capacity() const {
   const RegistryPointer registry = channels_.registry.get_registry();
   const auto& firms = registry->get_firms();
-  const auto excess = firms.lower_bound(static_cast<protocol::FirmId>(shared_status_.get_firm_count()));
+  const auto excess =
+      firms.lower_bound(static_cast<protocol::FirmId>(shared_status_.get_firm_count()));
   if (excess != firms.end() && get_value(excess->first) < protocol::kMaxFirmCount) {
-    throw protocol::FirmCapacityError(fmt::format("the log has a command for firm {}", get_value(excess->first)));
+    throw protocol::FirmCapacityError(
+        fmt::format("the log has a command for firm {}", get_value(excess->first)));
   }
 }
 

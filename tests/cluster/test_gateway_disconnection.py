@@ -53,7 +53,8 @@ def test_closed_socket_drops_its_backlog(cluster: Cluster, is_reset: bool) -> No
     # The engine ignores these orders, so no output reveals the closed socket.
     connection.send_orders(*[b"?"] * 2000)
     wait_until(lambda: count_entries(cluster, "order"), "an order commits")
-    connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", is_reset, 0))
+    connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER,
+                                 struct.pack("ii", is_reset, 0))
     connection.close()
     wait_until(lambda: "disconnected" in gateway.process.read_stderr(), "the connection ends")
     order_count = count_entries(cluster, "order")

@@ -118,7 +118,8 @@ def test_stall_behind_a_partitioned_replica_is_reported(cluster: Cluster, networ
     connection.read_messages(1)
     engines[1].kill()
     connection.send_orders(format_enter_order(2))
-    wait_for_packet(connection, b"+", b"engine-0 is lagging, engine-1 is unreachable, engine-2 is run",
+    wait_for_packet(connection, b"+",
+                    b"engine-0 is lagging, engine-1 is unreachable, engine-2 is run",
                     KNOWN_BUG_TIMEOUT_SECONDS)
 
 

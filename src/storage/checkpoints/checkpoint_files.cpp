@@ -89,9 +89,8 @@ std::optional<SessionTable> decode_table_file(ByteSpan bytes, const Options& opt
   const auto table = get_encoded_table(bytes, options);
   if (!table) return std::nullopt;
   if (auto decoded = SessionTable::decode_trusted_table(*table, options.firm_count)) return decoded;
-  throw InputError(fmt::format(
-      "a table in {} has a valid checksum, but is of a later release",
-      get_checkpoint_directory(options.data_directory).string()));
+  throw InputError(fmt::format("a table in {} has a valid checksum, but is of a later release",
+                               get_checkpoint_directory(options.data_directory).string()));
 }
 
 SessionTable load_newest_table(const Options& options, std::uint64_t last_batch_number) {

@@ -22,7 +22,8 @@ std::filesystem::path get_incoming_path(const std::filesystem::path& data_direct
 }  // namespace
 
 void install_checkpoint(const Options& options, const protocol::CertifiedTable& checkpoint) {
-  const auto table = protocol::SessionTable::decode_trusted_table(checkpoint.table, options.firm_count);
+  const auto table =
+      protocol::SessionTable::decode_trusted_table(checkpoint.table, options.firm_count);
   if (!table) throw std::runtime_error("the certified session table is of a later release");
   const std::filesystem::path& directory = options.data_directory;
   const JournalEntry entry{options.owner.cluster, true, checkpoint.certificate};

@@ -22,7 +22,8 @@ def create_gateway(cluster: Cluster, name: str = "gateway", **timeouts: float) -
                               for option, value in options.items()), name=name)
 
 
-def add_user(cluster: Cluster, name: str, firm: int, *arguments: object, sequence: int = 1) -> bytes:
+def add_user(cluster: Cluster, name: str, firm: int, *arguments: object,
+             sequence: int = 1) -> bytes:
     """Returns the user's Login Request."""
     password = cluster.read_output("gateway-user", name, "--firm", firm, *arguments).strip()
     return format_login(name, password, sequence)
@@ -47,7 +48,8 @@ def wait_for_packet(connection: Connection, packet_type: bytes, text: bytes = b"
     raise MissingPacketError(f"expected {packet_type!r} with {text!r}, got {skipped_packets[-3:]}")
 
 
-def enter_order(connection: Connection, token: int, timeout_seconds: float = TIMEOUT_SECONDS) -> None:
+def enter_order(connection: Connection, token: int,
+                timeout_seconds: float = TIMEOUT_SECONDS) -> None:
     """Requires that the next message accepts the order."""
     connection.send_orders(format_enter_order(token))
     message = wait_for_packet(connection, b"S", timeout_seconds=timeout_seconds)
