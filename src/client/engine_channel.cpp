@@ -81,12 +81,11 @@ EngineStatistics EngineChannel::get_statistics() const {
 }
 
 void EngineChannel::dial_engine(const Slot& slot) {
-  dialing_firm_ = slot.stream.get_firm();
-  dialing_key_ = slot.firm_key.get_public_key();
   const auto config = config_->get_config();
   const link::Credentials credentials = config::redirect_to_engines(
-      *config,
-      config::make_credentials(config_, {link::Role::kFirm, dialing_firm_}, slot.firm_key));
+      *config, config::make_credentials(config_, {link::Role::kFirm, slot.stream.get_firm()},
+                                        slot.firm_key));
+  if (channel_) return channel_->dial_with(credentials);
   // The credentials report only an address that differs from the initial one.
   const link::ConnectorOptions options{
       .endpoint = config::get_engine_endpoint(config_->get_initial_config(),
@@ -98,26 +97,38 @@ void EngineChannel::dial_engine(const Slot& slot) {
 void EngineChannel::retry_refused_streams() {
   const auto failure = channel_->get_connect_failure();
   if (failure && link::is_permanent(failure->reason)) return handle_rejection(failure->reason);
+  if (channel_->needs_other_quota()) {
+    const Slot* successor = find_next_dialer();
+    if (successor != nullptr && successor->stream.get_firm() != channel_->get_dialer_id()) {
+      dial_engine(*successor);
+    }
+  }
   if (!reopen_queue_.is_empty()) return;
   streams_->visit_active_slots([this](Slot& slot) {
     if (slot.stream.is_refused_by(engine_)) reopen_queue_.add_stream(slot.stream.get_id());
   });
 }
 
-// If the engine rejects only the dialing key, the next firm in order of id dials.
-void EngineChannel::handle_rejection(link::FailureReason reason) {
-  const bool is_about_firm =
-      reason == link::FailureReason::kUnknownIdentity || reason == link::FailureReason::kWrongKey;
+const Slot* EngineChannel::find_next_dialer() {
   const auto get_distance = [this](const Slot& slot) -> std::uint32_t {
-    return slot.stream.get_firm() - dialing_firm_ - 1;
+    return slot.stream.get_firm() - channel_->get_dialer_id() - 1;
   };
   const Slot* successor = nullptr;
+  streams_->visit_active_slots([&](const Slot& slot) {
+    if (successor == nullptr || get_distance(slot) < get_distance(*successor)) successor = &slot;
+  });
+  return successor;
+}
+
+// If the engine rejects only the dialing key, another firm dials.
+void EngineChannel::handle_rejection(link::FailureReason reason) {
+  const bool is_about_firm = link::is_key_refusal(reason);
+  const Slot* successor = find_next_dialer();
   streams_->visit_active_slots([&](Slot& slot) {
-    if (!is_about_firm || slot.firm_key.get_public_key() == dialing_key_) {
+    if (!is_about_firm || slot.firm_key.get_public_key() == channel_->get_dialer_key()) {
       slot.stream.handle_refusal(engine_);
       streams_->mark_changed(slot);
     }
-    if (successor == nullptr || get_distance(slot) < get_distance(*successor)) successor = &slot;
   });
   if (is_about_firm && successor != nullptr) dial_engine(*successor);
 }

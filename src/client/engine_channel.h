@@ -39,6 +39,8 @@ class EngineChannel {
   [[nodiscard]] link::Link* get_link() const { return channel_ ? channel_->get_link() : nullptr; }
   void dial_engine(const OutputStreamTable::Slot& slot);
   void send_open(OutputStreamTable::Slot& slot);
+  // A stream of the firm whose id follows the dialer's, in cyclic order. Null without streams.
+  const OutputStreamTable::Slot* find_next_dialer();
   void handle_rejection(link::FailureReason reason);
   void retry_refused_streams();
   // Returns a work count.
@@ -61,8 +63,6 @@ class EngineChannel {
   OutputStreamTable* streams_;
   link::Poller* poller_;
   std::optional<ReplicaChannel> channel_;
-  std::uint32_t dialing_firm_ = 0;
-  crypto::PublicKey dialing_key_{};
   MonotonicTime retry_time_{};
   ReopenQueue reopen_queue_;
   protocol::EngineState engine_state_ = protocol::EngineState::kUnreachable;

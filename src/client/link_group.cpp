@@ -349,16 +349,18 @@ std::size_t LinkGroup::count_links() const {
 }
 
 void LinkGroup::detect_rejection(MonotonicTime now) {
-  if (count_links() >= 2 || now < next_rejection_check_time_) return;
+  if (count_links() == protocol::kReplicaCount || now < next_rejection_check_time_) return;
   next_rejection_check_time_ = now + kRejectionCheckInterval;
+  for (Connection& connection : connections_) replace_refused_dialer(connection.channel);
   std::vector<std::string> reasons;
   bool is_key_refused = false;
   int other_generation_count = 0;
   for (const ReplicaId replica : kReplicaIds) {
     const auto failure = get_channel(replica).get_connect_failure();
     if (failure && link::is_permanent(failure->reason)) {
-      is_key_refused |= failure->reason == link::FailureReason::kUnknownIdentity ||
-                        failure->reason == link::FailureReason::kWrongKey;
+      const bool is_about_key = link::is_key_refusal(failure->reason);
+      if (is_about_key && get_channel(replica).get_dialer_key() != link_key_) continue;
+      is_key_refused |= is_about_key;
       other_generation_count += failure->reason == link::FailureReason::kOtherGeneration;
       reasons.push_back(
           fmt::format("replica-{}: {}", get_value(replica), describe_failure(*failure)));
@@ -367,6 +369,25 @@ void LinkGroup::detect_rejection(MonotonicTime now) {
   context_->is_generation_refused |= other_generation_count >= 2;
   if (reasons.size() >= 2) {
     reject_sessions(fmt::format("{}", fmt::join(reasons, "; ")), is_key_refused);
+  }
+}
+
+// One firm's exhausted quota must not lock out the others, so the next firm in order of id dials.
+void LinkGroup::replace_refused_dialer(ReplicaChannel& channel) {
+  const auto failure = channel.get_connect_failure();
+  const bool is_substitute_refused =
+      failure && link::is_key_refusal(failure->reason) && channel.get_dialer_key() != link_key_;
+  if (!is_substitute_refused && !channel.needs_other_quota()) return;
+  const LinkedSession* successor = std::ranges::min(sessions_, {}, [&](LinkedSession* linked) {
+    return std::pair(linked->get_session().has_ended(),
+                     linked->get_credentials().identity.id - channel.get_dialer_id() - 1);
+  });
+  const link::Credentials& credentials = successor->get_credentials();
+  if (is_substitute_refused && count_links() < 2) {
+    // A rejection needs two refusals of one key.
+    redial_with(credentials);
+  } else if (credentials.identity.id != channel.get_dialer_id()) {
+    channel.dial_with(credentials);
   }
 }
 

@@ -113,6 +113,7 @@ class LinkGroup {
   std::size_t attach_sessions(MonotonicTime now);
   [[nodiscard]] std::size_t count_links() const;
   void detect_rejection(MonotonicTime now);
+  void replace_refused_dialer(ReplicaChannel& channel);
   void reject_sessions(const std::string& reason, bool is_only_key_refused);
   void drop_link(protocol::ReplicaId replica);
   void maintain_sessions(MonotonicTime now);
@@ -142,7 +143,7 @@ class LinkGroup {
   // The latest report on each open link.
   protocol::PerReplica<protocol::LogIndex> durable_indexes_;
   MonotonicTime next_rejection_check_time_{};
-  // The key that the links authenticate with.
+  // The key that the links authenticate with, except at a replica that has no quota for it.
   crypto::PublicKey link_key_;
 };
 

@@ -82,7 +82,7 @@ void LinkedSession::send_order(protocol::PerReplica<bool> recipients, ByteSpan r
 
 void LinkedSession::send_attach(protocol::ReplicaId replica) {
   protocol::Attach attach{slot_};
-  if (get_firm(slot_) != group_->get_link_firm()) {
+  if (get_value(get_firm(slot_)) != group_->get_channel(replica).get_dialer_id()) {
     attach.signature = authenticator_->sign_attach(slot_, group_->get_channel_binding(replica));
   }
   ByteVector buffer;

@@ -24,6 +24,28 @@ ReplicaChannel::ReplicaChannel(const config::ClusterConfig& config,
   dial_with(credentials);
 }
 
+// A change of the dialer continues the back-off from a quota, and replaces its next attempt.
+void ReplicaChannel::dial_with(const link::Credentials& credentials) {
+  link::ConnectorOptions options = options_;
+  options.watches_credentials = true;
+  if (is_over_quota()) {
+    options.min_retry_delay = link::kMaxQuotaRetryDelay;
+    next_dialer_time_ = MonotonicTime::clock::now() + link::kMaxQuotaRetryDelay * 9 / 10;
+  }
+  dialer_id_ = credentials.identity.id;
+  dialer_key_ = credentials.secret_key.get_public_key();
+  connector_.emplace(credentials, options);
+}
+
+bool ReplicaChannel::is_over_quota() const {
+  const auto failure = get_connect_failure();
+  return failure && failure->reason == link::FailureReason::kOutOfResources;
+}
+
+bool ReplicaChannel::needs_other_quota() const {
+  return is_over_quota() && MonotonicTime::clock::now() >= next_dialer_time_;
+}
+
 bool ReplicaChannel::adopt_link() {
   if (link_ || !connector_) return false;
   link_ = connector_->take_link();

@@ -40,10 +40,12 @@ class ReplicaChannel {
   // Destroys the link, after which the channel dials again.
   void drop_link();
   // Dials with other credentials from now on. Requires that the channel is disconnected.
-  void dial_with(const link::Credentials& credentials) {
-    options_.watches_credentials = true;
-    connector_.emplace(credentials, options_);
-  }
+  void dial_with(const link::Credentials& credentials);
+  // Of the latest dial_with().
+  [[nodiscard]] std::uint32_t get_dialer_id() const { return dialer_id_; }
+  [[nodiscard]] const crypto::PublicKey& get_dialer_key() const { return dialer_key_; }
+  // Whether the acceptor has no quota for the dialer, and it is time to try another firm's key.
+  [[nodiscard]] bool needs_other_quota() const;
   // Takes effect with the next dial_with().
   void request_large_rings() { options_.carries_many_sessions = true; }
   // Destroys the link and stops dialing.
@@ -56,11 +58,16 @@ class ReplicaChannel {
   [[nodiscard]] std::optional<link::ConnectFailure> get_connect_failure() const;
 
  private:
+  [[nodiscard]] bool is_over_quota() const;
+
   std::unique_ptr<link::Link> link_;
   std::optional<link::Connector> connector_;
   link::Poller* poller_;
   RefusedRecords earlier_refusals_;
   link::ConnectorOptions options_;
+  std::uint32_t dialer_id_ = 0;
+  crypto::PublicKey dialer_key_{};
+  MonotonicTime next_dialer_time_{};
 };
 
 // The failure's message, with the awaited_input if the user must act.

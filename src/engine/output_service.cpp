@@ -16,12 +16,7 @@ constexpr std::size_t kMaxLinksPerIdentity = 64;
 // Requests that wait for their firm's time share cause no wake-up.
 constexpr Duration kMaxSleep = std::chrono::milliseconds(50);
 
-link::RingSizes choose_ring_sizes(const link::LinkRequest& request) {
-  if (request.dialer_role == link::Role::kFirm) {
-    return {protocol::kOutputRingBytes, protocol::kOutputRingBytes};
-  }
-  return link::choose_default_ring_sizes({link::Role::kReplica, link::Role::kSubscriber});
-}
+static_assert(protocol::kOutputRingBytes == link::kEngineFirmRingBytes);
 
 link::ListenerOptions make_listener_options(const Context& context, link::Poller& poller) {
   const config::ClusterConfig& config = context.config;
@@ -35,7 +30,6 @@ link::ListenerOptions make_listener_options(const Context& context, link::Poller
   return {.endpoints = endpoints,
           .allowed_roles = {link::Role::kFirm, link::Role::kEngine},
           .on_link_ready = [&poller] { poller.wake(); },
-          .choose_ring_sizes = choose_ring_sizes,
           .get_key_time =
               [&context](const link::PeerIdentity& peer) {
                 return peer.role == link::Role::kFirm ? context.progress.get_caught_up_time()

@@ -36,4 +36,9 @@ struct ConnectFailure {
          reason != FailureReason::kKeysOutdated;
 }
 
+// Whether another firm's key may succeed after a permanent failure.
+[[nodiscard]] constexpr bool is_key_refusal(FailureReason reason) {
+  return reason == FailureReason::kUnknownIdentity || reason == FailureReason::kWrongKey;
+}
+
 }  // namespace slotlog::link

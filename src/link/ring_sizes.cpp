@@ -17,6 +17,9 @@ RingSizes choose_default_ring_sizes(const LinkRequest& request) {
     case Role::kReplica:
       return {16 * kMebibyte, 16 * kMebibyte};
     case Role::kFirm:
+      if (request.acceptor_role == Role::kEngine) {
+        return {kEngineFirmRingBytes, kEngineFirmRingBytes};
+      }
       return request.carries_many_sessions ? RingSizes{2 * kMebibyte, 512 * kKibibyte}
                                            : RingSizes{128 * kKibibyte, 64 * kKibibyte};
     case Role::kSubscriber:

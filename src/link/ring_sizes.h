@@ -32,6 +32,9 @@ struct RingSizes {
   std::size_t to_dialer_bytes = 0;
 };
 
+// Each ring of a link between a firm and an engine.
+inline constexpr std::size_t kEngineFirmRingBytes = std::size_t{1} << 20;
+
 [[nodiscard]] RingSizes choose_default_ring_sizes(const LinkRequest& request);
 
 }  // namespace slotlog::link

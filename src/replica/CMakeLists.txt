@@ -1,4 +1,2 @@
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 slotlog_add_library(replica slotlog_config slotlog_consensus slotlog_link slotlog_storage)
-target_link_libraries(slotlog_replica PRIVATE fmt::fmt nlohmann_json::nlohmann_json
-                                              PkgConfig::httplib spdlog::spdlog)
+target_link_libraries(slotlog_replica PRIVATE fmt::fmt nlohmann_json::nlohmann_json spdlog::spdlog)

@@ -47,7 +47,9 @@ struct DialerLoop {
 DialRequest make_dial_request(const Credentials& credentials, const ConnectorOptions& options) {
   const auto key = credentials.find_public_key(options.peer);
   if (!key) throw InputError(fmt::format("no key is pinned for {}", format_identity(options.peer)));
-  return {options.peer, *key, options.carries_many_sessions, options.link_index};
+  return {options.peer, *key, options.carries_many_sessions, options.link_index,
+          options.choose_ring_sizes({options.peer.role, credentials.identity.role,
+                                     options.carries_many_sessions, options.link_index})};
 }
 
 }  // namespace
@@ -226,8 +228,6 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
   }
 
   void schedule_attempt() {
-    // Each refusal by a quota costs the peer's one listener thread a whole handshake.
-    constexpr Duration kMaxQuotaRetryDelay = std::chrono::seconds(2);
     const bool is_over_quota =
         last_failure_ && last_failure_->reason == FailureReason::kOutOfResources;
     retry_delay_ =

@@ -14,6 +14,9 @@
 
 namespace slotlog::link {
 
+// Each refusal by a quota costs the peer's one listener thread a whole handshake.
+inline constexpr Duration kMaxQuotaRetryDelay = std::chrono::seconds(2);
+
 struct ConnectorOptions {
   Endpoint endpoint;
   // The identity that the acceptor must prove.
@@ -22,6 +25,8 @@ struct ConnectorOptions {
   bool carries_many_sessions = false;
   // See LinkParameters.
   std::uint8_t link_index = 0;
+  // The acceptor's function. The dialer refuses larger rings.
+  std::function<RingSizes(const LinkRequest&)> choose_ring_sizes = choose_default_ring_sizes;
   // For a client. Enables Connector::is_link_outdated(), and fails every attempt with
   // FailureReason::kOtherGeneration while the credentials name a later generation.
   bool watches_credentials = false;

@@ -41,11 +41,16 @@ void DialerHandshake::handle_challenge(const ChallengeMessage& challenge) {
       !verify_transcript(Side::kAcceptor, request_.peer_key, challenge.signature)) {
     return reject_acceptor();
   }
-  if (!is_valid_ring_size(terms.to_acceptor_bytes) || !is_valid_ring_size(terms.to_dialer_bytes)) {
+  const RingSizes& limit = request_.max_ring_sizes;
+  if (!is_valid_ring_size(terms.to_acceptor_bytes) || !is_valid_ring_size(terms.to_dialer_bytes) ||
+      terms.to_acceptor_bytes > limit.to_acceptor_bytes ||
+      terms.to_dialer_bytes > limit.to_dialer_bytes) {
     return fail_handshake(
         FailureReason::kMalformedHandshake,
-        fmt::format("the peer chose invalid ring sizes of {} and {} bytes",
-                    terms.to_acceptor_bytes.value(), terms.to_dialer_bytes.value()));
+        fmt::format(
+            "the peer chose invalid ring sizes of {} and {} bytes, expected at most {} and {}",
+            terms.to_acceptor_bytes.value(), terms.to_dialer_bytes.value(), limit.to_acceptor_bytes,
+            limit.to_dialer_bytes));
   }
   LinkParameters& parameters = get_parameters();
   parameters.peer = request_.peer;

@@ -9,6 +9,7 @@ struct DialRequest {
   crypto::PublicKey peer_key{};
   bool carries_many_sessions = false;
   std::uint8_t link_index = 0;
+  RingSizes max_ring_sizes{kMaxRingBytes, kMaxRingBytes};
 };
 
 class DialerHandshake final : public Handshake {

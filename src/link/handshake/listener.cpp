@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cerrno>
 #include <list>
-#include <map>
 
 #include "link/handshake/acceptor_handshake.h"
 #include "link/handshake/handshake_task.h"
@@ -11,6 +10,7 @@
 #include "link/link_queue.h"
 #include "link/os/background_thread.h"
 #include "link/os/socket.h"
+#include "link/os/source_table.h"
 #include "link/rdma/rdma_channel.h"
 #include "link/shm/unix_channel.h"
 
@@ -75,9 +75,6 @@ class Listener::Worker {
     boost::asio::steady_timer retry_timer;
     std::optional<TlsContext> tls;
   };
-  // The unfinished handshakes of one source, oldest first.
-  using TaskList = std::list<std::shared_ptr<HandshakeTask>>;
-  using TasksBySource = std::map<std::string, TaskList>;
 
   // One connection per turn of the event loop, so that a flood cannot starve started handshakes.
   void wait_for_connection(Port& port) {
@@ -92,7 +89,7 @@ class Listener::Worker {
   bool accept_connection(Port& port) try {
     auto [socket, source] = port.socket.accept_connection();
     if (!socket.is_open()) return errno == EAGAIN || errno == ECONNABORTED || evict_handshake();
-    if (pending_count_ >= options_.max_pending_handshakes) evict_handshake();
+    if (pending_.get_size() >= options_.max_pending_handshakes) evict_handshake();
     if (port.tls) {
       start_handshake(make_tcp_channel(std::get<NetworkEndpoint>(port.socket.get_endpoint()),
                                        std::move(socket), *port.tls, options_.network),
@@ -109,11 +106,9 @@ class Listener::Worker {
   void start_handshake(std::unique_ptr<Channel> channel, const std::string& source) {
     auto handshake = std::make_shared<AcceptorHandshake>(std::move(channel), credentials_, policy_);
     const auto task = std::make_shared<HandshakeTask>(context_, handshake);
-    const auto tasks = pending_.try_emplace(source).first;
-    const auto position = tasks->second.insert(tasks->second.end(), task);
-    ++pending_count_;
-    task->start_task(options_.handshake_timeout, [this, handshake, tasks, position] {
-      erase_task(tasks, position);
+    const auto handle = pending_.add_value(source, task);
+    task->start_task(options_.handshake_timeout, [this, handshake, handle] {
+      pending_.erase_value(handle);
       finish_handshake(*handshake);
     });
   }
@@ -131,20 +126,11 @@ class Listener::Worker {
     if (options_.on_link_ready) options_.on_link_ready();
   }
 
-  // Ends the oldest handshake of the source that has the most. Returns false if there is none.
+  // Returns false if there is none.
   bool evict_handshake() {
-    const auto tasks = std::ranges::max_element(
-        pending_, {}, [](const TasksBySource::value_type& entry) { return entry.second.size(); });
-    if (tasks == pending_.end()) return false;
-    erase_task(tasks, tasks->second.begin());
+    if (!pending_.evict_value()) return false;
     ++failure_count_;
     return true;
-  }
-
-  void erase_task(TasksBySource::iterator tasks, TaskList::iterator position) {
-    tasks->second.erase(position);
-    if (tasks->second.empty()) pending_.erase(tasks);
-    --pending_count_;
   }
 
   Credentials credentials_;
@@ -152,8 +138,7 @@ class Listener::Worker {
   AcceptPolicy policy_;
   boost::asio::io_context context_;
   std::list<Port> ports_;
-  TasksBySource pending_;
-  std::size_t pending_count_ = 0;
+  SourceTable<std::shared_ptr<HandshakeTask>> pending_;
   LinkQueue ready_links_;
   std::atomic<std::uint64_t> failure_count_ = 0;
   std::thread thread_;

@@ -27,7 +27,9 @@ constexpr std::uint8_t kExitLink = link::kExitLinkIndex;
 // Pre-faulting the rings dominates the time to reconnect. The smaller one holds a full pipeline of
 // cuts or blocks, and the larger one the responses to two fetch requests.
 link::RingSizes choose_ring_sizes(const link::LinkRequest& request) {
-  if (request.dialer_role != Role::kReplica) return link::choose_default_ring_sizes(request);
+  if (request.dialer_role != Role::kReplica || request.acceptor_role != Role::kReplica) {
+    return link::choose_default_ring_sizes(request);
+  }
   if (request.link_index == kExitLink) return {link::kMinRingBytes, link::kMinRingBytes};
   const std::size_t size =
       request.link_index == kLogLink ? 4 * protocol::kMaxFetchBytes : 2 * kMebibyte;
@@ -65,6 +67,7 @@ link::ConnectorOptions make_connector_options(const config::ClusterConfig& confi
   return {.endpoint = config::get_connect_endpoint(config, Role::kReplica, node),
           .peer = node,
           .link_index = link_index,
+          .choose_ring_sizes = choose_ring_sizes,
           .on_attempt_finished = [&poller] { poller.wake(); },
           .min_retry_delay = 1ms,
           .max_retry_delay = 10ms,

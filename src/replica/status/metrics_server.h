@@ -4,15 +4,11 @@
 #include <functional>
 #include <memory>
 #include <string>
-#include <thread>
-
-namespace httplib {
-class Server;
-}
 
 namespace slotlog::replica {
 
-// Serves GET /metrics on its own threads, without authentication.
+// Serves GET /metrics on its own thread. It has no authentication, so it bounds the number of
+// connections, and the memory and duration of each.
 class MetricsServer {
  public:
   // Port 0 takes any free port. Throws std::runtime_error if the address is unavailable.
@@ -23,9 +19,9 @@ class MetricsServer {
   [[nodiscard]] const std::string& get_url() const { return url_; }
 
  private:
-  std::unique_ptr<httplib::Server> server_;
+  class Worker;
+  std::unique_ptr<Worker> worker_;
   std::string url_;
-  std::thread thread_;
 };
 
 }  // namespace slotlog::replica

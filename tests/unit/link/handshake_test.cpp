@@ -90,6 +90,16 @@ TEST_P(HandshakeTest, DialerRejectsAnOversizedRing) {
   expect_refusal(firm, FailureReason::kMalformedHandshake, "invalid ring sizes");
 }
 
+TEST_P(HandshakeTest, DialerRejectsARingAboveTheSizeForItsRole) {
+  const auto [to_acceptor, to_dialer] = choose_default_ring_sizes({Role::kReplica, Role::kFirm});
+  for (const RingSizes sizes :
+       {RingSizes{2 * to_acceptor, to_dialer}, {to_acceptor, 2 * to_dialer}}) {
+    listener.reset();
+    start_listener({.choose_ring_sizes = [sizes](const LinkRequest&) { return sizes; }});
+    expect_refusal(firm, FailureReason::kMalformedHandshake, "invalid ring sizes");
+  }
+}
+
 TEST_P(HandshakeTest, ConnectorNeedsTheAcceptorsKey) {
   EXPECT_THROW(Connector(firm, {.endpoint = endpoint, .peer = {Role::kReplica, kUnknownTestId}}),
                InputError);
