@@ -49,6 +49,10 @@ class SessionTable {
   [[nodiscard]] LogIndex get_disconnect_index(SessionSlot slot) const {
     return events_[slot].disconnect_index;
   }
+  // Rises by one with each order and open that is applied to `slot`, in any generation.
+  [[nodiscard]] std::uint64_t get_commit_count(SessionSlot slot) const {
+    return histories_[slot].order_count + cursors_[slot].generation;
+  }
   [[nodiscard]] const Registry& get_registry() const { return registry_; }
 
   // Starts loading what the commit of this pending entry will write.

@@ -115,3 +115,13 @@ def test_restarted_client_learns_what_committed(cluster: Cluster) -> None:
     payloads = read_payloads(cluster, 1)
     assert payloads[-1] == b"resumed"
     assert f"resumed after generation 1, order {len(payloads) - 1}\n" in example.read_stdout()
+
+
+@on_shared_memory
+def test_successive_sessions_have_no_order_dropped(cluster: Cluster) -> None:
+    # With these timeouts a slow host causes no resend and no view change.
+    cluster.start(client_resend_timeout_us=1_000_000, minimum_failure_timeout_us=1_000_000)
+    for _ in range(10):
+        assert submit_text(cluster, "order\n" * 4000)[0] == 0
+    for replica in cluster.get_status()["replicas"]:
+        assert replica["refused_messages"].get("firm-0", {}).get("rate_limited", 0) == 0

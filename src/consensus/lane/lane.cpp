@@ -54,8 +54,8 @@ MonotonicTime Lane::get_next_deadline() const {
   return components_->context.clock.get_real_deadline();
 }
 
-SessionCursor Lane::get_cursor(SessionSlot slot) const {
-  return components_->context.table.get_cursor(slot);
+std::uint64_t Lane::get_commit_count(SessionSlot slot) const {
+  return components_->context.table.get_commit_count(slot);
 }
 
 }  // namespace slotlog::consensus

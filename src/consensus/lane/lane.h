@@ -45,8 +45,8 @@ class Lane {
   virtual void finish_pass();
   // Without input, the next pass is due at this time. A much later one counts as an own pause.
   [[nodiscard]] virtual MonotonicTime get_next_deadline() const;
-  // The committed state of one of this lane's slots.
-  [[nodiscard]] protocol::SessionCursor get_cursor(protocol::SessionSlot slot) const;
+  // SessionTable::get_commit_count() for one of this lane's slots.
+  [[nodiscard]] std::uint64_t get_commit_count(protocol::SessionSlot slot) const;
 
  private:
   class Components;

@@ -194,14 +194,27 @@ void Lane::Components::run_timers() {
   expire_versions();
 }
 
-// Orders that wait for a stalled member or an overloaded replica can still commit.
+// Orders that wait for a stalled member or an overloaded replica can still commit. The leader's
+// echoes expire in real time regardless, because a follower may be aging its orders meanwhile.
 void Lane::Components::expire_versions() {
-  if (!context.is_working || context.is_overloaded || pending.get_version_count() == 0) {
+  const bool keeps_orders = !context.is_working || context.is_overloaded;
+  const MonotonicTime real_time = context.clock.get_real_time();
+  const Duration elapsed =
+      context.is_leader() ? real_time - real_expiry_time_ : context.get_time() - expiry_time_;
+  const bool is_aging = pending.get_version_count() > 0 && (context.is_leader() || !keeps_orders);
+  if (!is_aging ||
+      context.clock.is_due(context.get_time() + context.settings.expiry_interval - elapsed)) {
     expiry_time_ = context.get_time();
-  } else if (context.clock.fire_timer(expiry_time_, context.settings.expiry_interval)) {
-    pending.begin_expiry_scan();
+    real_expiry_time_ = real_time;
+    if (is_aging) {
+      pending.begin_expiry_scan();
+      context.clock.request_pass_at(expiry_time_ + context.settings.expiry_interval);
+    }
   }
-  if (pending.continue_expiry_scan(context.is_leader())) context.clock.request_pass();
+  const ExpiryMode leader_mode = keeps_orders ? ExpiryMode::kEchoesOnly : ExpiryMode::kLeader;
+  if (pending.continue_expiry_scan(context.is_leader() ? leader_mode : ExpiryMode::kFollower)) {
+    context.clock.request_pass();
+  }
 }
 
 void Lane::Components::send_status() {

@@ -62,6 +62,7 @@ class Lane::Components {
   ByteVector voted_entries_;
   MonotonicTime timer_time_;
   MonotonicTime expiry_time_;
+  MonotonicTime real_expiry_time_;
   LaneStatus sent_status_;
   MonotonicTime status_time_;
   // The last time at which the status showed an arrival.

@@ -34,7 +34,8 @@ struct alignas(64) PendingOrder {
   protocol::EntryType type = protocol::EntryType::kOrder;
   bool is_held = false;
   bool is_unsigned = false;
-  // The expiry scans that found this version in a slot without a commit since the previous scan.
+  // The consecutive expiry scans that found no new commit in this version's slot. A total count
+  // would depend on each replica's scan phase.
   std::uint8_t age = 0;
   union alignas(64) {
     std::array<std::byte, kInlineSize> inline_payload;
@@ -49,6 +50,10 @@ struct alignas(64) PendingOrder {
   [[nodiscard]] bool is_own_first() const { return (first_mask & kOwnFirstBit) != 0; }
   [[nodiscard]] bool has_key(protocol::SessionId session, std::uint64_t sequence) const {
     return descriptor.sequence == sequence && descriptor.session == session;
+  }
+  void clear_echoes() {
+    first_mask &= kOwnFirstBit;
+    echo_mask = 0;
   }
   void prefetch_payload() const {
     prefetch_for_read(inline_payload.data());

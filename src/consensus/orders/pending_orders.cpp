@@ -26,6 +26,15 @@ std::size_t get_initial_firm_count(std::size_t firm_count, std::size_t lane_coun
   return (std::min(firm_count, kMaxInitialFirmCount) + lane_count - 1) / lane_count;
 }
 
+// Returns whether to drop `version`.
+bool expire_version(PendingOrder& version, ExpiryMode mode) {
+  if (mode == ExpiryMode::kFollower) return version.age >= PendingOrder::kExpiryAge;
+  if (version.age < PendingOrder::kEchoExpiryAge) return false;
+  version.clear_echoes();
+  version.age = 0;
+  return mode == ExpiryMode::kLeader || !version.is_held;
+}
+
 }  // namespace
 
 PendingOrders::PendingOrders(std::uint32_t firm_count, std::uint32_t lane_count)
@@ -240,16 +249,17 @@ void PendingOrders::remove_firm(FirmId firm) {
   }
 }
 
-bool PendingOrders::continue_expiry_scan(bool is_leader) {
-  const std::uint8_t expiry_age =
-      is_leader ? PendingOrder::kEchoExpiryAge : PendingOrder::kExpiryAge;
+bool PendingOrders::continue_expiry_scan(ExpiryMode mode) {
   for (std::size_t count = 0; expiry_index_ && count < kExpiryVersionsPerPass;) {
     const std::optional<SessionSlot> slot = find_occupied_slot(*expiry_index_);
     expiry_index_ = slot ? std::optional<std::size_t>(get_value(*slot) + 1) : std::nullopt;
-    if (!slot || !std::exchange(slots_[*slot].is_aging, true)) continue;
+    if (!slot) break;
+    const bool is_aging = std::exchange(slots_[*slot].is_aging, true);
     count += slots_[*slot].version_count;
-    remove_from_table(slots_[*slot],
-                      [expiry_age](PendingOrder& version) { return ++version.age >= expiry_age; });
+    remove_from_table(slots_[*slot], [is_aging, mode](PendingOrder& version) {
+      version.age = is_aging ? version.age + 1 : 0;
+      return expire_version(version, mode);
+    });
     update_occupancy(*slot, slots_[*slot]);
   }
   return expiry_index_.has_value();
@@ -258,8 +268,7 @@ bool PendingOrders::continue_expiry_scan(bool is_leader) {
 void PendingOrders::clear_echoes() {
   for (auto slot = find_occupied_slot(0); slot; slot = find_occupied_slot(get_value(*slot) + 1)) {
     remove_from_table(slots_[*slot], [](PendingOrder& version) {
-      version.first_mask &= kOwnFirstBit;
-      version.echo_mask = 0;
+      version.clear_echoes();
       return !version.is_held || is_event(version.descriptor.sequence) ||
              version.age >= PendingOrder::kEchoExpiryAge;
     });

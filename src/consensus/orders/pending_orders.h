@@ -9,6 +9,9 @@
 
 namespace slotlog::consensus {
 
+// With kEchoesOnly, a leader discards the old echoes but keeps the orders that it holds.
+enum class ExpiryMode : std::uint8_t { kFollower, kLeader, kEchoesOnly };
+
 // Every version of every uncommitted order, with a bound on what each source can add.
 //
 // A backlog does not fit the cache. Callers with a list of orders then prefetch all of them first.
@@ -71,7 +74,7 @@ class PendingOrders {
   // A scan ages the versions of the slots that commit nothing, and drops the old ones.
   void begin_expiry_scan() { expiry_index_ = expiry_index_.value_or(0); }
   // Does a bounded amount of work. Returns whether the scan has more.
-  bool continue_expiry_scan(bool is_leader);
+  bool continue_expiry_scan(ExpiryMode mode);
 
   [[nodiscard]] std::size_t get_version_count() const { return version_count_; }
   // The lowest slot with a version at or above `first_index`.

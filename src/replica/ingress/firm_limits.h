@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "protocol/order.h"
-#include "protocol/session_cursor.h"
 #include "protocol/slot_map.h"
 #include "replica/runtime/rate_limiter.h"
 
@@ -20,14 +19,15 @@ class FirmLimits {
 
   // Each commit refunds two orders, so repeats and orders beyond the window are limited to one per
   // commit plus 1,000 per second.
-  // `get_cursor()` returns the slot's committed state, and is called only at the limit.
-  template <class GetCursor>
+  // `get_commit_count()` counts the commits of all the slot's sessions. It is called only at the
+  // limit.
+  template <class GetCommitCount>
   [[nodiscard]] bool admit_orders(protocol::SessionSlot slot, std::uint32_t order_count,
-                                  MonotonicTime now, const GetCursor& get_cursor) {
+                                  MonotonicTime now, const GetCommitCount& get_commit_count) {
     Slot& state = slots_[slot];
     if (state.orders.try_charge(now, order_count * kOrderCost, kOrderBurst)) [[likely]]
       return true;
-    refund_commits(state, get_cursor());
+    refund_commits(state, get_commit_count());
     return state.orders.try_charge(now, order_count * kOrderCost, kOrderBurst);
   }
 
@@ -54,18 +54,14 @@ class FirmLimits {
   struct Slot {
     RateLimiter orders;
     RateLimiter requests;
-    // Of the cursor at the last refund.
-    std::uint64_t generation = 0;
-    std::uint64_t next_sequence = 0;
+    // At the last refund.
+    std::uint64_t commit_count = 0;
   };
 
   // Acknowledgments would not do: a replica that catches up sends none for the orders that it
   // dropped, so it would keep dropping them.
-  static void refund_commits(Slot& state, const protocol::SessionCursor& cursor) {
-    if (std::exchange(state.generation, cursor.generation) != cursor.generation)
-      state.next_sequence = 0;
-    const std::uint64_t commit_count =
-        cursor.next_sequence - std::exchange(state.next_sequence, cursor.next_sequence);
+  static void refund_commits(Slot& state, std::uint64_t total_count) {
+    const std::uint64_t commit_count = total_count - std::exchange(state.commit_count, total_count);
     const auto refund_count =
         static_cast<int>(std::min<std::uint64_t>(2 * commit_count, kBurstOrderCount));
     state.orders.refund_charge(refund_count * kOrderCost);

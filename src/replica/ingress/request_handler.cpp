@@ -55,7 +55,8 @@ void RequestHandler::handle_message(Connection& connection, ByteSpan message) {
 }
 
 bool RequestHandler::admit_orders(SessionSlot slot, std::uint32_t order_count) {
-  return limits_->admit_orders(slot, order_count, now_, [&] { return lane_->get_cursor(slot); });
+  return limits_->admit_orders(slot, order_count, now_,
+                               [&] { return lane_->get_commit_count(slot); });
 }
 
 void RequestHandler::handle_request(Connection& connection, const Order& order) {

@@ -12,21 +12,21 @@ constexpr MonotonicTime kStart{1h};
 constexpr SessionSlot kSlot{0};
 
 bool admit_order(FirmLimits& limits, SessionSlot slot, MonotonicTime now,
-                 SessionCursor cursor = {}) {
-  return limits.admit_orders(slot, 1, now, [cursor] { return cursor; });
+                 std::uint64_t commit_count = 0) {
+  return limits.admit_orders(slot, 1, now, [commit_count] { return commit_count; });
 }
 
 std::size_t count_admitted_orders(FirmLimits& limits, MonotonicTime now,
-                                  SessionCursor cursor = {}) {
+                                  std::uint64_t commit_count = 0) {
   std::size_t count = 0;
-  while (admit_order(limits, kSlot, now, cursor)) ++count;
+  while (admit_order(limits, kSlot, now, commit_count)) ++count;
   return count;
 }
 
 TEST(FirmLimitsTest, DoesNotLimitOrdersThatCommit) {
   FirmLimits limits(1);
   for (std::uint64_t sequence = 1; sequence < 100'000; ++sequence) {
-    ASSERT_TRUE(admit_order(limits, kSlot, kStart, {1, sequence}));
+    ASSERT_TRUE(admit_order(limits, kSlot, kStart, sequence));
   }
 }
 
@@ -40,10 +40,10 @@ TEST(FirmLimitsTest, LimitsOneSlotThatCommitsNothing) {
 
 TEST(FirmLimitsTest, RefundsEachCommitOnceEvenIfItsOrderWasDropped) {
   FirmLimits limits(1);
-  count_admitted_orders(limits, kStart, {1, 7});
-  EXPECT_EQ(count_admitted_orders(limits, kStart, {1, 7}), 0U);
-  EXPECT_EQ(count_admitted_orders(limits, kStart, {1, 107}), 200U);
-  EXPECT_EQ(count_admitted_orders(limits, kStart, {2, 3}), 6U);
+  count_admitted_orders(limits, kStart, 7);
+  EXPECT_EQ(count_admitted_orders(limits, kStart, 7), 0U);
+  EXPECT_EQ(count_admitted_orders(limits, kStart, 107), 200U);
+  EXPECT_EQ(count_admitted_orders(limits, kStart, 110), 6U);
 }
 
 TEST(FirmLimitsTest, LimitsWasteToAThousandthOfTheTime) {
