@@ -312,7 +312,9 @@ std::size_t LinkGroup::maintain_connection(ReplicaId replica, MonotonicTime now)
     context_->availability.record_closed_link(replica);
     drop_link(replica);
   }
-  if (now < connection.next_adoption_time || !connection.channel.adopt_link()) return 0;
+  // Without two links nothing commits, and a delay would cause disconnect entries.
+  if (now < connection.next_adoption_time && count_links() >= 2) return 0;
+  if (!connection.channel.adopt_link()) return 0;
   connection.attached_count = 0;
   connection.read_credit = max_read_credit_;
   connection.next_adoption_time =

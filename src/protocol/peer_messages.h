@@ -24,6 +24,9 @@ struct Echo {
   std::uint64_t command_count = 0;
 };
 
+// In an Echo, in place of a disconnect's digest: the sender withdraws its echo of that entry.
+inline constexpr Digest kWithdrawalDigest{};
+
 constexpr bool is_valid(const Echo& echo) { return is_descriptor_list(echo.descriptors); }
 
 // In place of a slot: the entry is the block's next descriptor.

@@ -172,7 +172,6 @@ os._exit(0)
         assert count_entries(cluster, "session_disconnect", 1) == 1
 
 
-@expect_failure("a member that had no link waits for the disconnect timeout", is_racy=True)
 def test_client_with_two_links_is_disconnected_promptly(cluster: Cluster, slotlog: ModuleType,
                                                         tmp_path: Path) -> None:
     directory, config = tmp_path / "firm", cluster.read_config()

@@ -75,16 +75,28 @@ PendingOrder* Admission::hold_unusual_order(const Order& order, const Digest& di
   return pending_.hold_order(order, digest, is_signed, prepared_bytes);
 }
 
-void Admission::add_derived_entry(const Order& entry) {
+PendingOrder* Admission::find_version(const Order& entry) {
   const OrderDescriptor descriptor{entry.session, entry.sequence, compute_order_digest(entry)};
-  pending_.hold_order(entry, descriptor.digest, /*is_signed=*/true);
-  const PendingOrder& version = *pending_.find_held(descriptor);
-  if (echoes_.is_echoing()) {
+  return pending_.get_versions(get_slot(entry.session)).find_version(descriptor);
+}
+
+void Admission::add_derived_entry(const Order& entry) {
+  pending_.hold_order(entry, compute_order_digest(entry), /*is_signed=*/true);
+  PendingOrder& version = *find_version(entry);
+  version.echo_mask &= ~kWithdrawnBit;
+  if (echoes_.is_echoing() ||
+      (entry.type == EntryType::kSessionDisconnect && context_.is_sealed_member())) {
     echoes_.add_echo(version);
-  } else {
-    ready_slots_.push_slot_if(get_slot(entry.session), is_echoed(version));
   }
+  if (!echoes_.is_echoing()) ready_slots_.push_slot_if(get_slot(entry.session), is_echoed(version));
   context_.clock.request_pass();
+}
+
+void Admission::withdraw_derived_entry(const Order& entry) {
+  PendingOrder* version = find_version(entry);
+  if (version == nullptr) return;
+  version->echo_mask |= kWithdrawnBit;
+  if (echoes_.is_echoing()) echoes_.add_echo(*version);
 }
 
 void Admission::acknowledge_again(SessionId session, std::uint64_t sequence) {
@@ -129,21 +141,26 @@ void Admission::prefetch_versions(ByteSpan descriptors) const {
   });
 }
 
-[[gnu::flatten]] void Admission::handle_echo(ReplicaId source, const Echo& echo) {
+[[gnu::flatten]] bool Admission::handle_echo(ReplicaId source, const Echo& echo) {
   if (echo.view != context_.get_view() || !context_.is_sealed_member() || !context_.is_leader() ||
       !is_member(echo.view, source) || echo.command_count < context_.get_command_count()) {
-    return;
+    return echo.view == context_.get_view() && source == get_leader(echo.view);
   }
+  std::uint64_t sequence_bits = 0;
   const ReplicaMask source_bit = make_echo_bit(source);
   const ReplicaMask first_bit = echo.is_first ? source_bit : 0;
   prefetch_versions(echo.descriptors);
   visit_list<OrderDescriptor>(echo.descriptors, [&](const OrderDescriptor& descriptor) {
     const SessionSlot slot = get_slot(descriptor.session);
     if (!pending_.has_slot(slot)) return;
+    sequence_bits |= descriptor.sequence;
     if (PendingOrder* version = pending_.get_versions(slot).find_version(descriptor)) [[likely]] {
       version->echo_mask |= source_bit;
       version->first_mask |= first_bit;
       return ready_slots_.push_slot_if(slot, is_echoed(*version));
+    }
+    if (descriptor.digest == kWithdrawalDigest) [[unlikely]] {
+      return handle_withdrawal(source, OrderDescriptor(descriptor));
     }
     if (pending_.get_versions(slot).find_version(descriptor.session, descriptor.sequence,
                                                  is_ordinary) != nullptr) {
@@ -154,6 +171,15 @@ void Admission::prefetch_versions(ByteSpan descriptors) const {
       if (version != nullptr) version->first_mask = first_bit;
     }
   });
+  return is_event(sequence_bits);
+}
+
+// An unheld version without an echo counts towards no quota, so only the true digest is withdrawn.
+void Admission::handle_withdrawal(ReplicaId source, const OrderDescriptor& withdrawal) {
+  const Order entry{withdrawal.session, withdrawal.sequence, EntryType::kSessionDisconnect};
+  if (!is_valid(entry)) return;
+  PendingOrder* version = find_version(entry);
+  if (version != nullptr) version->echo_mask &= static_cast<ReplicaMask>(~make_echo_bit(source));
 }
 
 void Admission::reset_view() {

@@ -16,13 +16,17 @@ class Admission {
   // Holds the order, or acknowledges it again if it is committed.
   void add_order(const Order& order, const Digest& digest, bool is_signed);
   // Holds an entry that this replica derived and that is next in the committed log: an event, or a
-  // close. A follower echoes it at each call.
+  // close. A follower echoes it at each call, and so does the leader if it is a disconnect.
   void add_derived_entry(const Order& entry);
+  // Keeps a correct leader from proposing `entry` until it is added again. It remains held, because
+  // a block may name it already.
+  void withdraw_derived_entry(const Order& entry);
   [[gnu::noinline]] void acknowledge_again(SessionId session, std::uint64_t sequence);
   // Speeds up held orders whose censorship timer runs, so that other clients' load or stuck orders
   // cannot make it expire: the leader takes them in one turn, and a follower echoes them again.
   void expedite_orders(const SignedOrders& orders, std::span<const Digest> order_digests);
-  void handle_echo(ReplicaId source, const Echo& echo);
+  // Returns whether `echo` may name an event that this replica has not derived.
+  bool handle_echo(ReplicaId source, const Echo& echo);
 
   // Echoes count only in the view that they name, so a restarted peer's echoes are void.
   void reset_view();
@@ -87,6 +91,8 @@ class Admission {
   // For an order that is signed, or that PendingOrders has refused. Returns as hold_order() does.
   [[gnu::noinline]] PendingOrder* hold_unusual_order(const Order& order, const Digest& digest,
                                                      bool is_signed);
+  [[nodiscard]] PendingOrder* find_version(const Order& entry);
+  [[gnu::noinline]] void handle_withdrawal(ReplicaId source, const OrderDescriptor& withdrawal);
   [[nodiscard]] bool may_add_unheld(const OrderDescriptor& descriptor) const;
   void prefetch_versions(ByteSpan descriptors) const;
   void prefetch_turn(SessionSlot slot) const;

@@ -18,6 +18,11 @@ void EchoSender::restart_echoes() {
 void EchoSender::add_echo(const PendingOrder& version) {
   EchoList& list = lists_[version.is_own_first()];
   write_value(&list.descriptors[list.size], version.descriptor);
+  if ((version.echo_mask & kWithdrawnBit) != 0) [[unlikely]] {
+    const OrderDescriptor withdrawal{version.descriptor.session, version.descriptor.sequence,
+                                     kWithdrawalDigest};
+    write_value(&list.descriptors[list.size], withdrawal);
+  }
   list.size += kOrderDescriptorSize;
   if (list.size == list.descriptors.size()) flush_echoes(version.is_own_first());
 }
@@ -27,13 +32,14 @@ void EchoSender::flush_echoes(bool is_first) {
   if (list.size == 0) return;
   const ByteSpan descriptors(list.descriptors.data(), std::exchange(list.size, 0));
   const View view = context_.get_view();
-  context_.send_message(get_leader(view),
-                        Echo{view, is_first, descriptors, context_.get_command_count()});
+  const Echo echo{view, is_first, descriptors, context_.get_command_count()};
+  if (context_.is_leader()) return context_.send_to_members(echo);
+  context_.send_message(get_leader(view), echo);
 }
 
 void EchoSender::send_echoes(Duration spacing) {
-  if (!is_echoing()) return;
-  if (first_echo_index_) continue_first_echoes();
+  if (!context_.is_sealed_member()) return;
+  if (first_echo_index_ && is_echoing()) continue_first_echoes();
   if (lists_[0].size + lists_[1].size == 0 || !context_.clock.is_due(last_send_time_ + spacing)) {
     return;
   }

@@ -18,7 +18,7 @@ class EchoSender {
   // Starts again with every held version, as a new view or command count requires.
   void restart_echoes();
   void repeat_all_echoes() { first_echo_index_ = 0; }
-  // Requires is_echoing() and a held version.
+  // Requires a sealed member and a held version. The leader's echoes go to its followers.
   void add_echo(const PendingOrder& version);
   // Sends nothing within `spacing` of the previous echoes.
   void send_echoes(Duration spacing);

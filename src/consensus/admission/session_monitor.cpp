@@ -10,38 +10,100 @@ constexpr std::size_t kSlotsPerPass = 256;
 constexpr Duration kRecheckInterval = std::chrono::milliseconds(500);
 // A running client replaces a closed link well within this time.
 constexpr Duration kReconnectTimeout = std::chrono::milliseconds(250);
+// The client first has to learn from failed handshakes that it needs another firm's key.
+constexpr Duration kVoidKeyReconnectTimeout = std::chrono::seconds(1);
+
+Order make_disconnect(SessionSlot slot, const SessionCursor& cursor) {
+  return {make_session_id(slot, cursor.generation), make_event_sequence(cursor.next_sequence),
+          EntryType::kSessionDisconnect};
+}
 
 }  // namespace
 
 void SessionMonitor::note_heartbeat(SessionSlot slot) {
   Activity& activity = activity_[slot];
-  activity.silent_scan_count = 0;
+  if (std::exchange(activity.silent_scan_count, 0) > kScansPerTimeout) {
+    admission_.withdraw_derived_entry(make_disconnect(slot, context_.table.get_cursor(slot)));
+  }
   activity.has_client = true;
   activity.reconnect_deadline = MonotonicTime::max();
 }
 
-void SessionMonitor::note_link_loss(SessionSlot slot) {
-  Activity& activity = activity_[slot];
-  if (!std::exchange(activity.has_client, false)) return;
-  if (context_.settings.disconnect_timeout == Duration{}) return;
-  activity.reconnect_deadline = context_.get_time() + kReconnectTimeout;
-  link_losses_.push_back({slot, activity.reconnect_deadline});
+void SessionMonitor::note_link_loss(std::span<const SessionSlot> slots, bool is_key_void) {
+  std::vector<SessionId> sessions;
+  for (const SessionSlot slot : slots) {
+    if (!context_.has_slot(slot) || !std::exchange(activity_[slot].has_client, false)) continue;
+    sessions.push_back(make_session_id(slot, context_.table.get_cursor(slot).generation));
+  }
+  const Duration timeout = is_key_void ? kVoidKeyReconnectTimeout : kReconnectTimeout;
+  set_reconnect_deadline(std::move(sessions), context_.get_time() + timeout);
+}
+
+void SessionMonitor::handle_echo(const Echo& echo) {
+  const MonotonicTime now = context_.get_time();
+  const MonotonicTime deadline = std::max(now, std::min(start_time_, now) + kReconnectTimeout);
+  visit_list<OrderDescriptor>(echo.descriptors, [&](const OrderDescriptor& descriptor) {
+    const auto& [session, sequence, digest] = descriptor;
+    const SessionSlot slot = get_slot(session);
+    if (!context_.has_slot(slot) || session == kCommandSession || digest == kWithdrawalDigest ||
+        !context_.table.get_cursor(slot).is_next_event(session, sequence)) {
+      return;
+    }
+    Activity& activity = activity_[slot];
+    if (activity.reconnect_deadline == MonotonicTime::max() &&
+        activity.silent_scan_count <= kScansPerTimeout && !context_.environment.has_link(slot)) {
+      activity.has_client = false;
+      set_reconnect_deadline({session}, deadline);
+    }
+  });
+}
+
+void SessionMonitor::set_reconnect_deadline(std::vector<SessionId> sessions,
+                                            MonotonicTime deadline) {
+  if (sessions.empty() || context_.settings.disconnect_timeout == Duration{}) return;
+  for (const SessionId session : sessions)
+    activity_[get_slot(session)].reconnect_deadline = deadline;
+  link_losses_.emplace(deadline, std::move(sessions));
+}
+
+// A client attaches a link's sessions one at a time, and each that returns shows that it is alive.
+// A later generation does not, because a restarted process may have opened it.
+MonotonicTime SessionMonitor::get_extended_deadline(SessionId session) const {
+  const SessionSlot slot = get_slot(session);
+  const Activity& activity = activity_[slot];
+  if (context_.table.get_cursor(slot).generation != get_generation(session)) return {};
+  if (activity.has_client) return context_.get_time() + kReconnectTimeout;
+  return activity.reconnect_deadline == MonotonicTime::max() ? MonotonicTime{}
+                                                             : activity.reconnect_deadline;
 }
 
 void SessionMonitor::check_link_losses() {
-  while (!link_losses_.empty() && context_.clock.is_due(link_losses_.front().reconnect_deadline)) {
-    const LinkLoss loss = link_losses_.front();
-    link_losses_.pop_front();
-    Activity& activity = activity_[loss.slot];
-    if (activity.reconnect_deadline != loss.reconnect_deadline) continue;
-    // From here the session is silent like any other: its next entry or heartbeat ends that.
-    const SessionCursor& cursor = context_.table.get_cursor(loss.slot);
-    activity = {cursor.generation, cursor.next_sequence, kScansPerTimeout};
-    check_silence(loss.slot);
+  while (!link_losses_.empty() && context_.clock.is_due(link_losses_.begin()->first)) {
+    auto loss = link_losses_.extract(link_losses_.begin());
+    std::vector<SessionId>& sessions = loss.mapped();
+    MonotonicTime deadline = loss.key();
+    for (const SessionId session : sessions) {
+      deadline = std::max(deadline, get_extended_deadline(session));
+    }
+    std::erase_if(sessions, [&](SessionId session) {
+      const MonotonicTime own_deadline = activity_[get_slot(session)].reconnect_deadline;
+      return own_deadline != loss.key() && own_deadline != deadline;
+    });
+    if (deadline != loss.key()) {
+      set_reconnect_deadline(std::move(sessions), deadline);
+      continue;
+    }
+    for (const SessionId session : sessions) {
+      // From here the session is silent like any other: its next entry or heartbeat ends that.
+      const SessionCursor& cursor = context_.table.get_cursor(get_slot(session));
+      activity_[get_slot(session)] = {cursor.generation, cursor.next_sequence, kScansPerTimeout};
+      check_silence(get_slot(session));
+    }
   }
 }
 
 void SessionMonitor::advance_scans() {
+  start_time_ = std::min(start_time_, context_.get_time());
   check_link_losses();
   const Duration timeout = context_.settings.disconnect_timeout;
   if (unscanned_count_ == 0 && timeout != Duration{} &&
@@ -77,9 +139,7 @@ void SessionMonitor::check_silence(SessionSlot slot) {
     activity.next_sequence = cursor.next_sequence;
     activity.silent_scan_count = 0;
   } else if (++activity.silent_scan_count > kScansPerTimeout) {
-    admission_.add_derived_entry({make_session_id(slot, cursor.generation),
-                                  make_event_sequence(cursor.next_sequence),
-                                  EntryType::kSessionDisconnect});
+    admission_.add_derived_entry(make_disconnect(slot, cursor));
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <deque>
+#include <map>
+#include <vector>
 
 #include "consensus/admission/admission.h"
 
@@ -8,7 +9,8 @@ namespace slotlog::consensus {
 
 // Derives the entries that a session's client does not send: a disconnect once the client has been
 // silent towards this replica for the timeout or has not replaced a closed link, and a close once a
-// command has voided the session. Either commits only when every member has derived it.
+// command has voided the session. Either commits only when every member has derived it, and a
+// heartbeat withdraws a disconnect.
 //
 // Silence is counted in scans, so a replica's own pause adds at most one. A session is heard when
 // it queries or commits, so an order costs nothing here.
@@ -18,7 +20,11 @@ class SessionMonitor {
       : context_(context), admission_(admission), activity_(context.table.get_firm_count()) {}
 
   void note_heartbeat(SessionSlot slot);
-  void note_link_loss(SessionSlot slot);
+  // See Lane::handle_link_loss().
+  void note_link_loss(std::span<const SessionSlot> slots, bool is_key_void);
+  // Derives each disconnect in a peer's `echo` whose session has no link to this replica, which
+  // therefore cannot see one close.
+  void handle_echo(const Echo& echo);
   // Whether a client has queried the slot, and its link has not closed since.
   [[nodiscard]] bool has_client(SessionSlot slot) const { return activity_[slot].has_client; }
   // Call whenever the committed registry has changed.
@@ -36,11 +42,9 @@ class SessionMonitor {
     MonotonicTime reconnect_deadline = MonotonicTime::max();
   };
 
-  struct LinkLoss {
-    SessionSlot slot{};
-    MonotonicTime reconnect_deadline;
-  };
-
+  void set_reconnect_deadline(std::vector<SessionId> sessions, MonotonicTime deadline);
+  // The deadline that the session's state implies for the other sessions of its closed link.
+  [[nodiscard]] MonotonicTime get_extended_deadline(SessionId session) const;
   void check_link_losses();
   void continue_silence_scan();
   void check_silence(SessionSlot slot);
@@ -51,8 +55,10 @@ class SessionMonitor {
   Admission& admission_;
 
   SlotMap<Activity> activity_;
-  // Oldest first.
-  std::deque<LinkLoss> link_losses_;
+  // The sessions of each closed link, by their reconnect deadline.
+  std::multimap<MonotonicTime, std::vector<SessionId>> link_losses_;
+  // The first call of advance_scans().
+  MonotonicTime start_time_ = MonotonicTime::max();
   // The slots below this index remain in the current scan.
   std::size_t unscanned_count_ = 0;
   MonotonicTime last_scan_time_;

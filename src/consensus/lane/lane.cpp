@@ -31,7 +31,9 @@ void Lane::handle_session_query(const SessionQuery& query) {
   components_->answer_session_query(query);
 }
 
-void Lane::handle_link_loss(SessionSlot slot) { components_->sessions.note_link_loss(slot); }
+void Lane::handle_link_loss(std::span<const SessionSlot> slots, bool is_key_void) {
+  components_->sessions.note_link_loss(slots, is_key_void);
+}
 
 void Lane::handle_command(const CommandRequest& request) {
   components_->commands.add_command(components_->context.get_id(), request);

@@ -28,8 +28,9 @@ class Lane {
   virtual void handle_order(const protocol::Order& order, const protocol::Digest& digest);
   virtual void handle_signed_orders(const protocol::SignedOrders& orders);
   void handle_session_query(const protocol::SessionQuery& query);
-  // The link that `slot` was attached to has closed.
-  void handle_link_loss(protocol::SessionSlot slot);
+  // The link that `slots` were attached to has closed. `is_key_void` says that a command has
+  // replaced or revoked the link's key, after which the replica closes it.
+  void handle_link_loss(std::span<const protocol::SessionSlot> slots, bool is_key_void);
   // From an operator's link, valid, and for lane 0. The lane verifies the signature.
   void handle_command(const protocol::CommandRequest& request);
   // `order_digests` is the result of Authenticator::verify_orders, or empty if it failed. The keys

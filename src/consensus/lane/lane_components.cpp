@@ -29,7 +29,7 @@ void Lane::Components::route_peer_message(ReplicaId source, ByteSpan bytes) {
   bool is_for_lane = true;
   const auto handle_message = [&]<class Message>(const Message& message) {
     if constexpr (std::is_same_v<Message, Echo>) {
-      admission.handle_echo(source, message);
+      if (admission.handle_echo(source, message)) sessions.handle_echo(message);
     } else if constexpr (std::is_same_v<Message, ProposeBlock>) {
       follower.handle_block(source, message);
     } else if constexpr (std::is_same_v<Message, DirectFirmSet>) {

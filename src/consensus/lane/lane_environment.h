@@ -30,6 +30,8 @@ class LaneEnvironment {
                                       protocol::LogIndex required_index) = 0;
   virtual void send_session_state(const protocol::SessionState& state) = 0;
 
+  // Whether `slot` is attached to a link.
+  [[nodiscard]] virtual bool has_link(protocol::SessionSlot /*slot*/) const { return true; }
   // False while a CommittedThrough for each link would cost more than prepared acknowledgments
   // save.
   [[nodiscard]] virtual bool has_few_links() const { return true; }

@@ -13,6 +13,8 @@ constexpr ReplicaMask make_echo_bit(protocol::ReplicaId replica) {
 
 // In a first mask: this replica held no other version of the entry when it took this one.
 inline constexpr ReplicaMask kOwnFirstBit = 1U << 7;
+// In an echo mask: this replica derived the entry, and its cause has ended.
+inline constexpr ReplicaMask kWithdrawnBit = 1U << 7;
 
 // One version of an uncommitted order. The leader may know a version from echoes alone. Everything
 // but the payload is in the first cache line.

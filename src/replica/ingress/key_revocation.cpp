@@ -25,7 +25,7 @@ void KeyRevocation::apply_registry() {
 }
 
 void KeyRevocation::check_connection(Connection& connection) const {
-  if (!is_link_void(*registry_, *connection.link)) return;
+  if (!is_key_void(connection)) return;
   connection.link->close_link();
   connection.resume_time = MonotonicTime::max();
 }

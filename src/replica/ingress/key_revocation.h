@@ -19,6 +19,9 @@ class KeyRevocation {
       apply_registry();
     }
   }
+  [[nodiscard]] bool is_key_void(const Connection& connection) const {
+    return is_link_void(*registry_, *connection.link);
+  }
   // Stops a connection whose own key is void.
   void check_connection(Connection& connection) const;
   // A signature that was verified under a lower count may be of a void key.

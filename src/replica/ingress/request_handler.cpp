@@ -155,11 +155,15 @@ void RequestHandler::report_if_superseded(Connection& connection, SessionSlot sl
 }
 
 void RequestHandler::detach_all_slots(const Connection& connection) {
+  // Another thread may have closed the link for a command that this pass has not seen.
+  revocation_.follow_registry();
+  std::vector<SessionSlot> slots;
   for (const auto& [slot, is_attached] : connection.proved_slots) {
     if (slots_->get_owner(slot) != connection.id) continue;
     slots_->clear_owner(slot, connection.id);
-    lane_->handle_link_loss(slot);
+    slots.push_back(slot);
   }
+  lane_->handle_link_loss(slots, revocation_.is_key_void(connection));
 }
 
 bool RequestHandler::check_attached(Connection& connection, SessionSlot slot) {

@@ -27,6 +27,9 @@ class LaneRouter final : public consensus::LaneEnvironment {
                               protocol::LogIndex required_index) override;
   void send_session_state(const protocol::SessionState& state) override;
   [[nodiscard]] bool has_few_links() const override;
+  [[nodiscard]] bool has_link(protocol::SessionSlot slot) const override {
+    return find_owner(slot) != nullptr;
+  }
   bool request_orders(protocol::SessionSlot slot) override;
   void request_verification(consensus::VerificationId id,
                             const protocol::SignedOrders& orders) override;

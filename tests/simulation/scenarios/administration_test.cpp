@@ -88,6 +88,22 @@ TEST_P(Administration, ClientThatOneMemberHearsIsNotDisconnected) {
   wait_for_count(EntryType::kSessionDisconnect, 1);
 }
 
+TEST_P(Administration, SilencesThatDoNotOverlapCauseNoDisconnect) {
+  start_cluster();
+  for (const ReplicaId reachable_replica : kReplicaIds) {
+    drop_client_messages([reachable_replica](const Envelope& sent) {
+      return sent.destination != make_address(reachable_replica);
+    });
+    cluster_->run_for(2 * kDisconnectTimeout);
+    get_network().heal_links();
+    cluster_->run_for(kDisconnectTimeout / 2);
+  }
+  EXPECT_EQ(count_type(EntryType::kSessionDisconnect), 0U);
+  get_client().pause_process();
+  cluster_->run_for(kDisconnectTimeout + kDisconnectTimeout / 4);
+  EXPECT_EQ(count_type(EntryType::kSessionDisconnect), 1U);
+}
+
 TEST_P(Administration, PauseOfAllReplicasDisconnectsNoSession) {
   start_cluster();
   for (ReplicaProcess& replica : cluster_->replicas) replica.pause_process();

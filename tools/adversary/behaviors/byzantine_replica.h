@@ -113,6 +113,9 @@ class InterceptedLaneEnvironment : public consensus::LaneEnvironment, private Ou
     if (interceptor_.filter_session_state(result)) target_.send_session_state(result);
   }
   [[nodiscard]] bool has_few_links() const override { return target_.has_few_links(); }
+  [[nodiscard]] bool has_link(protocol::SessionSlot slot) const override {
+    return target_.has_link(slot);
+  }
   bool request_orders(protocol::SessionSlot slot) override { return target_.request_orders(slot); }
   void request_verification(consensus::VerificationId id,
                             const protocol::SignedOrders& orders) override {

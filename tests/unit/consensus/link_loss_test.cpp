@@ -1,0 +1,150 @@
+// When a follower's lane derives the disconnect entries of a closed link's sessions.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "consensus/lane/lane.h"
+#include "consensus/lane/lane_context.h"
+
+namespace slotlog::consensus {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr std::uint32_t kFirmCount = 8;
+constexpr ReplicaId kLeader{0};
+
+struct FullBlockStore final : BlockStore {
+  std::optional<BatchSpace> reserve_block(std::size_t, std::size_t) override { return {}; }
+  BlockHandle publish_block() override { return {}; }
+  void discard_blocks_after(BlockHandle) override {}
+};
+
+class LinkLossTest : public testing::Test, private LaneEnvironment {
+ protected:
+  LinkLossTest() {
+    for (std::uint32_t firm = 0; firm < kFirmCount; ++firm) {
+      slots_.push_back(make_session_slot(FirmId{firm}, 0));
+      table_.apply_entry({.session = make_session_id(slots_.back(), 1)}, EntryType::kSessionOpen);
+    }
+    while (!is_full_view(view_) || get_leader(view_) != kLeader) view_ = View{get_value(view_) + 1};
+    LaneEnvironment& environment = *this;
+    lane_.emplace(settings_, LaneId{}, authenticator_, store_, table_, environment);
+    lane_->handle_core_message(encode_message<LaneInput>(
+        CoreState{.view = view_, .phase = Phase::kActive, .timeout_ns = 10'000'000}, buffer_));
+    for (const SessionSlot slot : slots_) lane_->handle_session_query({slot});
+    run_for(1ms);
+  }
+
+  void run_for(Duration duration) {
+    for (const MonotonicTime end = now_ + duration; now_ < end; now_ += 1ms) {
+      lane_->set_time(now_);
+      lane_->finish_pass();
+    }
+  }
+
+  void receive_leader_echo(SessionSlot slot) {
+    const Order entry{make_session_id(slot, 1), make_event_sequence(1),
+                      EntryType::kSessionDisconnect};
+    ByteVector descriptors;
+    append_value(descriptors,
+                 OrderDescriptor{entry.session, entry.sequence, compute_order_digest(entry)});
+    lane_->handle_peer_message(
+        kLeader, encode_message<PeerMessage>(Echo{view_, true, descriptors}, buffer_));
+  }
+
+  std::vector<SessionSlot> slots_;
+  std::set<SessionSlot> echoed_slots_;
+  std::set<SessionSlot> unlinked_slots_;
+
+ private:
+  void send_to_replica(ReplicaId, ByteSpan bytes) override {
+    const Echo echo = std::get<Echo>(decode_message<PeerMessage>(bytes).value());
+    visit_list<OrderDescriptor>(echo.descriptors, [this](const OrderDescriptor& descriptor) {
+      echoed_slots_.insert(get_slot(descriptor.session));
+    });
+  }
+  [[nodiscard]] bool has_link(SessionSlot slot) const override {
+    return !unlinked_slots_.contains(slot);
+  }
+  void send_to_core(ByteSpan) override {}
+  void send_acknowledgment(const Acknowledgment&) override {}
+  void send_prepared_acknowledgment(const PreparedAcknowledgment&) override {}
+  void send_committed_through(SessionSlot, const CommittedThrough&, LogIndex) override {}
+  void send_session_state(const SessionState&) override {}
+  bool request_orders(SessionSlot) override { return false; }
+  void request_verification(VerificationId, const SignedOrders&) override {}
+
+  const Settings settings_{.id = ReplicaId{1}, .lane_count = 1, .disconnect_timeout = 5s};
+  const Ed25519Keyring keyring_{crypto::SecretKey::generate_key(), {}, {}};
+  const Authenticator authenticator_{{}, keyring_};
+  FullBlockStore store_;
+  SessionTable table_{kFirmCount};
+  View view_{1};
+  MonotonicTime now_{1s};
+  ByteVector buffer_;
+
+ protected:
+  std::optional<Lane> lane_;
+};
+
+TEST_F(LinkLossTest, DeadClientIsDisconnectedAfter250Milliseconds) {
+  lane_->handle_link_loss(slots_, /*is_key_void=*/false);
+  run_for(245ms);
+  EXPECT_THAT(echoed_slots_, IsEmpty());
+  run_for(10ms);
+  EXPECT_THAT(echoed_slots_, SizeIs(kFirmCount));
+}
+
+TEST_F(LinkLossTest, ClientThatReattachesSlowlyIsNotDisconnected) {
+  lane_->handle_link_loss(slots_, /*is_key_void=*/false);
+  for (const SessionSlot slot : slots_) {
+    run_for(200ms);
+    lane_->handle_session_query({slot});
+  }
+  run_for(1s);
+  EXPECT_THAT(echoed_slots_, IsEmpty());
+}
+
+TEST_F(LinkLossTest, ClientThatDiesWhileReattachingIsDisconnectedAfter250Milliseconds) {
+  lane_->handle_link_loss(slots_, /*is_key_void=*/false);
+  run_for(200ms);
+  lane_->handle_session_query({slots_[0]});
+  lane_->handle_link_loss(std::span(slots_).first(1), /*is_key_void=*/false);
+  run_for(245ms);
+  EXPECT_THAT(echoed_slots_, IsEmpty());
+  run_for(10ms);
+  EXPECT_THAT(echoed_slots_, SizeIs(kFirmCount));
+}
+
+TEST_F(LinkLossTest, AnotherLinksSessionExtendsNoDeadline) {
+  lane_->handle_link_loss(std::span(slots_).first(1), /*is_key_void=*/false);
+  lane_->handle_link_loss(std::span(slots_).last(1), /*is_key_void=*/false);
+  lane_->handle_session_query({slots_.back()});
+  run_for(255ms);
+  EXPECT_THAT(echoed_slots_, ElementsAre(slots_[0]));
+}
+
+TEST_F(LinkLossTest, ClientHasOneSecondToReplaceAVoidKey) {
+  lane_->handle_link_loss(slots_, /*is_key_void=*/true);
+  run_for(995ms);
+  EXPECT_THAT(echoed_slots_, IsEmpty());
+  run_for(10ms);
+  EXPECT_THAT(echoed_slots_, SizeIs(kFirmCount));
+}
+
+TEST_F(LinkLossTest, PeersEchoCountsOnlyAfter250MillisecondsWithoutALink) {
+  unlinked_slots_ = {slots_[0], slots_[1]};
+  receive_leader_echo(slots_[1]);
+  receive_leader_echo(slots_[2]);
+  run_for(240ms);
+  EXPECT_THAT(echoed_slots_, IsEmpty());
+  run_for(15ms);
+  EXPECT_THAT(echoed_slots_, ElementsAre(slots_[1]));
+}
+
+}  // namespace
+}  // namespace slotlog::consensus
