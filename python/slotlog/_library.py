@@ -87,6 +87,11 @@ class ExtensibleEnum(enum.IntEnum):
         return member
 
 
+# Unlike ctypes.string_at(), it runs no Python code, and so no signal handler, before it copies.
+copy_bytes = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_void_p, ctypes.c_ssize_t)(
+    ("PyBytes_FromStringAndSize", ctypes.pythonapi))
+
+
 class ArrayOutput:
     """The pair of output parameters through which a function returns an array of structures."""
 
@@ -98,4 +103,4 @@ class ArrayOutput:
 
     def unpack_elements(self) -> Iterator[tuple[Any, ...]]:
         size = self.count.value * self._element.size
-        return self._element.iter_unpack(ctypes.string_at(self._address, size) if size else b"")
+        return self._element.iter_unpack(copy_bytes(self._address, size))

@@ -1,17 +1,45 @@
 """Ownership of one object of the C library."""
 
 import abc
+import contextlib
 import ctypes
+import functools
+import itertools
 import struct
 import threading
 import weakref
 from collections.abc import Callable, Iterator
-from typing import Any, Generic, Self, TypeVar
+from typing import Any, Generic, Self, TypeVar, cast
 
 from slotlog._library import ArrayOutput, convert_timeout, raise_error
 from slotlog.errors import InputError
 
 Result = TypeVar("Result")
+Method = TypeVar("Method", bound=Callable[..., Any])
+
+
+def hold_lock(method: Method) -> Method:
+    """Runs a method of a NativeObject under the object's lock.
+
+    A thread that releases a lock usually acquires it again before a blocked thread has run. So a
+    blocked thread holds `_queue_lock`, which the next call needs first.
+    """
+    @functools.wraps(method)
+    def call_method(self: Any, *arguments: Any, **keywords: Any) -> Any:
+        if self._lock._is_owned():
+            return method(self, *arguments, **keywords)
+        try:
+            self._queue_lock.acquire()
+            with self._lock:
+                self._queue_lock.release()
+                return method(self, *arguments, **keywords)
+        except BaseException:
+            # A signal handler may have raised while this thread held it.
+            with contextlib.suppress(RuntimeError):
+                self._queue_lock.release()
+            raise
+
+    return cast(Method, call_method)
 
 
 class NativeObject(abc.ABC, Generic[Result]):
@@ -26,7 +54,10 @@ class NativeObject(abc.ABC, Generic[Result]):
         # Its count is 0 once the elements are in `_results`.
         self._output = ArrayOutput(result_format)
         self._results: list[Result] = []
+        # Incremented whenever the elements of `_output` are stored or discarded.
+        self._output_version = 0
         self._lock = threading.RLock()
+        self._queue_lock = threading.RLock()
         # Guards the handle during a wake-up, which must not wait for `_lock`.
         self._wake_lock = threading.RLock()
         # Null after close(), which the C functions report as an error.
@@ -37,10 +68,12 @@ class NativeObject(abc.ABC, Generic[Result]):
         # At exit, a daemon thread may still be inside a call.
         self._destroy.atexit = False
 
+    @hold_lock
     def close(self) -> None:
         """Frees the object and drops its connections. Later calls raise InputError."""
-        with self._lock, self._wake_lock:
+        with self._wake_lock:
             self._handle.value, self._output.count.value, self._results = None, 0, []
+            self._output_version += 1
             self._destroy()
 
     def __enter__(self) -> Self:
@@ -51,31 +84,37 @@ class NativeObject(abc.ABC, Generic[Result]):
 
     @abc.abstractmethod
     def _convert_results(self, elements: Iterator[tuple[Any, ...]]) -> list[Result]:
-        """Copies everything that the elements point to."""
+        """Copies what each element points to, with copy_bytes() and before any other call."""
 
     def _store_results(self) -> None:
-        if self._output.count.value:
-            results = self._convert_results(self._output.unpack_elements())
-            self._results, self._output.count.value = results, 0
+        """A signal handler may use this object meanwhile, and store and free the same elements."""
+        if not self._output.count.value:
+            return
+        version = self._output_version
+        results = self._convert_results(itertools.takewhile(
+            lambda _: self._output_version == version, self._output.unpack_elements()))
+        if self._output_version == version:
+            self._results += results
+            self._output.count.value, self._output_version = 0, version + 1
 
+    @hold_lock
     def _fetch_results(self, wait: Callable[..., int], timeout_seconds: float) -> None:
-        with self._lock:
+        self._store_results()
+        if not self._results:
+            self._call_function(wait, convert_timeout(timeout_seconds), *self._output.arguments)
             self._store_results()
-            if not self._results:
-                self._call_function(wait, convert_timeout(timeout_seconds), *self._output.arguments)
-                self._store_results()
 
     def _take_results(self, wait: Callable[..., int], timeout_seconds: float) -> list[Result]:
         self._fetch_results(wait, timeout_seconds)
         results, self._results = self._results, []
         return results
 
+    @hold_lock
     def _call_function(self, function: Callable[..., int], *arguments: object) -> None:
-        with self._lock:
-            # The call may invalidate the array of an interrupted wait.
-            self._store_results()
-            if result := function(self._handle, *arguments):
-                self._raise_error(result)
+        # The call may invalidate the array of an interrupted wait.
+        self._store_results()
+        if result := function(self._handle, *arguments):
+            self._raise_error(result)
 
     def _call_wake_function(self, function: Callable[..., int]) -> None:
         with self._wake_lock:
@@ -89,11 +128,11 @@ class NativeObject(abc.ABC, Generic[Result]):
         self._call_function(function, *arguments, output)
         return struct.unpack(structure_format, output)
 
+    @hold_lock
     def _read_text(self, function: Callable[..., int], *arguments: object) -> str:
         text = ctypes.c_char_p()
-        with self._lock:
-            self._call_function(function, *arguments, ctypes.byref(text))
-            return (text.value or b"").decode(errors="replace")
+        self._call_function(function, *arguments, ctypes.byref(text))
+        return (text.value or b"").decode(errors="replace")
 
     def _raise_error(self, result: int) -> None:
         if not self._handle:

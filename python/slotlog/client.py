@@ -7,7 +7,7 @@ from typing import Any, NamedTuple, NewType
 
 from slotlog._library import (RECOVERY_FORMAT, ArrayOutput, ExtensibleEnum, PathArgument,
                               check_unsigned, declare_function, encode_directory, encode_optional)
-from slotlog._native_object import NativeObject
+from slotlog._native_object import NativeObject, hold_lock
 from slotlog.errors import Recovery
 
 MAX_ORDER_SIZE = 4096
@@ -121,6 +121,7 @@ class Client(NativeObject[Outcome]):
         """Frees a session that has ended. open_session() may then return the same value."""
         self._call_function(_release_session, _check_session(session))
 
+    @hold_lock
     def submit(self, session: Session, payload: bytes, user_data: int = 0) -> bool:
         """Never blocks. Returns False under back pressure: wait, then submit the order again.
 
@@ -130,12 +131,12 @@ class Client(NativeObject[Outcome]):
             raise TypeError(f"payload is {type(payload).__name__}, expected bytes")
         _check_session(session)
         check_unsigned("user_data", user_data, 64)
-        with self._lock:
-            result = _submit(self._handle, session, payload, len(payload), user_data)
+        result = _submit(self._handle, session, payload, len(payload), user_data)
         if result and result != _BACK_PRESSURE:
             self._raise_error(result)
         return not result
 
+    @hold_lock
     def submit_batch(self, session: Session, payloads: Sequence[bytes],
                      first_user_data: int = 0) -> int:
         """Submits a prefix of `payloads` in one call, and returns its length.
@@ -149,10 +150,9 @@ class Client(NativeObject[Outcome]):
             raise TypeError("payloads has an element whose items are not bytes")
         _check_session(session)
         accepted_count = c_size_t()
-        with self._lock:
-            result = _submit_batch(self._handle, session, data, sizes.tobytes(), len(sizes),
-                                   check_unsigned("first_user_data", first_user_data, 64),
-                                   byref(accepted_count))
+        result = _submit_batch(self._handle, session, data, sizes.tobytes(), len(sizes),
+                               check_unsigned("first_user_data", first_user_data, 64),
+                               byref(accepted_count))
         if result and result != _BACK_PRESSURE and not accepted_count.value:
             self._raise_error(result)
         return accepted_count.value
@@ -176,11 +176,11 @@ class Client(NativeObject[Outcome]):
     def is_available(self) -> bool:
         return bool(self._read_structure("?", _is_available)[0])
 
+    @hold_lock
     def get_session_state(self, session: Session) -> SessionState:
-        with self._lock:
-            *fields, outstanding_count, status = self._read_structure(
-                "IIQQIi", _get_session_state, _check_session(session))
-            outstanding_count += sum(outcome.session == session for outcome in self._results)
+        *fields, outstanding_count, status = self._read_structure(
+            "IIQQIi", _get_session_state, _check_session(session))
+        outstanding_count += sum(outcome.session == session for outcome in self._results)
         return SessionState._make([*fields, outstanding_count, SessionStatus(status)])
 
     def explain_refusal(self, session: Session) -> str:
@@ -196,6 +196,7 @@ class Client(NativeObject[Outcome]):
             check_unsigned("generation", generation, 64), check_unsigned("sequence", sequence, 64))
         return OrderResolution(OrderState(state), index)
 
+    @hold_lock
     def get_history(self, session: Session,
                     from_generation: int | None = None) -> list[CommittedOrder]:
         """The last 256 orders of earlier generations. One that is not listed may have committed.
@@ -204,11 +205,10 @@ class Client(NativeObject[Outcome]):
         generation `from_generation`, by default 1.
         """
         orders = ArrayOutput("QQQ")
-        with self._lock:
-            self._call_function(_get_history, _check_session(session),
-                                encode_optional("from_generation", from_generation),
-                                *orders.arguments)
-            return list(map(CommittedOrder._make, orders.unpack_elements()))
+        self._call_function(_get_history, _check_session(session),
+                            encode_optional("from_generation", from_generation),
+                            *orders.arguments)
+        return list(map(CommittedOrder._make, orders.unpack_elements()))
 
     def get_durable_index(self) -> int:
         """The highest index that two replicas have reported on disk."""

@@ -1,12 +1,12 @@
 """Reading the engines' output."""
 
 from collections.abc import Iterator
-from ctypes import c_bool, c_char_p, c_uint32, c_uint64, c_void_p, string_at
+from ctypes import c_bool, c_char_p, c_uint32, c_uint64, c_void_p
 from typing import Any, NamedTuple, NewType
 
-from slotlog._library import (ExtensibleEnum, PathArgument, check_unsigned, declare_function,
-                              encode_directory, encode_optional)
-from slotlog._native_object import NativeObject
+from slotlog._library import (ExtensibleEnum, PathArgument, check_unsigned, copy_bytes,
+                              declare_function, encode_directory, encode_optional)
+from slotlog._native_object import NativeObject, hold_lock
 
 _create = declare_function("output_reader_create", c_char_p, c_void_p)
 _destroy = declare_function("output_reader_destroy", c_void_p)
@@ -66,7 +66,7 @@ class OutputReader(NativeObject[OutputMessage]):
         super().__init__(_create, _destroy, "QQQPII", encode_directory(cluster_directory))
 
     def _convert_results(self, elements: Iterator[tuple[Any, ...]]) -> list[OutputMessage]:
-        return [OutputMessage(stream, firm, sequence, index, string_at(address, size))
+        return [OutputMessage(stream, firm, sequence, index, copy_bytes(address, size))
                 for stream, sequence, index, address, size, firm in elements]
 
     def open_stream(self, firm: int, from_sequence: int = 1, *,
@@ -82,10 +82,10 @@ class OutputReader(NativeObject[OutputMessage]):
                                         encode_optional("previous_index", previous_index))
         return Stream(stream)
 
+    @hold_lock
     def close_stream(self, stream: Stream) -> None:
-        with self._lock:
-            self._call_function(_close_stream, _check_stream(stream))
-            self._results = [message for message in self._results if message.stream != stream]
+        self._call_function(_close_stream, _check_stream(stream))
+        self._results = [message for message in self._results if message.stream != stream]
 
     def set_stream_paused(self, stream: Stream, is_paused: bool) -> None:
         """A paused stream delivers nothing and loses nothing."""
@@ -99,11 +99,11 @@ class OutputReader(NativeObject[OutputMessage]):
         """Ends the current or next wait() from another thread."""
         self._call_wake_function(_wake)
 
+    @hold_lock
     def get_stream_state(self, stream: Stream) -> StreamState:
-        with self._lock:
-            next_sequence, last_sequence, status = self._read_structure(
-                "QQi0Q", _get_stream_state, _check_stream(stream))
-            next_sequence -= sum(message.stream == stream for message in self._results)
+        next_sequence, last_sequence, status = self._read_structure(
+            "QQi0Q", _get_stream_state, _check_stream(stream))
+        next_sequence -= sum(message.stream == stream for message in self._results)
         return StreamState(next_sequence, last_sequence, StreamStatus(status))
 
     def get_cluster_generation(self) -> int:

@@ -3,12 +3,12 @@
 import functools
 import struct
 from collections.abc import Iterator
-from ctypes import c_char_p, c_size_t, c_uint32, c_uint64, c_void_p, create_string_buffer, string_at
+from ctypes import c_char_p, c_size_t, c_uint32, c_uint64, c_void_p, create_string_buffer
 from typing import Any, NamedTuple
 
-from slotlog._library import (ExtensibleEnum, PathArgument, check_unsigned, declare_function,
-                              encode_directory, encode_optional, raise_error)
-from slotlog._native_object import NativeObject
+from slotlog._library import (ExtensibleEnum, PathArgument, check_unsigned, copy_bytes,
+                              declare_function, encode_directory, encode_optional, raise_error)
+from slotlog._native_object import NativeObject, hold_lock
 
 _TWO_REPLICAS = 0xFFFFFFFF
 
@@ -93,7 +93,7 @@ class Subscriber(NativeObject[Entry]):
 
     def _convert_results(self, elements: Iterator[tuple[Any, ...]]) -> list[Entry]:
         return [Entry(index, timestamp_ns, firm, number, generation, sequence,
-                      string_at(address, size), _get_entry_kind(kind))
+                      copy_bytes(address, size), _get_entry_kind(kind))
                 for index, timestamp_ns, firm, number, generation, sequence, address, size, kind
                 in elements]
 
@@ -113,10 +113,10 @@ class Subscriber(NativeObject[Entry]):
     def get_cluster_generation(self) -> int:
         return int(self._read_structure("Q", _get_cluster_generation)[0])
 
+    @hold_lock
     def get_state(self) -> SubscriberState:
-        with self._lock:
-            next_index, committed_index, first_index, has_committed_index, is_connected = (
-                self._read_structure("QQQ??0Q", _get_state))
-            next_index -= len(self._results)
+        next_index, committed_index, first_index, has_committed_index, is_connected = (
+            self._read_structure("QQQ??0Q", _get_state))
+        next_index -= len(self._results)
         return SubscriberState(next_index, committed_index if has_committed_index else None,
                                first_index, is_connected)

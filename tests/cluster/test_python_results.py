@@ -95,6 +95,28 @@ def test_signal_discards_no_result(cluster: Cluster, slotlog: ModuleType) -> Non
     assert interrupt_count > 0
 
 
+def test_wait_in_a_signal_handler_repeats_no_entry(cluster: Cluster, slotlog: ModuleType,
+                                                   monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster.commit_orders(10)
+    cluster.wait_for_entry(11)
+    entries: list[Any] = []
+    get_entry_kind = slotlog.subscriber._get_entry_kind
+
+    def interrupt_conversion(value: int) -> object:
+        monkeypatch.setattr(slotlog.subscriber, "_get_entry_kind", get_entry_kind)
+        entries.extend(subscriber.wait(0))
+        return get_entry_kind(value)
+
+    def read_entries() -> bool:
+        entries.extend(subscriber.wait())
+        return len(entries) >= 11
+
+    monkeypatch.setattr(slotlog.subscriber, "_get_entry_kind", interrupt_conversion)
+    with slotlog.Subscriber(cluster.directory) as subscriber:
+        wait_until(read_entries, "the subscriber has read the orders")
+    assert [entry.log_index for entry in entries] == list(range(1, len(entries) + 1))
+
+
 def test_unknown_enumeration_value_is_delivered(cluster: Cluster, slotlog: ModuleType,
                                                 monkeypatch: pytest.MonkeyPatch) -> None:
     cluster.commit_orders(1)
