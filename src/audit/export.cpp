@@ -1,6 +1,7 @@
 #include "audit/export.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "audit/extract_signatures.h"
 #include "audit/log_history.h"
@@ -21,8 +22,8 @@ ExtractClaim find_range(LogHistory& history, const ExportOptions& options) {
   if (history.get_last_index() == 0) throw std::runtime_error("the log is empty");
   const std::uint64_t since_ns =
       options.since_ns.value_or(start.index == 0 ? 0 : start.timestamp_ns + 1);
-  history.check_retention(since_ns);
   const std::uint64_t until_ns = options.until_ns.value_or(UINT64_MAX);
+  history.check_retention(std::min(since_ns, until_ns));
   const std::uint64_t after_index = history.find_index(since_ns) - 1;
   std::uint64_t last_index = history.get_last_index();
   if (until_ns != UINT64_MAX) {
@@ -93,15 +94,13 @@ void keep_earlier_signature(const config::ClusterConfig& config, const std::file
   }
 }
 
-}  // namespace
-
-ExtractProof export_from_replicas(const config::ClusterConfig& config,
-                                  const ExportOptions& options) {
+ExtractProof attempt_export(const config::ClusterConfig& config, const ExportOptions& options,
+                            std::uint64_t skipped_percent) {
   ExtractWriter writer(options.output_path);
   const auto history = open_replica_history({.cluster_directory = config.directory,
                                              .subscriber_id = options.subscriber_id,
                                              .requires_two_replicas = true},
-                                            options.timeout);
+                                            options.timeout, skipped_percent);
   ExtractClaim claim = find_range(*history, options);
   ExtractProof proof =
       collect_signatures(config, options.subscriber_id, claim.query, options.timeout);
@@ -112,6 +111,23 @@ ExtractProof export_from_replicas(const config::ClusterConfig& config,
   }
   writer.finish_file(proof);
   return proof;
+}
+
+}  // namespace
+
+// Retention may trim the oldest entries between their signing and their transfer, so each attempt
+// leaves it more time.
+ExtractProof export_from_replicas(const config::ClusterConfig& config,
+                                  const ExportOptions& options) {
+  for (std::uint64_t skipped_percent = 0;;
+       skipped_percent = raise_skipped_percent(skipped_percent)) {
+    try {
+      return attempt_export(config, options, skipped_percent);
+    } catch (const IndexNotRetainedError& error) {
+      if (options.since_ns || skipped_percent >= kMaxSkippedPercent) throw;
+      spdlog::warn("{}; starting the extract later", error.what());
+    }
+  }
 }
 
 ExtractProof export_from_archive(const config::ClusterConfig& config, const ExportOptions& options,

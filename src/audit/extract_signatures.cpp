@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "client/log_source.h"
+#include "client/second_highest.h"
 #include "config/link_setup.h"
 
 namespace slotlog::audit {
@@ -47,6 +48,9 @@ class SignatureSource {
   [[nodiscard]] const std::optional<ExtractProof>& get_proof() const { return proof_; }
   [[nodiscard]] MonotonicTime get_progress_time() const { return progress_time_; }
 
+  // The start of the replica's log if that is too late for the query, or else 0.
+  [[nodiscard]] std::uint64_t get_first_index() const { return first_index_; }
+
   [[nodiscard]] std::string describe_state() const {
     const auto failure = channel_.get_connect_failure();
     return fmt::format("replica-{} {}", get_value(replica_),
@@ -64,6 +68,7 @@ class SignatureSource {
       next_index_ = std::max(next_index_, answer.index);
     } else if (answer.state == ExtractState::kTrimmed) {
       state_ = fmt::format("has trimmed its log up to index {}", get_value(answer.index));
+      first_index_ = get_value(answer.index);
     } else {
       ExtractProof proof{config_->get_cluster_id(), answer.claim, {{replica_, answer.signature}}};
       state_ = "sent an invalid signature";
@@ -81,6 +86,7 @@ class SignatureSource {
   ByteVector send_buffer_;
   std::string state_ = "does not answer";
   LogIndex next_index_{};
+  std::uint64_t first_index_ = 0;
   MonotonicTime progress_time_ = Clock::now();
   std::optional<ExtractProof> proof_;
 };
@@ -122,10 +128,15 @@ ExtractProof collect_signatures(const config::ClusterConfig& config, std::uint32
     const MonotonicTime now = Clock::now();
     for (SignatureSource& source : sources) source.poll_replica(query, now);
     if (const auto proof = find_agreed_proof(sources)) return *proof;
-    if (has_timed_out(sources, now - timeout)) {
-      throw std::runtime_error(fmt::format("no two replicas signed the same extract: {}; {}; {}",
-                                           sources[0].describe_state(), sources[1].describe_state(),
-                                           sources[2].describe_state()));
+    std::array<std::uint64_t, kReplicaCount> first_indexes{};
+    std::ranges::transform(sources, first_indexes.begin(), &SignatureSource::get_first_index);
+    if (client::get_second_highest(first_indexes) != 0 || has_timed_out(sources, now - timeout)) {
+      const std::string message = fmt::format(
+          "no two replicas signed the same extract: {}; {}; {}", sources[0].describe_state(),
+          sources[1].describe_state(), sources[2].describe_state());
+      const std::uint64_t first_index = std::ranges::max(first_indexes);
+      if (first_index != 0) throw IndexNotRetainedError(message, first_index);
+      throw std::runtime_error(message);
     }
     std::this_thread::sleep_for(kRequestInterval);
   }

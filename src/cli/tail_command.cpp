@@ -136,6 +136,7 @@ class TailCommand final : public Command {
 
   void print_log() {
     Subscriber subscriber(options_);
+    progress_time_ = Clock::now();
     std::uint64_t last_index = kNoLastIndex;
     while (subscriber.get_next_index() <= last_index) {
       const std::span<const Entry> entries = subscriber.wait(std::chrono::milliseconds(100));
@@ -206,7 +207,7 @@ class TailCommand final : public Command {
   bool follows_ = false;
   bool prints_json_ = false;
   Duration timeout_ = std::chrono::seconds(10);
-  MonotonicTime progress_time_ = Clock::now();
+  MonotonicTime progress_time_;
   fmt::memory_buffer text_;
 };
 

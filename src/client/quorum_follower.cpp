@@ -11,8 +11,6 @@ using protocol::kReplicaCount;
 
 // A replica that is further behind is asked to skip ahead, so that it can replace a failed one.
 constexpr std::uint64_t kMaxLagEntries = 1'000'000;
-// With only two reports, a liar can lower the committed index.
-constexpr Duration kThirdReportTimeout = std::chrono::seconds(1);
 
 bool are_equal(const Entry& left, const Entry& right) {
   return left.timestamp_ns == right.timestamp_ns && left.session == right.session &&
@@ -30,14 +28,14 @@ std::span<const Entry> QuorumFollower::poll_entries(MonotonicTime now) {
     if (sources_[replica].discard_if_disconnected(next_index_)) unmatched_[replica] = {};
   }
   while (const Entry* entry = find_agreed_entry()) accept_entry(*entry);
-  update_committed_index(now);
+  update_committed_index();
   if (entries_.empty()) check_quorum_failures(sources_, next_index_);
   if (next_index_ == from_index_) check_quorum_start(sources_, next_index_);
   return entries_;
 }
 
 MonotonicTime QuorumFollower::get_next_deadline(MonotonicTime now) const {
-  MonotonicTime deadline = committed_index_ ? MonotonicTime::max() : report_deadline_;
+  MonotonicTime deadline = MonotonicTime::max();
   for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
     if (!unmatched_[replica].empty()) continue;
     deadline = std::min(deadline, sources_[replica].get_next_deadline(now));
@@ -80,14 +78,16 @@ void QuorumFollower::accept_entry(const Entry& entry) {
   }
 }
 
-void QuorumFollower::update_committed_index(MonotonicTime now) {
+// Of only two reports the lower may be a lagging replica's, so it has to reach the other's first.
+// A third report outvotes a liar that claims more than it can deliver.
+void QuorumFollower::update_committed_index() {
   const auto reports = list_committed_indexes(sources_);
+  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
+    if (!reports[replica] || !first_reports_[replica]) first_reports_[replica] = reports[replica];
+  }
   const std::optional<std::uint64_t> index = get_second_highest(reports);
-  if (!index) return;
-  report_deadline_ = std::min(report_deadline_, now + kThirdReportTimeout);
-  const bool is_unanimous = *std::ranges::max_element(reports) == index;
-  if (committed_index_ || is_unanimous || *std::ranges::min_element(reports) ||
-      now >= report_deadline_) {
+  if (committed_index_ || *std::ranges::min_element(reports) ||
+      index >= *std::ranges::max_element(first_reports_)) {
     committed_index_ = std::max(committed_index_, index);
   }
 }

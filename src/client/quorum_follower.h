@@ -40,7 +40,7 @@ class QuorumFollower final : public LogFollower {
   void read_source(std::size_t replica, MonotonicTime now);
   [[nodiscard]] const Entry* find_agreed_entry() const;
   void accept_entry(const Entry& entry);
-  void update_committed_index(MonotonicTime now);
+  void update_committed_index();
 
   std::vector<LogSource> sources_;
   // Per replica, its entries from next_index_ on that have been read.
@@ -49,8 +49,8 @@ class QuorumFollower final : public LogFollower {
   std::uint64_t from_index_;
   std::uint64_t next_index_;
   std::optional<std::uint64_t> committed_index_;
-  // Until then, the first committed index waits for the third replica's report.
-  MonotonicTime report_deadline_ = MonotonicTime::max();
+  // The first committed index that each replica reported on its current link.
+  std::array<std::optional<std::uint64_t>, protocol::kReplicaCount> first_reports_;
   std::vector<Entry> entries_;
 };
 

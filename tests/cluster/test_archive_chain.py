@@ -285,7 +285,6 @@ def test_quorum_readers_start_on_a_trimmed_log_with_one_replica_down(cluster: Cl
     wait_until_copied(cluster, start_standby(cluster, tmp_path / "copy"))
 
 
-@pytest.mark.xfail(reason="of two reports, the lower one counts as the log's end", strict=False)
 def test_quorum_tail_does_not_end_at_a_lagging_replica(cluster: Cluster) -> None:
     cluster.start()
     cluster.commit_orders(10)

@@ -1,13 +1,13 @@
 """A subscriber advances at any link speed and polling rate."""
 
-import shutil
 import time
 from pathlib import Path
 
 import pytest
 
+from harness.audit import SMALL_SEGMENTS, format_time, parse_entries
 from harness.cluster import Cluster
-from harness.proxy import run_proxy
+from harness.proxy import proxy_replicas
 from harness.python_package import load_package
 from harness.waiting import wait_until
 
@@ -18,16 +18,38 @@ def test_tail_resumes_after_a_stall_of_a_slow_link(cluster: Cluster, tmp_path: P
     cluster.start(client_grace_period_us=60_000_000)
     cluster.commit_orders(600, payload_size=4096)
     cluster.check_promises()
-    directory = tmp_path / "remote"
-    shutil.copytree(cluster.directory / "keys", directory / "keys")
-    text = (cluster.directory / "cluster.toml").read_text()
-    port = int(cluster.read_config()["replica_addresses"][0].rpartition(":")[2])
     # One credit window takes over a second.
-    with run_proxy(port, 800_000, stall_offset=300_000, stall_seconds=1.5) as proxy_port:
-        (directory / "cluster.toml").write_text(text.replace(f':{port}"', f':{proxy_port}"'))
+    with proxy_replicas(cluster, tmp_path / "remote", 800_000, stall_offset=300_000,
+                        stall_seconds=1.5) as directory:
         result = cluster.run_command("tail", "--replica", 0, "--json", directory=directory)
     assert result.returncode == 0, result.stderr
     assert result.stdout.count('"order"') == 600
+
+
+def test_search_of_tail_since_is_not_counted_as_silence(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.start(client_grace_period_us=60_000_000)
+    cluster.commit_orders(600, payload_size=4096)
+    last_entry = cluster.wait_for_entry(cluster.get_last_acknowledged_index())
+    # Each step of the search is a connection, and takes a second.
+    with proxy_replicas(cluster, tmp_path / "remote", 1 << 30, stall_offset=0,
+                        stall_seconds=1) as directory:
+        result = cluster.run_command("tail", "--replica", 0, "--json", "--timeout", 6, "--since",
+                                     format_time(last_entry["timestamp_ns"]), directory=directory)
+    assert result.returncode == 0, result.stderr
+    assert last_entry in parse_entries(result.stdout)
+
+
+def test_export_succeeds_while_the_log_is_trimmed(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.start(client_grace_period_us=60_000_000, retention_bytes=4 << 20, **SMALL_SEGMENTS)
+    cluster.commit_orders(1200, payload_size=4096)
+    path = tmp_path / "extract.jsonl"
+    with proxy_replicas(cluster, tmp_path / "remote", 1 << 30, stall_seconds=0.3) as directory:
+        export = cluster.start_command("export", "--firm", 0, "--output", path, directory=directory)
+        for _ in range(8):
+            time.sleep(0.4)
+            cluster.commit_orders(70, payload_size=4096)
+        assert export.wait_for_exit() == 0, export.read_stderr()
+    cluster.read_output("verify-export", path)
 
 
 def test_subscriber_that_polls_rarely_advances(cluster: Cluster,

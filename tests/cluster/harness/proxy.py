@@ -1,11 +1,15 @@
 """A TCP proxy on loopback that limits the rate of responses, and can stall them."""
 
 import contextlib
+import shutil
 import socket
 import socketserver
 import threading
 import time
 from collections.abc import Iterator
+from pathlib import Path
+
+from harness.cluster import Cluster
 
 CHUNK_BYTES = 16 << 10
 
@@ -40,3 +44,19 @@ def run_proxy(target_port: int, bytes_per_second: int, stall_offset: int,
             yield server.server_address[1]
         finally:
             server.shutdown()
+
+
+@contextlib.contextmanager
+def proxy_replicas(cluster: Cluster, directory: Path, bytes_per_second: int, stall_offset: int = 0,
+                   stall_seconds: float = 0) -> Iterator[Path]:
+    """Creates and yields `directory`, whose cluster.toml names a proxy for each replica."""
+    shutil.copytree(cluster.directory / "keys", directory / "keys")
+    text = (cluster.directory / "cluster.toml").read_text()
+    with contextlib.ExitStack() as proxies:
+        for address in cluster.read_config()["replica_addresses"]:
+            port = int(address.rpartition(":")[2])
+            proxy_port = proxies.enter_context(
+                run_proxy(port, bytes_per_second, stall_offset, stall_seconds))
+            text = text.replace(f':{port}"', f':{proxy_port}"')
+        (directory / "cluster.toml").write_text(text)
+        yield directory

@@ -22,6 +22,8 @@ struct ServedLog {
   std::uint64_t last_index = kEntryCount;
   Falsified falsified = Falsified::kNothing;
   bool is_silent = false;
+  // The replica reports this many committed entries beyond `last_index`.
+  std::uint64_t unsent_count = 0;
 };
 
 ByteVector make_record(std::uint64_t index, Falsified falsified) {
@@ -58,7 +60,7 @@ class QuorumSubscriberTest : public testing::Test {
       std::ranges::copy(make_record(index, log.falsified), std::back_inserter(records));
     }
     cluster_.send_message<SubscriberResponse>(
-        link, LogData{request.stream_id, 0, LogIndex{log.last_index}, records});
+        link, LogData{request.stream_id, 0, LogIndex{log.last_index + log.unsent_count}, records});
   }
 
   template <class Condition>
@@ -114,12 +116,25 @@ TEST_F(QuorumSubscriberTest, EntriesThatOneReplicaInventsAreNotDelivered) {
   EXPECT_EQ(subscriber_.get_committed_index(), kEntryCount);
 }
 
+TEST_F(QuorumSubscriberTest, LowerOfTwoReportsIsNotTheCommittedIndex) {
+  logs_[1].last_index = kEntryCount / 2;
+  logs_[2].is_silent = true;
+  read_until([&] { return last_index_ == kEntryCount / 2; });
+  EXPECT_TRUE(subscriber_.wait(1500ms).empty());
+  EXPECT_EQ(subscriber_.get_committed_index(), std::nullopt);
+
+  logs_[1].last_index = kEntryCount;
+  cluster_.close_links(ReplicaId{1});
+  read_whole_log();
+  EXPECT_EQ(subscriber_.get_committed_index(), kEntryCount);
+}
+
 // Replica 0 has sent false entries, and replica 1 will send the same.
 class SuccessiveLiarsTest : public QuorumSubscriberTest {
  protected:
   SuccessiveLiarsTest() {
     logs_[0].falsified = Falsified::kPayload;
-    logs_[1].last_index = 0;
+    logs_[1] = {.last_index = 0, .unsent_count = kEntryCount};
     logs_[2].is_silent = true;
     read_until([&] { return subscriber_.get_committed_index().has_value(); });
     logs_[0].is_silent = true;
