@@ -112,14 +112,27 @@ std::string Client::explain_refusal(SessionHandle session) const {
                        rejection.empty() ? "unknown firm or wrong key" : rejection);
   }
   if (reports.is_halted()) return std::string(describe_status(SubmitStatus::kHalted));
-  if (!is_available()) {
+  if (implementation_->is_refusing()) {
     return fmt::format("{} ({})", describe_status(SubmitStatus::kUnavailable),
                        describe_replicas(get_statistics()));
   }
-  if (linked.get_session().is_rate_limited()) {
+  const client::Session& state = linked.get_session();
+  if (state.is_rate_limited()) {
     return fmt::format("back pressure: firm {} is at its rate limit", identity.firm);
   }
-  return status == SessionStatus::kOpening ? "the session's open has not committed" : "";
+  if (status == SessionStatus::kOpening) {
+    return "the session's open has not committed" +
+           (is_available() ? ""
+                           : fmt::format(": fewer than two replicas are ready ({})",
+                                         describe_replicas(get_statistics())));
+  }
+  if (state.check_order(1) == SubmitStatus::kBackPressure) {
+    return fmt::format("back pressure: the session's window is full with {} outstanding orders",
+                       state.get_outstanding_count());
+  }
+  if (implementation_->is_backlogged(state))
+    return "back pressure: the client is at its backlog limit";
+  return linked.get_group().has_capacity(1) ? "" : "back pressure: the link's ring is full";
 }
 
 SessionIdentity Client::get_identity(SessionHandle session) const {

@@ -26,6 +26,18 @@ constexpr Duration kMaintenancePeriodPerGroup = std::chrono::microseconds(100);
 // How long a new client waits for replicas that neither answer nor refuse.
 constexpr Duration kConnectTimeout = std::chrono::seconds(5);
 
+void check_session_number(const SessionOptions& options, client::SessionNumberSet own_numbers) {
+  if (!options.number) return;
+  if (*options.number >= protocol::kSessionsPerFirm) {
+    throw InputError(fmt::format("session number {} is outside the range 0 to {}", *options.number,
+                                 protocol::kSessionsPerFirm - 1));
+  }
+  if (own_numbers[*options.number]) {
+    throw InputError(fmt::format("this client already has session number {} of firm {} open",
+                                 *options.number, options.firm));
+  }
+}
+
 }  // namespace
 
 Client::Implementation::Implementation(const ClientOptions& options)
@@ -40,9 +52,11 @@ SessionHandle Client::Implementation::open_session(const SessionOptions& options
   const link::Credentials credentials = config::make_credentials(
       context_.live_config, firm,
       config::load_secret_key(*context_.live_config->reload_config(), firm));
-  check_session_number(options);
+  const client::SessionNumberSet own_numbers = list_session_numbers(protocol::FirmId{options.firm});
+  check_session_number(options, own_numbers);
   client::SessionNumberLock number_lock(config::get_key_path(context_.config.directory, firm),
-                                        options.number);
+                                        options.number, own_numbers);
+  if (std::ranges::none_of(groups_, &LinkGroup::is_active)) restart_connection_period();
   const std::size_t index = std::ranges::find_if(sessions_, std::logical_not()) - sessions_.begin();
   if (index == sessions_.size()) sessions_.emplace_back();
   const auto handle = static_cast<SessionHandle>(index);
@@ -57,19 +71,21 @@ SessionHandle Client::Implementation::open_session(const SessionOptions& options
   return handle;
 }
 
-void Client::Implementation::check_session_number(const SessionOptions& options) const {
-  if (!options.number) return;
-  if (*options.number >= protocol::kSessionsPerFirm) {
-    throw InputError(fmt::format("session number {} is outside the range 0 to {}", *options.number,
-                                 protocol::kSessionsPerFirm - 1));
-  }
-  const auto slot = protocol::make_session_slot(protocol::FirmId{options.firm}, *options.number);
+client::SessionNumberSet Client::Implementation::list_session_numbers(protocol::FirmId firm) const {
+  client::SessionNumberSet numbers;
   for (const auto& linked : sessions_) {
-    if (linked && linked->get_slot() == slot && !linked->get_session().has_ended()) {
-      throw InputError(fmt::format("this client already has session number {} of firm {} open",
-                                   *options.number, options.firm));
+    if (linked && get_firm(linked->get_slot()) == firm && !linked->get_session().has_ended()) {
+      numbers.set(get_session_number(linked->get_slot()));
     }
   }
+  return numbers;
+}
+
+// A client that has closed its own links knows nothing about the replicas, like a new one.
+void Client::Implementation::restart_connection_period() {
+  context_.availability = client::Availability(context_.config.settings.client_grace_period);
+  start_up_deadline_ = MonotonicTime::max();
+  is_available_ = has_been_available_ = is_refusing_ = false;
 }
 
 // Large rings cost each replica 2.5 MiB, so only a lane with several firms gets them.
@@ -131,9 +147,7 @@ SubmitStatus Client::Implementation::submit_order(SessionHandle handle, ByteSpan
   const SubmitStatus status = session.check_order(payload.size());
   if (status != SubmitStatus::kAccepted && status != SubmitStatus::kBackPressure) return status;
   if (is_refusing_) return SubmitStatus::kUnavailable;
-  // A session's first order is exempt, so that busy sessions cannot shut out a quiet one.
-  const bool is_backlogged = backlog_limit_.is_reached() && session.get_outstanding_count() > 0;
-  if (status == SubmitStatus::kBackPressure || is_backlogged ||
+  if (status == SubmitStatus::kBackPressure || is_backlogged(session) ||
       !linked.get_group().reserve_capacity(payload.size())) {
     return SubmitStatus::kBackPressure;
   }
@@ -160,6 +174,10 @@ std::size_t Client::Implementation::run_pass(MonotonicTime now) {
   for (LinkedSession* linked : submitting_sessions_) linked->get_session().digest_new_orders(now);
   submitting_sessions_.clear();
 
+  if (pause != Duration{}) [[unlikely]] {
+    read_backlogs(pause, now);
+    work_count += context_.outcomes.size();
+  }
   context_.poller.poll_network();
   work_count += poll_busy_groups(now);
   if (now >= next_maintenance_time_) work_count += maintain_due_groups(now);
@@ -174,6 +192,18 @@ void Client::Implementation::reserve_outcomes() {
   const std::size_t max_outcome_count = sessions_.capacity() * protocol::kSessionWindow;
   if (context_.outcomes.capacity() < max_outcome_count) context_.outcomes.resize(max_outcome_count);
   context_.outcomes.clear();
+}
+
+// An ordinary pass reads only the oldest of the reports that a pause has queued, such as a halt
+// without its resume.
+void Client::Implementation::read_backlogs(Duration pause, MonotonicTime now) {
+  for (const auto& group : groups_) group->add_read_credit(pause / kMinMaintenancePeriod);
+  bool has_backlog = false;
+  do {
+    has_backlog = false;
+    context_.poller.poll_network();
+    for (const auto& group : groups_) has_backlog |= group->read_backlog(now);
+  } while (has_backlog && Clock::now() - now < pause);
 }
 
 std::size_t Client::Implementation::poll_busy_groups(MonotonicTime now) {
@@ -224,12 +254,12 @@ void Client::Implementation::update_availability(MonotonicTime now) {
 
 // Handshakes may outlast the grace period on a healthy cluster, so silence alone is no outage yet.
 bool Client::Implementation::is_connecting(MonotonicTime now) const {
-  if (has_been_available_ || groups_.empty() || now - start_up_deadline_ >= kConnectTimeout) {
-    return false;
-  }
-  const auto has_failed = [this](protocol::ReplicaId replica) {
+  if (has_been_available_ || now - start_up_deadline_ >= kConnectTimeout) return false;
+  const auto group = std::ranges::find_if(groups_, &LinkGroup::is_active);
+  if (group == groups_.end()) return false;
+  const auto has_failed = [&](protocol::ReplicaId replica) {
     return context_.availability.has_reported_outage(replica) ||
-           groups_.front()->get_channel(replica).get_connect_failure().has_value();
+           (*group)->get_channel(replica).get_connect_failure().has_value();
   };
   return std::ranges::count_if(protocol::kReplicaIds, has_failed) < 2;
 }

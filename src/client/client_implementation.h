@@ -32,15 +32,23 @@ class Client::Implementation {
   [[nodiscard]] client::LinkedSession& get_linked_session(SessionHandle handle) const;
   [[nodiscard]] const client::ClientContext& get_context() const { return context_; }
   [[nodiscard]] bool is_available() const { return is_available_; }
+  [[nodiscard]] bool is_refusing() const { return is_refusing_; }
+  // A session's first order is exempt, so that busy sessions cannot shut out a quiet one.
+  [[nodiscard]] bool is_backlogged(const client::Session& session) const {
+    return backlog_limit_.is_reached() && session.get_outstanding_count() > 0;
+  }
   [[nodiscard]] ClientStatistics get_statistics() const;
 
  private:
   std::size_t run_pass(MonotonicTime now);
-  void check_session_number(const SessionOptions& options) const;
+  // The numbers of the sessions of `firm` that have not ended.
+  [[nodiscard]] client::SessionNumberSet list_session_numbers(protocol::FirmId firm) const;
+  void restart_connection_period();
   client::LinkGroup& choose_group(const link::Credentials& credentials);
   void schedule_polling(client::LinkGroup& group);
 
   void reserve_outcomes();
+  void read_backlogs(Duration pause, MonotonicTime now);
   std::size_t poll_busy_groups(MonotonicTime now);
   std::size_t maintain_due_groups(MonotonicTime now);
   void update_availability(MonotonicTime now);

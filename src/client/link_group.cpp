@@ -29,6 +29,8 @@ constexpr std::int64_t kCreditPerOrder = 3;
 constexpr std::int64_t kCreditPerOtherRequest = 2 * protocol::kSessionWindow;
 constexpr std::int64_t kCreditPerMaintenance = 8;
 constexpr std::size_t kBytesPerCredit = 256;
+// An idle link without a backlog uses less in one pass.
+constexpr std::int64_t kMinBacklogCredit = 4;
 
 // A shared link carries bundles, and one session's window fits with a CommittedThrough per order.
 constexpr std::size_t kAcknowledgmentFootprint =
@@ -89,6 +91,8 @@ void LinkGroup::add_session(LinkedSession& session) {
     sessions_by_slot_[index] = &session;
     broadcaster_.reserve_sessions(sessions_.capacity());
   }
+  // The links may need the new session's key.
+  next_rejection_check_time_ = {};
   begin_transition();
 }
 
@@ -109,13 +113,21 @@ LinkedSession* LinkGroup::find_session(protocol::SessionSlot slot) const {
   return get_value(slot) < sessions_by_slot_.size() ? sessions_by_slot_[get_value(slot)] : nullptr;
 }
 
+bool LinkGroup::is_active() const {
+  return count_links() > 0 || std::ranges::any_of(sessions_, [](const LinkedSession* linked) {
+           return !linked->get_session().has_ended();
+         });
+}
+
+bool LinkGroup::has_capacity(std::size_t payload_size) const {
+  return outstanding_count_ < max_outstanding_count_ &&
+         outstanding_ring_bytes_ + get_order_footprint(payload_size) <= max_outstanding_ring_bytes_;
+}
+
 bool LinkGroup::reserve_capacity(std::size_t payload_size) {
-  const std::uint32_t ring_bytes = outstanding_ring_bytes_ + get_order_footprint(payload_size);
-  if (outstanding_count_ == max_outstanding_count_ || ring_bytes > max_outstanding_ring_bytes_) {
-    return false;
-  }
+  if (!has_capacity(payload_size)) return false;
   ++outstanding_count_;
-  outstanding_ring_bytes_ = ring_bytes;
+  outstanding_ring_bytes_ += get_order_footprint(payload_size);
   return true;
 }
 
@@ -195,6 +207,27 @@ std::size_t LinkGroup::poll_links(MonotonicTime now) {
   if (is_in_transition_) work_count += attach_sessions(now);
   flush_links();
   return work_count;
+}
+
+void LinkGroup::add_read_credit(std::int64_t maintenance_count) {
+  for (Connection& connection : connections_) {
+    connection.read_credit += maintenance_count * kCreditPerMaintenance;
+  }
+}
+
+bool LinkGroup::read_backlog(MonotonicTime now) {
+  bool has_backlog = false;
+  for (const ReplicaId replica : kReplicaIds) {
+    const Connection& connection = get_connection(replica);
+    const link::Link* link = connection.channel.get_link();
+    if (link == nullptr || !link->has_input() || connection.channel.is_link_outdated()) continue;
+    const std::int64_t initial_credit = connection.read_credit;
+    const std::size_t work_count = read_responses(replica, now);
+    has_backlog |= work_count > 0 || initial_credit - connection.read_credit >= kMinBacklogCredit;
+  }
+  broadcaster_.broadcast_messages(now);
+  flush_links();
+  return has_backlog;
 }
 
 void LinkGroup::route_response(ReplicaId replica, const protocol::Liveness& liveness,

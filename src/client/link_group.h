@@ -32,10 +32,13 @@ class LinkGroup {
   // `session` must have ended. A group without sessions must be destroyed.
   void remove_session(const LinkedSession& session);
   [[nodiscard]] bool has_sessions() const { return !sessions_.empty(); }
+  // Whether the group has a link, or a session that needs one.
+  [[nodiscard]] bool is_active() const;
 
   // Accounts for an order about to be sent. Returns false if the outstanding orders, or their
   // acknowledgments, could overrun a ring.
   [[nodiscard]] bool reserve_capacity(std::size_t payload_size);
+  [[nodiscard]] bool has_capacity(std::size_t payload_size) const;
   void release_capacity(std::size_t payload_size);
 
   // The link to `replica` must be connected.
@@ -60,6 +63,10 @@ class LinkGroup {
   // The same, and replaces closed links and runs the sessions' timers. Call it every few
   // milliseconds.
   std::size_t maintain_group(MonotonicTime now);
+  // Grants the reads of `maintenance_count` calls of maintain_group() that a pause has prevented.
+  void add_read_credit(std::int64_t maintenance_count);
+  // Like poll_links(). Returns whether a link had so many responses that more may be queued.
+  bool read_backlog(MonotonicTime now);
   void restart_timers(MonotonicTime now);
 
   [[nodiscard]] const ReplicaChannel& get_channel(protocol::ReplicaId replica) const {

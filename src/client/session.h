@@ -235,6 +235,8 @@ class Session {
   // The highest generation that each replica reported, plus 1. 0 before its first report.
   protocol::PerReplica<std::uint64_t> next_generations_;
   protocol::PerReplica<bool> has_foreign_open_;
+  // The replica has sent no SessionState since the latest query for the history.
+  protocol::PerReplica<bool> is_history_pending_;
   protocol::PerReplica<std::optional<protocol::Digest>> history_digests_;
   std::vector<CommittedOrder> history_;
   MonotonicTime heartbeat_deadline_ = MonotonicTime::max();

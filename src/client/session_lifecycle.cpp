@@ -74,6 +74,7 @@ void Session::handle_disconnect(ReplicaId replica) {
   next_generations_[replica] = 0;
   has_foreign_open_[replica] = false;
   history_digests_[replica].reset();
+  is_history_pending_[replica] = false;
   delay_report_times_[replica] = {};
   reports_.forget_replica(replica);
 }
@@ -90,10 +91,13 @@ void Session::attach_replica(ReplicaId replica) {
 void Session::send_query(ReplicaId replica) {
   // A successor takes the acknowledgments along with the slot, and an inactive or halted firm's
   // resends get none. The history replaces them.
-  const bool includes_history =
-      phase_ < Phase::kOpen ? parameters_.fetches_history
-                            : outstanding_count_ > 0 && (bindings_[replica] == Binding::kLost ||
-                                                         is_firm_inactive_ || is_halted_);
+  const bool is_ending =
+      outstanding_count_ > 0 && (bindings_[replica] == Binding::kLost || is_firm_inactive_);
+  const bool needs_history =
+      phase_ == Phase::kFetchingHistory || (outstanding_count_ > 0 && is_halted_);
+  // A history has up to 14 KiB, so one per timeout would exceed the rate of a slow link.
+  const bool includes_history = is_ending || (needs_history && !is_history_pending_[replica]);
+  is_history_pending_[replica] |= includes_history;
   send_message(*environment_, replica, protocol::SessionQuery{parameters_.slot, includes_history});
 }
 
@@ -149,6 +153,7 @@ void Session::handle_probe_timeout(MonotonicTime now) {
 void Session::handle_response(ReplicaId replica, const protocol::SessionState& state,
                               MonotonicTime now) {
   if (get_slot(state.session) != parameters_.slot || has_ended()) return;
+  is_history_pending_[replica] = false;
   next_generations_[replica] =
       std::max(next_generations_[replica], get_generation(state.session) + 1);
   if (phase_ == Phase::kFetchingHistory && state.session == get_id()) {

@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
-#include "protocol/ids.h"
+#include "link/os/close_on_fork.h"
 
 // Byte N of the key file stands for session number N. A key file may be read-only, which permits
 // only read locks, so a process takes a read lock and then tests for other holders.
@@ -34,24 +34,28 @@ bool acquire_number(const FileDescriptor& file, std::uint32_t number) {
 }  // namespace
 
 SessionNumberLock::SessionNumberLock(const std::filesystem::path& key_path,
-                                     std::optional<std::uint32_t> number)
+                                     std::optional<std::uint32_t> number,
+                                     SessionNumberSet own_numbers)
     : key_file_(::open(key_path.c_str(), O_RDONLY | O_CLOEXEC)) {
   if (!key_file_.is_open()) throw_system_error("open " + key_path.string());
+  link::set_close_on_fork(key_file_.get());
   if (number) {
     number_ = *number;
     apply_lock(key_file_, F_OFD_SETLK, F_RDLCK, number_);
     return;
   }
   for (; number_ < protocol::kSessionsPerFirm; ++number_) {
-    if (acquire_number(key_file_, number_)) return;
+    if (!own_numbers[number_] && acquire_number(key_file_, number_)) return;
   }
   throw NoFreeSessionError(fmt::format("running processes use all {} session numbers of {}",
                                        protocol::kSessionsPerFirm, key_path.stem().string()));
 }
 
-// Closing the file would not release the lock while a forked child has a copy of the descriptor.
+// Closing the file would not release the lock while a new child has a copy of the descriptor.
 void SessionNumberLock::release_lock() {
-  if (key_file_.is_open()) apply_lock(key_file_, F_OFD_SETLK, F_UNLCK, number_);
+  if (!key_file_.is_open()) return;
+  apply_lock(key_file_, F_OFD_SETLK, F_UNLCK, number_);
+  link::clear_close_on_fork(key_file_.get());
   key_file_ = FileDescriptor();
 }
 

@@ -1,20 +1,26 @@
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
 
 #include "base/file_descriptor.h"
+#include "protocol/ids.h"
 
 namespace slotlog::client {
+
+using SessionNumberSet = std::bitset<protocol::kSessionsPerFirm>;
 
 // Marks one session number as in use for every process that reads the same key file, until the
 // object is destroyed or its process dies. It only avoids collisions: the log's session table is
 // what makes them safe.
 class SessionNumberLock {
  public:
-  // Takes `number` even if it is in use, or else the lowest free number. Throws NoFreeSessionError.
-  SessionNumberLock(const std::filesystem::path& key_path, std::optional<std::uint32_t> number);
+  // Takes `number` even if it is in use, or else the lowest free number outside `own_numbers`,
+  // whose locks may be on a key file that has been replaced. Throws NoFreeSessionError.
+  SessionNumberLock(const std::filesystem::path& key_path, std::optional<std::uint32_t> number,
+                    SessionNumberSet own_numbers = {});
   SessionNumberLock(SessionNumberLock&&) noexcept = default;
   ~SessionNumberLock() { release_lock(); }
 

@@ -9,7 +9,9 @@ using namespace protocol;
 void SessionReports::add_report(ReplicaId replica, const SessionState& state,
                                 SessionId own_session) {
   firm_statuses_[replica] = state.firm_status;
-  firm_status_ = find_agreed_value(firm_statuses_).value_or(firm_status_);
+  // A suspension makes the session void, so a resume does not revive it.
+  const FirmStatus firm_status = find_agreed_value(firm_statuses_).value_or(firm_status_);
+  if (firm_status != FirmStatus::kActive) firm_status_ = firm_status;
   halts_[replica] = state.is_halted;
   is_halted_ = find_agreed_value(halts_).value_or(is_halted_);
   order_intervals_ns_[replica] = state.order_interval_ns;

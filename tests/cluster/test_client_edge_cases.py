@@ -31,10 +31,6 @@ session = client.open_session(0)
 """
 
 
-def expect_failure(reason: str, is_racy: bool = False) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=not is_racy)
-
-
 @pytest.fixture
 def slotlog(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> ModuleType:
     cluster.start(lane_count=1, disconnect_timeout_us=60_000_000)
@@ -75,7 +71,6 @@ def count_entries(cluster: Cluster, entry_type: str, expected_count: int) -> int
     return count
 
 
-@expect_failure("flush() sends one output buffer")
 def test_flush_sends_a_whole_burst(cluster: Cluster, client: Any, session: Any) -> None:
     poll_client(client, 0.5)
     count = client.submit_batch(session, [b"x" * 256] * 200)
@@ -83,7 +78,6 @@ def test_flush_sends_a_whole_burst(cluster: Cluster, client: Any, session: Any) 
     assert count_entries(cluster, "order", count) == count == 200
 
 
-@expect_failure("the new session takes the old one's number and responses")
 def test_session_ends_after_a_key_rotation(cluster: Cluster, slotlog: ModuleType,
                                            client: Any) -> None:
     client.open_session(0)
@@ -95,7 +89,6 @@ def test_session_ends_after_a_key_rotation(cluster: Cluster, slotlog: ModuleType
     assert client.get_session_state(old_session).status >= slotlog.SessionStatus.CLOSED
 
 
-@expect_failure("the time without links counts as the replicas' silence")
 def test_reopened_session_is_not_refused(slotlog: ModuleType, client: Any, session: Any) -> None:
     client.close_session(session)
     wait_for_status(client, session, slotlog.SessionStatus.CLOSED)
@@ -104,7 +97,6 @@ def test_reopened_session_is_not_refused(slotlog: ModuleType, client: Any, sessi
     assert "live view" not in client.explain_refusal(client.open_session(0))
 
 
-@expect_failure("a queued report of the halt takes effect before that of the resume", is_racy=True)
 def test_paused_client_ignores_a_halt_that_has_ended(cluster: Cluster, client: Any,
                                                      session: Any) -> None:
     cluster.read_output("halt")
@@ -116,13 +108,11 @@ def test_paused_client_ignores_a_halt_that_has_ended(cluster: Cluster, client: A
         assert "halted" not in client.explain_refusal(session)
 
 
-@expect_failure("explain_refusal() does not check the window")
 def test_full_window_is_explained(client: Any, session: Any) -> None:
     client.submit_batch(session, [b"x"] * 256)
     assert client.explain_refusal(session)
 
 
-@expect_failure("the object's lock is unfair", is_racy=True)
 def test_second_thread_runs_after_one_wait(client: Any, session: Any) -> None:
     wait_count, is_finished = 0, threading.Event()
 
@@ -145,7 +135,6 @@ def test_second_thread_runs_after_one_wait(client: Any, session: Any) -> None:
         thread.join()
 
 
-@expect_failure("the child inherits a lock that the dialer thread holds", is_racy=True)
 def test_forked_child_connects(cluster: Cluster, slotlog: ModuleType) -> None:
     with start_program(cluster, """
 for firm in range(1, 5):
@@ -158,7 +147,6 @@ sys.exit(any([os.wait()[1] for _ in range(4)]))
         assert process.wait() == 0
 
 
-@expect_failure("the child keeps the parent's sockets")
 def test_forked_child_does_not_delay_the_disconnect(cluster: Cluster, slotlog: ModuleType) -> None:
     with start_program(cluster, """
 is_opened(client, session, 60)

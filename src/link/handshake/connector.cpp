@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "link/handshake/dialer_handshake.h"
+#include "link/handshake/fork_barrier.h"
 #include "link/handshake/handshake_task.h"
 #include "link/handshake/host_resolver.h"
 #include "link/link_queue.h"
@@ -28,6 +29,8 @@ constexpr long kMaxAttemptsPerEndpoint = 64;
 
 // An event loop that runs until the process exits.
 struct DialerLoop {
+  DialerLoop() { pause_context_at_fork(context); }
+
   // Also waits for OpenSSL's thread-exit handler.
   void stop_thread() {
     context.stop();

@@ -54,6 +54,10 @@ class DatagramPath {
   // Returns false if the stream must send instead.
   [[nodiscard]] bool send_slots(ring::Position end, MonotonicTime now,
                                 bool has_stream_backlog = false);
+  // Whether flushed slots wait for room in the window, and the stream is not known to be stalled.
+  [[nodiscard]] bool can_stream_send_sooner(MonotonicTime now) const {
+    return request_.end != flushed_end_ && now >= bypass_end_;
+  }
   // Slots before this position were acknowledged or given to the stream.
   [[nodiscard]] ring::Position get_confirmed_position() const { return request_.begin; }
   // Whether datagrams were lost, and the stream must repeat them.

@@ -57,6 +57,8 @@ NetworkLink::NetworkLink(Connection::Handle connection, const LinkParameters& pa
       accepts_bundles_(options.accepts_bundles && can_be_bundled(parameters)),
       has_small_rings_(std::min(parameters.inbound_ring_bytes, parameters.outbound_ring_bytes) <
                        kMinNodeRingBytes),
+      is_client_(get_peer().role == Role::kReplica && !stream_.is_acceptor() &&
+                 !parameters.is_between_replicas),
       max_sender_threads_(benefits_from_sender(parameters) ? options.max_sender_threads : 0) {
   if (std::max(parameters.inbound_ring_bytes, parameters.outbound_ring_bytes) >= kLargeRingBytes) {
     stream_.enlarge_buffers();
@@ -149,25 +151,30 @@ void NetworkLink::transmit_output() {
   if (is_closed()) return;
   if (!datagrams_) return send_over_stream();
   const MonotonicTime now = MonotonicTime::clock::now();
-  if (!datagrams_->send_slots(get_writer().get_position(), now, has_stream_backlog_)) {
+  if (!datagrams_->send_slots(get_writer().get_position(), now, has_stream_backlog_) ||
+      (is_client_ && datagrams_->can_stream_send_sooner(now))) {
     send_over_stream();
     if (has_unsent_bytes(get_connection().get_socket())) datagrams_->watch_stream(now);
   }
   update_timer();
 }
 
-// Sends at most one output buffer. The poller continues with any backlog.
+// A node sends at most one output buffer. The poller continues with any backlog.
 void NetworkLink::send_over_stream() {
   const ring::Position end = get_writer().get_position();
   if (datagrams_)
     stream_position_ = std::max(stream_position_, datagrams_->get_confirmed_position());
   if (end - stream_position_ > outbound_slot_count_) stream_position_ = end - outbound_slot_count_;
-  while (stream_position_ != end && stream_.has_write_capacity() && !is_closed()) {
-    stream_position_ +=
-        encrypt_segment(stream_position_, get_writer().get_written_slots(stream_position_));
-  }
+  bool is_socket_full = false;
+  do {
+    while (stream_position_ != end && stream_.has_write_capacity() && !is_closed()) {
+      stream_position_ +=
+          encrypt_segment(stream_position_, get_writer().get_written_slots(stream_position_));
+    }
+    is_socket_full = !stream_.send_ciphertext();
+  } while (is_client_ && stream_position_ != end && !is_socket_full && !is_closed());
   if (datagrams_) datagrams_->note_stream_output(stream_position_);
-  has_stream_backlog_ = !stream_.send_ciphertext() || stream_position_ != end;
+  has_stream_backlog_ = is_socket_full || stream_position_ != end;
   set_write_interest(has_stream_backlog_);
 }
 

@@ -89,6 +89,8 @@ class NetworkLink final : public Link, private PacketReceiver {
   bool may_open_datagram_path_;
   bool accepts_bundles_;
   bool has_small_rings_;
+  // The thread may not poll after a flush, so only a full socket leaves output for the poller.
+  bool is_client_;
   std::size_t max_sender_threads_;
   // Whether buffered input is left for the next polling pass.
   bool has_input_backlog_ = false;

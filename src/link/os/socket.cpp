@@ -25,6 +25,7 @@
 
 #include "base/errors.h"
 #include "base/file_owner.h"
+#include "link/os/close_on_fork.h"
 
 namespace slotlog::link {
 namespace {
@@ -185,6 +186,7 @@ bool is_numeric_host(const std::string& host) {
 
 FileDescriptor start_tcp_connect(const SocketAddress& address) {
   FileDescriptor socket = open_tcp_socket(address);
+  set_close_on_fork(socket.get());
   if (::connect(socket.get(), address.get_pointer(), address.length) != 0 && errno != EINPROGRESS) {
     throw_system_error("connect");
   }
@@ -193,6 +195,7 @@ FileDescriptor start_tcp_connect(const SocketAddress& address) {
 
 FileDescriptor connect_unix_socket(const UnixEndpoint& endpoint) {
   FileDescriptor socket = open_socket(AF_UNIX);
+  set_close_on_fork(socket.get());
   const UnixAddress address(endpoint.path);
   if (::connect(socket.get(), address.get(), sizeof(sockaddr_un)) != 0) {
     throw_system_error("connect");

@@ -146,6 +146,37 @@ class SessionTest : public testing::Test {
   MonotonicTime now_{1h};
 };
 
+TEST_F(SessionTest, HistoryIsNotRequestedAgainBeforeAResponse) {
+  int history_count = 0;
+  bool is_link_stalled = false;
+  filter_response_ = [&](ReplicaId, ClientResponse& response) {
+    const auto* state = std::get_if<SessionState>(&response);
+    if (state != nullptr && state->has_history) is_link_stalled = ++history_count <= 3;
+    return !is_link_stalled;
+  };
+  const Process& process = start_process(/*fetches_history=*/true);
+  run_for(3s);
+  EXPECT_EQ(history_count, 3);
+  is_link_stalled = false;
+  run_for(4s);
+  EXPECT_EQ(process.session.get_status(), SessionStatus::kOpen);
+}
+
+TEST_F(SessionTest, ResumeDoesNotReviveTheSessionOfASuspendedFirm) {
+  Process& process = open_process();
+  ASSERT_EQ(process.submit_order(), SubmitStatus::kAccepted);
+  for (const FirmStatus status : {FirmStatus::kSuspended, FirmStatus::kActive}) {
+    const SessionState state{.session = process.session.get_id(),
+                             .next_sequence = 1,
+                             .is_open = true,
+                             .firm_status = status};
+    for (const ReplicaId replica : kReplicaIds)
+      process.session.handle_response(replica, state, now_);
+    EXPECT_EQ(process.session.get_status(), SessionStatus::kClosing);
+    EXPECT_EQ(process.submit_order(), SubmitStatus::kSessionEnded);
+  }
+}
+
 // The test speaks for the replicas about the session's one outstanding order.
 class PreparedOrderTest : public SessionTest {
  protected:
