@@ -173,4 +173,4 @@ The restored test found a second defect: the old process, on exit, removed its r
 `SO_PASSRIGHTS` needs Linux 6.16 and must be on while rings are exchanged. Clearing `SO_LINGER` races with
 the sender and misses nested sockets. A closer thread would block in turn, and a thread per descriptor is
 unbounded. The kernel does not linger for an exiting thread, so a thread unshares the descriptor table and
-exits as the last holder. A FUSE file blocks in every `close`, not only the last, and remains open.
+exits as the last holder. A FUSE file blocks in every `close`, not only the last; see [its fix](bug-fuse-file-stalls-handshakes.md).

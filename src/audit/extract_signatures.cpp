@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "client/log_source.h"
 #include "client/second_highest.h"
@@ -60,8 +61,8 @@ class SignatureSource {
  private:
   void handle_answer(const ExtractAnswer& answer, MonotonicTime now) {
     if (answer.state == ExtractState::kBusy) {
-      state_ = "is signing another extract";
-      progress_time_ = now;
+      state_ = "is signing another extract for this subscriber";
+      if (std::exchange(busy_index_, answer.index) != answer.index) progress_time_ = now;
     } else if (answer.state == ExtractState::kScanning) {
       state_ = fmt::format("cannot read index {}", get_value(answer.index));
       if (answer.index > next_index_) progress_time_ = now;
@@ -87,6 +88,8 @@ class SignatureSource {
   std::string state_ = "does not answer";
   LogIndex next_index_{};
   std::uint64_t first_index_ = 0;
+  // Of the scan that this query waits for.
+  LogIndex busy_index_{};
   MonotonicTime progress_time_ = Clock::now();
   std::optional<ExtractProof> proof_;
 };

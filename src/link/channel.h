@@ -37,6 +37,10 @@ class Channel {
   [[nodiscard]] virtual bool send_frame(const HandshakeFrame& frame) = 0;
   [[nodiscard]] virtual ChannelStatus receive_frame(HandshakeFrame& frame) = 0;
 
+  // The channel keeps `reservation` alive for as long as the peer can tie up local resources, even
+  // after a failed handshake.
+  virtual void set_reservation(const std::shared_ptr<void>& /*reservation*/) {}
+
   // The next frame sent gives the peer access to this ring.
   virtual void create_inbound_ring(std::size_t ring_bytes) = 0;
   // Uses the access that came with the last frame received. Returns false if it is invalid.

@@ -46,12 +46,23 @@ class ConnectionMonitor {
     epoll_.interrupt_wait();
   }
 
+  void add_unread_socket(FileDescriptor socket, std::shared_ptr<void> reservation) {
+    const std::lock_guard lock(mutex_);
+    unread_sockets_.push_back({std::move(socket), std::move(reservation)});
+  }
+
  private:
+  struct UnreadSocket {
+    FileDescriptor socket;
+    std::shared_ptr<void> reservation;
+  };
+
   void run_loop() {
     for (MonotonicTime heartbeat_time; !is_stopping_;) {
       if (const MonotonicTime now = MonotonicTime::clock::now(); now >= heartbeat_time) {
         heartbeat_time = get_next_heartbeat_time(now);
         exchange_heartbeats();
+        close_read_sockets();
       }
       const auto events = epoll_.wait_for_events(
           lingering_.empty() ? heartbeat_time : MonotonicTime::clock::now() + kLingerPollInterval);
@@ -77,6 +88,19 @@ class ConnectionMonitor {
     for (Connection* connection : connections) connection->exchange_heartbeat();
   }
 
+  void close_read_sockets() {
+    std::unique_lock lock(mutex_);
+    std::vector<UnreadSocket> sockets = std::exchange(unread_sockets_, {});
+    lock.unlock();
+    for (auto& [socket, reservation] : sockets) {
+      if (has_unread_output(socket.get())) {
+        add_unread_socket(std::move(socket), std::move(reservation));
+      } else {
+        close_unix_socket(std::move(socket));
+      }
+    }
+  }
+
   std::vector<std::unique_ptr<Connection>> take_released_connections() {
     const std::lock_guard lock(mutex_);
     return std::exchange(released_, {});
@@ -86,11 +110,20 @@ class ConnectionMonitor {
   std::mutex mutex_;
   std::unordered_set<Connection*> watched_;
   std::vector<std::unique_ptr<Connection>> released_;
+  std::vector<UnreadSocket> unread_sockets_;
   // Only the monitor's thread uses it.
   std::vector<std::unique_ptr<Connection>> lingering_;
   std::atomic<bool> is_stopping_ = false;
   std::thread thread_ = start_background_thread("link-monitor", [this] { run_loop(); });
 };
+
+void close_after_peer_reads(FileDescriptor& socket, std::shared_ptr<void> reservation) try {
+  ::shutdown(socket.get(), SHUT_RDWR);
+  get_process_service<ConnectionMonitor>().add_unread_socket(std::move(socket),
+                                                             std::move(reservation));
+} catch (const std::system_error&) {
+  return;
+}
 
 Connection::Handle Connection::create_handle(FileDescriptor socket, Mapping inbound_region,
                                              Mapping outbound_region, Hooks hooks) {

@@ -90,4 +90,8 @@ class Connection {
   SilenceDetector silence_;
 };
 
+// Shuts a Unix socket down, and has the background thread keep it and `reservation` until the peer
+// has read everything or closed its end. Leaves `socket` open if that thread cannot start.
+void close_after_peer_reads(FileDescriptor& socket, std::shared_ptr<void> reservation);
+
 }  // namespace slotlog::link

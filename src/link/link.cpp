@@ -18,7 +18,7 @@ Link::Link(Connection::Handle connection, const LinkParameters& parameters,
            ring::StoreMode store_mode)
     : connection_(std::move(connection)),
       reader_(connection_->get_inbound_region(), make_link_geometry(parameters.inbound_ring_bytes),
-              own_counters_),
+              own_counters_, &delivered_range_),
       writer_(connection_->get_outbound_region(),
               make_link_geometry(parameters.outbound_ring_bytes), store_mode),
       store_mode_(store_mode),
@@ -32,8 +32,9 @@ void Link::leave_poller() {
 
 void Link::set_refusal_counters(ring::RefusalCounters& counters) {
   counters_ = &counters;
-  reader_ = ring::RingReader(connection_->get_inbound_region(),
-                             make_geometry(parameters_.inbound_ring_bytes), counters);
+  reader_ =
+      ring::RingReader(connection_->get_inbound_region(),
+                       make_geometry(parameters_.inbound_ring_bytes), counters, &delivered_range_);
 }
 
 ring::RingWriter& Link::get_ring_writer() {
@@ -100,10 +101,28 @@ void Link::set_timer(MonotonicTime deadline) {
   if (poller_ != nullptr) poller_->note_deadline(*this);
 }
 
+void Link::charge_waste(Duration waste) {
+  if (poller_ == nullptr) return;
+  const MonotonicTime now = MonotonicTime::clock::now();
+  const MonotonicTime resume_time = poller_->waste_limiter_.charge_waste(get_peer(), waste, now);
+  if (resume_time == now) return;
+  input_resume_time_ = resume_time;
+  poller_->note_deadline(*this);
+  if (std::exchange(is_input_paused_, true)) return;
+  poller_->update_interest(*this);
+  count_refusal(ring::Refusal::kRateLimited);
+}
+
+void Link::end_input_pause() {
+  is_input_paused_ = false;
+  input_resume_time_ = MonotonicTime::max();
+  if (poller_ != nullptr) poller_->update_interest(*this);
+  set_timer(MonotonicTime::min());
+}
+
 // The reader passed a gap, is searching for the next record, or raced with the writer.
 std::optional<ByteSpan> Link::retry_receive(ring::ReadBuffer& buffer) {
-  const ring::ReadResult result = reader_.read_record(buffer);
-  if (has_deferred_input_) resume_input();
+  const ring::ReadResult result = read_ring(buffer);
   if (result.status == ring::ReadStatus::kRecord) return result.record;
   // The caller will report an idle pass, but this link needs another one.
   if (poller_ != nullptr && has_input()) poller_->skip_next_sleep();

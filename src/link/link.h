@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "link/connection.h"
 #include "link/identity.h"
+#include "link/input_budget.h"
 #include "link/ring_sizes.h"
 #include "ring/ring_reader.h"
 #include "ring/ring_writer.h"
@@ -122,6 +123,9 @@ class alignas(ring::kLineSize) Link {
   // Counts into `counters`, which must outlive the link. Call it before the first receive().
   void set_refusal_counters(ring::RefusalCounters& counters);
 
+  // For a received record that holds no valid message.
+  void count_malformed_message() { count_refusal(ring::Refusal::kMalformedMessage); }
+
   // Seals each record from now on. Both ends must call it before their first record.
   void set_record_seal(std::unique_ptr<RecordSeal> seal);
 
@@ -140,6 +144,18 @@ class alignas(ring::kLineSize) Link {
   [[nodiscard]] Connection& get_connection() const { return *connection_; }
   [[nodiscard]] const ring::RingReader& get_reader() const { return reader_; }
   [[nodiscard]] const ring::RingWriter& get_writer() const { return writer_; }
+  void count_refusal(ring::Refusal refusal) { counters_->count_refusal(refusal); }
+  // Initially all positions.
+  [[nodiscard]] ring::DeliveredRange& get_delivered_range() { return delivered_range_; }
+  // Accounts for `work` on the peer's input, and pauses the input beyond the limits of
+  // input_budget.h. The pause ends by time, or when receive() returns a record.
+  void charge_input(Duration work) {
+    const Duration waste = input_credit_.charge_work(work);
+    if (waste != Duration::zero()) charge_waste(waste);
+  }
+  void add_input_credit(Duration credit) { input_credit_.add_credit(credit); }
+  // While true, the socket causes no input event. Afterwards the poller calls handle_timer().
+  [[nodiscard]] bool is_input_paused() const { return is_input_paused_; }
   // While set, every receive() calls resume_input().
   void set_deferred_input(bool has_deferred_input) { has_deferred_input_ = has_deferred_input; }
   // While set, the poller calls resume_output() in some of its passes.
@@ -175,13 +191,25 @@ class alignas(ring::kLineSize) Link {
   virtual void set_reader_sleeping(bool /*is_sleeping*/) {}
 
   [[nodiscard]] std::optional<ByteSpan> read_record(ring::ReadBuffer& buffer) {
-    const ring::ReadResult result = reader_.read_record(buffer);
-    if (has_deferred_input_) [[unlikely]] {
-      resume_input();
-    }
+    const ring::ReadResult result = read_ring(buffer);
     if (result.status == ring::ReadStatus::kRecord) return result.record;
     return has_input() ? retry_receive(buffer) : std::nullopt;
   }
+  ring::ReadResult read_ring(ring::ReadBuffer& buffer) {
+    const ring::ReadResult result = reader_.read_record(buffer);
+    if (result.status == ring::ReadStatus::kRecord) {
+      input_credit_.add_record(result.record.size());
+      if (is_input_paused_) [[unlikely]] {
+        end_input_pause();
+      }
+    }
+    if (has_deferred_input_) [[unlikely]] {
+      resume_input();
+    }
+    return result;
+  }
+  void charge_waste(Duration waste);
+  void end_input_pause();
   std::optional<ByteSpan> retry_receive(ring::ReadBuffer& buffer);
   bool send_sealed(ByteSpan record);
   std::optional<ByteSpan> receive_sealed(ring::ReadBuffer& buffer);
@@ -194,8 +222,10 @@ class alignas(ring::kLineSize) Link {
   bool has_write_interest_ = false;
   bool has_deferred_output_ = false;
   bool is_sealed_ = false;
+  bool is_input_paused_ = false;
   Connection::Handle connection_;
   ring::RingReader reader_;
+  InputCredit input_credit_;
   ring::RingWriter writer_;
 
   std::unique_ptr<RecordSeal> seal_;
@@ -204,7 +234,9 @@ class alignas(ring::kLineSize) Link {
   ring::StoreMode store_mode_;
   bool has_short_timers_ = false;
   MonotonicTime timer_deadline_ = MonotonicTime::max();
+  MonotonicTime input_resume_time_ = MonotonicTime::max();
   LinkParameters parameters_;
+  ring::DeliveredRange delivered_range_{.end = UINT64_MAX};
   ring::RefusalCounters own_counters_;
   ring::RefusalCounters* counters_ = &own_counters_;
 };

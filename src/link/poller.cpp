@@ -73,7 +73,8 @@ void Poller::forget_link(Link& link) {
 
 std::uint32_t Poller::get_interest(const Link& link) {
   if (link.event_descriptor_ >= 0) return EPOLLRDHUP;
-  return EPOLLIN | (link.has_write_interest_ ? std::uint32_t{EPOLLOUT} : 0);
+  return (link.is_input_paused_ ? 0 : std::uint32_t{EPOLLIN}) |
+         (link.has_write_interest_ ? std::uint32_t{EPOLLOUT} : 0);
 }
 
 void Poller::update_interest(Link& link) {
@@ -105,7 +106,7 @@ Poller::TimerGroup& Poller::get_timer_group(const Link& link) {
 
 void Poller::note_deadline(const Link& link) {
   MonotonicTime& deadline = get_timer_group(link).next_deadline;
-  deadline = std::min(deadline, link.timer_deadline_);
+  deadline = std::min({deadline, link.timer_deadline_, link.input_resume_time_});
 }
 
 void Poller::run_timers(TimerGroup& group, MonotonicTime now) {
@@ -113,6 +114,7 @@ void Poller::run_timers(TimerGroup& group, MonotonicTime now) {
   group.next_deadline = MonotonicTime::max();
   for (Link* timed_link : group.links) {
     Link& link = *timed_link;
+    if (now >= link.input_resume_time_) link.end_input_pause();
     if (now >= link.timer_deadline_) {
       link.timer_deadline_ = MonotonicTime::max();
       link.handle_timer(now);
@@ -141,12 +143,18 @@ void Poller::handle_events(std::span<const epoll_event> events, MonotonicTime no
       has_descriptor_event_ = true;
       continue;
     }
-    watch.link->handle_socket_event(event.events);
-    if (watch.link->is_closed()) stop_watching(*watch.link);
+    handle_link_event(*watch.link, event.events);
   }
   for (TimerGroup& group : timer_groups_) run_timers(group, now);
   // An event may have been a wake-up whose record the current pass has already gone past.
   if (!events.empty()) skip_next_sleep();
+}
+
+// The kernel reports a failed socket regardless of the interest, so its input cannot be paused.
+void Poller::handle_link_event(Link& link, std::uint32_t epoll_events) {
+  if (link.is_input_paused_ && (epoll_events & (EPOLLHUP | EPOLLERR)) != 0) link.close_link();
+  link.handle_socket_event(epoll_events);
+  if (link.is_closed()) stop_watching(link);
 }
 
 // The fences here, in arm() and in a link's flush pair up: either the producer sees the flag, or

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "link/input_budget.h"
 #include "link/net/datagram_poller.h"
 #include "link/os/epoll.h"
 
@@ -92,6 +93,7 @@ class Poller {
   void note_deadline(const Link& link);
   void poll_sockets();
   void handle_events(std::span<const epoll_event> events, MonotonicTime now);
+  void handle_link_event(Link& link, std::uint32_t epoll_events);
   void run_timers(TimerGroup& group, MonotonicTime now);
   void stop_watching(const Link& link);
   [[nodiscard]] static std::uint32_t get_interest(const Link& link);
@@ -109,6 +111,7 @@ class Poller {
   bool has_descriptor_event_ = false;
   // Links without and with short timers.
   std::array<TimerGroup, 2> timer_groups_;
+  InputWasteLimiter waste_limiter_;
   // Alone in its cache line, which producers read on every wake().
   alignas(64) std::atomic<bool> is_armed_ = false;
 };

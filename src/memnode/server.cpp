@@ -45,6 +45,19 @@ StartNonce generate_nonce() {
   return nonce;
 }
 
+// A memory node runs no sender thread.
+link::NetworkOptions make_network_options(const config::ClusterConfig& config) {
+  return {config::make_network_options(config.settings).use_datagrams};
+}
+
+nlohmann::ordered_json format_refused_slots(const ring::RefusalCounts& counts) {
+  return {{"torn", counts.torn},
+          {"stale", counts.stale},
+          {"overrun", counts.overrun},
+          {"malformed", counts.malformed},
+          {"rate_limited", counts.rate_limited}};
+}
+
 }  // namespace
 
 Server::Server(const config::ClusterConfig& config, MemnodeId id)
@@ -64,7 +77,7 @@ Server::Server(const config::ClusterConfig& config, MemnodeId id)
                 {.endpoints = config::prepare_listen_endpoints(config, make_identity(id)),
                  .allowed_roles = {Role::kReplica, Role::kMemnode, Role::kOperator},
                  .on_link_ready = [this] { poller_.wake(); },
-                 .network = {config::make_network_options(config.settings).use_datagrams}}),
+                 .network = make_network_options(config)}),
       files_(config, make_identity(id)) {
   if (node_.is_ready()) {
     node_.start_epoch_check();
@@ -109,11 +122,12 @@ void Server::follow_node_state() {
     if (!needs_links || node == id_) continue;
     const link::PeerIdentity peer = make_identity(node);
     connectors_[node].emplace(
-        credentials_,
-        link::ConnectorOptions{.endpoint = config::get_connect_endpoint(
-                                   live_config_->get_initial_config(), Role::kMemnode, peer),
-                               .peer = peer,
-                               .on_attempt_finished = [this] { poller_.wake(); }});
+        credentials_, link::ConnectorOptions{
+                          .endpoint = config::get_connect_endpoint(
+                              live_config_->get_initial_config(), Role::kMemnode, peer),
+                          .peer = peer,
+                          .on_attempt_finished = [this] { poller_.wake(); },
+                          .network = make_network_options(live_config_->get_initial_config())});
   }
 }
 
@@ -161,6 +175,7 @@ std::size_t Server::adopt_links() {
   } else if (role == Role::kMemnode) {
     adopt_link(std::move(link), accepted_node_links_.values.at(id));
   } else {
+    link->set_refusal_counters(operator_refusal_counters_[link->get_peer()]);
     adopt_link(std::move(link), operator_links_.emplace_back());
   }
   return 1;
@@ -213,6 +228,7 @@ std::size_t Server::answer_operators() {
     if (!message) continue;
     ++request_count;
     const auto decoded = decode_message<OperatorRequest>(*message);
+    if (!decoded) link->count_malformed_message();
     const auto* request = decoded ? std::get_if<StatusRequest>(&*decoded) : nullptr;
     if (request == nullptr) continue;
     const std::string json = format_status();
@@ -238,15 +254,18 @@ std::string Server::format_status() const {
   for (const ReplicaId replica : kReplicaIds) {
     const std::string source = link::format_identity({Role::kReplica, get_value(replica)});
     const ReplicaCounters& counters = node_.get_counters(replica);
-    const ring::RefusalCounts slots = refusal_counters_[replica].get_counts();
     json["requests"][source] = {{"votes", counters.votes},
                                 {"register_requests", counters.register_requests},
                                 {"refused", counters.refused_requests},
                                 {"malformed", counters.malformed_messages}};
-    json["refused_slots"][source] = {{"torn", slots.torn},
-                                     {"stale", slots.stale},
-                                     {"overrun", slots.overrun},
-                                     {"malformed", slots.malformed}};
+    json["refused_slots"][source] = format_refused_slots(refusal_counters_[replica].get_counts());
+  }
+  for (const auto& [identity, counters] : operator_refusal_counters_) {
+    const ring::RefusalCounts counts = counters.get_counts();
+    if (counts == ring::RefusalCounts{}) continue;
+    const std::string source = link::format_identity(identity);
+    json["requests"][source] = {{"malformed", counts.malformed_messages}};
+    json["refused_slots"][source] = format_refused_slots(counts);
   }
   return json.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "config/node_files.h"
 #include "config/node_keyring.h"
 #include "link/handshake/connector.h"
@@ -48,6 +50,7 @@ class Server final : private Environment {
   MemoryNode node_;
   ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
   protocol::PerReplica<ring::RefusalCounters> refusal_counters_;
+  std::map<link::PeerIdentity, ring::RefusalCounters> operator_refusal_counters_;
   link::Poller poller_;
   link::PollingLoop polling_loop_;
 

@@ -83,7 +83,8 @@ constexpr bool is_valid(ExtractState state) { return state <= ExtractState::kSig
 
 struct ExtractAnswer {
   ExtractState state = ExtractState::kScanning;
-  // The next index to scan, or with kTrimmed the oldest entry that the replica has.
+  // The next index to scan, with kBusy for the requester's other query, or with kTrimmed the oldest
+  // entry that the replica has.
   LogIndex index{};
   // Without kSigned, only its query is set.
   ExtractClaim claim;

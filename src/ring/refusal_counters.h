@@ -10,6 +10,9 @@ enum class Refusal : std::uint8_t {
   kStale,      // The slot held a lap older than the previous one.
   kOverrun,    // The writer lapped the reader. Happens to correct writers.
   kMalformed,  // The length, checksum or tag was invalid.
+  // The layers above the ring count these.
+  kRateLimited,       // A link paused input that yielded no records. Happens to correct writers.
+  kMalformedMessage,  // A valid record held no valid message.
 };
 
 struct RefusalCounts {
@@ -18,6 +21,8 @@ struct RefusalCounts {
   std::uint64_t overrun = 0;
   std::uint64_t malformed = 0;
   std::uint64_t lost_slots = 0;  // Slots that readers skipped, for any of the reasons above.
+  std::uint64_t rate_limited = 0;
+  std::uint64_t malformed_messages = 0;
 
   friend bool operator==(const RefusalCounts&, const RefusalCounts&) = default;
 };
@@ -34,7 +39,9 @@ class RefusalCounters {
             .stale = get_count(Refusal::kStale),
             .overrun = get_count(Refusal::kOverrun),
             .malformed = get_count(Refusal::kMalformed),
-            .lost_slots = lost_slots_.load(std::memory_order_relaxed)};
+            .lost_slots = lost_slots_.load(std::memory_order_relaxed),
+            .rate_limited = get_count(Refusal::kRateLimited),
+            .malformed_messages = get_count(Refusal::kMalformedMessage)};
   }
 
  private:
@@ -47,7 +54,7 @@ class RefusalCounters {
     return refusals_[static_cast<int>(refusal)].load(std::memory_order_relaxed);
   }
 
-  Counter refusals_[static_cast<int>(Refusal::kMalformed) + 1]{};
+  Counter refusals_[static_cast<int>(Refusal::kMalformedMessage) + 1]{};
   Counter lost_slots_{};
 };
 

@@ -19,11 +19,13 @@ ReadBuffer::ReadBuffer(std::size_t max_record_size)
     : max_record_size_(max_record_size),
       payload_(get_line_count(max_record_size) * kLinePayloadSize + kCodecSlack) {}
 
-RingReader::RingReader(ByteSpan memory, const Geometry& geometry, RefusalCounters& counters)
+RingReader::RingReader(ByteSpan memory, const Geometry& geometry, RefusalCounters& counters,
+                       const DeliveredRange* delivered)
     : words_(reinterpret_cast<const Word*>(memory.data())),
       layout_(geometry),
       max_record_size_(static_cast<std::uint32_t>(get_max_record_size(geometry))),
-      counters_(&counters) {
+      counters_(&counters),
+      delivered_(delivered) {
   check_ring_memory(memory, geometry);
   move_to(geometry.start_incarnation);
 }
@@ -148,14 +150,14 @@ ReadResult RingReader::scan_for_record(Word head_word) {
     if (const auto incarnation = find_later_incarnation(position_ + scanned_slot_count_)) {
       const std::uint64_t lost_slots = *incarnation - position_;
       count_once(lost_slots >= layout_.get_slot_count() ? Refusal::kOverrun
-                                                        : classify_foreign_word(head_word));
+                                                        : attribute_foreign_word(head_word));
       counters_->count_lost_slots(lost_slots);
       move_to(*incarnation);
       return {.status = ReadStatus::kGap};
     }
     if (++scanned_slot_count_ == layout_.get_slot_count()) {
       scanned_slot_count_ = 0;
-      count_once(classify_foreign_word(head_word));
+      count_once(attribute_foreign_word(head_word));
       break;
     }
   }
@@ -186,6 +188,14 @@ Refusal RingReader::classify_foreign_word(Word head_word) const {
   // The expected tag with another incarnation: a replay from a whole tag period ago, or a forgery.
   const bool is_older = is_after(position_ << (64 - kKindShift), head_word << (64 - kKindShift));
   return kind == kHeadKind && is_older ? Refusal::kStale : Refusal::kMalformed;
+}
+
+// An old or unwritten word proves nothing against the writer if its slot was never delivered.
+Refusal RingReader::attribute_foreign_word(Word head_word) const {
+  const Refusal refusal = classify_foreign_word(head_word);
+  const bool is_delivered =
+      delivered_ == nullptr || (position_ >= delivered_->begin && position_ < delivered_->end);
+  return !is_delivered && (refusal == Refusal::kStale || head_word == 0) ? Refusal::kTorn : refusal;
 }
 
 void RingReader::count_once(Refusal refusal) {

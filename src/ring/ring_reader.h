@@ -33,13 +33,21 @@ struct ReadResult {
   ByteSpan record;  // Points into the ReadBuffer, without alignment, until its next use.
 };
 
+// The positions [begin, end) whose slots a transport has copied from the writer's ring. A transport
+// skips slots when it falls a lap behind, so the slot of any other position may hold any old lap.
+struct DeliveredRange {
+  Position begin = 0;
+  Position end = 0;
+};
+
 // The single reader of a ring. It trusts nothing in the ring's memory and never writes to it.
 // Only get_position() is thread-safe.
 class RingReader {
  public:
-  // `memory` and `counters` must outlive the reader. Throws InputError if `memory` does not fit
-  // `geometry`.
-  RingReader(ByteSpan memory, const Geometry& geometry, RefusalCounters& counters);
+  // `memory`, `counters` and `delivered` must outlive the reader. `delivered` is null if the writer
+  // stores to `memory` itself. Throws InputError if `memory` does not fit `geometry`.
+  RingReader(ByteSpan memory, const Geometry& geometry, RefusalCounters& counters,
+             const DeliveredRange* delivered = nullptr);
 
   // Returns true if read_record() has work to do, at the cost of one load from the ring. It stays
   // true while the reader resynchronizes, although read_record() may return kEmpty.
@@ -89,6 +97,7 @@ class RingReader {
   ReadResult scan_for_record(Word head_word);
   [[nodiscard]] std::optional<Position> find_later_incarnation(Position slot) const;
   [[nodiscard]] Refusal classify_foreign_word(Word head_word) const;
+  [[nodiscard]] Refusal attribute_foreign_word(Word head_word) const;
   void count_once(Refusal refusal);
 
   void move_to(Position position);
@@ -110,8 +119,9 @@ class RingReader {
   bool is_refusal_counted_ = false;
 
   RefusalCounters* counters_;  // Last: the members above, used on every read, fill one cache line.
+  const DeliveredRange* delivered_;
 };
 
-static_assert(sizeof(RingReader) == kLineSize + sizeof(void*));
+static_assert(sizeof(RingReader) == kLineSize + 2 * sizeof(void*));
 
 }  // namespace slotlog::ring

@@ -26,6 +26,9 @@ namespace {
 // Above its pending limit a listener evicts handshakes, and thousands of simultaneous attempts
 // would evict each other forever.
 constexpr long kMaxAttemptsPerEndpoint = 64;
+// Of the shared-memory attempts that are in progress, or whose ring the acceptor has left unread. A
+// frozen acceptor holds at most kMaxAttemptsPerEndpoint, so its replacement remains reachable.
+constexpr long kMaxReservationsPerAcceptor = 3 * kMaxAttemptsPerEndpoint;
 
 // An event loop that runs until the process exits.
 struct DialerLoop {
@@ -41,6 +44,8 @@ struct DialerLoop {
   HostResolver resolver{context};
   // Per endpoint. Each attempt in progress holds a copy, so use_count() counts them.
   std::map<std::string, std::shared_ptr<bool>> attempt_tokens;
+  // The same for the reservations of each endpoint and acceptor key.
+  std::map<std::pair<std::string, crypto::PublicKey>, std::shared_ptr<bool>> reservations;
   std::thread thread = start_background_thread("link-dialer", [this] {
     const auto work_guard = boost::asio::make_work_guard(context);
     context.run();
@@ -157,8 +162,7 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
                                        *generation, credentials_.cluster.generation)});
     }
     if (const auto* endpoint = std::get_if<UnixEndpoint>(&options_.endpoint)) {
-      start_handshake(std::make_unique<UnixChannel>(connect_unix_socket(*endpoint), Side::kDialer));
-      return;
+      return connect_to(*endpoint);
     }
     get_process_service<DialerLoop>().resolver.find_addresses(
         std::get<NetworkEndpoint>(options_.endpoint),
@@ -166,6 +170,19 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
           const auto self = weak_self.lock();
           if (self) self->guard_step([&](Worker& worker) { worker.connect_to(get_addresses()); })();
         });
+  }
+
+  void connect_to(const UnixEndpoint& endpoint) {
+    auto& reservation =
+        get_process_service<DialerLoop>().reservations[{endpoint_name_, request_.peer_key}];
+    if (!reservation) reservation = std::make_shared<bool>();
+    if (reservation.use_count() > kMaxReservationsPerAcceptor) {
+      return fail_attempt({FailureReason::kUnreachable,
+                           "the peer holds the descriptors of too many failed handshakes"});
+    }
+    auto channel = std::make_unique<UnixChannel>(connect_unix_socket(endpoint), Side::kDialer);
+    channel->set_reservation(reservation);
+    start_handshake(std::move(channel));
   }
 
   // Successive attempts cycle through the addresses.

@@ -62,6 +62,8 @@ class DatagramPath {
   [[nodiscard]] ring::Position get_confirmed_position() const { return request_.begin; }
   // Whether datagrams were lost, and the stream must repeat them.
   [[nodiscard]] bool needs_repair() const { return needs_repair_; }
+  // Whether finish_input() will answer a probe.
+  [[nodiscard]] bool has_new_probe_reply() const { return has_new_probe_reply_; }
   void note_stream_output(ring::Position end);
   // Call if the stream could not transmit all of its output at once.
   void watch_stream(MonotonicTime now);

@@ -5,17 +5,21 @@
 namespace slotlog::link {
 
 InboundRing::InboundRing(MutableByteSpan memory, const ring::Geometry& geometry,
-                         const ring::RingReader& reader)
+                         const ring::RingReader& reader, ring::DeliveredRange& delivered)
     : words_(reinterpret_cast<const ring::Word*>(memory.data())),
       layout_(geometry),
       mirror_(memory, geometry),
-      reader_(&reader) {}
+      reader_(&reader),
+      delivered_(&delivered) {
+  delivered = {};
+}
 
 bool InboundRing::would_overrun(ring::Position end) const {
   return end > reader_->get_position() + layout_.get_slot_count();
 }
 
 void InboundRing::store_stream_slots(ring::Position position, ByteSpan slots) {
+  if (position > delivered_->end) delivered_->begin = position;
   // A repetition so late that datagrams have already filled its slots with the next lap.
   if (position + layout_.get_slot_count() < datagram_end_) {
     const std::size_t late_count = std::min<std::uint64_t>(
@@ -28,18 +32,18 @@ void InboundRing::store_stream_slots(ring::Position position, ByteSpan slots) {
 
 void InboundRing::store_datagram_slots(ring::Position position, ByteSpan slots) {
   const ring::Position end = position + slots.size() / ring::kLineSize;
-  if (position < complete_position_ || end <= position || would_overrun(end)) return;
+  if (position < delivered_->end || end <= position || would_overrun(end)) return;
   mirror_.store_slots(position, slots);
   datagram_end_ = std::max(datagram_end_, end);
-  if (position == complete_position_) advance_complete_position(end);
+  if (position == delivered_->end) advance_complete_position(end);
 }
 
 // The tags tell which of the slots after a gap have arrived.
 void InboundRing::advance_complete_position(ring::Position position) {
-  complete_position_ = std::max(complete_position_, position);
-  while (has_gap() && (words_[layout_.get_word_index(complete_position_)] & ring::kLapMask) ==
-                          layout_.get_lap_bits(complete_position_)) {
-    ++complete_position_;
+  delivered_->end = std::max(delivered_->end, position);
+  while (has_gap() && (words_[layout_.get_word_index(delivered_->end)] & ring::kLapMask) ==
+                          layout_.get_lap_bits(delivered_->end)) {
+    ++delivered_->end;
   }
 }
 

@@ -9,8 +9,9 @@ namespace slotlog::link {
 // order, possibly repeating the stream's, over datagrams. The ring's reader validates them.
 class InboundRing {
  public:
+  // Keeps `delivered` at the complete slots since the stream's last skip.
   InboundRing(MutableByteSpan memory, const ring::Geometry& geometry,
-              const ring::RingReader& reader);
+              const ring::RingReader& reader, ring::DeliveredRange& delivered);
 
   [[nodiscard]] std::size_t get_slot_count() const { return layout_.get_slot_count(); }
   // Whether storing slots up to `end` would overwrite some that the reader has not passed.
@@ -22,10 +23,10 @@ class InboundRing {
   void store_datagram_slots(ring::Position position, ByteSpan slots);
 
   // Every slot before this position has arrived or never will.
-  [[nodiscard]] ring::Position get_complete_position() const { return complete_position_; }
+  [[nodiscard]] ring::Position get_complete_position() const { return delivered_->end; }
   // The end of the newest slots that arrived as a datagram.
   [[nodiscard]] ring::Position get_datagram_end() const { return datagram_end_; }
-  [[nodiscard]] bool has_gap() const { return complete_position_ < datagram_end_; }
+  [[nodiscard]] bool has_gap() const { return delivered_->end < datagram_end_; }
 
  private:
   void advance_complete_position(ring::Position position);
@@ -34,7 +35,7 @@ class InboundRing {
   ring::SlotLayout layout_;
   ring::RingMirror mirror_;
   const ring::RingReader* reader_;
-  ring::Position complete_position_ = 0;
+  ring::DeliveredRange* delivered_;
   ring::Position datagram_end_ = 0;
 };
 

@@ -17,10 +17,10 @@ using Status = TlsStream::Status;
 // A segment is at most this fraction of its ring, so that it fits beside the longest record.
 constexpr std::size_t kSegmentsPerRing = 4;
 
-// One call decrypts about 25 us of input at most, so that a flooding peer cannot hold the thread.
-// Costs are in slots; a TLS record without any may be a key update, which is far slower.
-constexpr std::size_t kInputBudget = 768;
-constexpr std::size_t kCostPerSegment = 16;
+// One call decrypts this much input at most, so that a busy peer cannot hold the thread.
+constexpr Duration kMaxWorkPerCall = std::chrono::microseconds(25);
+// Covers the packets that acknowledge one flush.
+constexpr Duration kAcknowledgmentCredit = 4 * estimate_decryption_work(kPacketOverheadBytes);
 constexpr std::size_t kMaxFinalPolls = 8;
 
 constexpr std::size_t kLargeRingBytes = std::size_t{1} << 20;
@@ -51,7 +51,8 @@ NetworkLink::NetworkLink(Connection::Handle connection, const LinkParameters& pa
       outbound_slot_count_(parameters.outbound_ring_bytes / ring::kLineSize),
       heartbeat_time_(get_next_heartbeat_time(MonotonicTime::clock::now())),
       inbound_(get_connection().get_inbound_region(),
-               make_link_geometry(parameters.inbound_ring_bytes), get_reader()),
+               make_link_geometry(parameters.inbound_ring_bytes), get_reader(),
+               get_delivered_range()),
       may_open_datagram_path_(options.use_datagrams && get_peer().role != Role::kSubscriber &&
                               get_peer().role != Role::kOperator),
       accepts_bundles_(options.accepts_bundles && can_be_bundled(parameters)),
@@ -151,8 +152,10 @@ void NetworkLink::transmit_output() {
   if (is_closed()) return;
   if (!datagrams_) return send_over_stream();
   const MonotonicTime now = MonotonicTime::clock::now();
-  if (!datagrams_->send_slots(get_writer().get_position(), now, has_stream_backlog_) ||
-      (is_client_ && datagrams_->can_stream_send_sooner(now))) {
+  const bool uses_datagrams =
+      datagrams_->send_slots(get_writer().get_position(), now, has_stream_backlog_);
+  if (uses_datagrams) add_input_credit(kAcknowledgmentCredit);
+  if (!uses_datagrams || (is_client_ && datagrams_->can_stream_send_sooner(now))) {
     send_over_stream();
     if (has_unsent_bytes(get_connection().get_socket())) datagrams_->watch_stream(now);
   }
@@ -193,8 +196,10 @@ std::size_t NetworkLink::encrypt_segment(ring::Position position, ByteSpan slots
 }
 
 void NetworkLink::flush_raw_slots(ring::Position position, std::size_t slot_count) {
+  const bool was_unsent = position >= stream_position_;
   send_over_stream();
   const ring::Position end = position + slot_count;
+  if (was_unsent) position = std::clamp(stream_position_, position, end);
   while (position != end && stream_.has_write_capacity() && !is_closed()) {
     const ByteSpan slots =
         get_send_ring_memory().subspan(position % outbound_slot_count_ * ring::kLineSize);
@@ -210,6 +215,7 @@ void NetworkLink::handle_socket_event(std::uint32_t epoll_events) {
   const Status status = stream_.receive_ciphertext();
   if (status == Status::kDone) silence_.note_activity();
   store_buffered_input();
+  charge_input(kSocketEventWork);
   if (status != Status::kFailed || has_input_backlog_) return;
   // Datagrams that preceded the close may not have been read yet.
   for (std::size_t count = 0; datagram_socket_ != nullptr && count < kMaxFinalPolls; ++count) {
@@ -218,11 +224,16 @@ void NetworkLink::handle_socket_event(std::uint32_t epoll_events) {
   get_connection().close();
 }
 
+// Anyone can send a packet that fails authentication, so the peer is not charged for it.
 bool NetworkLink::handle_packet(MutableByteSpan& bytes, MonotonicTime now) {
-  return !is_closed() && datagrams_->handle_packet(bytes, now);
+  const std::size_t initial_size = bytes.size();
+  if (is_closed() || is_input_paused() || !datagrams_->handle_packet(bytes, now)) return false;
+  charge_input(estimate_decryption_work(initial_size - bytes.size()));
+  return true;
 }
 
 void NetworkLink::finish_input(MonotonicTime now) {
+  if (datagrams_->has_new_probe_reply()) charge_input(kDatagramSendWork);
   datagrams_->finish_input(now);
   silence_.note_activity();
   if (datagrams_->needs_repair()) send_over_stream();
@@ -235,7 +246,7 @@ void NetworkLink::handle_timer(MonotonicTime now) {
     heartbeat_time_ = get_next_heartbeat_time(now);
     exchange_heartbeat();
   }
-  if (has_input_backlog_) store_buffered_input();
+  if (has_input_backlog_ && !is_input_paused()) store_buffered_input();
   if (datagrams_) {
     datagrams_->handle_timers(now);
     if (datagrams_->needs_repair()) send_over_stream();
@@ -281,34 +292,43 @@ void NetworkLink::resume_input() {
   if (!must_defer_segment()) store_buffered_input();
 }
 
+// Even a paused link advances by one TLS record, so that each end of a pause makes progress.
 void NetworkLink::store_buffered_input() {
   Status status = Status::kDone;
-  std::size_t cost = 0;
-  while (cost < kInputBudget && (status = read_segment()) == Status::kDone &&
+  Duration work{};
+  has_input_backlog_ = false;
+  while (!has_input_backlog_ && (status = read_segment(work)) == Status::kDone &&
          !must_defer_segment()) {
-    const std::size_t slot_count = std::exchange(input_slot_count_, 0);
-    cost += slot_count == 0 ? kInputBudget : slot_count + kCostPerSegment;
-    if (slot_count == 0) continue;
-    inbound_.store_stream_slots(input_.position,
-                                ByteSpan(input_.slots).first(slot_count * ring::kLineSize));
+    if (const std::size_t slot_count = std::exchange(input_slot_count_, 0); slot_count != 0) {
+      inbound_.store_stream_slots(input_.position,
+                                  ByteSpan(input_.slots).first(slot_count * ring::kLineSize));
+    }
+    has_input_backlog_ = work >= kMaxWorkPerCall || is_input_paused();
   }
-  has_input_backlog_ = cost >= kInputBudget;
   set_deferred_input(input_slot_count_ != 0);
   if (status == Status::kFailed) get_connection().close();
   if (datagrams_) datagrams_->acknowledge_input(MonotonicTime::clock::now());
   update_timer();
 }
 
-Status NetworkLink::read_segment() {
+Status NetworkLink::read_segment(Duration& total_work) {
   if (input_slot_count_ != 0) return Status::kDone;
   std::size_t size = 0;
   const Status status = stream_.read_record(std::as_writable_bytes(std::span(&input_, 1)), size);
+  if (status != Status::kDone) return status;
+  const Duration work = size == 0 ? kKeyUpdateWork : estimate_decryption_work(size);
+  total_work += work;
+  charge_input(work);
   if (size == 0) return status;
   if (size % ring::kLineSize != sizeof(input_.position) || stream_.has_unread_plaintext()) {
     return Status::kFailed;
   }
   input_slot_count_ = size / ring::kLineSize;
-  if (input_slot_count_ == 0) handle_announcement(decode_announcement(input_.position));
+  if (input_slot_count_ == 0) {
+    handle_announcement(decode_announcement(input_.position));
+  } else if (input_.position < std::exchange(input_end_, input_.position + input_slot_count_)) {
+    count_refusal(ring::Refusal::kMalformed);
+  }
   return Status::kDone;
 }
 
@@ -319,7 +339,7 @@ bool NetworkLink::must_defer_segment() const {
 }
 
 void NetworkLink::update_timer() {
-  if (has_input_backlog_) return set_timer(MonotonicTime::min());
+  if (has_input_backlog_ && !is_input_paused()) return set_timer(MonotonicTime::min());
   set_timer(datagrams_ ? std::min(heartbeat_time_, datagrams_->get_next_deadline())
                        : heartbeat_time_);
 }

@@ -60,7 +60,8 @@ class NetworkLink final : public Link, private PacketReceiver {
   std::size_t encrypt_segment(ring::Position position, ByteSpan slots);
 
   void store_buffered_input();
-  [[nodiscard]] TlsStream::Status read_segment();
+  // Adds its cost to `total_work`.
+  [[nodiscard]] TlsStream::Status read_segment(Duration& total_work);
   [[nodiscard]] bool must_defer_segment() const;
   void exchange_heartbeat();
   void update_timer();
@@ -96,6 +97,8 @@ class NetworkLink final : public Link, private PacketReceiver {
   bool has_input_backlog_ = false;
   // Not 0 while `input_` holds a segment that has not been stored.
   std::size_t input_slot_count_ = 0;
+  // Of the previous segment. A correct stream never repeats a position.
+  ring::Position input_end_ = 0;
   Segment input_{};
 };
 

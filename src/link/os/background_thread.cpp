@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <csignal>
 #include <utility>
 
@@ -36,6 +37,14 @@ std::thread start_background_thread(const char* name, std::function<void()> body
   });
   ::pthread_setname_np(thread.native_handle(), name);
   return thread;
+}
+
+bool isolate_descriptors(unsigned first, unsigned second) {
+  const auto [low, high] = std::minmax(first, second);
+  if (::close_range(high + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
+  if (low > 0) ::close_range(0, low - 1, 0);
+  if (high > low + 1) ::close_range(low + 1, high - 1, 0);
+  return true;
 }
 
 void join_at_exit(std::thread& thread) {

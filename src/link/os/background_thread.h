@@ -14,6 +14,9 @@ namespace slotlog::link {
 // Starts a named thread that receives no signals.
 [[nodiscard]] std::thread start_background_thread(const char* name, std::function<void()> body);
 
+// Gives the calling thread a descriptor table that has only these two, which may be equal.
+bool isolate_descriptors(unsigned first, unsigned second);
+
 // Returns this process's instance of a service. A forked child gets its own. At process exit its
 // stop_thread() is called, if it has one, but it is never destroyed, so links may still be closed.
 template <typename Service>

@@ -6,7 +6,6 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <future>
@@ -17,15 +16,6 @@
 
 namespace slotlog::link {
 namespace {
-
-// Gives the calling thread a descriptor table that has only these two.
-bool isolate_descriptors(unsigned first, unsigned second) {
-  const auto [low, high] = std::minmax(first, second);
-  if (::close_range(high + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
-  if (low > 0) ::close_range(0, low - 1, 0);
-  if (high > low + 1) ::close_range(low + 1, high - 1, 0);
-  return true;
-}
 
 // The calls bypass libc, where ThreadSanitizer would take the numbers for other threads' files.
 bool relay_input(int source, int target) {

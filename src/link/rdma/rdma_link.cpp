@@ -8,7 +8,9 @@ namespace slotlog::link {
 
 RdmaLink::RdmaLink(Connection::Handle connection, std::unique_ptr<RdmaConnection> rdma_connection,
                    const LinkParameters& parameters, std::unique_ptr<RecordSeal> seal)
-    : Link(std::move(connection), parameters), rdma_(rdma_connection.get()) {
+    : Link(std::move(connection), parameters),
+      rdma_(rdma_connection.get()),
+      inbound_slot_count_(parameters.inbound_ring_bytes / ring::kLineSize) {
   set_record_seal(std::move(seal));
   set_event_descriptor(rdma_->get_queue_pair().get_event_descriptor());
   set_deferred_input(true);
@@ -30,7 +32,16 @@ void RdmaLink::flush_raw_slots(ring::Position position, std::size_t slot_count) 
   transmit_output();
 }
 
-void RdmaLink::resume_input() { rdma_->set_read_position(get_reader().get_position()); }
+// The reader does not learn which slots the writer skipped. After an overrun, it must pass each
+// slot once before an old lap in it proves anything.
+void RdmaLink::resume_input() {
+  const ring::Position position = get_reader().get_position();
+  rdma_->set_read_position(position);
+  if (get_reader().is_resynchronizing()) return;
+  const std::uint64_t overrun_count = get_refusal_counters().get_counts().overrun;
+  if (std::exchange(overrun_count_, overrun_count) == overrun_count) return;
+  get_delivered_range().begin = position + inbound_slot_count_;
+}
 
 void RdmaLink::resume_output() {
   RingTransmitter& transmitter = rdma_->get_transmitter();

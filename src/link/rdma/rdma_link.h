@@ -26,6 +26,8 @@ class RdmaLink final : public Link {
 
   // Owned by the connection.
   RdmaConnection* rdma_;
+  std::size_t inbound_slot_count_;
+  std::uint64_t overrun_count_ = 0;
 };
 
 }  // namespace slotlog::link

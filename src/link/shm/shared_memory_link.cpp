@@ -62,6 +62,7 @@ void SharedMemoryLink::handle_socket_event(std::uint32_t /*epoll_events*/) {
   const UnixMessage message =
       receive_unix_message(get_connection().get_socket(), wake_ups, /*expects_region=*/false);
   if (message.status == UnixMessage::Status::kFailed) get_connection().close();
+  charge_input(kSocketEventWork);
 }
 
 void SharedMemoryLink::set_reader_sleeping(bool is_sleeping) {

@@ -16,7 +16,14 @@ UnixChannel::UnixChannel(FileDescriptor socket, Side side)
   try_set_socket_option(socket_.get(), SOL_SOCKET, SO_OOBINLINE, 1);
 }
 
-UnixChannel::~UnixChannel() { close_unix_socket(std::move(socket_)); }
+// An unread descriptor keeps its ring allocated, and counts against this user's descriptor limit.
+UnixChannel::~UnixChannel() {
+  if (socket_.is_open() && inbound_region_.descriptor.is_open() &&
+      has_unread_output(socket_.get())) {
+    close_after_peer_reads(socket_, std::move(reservation_));
+  }
+  close_unix_socket(std::move(socket_));
+}
 
 // A relay would see the regions' descriptors. If it runs as a third user, the two ends disagree on
 // the user ids and both signatures fail.
@@ -36,8 +43,11 @@ bool UnixChannel::send_frame(const HandshakeFrame& frame) {
 ChannelStatus UnixChannel::receive_frame(HandshakeFrame& frame) {
   // An acceptor offers its ring only to a dialer that has proved its key.
   const bool expects_region = side_ == Side::kDialer || inbound_region_.descriptor.is_open();
-  UnixMessage message = receive_unix_message(socket_.get(), frame, expects_region);
+  UnixMessage message = receive_unix_message(socket_.get(), frame, expects_region, reservation_);
   if (message.status == UnixMessage::Status::kPending) return ChannelStatus::kWaitForRead;
+  // The ends take turns, so no link starts with a descriptor in flight.
+  if (inbound_region_.descriptor.is_open() && has_unread_output(socket_.get()))
+    return ChannelStatus::kFailed;
   received_descriptor_ = std::move(message.region);
   return message.size == frame.size() ? ChannelStatus::kDone : ChannelStatus::kFailed;
 }

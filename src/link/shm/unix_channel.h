@@ -19,6 +19,9 @@ class UnixChannel final : public Channel {
   }
   [[nodiscard]] bool send_frame(const HandshakeFrame& frame) override;
   [[nodiscard]] ChannelStatus receive_frame(HandshakeFrame& frame) override;
+  void set_reservation(const std::shared_ptr<void>& reservation) override {
+    reservation_ = reservation;
+  }
   void create_inbound_ring(std::size_t ring_bytes) override;
   [[nodiscard]] bool attach_outbound_ring(std::size_t ring_bytes) override;
   [[nodiscard]] std::unique_ptr<Link> create_link(const LinkParameters& parameters,
@@ -27,6 +30,7 @@ class UnixChannel final : public Channel {
  private:
   FileDescriptor socket_;
   Side side_;
+  std::shared_ptr<void> reservation_;
   SharedRegion inbound_region_;
   bool must_send_region_ = false;
   FileDescriptor received_descriptor_;

@@ -1,17 +1,21 @@
 #include "link/shm/unix_messages.h"
 
 #include <fcntl.h>
+#include <linux/sockios.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <cerrno>
 #include <cstring>
+#include <future>
 #include <latch>
 #include <memory>
 #include <system_error>
 
 #include "link/os/background_thread.h"
+#include "link/os/socket.h"
 
 namespace slotlog::link {
 namespace {
@@ -34,18 +38,57 @@ void put_descriptor(msghdr& message, int descriptor) {
   std::memcpy(CMSG_DATA(header), &descriptor, sizeof(descriptor));
 }
 
-FileDescriptor take_descriptor(msghdr& message) {
+int take_descriptor(msghdr& message) {
   const cmsghdr* header = CMSG_FIRSTHDR(&message);
   int descriptor = -1;
   if (header != nullptr && header->cmsg_level == SOL_SOCKET && header->cmsg_type == SCM_RIGHTS &&
       header->cmsg_len == CMSG_LEN(sizeof(descriptor))) {
     std::memcpy(&descriptor, CMSG_DATA(header), sizeof(descriptor));
   }
-  return FileDescriptor(descriptor);
+  return descriptor;
 }
 
-bool is_memfd(const FileDescriptor& descriptor) {
-  return ::fcntl(descriptor.get(), F_GET_SEALS) >= 0;
+struct PeekedMessage {
+  long size = 0;
+  // The caller closes it unless it is negative.
+  int descriptor = -1;
+  bool has_more_descriptors = false;
+};
+
+// A peek only borrows the descriptors that it does not accept. The calls here and below bypass
+// libc, where ThreadSanitizer would take an isolated thread's numbers for other threads' files.
+PeekedMessage peek_message(int socket, MutableByteSpan buffer, bool accepts_descriptor) {
+  iovec data{buffer.data(), buffer.size()};
+  msghdr message{.msg_iov = &data, .msg_iovlen = 1};
+  DescriptorControl control;
+  if (accepts_descriptor) control.attach_to(message);
+  const long size =
+      ::syscall(SYS_recvmsg, socket, &message, MSG_PEEK | MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  if (size <= 0) return {size};
+  return {size, take_descriptor(message), (message.msg_flags & MSG_CTRUNC) != 0};
+}
+
+// Only a thread with a descriptor table of its own accepts an unknown descriptor. So no other
+// thread, child process or exit has to close it.
+bool carries_one_memfd(int socket, MutableByteSpan buffer,
+                       const std::shared_ptr<void>& reservation) {
+  const auto verdict = std::make_shared<std::promise<bool>>();
+  std::future<bool> future = verdict->get_future();
+  std::thread thread =
+      start_background_thread("link-inspector", [socket, buffer, verdict, reservation] {
+        isolate_descriptors(socket, socket);
+        const PeekedMessage message = peek_message(socket, buffer, /*accepts_descriptor=*/true);
+        verdict->set_value(!message.has_more_descriptors &&
+                           ::syscall(SYS_fcntl, message.descriptor, F_GET_SEALS) >= 0);
+        if (message.descriptor >= 0) ::syscall(SYS_close, message.descriptor);
+      });
+  const bool is_memfd = future.get();
+  if (is_memfd) {
+    thread.join();
+  } else {
+    thread.detach();
+  }
+  return is_memfd;
 }
 
 bool has_unread_bytes(int socket) {
@@ -81,24 +124,36 @@ bool send_unix_message(int socket, ByteSpan bytes, int descriptor) {
     control.attach_to(message);
     put_descriptor(message, descriptor);
   }
-  return ::sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL) == std::ssize(bytes);
+  ssize_t size = ::sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (size < 0 && errno == ETOOMANYREFS) {
+    // The descriptor limit also bounds those that this user's processes have in flight.
+    raise_descriptor_limit();
+    size = ::sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  }
+  return size == std::ssize(bytes);
 }
 
-// A peek only borrows the message's descriptors, and reports those that do not fit as MSG_CTRUNC.
-UnixMessage receive_unix_message(int socket, MutableByteSpan buffer, bool expects_region) {
+UnixMessage receive_unix_message(int socket, MutableByteSpan buffer, bool expects_region,
+                                 const std::shared_ptr<void>& reservation) {
   using Status = UnixMessage::Status;
-  iovec data{buffer.data(), buffer.size()};
-  msghdr message{.msg_iov = &data, .msg_iovlen = 1};
-  DescriptorControl control;
-  if (expects_region) control.attach_to(message);
-  const ssize_t size = ::recvmsg(socket, &message, MSG_PEEK | MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
-  if (size <= 0) return {size < 0 && errno == EAGAIN ? Status::kPending : Status::kFailed};
-  FileDescriptor region = take_descriptor(message);
-  if ((message.msg_flags & MSG_CTRUNC) != 0 || (region.is_open() && !is_memfd(region)) ||
-      ::recv(socket, buffer.data(), size, MSG_DONTWAIT) != size) {
+  PeekedMessage message = peek_message(socket, buffer, /*accepts_descriptor=*/false);
+  if (message.size <= 0)
+    return {message.size < 0 && errno == EAGAIN ? Status::kPending : Status::kFailed};
+  if (message.has_more_descriptors && expects_region &&
+      carries_one_memfd(socket, buffer, reservation)) {
+    message = peek_message(socket, buffer, /*accepts_descriptor=*/true);
+  }
+  FileDescriptor region(message.descriptor);
+  if (message.size <= 0 || message.has_more_descriptors ||
+      ::recv(socket, buffer.data(), message.size, MSG_DONTWAIT) != message.size) {
     return {};
   }
-  return {Status::kReceived, static_cast<std::size_t>(size), std::move(region)};
+  return {Status::kReceived, static_cast<std::size_t>(message.size), std::move(region)};
+}
+
+bool has_unread_output(int socket) {
+  int size = 0;
+  return ::ioctl(socket, SIOCOUTQ, &size) == 0 && size > 0;
 }
 
 void close_unix_socket(FileDescriptor socket) try {

@@ -18,6 +18,8 @@ struct Connection {
   // The firm whose key authenticated the link.
   protocol::FirmId firm{};
   bool has_costly_flush = false;
+  // Whether the link has proved another firm's key too.
+  bool has_other_firms = false;
   std::uint32_t unflushed_count = 0;
   // The latest one sent on the link, alone or in an acknowledgment.
   protocol::CommittedThrough committed_through;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <utility>
 #include <vector>
 
@@ -36,10 +37,11 @@ class FirmLimits {
     return slots_[slot].requests.try_charge(now, kRequestCost, kRequestBurst);
   }
 
-  // Records `work` wasted on a link of `firm`, and returns when to read that link again.
-  [[nodiscard]] MonotonicTime charge_waste(protocol::FirmId firm, Duration work,
-                                           MonotonicTime now) {
-    return waste_[get_value(firm)].charge_work(now, work);
+  // Records `work` wasted on a link of `firm`, and returns when to read that link again. Links
+  // that also carry other firms have a limit of their own, which `firm` alone cannot exhaust.
+  [[nodiscard]] MonotonicTime charge_waste(protocol::FirmId firm, Duration work, MonotonicTime now,
+                                           bool has_other_firms = false) {
+    return waste_[get_value(firm)][has_other_firms].charge_work(now, work);
   }
 
  private:
@@ -68,7 +70,7 @@ class FirmLimits {
   }
 
   protocol::SlotMap<Slot> slots_;
-  std::vector<WasteLimiter<kWasteFactor>> waste_;
+  std::vector<std::array<WasteLimiter<kWasteFactor>, 2>> waste_;
 };
 
 }  // namespace slotlog::replica

@@ -130,7 +130,8 @@ std::size_t Ingress::read_connection(Connection& connection) {
     }
     const std::optional<ByteSpan> record = link.receive(read_buffer_);
     if (!record) {
-      connection.resume_time = limits_->charge_waste(connection.firm, kFailedReadWork, now_);
+      connection.resume_time =
+          limits_->charge_waste(connection.firm, kFailedReadWork, now_, connection.has_other_firms);
       break;
     }
     if (record_count == 0) {

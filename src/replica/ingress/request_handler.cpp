@@ -130,6 +130,7 @@ void RequestHandler::attach_slot(Connection& connection, SessionSlot slot) {
   slots_->set_input_time(slot, now_);
   slots_->set_owner(slot, connection.id);
   connection.proved_slots[slot] = true;
+  connection.has_other_firms |= get_firm(slot) != connection.firm;
   if (connection.proved_slots.size() > 1) connections_->add_bundle(connection);
   connections_->send_response(connection, AttachResult{slot, AttachStatus::kAttached});
 }
@@ -190,7 +191,8 @@ void RequestHandler::drop_record(Connection& connection, DropReason reason) {
 }
 
 void RequestHandler::charge_waste(Connection& connection, Duration work) {
-  connection.resume_time = limits_->charge_waste(connection.firm, work, now_);
+  connection.resume_time =
+      limits_->charge_waste(connection.firm, work, now_, connection.has_other_firms);
 }
 
 }  // namespace slotlog::replica

@@ -19,51 +19,54 @@ constexpr int kNiceValue = 10;
 
 }  // namespace
 
-ExtractAnswer ExtractSigner::answer_query(const ExtractQuery& query, MonotonicTime now) {
-  if (signed_answer_ && signed_answer_->claim.query == query) return *signed_answer_;
+ExtractAnswer ExtractSigner::answer_query(const link::PeerIdentity& requester,
+                                          const ExtractQuery& query, MonotonicTime now) {
+  auto& [signed_answer, scan] = requesters_[requester];
+  if (signed_answer && signed_answer->claim.query == query) return *signed_answer;
   const bool has_ended =
-      scan_.valid() && scan_.wait_for(Duration::zero()) == std::future_status::ready;
-  if (scan_.valid() && query == query_) {
-    expiry_time_ = now + kRequestTimeout;
-    if (!has_ended) return {ExtractState::kScanning, next_index_, {query}};
-    const ExtractAnswer answer = scan_.get();
-    if (answer.state == ExtractState::kSigned) signed_answer_ = answer;
+      scan.result.valid() && scan.result.wait_for(Duration::zero()) == std::future_status::ready;
+  if (scan.result.valid() && query == scan.query) {
+    scan.expiry_time = now + kRequestTimeout;
+    if (!has_ended) return {ExtractState::kScanning, scan.next_index, {query}};
+    const ExtractAnswer answer = scan.result.get();
+    if (answer.state == ExtractState::kSigned) signed_answer = answer;
     // The index of an abandoned scan would hide the progress of the next one.
     if (answer.state != ExtractState::kScanning) return answer;
   }
-  if (scan_.valid() && (!has_ended || now < expiry_time_.load())) {
-    return {ExtractState::kBusy, {}, {query}};
+  if (scan.result.valid() && (!has_ended || now < scan.expiry_time.load())) {
+    return {ExtractState::kBusy, scan.next_index, {query}};
   }
-  query_ = query;
-  expiry_time_ = now + kRequestTimeout;
-  next_index_ = std::max(query.after_index, LogIndex{1});
+  scan.query = query;
+  scan.expiry_time = now + kRequestTimeout;
+  scan.next_index = std::max(query.after_index, LogIndex{1});
   try {
-    scan_ = std::async(std::launch::async, &ExtractSigner::scan_log, this, query);
+    scan.result =
+        std::async(std::launch::async, &ExtractSigner::scan_log, this, std::ref(scan), query);
   } catch (const std::system_error&) {
-    scan_ = {};  // No thread could start. The next request tries again.
+    scan.result = {};  // No thread could start. The next request tries again.
   }
-  return {ExtractState::kScanning, next_index_, {query}};
+  return {ExtractState::kScanning, scan.next_index, {query}};
 }
 
 void ExtractSigner::stop_scan() {
-  expiry_time_ = MonotonicTime::min();
-  scan_ = {};
+  for (auto& [identity, requester] : requesters_) requester.scan.expiry_time = MonotonicTime::min();
+  requesters_.clear();
 }
 
-ExtractAnswer ExtractSigner::scan_log(const ExtractQuery& query) try {
+ExtractAnswer ExtractSigner::scan_log(Scan& scan, const ExtractQuery& query) try {
   ::pthread_setname_np(::pthread_self(), "extract");
   ::setpriority(PRIO_PROCESS, ::gettid(), kNiceValue);
   const std::unique_ptr<storage::LogReader> reader = storage_->create_reader();
   ExtractScanner scanner(query);
   std::optional<std::uint64_t> batch_number;
-  while (MonotonicTime::clock::now() < expiry_time_.load()) {
-    if (!batch_number) batch_number = reader->find_batch_number(next_index_);
+  while (MonotonicTime::clock::now() < scan.expiry_time.load()) {
+    if (!batch_number) batch_number = reader->find_batch_number(scan.next_index);
     ByteSpan records;
     if (batch_number)
       records = reader->read_batches(*batch_number, UINT64_MAX, kMaxBatchRecordSize);
     if (records.empty()) {
       const LogIndex first_index = reader->get_first_index();
-      if (next_index_ < first_index) return {ExtractState::kTrimmed, first_index, {query}};
+      if (scan.next_index < first_index) return {ExtractState::kTrimmed, first_index, {query}};
       std::this_thread::sleep_for(kRetryDelay);
     }
     while (const auto record = read_batch_record(records)) {
@@ -72,10 +75,10 @@ ExtractAnswer ExtractSigner::scan_log(const ExtractQuery& query) try {
                 keyring_->sign_statement(encode_extract_statement(cluster_, *claim))};
       }
       batch_number = record->header.position.batch_number + 1;
-      next_index_.store(get_tip(record->header).next_index, std::memory_order_relaxed);
+      scan.next_index.store(get_tip(record->header).next_index, std::memory_order_relaxed);
     }
   }
-  return {ExtractState::kScanning, next_index_, {query}};
+  return {ExtractState::kScanning, scan.next_index, {query}};
 } catch (const std::exception&) {
   // A request must not stop the replica. The next one starts again.
   return {ExtractState::kScanning, {}, {query}};

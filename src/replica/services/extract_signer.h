@@ -1,16 +1,19 @@
 #pragma once
 
 #include <future>
+#include <map>
 
 #include "base/time.h"
+#include "link/identity.h"
 #include "protocol/authenticator.h"
 #include "protocol/service_messages.h"
 #include "storage/replica_storage.h"
 
 namespace slotlog::replica {
 
-// Signs extracts, one at a time. A thread of low priority reads the log, so that neither its disk
-// reads nor its work delay the engine's stream. One thread calls the methods.
+// Signs extracts, one at a time for each requester. A thread of low priority reads the log for
+// each, so that neither its disk reads nor its work delay the engine's stream. One thread calls the
+// methods.
 class ExtractSigner {
  public:
   // The references must outlive this object.
@@ -22,25 +25,32 @@ class ExtractSigner {
   ~ExtractSigner() { stop_scan(); }
 
   // Never blocks. A scan ends early unless its query is repeated.
-  [[nodiscard]] protocol::ExtractAnswer answer_query(const protocol::ExtractQuery& query,
+  [[nodiscard]] protocol::ExtractAnswer answer_query(const link::PeerIdentity& requester,
+                                                     const protocol::ExtractQuery& query,
                                                      MonotonicTime now);
-  // Waits for the thread.
+  // Waits for the threads.
   void stop_scan();
 
  private:
-  [[nodiscard]] protocol::ExtractAnswer scan_log(const protocol::ExtractQuery& query);
+  // The other members describe `result` while it is valid.
+  struct Scan {
+    protocol::ExtractQuery query;
+    std::atomic<MonotonicTime> expiry_time;
+    std::atomic<protocol::LogIndex> next_index;
+    std::future<protocol::ExtractAnswer> result;
+  };
+  struct Requester {
+    // The latest one, for concurrent exports of the same query.
+    std::optional<protocol::ExtractAnswer> signed_answer;
+    Scan scan;
+  };
+
+  [[nodiscard]] protocol::ExtractAnswer scan_log(Scan& scan, const protocol::ExtractQuery& query);
 
   const storage::ReplicaStorage* storage_;
   protocol::ClusterId cluster_;
   const protocol::Keyring* keyring_;
-
-  // These describe `scan_` while it is valid.
-  protocol::ExtractQuery query_;
-  // The latest one, for concurrent exports of the same query.
-  std::optional<protocol::ExtractAnswer> signed_answer_;
-  std::atomic<MonotonicTime> expiry_time_;
-  std::atomic<protocol::LogIndex> next_index_;
-  std::future<protocol::ExtractAnswer> scan_;
+  std::map<link::PeerIdentity, Requester> requesters_;
 };
 
 }  // namespace slotlog::replica

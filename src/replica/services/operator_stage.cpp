@@ -28,8 +28,9 @@ std::size_t OperatorStage::run_pass(MonotonicTime /*now*/) {
 std::size_t OperatorStage::answer_request(link::Link& link) {
   const std::optional<ByteSpan> record = link.receive(read_buffer_);
   if (!record) return 0;
-  static_cast<void>(dispatch_message<OperatorRequest>(
-      *record, [&](const auto& request) { this->handle_request(link, request); }));
+  const bool is_decoded = dispatch_message<OperatorRequest>(
+      *record, [&](const auto& request) { this->handle_request(link, request); });
+  if (!is_decoded) link.count_malformed_message();
   link.flush();
   return 1;
 }

@@ -47,8 +47,9 @@ std::size_t SubscriberStream::read_requests(ring::ReadBuffer& read_buffer) {
   for (; request_count < kRequestsPerPass && link_->has_input(); ++request_count) {
     const std::optional<ByteSpan> record = link_->receive(read_buffer);
     if (!record) break;
-    static_cast<void>(dispatch_message<SubscriberRequest>(
-        *record, [this](const auto& request) { this->handle_request(request); }));
+    const bool is_decoded = dispatch_message<SubscriberRequest>(
+        *record, [this](const auto& request) { this->handle_request(request); });
+    if (!is_decoded) link_->count_malformed_message();
   }
   return request_count;
 }
@@ -71,7 +72,8 @@ void SubscriberStream::handle_request(const Credit& credit) {
 }
 
 void SubscriberStream::handle_request(const ExtractQuery& query) {
-  const ExtractAnswer answer = extract_signer_->answer_query(query, MonotonicTime::clock::now());
+  const ExtractAnswer answer =
+      extract_signer_->answer_query(get_peer(), query, MonotonicTime::clock::now());
   if (close_void_link()) return;
   link_->send(encode_message<SubscriberResponse>(answer, buffer_));
   link_->flush();

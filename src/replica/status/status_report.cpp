@@ -14,21 +14,27 @@ void add_source(SourceCounts& table, const link::PeerIdentity& source,
   }
 }
 
-SourceCounts collect_refused_slots(const LinkRegistry& links) {
+SourceCounts collect_refused_slots(const RefusalTable& refusals) {
   SourceCounts table;
-  for (const auto& [source, counts] : links.get_refusals()) {
+  for (const auto& [source, counts] : refusals) {
     add_source(table, source,
                {{"torn", counts.torn},
                 {"stale", counts.stale},
                 {"overrun", counts.overrun},
-                {"malformed", counts.malformed}});
+                {"malformed", counts.malformed},
+                {"rate_limited", counts.rate_limited}});
   }
   return table;
 }
 
 SourceCounts collect_refused_messages(const consensus::Status& core,
-                                      const SharedStatus& shared_status) {
+                                      const SharedStatus& shared_status,
+                                      const RefusalTable& refusals) {
   SourceCounts table;
+  // Subscribers, engines and operators.
+  for (const auto& [source, counts] : refusals) {
+    add_source(table, source, {{"malformed", counts.malformed_messages}});
+  }
   for (const protocol::ReplicaId peer : protocol::kReplicaIds) {
     add_source(table, {Role::kReplica, get_value(peer)},
                {{"malformed", core.peers[peer].malformed_messages},
@@ -59,12 +65,13 @@ StatusReport collect_report(protocol::ReplicaId id, const SharedStatus& shared_s
     core.membership = consensus::Membership::kRecovering;
     core.path = consensus::Path::kNone;
   }
+  const RefusalTable refusals = links.get_refusals();
   return {.id = id,
           .core = core,
           .storage = storage_status,
           .commit_latency = shared_status.get_latency_counts(),
-          .refused_slots = collect_refused_slots(links),
-          .refused_messages = collect_refused_messages(core, shared_status)};
+          .refused_slots = collect_refused_slots(refusals),
+          .refused_messages = collect_refused_messages(core, shared_status, refusals)};
 }
 
 std::string_view get_membership_name(consensus::Membership membership) {

@@ -60,7 +60,8 @@ struct PathEnd final : PacketReceiver {
   ring::RefusalCounters counters;
   ring::RingReader reader{*input, geometry, counters};
   ring::RingWriter writer{*output, geometry};
-  InboundRing inbound{*input, geometry, reader};
+  ring::DeliveredRange delivered;
+  InboundRing inbound{*input, geometry, reader, delivered};
   DatagramSocket socket;
   DatagramPath path;
   std::size_t packet_count = 0;

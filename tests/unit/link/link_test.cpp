@@ -90,6 +90,42 @@ TEST_P(LinkTest, StoppedReaderCountsAnOverrunAndReachesTheNewestRecord) {
   EXPECT_EQ(counts.malformed, 0);
 }
 
+// A transport sends only the last lap. The reader overtakes it, and meets the slots of older laps.
+TEST_P(LinkTest, SkippedLapsProveNoFaultButALaterStaleSlotDoes) {
+  const auto [dialer, acceptor] = connect_link_pair();
+  const std::uint64_t slot_count = dialer->get_send_geometry().slot_count;
+  std::uint64_t sequence = 0;
+  for (std::uint64_t quarter_count = 5; quarter_count < 20; ++quarter_count) {
+    for (std::uint64_t count = 0; count < quarter_count * slot_count / 4; ++count) {
+      dialer->send(make_record(++sequence, 8));
+    }
+    dialer->flush();
+    wait_until([&, &link = *acceptor] {
+      poller.poll_network();
+      bool has_last_record = false;
+      for (std::uint64_t count = 0; count < 2 * slot_count; ++count) {
+        const std::optional<ByteSpan> record = link.receive(buffer);
+        has_last_record |= record && get_sequence(*record) == sequence;
+      }
+      return has_last_record;
+    });
+  }
+  const ring::RefusalCounters& counters = acceptor->get_refusal_counters();
+  EXPECT_GT(counters.get_counts().overrun, 0);
+  EXPECT_EQ(counters.get_counts().malformed, 0);
+  ASSERT_EQ(counters.get_counts().stale, 0);
+
+  for (std::uint64_t count = 0; GetParam() == TestTransport::kRdma && count < slot_count; ++count) {
+    expect_delivery(*dialer, *acceptor, make_record(++sequence, 8));
+  }
+  const ring::Position position = dialer->get_ring_writer().get_position();
+  dialer->send(make_record(++sequence, 8));
+  auto* words = reinterpret_cast<ring::Word*>(dialer->get_send_ring_memory().data());
+  words[position % slot_count * ring::kWordsPerLine] -= 2 * ring::kOneLap;
+  expect_delivery(*dialer, *acceptor, make_record(++sequence, 8));
+  EXPECT_EQ(counters.get_counts().stale, 1);
+}
+
 TEST_P(LinkTest, CountsAForgedSlotAgainstItsSourceAndContinues) {
   const auto [dialer, acceptor] = connect_link_pair();
   ring::RefusalCounters counters;
@@ -178,6 +214,43 @@ TEST_P(TcpLinkTest, ClosesAConnectionThatNobodyReads) {
     return acceptor->is_closed();
   });
   EXPECT_FALSE(dialer->is_closed());
+}
+
+// The reader waits for slot 0, and each repetition of slot 1 that is decrypted is counted.
+TEST_P(TcpLinkTest, SegmentsWithoutRecordsTakeABoundedShareOfTheThread) {
+  constexpr int kLinkCount = 8;
+  ring::RefusalCounters counters;
+  std::vector<LinkPair> pairs(kLinkCount);
+  for (LinkPair& pair : pairs) {
+    pair = connect_link_pair();
+    pair.acceptor->set_refusal_counters(counters);
+  }
+  const MonotonicTime start_time = MonotonicTime::clock::now();
+  for (int round = 0; round < 4000; ++round) {
+    for (const LinkPair& pair : pairs) pair.dialer->flush_raw_slots(1, 1);
+    poller.poll_network();
+  }
+  const Duration limit =
+      std::chrono::milliseconds(2) + (MonotonicTime::clock::now() - start_time) / 1000;
+  EXPECT_LE(counters.get_counts().malformed, limit / estimate_decryption_work(ring::kLineSize));
+  EXPECT_GT(counters.get_counts().malformed, 0);
+  EXPECT_GT(counters.get_counts().rate_limited, 0);
+
+  const auto [dialer, acceptor] = connect_link_pair();
+  for (std::size_t size = 8; size <= 4096; size += 8) {
+    expect_delivery(*dialer, *acceptor, make_record(size, size));
+  }
+  EXPECT_EQ(acceptor->get_refusal_counters().get_counts().rate_limited, 0);
+}
+
+TEST_P(TcpLinkTest, PausedInputResumes) {
+  const auto [dialer, acceptor] = connect_link_pair();
+  wait_until([this, &sender = *dialer, &receiver = *acceptor] {
+    for (int count = 0; count < 32; ++count) sender.flush_raw_slots(1, 1);
+    poller.poll_network();
+    return receiver.get_refusal_counters().get_counts().rate_limited != 0;
+  });
+  expect_delivery(*dialer, *acceptor, make_record(1, 4096));
 }
 
 TEST_P(LinkTest, SharedMemoryShowsThePeersExitWithoutTheSocket) {

@@ -83,5 +83,101 @@ TEST_P(LingeringDescriptorTest, InPlaceOfARingDoesNotStallOtherHandshakes) {
   expect_delivery(*second.dialer, *second.acceptor, make_record(1, 8));
 }
 
+// Runs a handshake over a Unix socket, but sends no ring and reads only when it is told to.
+template <typename HandshakeType>
+struct ManualEnd {
+  template <typename Argument>
+  ManualEnd(FileDescriptor socket, Side side, const Credentials& credentials,
+            const Argument& argument)
+      : transport(std::move(socket), side), end(credentials, argument) {
+    end.channel->context = transport.get_context();
+  }
+
+  void send_next_frame() {
+    static_cast<void>(end.handshake.advance_handshake());
+    ASSERT_TRUE(transport.send_frame(end.channel->output.back()));
+  }
+  void receive_next_frame() {
+    HandshakeFrame& frame = end.channel->input.emplace_back();
+    wait_until([&] { return transport.receive_frame(frame) == ChannelStatus::kDone; });
+  }
+  // Returns the refusal field of the peer's next frame, which stays in the socket.
+  std::uint8_t peek_refusal() {
+    HandshakeFrame frame;
+    wait_until(
+        [&] { return ::recv(transport.get_socket(), frame.data(), frame.size(), MSG_PEEK) > 0; });
+    return decode_frame<Preamble>(frame).refusal;
+  }
+
+  UnixChannel transport;
+  ScriptedEnd<HandshakeType> end;
+};
+
+using UnreadRingTest = LinkFixture;
+INSTANTIATE_TEST_SUITE_P(Unix, UnreadRingTest, testing::Values(TestTransport::kSharedMemory));
+
+TEST_P(UnreadRingTest, CountsAgainstTheDialersQuota) {
+  start_listener({.max_links_per_peer = 2});
+  const Credentials firm = make_test_credentials(kTestFirm);
+  std::deque<ManualEnd<DialerHandshake>> dialers;
+  const auto prove_key = [&] {
+    auto& dialer = dialers.emplace_back(
+        connect_unix_socket(std::get<UnixEndpoint>(endpoint)), Side::kDialer, firm,
+        DialRequest{kTestReplica, firm.find_public_key(kTestReplica).value()});
+    dialer.send_next_frame();
+    dialer.receive_next_frame();
+    dialer.send_next_frame();
+    return dialer.peek_refusal();
+  };
+  ASSERT_EQ(prove_key(), 0);
+  ::shutdown(dialers.back().transport.get_socket(), SHUT_WR);
+  // The second dialer answers the frame that it has not read.
+  ASSERT_EQ(prove_key(), 0);
+  UnixChannel& transport = dialers.back().transport;
+  transport.create_inbound_ring(
+      choose_default_ring_sizes({Role::kReplica, Role::kFirm}).to_dialer_bytes);
+  dialers.back().send_next_frame();
+  wait_until([&] { return listener->get_failed_handshake_count() == 2; });
+
+  EXPECT_EQ(prove_key(), static_cast<std::uint8_t>(FailureReason::kOutOfResources));
+  EXPECT_NE(connect_link_pair({Role::kFirm, 8}).acceptor, nullptr);
+  dialers.clear();
+  EXPECT_NE(connect_link_pair().acceptor, nullptr);
+}
+
+TEST_P(UnreadRingTest, DialerLeavesABoundedNumberAtOneAcceptor) {
+  ListeningSocket socket(endpoint);
+  const Credentials replica = make_test_credentials(kTestReplica);
+  const AcceptPolicy policy = make_test_policy();
+  const Connector connector(make_test_credentials(kTestFirm),
+                            {.endpoint = endpoint,
+                             .peer = kTestReplica,
+                             .handshake_timeout = kTestTimeout,
+                             .max_retry_delay = std::chrono::microseconds(500)});
+  const auto has_stopped_dialing = [&] {
+    const auto failure = connector.get_last_failure();
+    return failure && failure->message.ends_with("too many failed handshakes");
+  };
+  std::deque<ManualEnd<AcceptorHandshake>> acceptors;
+  wait_until([&] {
+    FileDescriptor connection = socket.accept_connection().socket;
+    if (!connection.is_open()) return has_stopped_dialing();
+    auto& acceptor =
+        acceptors.emplace_back(std::move(connection), Side::kAcceptor, replica, policy);
+    acceptor.receive_next_frame();
+    acceptor.send_next_frame();
+    acceptor.receive_next_frame();
+    acceptor.transport.create_inbound_ring(
+        choose_default_ring_sizes({Role::kReplica, Role::kFirm}).to_acceptor_bytes);
+    acceptor.send_next_frame();
+    EXPECT_EQ(acceptor.peek_refusal(), 0);
+    ::shutdown(acceptor.transport.get_socket(), SHUT_WR);
+    return acceptors.size() > 192;
+  });
+  EXPECT_LE(acceptors.size(), 192);
+  acceptors.clear();
+  wait_until([&] { return socket.accept_connection().socket.is_open(); });
+}
+
 }  // namespace
 }  // namespace slotlog::link

@@ -56,5 +56,11 @@ TEST(FirmLimitsTest, LimitsWasteToAThousandthOfTheTime) {
   EXPECT_EQ(limits.charge_waste(FirmId{1}, 10us, kStart), kStart);
 }
 
+TEST(FirmLimitsTest, WasteOfOneFirmDoesNotPauseItsSharedLinks) {
+  FirmLimits limits(1);
+  EXPECT_GT(limits.charge_waste(FirmId{0}, 10ms, kStart), kStart);
+  EXPECT_EQ(limits.charge_waste(FirmId{0}, 10us, kStart, /*has_other_firms=*/true), kStart);
+}
+
 }  // namespace
 }  // namespace slotlog::replica

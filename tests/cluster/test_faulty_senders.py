@@ -1,0 +1,49 @@
+"""A faulty subscriber, engine or operator is counted, and delays only itself."""
+
+import struct
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import REPLICAS, Cluster
+from harness.process import Process
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.parametrize("transport", ["shm"])
+
+
+def start_sender(cluster: Cluster, identity: str, node: str, record: bytes) -> Process:
+    process = cluster.start_process(f"{identity}-to-{node}", [
+        cluster.bin_directory / "send_record", cluster.directory, identity, node])
+    process.stdin.write(record)
+    process.stdin.close()
+    return process
+
+
+def test_malformed_message_is_counted_for_every_role(cluster: Cluster) -> None:
+    cluster.start()
+    subscribe_with_trailing_byte = struct.pack("<BQQQx", 0, 1, 1, 4096)
+    identities = ("subscriber-0", "engine-1", "operator-0")
+    for identity in identities:
+        start_sender(cluster, identity, "replica-0", subscribe_with_trailing_byte)
+    start_sender(cluster, "operator-0", "memnode-0", subscribe_with_trailing_byte)
+
+    def are_all_counted() -> bool:
+        status = cluster.get_status()
+        counts = [status["replicas"][0].get("refused_messages", {}).get(identity, {})
+                  for identity in identities]
+        counts.append(status["memnodes"][0].get("requests", {}).get("operator-0", {}))
+        return all(count.get("malformed") for count in counts)
+
+    wait_until(are_all_counted, "each sender has a count of malformed messages")
+
+
+def test_endless_extract_delays_only_its_subscriber(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.start()
+    cluster.read_output("add-subscriber")
+    cluster.commit_orders(1)
+    endless_query = struct.pack("<BIQQQQ", 2, 1, 0, 0, 0, 2**62)
+    for node in REPLICAS:
+        sender = start_sender(cluster, "subscriber-1", node, endless_query)
+        wait_until(sender.read_stdout, f"{node} has started the scan")
+    cluster.read_output("export", "--firm", 0, "--output", tmp_path / "extract")

@@ -1,0 +1,107 @@
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/mount.h>
+
+#include <future>
+
+#include "link/shm/unix_messages.h"
+#include "unit/link/link_fixture.h"
+
+namespace slotlog::link {
+namespace {
+
+// A FUSE file system of one file, which is attached to no directory.
+class FuseFile {
+ public:
+  FuseFile() {
+    const FileDescriptor context(::fsopen("fuse", FSOPEN_CLOEXEC));
+    const std::map<std::string, std::string> options{{"fd", std::to_string(device_.get())},
+                                                     {"rootmode", "100000"},
+                                                     {"user_id", std::to_string(::getuid())},
+                                                     {"group_id", std::to_string(::getgid())}};
+    for (const auto& [key, value] : options) {
+      ::fsconfig(context.get(), FSCONFIG_SET_STRING, key.c_str(), value.c_str(), 0);
+    }
+    ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
+    mount_ = FileDescriptor(::fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
+    if (!is_mounted()) return;
+    server_ = std::jthread([this](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) serve_request();
+    });
+  }
+
+  [[nodiscard]] bool is_mounted() const { return mount_.is_open(); }
+  [[nodiscard]] FileDescriptor open_file() const {
+    return FileDescriptor(
+        ::open(("/proc/self/fd/" + std::to_string(mount_.get())).c_str(), O_RDONLY | O_CLOEXEC));
+  }
+
+  // While set, every close of the file blocks.
+  std::atomic<bool> blocks_close = false;
+
+ private:
+  void serve_request() {
+    if (::read(device_.get(), buffer_.data(), buffer_.size()) < 0) {
+      return std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    fuse_in_header request{};
+    std::memcpy(&request, buffer_.data(), sizeof(request));
+    switch (request.opcode) {
+      case FUSE_INIT:
+        return send_reply(request, fuse_init_out{.major = FUSE_KERNEL_VERSION,
+                                                 .minor = FUSE_KERNEL_MINOR_VERSION});
+      case FUSE_OPEN:
+        return send_reply(request, fuse_open_out{});
+      case FUSE_FLUSH:
+        blocks_close.wait(true);
+        return send_status(request, 0);
+      default:
+        return send_status(request, -ENOSYS);
+    }
+  }
+
+  template <class Body>
+  void send_reply(const fuse_in_header& request, const Body& body) {
+    const struct {
+      fuse_out_header header;
+      Body body;
+    } reply{{sizeof(reply), 0, request.unique}, body};
+    std::ignore = ::write(device_.get(), &reply, sizeof(reply));
+  }
+
+  void send_status(const fuse_in_header& request, int error) {
+    const fuse_out_header reply{sizeof(reply), error, request.unique};
+    std::ignore = ::write(device_.get(), &reply, sizeof(reply));
+  }
+
+  FileDescriptor device_{::open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC)};
+  FileDescriptor mount_;
+  ByteVector buffer_ = ByteVector(FUSE_MIN_READ_BUFFER);
+  std::jthread server_;
+};
+
+TEST(FuseDescriptorTest, IsRefusedWithoutWaitingForItsClose) {
+  FuseFile file;
+  if (!file.is_mounted()) GTEST_SKIP() << "mounting FUSE needs /dev/fuse and CAP_SYS_ADMIN";
+  std::array<int, 2> sockets{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()), 0);
+  const FileDescriptor sender(sockets[0]);
+  const FileDescriptor receiver(sockets[1]);
+  std::array<std::byte, 8> message{};
+  ASSERT_TRUE(send_unix_message(sender.get(), message, file.open_file().get()));
+
+  file.blocks_close = true;
+  const std::shared_ptr<void> reservation = std::make_shared<bool>();
+  auto result = std::async(std::launch::async, [&] {
+    return receive_unix_message(receiver.get(), message, /*expects_region=*/true, reservation);
+  });
+  EXPECT_EQ(result.wait_for(kTestTimeout), std::future_status::ready);
+  EXPECT_GT(reservation.use_count(), 1);
+  file.blocks_close = false;
+  file.blocks_close.notify_all();
+  EXPECT_EQ(result.get().status, UnixMessage::Status::kFailed);
+  wait_until([&] { return reservation.use_count() == 1; });
+}
+
+}  // namespace
+}  // namespace slotlog::link
