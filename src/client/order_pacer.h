@@ -18,9 +18,16 @@ class OrderPacer {
   // `interval` is the mean time between orders; 0 for no limit.
   void set_interval(Duration interval, MonotonicTime now) {
     if (interval == interval_) return;
+    // Frequent changes of the share must not keep restarting the wait for the next order.
+    refill_time_ = is_limited() ? std::max(refill_time_, now - interval) : now;
     interval_ = interval;
-    refill_time_ = now;
     allowance_ = is_limited() ? std::min(allowance_, get_burst_count()) : kUnlimited;
+  }
+
+  // An order has waited for `duration` until its resend, perhaps because the firm has overdrawn the
+  // replicas' bucket. Half of that time earns no allowance, which repays the debt.
+  void record_wait(Duration duration) {
+    if (is_limited()) refill_time_ += duration / 2;
   }
 
   [[nodiscard]] MonotonicTime get_deadline() const {

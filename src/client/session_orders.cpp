@@ -245,6 +245,9 @@ void Session::handle_resend_timeout(MonotonicTime now) {
     resend_deadline_ = *signing_time_;
     return;
   }
+  if (!window_.is_empty()) {
+    pacer_.record_wait(now - std::max(window_.get_pending(0).send_time, last_resend_time_));
+  }
   last_resend_time_ = now;
   resend_deadline_ = now + policy_->draw_backoff(++resend_count_);
   attach_silent_replicas();

@@ -15,6 +15,7 @@ void SessionReports::add_report(ReplicaId replica, const SessionState& state,
   halts_[replica] = state.is_halted;
   is_halted_ = find_agreed_value(halts_).value_or(is_halted_);
   order_intervals_ns_[replica] = state.order_interval_ns;
+  update_order_interval();
   if (state.session != own_session || get_generation(own_session) == 0) return;
   disconnect_indexes_[replica] = state.disconnect_index;
   disconnect_index_ = std::max(disconnect_index_, find_agreed_value(disconnect_indexes_));
@@ -26,13 +27,17 @@ void SessionReports::forget_replica(ReplicaId replica) {
   halts_[replica].reset();
   firm_statuses_[replica].reset();
   disconnect_indexes_[replica] = {};
-  order_intervals_ns_[replica] = 0;
+  order_intervals_ns_[replica].reset();
   close_sequences_[replica] = 0;
 }
 
-// A correct replica reports at least the result, so it is a few seconds at most.
-Duration SessionReports::get_order_interval() const {
-  return Duration(get_quorum_value(order_intervals_ns_));
+// It rises or falls only as far as two reports agree, so neither a liar nor a lost link moves it.
+void SessionReports::update_order_interval() {
+  PerReplica<std::uint64_t> intervals_ns;
+  for (const ReplicaId replica : kReplicaIds) {
+    intervals_ns[replica] = order_intervals_ns_[replica].value_or(order_interval_.count());
+  }
+  order_interval_ = Duration(get_quorum_value(intervals_ns));
 }
 
 }  // namespace slotlog::client

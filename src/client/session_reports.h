@@ -17,11 +17,13 @@ class SessionReports {
   [[nodiscard]] protocol::LogIndex get_disconnect_index() const { return disconnect_index_; }
   [[nodiscard]] protocol::FirmStatus get_firm_status() const { return firm_status_; }
   [[nodiscard]] bool is_halted() const { return is_halted_; }
-  [[nodiscard]] Duration get_order_interval() const;
+  [[nodiscard]] Duration get_order_interval() const { return order_interval_; }
   // The sequence of the session's close entry; 0 while it is open.
   [[nodiscard]] std::uint64_t get_close_sequence() const { return close_sequence_; }
 
  private:
+  void update_order_interval();
+
   protocol::FirmStatus firm_status_ = protocol::FirmStatus::kActive;
   bool is_halted_ = false;
   std::uint64_t close_sequence_ = 0;
@@ -29,7 +31,8 @@ class SessionReports {
   protocol::LogIndex disconnect_index_{};
   protocol::PerReplica<std::optional<protocol::FirmStatus>> firm_statuses_;
   protocol::PerReplica<protocol::LogIndex> disconnect_indexes_;
-  protocol::PerReplica<std::uint64_t> order_intervals_ns_;
+  Duration order_interval_{};
+  protocol::PerReplica<std::optional<std::uint64_t>> order_intervals_ns_;
   protocol::PerReplica<std::uint64_t> close_sequences_;
 };
 

@@ -6,8 +6,33 @@ namespace {
 // Well above a client's own burst, so that delays on the way cost it no order.
 constexpr Duration kBurst = std::chrono::seconds(1);
 
+// However low the limit is, each session may send its open, an order and its close at once.
+constexpr std::uint64_t kMinBurstCount = std::uint64_t{3} * kSessionsPerFirm;
+// In 64ths of an entry's cost. The margins cover different clock rates, and refill a bucket that a
+// delay has emptied.
+constexpr int kForwardingCostShare = 63;
+constexpr int kPeerCostShare = 62;
+
 Duration get_cost(std::uint64_t entry_count, std::uint32_t rate_limit) {
   return Duration(std::chrono::seconds(entry_count)) / rate_limit;
+}
+
+Duration get_burst(std::uint32_t rate_limit) {
+  return std::max(kBurst, get_cost(kMinBurstCount, rate_limit));
+}
+
+// A peer may overdraw its bucket by one resend, and its restart fills that bucket again.
+Duration get_peer_burst(std::uint32_t rate_limit) {
+  return 2 * (get_burst(rate_limit) + get_cost(kSessionWindow, rate_limit));
+}
+
+// The cost of one resend may exceed `burst`, so a charge may overdraw `limiter`.
+bool charge_unless_overdrawn(RateLimiter& limiter, MonotonicTime now, Duration cost,
+                             Duration burst) {
+  if (cost == Duration{}) return true;
+  if (limiter.is_overdrawn(now)) return false;
+  limiter.force_charge(now, cost, burst);
+  return true;
 }
 
 }  // namespace
@@ -24,7 +49,9 @@ void FirmGate::apply_registry() {
     }
     has_restrictions_ = true;
     if (!restriction || restriction->record != record) {
+      const std::uint32_t previous_limit = restriction ? restriction->record.rate_limit : 0;
       restriction = std::make_unique<Restriction>(Restriction{record});
+      if (context_.phase != Phase::kStarting) exempt_windows(firm, previous_limit);
     }
   }
 }
@@ -33,42 +60,88 @@ FirmGate::Restriction* FirmGate::find_restriction(FirmId firm) const {
   return get_value(firm) < restrictions_.size() ? restrictions_[get_value(firm)].get() : nullptr;
 }
 
-std::uint64_t FirmGate::count_uncharged(const Restriction& restriction, SessionId session,
-                                        std::uint64_t last_sequence) const {
-  const SessionCursor& committed = context_.table.get_cursor(get_slot(session));
-  if (!PendingOrders::is_in_window(committed, session, last_sequence)) return 0;
-  const ChargedRange& charged = restriction.charged[get_session_number(get_slot(session))];
-  const std::uint64_t end =
-      std::max(charged.session == session ? charged.end : 0,
-               committed.generation == get_generation(session) ? committed.next_sequence : 0);
-  return std::max(last_sequence + 1, end) - end;
+FirmGate::Restriction* FirmGate::find_limit(FirmId firm) const {
+  Restriction* restriction = find_restriction(firm);
+  return restriction != nullptr && restriction->record.rate_limit != 0 ? restriction : nullptr;
 }
 
-bool FirmGate::check_restriction(SessionId session, std::uint64_t last_sequence) {
-  const Restriction* restriction = find_restriction(get_firm(session));
+void FirmGate::exempt_windows(FirmId firm, std::uint32_t previous_limit) {
+  const std::uint64_t entry_count = previous_limit == 0
+                                        ? kSessionWindow
+                                        : std::min<std::uint64_t>(previous_limit, kSessionWindow);
+  for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
+    const SessionSlot slot = make_session_slot(firm, number);
+    const SessionCursor& cursor = context_.table.get_cursor(slot);
+    find_restriction(firm)->exempt_ranges[number] = {make_session_id(slot, cursor.generation),
+                                                     cursor.next_sequence, entry_count};
+  }
+}
+
+std::uint64_t FirmGate::count_chargeable(const Restriction& restriction, const EntryRange& range,
+                                         bool includes_held) const {
+  const SessionSlot slot = get_slot(range.session);
+  const EntryRange& exempt = restriction.exempt_ranges[get_session_number(slot)];
+  const auto is_held = [](const PendingOrder& version) { return version.is_held; };
+  std::uint64_t count = 0;
+  for (std::uint64_t offset = 0; offset < range.entry_count; ++offset) {
+    const std::uint64_t sequence = range.first_sequence + offset;
+    const bool is_exempt =
+        exempt.session == range.session && sequence - exempt.first_sequence < exempt.entry_count;
+    count += !is_exempt && !context_.table.get_cursor(slot).is_resolved(range.session, sequence) &&
+             (includes_held || pending_.get_versions(slot).find_version(range.session, sequence,
+                                                                        is_held) == nullptr);
+  }
+  return count;
+}
+
+bool FirmGate::check_restriction(const Order& entry) {
+  Restriction* restriction = find_restriction(get_firm(entry.session));
   if (restriction == nullptr) return true;
   if (restriction->record.status != FirmStatus::kActive) return false;
-  if (restriction->limiter.is_overdrawn(context_.get_time()) &&
-      count_uncharged(*restriction, session, last_sequence) > 0) {
-    return false;
-  }
-  charge_entries(session, last_sequence);
-  return true;
+  const std::uint32_t rate = restriction->record.rate_limit;
+  const std::uint64_t count = count_chargeable(*restriction, {entry.session, entry.sequence, 1});
+  return charge_unless_overdrawn(restriction->limiter, get_time(), get_cost(count, rate),
+                                 get_burst(rate));
 }
 
-void FirmGate::charge_entries(SessionId session, std::uint64_t last_sequence) {
-  Restriction* restriction = find_restriction(get_firm(session));
-  if (restriction == nullptr || restriction->record.rate_limit == 0) return;
-  const std::uint64_t count = count_uncharged(*restriction, session, last_sequence);
-  if (count == 0) return;
-  restriction->charged[get_session_number(get_slot(session))] = {session, last_sequence + 1};
-  restriction->limiter.force_charge(context_.get_time(),
-                                    get_cost(count, restriction->record.rate_limit), kBurst);
+bool FirmGate::admit_resend(ReplicaId source, const SignedOrders& resend) {
+  Restriction* restriction = find_restriction(get_firm(resend.session));
+  if (restriction == nullptr) return true;
+  if (restriction->record.status != FirmStatus::kActive) return false;
+  const std::uint32_t rate = restriction->record.rate_limit;
+  const std::uint64_t count = count_chargeable(*restriction, get_range(resend));
+  if (source == context_.get_id()) return count == 0 || !is_overdrawn(get_firm(resend.session));
+  return charge_unless_overdrawn(restriction->peer_limiters[source], get_time(),
+                                 get_cost(count, rate) * kPeerCostShare / 64, get_peer_burst(rate));
+}
+
+void FirmGate::charge_resend(const SignedOrders& resend) {
+  Restriction* restriction = find_limit(get_firm(resend.session));
+  if (restriction == nullptr) return;
+  const std::uint32_t rate = restriction->record.rate_limit;
+  const std::uint64_t count = count_chargeable(*restriction, get_range(resend));
+  restriction->limiter.force_charge(get_time(), get_cost(count, rate), get_burst(rate));
+}
+
+bool FirmGate::is_overdrawn(FirmId firm) const {
+  const Restriction* restriction = find_limit(firm);
+  return restriction != nullptr && restriction->limiter.is_overdrawn(get_time());
+}
+
+bool FirmGate::admit_forwarding(const SignedOrders& resend) {
+  Restriction* restriction = find_limit(get_firm(resend.session));
+  if (restriction == nullptr) return true;
+  const std::uint32_t rate = restriction->record.rate_limit;
+  const std::uint64_t count =
+      count_chargeable(*restriction, get_range(resend), /*includes_held=*/true);
+  return charge_unless_overdrawn(restriction->forwarding_limiter, get_time(),
+                                 get_cost(count, rate) * kForwardingCostShare / 64,
+                                 get_burst(rate));
 }
 
 std::uint64_t FirmGate::get_order_interval_ns(SessionSlot slot) const {
-  const Restriction* restriction = find_restriction(get_firm(slot));
-  if (restriction == nullptr || restriction->record.rate_limit == 0) return 0;
+  const Restriction* restriction = find_limit(get_firm(slot));
+  if (restriction == nullptr) return 0;
   std::uint64_t session_count = 0;
   for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
     const SessionSlot other = make_session_slot(get_firm(slot), number);

@@ -12,50 +12,68 @@ namespace slotlog::consensus {
 // those beyond a firm's rate limit. A correct client paces itself, so only others lose orders here.
 class FirmGate {
  public:
-  FirmGate(const LaneContext& context)
-      : context_(context), restrictions_(context.table.get_firm_count()) {}
+  FirmGate(const LaneContext& context, const PendingOrders& pending)
+      : context_(context), pending_(pending), restrictions_(context.table.get_firm_count()) {}
 
   // Call whenever the committed registry has changed.
   void apply_registry();
 
   // Whether to accept a client's entry. A halt refuses orders, but no open or close.
   [[nodiscard]] bool admit_entry(const Order& entry) {
-    return !has_restrictions_ || (!(is_halted_ && entry.type == EntryType::kOrder) &&
-                                  check_restriction(entry.session, entry.sequence));
+    return !has_restrictions_ ||
+           (!(is_halted_ && entry.type == EntryType::kOrder) && check_restriction(entry));
   }
   [[nodiscard]] bool is_halted() const { return is_halted_; }
   // Whether a halt refuses the resend. It then neither commits nor counts as censored.
   [[nodiscard]] bool is_halted(const SignedOrders& resend) const {
     return is_halted_ && has_order_entry(resend);
   }
-  // Whether to accept the session's entries up to `last_sequence`. Each is charged once.
-  [[nodiscard]] bool admit_entries(SessionId session, std::uint64_t last_sequence) {
-    return !has_restrictions_ || check_restriction(session, last_sequence);
-  }
-  // Charges entries that a peer has admitted.
-  void charge_entries(SessionId session, std::uint64_t last_sequence);
+  // Whether to verify a resend from `source`: a peer, or the client under this replica's own id.
+  [[nodiscard]] bool admit_resend(ReplicaId source, const SignedOrders& resend);
+  // Call before the verified resend's orders are held.
+  void charge_resend(const SignedOrders& resend);
+  [[nodiscard]] bool is_overdrawn(FirmId firm) const;
+  // Whether this replica may start to forward `resend`. Its peers admit more than this allows, so
+  // they refuse only a liar's resends, and no censorship timer expires because of a limit.
+  [[nodiscard]] bool admit_forwarding(const SignedOrders& resend);
 
+  [[nodiscard]] bool has_rate_limit(FirmId firm) const { return find_limit(firm) != nullptr; }
   // SessionState::order_interval_ns. The firm's connected sessions share its limit evenly.
   [[nodiscard]] std::uint64_t get_order_interval_ns(SessionSlot slot) const;
 
  private:
-  // The end of the entries of a session that have been charged.
-  struct ChargedRange {
+  struct EntryRange {
     SessionId session{};
-    std::uint64_t end = 0;
+    std::uint64_t first_sequence = 0;
+    std::uint64_t entry_count = 0;
   };
   struct Restriction {
     FirmRecord record;
+    // For the entries from all sources, those that this replica forwards, and each peer's.
     RateLimiter limiter;
-    std::array<ChargedRange, kSessionsPerFirm> charged;
+    RateLimiter forwarding_limiter;
+    PerReplica<RateLimiter> peer_limiters;
+    // The entries that each session may have accepted before it learned of the limit.
+    std::array<EntryRange, kSessionsPerFirm> exempt_ranges;
   };
 
+  [[nodiscard]] static EntryRange get_range(const SignedOrders& resend) {
+    return {resend.session, resend.first_sequence, resend.order_count};
+  }
+  // Clients pace themselves in real time, so this includes the lane's own pauses.
+  [[nodiscard]] MonotonicTime get_time() const { return context_.clock.get_real_time(); }
   [[nodiscard]] Restriction* find_restriction(FirmId firm) const;
-  [[nodiscard]] std::uint64_t count_uncharged(const Restriction& restriction, SessionId session,
-                                              std::uint64_t last_sequence) const;
-  bool check_restriction(SessionId session, std::uint64_t last_sequence);
+  // Null unless the firm has a rate limit.
+  [[nodiscard]] Restriction* find_limit(FirmId firm) const;
+  void exempt_windows(FirmId firm, std::uint32_t previous_limit);
+  // The entries of `range` that are unresolved, not exempt, and unless `includes_held`, not held.
+  [[nodiscard]] std::uint64_t count_chargeable(const Restriction& restriction,
+                                               const EntryRange& range,
+                                               bool includes_held = false) const;
+  bool check_restriction(const Order& entry);
 
   const LaneContext& context_;
+  const PendingOrders& pending_;
   bool has_restrictions_ = false;
   bool is_halted_ = false;
   // Indexed by firm; null for an active firm without a limit.

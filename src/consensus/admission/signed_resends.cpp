@@ -40,7 +40,6 @@ void SignedResends::discard_resends() {
 }
 
 void SignedResends::add_client_resend(SignedOrders message) {
-  if (!gate_.admit_entries(message.session, get_last_sequence(message))) return;
   message.firm_revision =
       context_.table.get_registry().get_firm(get_firm(message.session)).revision;
   add_resend(context_.get_id(), message);
@@ -64,6 +63,7 @@ void SignedResends::add_resend(ReplicaId source, const SignedOrders& message) {
   ResendPointer& kept = resends.by_source[source];
   if (is_from_client && context_.get_time() < resends.client_resume_time) return;
   if (!kept || is_resolved(kept->message)) {
+    if (!gate_.admit_resend(source, message)) return;
     const auto same = std::ranges::find_if(resends.by_source.values, [&](const auto& other) {
       return other && is_same_resend(other->message, message);
     });
@@ -112,10 +112,29 @@ void SignedResends::handle_verification(VerificationId id, std::span<const Diges
     return refuse_resend(resend,
                          command_count <= context_.table.get_registry().get_command_count());
   }
-  gate_.charge_entries(resend->message.session, get_last_sequence(resend->message));
+  if (!charge_resend(resend)) return;
   resend->order_digests.assign(order_digests.begin(), order_digests.end());
   hold_orders(*resend);
   schedule_slot(get_slot(resend->message.session));
+}
+
+// Another session's resend may have overdrawn the firm's bucket during the verification.
+bool SignedResends::charge_resend(const ResendPointer& resend) {
+  auto& by_source = slots_[get_slot(resend->message.session)].by_source;
+  const bool is_from_peer = std::ranges::any_of(
+      context_.peers, [&](ReplicaId peer) { return by_source[peer] == resend; });
+  if (!is_from_peer && !gate_.admit_resend(context_.get_id(), resend->message)) {
+    by_source[context_.get_id()].reset();
+    return false;
+  }
+  resend->exceeds_limit = gate_.is_overdrawn(get_firm(resend->message.session));
+  gate_.charge_resend(resend->message);
+  return true;
+}
+
+bool SignedResends::admit_forwarding(const Resend& resend) {
+  return !(resend.exceeds_limit && gate_.is_overdrawn(get_firm(resend.message.session))) &&
+         gate_.admit_forwarding(resend.message);
 }
 
 void SignedResends::refuse_resend(const ResendPointer& resend, bool is_key_current) {
@@ -166,6 +185,10 @@ void SignedResends::advance_resends() {
   for (TimedResend& timed : timed_resends_) advance_timed_resend(timed);
   if (context_.clock.fire_timer(last_scan_time_, context_.settings.min_timeout)) {
     remove_resolved_slots();
+    // A rate limit has deferred these.
+    for (const auto& [slot, resends] : slots_) {
+      if (!resends.is_scheduled && find_verified(resends)) schedule_slot(slot);
+    }
   }
 }
 
@@ -179,8 +202,8 @@ void SignedResends::rotate_timed_resends() {
     SlotResends& resends = slots_[waiting_slots_.front()];
     waiting_slots_.pop_front();
     const ResendPointer resend = find_verified(resends);
-    resends.is_scheduled = resend != nullptr;
-    if (!resend) continue;
+    resends.is_scheduled = resend != nullptr && admit_forwarding(*resend);
+    if (!resends.is_scheduled) continue;
     timed_resends_.push_back({resend, context_.get_time()});
     // While this replica's verifier has a queue, its peers' verifiers probably have one too.
     if (verifications_.empty()) {

@@ -37,6 +37,8 @@ class SignedResends {
     // Empty until the signature is verified.
     std::vector<Digest> order_digests;
     bool is_requested = false;
+    // Its firm's bucket was overdrawn before it was charged.
+    bool exceeds_limit = false;
 
     [[nodiscard]] bool is_verified() const { return !order_digests.empty(); }
   };
@@ -61,6 +63,9 @@ class SignedResends {
   // and during a halt.
   [[nodiscard]] bool is_resolved(const SignedOrders& message) const;
   void request_verifications();
+  // Returns false, and drops the verified resend, if the firm's rate limit refuses it.
+  bool charge_resend(const ResendPointer& resend);
+  bool admit_forwarding(const Resend& resend);
   void refuse_resend(const ResendPointer& resend, bool is_key_current);
   void hold_orders(const Resend& resend);
   void schedule_slot(SessionSlot slot);

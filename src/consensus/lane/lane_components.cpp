@@ -55,6 +55,10 @@ void Lane::Components::route_core_message(ByteSpan bytes) {
   const bool is_decoded =
       dispatch_message<LaneInput>(bytes, [this](const auto& input) { this->handle_input(input); });
   SLOTLOG_ASSERT(is_decoded);
+  for (const FirmId firm : context.firms_with_session_changes) {
+    if (gate.has_rate_limit(firm)) send_firm_states(firm);
+  }
+  context.firms_with_session_changes.clear();
 }
 
 void Lane::Components::handle_input(const CoreState& state) {
@@ -106,10 +110,7 @@ void Lane::Components::handle_input(const CommitCommand& input) {
   direct_firms.revoke_all_firms();
   echoes.restart_echoes();
   const AdminCommand& command = registry.get_last_command().command;
-  for (std::uint32_t number = 0; has_firm_subject(command.action) && number < kSessionsPerFirm;
-       ++number) {
-    send_session_state({make_session_slot(FirmId{command.subject}, number)});
-  }
+  if (has_firm_subject(command.action)) send_firm_states(FirmId{command.subject});
   if (registry.get_day().state == previous_state) return;
   for (std::uint32_t index = 0; index < context.table.get_slot_count(); ++index) {
     if (sessions.has_client(SessionSlot{index})) send_session_state({SessionSlot{index}});
@@ -163,6 +164,12 @@ void Lane::Components::send_session_state(const SessionQuery& query, bool is_del
        table.get_registry().get_firm(get_firm(query.slot)).status,
        gate.get_order_interval_ns(query.slot), query.includes_history,
        table.get_registry().get_day().state != TradingState::kOpen, is_delayed});
+}
+
+void Lane::Components::send_firm_states(FirmId firm) {
+  for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
+    send_session_state({make_session_slot(firm, number)});
+  }
 }
 
 void Lane::Components::finish_pass() {

@@ -28,7 +28,7 @@ class Lane::Components {
   EchoSender echoes{context, pending};
   DirectFirms direct_firms{context, echoes};
   Admission admission{context, pending, echoes, direct_firms};
-  FirmGate gate{context};
+  FirmGate gate{context, pending};
   SessionMonitor sessions{context, admission};
   OperatorCommands commands{context, admission};
   DelayMonitor delays{context, admission, gate};
@@ -54,6 +54,7 @@ class Lane::Components {
   void apply_registry();
   void remove_void_entries();
   void send_session_state(const SessionQuery& query, bool is_delayed = false);
+  void send_firm_states(FirmId firm);
   void run_timers();
   void expire_versions();
   void send_status();

@@ -53,6 +53,9 @@ struct LaneContext : BasicContext<LaneContext> {
   // The next one to send.
   LaneStatus status;
   MonotonicTime suspicion_time;
+  // The current input committed an open, close or disconnect of these, which changes their
+  // sessions' shares of a rate limit.
+  std::vector<FirmId> firms_with_session_changes;
 };
 
 }  // namespace slotlog::consensus

@@ -134,6 +134,9 @@ void LaneLog::commit_entries(const CommitEntries& input) {
 
 bool LaneLog::apply_entry(const Acknowledgment& acknowledgment, EntryType type) {
   context_.table.apply_entry(acknowledgment, type);
+  if (type != EntryType::kOrder && acknowledgment.session != kCommandSession) [[unlikely]] {
+    context_.firms_with_session_changes.push_back(get_firm(acknowledgment.session));
+  }
   const bool was_held =
       pending_.remove_resolved(context_.table.get_cursor(get_slot(acknowledgment.session)),
                                acknowledgment.session, acknowledgment.sequence);

@@ -387,6 +387,8 @@ TEST_P(Administration, ReplicasEnforceTheRateLimitWithoutAViewChange) {
            sent.bytes[0] != kMessageType<ClientResponse, SessionState>;
   });
   commit_command({kSetRateLimit, get_value(kFirm), 100});
+  // Uses up the window that the session could have sent before the command.
+  commit_orders(kSessionWindow);
   const std::uint64_t initial_count = get_client().get_committed_count();
   const std::uint64_t view_change_count = cluster_->count_view_changes();
   get_client().set_remaining_orders(-1ULL);
