@@ -19,7 +19,9 @@ SoupBinTcpClient::SoupBinTcpClient(const std::filesystem::path& cluster_director
     : peer_{link::start_tcp_connect(link::resolve_endpoint({"127.0.0.1", port}))},
       reader_(peer_.socket.get()) {
   const std::string name = std::to_string(firm);
-  const std::string password = gateway::UserStore(cluster_directory).create_user(name, {firm, 0});
+  const gateway::UserStore users(cluster_directory);
+  const File lock = users.lock_directory();
+  const std::string password = users.create_user(name, {firm, 0});
   const std::string login = fmt::format("{:6}{:10}{:10}{:20}", name, password, "", 1);
   append_packet(output_, gateway::PacketType::kLoginRequest, std::as_bytes(std::span(login)));
 }

@@ -143,6 +143,10 @@ class Client {
   SessionHandle open_session(const SessionOptions& options);
   // Logs a close entry after the outstanding orders. The status then becomes kClosed.
   void close_session(SessionHandle session);
+  // Like close_session(), but it does not wait for the end of a halt. If a halt blocks outstanding
+  // orders, it opens and closes the session number's next generation. Their outcomes are unknown,
+  // and none of them commits after that open.
+  void abort_session(SessionHandle session);
   // Frees an ended session's memory and its handle. Throws InputError if it has not ended.
   void release_session(SessionHandle session);
 

@@ -36,7 +36,7 @@ struct OutputStreamOptions {
 enum class OutputStreamHandle : std::uint64_t {};
 
 enum class OutputStreamStatus : std::uint8_t {
-  // Fewer than two engines have answered.
+  // Fewer than two engines have sent the first message, or answered that it does not exist yet.
   kOpening,
   kOpen,
   // Two engines no longer have the next message. The stream never skips one.
@@ -59,8 +59,8 @@ struct OutputMessage {
 
 struct EngineStatistics {
   bool is_connected = false;
-  // Messages that differed from what the other two engines sent. A copy that arrives after its
-  // message was accepted is not compared.
+  // Messages that differed from what the other two engines sent. A copy that is more than 64 KiB
+  // behind the delivered messages is not compared.
   std::uint64_t false_message_count = 0;
   RefusedRecords refused_records;
   // Why the latest attempt to connect failed; empty if it succeeded.

@@ -56,6 +56,11 @@ SessionHandle Client::open_session(const SessionOptions& options) {
 
 void Client::close_session(SessionHandle session) { implementation_->close_session(session); }
 
+void Client::abort_session(SessionHandle session) {
+  implementation_->get_linked_session(session).get_session().request_abort();
+  implementation_->close_session(session);
+}
+
 void Client::release_session(SessionHandle session) { implementation_->release_session(session); }
 
 SubmitStatus Client::submit(SessionHandle session, std::span<const std::byte> payload,

@@ -43,7 +43,7 @@ void EngineChannel::flush() {
   if (link::Link* link = get_link()) link->flush();
 }
 
-std::size_t EngineChannel::poll_channel(MonotonicTime now) {
+std::size_t EngineChannel::poll_channel(MonotonicTime now, bool is_required) {
   if (!channel_) return 0;
   if (channel_->adopt_link()) {
     consumed_bytes_ = credited_bytes_ = 0;
@@ -60,12 +60,12 @@ std::size_t EngineChannel::poll_channel(MonotonicTime now) {
   link::Link* link = get_link();
   const std::size_t record_count = link == nullptr ? 0 : read_responses(*link);
   if (record_count != 0) response_time_ = now;
-  return record_count + reopen_next_stream(now);
+  return record_count + reopen_next_stream(now, is_required);
 }
 
-std::size_t EngineChannel::reopen_next_stream(MonotonicTime now) {
+std::size_t EngineChannel::reopen_next_stream(MonotonicTime now, bool is_required) {
   const std::optional<std::uint64_t> id =
-      is_connected() ? reopen_queue_.take_stream(now) : std::nullopt;
+      is_connected() ? reopen_queue_.take_stream(now, is_required) : std::nullopt;
   if (!id) return 0;
   Slot* slot = streams_->find_slot(*id);
   if (slot != nullptr && !slot->stream.has_ended()) send_open(*slot);

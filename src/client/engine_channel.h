@@ -26,8 +26,13 @@ class EngineChannel {
   void send_credit(OutputStream& stream);
   void flush();
 
-  // Passes responses to their streams. Returns a work count.
-  std::size_t poll_channel(MonotonicTime now);
+  // Passes responses to their streams. Returns a work count. `is_required` while fewer
+  // than two engines are serving.
+  std::size_t poll_channel(MonotonicTime now, bool is_required);
+  // Whether the engine is running and has been asked for every stream.
+  [[nodiscard]] bool is_serving(MonotonicTime now) const {
+    return reopen_queue_.is_empty() && get_engine_state(now) == protocol::EngineState::kRunning;
+  }
   [[nodiscard]] bool is_connected() const { return get_link() != nullptr; }
   [[nodiscard]] protocol::EngineState get_engine_state(MonotonicTime now) const {
     const bool is_heard = is_connected() && now - protocol::kEngineStallTimeout < response_time_;
@@ -44,7 +49,7 @@ class EngineChannel {
   void handle_rejection(link::FailureReason reason);
   void retry_refused_streams();
   // Returns a work count.
-  std::size_t reopen_next_stream(MonotonicTime now);
+  std::size_t reopen_next_stream(MonotonicTime now, bool is_required);
   std::size_t read_responses(link::Link& link);
   bool handle_record(ByteSpan record);
   bool handle_response(const protocol::OutputChunk& chunk);

@@ -136,7 +136,11 @@ class OutputReader::Implementation {
     has_status_changed_ = false;
     poller_.poll_network();
     std::size_t work_count = 0;
-    for (EngineChannel& channel : channels_) work_count += channel.poll_channel(now);
+    const auto serving_count = std::ranges::count_if(
+        channels_, [now](const EngineChannel& channel) { return channel.is_serving(now); });
+    for (EngineChannel& channel : channels_) {
+      work_count += channel.poll_channel(now, serving_count < 2);
+    }
     for (OutputStreamTable::Slot* slot : streams_.get_changed_slots()) advance_stream(slot->stream);
     streams_.clear_changes();
     update_stall(now);
@@ -202,6 +206,10 @@ std::string OutputReader::explain_status(OutputStreamHandle stream) const {
   if (state.get_status() == OutputStreamStatus::kOpen) return "";
   if (state.get_status() == OutputStreamStatus::kNotRetained) {
     return fmt::format("two engines no longer have message {} of firm {}",
+                       state.get_next_sequence(), state.get_firm());
+  }
+  if (!state.has_ended() && state.has_two_answers()) {
+    return fmt::format("fewer than two engines have sent message {} of firm {}",
                        state.get_next_sequence(), state.get_firm());
   }
   std::string text = state.has_ended() ? fmt::format(

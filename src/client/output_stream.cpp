@@ -11,6 +11,8 @@ namespace {
 
 using namespace protocol;
 
+constexpr std::size_t kMaxExpectedBytes = kOutputWindowBytes / 4;
+
 template <class Message>
 bool are_equal(const std::optional<Message>& left, const std::optional<Message>& right) {
   return left && right && left->record.index == right->record.index && left->day == right->day &&
@@ -19,17 +21,33 @@ bool are_equal(const std::optional<Message>& left, const std::optional<Message>&
 
 }  // namespace
 
-std::optional<OutputStream::Message> OutputStream::Copy::peek_message() const {
-  ByteSpan input = ByteSpan(messages).subspan(offset);
+std::optional<OutputStream::Message> OutputStream::MessageQueue::peek_message() const {
+  ByteSpan input = ByteSpan(bytes).subspan(offset);
   Message message;
   return read_value(input, message) ? std::optional(message) : std::nullopt;
 }
 
+void OutputStream::MessageQueue::compact_buffer() {
+  if (2 * offset < bytes.size()) return;
+  bytes.erase(bytes.begin(), bytes.begin() + static_cast<std::ptrdiff_t>(offset));
+  offset = 0;
+}
+
+void OutputStream::Copy::compare_late_message(const Message& message) {
+  while (const std::optional<Message> expected = expected_messages.peek_message()) {
+    if (expected->sequence > message.sequence) return;
+    expected_messages.offset += get_encoded_size(*expected);
+    if (expected->sequence < message.sequence) continue;
+    if (!are_equal(expected, std::optional(message))) ++false_count;
+    return;
+  }
+}
+
 void OutputStream::reset_copy(ReplicaId engine) {
   // The buffer is kept, because accepted messages may point into it.
-  ByteVector messages = std::move(copies_[engine].messages);
-  const std::size_t offset = messages.size();
-  copies_[engine] = {.messages = std::move(messages), .offset = offset};
+  MessageQueue messages = std::move(copies_[engine].messages);
+  messages.offset = messages.bytes.size();
+  copies_[engine] = {.messages = std::move(messages)};
 }
 
 bool OutputStream::handle_chunk(ReplicaId engine, const OutputChunk& chunk) {
@@ -39,20 +57,22 @@ bool OutputStream::handle_chunk(ReplicaId engine, const OutputChunk& chunk) {
       chunk.records.size() > (has_credit ? kMaxOutputChunkBytes : 0)) {
     return false;
   }
-  if (2 * copy.offset >= copy.messages.size()) {
-    copy.messages.erase(copy.messages.begin(),
-                        copy.messages.begin() + static_cast<std::ptrdiff_t>(copy.offset));
-    copy.offset = 0;
+  copy.messages.compact_buffer();
+  if (chunk.first_sequence >= next_sequence_) {
+    copy.expected_messages.offset = copy.expected_messages.bytes.size();
   }
+  copy.expected_messages.compact_buffer();
   copy.is_refused = false;
   copy.last_sequence = chunk.last_sequence;
   copy.current_day = chunk.current_day;
   copy.end_sequence = chunk.first_sequence;
   copy.received_bytes += chunk.records.size();
   return visit_list<OutputRecord>(chunk.records, [&](const OutputRecord& record) {
+    const Message message{copy.end_sequence, record, chunk.day};
     if (copy.end_sequence >= next_sequence_) {
-      append_value(copy.messages, Message{copy.end_sequence, record, chunk.day});
+      append_value(copy.messages.bytes, message);
     } else {
+      copy.compare_late_message(message);
       copy.consumed_bytes += get_encoded_size(record);
     }
     ++copy.end_sequence;
@@ -66,6 +86,9 @@ void OutputStream::handle_refusal(ReplicaId engine) {
 
 void OutputStream::accept_messages(std::vector<OutputMessage>& messages,
                                    FalseCounts& false_counts) {
+  for (const ReplicaId engine : kReplicaIds) {
+    false_counts[engine] += std::exchange(copies_[engine].false_count, 0);
+  }
   if (has_ended()) return;
   while (!is_paused_ && accept_message(messages, false_counts)) {
   }
@@ -75,7 +98,7 @@ void OutputStream::accept_messages(std::vector<OutputMessage>& messages,
 bool OutputStream::accept_message(std::vector<OutputMessage>& messages, FalseCounts& false_counts) {
   PerReplica<std::optional<Message>> candidates;
   for (const ReplicaId engine : kReplicaIds) {
-    const std::optional<Message> message = copies_[engine].peek_message();
+    const std::optional<Message> message = copies_[engine].messages.peek_message();
     if (message && message->sequence == next_sequence_) candidates[engine] = message;
   }
   const auto& [first, second, third] = candidates.values;
@@ -88,11 +111,17 @@ bool OutputStream::accept_message(std::vector<OutputMessage>& messages, FalseCou
                       agreed->record.payload, agreed->day});
   for (const ReplicaId engine : kReplicaIds) {
     const std::optional<Message>& message = candidates[engine];
-    if (!message) continue;
-    if (has_three_copies && !are_equal(message, agreed)) ++false_counts[engine];
-    copies_[engine].offset += get_encoded_size(*message);
-    copies_[engine].consumed_bytes += get_encoded_size(message->record);
+    Copy& copy = copies_[engine];
+    if (message) {
+      if (has_three_copies && !are_equal(message, agreed)) ++false_counts[engine];
+      copy.messages.offset += get_encoded_size(*message);
+      copy.consumed_bytes += get_encoded_size(message->record);
+    } else if (auto& [bytes, offset] = copy.expected_messages;
+               copy.last_sequence && bytes.size() - offset < kMaxExpectedBytes) {
+      append_value(bytes, *agreed);
+    }
   }
+  status_ = OutputStreamStatus::kOpen;
   return true;
 }
 
@@ -101,20 +130,28 @@ void OutputStream::update_status() {
   last_sequence_ = std::max(last_sequence_,
                             get_second_highest(std::array{first.last_sequence, second.last_sequence,
                                                           third.last_sequence}));
-  const std::optional<OutputDay> day = find_agreed_value(PerReplica<std::optional<OutputDay>>{
-      {first.current_day, second.current_day, third.current_day}});
-  if (day && (!day_ || day->number > day_->number)) day_ = day;
   const auto lacks_next_message = [this](const Copy& copy) {
-    const std::optional<Message> message = copy.peek_message();
+    const std::optional<Message> message = copy.messages.peek_message();
     return (message ? message->sequence : copy.end_sequence) > next_sequence_;
+  };
+  // An engine answers before it has read the message from its disk, which may fail.
+  const auto serves_next_message = [&](const Copy& copy) {
+    return copy.last_sequence && !lacks_next_message(copy) &&
+           (*copy.last_sequence < next_sequence_ || copy.end_sequence > next_sequence_);
   };
   if (std::ranges::count_if(copies_.values, &Copy::is_refused) >= 2) {
     status_ = OutputStreamStatus::kRejected;
   } else if (std::ranges::count_if(copies_.values, lacks_next_message) >= 2) {
     status_ = OutputStreamStatus::kNotRetained;
-  } else if (last_sequence_) {
+  } else if (status_ == OutputStreamStatus::kOpening &&
+             std::ranges::count_if(copies_.values, serves_next_message) >= 2) {
     status_ = OutputStreamStatus::kOpen;
   }
+  // A new day ends OutputReader::wait(), whose caller expects a stream that has opened.
+  if (status_ == OutputStreamStatus::kOpening) return;
+  const std::optional<OutputDay> day = find_agreed_value(PerReplica<std::optional<OutputDay>>{
+      {first.current_day, second.current_day, third.current_day}});
+  if (day && (!day_ || day->number > day_->number)) day_ = day;
 }
 
 std::optional<OutputCredit> OutputStream::take_credit(ReplicaId engine) {

@@ -40,7 +40,10 @@ class OutputStream {
     return status_ == OutputStreamStatus::kNotRetained || status_ == OutputStreamStatus::kRejected;
   }
   [[nodiscard]] std::uint64_t get_next_sequence() const { return next_sequence_; }
-  [[nodiscard]] std::optional<std::uint64_t> get_last_sequence() const { return last_sequence_; }
+  [[nodiscard]] std::optional<std::uint64_t> get_last_sequence() const {
+    return status_ == OutputStreamStatus::kOpening ? std::nullopt : last_sequence_;
+  }
+  [[nodiscard]] bool has_two_answers() const { return last_sequence_.has_value(); }
   [[nodiscard]] const std::optional<OutputDay>& get_day() const { return day_; }
 
  private:
@@ -51,11 +54,23 @@ class OutputStream {
     std::uint32_t day = 1;
   };
 
-  // What one engine has sent from next_sequence_ on.
-  struct Copy {
-    // Encoded Messages. Those before `offset` have been consumed.
-    ByteVector messages;
+  // Encoded Messages. Those before `offset` have been consumed.
+  struct MessageQueue {
+    ByteVector bytes;
     std::size_t offset = 0;
+
+    [[nodiscard]] std::optional<Message> peek_message() const;
+    // Invalidates the payloads.
+    void compact_buffer();
+  };
+
+  struct Copy {
+    // What the engine has sent from next_sequence_ on.
+    MessageQueue messages;
+    // Delivered messages that the engine has yet to send, up to a limit.
+    MessageQueue expected_messages;
+    // Of late messages, since the latest accept_messages().
+    std::uint64_t false_count = 0;
     // The engine sends nothing below this any more.
     std::uint64_t end_sequence = 0;
     std::optional<std::uint64_t> last_sequence;
@@ -66,7 +81,7 @@ class OutputStream {
     std::uint64_t credited_bytes = 0;
     bool is_refused = false;
 
-    [[nodiscard]] std::optional<Message> peek_message() const;
+    void compare_late_message(const Message& message);
   };
 
   bool accept_message(std::vector<OutputMessage>& messages, FalseCounts& false_counts);

@@ -19,9 +19,11 @@ class ReopenQueue {
   void add_stream(std::uint64_t stream_id) { stream_ids_.push_back(stream_id); }
   void clear_streams() { stream_ids_.clear(); }
 
-  // The next stream, if the rate allows one.
-  std::optional<std::uint64_t> take_stream(MonotonicTime now) {
-    if (is_empty() || !limiter_.try_charge(now, kInterval, kBurstCount * kInterval)) {
+  // The next stream, if the rate allows one. The rate does not apply if `is_engine_required`: the
+  // output then waits for this engine.
+  std::optional<std::uint64_t> take_stream(MonotonicTime now, bool is_engine_required = false) {
+    if (is_empty()) return std::nullopt;
+    if (!is_engine_required && !limiter_.try_charge(now, kInterval, kBurstCount * kInterval)) {
       return std::nullopt;
     }
     const std::uint64_t stream_id = stream_ids_.front();

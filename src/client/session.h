@@ -67,7 +67,7 @@ struct SessionParameters {
 //
 // It learns the slot's generation, opens the next one, and accepts orders once that open has
 // committed with its own nonce. If another open wins, it tries the generation after that. Once
-// open, it never opens again: a higher generation ends it.
+// open, it opens again only after request_abort(): a higher generation ends it.
 class Session {
  public:
   // The references must outlive the session. `authenticator` holds the firm's key.
@@ -113,6 +113,8 @@ class Session {
   [[nodiscard]] bool has_new_orders() const { return digested_count_ < window_.get_size(); }
 
   void request_close();
+  // Call before request_close(). A resend timeout during a halt then supersedes the session.
+  void request_abort();
   // Ends the session as kRejected.
   void reject_session();
 
@@ -184,6 +186,7 @@ class Session {
   void schedule_probe(MonotonicTime now);
   void handle_probe_timeout(MonotonicTime now);
   void send_open(std::uint64_t generation);
+  void start_generation(std::uint64_t generation);
   void handle_foreign_open(protocol::ReplicaId replica);
   void handle_committed_open(MonotonicTime now);
   void handle_history(protocol::ReplicaId replica, ByteSpan history);
@@ -230,6 +233,7 @@ class Session {
   std::uint64_t opened_generation_ = 0;
   unsigned probe_count_ = 0;
   MonotonicTime last_probe_time_{};
+  bool is_abort_requested_ = false;
   bool defers_next_attach_ = false;
   bool has_history_ = false;
   // The highest generation that each replica reported, plus 1. 0 before its first report.

@@ -180,6 +180,11 @@ void Session::handle_response(ReplicaId replica, const protocol::SessionState& s
 void Session::send_open(std::uint64_t generation) {
   // Another open has won. A further attempt would only supersede that session.
   if (is_close_requested_) return end_session(Phase::kClosed);
+  start_generation(generation);
+}
+
+void Session::start_generation(std::uint64_t generation) {
+  while (outstanding_count_ > 0) pop_oldest_entry(protocol::LogIndex{});
   // A later attempt keeps the backoff, so that it ends up waiting for the slower acknowledgment.
   if (std::exchange(phase_, Phase::kOpening) == Phase::kQuerying) resend_count_ = 0;
   window_.restart(protocol::make_session_id(parameters_.slot, generation));
@@ -221,6 +226,12 @@ void Session::request_close() {
   is_close_requested_ = true;
   if (phase_ == Phase::kQuerying) end_session(Phase::kClosed);
   send_close_if_requested();
+}
+
+void Session::request_abort() {
+  is_abort_requested_ = true;
+  // Cancels the backoff of orders that have already timed out.
+  if (is_halted_ && outstanding_count_ > 0 && resend_count_ > 0) resend_deadline_ = {};
 }
 
 void Session::send_close_if_requested() {

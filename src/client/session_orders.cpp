@@ -241,6 +241,11 @@ void Session::handle_resend_timeout(MonotonicTime now) {
     send_open(next_generation);
     return;
   }
+  // The close is queued behind orders that the halt refuses. An open is not.
+  if (is_abort_requested_ && is_halted_ && outstanding_count_ > 0) {
+    start_generation(opened_generation_ + 1);
+    return;
+  }
   if (!window_.is_empty() && !acquire_signature(now)) {
     resend_deadline_ = *signing_time_;
     return;

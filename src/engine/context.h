@@ -8,6 +8,7 @@
 #include "config/live_config.h"
 #include "engine/progress.h"
 #include "link/identity.h"
+#include "link/link.h"
 #include "link/os/line_queue.h"
 #include "protocol/registry.h"
 #include "slotlog/engine.h"
@@ -33,6 +34,10 @@ class Context {
   // The current key of a firm or an engine. Nothing for a revoked firm or a retired key.
   [[nodiscard]] std::optional<crypto::PublicKey> find_public_key(
       const link::PeerIdentity& identity) const;
+  // False once the key that the peer proved on `link` has been replaced or revoked.
+  [[nodiscard]] bool has_current_key(const link::Link& link) const {
+    return find_public_key(link.get_peer()) == link.get_peer_key();
+  }
   [[nodiscard]] const link::Credentials& get_credentials() const { return credentials_; }
 
   const EngineOptions options;

@@ -28,7 +28,6 @@ std::size_t FirmLink::run_pass(MonotonicTime now, MonotonicTime key_time, Engine
 }
 
 void FirmLink::check_keys() {
-  if (!gate_->is_key_valid(link_->get_peer().id, link_->get_peer_key())) is_broken_ = true;
   for (Stream& stream : streams_) {
     if (stream.deferred_request) {
       admit_deferred_request(stream, MonotonicTime::clock::now());
@@ -36,12 +35,22 @@ void FirmLink::check_keys() {
       stream.permit = nullptr;
     }
   }
+  if (gate_->is_key_valid(owner_firm_, owner_key_)) return;
+  // A stream's signature over the channel binding proves its key on this link, as a handshake does.
+  const auto successor =
+      std::ranges::find_if(streams_, [](const Stream& stream) { return stream.permit != nullptr; });
+  if (successor == streams_.end()) {
+    is_broken_ = true;
+    return;
+  }
+  owner_firm_ = successor->cursor.firm;
+  owner_key_ = *successor->permit;
 }
 
 std::size_t FirmLink::read_requests(MonotonicTime now, ring::ReadBuffer& read_buffer) {
   std::size_t request_count = 0;
   for (; request_count < kRequestsPerPass && link_->has_input(); ++request_count) {
-    if (!gate_->may_send_requests(link_->get_peer().id, now)) break;
+    if (!gate_->may_send_requests(owner_firm_, now)) break;
     const std::optional<ByteSpan> record = link_->receive(read_buffer);
     if (link_->get_refusal_counters().get_counts().lost_slots != 0) is_broken_ = true;
     if (!record || is_broken_) break;
@@ -70,8 +79,8 @@ void FirmLink::handle_request(const OpenOutput& request, MonotonicTime now) {
 }
 
 void FirmLink::admit_deferred_request(Stream& stream, MonotonicTime now) {
-  stream.permit = gate_->admit_stream(*stream.deferred_request, link_->get_peer().id,
-                                      link_->get_channel_binding(), now);
+  stream.permit =
+      gate_->admit_stream(*stream.deferred_request, owner_firm_, link_->get_channel_binding(), now);
   if (stream.permit) stream.deferred_request = nullptr;
 }
 

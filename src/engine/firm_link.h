@@ -15,14 +15,18 @@ class FirmLink {
  public:
   // The references must outlive this object.
   FirmLink(std::unique_ptr<link::Link> link, OutputHistory& history, StreamGate& gate)
-      : link_(std::move(link)), history_(&history), gate_(&gate) {}
+      : link_(std::move(link)),
+        history_(&history),
+        gate_(&gate),
+        owner_firm_(link_->get_peer().id),
+        owner_key_(link_->get_peer_key()) {}
 
   // Reads a few requests and sends at most one ring record. Returns the work count. `key_time` is
   // Progress::get_caught_up_time().
   std::size_t run_pass(MonotonicTime now, MonotonicTime key_time, protocol::EngineState state,
                        ring::ReadBuffer& read_buffer);
-  // Ends each stream, and the link, whose firm has been revoked or has a new key. Admits each
-  // deferred stream whose key has become valid.
+  // Ends each stream whose firm has been revoked or has a new key, and the link if it has no valid
+  // key left. Admits each deferred stream whose key has become valid.
   void check_keys();
   // A link that lost a request or carried an invalid one is closed too, and its reader redials.
   [[nodiscard]] bool has_ended() const { return is_broken_ || link_->is_closed(); }
@@ -60,6 +64,10 @@ class FirmLink {
   std::unique_ptr<link::Link> link_;
   OutputHistory* history_;
   StreamGate* gate_;
+  // The firm that is charged for the requests: the dialer, and after its key becomes void, the firm
+  // of a stream.
+  std::uint32_t owner_firm_;
+  crypto::PublicKey owner_key_;
   bool is_broken_ = false;
   protocol::EngineState sent_state_ = protocol::EngineState::kUnreachable;
   MonotonicTime heartbeat_time_{};

@@ -18,7 +18,7 @@ namespace {
 constexpr std::string_view kBlocksExtension = ".output";
 constexpr std::string_view kIndexExtension = ".index";
 constexpr std::size_t kWriteSize = 1024 * 1024;
-constexpr Duration kWriteRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kErrorReportInterval = std::chrono::seconds(1);
 
 struct IndexFile {
@@ -27,6 +27,11 @@ struct IndexFile {
   // A list of BlockLocations.
   ByteSpan blocks;
 };
+
+bool is_resource_error(const std::error_code& code) {
+  return code == std::errc::too_many_files_open ||
+         code == std::errc::too_many_files_open_in_system || code == std::errc::not_enough_memory;
+}
 
 void remove_files(const std::filesystem::path& directory, std::uint64_t first_index) {
   remove_file_durably(make_indexed_path(directory, first_index, kIndexExtension));
@@ -129,7 +134,7 @@ void OutputFiles::retry_write(const std::function<void()>& job) {
       }
     }
     has_abandoned_write_ = !should_retry_.load();
-    std::this_thread::sleep_for(kWriteRetryDelay);
+    std::this_thread::sleep_for(kRetryDelay);
   }
 }
 
@@ -204,6 +209,11 @@ std::shared_ptr<const OutputBlock> OutputFiles::load_block(const BlockLocation& 
     if (storage::compute_checksum(bytes) == location.checksum) return block;
   } catch (const std::system_error& error) {
     problem = error.code().message();
+    if (is_resource_error(error.code())) {
+      context_->report_event(fmt::format("cannot read {}: {}; retrying", path.string(), problem));
+      std::this_thread::sleep_for(kRetryDelay);
+      return nullptr;
+    }
   }
   context_->report_event(fmt::format("cannot read messages {} to {} of firm {} from {}: {}",
                                      location.first_sequence, location.end_sequence - 1,

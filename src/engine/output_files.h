@@ -43,7 +43,7 @@ struct OutputSegment {
 
 struct BlockRead {
   std::atomic<bool> is_done = false;
-  // For a damaged or missing block, an empty one at its end.
+  // For a damaged or missing block, an empty one at its end. Null if the read must be repeated.
   std::shared_ptr<const OutputBlock> block;
 };
 

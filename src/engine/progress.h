@@ -13,8 +13,6 @@ namespace slotlog::engine {
 // What an engine's threads know about whether it works. Thread-safe.
 class Progress {
  public:
-  // From the applying thread: it has applied all that its replica had committed at `time`.
-  void set_current_time(MonotonicTime time) { current_time_.store(time); }
   // From the applying thread: it has applied all that the cluster had committed at `time`.
   void set_caught_up_time(MonotonicTime time) { caught_up_time_.store(time); }
   void set_durable_index(protocol::LogIndex index) {
@@ -45,14 +43,13 @@ class Progress {
   [[nodiscard]] std::uint8_t get_peer_count() const { return peer_count_.load(); }
   [[nodiscard]] protocol::EngineState get_state(MonotonicTime now) const {
     if (is_diverged_.load()) return protocol::EngineState::kDiverged;
-    if (get_caught_up_time() == MonotonicTime{}) return protocol::EngineState::kLagging;
-    return now - protocol::kEngineStallTimeout < current_time_.load()
+    const MonotonicTime caught_up_time = get_caught_up_time();
+    return caught_up_time != MonotonicTime{} && now - protocol::kEngineStallTimeout < caught_up_time
                ? protocol::EngineState::kRunning
                : protocol::EngineState::kLagging;
   }
 
  private:
-  std::atomic<MonotonicTime> current_time_ = MonotonicTime::min();
   std::atomic<MonotonicTime> caught_up_time_{};
   std::atomic<std::uint8_t> peer_count_ = 0;
   std::atomic<bool> is_diverged_ = false;

@@ -16,6 +16,7 @@ constexpr std::size_t kFullBatchBytes = 32 * 1024;
 constexpr std::uint64_t kMarkIntervalNs = 1'000'000'000;
 constexpr std::size_t kMaxMarkCount = 8;
 constexpr std::uint64_t kExtensionFlag = std::uint64_t{1} << 63;
+constexpr const char* kUnknownFormatError = "the accepted snapshot has an unknown format";
 
 // The state machine's bytes follow.
 struct SnapshotHeader {
@@ -50,7 +51,24 @@ std::vector<std::uint64_t> decode_numbers(ByteSpan bytes) {
   return numbers;
 }
 
+// Advances `snapshot` to the state machine's bytes.
+std::pair<SnapshotHeader, SnapshotExtension> read_headers(ByteSpan& snapshot) {
+  SnapshotHeader header;
+  SnapshotExtension extension;
+  if (!read_value(snapshot, header) ||
+      ((header.index & kExtensionFlag) != 0 && !read_value(snapshot, extension))) {
+    throw std::runtime_error(kUnknownFormatError);
+  }
+  header.index &= ~kExtensionFlag;
+  return {header, extension};
+}
+
 }  // namespace
+
+SnapshotSummary read_snapshot_summary(ByteSpan snapshot) {
+  const auto [header, extension] = read_headers(snapshot);
+  return {header.index, header.output_checksum, extension.state_version};
+}
 
 bool is_day_close(const Entry& entry) {
   const std::optional<AdminCommand> command = decode_command(entry);
@@ -109,17 +127,12 @@ void ReplicatedState::save_snapshot(ByteVector& snapshot) const {
 }
 
 void ReplicatedState::restore_snapshot(ByteSpan snapshot, std::uint64_t valid_output_index) {
-  SnapshotHeader header;
-  SnapshotExtension extension;
-  std::optional<Registry> registry;
-  if (read_value(snapshot, header) &&
-      ((header.index & kExtensionFlag) == 0 || read_value(snapshot, extension))) {
-    registry = Registry::decode_registry(header.registry);
-  }
-  if (!registry) throw std::runtime_error("the accepted snapshot has an unknown format");
+  const auto [header, extension] = read_headers(snapshot);
+  std::optional<Registry> registry = Registry::decode_registry(header.registry);
+  if (!registry) throw std::runtime_error(kUnknownFormatError);
   restore_machine(extension.state_version, snapshot);
 
-  index_ = header.index & ~kExtensionFlag;
+  index_ = header.index;
   timestamp_ns_ = 0;
   output_checksum_ = header.output_checksum;
   marks_.clear();

@@ -8,6 +8,15 @@
 
 namespace slotlog::engine {
 
+struct SnapshotSummary {
+  std::uint64_t index = 0;
+  std::uint64_t output_checksum = 0;
+  std::uint32_t state_version = 0;
+};
+
+// Throws std::runtime_error for an unknown format.
+[[nodiscard]] SnapshotSummary read_snapshot_summary(ByteSpan snapshot);
+
 [[nodiscard]] bool is_day_close(const Entry& entry);
 
 // The state machine together with what the engine derives from the same entries: the firms' keys,

@@ -86,13 +86,17 @@ void SnapshotManager::run_tick(MonotonicTime now) {
   if (should_restore(get_accepted_index())) restore_newest();
   store_.apply_retention();
   scrub_snapshots(now);
-  check_own_key(now);
+  check_keys(now);
 }
 
-// Its open links would hide that no firm or peer with the new cluster.toml can connect.
-void SnapshotManager::check_own_key(MonotonicTime now) {
+void SnapshotManager::check_keys(MonotonicTime now) {
   if (now < key_check_time_) return;
   key_check_time_ = now + kKeyCheckInterval;
+  std::erase_if(servers_, [this](const auto& server) {
+    return !context_->has_current_key(server.second.get_link());
+  });
+  for (SnapshotPeer& peer : peers_) peer.check_key();
+  // Its open links would hide that no firm or peer with the new cluster.toml can connect.
   const link::Credentials& credentials = context_->get_credentials();
   if (context_->find_public_key(credentials.identity) == credentials.secret_key.get_public_key()) {
     return;
@@ -182,10 +186,7 @@ void SnapshotManager::follow_peer(SnapshotPeer& peer, const SnapshotPeer& other_
     return;
   }
   if (own != candidates_.end() && !divergence_) {
-    divergence_ = {get_accepted_index(), index};
-    ++divergence_count_;
-    context_->report_event(
-        fmt::format("the state or output at index {} differs from the other two engines'", index));
+    divergence_ = {get_accepted_index(), read_snapshot_summary(own->bytes)};
   }
   peer.start_download(now);
 }
@@ -214,7 +215,7 @@ void SnapshotManager::offer_buffer(ByteVector buffer, std::size_t snapshot_size)
 
 // Whether an accepted snapshot at `index` should replace the state.
 bool SnapshotManager::should_restore(std::uint64_t index) const {
-  if (divergence_) return index >= divergence_->wrong_index;
+  if (divergence_) return index >= divergence_->own_snapshot.index;
   const std::uint64_t applied_index = std::max(passed_index_, context_->applied_index.load());
   if (index <= applied_index) return false;
   return context_->is_stalled.load() ||
@@ -227,7 +228,7 @@ bool SnapshotManager::restore_newest() {
   std::optional<ByteVector> bytes = store_.load_snapshot(LogIndex{index});
   if (!bytes) return false;
   const std::uint64_t valid_output_index =
-      divergence_ ? divergence_->correct_index
+      divergence_ ? report_divergence(*divergence_, read_snapshot_summary(*bytes))
                   : std::max(index, store_.get_verified_output_index());
   restores_.push_value({std::move(*bytes), valid_output_index});
   ++restore_count_;
@@ -235,6 +236,23 @@ bool SnapshotManager::restore_newest() {
   divergence_.reset();
   candidates_.clear();
   return true;
+}
+
+// Returns the index up to which the output is valid. Snapshots of different state versions always
+// differ, so only their output is compared.
+std::uint64_t SnapshotManager::report_divergence(const Divergence& divergence,
+                                                 const SnapshotSummary& accepted) {
+  const SnapshotSummary& own = divergence.own_snapshot;
+  if (own.state_version != accepted.state_version && own.index == accepted.index &&
+      own.output_checksum == accepted.output_checksum) {
+    context_->report_event(fmt::format("the accepted snapshot {} has state version {}, not {}",
+                                       own.index, accepted.state_version, own.state_version));
+    return own.index;
+  }
+  ++divergence_count_;
+  context_->report_event(fmt::format(
+      "the state or output at index {} differs from the other two engines'", own.index));
+  return divergence.correct_index;
 }
 
 // The store deletes a damaged snapshot, and follow_peer() then fetches the newest one again.

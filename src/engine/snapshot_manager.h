@@ -5,6 +5,7 @@
 
 #include "engine/mailbox.h"
 #include "engine/polling_thread.h"
+#include "engine/replicated_state.h"
 #include "engine/snapshot_peer.h"
 #include "engine/snapshot_server.h"
 
@@ -58,10 +59,10 @@ class SnapshotManager {
     ByteVector bytes;
   };
 
-  // The state became wrong between these two snapshots.
+  // `own_snapshot` differs from the accepted one, and the snapshot at `correct_index` did not.
   struct Divergence {
     std::uint64_t correct_index = 0;
-    std::uint64_t wrong_index = 0;
+    SnapshotSummary own_snapshot;
   };
 
   std::size_t run_pass(MonotonicTime now);
@@ -77,8 +78,9 @@ class SnapshotManager {
   void offer_buffer(ByteVector buffer, std::size_t snapshot_size);
   [[nodiscard]] bool should_restore(std::uint64_t index) const;
   bool restore_newest();
+  std::uint64_t report_divergence(const Divergence& divergence, const SnapshotSummary& accepted);
   void scrub_snapshots(MonotonicTime now);
-  void check_own_key(MonotonicTime now);
+  void check_keys(MonotonicTime now);
   void publish_status(MonotonicTime now);
   [[nodiscard]] std::uint64_t get_accepted_index() const;
 

@@ -54,6 +54,11 @@ std::size_t SnapshotPeer::poll_peer(MonotonicTime now, ring::ReadBuffer& read_bu
   return message_count;
 }
 
+void SnapshotPeer::check_key() {
+  const link::Link* link = channel_.get_link();
+  if (link != nullptr && !context_->has_current_key(*link)) channel_.drop_link();
+}
+
 const std::optional<SnapshotCertificate>& SnapshotPeer::get_certificate(
     const SnapshotPeer& other_peer) {
   if (!unverified_certificate_) return certificate_;

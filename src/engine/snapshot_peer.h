@@ -23,6 +23,8 @@ class SnapshotPeer {
 
   // Returns a work count.
   std::size_t poll_peer(MonotonicTime now, ring::ReadBuffer& read_buffer);
+  // Drops the link if the peer's key is no longer current.
+  void check_key();
 
   // The peer's newest accepted snapshot, if its certificate is valid. If a signer's key has been
   // replaced, the votes of this peer and of `other_peer` make a new one.

@@ -20,6 +20,7 @@ class SnapshotServer {
   void publish_status(const ByteVector& status, MonotonicTime now);
   // Returns a work count.
   std::size_t serve_requests(MonotonicTime now, ring::ReadBuffer& read_buffer);
+  [[nodiscard]] const link::Link& get_link() const { return *link_; }
   [[nodiscard]] bool is_closed() const { return link_->is_closed(); }
 
  private:

@@ -18,7 +18,6 @@ void StatusReporter::report_progress(MonotonicTime now) {
   Progress& progress = context_->progress;
   progress.set_marks(state_->list_marks());
   if (state_->get_index() >= target_index_) {
-    progress.set_current_time(target_time_);
     // A replica that sends its log without a ProgressAnswer cannot tell whether it is behind.
     if (!feed_->get_progress() && feed_->get_data_time() != MonotonicTime{}) {
       progress.set_caught_up_time(std::max(target_time_, progress.get_caught_up_time()));

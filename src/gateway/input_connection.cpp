@@ -212,9 +212,14 @@ void InputConnection::handle_timer(MonotonicTime now) {
                      has_request ? std::optional(RejectCode::kSessionNotAvailable) : std::nullopt);
   }
   if (state_ != State::kActive) return;
+  // Orders that a halt has blocked would otherwise commit in the next day.
+  if (session_ && peer_->is_day_closed.load() &&
+      context_->client.get_outstanding_count(*session_) > 0) {
+    close_session();
+  }
   is_halted_ = is_halted_ && explain_refusal() == describe_status(SubmitStatus::kHalted);
   const Duration waiting_time = now - last_progress_time_;
-  if (context_->client.get_status(*session_) != SessionStatus::kOpen) {
+  if (session_ && context_->client.get_status(*session_) != SessionStatus::kOpen) {
     close_connection(explain_refusal());
   } else if (is_back_pressured_ && waiting_time > context_->options.order_timeout) {
     close_connection("order timeout: " + explain_refusal());
@@ -234,12 +239,15 @@ void InputConnection::close_connection(const std::string& reason,
                 peer_->name, reason);
     disconnect_peer(*peer_, {}, reason, reject_code);
   }
-  if (session_) {
-    context_->has_rejected_session |=
-        context_->client.get_status(*session_) == SessionStatus::kRejected;
-    context_->sessions.close_session(*slot_);
-  }
+  if (session_) close_session();
   state_ = State::kClosed;
+}
+
+void InputConnection::close_session() {
+  context_->has_rejected_session |=
+      context_->client.get_status(*session_) == SessionStatus::kRejected;
+  context_->sessions.close_session(*slot_);
+  session_.reset();
 }
 
 }  // namespace slotlog::gateway

@@ -77,6 +77,8 @@ class InputConnection {
   void handle_verified_password();
   void open_session();
   void start_output();
+  // Requires a session. The connection stays open.
+  void close_session();
 
   // Both return false if the next packet must wait.
   bool handle_packets();

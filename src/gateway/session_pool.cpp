@@ -14,7 +14,7 @@ std::optional<SessionHandle> SessionPool::try_open_session(const SessionSlot& sl
 }
 
 void SessionPool::close_session(const SessionSlot& slot) {
-  client_->close_session(sessions_.at(slot).handle);
+  client_->abort_session(sessions_.at(slot).handle);
   closing_slots_.push_back(slot);
 }
 

@@ -93,6 +93,23 @@ def test_c_library_exports_exactly_its_header(prefix: Path) -> None:
     assert set(symbols) == {"SLOTLOG_1", *(f"{function}@@SLOTLOG_1" for function in functions)}
 
 
+def test_cpp_library_exports_every_function_of_its_headers(prefix: Path) -> None:
+    symbols = run_tool("nm", "--dynamic", "--defined-only", "--demangle", "--just-symbols",
+                       prefix / "lib" / "libslotlog.so")
+    declaration = r"(?:[\w\[][^\n;(){}=]* )?(~?\w+|operator=)\([^;]*?\)(?: const| noexcept)*;$"
+    functions = set()
+    for header in (prefix / "include" / "slotlog").glob("*.h"):
+        text = re.sub(r"//.*", "", header.read_text()).partition("namespace slotlog {")[2]
+        functions |= set(re.findall(f"^{declaration}", text, re.MULTILINE))
+        for name, body in re.findall(r"^(?:class|struct) (\w+)[^;]*?{$(.*?)^};", text,
+                                     re.MULTILINE | re.DOTALL):
+            functions |= {f"{name}::{match[1]}"
+                          for match in re.finditer(f"^  {declaration}", body, re.MULTILINE)
+                          if not re.search(r"{\s", match[0])}
+    assert {"get_operator_message", "Client::submit", "Engine::~Engine"} <= functions
+    assert functions <= set(re.findall(r"^slotlog::([\w:~=]+)[\[(]", symbols, re.MULTILINE))
+
+
 def test_fetch_content(cluster: Cluster, tmp_path: Path) -> None:
     repository = tmp_path / "repository"
     for name in ("cmake", "include", "src"):

@@ -7,8 +7,9 @@ import signal
 import pytest
 
 from harness.administration import copy_credentials
-from harness.cluster import REPLICA_IDS, Cluster
+from harness.cluster import FIRM_COUNT, REPLICA_IDS, Cluster
 from harness.exchange import Exchange
+from harness.python_package import load_package
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["network"])
@@ -53,7 +54,9 @@ def test_rotated_key_reads_no_later_order_from_paused_replica(cluster: Cluster) 
                                         if json.loads(line)["index"] > index)
 
 
-def test_engines_without_replicas_accept_added_firm_after_replay(cluster: Cluster) -> None:
+def test_engines_without_replicas_accept_added_firm_after_replay(
+        cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    slotlog = load_package(cluster, monkeypatch)
     cluster.start()
     directory = copy_credentials(cluster)
     command = cluster.start_command("add-firm", directory=directory)
@@ -62,9 +65,17 @@ def test_engines_without_replicas_accept_added_firm_after_replay(cluster: Cluste
     exchange = Exchange(cluster)
     exchange.start_engines(*REPLICA_IDS)
     exchange.wait_for_value("applied_index", 0, *REPLICA_IDS)
-    reader = cluster.start_process("output", [cluster.bin_directory / "read_output", directory,
-                                              json.loads(command.read_stdout())["firm"]])
-    # This command waits for its timeout, during which the reader dials the engines.
-    assert cluster.start_command("wait-healthy", "--timeout", 1).wait_for_exit() != 0
-    cluster.start_nodes("replica-0", "replica-1", "replica-2")
-    assert reader.wait_for_exit() == 0, reader.read_stderr()
+    with slotlog.OutputReader(directory) as reader:
+        stream = reader.open_stream(json.loads(command.read_stdout())["firm"])
+
+        def explain_status() -> str:
+            reader.wait(0.1)
+            return str(reader.explain_status(stream))
+
+        wait_until(lambda: explain_status().count(f"firm-{FIRM_COUNT}") >= 3,
+                   "each engine has refused the key")
+        # The reader checks the refusals every 50 ms.
+        explain_status()
+        assert explain_status().startswith("fewer than two engines have answered")
+        cluster.start_nodes("replica-0", "replica-1", "replica-2")
+        wait_until(lambda: not explain_status(), "the stream opens")

@@ -1,5 +1,6 @@
 """Output, logins and timers while engines lag, move or lose old output."""
 
+import resource
 import shutil
 import struct
 import time
@@ -10,8 +11,7 @@ from harness.clocks import set_clock_offset, start_with_offset_clock
 from harness.cluster import FIRM_COUNT, MEMNODES, NODES, REPLICA_IDS, Cluster
 from harness.engines import start_engine, start_engines
 from harness.exchange import Exchange
-from harness.gateway_steps import (KNOWN_BUG_TIMEOUT_SECONDS, MissingPacketError, create_gateway,
-                                   enter_order, wait_for_packet)
+from harness.gateway_steps import create_gateway, enter_order, wait_for_packet
 from harness.network import NODE_HOSTS, Network, get_address
 from harness.ouch import format_enter_order
 from harness.process import Process
@@ -99,8 +99,6 @@ def test_login_at_zero_succeeds_without_a_retained_message(cluster: Cluster) -> 
 
 
 @on_network
-@pytest.mark.xfail(reason="an engine measures its lag only against its own replica",
-                   raises=MissingPacketError, strict=True)
 def test_stall_behind_a_partitioned_replica_is_reported(cluster: Cluster, network: Network) -> None:
     cluster.initialize("--hosts", ",".join(map(get_address, NODE_HOSTS)), "--base-port", 7400,
                        "--colocate-memnodes", operator_transport="shm", firm_transport="shm",
@@ -119,8 +117,7 @@ def test_stall_behind_a_partitioned_replica_is_reported(cluster: Cluster, networ
     engines[1].kill()
     connection.send_orders(format_enter_order(2))
     wait_for_packet(connection, b"+",
-                    b"engine-0 is lagging, engine-1 is unreachable, engine-2 is run",
-                    KNOWN_BUG_TIMEOUT_SECONDS)
+                    b"engine-0 is lagging, engine-1 is unreachable, engine-2 is run")
 
 
 @on_shared_memory
@@ -152,3 +149,48 @@ def test_gateway_follows_an_engine_back_to_its_first_address(cluster: Cluster) -
     move_second_host(cluster, "127.0.0.1")
     engines[0].kill()
     enter_order(connection, 1)
+
+
+@on_shared_memory
+@pytest.mark.parametrize("command", [("revoke-firm", "--firm", 0), ("rotate-key", "firm-0")])
+def test_void_key_of_one_firm_leaves_the_output_of_the_others_running(
+        cluster: Cluster, command: tuple[str, object]) -> None:
+    cluster.start(disconnect_timeout_us=60_000_000)
+    for replica_id in (0, 1):
+        start_engine(cluster, replica_id)
+    gateway = create_gateway(cluster)
+    dialer, other = gateway.log_in(firm=0), gateway.log_in(firm=1)
+    # The gateway cannot replace a link that an engine closes.
+    for replica_id in (0, 1):
+        (cluster.directory / "run" / f"engine-{replica_id}.sock").unlink()
+    cluster.read_output(*command)
+    dialer.read_disconnection()
+    enter_order(other, 1)
+
+
+@on_shared_memory
+def test_engine_without_free_descriptors_retains_its_output(cluster: Cluster) -> None:
+    cluster.start()
+    exchange = Exchange(cluster, "--snapshot-interval", 10)
+    exchange.start_engines(*REPLICA_IDS)
+    gateway = create_gateway(cluster)
+    connection = gateway.log_in(firm=0)
+    for token in range(10):
+        enter_order(connection, token)
+    exchange.wait_for_value("snapshot_index", 10, 0)
+    exchange.stop_engines(0)
+    exchange.start_engines(0)
+    exchange.wait_for_value("restored_index", 10, 0)
+    # An engine raises its descriptor limit whenever it dials.
+    wait_until(lambda: cluster.get_status()["engines"][0].get("peer_count") == 2,
+               "engine-0 has dialed its peers")
+    exchange.engines[2].pause()
+    gateway.log_in(firm=1)
+
+    engine = exchange.engines[0]
+    limits = resource.prlimit(engine.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(engine.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    connection = gateway.request_login(firm=0)
+    wait_until(lambda: ".output: Too many open files" in engine.read_stderr(), "the read fails")
+    resource.prlimit(engine.pid, resource.RLIMIT_NOFILE, limits)
+    assert wait_for_packet(connection, b"S")[:1] == b"A"

@@ -82,7 +82,9 @@ class Gateway:
     The gateway counts as a node: a test ends with its clean exit.
     """
 
-    def __init__(self, cluster: Cluster, *arguments: object, name: str = "gateway") -> None:
+    def __init__(self, cluster: Cluster, *arguments: object, name: str = "gateway",
+                 directory: Path | None = None) -> None:
+        self._directory = directory
         self.port = 0
         self._name = name
         self._cluster = cluster
@@ -93,7 +95,7 @@ class Gateway:
     def start(self) -> None:
         """A restart keeps the port."""
         self.process = self._cluster.nodes[self._name] = self._cluster.start_command(
-            "gateway", "--port", self.port, *self._arguments)
+            "gateway", "--port", self.port, *self._arguments, directory=self._directory)
         wait_until(lambda: self.process.read_stdout().endswith("\n"), "the gateway listens")
         self.port = int(self.process.read_stdout().removeprefix("ready 127.0.0.1:"))
 

@@ -1,25 +1,24 @@
 """Steps that the tests of a gateway under faults share."""
 
 import time
+from pathlib import Path
 
 from harness.cluster import Cluster
 from harness.gateway import Connection, Gateway, format_login
 from harness.ouch import format_enter_order, get_token
 from harness.waiting import TIMEOUT_SECONDS
 
-# For a test that is expected to fail. Once it passes, it must use the default timeout.
-KNOWN_BUG_TIMEOUT_SECONDS = 5.0
-
 
 class MissingPacketError(AssertionError):
     """The gateway did not send an expected packet."""
 
 
-def create_gateway(cluster: Cluster, name: str = "gateway", **timeouts: float) -> Gateway:
+def create_gateway(cluster: Cluster, name: str = "gateway", directory: Path | None = None, /,
+                   **timeouts: float) -> Gateway:
     """A timeout that the test does not set is too long to expire on a loaded machine."""
     options = dict(login_timeout=600, idle_timeout=600, order_timeout=600) | timeouts
     return Gateway(cluster, *(f"--{option.replace('_', '-')}={value}"
-                              for option, value in options.items()), name=name)
+                              for option, value in options.items()), name=name, directory=directory)
 
 
 def add_user(cluster: Cluster, name: str, firm: int, *arguments: object,

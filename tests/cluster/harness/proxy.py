@@ -60,3 +60,34 @@ def proxy_replicas(cluster: Cluster, directory: Path, bytes_per_second: int, sta
             text = text.replace(f':{port}"', f':{proxy_port}"')
         (directory / "cluster.toml").write_text(text)
         yield directory
+
+
+@contextlib.contextmanager
+def run_gated_proxy(host: str, port: int, is_forwarding: threading.Event) -> Iterator[None]:
+    """Forwards from `host` to the same port of 127.0.0.1 and back while `is_forwarding` is set."""
+
+    def forward_bytes(source: socket.socket, target: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while chunk := source.recv(CHUNK_BYTES):
+                is_forwarding.wait()
+                target.sendall(chunk)
+            target.shutdown(socket.SHUT_RDWR)
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with (contextlib.suppress(OSError),
+                  socket.create_connection(("127.0.0.1", port)) as target):
+                threading.Thread(target=forward_bytes, args=(self.request, target),
+                                 daemon=True).start()
+                forward_bytes(target, self.request)
+
+    class Server(socketserver.ThreadingTCPServer):
+        allow_reuse_address = daemon_threads = True
+
+    with Server((host, port), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
+        try:
+            yield
+        finally:
+            server.shutdown()

@@ -68,6 +68,29 @@ TEST_F(OutputStreamTest, AcceptsOnlyWhatTwoEnginesSent) {
   EXPECT_THAT(false_counts_.values, ElementsAre(1, 0, 0));
 }
 
+TEST_F(OutputStreamTest, CountsAFalseCopyOfADeliveredMessage) {
+  send_chunk(2, 1, "");
+  send_chunk(0, 1, "abcdef");
+  send_chunk(1, 1, "abcdef");
+  EXPECT_EQ(accept_text(), "abcdef");
+  send_chunk(2, 1, "aX");
+  send_chunk(2, 5, "eXg");
+  EXPECT_EQ(accept_text(), "");
+  EXPECT_THAT(false_counts_.values, ElementsAre(0, 0, 2));
+}
+
+TEST_F(OutputStreamTest, OpensOnlyOnceTwoEnginesHaveSentTheFirstMessage) {
+  stream_.set_paused(true);
+  send_chunk(0, 1, "abc");
+  send_chunk(1, 3, "c");
+  EXPECT_TRUE(stream_.handle_chunk(ReplicaId{2}, {.first_sequence = 1, .last_sequence = 3}));
+  accept_text();
+  EXPECT_EQ(stream_.get_status(), OutputStreamStatus::kOpening);
+  send_chunk(2, 1, "abc");
+  accept_text();
+  EXPECT_EQ(stream_.get_status(), OutputStreamStatus::kOpen);
+}
+
 TEST_F(OutputStreamTest, TheLogIndexMustMatchToo) {
   send_chunk(0, 1, "a", 5);
   send_chunk(1, 1, "a", 6);

@@ -25,5 +25,14 @@ TEST(ReopenQueueTest, StreamsTakeTurnsAtABoundedRate) {
   EXPECT_EQ(count, std::uint64_t{ReopenQueue::kBurstCount + 10});
 }
 
+TEST(ReopenQueueTest, TheRateDoesNotDelayARequiredEngine) {
+  ReopenQueue queue;
+  const MonotonicTime now{std::chrono::hours(1)};
+  for (int id = 0; id <= ReopenQueue::kBurstCount; ++id) queue.add_stream(id);
+  while (queue.take_stream(now)) {
+  }
+  EXPECT_EQ(queue.take_stream(now, true), ReopenQueue::kBurstCount);
+}
+
 }  // namespace
 }  // namespace slotlog::client

@@ -21,7 +21,13 @@ class SumMachine final : public StateMachine {
   void apply_entry(const Entry& entry, OutputWriter& output) override;
   void save_state(ByteVector& bytes) const override;
   void restore_state(ByteSpan bytes) override;
+  [[nodiscard]] std::uint32_t get_state_version() const override { return state_version; }
+  bool upgrade_state(std::uint32_t /*version*/, ByteSpan bytes) override {
+    restore_state(bytes);
+    return true;
+  }
 
+  std::uint32_t state_version = 0;
   std::uint64_t sum = 0;
   std::size_t message_size = 1000;
   // At this index it sends a false message, with no effect on the state.

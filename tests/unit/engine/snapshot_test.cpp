@@ -1,10 +1,12 @@
 #include <fstream>
 
 #include "base/whole_file.h"
+#include "config/config_file.h"
 #include "config/layout.h"
 #include "config/link_setup.h"
 #include "engine/indexed_files.h"
 #include "engine/snapshot_server.h"
+#include "link/handshake/connector.h"
 #include "unit/engine/engine_fixture.h"
 
 namespace slotlog::engine {
@@ -148,6 +150,20 @@ TEST_F(SnapshotTest, AnEngineFarBehindTakesTheSnapshotInsteadOfReplaying) {
   expect_equal_states();
 }
 
+TEST_F(SnapshotTest, AnEngineThatLagsAtAnUpgradeKeepsItsOutputAndReportsNoDivergence) {
+  start_engine(0);
+  start_engine(1);
+  commit_up_to(250);
+  hosts_[1].engine.reset();
+  hosts_[0].machine.state_version = hosts_[2].machine.state_version = 1;
+  start_engine(0);
+  start_engine(2);
+  run_until([&] { return get_status(2).restored_snapshot_index == 200; });
+  commit_up_to(350);
+  ASSERT_EQ(get_status(2).divergence_count, 0U);
+  read_to_end(reader_->open_stream({.firm = 0}));
+}
+
 TEST_F(SnapshotTest, ASecondEngineOfOneReplicaIsRefused) {
   start_engine(0);
   SumMachine machine;
@@ -220,6 +236,27 @@ TEST_F(LyingPeerTest, OneReplicasSignaturesCertifyNothing) {
     });
   }
   expect_recovery_from_correct_peer();
+}
+
+TEST_F(LyingPeerTest, LinksOfAReplacedKeyAreClosed) {
+  link::Connector connector(config::load_credentials(config_, {link::Role::kEngine, 0}),
+                            {.endpoint = config::get_engine_endpoint(
+                                 config_, config::Transport::kSharedMemory, ReplicaId{2}),
+                             .peer = {link::Role::kEngine, 2}});
+  std::unique_ptr<link::Link> dialed_link;
+  run_until([&] { return (dialed_link = connector.take_link()) != nullptr; });
+  config_.public_keys[get_value(link::Role::kEngine)].at(0) =
+      crypto::SecretKey::generate_key().get_public_key();
+  config::save_cluster_config(config_);
+
+  link::Poller poller;
+  poller.add_link(*link_);
+  poller.add_link(*dialed_link);
+  run_until([&] {
+    poller.arm();
+    poller.sleep_until(MonotonicTime::clock::now());
+    return link_->is_closed() && dialed_link->is_closed();
+  });
 }
 
 TEST_F(LyingPeerTest, BytesWithAnotherDigestAreDiscarded) {

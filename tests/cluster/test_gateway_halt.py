@@ -1,0 +1,103 @@
+"""Orders of a gateway that learns late of a halt or of the end of a day."""
+
+import re
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack
+
+import pytest
+
+from harness.administration import copy_credentials
+from harness.cluster import Cluster
+from harness.engines import start_engines
+from harness.gateway import Connection, Gateway, format_packet
+from harness.gateway_steps import count_entries, create_gateway, enter_order, wait_for_packet
+from harness.ouch import format_enter_order
+from harness.proxy import run_gated_proxy
+from harness.waiting import wait_until
+
+PROXY_HOST = "127.0.0.3"
+
+on_network = pytest.mark.parametrize("transport", ["network"])
+
+
+class OrderInNextDayError(AssertionError):
+    """An order of a closed day's connection has committed."""
+
+
+def wait_for_session_close(cluster: Cluster) -> None:
+    wait_until(lambda: count_entries(cluster, "session_close"), "the session closes")
+
+
+@pytest.fixture
+def blocked_order(cluster: Cluster) -> Iterator[tuple[Gateway, Connection]]:
+    """A connection of firm 0 with a resting order, and a second order that a halt blocks."""
+    cluster.start(network_path="tcp", disconnect_timeout_us=60_000_000,
+                  client_grace_period_us=60_000_000)
+    start_engines(cluster)
+    config = cluster.read_config()
+    directory = copy_credentials(cluster)
+    (directory / "gateway-users").symlink_to(cluster.directory / "gateway-users")
+    path = directory / "cluster.toml"
+    path.write_text(re.sub(r"127\.0\.0\.1(?=:\d)", PROXY_HOST, path.read_text()))
+    is_forwarding = threading.Event()
+    is_forwarding.set()
+    with ExitStack() as proxies:
+        for address in config["replica_addresses"]:
+            for offset in (0, config["engine_port_offset"]):
+                port = int(address.rpartition(":")[2]) + offset
+                proxies.enter_context(run_gated_proxy(PROXY_HOST, port, is_forwarding))
+        gateway = create_gateway(cluster, "gateway", directory)
+        connection = gateway.log_in(firm=0)
+        enter_order(connection, 1)
+        is_forwarding.clear()
+        cluster.read_output("halt")
+        connection.send_orders(format_enter_order(2))
+        # The gateway has read the order when it closes this later connection.
+        gateway.connect(format_packet(b"?")).read_disconnection()
+        is_forwarding.set()
+        yield gateway, connection
+
+
+@on_network
+def test_logout_and_login_do_not_wait_for_the_end_of_a_halt(
+        cluster: Cluster, blocked_order: tuple[Gateway, Connection]) -> None:
+    gateway, connection = blocked_order
+    connection.socket.sendall(format_packet(b"O"))
+    wait_for_session_close(cluster)
+    connection = gateway.log_in(firm=0, sequence=2)
+    assert connection.read_messages(1)[0][:1] == b"C"
+    cluster.read_output("resume")
+    enter_order(gateway.log_in(firm=0, sequence=3), 3)
+    assert count_entries(cluster, "order") <= 2
+
+
+@on_network
+def test_blocked_order_of_a_connected_user_ends_with_its_day(
+        cluster: Cluster, blocked_order: tuple[Gateway, Connection]) -> None:
+    gateway, connection = blocked_order
+    cluster.read_output("close-day")
+    wait_for_packet(connection, b"Z")
+    wait_for_session_close(cluster)
+    cluster.read_output("resume")
+    enter_order(gateway.log_in(firm=0), 3)
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+@pytest.mark.xfail(reason="a gateway learns the trading day only from two engines",
+                   raises=OrderInNextDayError, strict=True)
+def test_closed_day_discards_orders_while_the_output_is_stalled(cluster: Cluster) -> None:
+    cluster.start()
+    engines = start_engines(cluster)
+    connection = create_gateway(cluster).log_in(firm=0)
+    for engine in engines[1:]:
+        engine.kill()
+    cluster.start_command("close-day")
+    wait_until(lambda: any(entry.get("action") == "close_day" for entry in cluster.read_log(0)),
+               "the day ends")
+    wait_for_packet(connection, b"+", b"stalled")
+    connection.send_orders(format_enter_order(1))
+    connection.socket.sendall(format_packet(b"O"))
+    wait_for_session_close(cluster)
+    if count_entries(cluster, "order"):
+        raise OrderInNextDayError
