@@ -9,3 +9,4 @@
 - **Cost:** With one replica down and another lying, the reader can time out.
 - **Test:** `QuorumSubscriberTest.LowerOfTwoReportsIsNotTheCommittedIndex`, and
   `test_quorum_tail_does_not_end_at_a_lagging_replica` in `tests/cluster/test_archive_chain.py`.
+  `LiarAndLaggingReplicaDoNotLowerTheCommittedIndex` is expected to fail.

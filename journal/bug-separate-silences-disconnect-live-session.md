@@ -7,3 +7,5 @@
   follower still holds the entry, because a correct leader may have proposed it already, so a lying leader can use a
   withdrawn echo until the entry expires.
 - **Test:** `Administration.SilencesThatDoNotOverlapCauseNoDisconnect` in the simulator.
+  `LeaderThatIgnoresWithdrawalsCombinesNoSilences` is expected to fail. Refusing such a block would let one firm cause
+  view changes by timing its heartbeats.

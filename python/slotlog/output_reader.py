@@ -85,7 +85,11 @@ class OutputReader(NativeObject[OutputMessage]):
     @hold_lock
     def close_stream(self, stream: Stream) -> None:
         self._call_function(_close_stream, _check_stream(stream))
-        self._results = [message for message in self._results if message.stream != stream]
+        messages = self._results
+        other_messages = [message for message in messages if message.stream != stream]
+        # wait() takes the results without the lock.
+        if self._results is messages:
+            self._results = other_messages
 
     def set_stream_paused(self, stream: Stream, is_paused: bool) -> None:
         """A paused stream delivers nothing and loses nothing."""

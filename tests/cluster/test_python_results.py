@@ -117,6 +117,29 @@ def test_wait_in_a_signal_handler_repeats_no_entry(cluster: Cluster, slotlog: Mo
     assert [entry.log_index for entry in entries] == list(range(1, len(entries) + 1))
 
 
+def test_close_stream_restores_no_returned_message(cluster: Cluster, slotlog: ModuleType) -> None:
+    start_engines(cluster)
+    cluster.start_submitter(0).send_payloads([format_enter_order(1)])
+    messages: list[Any] = []
+
+    class InterruptingHandle(int):
+        """Finishes another thread's wait() while close_stream() filters the results."""
+
+        def __ne__(self, other: object) -> bool:
+            messages.extend(reader.wait(0))
+            return int(self) != other
+
+    def fetch_message() -> object:
+        reader._fetch_results(slotlog.output_reader._wait, 0.1)
+        return reader._results
+
+    with slotlog.OutputReader(cluster.directory) as reader:
+        reader.open_stream(0)
+        wait_until(fetch_message, "the reader has a message")
+        reader.close_stream(InterruptingHandle(reader.open_stream(1)))
+        assert [message.sequence for message in messages + reader.wait(0)] == [1]
+
+
 def test_unknown_enumeration_value_is_delivered(cluster: Cluster, slotlog: ModuleType,
                                                 monkeypatch: pytest.MonkeyPatch) -> None:
     cluster.commit_orders(1)

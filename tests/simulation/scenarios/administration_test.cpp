@@ -1,4 +1,6 @@
 // Disconnect entries and operators' commands. The checker refuses any that lacks its cause.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "simulation/scenarios/scenario.h"
@@ -102,6 +104,24 @@ TEST_P(Administration, SilencesThatDoNotOverlapCauseNoDisconnect) {
   get_client().pause_process();
   cluster_->run_for(kDisconnectTimeout + kDisconnectTimeout / 4);
   EXPECT_EQ(count_type(EntryType::kSessionDisconnect), 1U);
+}
+
+// Expected to fail: a follower cannot tell this leader from one that proposed before a withdrawal.
+TEST_P(Administration, LeaderThatIgnoresWithdrawalsCombinesNoSilences) {
+  start_cluster();
+  for (const ReplicaId reachable_replica : {kFollower, kOtherFollower}) {
+    get_network().set_filter([reachable_replica](const Envelope& sent) {
+      if (sent.source == make_address(kFirm))
+        return sent.destination == make_address(reachable_replica);
+      if (!sent.source.is_replica() || !sent.destination.is_replica()) return true;
+      const PeerMessage message = decode_message<PeerMessage>(sent.bytes).value();
+      const auto* echo = std::get_if<Echo>(&message);
+      return echo == nullptr ||
+             !are_equal_bytes(echo->descriptors.last(sizeof(Digest)), kWithdrawalDigest);
+    });
+    cluster_->run_for(3 * kDisconnectTimeout / 2);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_type(EntryType::kSessionDisconnect), 0U), "");
 }
 
 TEST_P(Administration, PauseOfAllReplicasDisconnectsNoSession) {

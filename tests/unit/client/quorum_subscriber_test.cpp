@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "config/config_file.h"
 #include "protocol/service_messages.h"
@@ -127,6 +128,13 @@ TEST_F(QuorumSubscriberTest, LowerOfTwoReportsIsNotTheCommittedIndex) {
   cluster_.close_links(ReplicaId{1});
   read_whole_log();
   EXPECT_EQ(subscriber_.get_committed_index(), kEntryCount);
+}
+
+// Expected to fail: the reports equal those of a liar that invents entries.
+TEST_F(QuorumSubscriberTest, LiarAndLaggingReplicaDoNotLowerTheCommittedIndex) {
+  logs_[1].last_index = logs_[2].last_index = kEntryCount / 2;
+  read_until([&] { return subscriber_.get_committed_index().has_value(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(subscriber_.get_committed_index(), kEntryCount), "");
 }
 
 // Replica 0 has sent false entries, and replica 1 will send the same.
