@@ -231,6 +231,7 @@ void ClusterRecovery::start_next_generation() {
   if (disputed_index_) config_.disputed_generations.push_back(config_.generation);
   // The new generation numbers its views from 0 again, and accepts no earlier signature.
   config_.former_replica_keys.clear();
+  for (const ReplicaId id : protocol::kReplicaIds) reset_void_retention_limit(config_, id);
   for (const protocol::MemnodeId id : protocol::kMemnodeIds) reset_memnode(config_, id);
   config::save_cluster_config(config_);
 }

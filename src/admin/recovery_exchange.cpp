@@ -81,6 +81,7 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
   for (const link::PeerIdentity& node : list_local_nodes(config)) {
     if (node.role == link::Role::kReplica) {
       mark_engine(recovered, config, get_replica_id(node));
+      reset_void_retention_limit(config, get_replica_id(node));
       imports.at(get_replica_id(node)).replace_files();
     } else {
       reset_memnode(config, protocol::kMemnodeIds.at(node.id));

@@ -8,12 +8,20 @@
 #include "config/storage_options.h"
 #include "memnode/genesis.h"
 #include "memnode/state_store.h"
+#include "storage/maintenance/retention_limit.h"
 
 namespace slotlog::admin {
 namespace {
 
 link::PeerIdentity get_identity(protocol::MemnodeId id) {
   return {link::Role::kMemnode, get_value(id)};
+}
+
+void retain_whole_log(const config::ClusterConfig& config, protocol::ReplicaId id) {
+  constexpr std::string_view kFirstIndex = "1\n";
+  create_directories_durably(config::get_engine_directory(config, id));
+  replace_file_durably(config::get_retain_from_path(config, id),
+                       std::as_bytes(std::span(kFirstIndex)));
 }
 
 }  // namespace
@@ -64,11 +72,16 @@ bool has_engine(const config::ClusterConfig& config, protocol::ReplicaId id) {
 }
 
 void retain_log_for_engine(const config::ClusterConfig& config, protocol::ReplicaId id) {
-  if (has_engine(config, id)) return;
-  constexpr std::string_view kFirstIndex = "1\n";
-  create_directories_durably(config::get_engine_directory(config, id));
-  replace_file_durably(config::get_retain_from_path(config, id),
-                       std::as_bytes(std::span(kFirstIndex)));
+  if (!has_engine(config, id)) retain_whole_log(config, id);
+}
+
+void reset_void_retention_limit(const config::ClusterConfig& config, protocol::ReplicaId id) {
+  const protocol::LogIndex limit =
+      storage::read_retention_limit(config::get_retain_from_path(config, id));
+  if (limit != storage::kNoRetentionLimit &&
+      get_value(limit) + 1 >= config::find_first_reassigned_index(config, config.generation - 1)) {
+    retain_whole_log(config, id);
+  }
 }
 
 }  // namespace slotlog::admin

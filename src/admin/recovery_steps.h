@@ -21,6 +21,8 @@ void reset_memnode(const config::ClusterConfig& config, protocol::MemnodeId id);
 [[nodiscard]] bool has_engine(const config::ClusterConfig& config, protocol::ReplicaId id);
 // Stops the replica's trimming until its engine has a snapshot. An existing limit is kept.
 void retain_log_for_engine(const config::ClusterConfig& config, protocol::ReplicaId id);
+// Lowers retain-from-index to 1 if it names a snapshot that the generation of `config` made void.
+void reset_void_retention_limit(const config::ClusterConfig& config, protocol::ReplicaId id);
 // Options whose events go to the log.
 [[nodiscard]] protocol::PerReplica<storage::Options> make_reporting_storage_options(
     const config::ClusterConfig& config);

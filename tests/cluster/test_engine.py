@@ -190,6 +190,26 @@ def test_recovery_that_cuts_the_log_voids_later_snapshots(cluster: Cluster,
 
 
 @ONLY_SHM
+def test_engines_continue_after_two_replicas_trimmed_without_them(cluster: Cluster) -> None:
+    exchange = Exchange(cluster, "--snapshot-interval", 100)
+    cluster.start(**RETENTION)
+    exchange.start_engines(*REPLICA_IDS)
+    cluster.commit_orders(150)
+    exchange.wait_for_value("snapshot_index", 100, *REPLICA_IDS)
+    exchange.stop_engines(1, 2)
+    for engine_id in (1, 2):
+        shutil.rmtree(exchange.get_directory(engine_id))
+
+    def is_trimmed() -> bool:
+        cluster.commit_orders(50, payload_size=1000)
+        return all(cluster.get_replica_status(host_id)["first_index"] > 200 for host_id in (1, 2))
+
+    wait_until(is_trimmed, "replicas 1 and 2 have trimmed index 200")
+    exchange.start_engines(1, 2)
+    exchange.wait_for_equal_states(*REPLICA_IDS)
+
+
+@ONLY_SHM
 def test_recovery_that_keeps_the_trimmed_log_keeps_its_snapshots(cluster: Cluster,
                                                                  exchange: Exchange) -> None:
     start_exchange(exchange, **RETENTION)

@@ -227,6 +227,22 @@ def test_restored_backup_does_not_prove_that_nothing_is_lost(cluster: Cluster, u
     assert ("it is an old copy, of epoch" in report) == has_memnodes
 
 
+@pytest.mark.parametrize("uses_export", [False, True])
+def test_recovery_resets_a_void_retention_limit(cluster: Cluster, uses_export: bool) -> None:
+    cluster.start()
+    cluster.commit_orders(10)
+    wait_until_durable(cluster)
+    last_index = cluster.get_replica_status(0)["committed_index"]
+    stop_cluster(cluster)
+    paths = [cluster.directory / node / "engine" / "retain-from-index" for node in REPLICAS[:2]]
+    for path, snapshot_index in zip(paths, (last_index, last_index + 1), strict=True):
+        path.parent.mkdir()
+        path.write_text(f"{snapshot_index}\n")
+    recover_cluster(cluster, uses_export)
+    assert cluster.read_config()["generation_first_indexes"] == [last_index + 1]
+    assert [int(path.read_text()) for path in paths] == [last_index, 1]
+
+
 def test_excerpt_has_the_entries_that_the_engine_needs(cluster: Cluster) -> None:
     cluster.start()
     write_segments(cluster)

@@ -62,7 +62,18 @@ bool LogBackfiller::is_advancing(MonotonicTime now) const {
   return is_pending_ && now < progress_time_ + kProgressTimeout;
 }
 
+// An engine that starts after its replica may need entries that the replica has trimmed.
+void LogBackfiller::restart_for_new_limit(MonotonicTime now) {
+  const LogIndex limit = trimmer_->get_limit();
+  if (std::exchange(limit_, limit) == limit) return;
+  log_start_ = catalog_->get_log_start();
+  lacks_older_batches_ = {};
+  progress_time_ = now;
+  is_pending_ = get_last_index(log_start_) > limit;
+}
+
 void LogBackfiller::poll_backfill(MonotonicTime now, const Send& send) {
+  if (!is_pending_) restart_for_new_limit(now);
   if (!is_pending_) return;
   now_ = now;
   if (catalog_->get_log_start() != log_start_) {

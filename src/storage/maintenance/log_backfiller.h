@@ -34,6 +34,7 @@ class LogBackfiller {
   [[nodiscard]] bool is_advancing(MonotonicTime now) const;
 
  private:
+  void restart_for_new_limit(MonotonicTime now);
   void start_attempt(const Send& send);
   void handle_response(const protocol::RepairResponse& response, const Send& send);
   void handle_range(ByteSpan encoded_begin, const Send& send);
@@ -51,6 +52,8 @@ class LogBackfiller {
   // Trimming beyond it ends the backfill.
   protocol::LogTip log_start_;
   std::atomic<bool> is_pending_ = log_start_ != protocol::LogTip{};
+  // The trimmer's limit at the latest restart_for_new_limit().
+  protocol::LogIndex limit_ = trimmer_->get_limit();
   // By each peer's latest answer.
   protocol::PerReplica<bool> lacks_older_batches_;
   protocol::PerReplica<std::string> reported_failures_;

@@ -78,6 +78,7 @@ void LogTrimmer::invalidate_segments() {
 bool LogTrimmer::needs_older_segments(MonotonicTime now) {
   const protocol::LogIndex index = get_last_index(catalog_->get_log_start());
   if (index == protocol::LogIndex{}) return false;
+  if (index > get_limit()) return true;
   policy_.update_segments(now);
   // A replica with its original log has trimmed every earlier entry itself.
   return !policy_.has_log_start_expired(now) ||

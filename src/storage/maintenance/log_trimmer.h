@@ -40,9 +40,11 @@ class LogTrimmer {
   void set_close_index(protocol::LogIndex index) { record_.add_close_index(index); }
   // Segment files were replaced, or added before the log's start.
   void invalidate_segments();
-  // Whether the entry before the log's start is within the retention limits, or may be missing from
-  // this replica's archive. Blocks on the disk.
+  // Whether the entry before the log's start is within the retention limits, may be needed by the
+  // engine, or may be missing from this replica's archive. Blocks on the disk.
   bool needs_older_segments(MonotonicTime now);
+  // RetentionStatus::limit, for the thread that calls poll_retention().
+  [[nodiscard]] protocol::LogIndex get_limit() const { return status_.limit; }
   RetentionPolicy& get_policy() { return policy_; }
   // Any thread.
   [[nodiscard]] RetentionStatus get_status() const;
