@@ -38,9 +38,12 @@ void RdmaLink::resume_input() {
   const ring::Position position = get_reader().get_position();
   rdma_->set_read_position(position);
   if (get_reader().is_resynchronizing()) return;
-  const std::uint64_t overrun_count = get_refusal_counters().get_counts().overrun;
-  if (std::exchange(overrun_count_, overrun_count) == overrun_count) return;
-  get_delivered_range().begin = position + inbound_slot_count_;
+  const ring::RefusalCounts counts = get_refusal_counters().get_counts();
+  const ring::RefusalCounts previous = std::exchange(previous_counts_, counts);
+  // An overrun that follows a torn record at the same position has no count of its own.
+  const bool is_overrun = counts.lost_slots != previous.lost_slots &&
+                          counts.stale + counts.malformed == previous.stale + previous.malformed;
+  if (is_overrun) get_delivered_range().begin = position + inbound_slot_count_;
 }
 
 void RdmaLink::resume_output() {

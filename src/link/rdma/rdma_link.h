@@ -27,7 +27,8 @@ class RdmaLink final : public Link {
   // Owned by the connection.
   RdmaConnection* rdma_;
   std::size_t inbound_slot_count_;
-  std::uint64_t overrun_count_ = 0;
+  // As of the last read that left the reader in sequence.
+  ring::RefusalCounts previous_counts_;
 };
 
 }  // namespace slotlog::link
