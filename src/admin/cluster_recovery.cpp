@@ -42,8 +42,10 @@ std::string find_uncollected_directory(const config::ClusterConfig& config,
         "{} {}; add it with --export on that replica's host, or create it empty if its disk is "
         "lost{}",
         directory.string(), is_unused ? "is of a replica that never started there" : "is missing",
-        has_entries ? ". If the replica never started anywhere, name the log to keep with --source"
-                    : "");
+        has_entries
+            ? ". If --import refused on another host, use that host's cluster.toml here. "
+              "Otherwise, if the replica never started anywhere, name the log to keep with --source"
+            : "");
   }
   return {};
 }
@@ -63,7 +65,7 @@ std::string format_replica(ReplicaId id, const RecoveryPlan::Replica& replica) {
   std::string_view note;
   if (replica.is_divergent) note = "; NOT a prefix of the kept log, and will be moved aside";
   if (replica.is_behind_source && replica.committed != protocol::LogTip{}) {
-    note = "; it ends before the kept log starts, and will be moved aside";
+    note = "; it ends before the kept log starts";
   }
   return fmt::format("replica-{}: committed through index {}; {}{}\n", get_value(id),
                      get_value(get_last_index(replica.committed)),
@@ -107,10 +109,11 @@ std::string format_loss(const RecoveryPlan& plan, std::optional<std::uint64_t> d
         *disputed_index - 1);
   }
   // Each start of a replica raises its epoch on two memory nodes, so any two reveal an old copy.
+  // No file shows that a memory node's record is an old copy itself.
   if (plan.is_lossless && memnode_count >= 2) {
     return "Lost: no acknowledged order, because two replicas are intact, and the memory nodes "
-           "show "
-           "that neither is an old copy.\n";
+           "show that neither is an old copy. This assumes that no memory node was restored from a "
+           "backup.\n";
   }
   if (plan.is_lossless && plan.count_intact_replicas() == protocol::kReplicaCount) {
     return "Lost: no acknowledged order, because three replicas are intact. This assumes that at "

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 
 #include "admin/local_nodes.h"
@@ -10,6 +11,7 @@
 #include "base/errors.h"
 #include "config/config_file.h"
 #include "config/layout.h"
+#include "storage/format/state_files.h"
 #include "storage/offline/log_excerpt.h"
 
 namespace slotlog::admin {
@@ -22,6 +24,19 @@ protocol::ReplicaId get_replica_id(const link::PeerIdentity& node) {
 void mark_engine(const config::ClusterConfig& source, const config::ClusterConfig& destination,
                  protocol::ReplicaId id) {
   if (has_engine(source, id)) retain_log_for_engine(destination, id);
+}
+
+// Whether a node of this host has stored anything in the generation of `config`.
+bool has_started_generation(const config::ClusterConfig& config) {
+  return std::ranges::any_of(list_local_nodes(config), [&](const link::PeerIdentity& node) {
+    if (node.role == link::Role::kMemnode) {
+      const auto record = read_memnode_record(config, protocol::kMemnodeIds.at(node.id));
+      return record && record->state != memnode::NodeState{};
+    }
+    const auto state = storage::read_disk_state(config::get_data_directory(config, node));
+    return state && state->owner.cluster.generation >= config.generation &&
+           state->epoch != protocol::Epoch{};
+  });
 }
 
 }  // namespace
@@ -58,14 +73,24 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
   if (recovered.cluster_id != config.cluster_id) {
     throw InputError(directory.string() + " belongs to another cluster");
   }
-  if (recovered.generation != config.generation + 1) {
+  const bool has_new_config = recovered.generation == config.generation && config.generation > 1;
+  if (recovered.generation != config.generation + 1 && !has_new_config) {
     throw InputError(fmt::format(
-        "{} has generation {} and {} has generation {}; import once, after `slotlog recover {} "
-        "--confirm`, and before cluster.toml is replaced",
-        directory.string(), recovered.generation, config.directory.string(), config.generation,
-        directory.string()));
+        "{0} has generation {1} and {2} has generation {3}; import after `slotlog recover {0} "
+        "--confirm`",
+        directory.string(), recovered.generation, config.directory.string(), config.generation));
   }
   const std::vector<File> memnode_locks = lock_memnodes(config);
+  const bool has_equal_history =
+      has_new_config && recovered.generation_first_indexes == config.generation_first_indexes;
+  if (has_new_config && has_started_generation(config)) {
+    throw InputError(fmt::format(
+        "{} has generation {}, in which the nodes of this host have already run; {}",
+        directory.string(), recovered.generation,
+        has_equal_history ? "for a new recovery, run `slotlog recover --confirm` there first"
+                          : "it is of another recovery than theirs, so no host may use it"));
+  }
+  config.generation = recovered.generation - 1;
   const auto replicas = make_reporting_storage_options(config);
   // Every refusal precedes the first change.
   std::map<protocol::ReplicaId, storage::ExcerptImport> imports;
@@ -74,6 +99,13 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
     const protocol::ReplicaId id = get_replica_id(node);
     imports.try_emplace(id, replicas[id], config::get_data_directory(recovered, node));
   }
+  if (has_equal_history &&
+      std::ranges::all_of(imports, [](const auto& item) { return item.second.is_complete(); })) {
+    throw InputError(fmt::format("this host has already imported generation {} as {} has it",
+                                 recovered.generation, directory.string()));
+  }
+  const bool is_disputed =
+      std::ranges::count(recovered.disputed_generations, recovered.generation) > 0;
   config.generation = recovered.generation;
   config.generation_first_indexes = recovered.generation_first_indexes;
   config.disputed_generations = recovered.disputed_generations;
@@ -82,7 +114,7 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
     if (node.role == link::Role::kReplica) {
       mark_engine(recovered, config, get_replica_id(node));
       reset_void_retention_limit(config, get_replica_id(node));
-      imports.at(get_replica_id(node)).replace_files();
+      imports.at(get_replica_id(node)).replace_files(is_disputed);
     } else {
       reset_memnode(config, protocol::kMemnodeIds.at(node.id));
     }

@@ -48,6 +48,7 @@ void clear_protocol_state(const Inspection& inspection) {
 }  // namespace
 
 void select_log(const Options& options) {
+  refuse_incomplete_import(options);
   if (!is_current_generation(options)) {
     // Refuses a foreign or newer buffer before the log moves.
     BufferFile::open_existing(options);
@@ -62,6 +63,7 @@ void select_log(const Options& options) {
 }
 
 void prepare_replica_files(const Options& options, Inspection& inspection) {
+  check_generation_start(options, inspection);
   const bool is_damaged = !inspection.damage.empty();
   // The state file is written first, because its format version makes an earlier release stop.
   if (is_damaged) {

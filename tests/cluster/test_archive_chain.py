@@ -228,6 +228,20 @@ def test_a_restored_log_starts_after_the_last_missing_segment(cluster: Cluster, 
     cluster.wait_until_healthy()
 
 
+def test_a_restored_copy_repairs_the_live_segment(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.start(**SMALL_SEGMENTS)
+    commit_mixed_orders(cluster, 6)
+    log = cluster.read_log(0)
+    cluster.stop_nodes(*reversed(NODES))
+    segments = list_segments(cluster, "replica-0")
+    copy_with_unique_names(segments, tmp_path / "archive")
+    flip_bit(segments[0], 4096 + 200)
+    restore_archive(cluster, tmp_path / "archive")
+    cluster.start_nodes("replica-0")
+    cluster.get_replica_status(0)
+    assert read_entries(cluster, "--archive", segments[0].parent) == log
+
+
 def test_verify_fails_for_a_cut_log_without_checkpoints(cluster: Cluster) -> None:
     cluster.start(**SMALL_SEGMENTS)
     commit_mixed_orders(cluster)

@@ -13,7 +13,7 @@ from harness.waiting import wait_until
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
 
-def recover_through_excerpts(cluster: Cluster, directory: Path) -> None:
+def import_recovered_excerpts(cluster: Cluster, directory: Path) -> None:
     cluster.read_output("recover", "--export", directory)
     assert cluster.run_command("recover", "--import", directory).returncode == 2
     result = cluster.run_command("recover", "--confirm", directory=directory)
@@ -21,6 +21,10 @@ def recover_through_excerpts(cluster: Cluster, directory: Path) -> None:
     cluster.read_output("recover", "--import", directory)
     assert cluster.run_command("recover", "--import", directory).returncode == 2
     cluster.read_output("verify")
+
+
+def recover_through_excerpts(cluster: Cluster, directory: Path) -> None:
+    import_recovered_excerpts(cluster, directory)
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
 
@@ -52,7 +56,11 @@ def test_wiped_and_outdated_replicas_start_with_the_excerpt(cluster: Cluster,
     cluster.remove_shared_memory("replica-0")
     shutil.rmtree(cluster.get_data_directory("replica-0"))
     cluster.stop_nodes(*sorted(cluster.nodes, reverse=True))
-    recover_through_excerpts(cluster, tmp_path / "recovery")
+    old_segments = {path: path.read_bytes() for path in list_segments(cluster, "replica-2")}
+    import_recovered_excerpts(cluster, tmp_path / "recovery")
+    assert old_segments and all(path.read_bytes() == old_segments[path] for path in old_segments)
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
     cluster.commit_orders(100)
     wait_until(lambda: all(cluster.get_replica_status(replica_id)["first_index"] == 1
                            for replica_id in REPLICA_IDS), "the older segments are fetched")
@@ -62,7 +70,6 @@ def test_wiped_and_outdated_replicas_start_with_the_excerpt(cluster: Cluster,
     assert logs[0] == logs[2] == logs[1] and logs[0][0]["index"] == 1
     for node in ("replica-0", "replica-2"):
         assert "fetched the older indexes 1 to" in cluster.nodes[node].read_stderr()
-    assert (cluster.get_data_directory("replica-2") / "superseded-1").is_dir()
 
 
 def test_only_a_wiped_replica_gets_a_retention_limit(cluster: Cluster, tmp_path: Path) -> None:

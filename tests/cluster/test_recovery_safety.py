@@ -303,3 +303,118 @@ def test_recover_refuses_an_outdated_config_once_the_next_generation_ran(cluster
     result = cluster.run_command("recover", "--confirm")
     assert result.returncode == 2 and "generation 2" in result.stderr
     assert hash_stored_files(cluster) == hashes
+
+
+def export_two_recoveries(cluster: Cluster, tmp_path: Path) -> tuple[Path, Path]:
+    """Returns two recoveries of generation 1. Only the second has replica 2's longer log."""
+    cluster.start()
+    cluster.commit_orders(10)
+    cluster.stop_nodes("replica-0")
+    cluster.commit_orders(10)
+    cluster.wait_for_entry(cluster.get_last_acknowledged_index(), 2)
+    stop_cluster(cluster)
+    lose_disks(cluster, "replica-1")
+    first, second, unimported = tmp_path / "first", tmp_path / "second", tmp_path / "unimported"
+    cluster.read_output("recover", "--export", first)
+    shutil.copytree(first, unimported)
+    shutil.rmtree(first / "replica-2")
+    confirm_recovery(cluster, first)
+    cluster.read_output("recover", "--import", first)
+    cluster.read_output("recover", "--export", second)
+    shutil.rmtree(second / "replica-2")
+    for name in ("replica-2", "cluster.toml"):
+        (unimported / name).rename(second / name)
+    confirm_recovery(cluster, second)
+    return first, second
+
+
+@pytest.mark.parametrize("replaces_config", [False, True])
+def test_repeated_recovery_replaces_an_import(cluster: Cluster, tmp_path: Path,
+                                              replaces_config: bool) -> None:
+    first, second = export_two_recoveries(cluster, tmp_path)
+    if replaces_config:
+        shutil.copy(second / "cluster.toml", cluster.directory)
+        replica = cluster.start_command("replica", "--id", 0)
+        assert replica.wait_for_exit() == 2 and "two recoveries" in replica.read_stderr()
+    cluster.read_output("recover", "--import", second)
+    assert "has changed" in cluster.run_command("recover", "--import", first).stderr
+    assert "already imported" in cluster.run_command("recover", "--import", second).stderr
+    start_cluster(cluster)
+    cluster.check_promises()
+
+
+def test_import_does_not_replace_a_generation_that_ran(cluster: Cluster, tmp_path: Path) -> None:
+    _, second = export_two_recoveries(cluster, tmp_path)
+    start_cluster(cluster)
+    stop_cluster(cluster)
+    hashes = hash_stored_files(cluster)
+    result = cluster.run_command("recover", "--import", second)
+    assert result.returncode == 2 and "no host may use it" in result.stderr
+    assert hash_stored_files(cluster) == hashes
+
+
+def test_interrupted_import_must_be_completed(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.start()
+    cluster.commit_orders(10)
+    stop_cluster(cluster)
+    directory = tmp_path / "recovery"
+    cluster.read_output("recover", "--export", directory)
+    for node in REPLICAS:
+        shutil.rmtree(directory / node)
+    confirm_recovery(cluster, directory)
+    # The import then fails to create this directory for the void entries.
+    blocking_link = cluster.get_data_directory("replica-2") / "detached-1-1"
+    blocking_link.symlink_to("missing")
+    assert cluster.run_command("recover", "--import", directory).returncode == 1
+    blocking_link.unlink(missing_ok=True)
+    shutil.copy(directory / "cluster.toml", cluster.directory)
+    for command in (["recover"], ["recover", f"--export={tmp_path}/second"], ["replica", "--id=2"]):
+        result = cluster.run_command(*command)
+        assert result.returncode == 2 and "--import` was interrupted" in result.stderr
+    cluster.read_output("recover", "--import", directory)
+    check_continued_log(cluster, 1)
+
+
+@pytest.mark.parametrize("has_wiped_replica", [False, True])
+def test_damage_in_a_segment_that_others_trimmed_loses_no_later_order(
+        cluster: Cluster, has_wiped_replica: bool) -> None:
+    cluster.initialize(retention_bytes=1 << 20, archive_command='test "$2" != 0')
+    start_cluster(cluster)
+    write_segments(cluster)
+    wait_until(lambda: all(cluster.get_replica_status(replica_id)["first_index"] > 1
+                           for replica_id in (1, 2)), "replicas 1 and 2 have trimmed")
+    stop_cluster(cluster)
+    damage_first_batch(list_segments(cluster, "replica-0")[0])
+    if has_wiped_replica:
+        lose_disks(cluster, "replica-2")
+    assert NO_LOSS in recover_cluster(cluster, uses_export=False)
+    start_cluster(cluster)
+    for replica_id in REPLICA_IDS:
+        assert (cluster.get_replica_status(replica_id)["committed_index"]
+                >= cluster.get_last_acknowledged_index())
+
+
+@pytest.mark.parametrize("damaged_offset", [20, 5000])
+def test_log_before_the_excerpt_repairs_the_kept_log(cluster: Cluster, damaged_offset: int) -> None:
+    cluster.start()
+    write_segments(cluster)
+    cluster.stop_nodes("replica-2")
+    for _ in range(3):
+        cluster.commit_orders(1000, payload_size=2000)
+    stop_cluster(cluster)
+    lose_disks(cluster, "replica-1")
+    flip_bit(list_segments(cluster, "replica-0")[0], damaged_offset)
+    recover_cluster(cluster, uses_export=True)
+    start_cluster(cluster)
+    wait_until(lambda: all(cluster.get_replica_status(replica_id)["first_index"] == 1
+                           for replica_id in REPLICA_IDS), "the older segments are fetched")
+    cluster.check_promises()
+
+
+def test_report_of_no_loss_states_that_memnodes_must_be_current(cluster: Cluster) -> None:
+    cluster.start()
+    cluster.commit_orders(10)
+    stop_cluster(cluster)
+    # Equal files remain if hosts 0 and 2 commit further orders, and host 0 is then restored.
+    lose_disks(cluster, "replica-2", "memnode-2")
+    assert "assumes that no memory node was restored" in recover_cluster(cluster, uses_export=False)

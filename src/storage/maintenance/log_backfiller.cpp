@@ -55,8 +55,11 @@ LogBackfiller::LogBackfiller(const Options& options, SegmentCatalog& catalog, Lo
       catalog_(&catalog),
       trimmer_(&trimmer),
       disk_(&disk),
+      local_catalog_(options.data_directory),
       log_start_(catalog.get_log_start()),
-      peer_(list_peers(options.owner.replica).front()) {}
+      peer_(list_peers(options.owner.replica).front()) {
+  for (const SegmentId id : list_segments(options.data_directory)) local_catalog_.add_segment(id);
+}
 
 bool LogBackfiller::is_advancing(MonotonicTime now) const {
   return is_pending_ && now < progress_time_ + kProgressTimeout;
@@ -85,8 +88,8 @@ void LogBackfiller::poll_backfill(MonotonicTime now, const Send& send) {
     return abandon_attempt("the transfer timed out");
   }
   if (now < retry_time_) return;
-  if (unanswered_count_ == kMaxUnansweredCount) return abandon_attempt("it does not answer");
   try {
+    if (unanswered_count_ == kMaxUnansweredCount) return handle_unanswered_request(send);
     attempt_start_time_ ? send_request(send) : start_attempt(send);
   } catch (const std::system_error& error) {
     abandon_attempt(error.what());
@@ -105,6 +108,14 @@ void LogBackfiller::start_attempt(const Send& send) {
   }
   attempt_start_time_ = now_;
   send_request(send);
+}
+
+// A peer names no range if that part of its segment is damaged.
+void LogBackfiller::handle_unanswered_request(const Send& send) {
+  const auto begin =
+      rewrite_ ? std::nullopt : find_range_begin(local_catalog_, log_start_.position.batch_number);
+  if (!begin) return abandon_attempt("it does not answer");
+  start_rewrite(*begin, send);
 }
 
 void LogBackfiller::send_request(const Send& send) {
@@ -156,13 +167,20 @@ void LogBackfiller::handle_range(ByteSpan encoded_begin, const Send& send) {
       (begin->position.batch_number == 0 && *begin != LogTip{})) {
     return;
   }
-  rewrite_.emplace(options_->owner.cluster, *catalog_, RepairRange{*begin, log_start_},
+  start_rewrite(*begin, send);
+}
+
+void LogBackfiller::start_rewrite(const LogTip& begin, const Send& send) {
+  rewrite_.emplace(options_->owner.cluster, *catalog_, RepairRange{begin, log_start_},
                    "backfill.tmp");
   unanswered_count_ = 0;
   send_request(send);
 }
 
 void LogBackfiller::append_records(ByteSpan records, const Send& send) {
+  if (records.empty()) {
+    records = local_cursor_.find_records({.batch_number = rewrite_->get_next_batch_number()});
+  }
   received_byte_count_ += records.size();
   if (records.empty()) return abandon_attempt("it lacks the batches that it named");
   if (received_byte_count_ > kMaxRangeBytes) return abandon_attempt("its range is too large");
@@ -213,6 +231,7 @@ void LogBackfiller::set_log_start(const LogTip& start) {
 void LogBackfiller::end_attempt() {
   attempt_start_time_.reset();
   rewrite_.reset();
+  local_cursor_.release_segment();
   received_byte_count_ = unanswered_count_ = 0;
   peer_ = get_third_replica(options_->owner.replica, peer_);
 }

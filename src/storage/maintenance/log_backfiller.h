@@ -5,6 +5,7 @@
 #include "base/backoff.h"
 #include "protocol/peer_messages.h"
 #include "storage/replica_storage.h"
+#include "storage/segments/segment_cursor.h"
 #include "storage/segments/segment_rewrite.h"
 
 namespace slotlog::storage {
@@ -38,6 +39,8 @@ class LogBackfiller {
   void start_attempt(const Send& send);
   void handle_response(const protocol::RepairResponse& response, const Send& send);
   void handle_range(ByteSpan encoded_begin, const Send& send);
+  void handle_unanswered_request(const Send& send);
+  void start_rewrite(const protocol::LogTip& begin, const Send& send);
   void append_records(ByteSpan records, const Send& send);
   void add_segment();
   void set_log_start(const protocol::LogTip& start);
@@ -49,6 +52,10 @@ class LogBackfiller {
   SegmentCatalog* catalog_;
   LogTrimmer* trimmer_;
   const DiskMonitor* disk_;
+  // Includes the segments that an installation or an import left before the log's start. They
+  // supply the batches that a peer lacks, and are verified like a peer's.
+  SegmentCatalog local_catalog_;
+  SegmentCursor local_cursor_{local_catalog_, SegmentCursor::Validation::kChainByCaller};
   // Trimming beyond it ends the backfill.
   protocol::LogTip log_start_;
   std::atomic<bool> is_pending_ = log_start_ != protocol::LogTip{};

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/errors.h"
 #include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/format/ownership.h"
@@ -82,6 +83,33 @@ void refuse_unadopted_segments(const Options& options) {
                     "and stop it with SIGTERM",
                     segment.path.string(), get_value(options.owner.replica)));
   }
+}
+
+std::filesystem::path get_import_marker_path(const std::filesystem::path& data_directory) {
+  return data_directory / "importing";
+}
+
+void refuse_incomplete_import(const Options& options) {
+  if (!std::filesystem::exists(get_import_marker_path(options.data_directory))) return;
+  throw InputError(
+      fmt::format("`slotlog recover --import` was interrupted in {}; run it again, or replace that "
+                  "directory by an empty one",
+                  options.data_directory.string()));
+}
+
+void check_generation_start(const Options& options, const Inspection& inspection) {
+  const std::uint64_t generation = options.owner.cluster.generation;
+  const auto index = options.first_void_indexes.find(generation - 1);
+  if (!inspection.damage.empty() || inspection.disk_state->epoch != protocol::Epoch{} ||
+      index == options.first_void_indexes.end() || get_value(index->second) == UINT64_MAX ||
+      index->second == inspection.durable_tip.next_index) {
+    return;
+  }
+  throw InputError(fmt::format(
+      "generation {} starts at index {} in {}, and at index {} in cluster.toml, so they are of two "
+      "recoveries; run `slotlog recover --import` with the later one",
+      generation, get_value(inspection.durable_tip.next_index), options.data_directory.string(),
+      get_value(index->second)));
 }
 
 void move_log_aside(const Options& options, std::string_view reason) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/format/options.h"
+#include "storage/offline/inspection.h"
 #include "storage/segments/segment_catalog.h"
 
 namespace slotlog::storage {
@@ -17,6 +18,16 @@ void check_segment_clusters(const Options& options, const SegmentCatalog& catalo
 // Throws if the data directory has a restored segment under its archive name, which only a start
 // adopts.
 void refuse_unadopted_segments(const Options& options);
+
+// An empty file that exists while `recover --import` changes the data directory. Meanwhile the
+// state file and the log may be of different generations.
+std::filesystem::path get_import_marker_path(const std::filesystem::path& data_directory);
+// Throws InputError if that file exists.
+void refuse_incomplete_import(const Options& options);
+
+// Throws InputError if the replica has not started since a recovery, and that recovery kept another
+// log than the one that wrote cluster.toml.
+void check_generation_start(const Options& options, const Inspection& inspection);
 
 // Moves the log and its checkpoints, if there are any, to a new subdirectory `superseded-N`.
 // `reason` continues "a log that".

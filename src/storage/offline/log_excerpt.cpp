@@ -94,6 +94,7 @@ Options make_next_options(const Options& options, const fs::path& data_directory
 void export_excerpt(const Options& options, const fs::path& excerpt_directory) {
   const File lock = acquire_replica_lock(options);
   const fs::path& directory = options.data_directory;
+  refuse_incomplete_import(options);
   static_cast<void>(is_current_generation(options));
   refuse_unadopted_segments(options);
   if (options.is_buffer_on_disk) {
@@ -129,21 +130,27 @@ ExcerptImport::ExcerptImport(Options options, fs::path excerpt_directory)
   const LogTip& claimed = replica_.get_claimed_tip();
   // There is no input if the operator declared the replica lost.
   const auto input = read_recovery_input(excerpt_directory_, options_.owner);
-  if (input && !replica_.is_converted() && claimed != LogTip{} && !is_kept(claimed) &&
-      input != make_recovery_input(options_.owner, replica_)) {
-    throw InputError(
-        fmt::format("replica {} has changed since it was exported: its log ends at index {}, and "
-                    "the recovery in {} saw it end at index {}. "
-                    "No file was changed; export every host again, to a new directory",
-                    get_value(options_.owner.replica), get_value(get_last_index(claimed)),
-                    excerpt_directory_.string(), get_value(get_last_index(input->claimed))));
+  const bool has_imported = replica_.is_converted() &&
+                            !fs::exists(get_import_marker_path(options_.data_directory)) &&
+                            !read_disk_state(options_.data_directory).value().is_recovering;
+  is_complete_ = has_imported && claimed == kept;
+  // Only a recovery that has seen the result of another one may replace it.
+  const bool needs_equal_input = replica_.is_converted() ? has_imported && !is_complete_
+                                                         : claimed != LogTip{} && !is_kept(claimed);
+  if (input && needs_equal_input && input != make_recovery_input(options_.owner, replica_)) {
+    throw InputError(fmt::format(
+        "replica {} has changed since it was exported: its log ends at index {}, and "
+        "the recovery in {} saw it end at index {}. "
+        "No file was changed; export every host again, to a new directory, and this host last",
+        get_value(options_.owner.replica), get_value(get_last_index(claimed)),
+        excerpt_directory_.string(), get_value(get_last_index(input->claimed))));
   }
   is_log_redundant_ = !replica_.has_suffix() && replica_.has_log() &&
                       is_kept(replica_.get_committed_tip()) &&
                       has_all_blocks(excerpt_directory_, kept);
 }
 
-void ExcerptImport::replace_files() const {
+void ExcerptImport::replace_files(bool is_disputed) const {
   const fs::path& directory = options_.data_directory;
   const Owner owner = make_next_options(options_, directory).owner;
   const LogTip start = read_log_start(excerpt_directory_);
@@ -151,7 +158,17 @@ void ExcerptImport::replace_files() const {
   // A position names its whole prefix, so the segments before an equal one are the kept log's.
   const bool is_continued = fs::exists(get_segment_path(directory, first)) &&
                             find_segment_parent(SegmentCatalog(directory), first) == start;
-  if (!is_continued) move_log_aside(options_, "the kept log does not continue");
+  // The recovery has not read the kept log before `start`, so these may be its only valid copies.
+  // The backfill uses them if they match the chain.
+  const bool precedes_start =
+      read_log_start(directory) == start
+          ? replica_.is_converted() && start != LogTip{}
+          : replica_.has_log() && replica_.get_committed_tip().next_index <= start.next_index;
+  create_directories_durably(directory);
+  replace_file_durably(get_import_marker_path(directory), {});
+  if (!is_continued && (!precedes_start || is_disputed)) {
+    move_log_aside(options_, "the kept log does not continue");
+  }
   write_disk_state(directory, {.owner = owner, .is_recovering = true});
   if (!is_continued) {
     write_log_start(directory, start);
@@ -164,6 +181,7 @@ void ExcerptImport::replace_files() const {
   copy_log(excerpt_directory_, directory, start);
   remove_file_durably(options_.buffer_path);
   write_disk_state(directory, {.owner = owner});
+  remove_file_durably(get_import_marker_path(directory));
 }
 
 }  // namespace slotlog::storage

@@ -18,13 +18,18 @@ class ExcerptImport {
   // the replica holds batches that the recovery neither saw in it nor kept.
   ExcerptImport(Options options, std::filesystem::path excerpt_directory);
 
-  // Blocks that the excerpt lacks are moved aside.
-  void replace_files() const;
+  // Whether an earlier import has given the replica this excerpt's log.
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+
+  // Blocks that the excerpt lacks are moved aside. Segments that end before it stay, unless
+  // `is_disputed`: the recovery chose among logs that may diverge.
+  void replace_files(bool is_disputed) const;
 
  private:
   Options options_;
   std::filesystem::path excerpt_directory_;
   StoppedReplica replica_;
+  bool is_complete_ = false;
   // The excerpt has an undamaged copy of every block that it replaces.
   bool is_log_redundant_ = false;
 };

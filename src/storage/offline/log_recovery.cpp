@@ -20,6 +20,7 @@ LogRecovery::LogRecovery(const PerReplica<Options>& replicas, std::optional<Repl
                          const RecoveryOptions& options)
     : options_(replicas), evidence_(options.authenticator) {
   for (const ReplicaId id : kReplicaIds) {
+    refuse_incomplete_import(options_[id]);
     replicas_[id] = std::make_unique<StoppedReplica>(options_[id]);
     evidence_.add_replica(options_[id], *replicas_[id]);
   }
@@ -41,7 +42,9 @@ LogRecovery::LogRecovery(const PerReplica<Options>& replicas, std::optional<Repl
   const std::uint64_t last_batch_number = readable_tip->position.batch_number;
   plan_.missing_batch_number = last_batch_number + 1;
   plan_.is_lossless = false;
-  plan_.can_truncate = can_replay_log(options_[plan_.source], last_batch_number);
+  plan_.can_truncate =
+      load_newest_table(options_[plan_.source], last_batch_number).get_tip().next_index >=
+      plan_.start.next_index;
   if (options.truncates_at_damage && plan_.can_truncate) truncate_plan(*readable_tip);
 }
 
@@ -59,11 +62,38 @@ std::optional<LogTip> LogRecovery::find_missing_batch() {
     return std::nullopt;
   }
   for (LogTip tip = plan_.start; tip != plan_.kept;) {
-    const auto record = read_kept_batch(tip);
-    if (!record) return tip;
-    tip = get_tip(record->header);
+    if (const auto record = read_kept_batch(tip)) {
+      tip = get_tip(record->header);
+    } else if (const auto start = find_later_start(tip)) {
+      set_plan_start(*start);
+      tip = *start;
+    } else {
+      return tip;
+    }
   }
   return std::nullopt;
+}
+
+std::optional<LogTip> LogRecovery::find_later_start(const LogTip& tip) const {
+  std::optional<LogTip> earliest;
+  for (const ReplicaId id : kReplicaIds) {
+    const LogTip start = replicas_[id]->get_log_start();
+    if (plan_.replicas[id].is_divergent || start.next_index <= tip.next_index ||
+        start.next_index > replicas_[plan_.source]->get_durable_tip().next_index) {
+      continue;
+    }
+    if (!earliest || start.next_index < earliest->next_index) earliest = start;
+  }
+  return earliest;
+}
+
+void LogRecovery::set_plan_start(const LogTip& start) {
+  plan_.start = start;
+  plan_.committed_twice = std::ranges::max(start, plan_.committed_twice, {}, &LogTip::next_index);
+  for (const ReplicaId id : kReplicaIds) {
+    plan_.replicas[id].is_behind_source =
+        replicas_[id]->get_durable_tip().next_index < start.next_index;
+  }
 }
 
 void LogRecovery::truncate_plan(const LogTip& tip) {
@@ -109,7 +139,9 @@ void LogRecovery::convert_replica(ReplicaId id) {
   Options options = options_[id];
   ++options.owner.cluster.generation;
   StoppedReplica* prefix = replicas_[id].get();
-  if (prefix->has_log() && !prefix->is_converted()) {
+  // An interrupted recovery has stored the input. The excerpt of an imported replica has none.
+  if (prefix->has_log() && !(prefix->is_converted() &&
+                             read_recovery_input(options.data_directory, options_[id].owner))) {
     write_recovery_input(options.data_directory, make_recovery_input(options_[id].owner, *prefix));
   }
   const RecoveryPlan::Replica& plan = plan_.replicas[id];

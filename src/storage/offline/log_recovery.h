@@ -31,8 +31,12 @@ class LogRecovery {
   void start_next_generation();
 
  private:
-  // The log before the first batch that is damaged on every replica.
+  // The log before the first batch that is damaged on every replica. A damaged batch that precedes
+  // another replica's log is not such a batch, and moves the plan's start to that log's.
   [[nodiscard]] std::optional<protocol::LogTip> find_missing_batch();
+  // The earliest start of a replica's log that is after `tip`, and within the source's segments.
+  [[nodiscard]] std::optional<protocol::LogTip> find_later_start(const protocol::LogTip& tip) const;
+  void set_plan_start(const protocol::LogTip& start);
   void truncate_plan(const protocol::LogTip& tip);
   // Reads the successor of `parent` in the kept log, from any replica that has it undamaged.
   std::optional<protocol::BatchRecord> read_kept_batch(const protocol::LogTip& parent);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/errors.h"
 #include "base/whole_file.h"
@@ -11,7 +12,7 @@
 #include "storage/segments/log_start.h"
 #include "storage/segments/segment_appender.h"
 #include "storage/segments/segment_chain.h"
-#include "storage/segments/segment_reader.h"
+#include "storage/segments/segment_scanner.h"
 
 namespace slotlog::storage {
 namespace {
@@ -23,9 +24,25 @@ bool has_void_batches(const SegmentFile& file) {
   return file.has_other_history() && !file.is_conflicting;
 }
 
+fs::path get_temporary_path(const SegmentFile& file) {
+  return file.path.parent_path() / "adoption.tmp";
+}
+
+// Replaces `file` by its temporary copy. Returns the path of the original, which gets `suffix`.
+fs::path replace_segment_file(const SegmentFile& file, std::string_view suffix) {
+  const fs::path temporary_path = get_temporary_path(file);
+  // The copy gets a segment's name first, so that an interruption leaves the batches in the log.
+  const fs::path path = file.path.parent_path() / make_unique_segment_name(temporary_path, file.id);
+  fs::rename(temporary_path, path);
+  sync_path(path.parent_path());
+  fs::path original_path = exclude_segment_file(file.path, suffix);
+  fs::rename(path, file.path);
+  return original_path;
+}
+
 // Replaces `file` by a copy that ends at its last batch of the log. The original stays as ".void".
 void remove_void_batches(const Options& options, const SegmentFile& file) {
-  const fs::path temporary_path = file.path.parent_path() / "adoption.tmp";
+  const fs::path temporary_path = get_temporary_path(file);
   SegmentReader reader;
   reader.open_segment(file.path);
   const std::optional<Block> block = reader.find_block({*file.last_batch_number}).block;
@@ -43,14 +60,92 @@ void remove_void_batches(const Options& options, const SegmentFile& file) {
     appender.stage_record(protocol::read_batch_record(records).value());
   }
   appender.flush_records();
-  // The copy gets a segment's name first, so that an interruption leaves the batches in the log.
-  const fs::path path = file.path.parent_path() / make_unique_segment_name(temporary_path, file.id);
-  fs::rename(temporary_path, path);
-  sync_path(path.parent_path());
   options.report_event(fmt::format("kept the batches of {} only through batch {}",
-                                   exclude_segment_file(file.path, "void").string(),
+                                   replace_segment_file(file, "void").string(),
                                    *file.last_batch_number));
-  fs::rename(path, file.path);
+}
+
+// Whether both files have a batch of the log in common.
+bool has_overlap(const SegmentFile& first, const SegmentFile& second) {
+  return first.last_batch_number >= second.id.first_batch_number &&
+         second.last_batch_number >= first.id.first_batch_number;
+}
+
+bool has_damaged_blocks(const SegmentFile& file) {
+  SegmentScanner scanner;
+  scanner.open_segment(file.path, file.id);
+  while (scanner.read_next_block()) {
+  }
+  return scanner.get_tip().value_or(LogTip{}).position.batch_number < *file.last_batch_number;
+}
+
+// Stages the batches at `path` that continue the log of `appender`, until damage or
+// `last_batch_number`.
+void copy_valid_batches(const fs::path& path, std::uint64_t last_batch_number,
+                        SegmentAppender& appender) {
+  const auto get_next_number = [&] { return appender.get_tip().position.batch_number + 1; };
+  std::vector<protocol::Digest> digests;
+  SegmentReader reader;
+  reader.open_segment(path);
+  for (auto block = reader.find_block({get_next_number()}).block; block;
+       block = reader.read_next_records(block->get_end_offset())) {
+    for (ByteSpan records = block->records;
+         const auto record = protocol::read_batch_record(records);) {
+      if (record->header.position.batch_number < get_next_number()) continue;
+      if (get_next_number() > last_batch_number ||
+          !verify_batch_record(*record, appender.get_tip(), digests))
+        return;
+      if (!appender.has_staging_space()) appender.flush_records();
+      appender.stage_record(*record);
+    }
+  }
+}
+
+// Replaces `file` by a copy of its batches from the valid blocks of `sources`. The original stays
+// as
+// ".damaged". Returns false, and changes nothing, if every source lacks one of them.
+bool rebuild_segment_file(const Options& options, const SegmentFile& file,
+                          std::span<const SegmentFile* const> sources) {
+  std::optional<LogTip> parent = file.parent;
+  for (const SegmentFile* source : sources) {
+    if (!parent) parent = read_segment_tip(source->path, file.id.first_batch_number - 1);
+  }
+  if (!parent) return false;
+  SegmentAppender appender(file.cluster);
+  appender.create_segment(get_temporary_path(file), *parent);
+  while (appender.get_tip().position.batch_number < *file.last_batch_number) {
+    const LogTip tip = appender.get_tip();
+    for (const SegmentFile* source : sources) {
+      copy_valid_batches(source->path,
+                         std::min(*source->last_batch_number, *file.last_batch_number), appender);
+    }
+    if (appender.get_tip() != tip) continue;
+    fs::remove(get_temporary_path(file));
+    return false;
+  }
+  appender.flush_records();
+  options.report_event(fmt::format("rebuilt {} from overlapping segments",
+                                   replace_segment_file(file, "damaged").string()));
+  return true;
+}
+
+// The selection has read only the files' ends, so an unselected file may have the only valid copy
+// of a block. Returns the unselected files that overlap a selected one that remains damaged.
+std::set<const SegmentFile*> repair_selected_files(const Options& options,
+                                                   std::span<const SegmentFile> files) {
+  std::set<const SegmentFile*> needed_files;
+  for (const SegmentFile& file : files) {
+    if (!file.is_selected) continue;
+    std::vector<const SegmentFile*> sources{&file};
+    for (const SegmentFile& other : files) {
+      if (!other.is_selected && has_overlap(file, other)) sources.push_back(&other);
+    }
+    if (sources.size() > 1 && has_damaged_blocks(file) &&
+        !rebuild_segment_file(options, file, sources)) {
+      needed_files.insert(std::next(sources.begin()), sources.end());
+    }
+  }
+  return needed_files;
 }
 
 // An unreadable file with an ordinary name stays for its repair, unless other files have its batch.
@@ -86,11 +181,12 @@ LogTip find_log_start(const fs::path& data_directory, std::span<const SegmentFil
 }
 
 void rename_files(const Options& options, std::span<const SegmentFile> files) {
+  const std::set<const SegmentFile*> needed_files = repair_selected_files(options, files);
   // The excluded files come first, because one of them may have the name that another one needs.
   for (const SegmentFile& file : files) {
     if (file.is_selected || needs_repair(file, files)) continue;
     if (file.tip && !has_void_batches(file)) {
-      exclude_segment_file(file.path, "redundant");
+      exclude_segment_file(file.path, needed_files.contains(&file) ? "partial" : "redundant");
     } else {
       const fs::path path = exclude_segment_file(file.path, file.tip ? "void" : "damaged");
       options.report_event(fmt::format("{} is not part of the log", path.string()));
