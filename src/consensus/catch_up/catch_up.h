@@ -15,6 +15,9 @@ class CatchUp {
   // correct replica voted for it.
   void require_position(const Position& position) { required_ = position; }
   void reset_view();
+  void clear_commit_claims() {
+    for (PeerFetch& fetch : fetches_) fetch.clear_commit_claims();
+  }
 
   // `order_digests` is the result of verify_record_chain(), or empty if that has not succeeded.
   void handle_response(ReplicaId source, const FetchResponse& response,

@@ -27,6 +27,7 @@ class FetchedLog {
   // Requires that the records continue the staged chain.
   void append_records(ReplicaId source, const FetchResponse& response,
                       std::span<const Digest> order_digests);
+  void clear_committers() { staged_.clear_committers(); }
   void discard_unproved();
   void discard_all();
   // Drops the committed batches. Returns false, and drops all, if the log has left their chain.

@@ -42,6 +42,8 @@ class PeerFetch {
   void add_confirmation(const Position& position) {
     fetched_.add_confirmation(source_.get_other_peer(), position);
   }
+  // Forgets the peer's claims that staged batches are committed.
+  void clear_commit_claims() { fetched_.clear_committers(); }
 
   // Drops the staged batches that have committed, or that conflict with the committed log.
   void follow_ledger();

@@ -38,6 +38,9 @@ class StagedBatches {
   // Requires that the records continue the chain, and have these digests.
   void append_records(ByteSpan records, std::span<const protocol::Digest> order_digests,
                       std::optional<protocol::ReplicaId> committer);
+  void clear_committers() {
+    for (Batch& batch : batches_) batch.committer.reset();
+  }
   void discard_up_to(std::uint64_t batch_number);
   void discard_above(std::uint64_t batch_number);
 

@@ -139,6 +139,12 @@ void Ledger::add_commit_report(ReplicaId source, const Position& position) {
   mark_reported(source, position);
 }
 
+void Ledger::clear_reports() {
+  highest_reports_ = {};
+  for (PositionRing& reports : reports_.values) reports.clear();
+  tree_.clear_reporters();
+}
+
 void Ledger::mark_reported(ReplicaId source, const Position& position) {
   const auto source_bit = static_cast<std::uint8_t>(1U << get_value(source));
   for (BatchTree::Node* node = tree_.find_node(position);

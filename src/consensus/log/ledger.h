@@ -48,6 +48,8 @@ class Ledger {
   }
   // Forgets the highest reports, which a liar may have inflated. Heartbeats repeat the true ones.
   void reset_view() { highest_reports_ = {}; }
+  // Forgets each report that the other peer has not matched.
+  void clear_reports();
   void commit_reported() { commit_position(reported_by_both_); }
 
  private:

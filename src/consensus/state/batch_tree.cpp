@@ -109,6 +109,12 @@ void BatchTree::discard_nodes(const Predicate& predicate) {
   while (height_ > 0 && get_level(root_number + height_).empty()) --height_;
 }
 
+void BatchTree::clear_reporters() {
+  for (std::uint64_t depth = 1; depth <= height_; ++depth) {
+    for (Node& node : get_level(root_.position.batch_number + depth)) node.reporter_mask = 0;
+  }
+}
+
 void BatchTree::advance_root(const LogTip& tip) {
   Level& level = get_level(tip.position.batch_number);
   if (level.size() > 1) {

@@ -58,6 +58,7 @@ class BatchTree {
   void restore_node(protocol::BatchHandle handle);
 
   void pin_path(const protocol::Position& position);
+  void clear_reporters();
 
   // Commits the root's child with this tip in the store, and discards every conflicting batch.
   void advance_root(const protocol::LogTip& tip);

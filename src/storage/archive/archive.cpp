@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "storage/segments/log_start.h"
 
 namespace slotlog::storage {
 namespace {
@@ -154,7 +155,7 @@ void Archive::visit_batches(LogIndex index, const BatchVisitor& visitor) {
       const auto record = read_batch_record(records);
       const bool is_new = record && index < protocol::get_tip(record->header).next_index;
       if (!record || !verify_batch_record(*record, parent, digests) ||
-          (is_new && visited_tip.value_or(parent) != parent)) {
+          (is_new && !is_same_prefix(visited_tip.value_or(parent), parent))) {
         throw std::runtime_error(fmt::format("{}: the batch at index {} does not match the chain",
                                              segment.path.string(), get_value(parent.next_index)));
       }

@@ -36,6 +36,7 @@ struct SegmentTask {
 // One replica's files, as listed before any segment is read.
 struct Snapshot {
   std::optional<ShutdownRecord> shutdown_record;
+  LogTip start;
   std::vector<SegmentTask> segments;
 };
 
@@ -115,8 +116,9 @@ void check_small_files(const Options& options, ReplicaVerification& report) {
 }
 
 Snapshot take_snapshot(const Options& options) {
-  Snapshot snapshot{read_shutdown_record(options.data_directory)};
-  const SegmentId first = make_segment_id(read_log_start(options.data_directory));
+  Snapshot snapshot{read_shutdown_record(options.data_directory),
+                    read_log_start(options.data_directory)};
+  const SegmentId first = make_segment_id(snapshot.start);
   for (const SegmentId id : list_segments(options.data_directory)) {
     if (id < first) continue;
     snapshot.segments.push_back({get_segment_path(options.data_directory, id), id});
@@ -135,8 +137,9 @@ void run_task(SegmentTask& task) {
 
 // Checks that each segment continues the one before it, and that the last ends the log.
 void join_segments(const Options& options, Snapshot& snapshot, ReplicaVerification& report) {
-  // A running replica may have trimmed segments since they were listed.
-  report.start = report.tip = read_log_start(options.data_directory);
+  // A running replica may have trimmed segments since they were listed, or fetched older ones.
+  const LogTip start = read_log_start(options.data_directory);
+  report.start = report.tip = start.next_index < snapshot.start.next_index ? snapshot.start : start;
   const SegmentId first = make_segment_id(report.start);
   std::erase_if(snapshot.segments, [&](const SegmentTask& task) { return task.id < first; });
   // Where a gap would be: the end of the previous segment, unless that one is already reported.
@@ -145,7 +148,7 @@ void join_segments(const Options& options, Snapshot& snapshot, ReplicaVerificati
     if (end) report.damage.push_back({end->path, end->offset, std::move(reason)});
   };
   for (const auto& [path, id, is_last, result] : snapshot.segments) {
-    if (result.parent && *result.parent != report.tip) {
+    if (result.parent && !is_same_prefix(*result.parent, report.tip)) {
       report_gap(fmt::format("the log ends at batch {}, and {} does not continue it",
                              report.tip.position.batch_number, path.filename().string()));
     }
@@ -177,7 +180,8 @@ void compare_pair(const PerReplica<Options>& replicas, const std::array<ReplicaI
   const auto compare_at = [&](std::uint64_t batch_number) {
     const auto first_tip = first.read_tip(batch_number);
     const auto second_tip = second.read_tip(batch_number);
-    return first_tip && second_tip ? std::optional(first_tip == second_tip) : std::nullopt;
+    return first_tip && second_tip ? std::optional(is_same_prefix(*first_tip, *second_tip))
+                                   : std::nullopt;
   };
   const std::uint64_t common_end =
       std::min(verification.replicas[pair[0]].tip.position.batch_number,

@@ -15,9 +15,7 @@ constexpr std::size_t kDurablePointCount = 512;
 
 SegmentCatalog::SegmentCatalog(const std::filesystem::path& data_directory)
     : data_directory_(data_directory), segments_(list_segments(data_directory)) {
-  const protocol::LogTip start = read_log_start(data_directory);
-  add_segment(make_segment_id(start));
-  set_log_start(start);
+  set_log_start(read_log_start(data_directory));
 }
 
 protocol::LogTip SegmentCatalog::get_log_start() const {
@@ -30,6 +28,7 @@ void SegmentCatalog::set_log_start(const protocol::LogTip& start) {
   const SegmentId first = make_segment_id(start);
   log_start_ = start;
   segments_.erase(segments_.begin(), std::lower_bound(segments_.begin(), segments_.end(), first));
+  if (segments_.empty() || segments_.front() != first) segments_.insert(segments_.begin(), first);
   damaged_segments_.erase(damaged_segments_.begin(), damaged_segments_.lower_bound(first));
 }
 
@@ -58,6 +57,7 @@ std::optional<SegmentId> SegmentCatalog::find_next_segment(SegmentId id) const {
 
 void SegmentCatalog::add_segment(SegmentId id) {
   const std::scoped_lock lock(mutex_);
+  if (id < segments_.front()) return;
   const auto found = std::lower_bound(segments_.begin(), segments_.end(), id);
   if (found == segments_.end() || *found != id) segments_.insert(found, id);
   damaged_segments_.erase(id);

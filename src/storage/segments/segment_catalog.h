@@ -37,7 +37,8 @@ class SegmentCatalog {
   [[nodiscard]] std::optional<SegmentId> find_previous_segment(SegmentId id) const;
   [[nodiscard]] std::optional<SegmentId> find_next_segment(SegmentId id) const;
 
-  // These record that a file was created or replaced, or removed. Both clear its damage.
+  // These record that a file was created or replaced, or removed. Both clear its damage. Only
+  // set_log_start() adds a segment before the first.
   void add_segment(SegmentId id);
   void remove_segment(SegmentId id);
 

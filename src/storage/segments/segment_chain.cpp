@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/parallel.h"
+#include "storage/segments/log_start.h"
 #include "storage/segments/segment_reader.h"
 
 namespace slotlog::storage {
@@ -53,7 +54,7 @@ std::optional<bool> compare_files(const SegmentFile* first, const SegmentFile* s
                                   std::uint64_t batch_number) {
   const auto first_tip = read_tip(first, batch_number);
   const auto second_tip = first_tip ? read_tip(second, batch_number) : std::nullopt;
-  return second_tip ? std::optional(first_tip == second_tip) : std::nullopt;
+  return second_tip ? std::optional(is_same_prefix(*first_tip, *second_tip)) : std::nullopt;
 }
 
 // Prefers the file that a replica has written before `successor` to a copy.

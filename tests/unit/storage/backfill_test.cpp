@@ -1,6 +1,9 @@
 #include <deque>
+#include <thread>
 
 #include "protocol/peer_messages.h"
+#include "storage/archive/archive_verification.h"
+#include "storage/segments/log_start.h"
 #include "storage/segments/segment_verification.h"
 #include "unit/storage/test_replica.h"
 
@@ -145,6 +148,74 @@ TEST_F(Backfill, FalseTimestampOfARangeIsCorrected) {
     if (source == 1 && batch_number == 0) std::fill_n(records.rbegin(), 8, std::byte{0});
     return true;
   };
+  run_backfill();
+  expect_whole_log();
+}
+
+// The first pass ends at a false start that nothing corrects. The second fetches what precedes it.
+TEST_F(Backfill, FalseTimestampOfARangeLeavesTheArchiveReadable) {
+  const std::filesystem::path path = replicas[0].options.data_directory / "archive";
+  std::filesystem::create_directory(path);
+  replicas[0].options.retention.archive_command = "cp \"$1\" " + path.string();
+  const LogIndex last_index = get_last_index(log.get_tip(kBatchCount));
+  for (int range_count : {1, 1000}) {
+    filter_response = [&](std::size_t source, std::uint64_t batch_number, ByteVector& records) {
+      if (source == 1 && batch_number == 0) std::fill_n(records.rbegin(), 8, std::byte{0});
+      if (batch_number == 0 && --range_count < 0) records.clear();
+      return true;
+    };
+    replicas[0].start();
+    run_backfill();
+    get_storage().close_day(last_index);
+    replicas[0].run_retention_until([&] {
+      const auto status = get_storage().get_status();
+      const ArchivedRange range = status.retention.archived_range.value();
+      return range.first <= status.first_index && range.last == last_index;
+    });
+  }
+  Archive archive(path);
+  EXPECT_TRUE(verify_archive(archive, 1).damage.empty());
+  std::uint64_t batch_count = 0;
+  archive.visit_batches(LogIndex{1}, [&](const DigestedBatch&) { return ++batch_count != 0; });
+  EXPECT_EQ(batch_count, kBatchCount);
+}
+
+TEST_F(Backfill, ConcurrentVerificationFindsNoDamage) {
+  const PerReplica<Options> options{
+      {replicas[0].options, replicas[1].options, replicas[2].options}};
+  std::atomic<int> verification_count = 0;
+  std::jthread verifier([&](const std::stop_token& token) {
+    for (; !token.stop_requested(); ++verification_count, verification_count.notify_one()) {
+      EXPECT_TRUE(verify_replicas(options, 1).has_passed());
+    }
+  });
+  // Each range then arrives early in a verification.
+  filter_response = [&](std::size_t, std::uint64_t, ByteVector&) {
+    verification_count.wait(verification_count);
+    return true;
+  };
+  run_backfill();
+  EXPECT_EQ(get_storage().get_status().first_index, LogIndex{1});
+}
+
+// The peers' ranges start at different batches, and either may be the first to fail.
+TEST_F(Backfill, ContinuesAfterAFailedWriteOfTheLogStart) {
+  const auto path = get_log_start_path(replicas[0].options.data_directory);
+  const auto saved_path = replicas[0].options.data_directory / "saved-start";
+  for (const std::size_t first_source : {1, 2}) {
+    replicas[0].start();
+    std::filesystem::rename(path, saved_path);
+    std::filesystem::create_directory(path);
+    for (const std::size_t peer : {first_source, 3 - first_source}) {
+      filter_response = [=](std::size_t source, std::uint64_t, ByteVector&) {
+        return source == peer;
+      };
+      run_backfill();
+      EXPECT_TRUE(get_storage().is_backfilling());
+    }
+    std::filesystem::remove(path);
+    std::filesystem::rename(saved_path, path);
+  }
   run_backfill();
   expect_whole_log();
 }
