@@ -34,6 +34,11 @@ SnapshotVote make_vote(const Context& context, const SnapshotDescriptor& snapsho
                         make_snapshot_statement(context.config.get_cluster_id(), snapshot))};
 }
 
+bool may_start_download(const SnapshotPeer& peer, const SnapshotPeer& other_peer,
+                        MonotonicTime now) {
+  return peer.may_download(now) && !peer.is_downloading() && !other_peer.is_downloading();
+}
+
 }  // namespace
 
 SnapshotManager::SnapshotManager(Context& context)
@@ -83,6 +88,8 @@ void SnapshotManager::run_tick(MonotonicTime now) {
   compare_with_peers(now);
   follow_peer(peers_[0], peers_[1], now);
   follow_peer(peers_[1], peers_[0], now);
+  fetch_missing_snapshots(peers_[0], peers_[1], now);
+  fetch_missing_snapshots(peers_[1], peers_[0], now);
   if (should_restore(get_accepted_index())) restore_newest();
   store_.apply_retention();
   scrub_snapshots(now);
@@ -99,7 +106,7 @@ void SnapshotManager::check_keys(MonotonicTime now) {
   // Its open links would hide that no firm or peer with the new cluster.toml can connect.
   const link::Credentials& credentials = context_->get_credentials();
   if (context_->find_public_key(credentials.identity) == credentials.secret_key.get_public_key()) {
-    return;
+    return renew_certificates();
   }
   throw std::runtime_error(
       fmt::format("an operator has replaced the key of {}: restart it with the new key",
@@ -132,15 +139,33 @@ void SnapshotManager::sign_saved_state() {
 
 void SnapshotManager::accept_votes() {
   for (auto candidate = candidates_.rbegin(); candidate != candidates_.rend(); ++candidate) {
-    const auto& [snapshot, own_signature] = candidate->vote;
-    for (const SnapshotPeer& peer : peers_) {
-      const std::optional<SnapshotSignature> peer_signature = peer.find_vote(snapshot);
-      if (!peer_signature) continue;
-      return store_snapshot(
-          {snapshot,
-           context_->config.generation,
-           {SnapshotSignature{context_->replica, own_signature}, *peer_signature}},
-          candidate->bytes);
+    if (const auto certificate = certify_vote(candidate->vote)) {
+      return store_snapshot(*certificate, candidate->bytes);
+    }
+  }
+}
+
+std::optional<SnapshotCertificate> SnapshotManager::certify_vote(
+    const SnapshotVote& own_vote) const {
+  for (const SnapshotPeer& peer : peers_) {
+    if (const std::optional<SnapshotSignature> signature = peer.find_vote(own_vote.snapshot)) {
+      return SnapshotCertificate{
+          own_vote.snapshot,
+          context_->config.generation,
+          {SnapshotSignature{context_->replica, own_vote.signature}, *signature}};
+    }
+  }
+  return std::nullopt;
+}
+
+// A peer accepts only signatures of current keys, and this engine may become its only source.
+void SnapshotManager::renew_certificates() {
+  for (const SnapshotCertificate& stored : store_.list_certificates()) {
+    if (verify_certificate(*context_, stored)) continue;
+    const auto certificate = certify_vote(make_vote(*context_, stored.snapshot));
+    if (!certificate) continue;
+    if (const std::optional<ByteVector> bytes = store_.load_snapshot(stored.snapshot.index)) {
+      store_.store_snapshot(*certificate, *bytes);
     }
   }
 }
@@ -167,7 +192,11 @@ void SnapshotManager::compare_with_peers(MonotonicTime now) {
 void SnapshotManager::follow_peer(SnapshotPeer& peer, const SnapshotPeer& other_peer,
                                   MonotonicTime now) {
   if (const std::optional<AcceptedSnapshot> download = peer.take_download(now)) {
-    if (get_value(download->certificate.snapshot.index) <= get_accepted_index()) return;
+    const LogIndex fetched_index = download->certificate.snapshot.index;
+    if (get_value(fetched_index) <= get_accepted_index() &&
+        !store_.get_missing_snapshots().contains(fetched_index)) {
+      return;
+    }
     store_snapshot(download->certificate, download->bytes);
     ++fetched_count_;
   }
@@ -181,14 +210,27 @@ void SnapshotManager::follow_peer(SnapshotPeer& peer, const SnapshotPeer& other_
   if (own != candidates_.end() && own->vote.snapshot == certificate->snapshot) {
     return store_snapshot(*certificate, own->bytes);
   }
-  if ((index > passed_index_ && !should_restore(index)) || !peer.may_download(now) ||
-      peer.is_downloading() || other_peer.is_downloading()) {
+  if ((index > passed_index_ && !should_restore(index)) ||
+      !may_start_download(peer, other_peer, now)) {
     return;
   }
   if (own != candidates_.end() && !divergence_) {
     divergence_ = {get_accepted_index(), read_snapshot_summary(own->bytes)};
   }
-  peer.start_download(now);
+  peer.start_download(*certificate, now);
+}
+
+// Those above the accepted index are left to follow_peer(), which compares them with the state.
+void SnapshotManager::fetch_missing_snapshots(SnapshotPeer& peer, const SnapshotPeer& other_peer,
+                                              MonotonicTime now) {
+  if (!may_start_download(peer, other_peer, now) || !peer.is_reachable(now)) return;
+  for (const auto& [index, stored] : store_.get_missing_snapshots()) {
+    if (get_value(index) > get_accepted_index()) return;
+    const auto certificate = stored ? stored : peer.combine_votes(index, other_peer);
+    if (certificate && peer.find_vote(certificate->snapshot)) {
+      return peer.start_download(*certificate, now);
+    }
+  }
 }
 
 void SnapshotManager::store_snapshot(const SnapshotCertificate& certificate, ByteSpan bytes) {
@@ -255,20 +297,30 @@ std::uint64_t SnapshotManager::report_divergence(const Divergence& divergence,
   return divergence.correct_index;
 }
 
-// The store deletes a damaged snapshot, and follow_peer() then fetches the newest one again.
+// The store deletes a damaged snapshot, which a later tick fetches again.
 void SnapshotManager::scrub_snapshots(MonotonicTime now) {
   if (now < scrub_time_) return;
   scrub_time_ = now + kScrubInterval;
   store_.scrub_snapshots();
 }
 
+void SnapshotManager::update_accepted_votes() {
+  const std::deque<SnapshotCertificate> certificates = store_.list_certificates();
+  if (std::ranges::equal(accepted_votes_, certificates, {}, &SnapshotVote::snapshot,
+                         &SnapshotCertificate::snapshot)) {
+    return;
+  }
+  accepted_votes_.clear();
+  for (const SnapshotCertificate& certificate : certificates) {
+    accepted_votes_.push_back(make_vote(*context_, certificate.snapshot));
+  }
+}
+
 void SnapshotManager::publish_status(MonotonicTime now) {
   const SnapshotCertificate accepted = store_.get_newest();
-  if (accepted_vote_.snapshot != accepted.snapshot) {
-    accepted_vote_ = make_vote(*context_, accepted.snapshot);
-  }
+  update_accepted_votes();
   ByteVector votes;
-  append_value(votes, accepted_vote_);
+  for (const SnapshotVote& vote : accepted_votes_) append_value(votes, vote);
   for (const Candidate& candidate : candidates_) append_value(votes, candidate.vote);
   ByteVector marks;
   for (const OutputMark& mark : context_->progress.get_marks()) append_value(marks, mark);

@@ -71,6 +71,12 @@ class SnapshotManager {
   void restore_at_start_up();
   void sign_saved_state();
   void accept_votes();
+  [[nodiscard]] std::optional<protocol::SnapshotCertificate> certify_vote(
+      const protocol::SnapshotVote& own_vote) const;
+  void renew_certificates();
+  void fetch_missing_snapshots(SnapshotPeer& peer, const SnapshotPeer& other_peer,
+                               MonotonicTime now);
+  void update_accepted_votes();
   void compare_with_peers(MonotonicTime now);
   void follow_peer(SnapshotPeer& peer, const SnapshotPeer& other_peer, MonotonicTime now);
   void store_snapshot(const protocol::SnapshotCertificate& certificate, ByteSpan bytes);
@@ -96,7 +102,8 @@ class SnapshotManager {
   link::Poller poller_;
   std::vector<SnapshotPeer> peers_;
   std::map<std::uint32_t, SnapshotServer> servers_;
-  protocol::SnapshotVote accepted_vote_;
+  // For the stored snapshots.
+  std::vector<protocol::SnapshotVote> accepted_votes_;
   // It waits until the output before it is on disk.
   std::optional<SavedState> unsigned_state_;
   // Oldest first, and all above the accepted index.

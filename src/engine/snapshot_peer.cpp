@@ -63,12 +63,21 @@ const std::optional<SnapshotCertificate>& SnapshotPeer::get_certificate(
     const SnapshotPeer& other_peer) {
   if (!unverified_certificate_) return certificate_;
   certificate_ = std::exchange(unverified_certificate_, std::nullopt);
-  if (verify_certificate(*context_, *certificate_)) return certificate_;
-  const SnapshotDescriptor snapshot = std::exchange(certificate_, std::nullopt)->snapshot;
-  const std::optional<SnapshotSignature> first = find_vote(snapshot);
-  const std::optional<SnapshotSignature> second = other_peer.find_vote(snapshot);
-  if (first && second) certificate_ = {snapshot, context_->config.generation, {*first, *second}};
+  if (!verify_certificate(*context_, *certificate_)) {
+    certificate_ = combine_votes(certificate_->snapshot.index, other_peer);
+  }
   return certificate_;
+}
+
+std::optional<SnapshotCertificate> SnapshotPeer::combine_votes(
+    LogIndex index, const SnapshotPeer& other_peer) const {
+  const auto vote = std::ranges::find(
+      votes_, index, [](const SnapshotVote& candidate) { return candidate.snapshot.index; });
+  if (vote == votes_.end()) return std::nullopt;
+  const std::optional<SnapshotSignature> first = find_vote(vote->snapshot);
+  const std::optional<SnapshotSignature> second = other_peer.find_vote(vote->snapshot);
+  if (!first || !second) return std::nullopt;
+  return SnapshotCertificate{vote->snapshot, context_->config.generation, {*first, *second}};
 }
 
 std::optional<SnapshotSignature> SnapshotPeer::find_vote(const SnapshotDescriptor& snapshot) const {
@@ -99,9 +108,9 @@ bool SnapshotPeer::contradicts_snapshot(const SnapshotDescriptor& snapshot) cons
   });
 }
 
-void SnapshotPeer::start_download(MonotonicTime now) {
-  download_certificate_ = certificate_.value();
-  download_.emplace(certificate_->snapshot.digest, certificate_->snapshot.size).reserve_memory();
+void SnapshotPeer::start_download(const SnapshotCertificate& certificate, MonotonicTime now) {
+  download_certificate_ = certificate;
+  download_.emplace(certificate.snapshot.digest, certificate.snapshot.size).reserve_memory();
   requested_bytes_ = 0;
   download_deadline_ = now + kDownloadTimeout;
 }

@@ -30,6 +30,9 @@ class SnapshotPeer {
   // replaced, the votes of this peer and of `other_peer` make a new one.
   [[nodiscard]] const std::optional<protocol::SnapshotCertificate>& get_certificate(
       const SnapshotPeer& other_peer);
+  // A certificate from the votes of this peer and of `other_peer` for the snapshot at `index`.
+  [[nodiscard]] std::optional<protocol::SnapshotCertificate> combine_votes(
+      protocol::LogIndex index, const SnapshotPeer& other_peer) const;
   // The peer's valid signature for `snapshot`, if it has sent one.
   [[nodiscard]] std::optional<protocol::SnapshotSignature> find_vote(
       const protocol::SnapshotDescriptor& snapshot) const;
@@ -41,9 +44,9 @@ class SnapshotPeer {
   // Whether the peer has voted for other bytes at the index of `snapshot`.
   [[nodiscard]] bool contradicts_snapshot(const protocol::SnapshotDescriptor& snapshot) const;
 
-  // Downloads the snapshot of get_certificate(). A download that fails or is too slow ends by
-  // itself, and the peer is not asked again for a while.
-  void start_download(MonotonicTime now);
+  // A download that fails or is too slow ends by itself, and the peer is not asked again for a
+  // while.
+  void start_download(const protocol::SnapshotCertificate& certificate, MonotonicTime now);
   [[nodiscard]] bool is_downloading() const { return download_.has_value(); }
   [[nodiscard]] bool may_download(MonotonicTime now) const { return now >= retry_time_; }
   // Returns a complete download that has the certified digest.

@@ -9,6 +9,7 @@ using namespace protocol;
 
 constexpr Duration kStatusRepeatInterval = Duration(kEngineStallTimeout) / 4;
 constexpr Duration kReleaseTimeout = std::chrono::seconds(5);
+constexpr Duration kOlderLoadInterval = std::chrono::seconds(5);
 constexpr std::size_t kRequestsPerPass = 8;
 
 }  // namespace
@@ -27,7 +28,7 @@ std::size_t SnapshotServer::serve_requests(MonotonicTime now, ring::ReadBuffer& 
     const std::optional<ByteSpan> record = link_->receive(read_buffer);
     if (!record) break;
     static_cast<void>(dispatch_message<SnapshotRequest>(
-        *record, [this](const SnapshotRead& request) { serve_read(request); }));
+        *record, [&](const SnapshotRead& request) { serve_read(request, now); }));
     release_time_ = now + kReleaseTimeout;
   }
   link_->flush();
@@ -38,8 +39,10 @@ std::size_t SnapshotServer::serve_requests(MonotonicTime now, ring::ReadBuffer& 
   return request_count;
 }
 
-void SnapshotServer::serve_read(const SnapshotRead& request) {
-  if (request.index != served_index_ && request.index == store_->get_newest().snapshot.index) {
+void SnapshotServer::serve_read(const SnapshotRead& request, MonotonicTime now) {
+  const bool is_newest = request.index == store_->get_newest().snapshot.index;
+  if (request.index != served_index_ && (is_newest || now >= older_load_time_)) {
+    if (!is_newest) older_load_time_ = now + kOlderLoadInterval;
     served_bytes_ = store_->load_snapshot(request.index).value_or(ByteVector());
     served_index_ = served_bytes_.empty() ? LogIndex{} : request.index;
   }

@@ -9,7 +9,7 @@ namespace slotlog::engine {
 
 inline constexpr std::size_t kSnapshotChunkBytes = 128 * 1024;
 
-// Sends this engine's snapshot status, and its newest accepted snapshot on request, to one peer.
+// Sends this engine's snapshot status, and its stored snapshots on request, to one peer.
 class SnapshotServer {
  public:
   // `store` must outlive the server.
@@ -24,7 +24,7 @@ class SnapshotServer {
   [[nodiscard]] bool is_closed() const { return link_->is_closed(); }
 
  private:
-  void serve_read(const protocol::SnapshotRead& request);
+  void serve_read(const protocol::SnapshotRead& request, MonotonicTime now);
 
   std::unique_ptr<link::Link> link_;
   SnapshotStore* store_;
@@ -34,6 +34,8 @@ class SnapshotServer {
   protocol::LogIndex served_index_{};
   ByteVector served_bytes_;
   MonotonicTime release_time_{};
+  // Limits the loads of older snapshots, which a faulty peer could request alternately.
+  MonotonicTime older_load_time_{};
   ByteVector send_buffer_;
 };
 

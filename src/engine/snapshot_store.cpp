@@ -117,7 +117,7 @@ SnapshotStore::SnapshotStore(const Context& context)
     const std::optional<SnapshotCertificate> certificate = read_certificate(index);
     if (certificate) record_verified_output(*certificate);
     if (!certificate) {
-      remove_damaged_snapshot(index);
+      remove_damaged_snapshot(index, std::nullopt);
     } else if (!is_kept_by_recovery(context, *certificate)) {
       remove_snapshot(index, "operator recovery replaced some of its entries");
     } else {
@@ -167,7 +167,10 @@ void SnapshotStore::store_snapshot(const SnapshotCertificate& certificate, ByteS
   std::filesystem::rename(file.get_path(), get_path(get_index(certificate)));
   sync_path(directory_);
 
-  certificates_.push_back(certificate);
+  const LogIndex index = get_index(certificate);
+  std::erase_if(certificates_, [&](const auto& stored) { return get_index(stored) == index; });
+  certificates_.insert(std::ranges::upper_bound(certificates_, index, {}, get_index), certificate);
+  missing_snapshots_.erase(index);
   record_verified_output(certificate);
   apply_retention();
 }
@@ -186,12 +189,21 @@ void SnapshotStore::apply_retention() {
     std::filesystem::remove(get_path(get_index(certificates_[offset])));
     certificates_.erase(certificates_.begin() + static_cast<std::ptrdiff_t>(offset));
   }
-  write_retain_from_index(durable_count == 0 ? 1 : get_value(get_index(certificates_.front())));
+  std::erase_if(missing_snapshots_, [&](const auto& missing) {
+    const auto next = std::ranges::upper_bound(certificates_, missing.first, {}, get_index);
+    return std::cmp_greater_equal(certificates_.end() - next, kKeptSnapshotCount) &&
+           get_index(*next) <= durable_index;
+  });
+  LogIndex first_index = durable_count == 0 ? LogIndex{1} : get_index(certificates_.front());
+  if (!missing_snapshots_.empty()) {
+    first_index = std::min(first_index, missing_snapshots_.begin()->first);
+  }
+  write_retain_from_index(get_value(first_index));
 }
 
 void SnapshotStore::scrub_snapshots() {
   // A copy, because load_snapshot() erases the certificate of a damaged one.
-  for (const SnapshotCertificate& certificate : std::deque(certificates_)) {
+  for (const SnapshotCertificate& certificate : list_certificates()) {
     static_cast<void>(load_snapshot(get_index(certificate)));
   }
 }
@@ -204,7 +216,7 @@ std::optional<ByteVector> SnapshotStore::load_snapshot(LogIndex index) {
   if (read_certificate(index) && bytes && crypto::compute_digest({*bytes}) == snapshot.digest) {
     return bytes;
   }
-  remove_damaged_snapshot(index);
+  remove_damaged_snapshot(index, *certificate);
   return std::nullopt;
 }
 
@@ -231,7 +243,9 @@ std::optional<SnapshotCertificate> SnapshotStore::read_certificate(LogIndex inde
   return certificate;
 }
 
-void SnapshotStore::remove_damaged_snapshot(LogIndex index) {
+void SnapshotStore::remove_damaged_snapshot(LogIndex index,
+                                            const std::optional<SnapshotCertificate>& certificate) {
+  missing_snapshots_.insert_or_assign(index, certificate);
   ++damaged_count_;
   remove_snapshot(index, "it is damaged");
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "engine/context.h"
@@ -22,10 +23,15 @@ namespace slotlog::engine {
 // std::system_error.
 class SnapshotStore {
  public:
+  // The snapshots that were deleted as damaged and are still needed, each with its certificate
+  // unless that was damaged too.
+  using MissingSnapshots =
+      std::map<protocol::LogIndex, std::optional<protocol::SnapshotCertificate>>;
+
   // Reads only the certificates. `context` must outlive the store.
   explicit SnapshotStore(const Context& context);
 
-  // `certificate` is above every stored one.
+  // Replaces a stored snapshot of the same index.
   void store_snapshot(const protocol::SnapshotCertificate& certificate, ByteSpan bytes);
   // Returns only bytes that have the certified digest. Otherwise it deletes the snapshot.
   [[nodiscard]] std::optional<ByteVector> load_snapshot(protocol::LogIndex index);
@@ -36,6 +42,11 @@ class SnapshotStore {
 
   // Its index is 0 if the store is empty.
   [[nodiscard]] protocol::SnapshotCertificate get_newest() const;
+  // Oldest first.
+  [[nodiscard]] std::deque<protocol::SnapshotCertificate> list_certificates() const {
+    return certificates_;
+  }
+  [[nodiscard]] const MissingSnapshots& get_missing_snapshots() const { return missing_snapshots_; }
   [[nodiscard]] std::uint64_t get_damaged_count() const { return damaged_count_; }
   // An accepted snapshot has confirmed the output up to this index, even if its file is lost.
   [[nodiscard]] std::uint64_t get_verified_output_index() const { return verified_output_index_; }
@@ -47,7 +58,8 @@ class SnapshotStore {
   [[nodiscard]] std::optional<protocol::SnapshotCertificate> read_certificate(
       protocol::LogIndex index) const;
   void remove_snapshot(protocol::LogIndex index, std::string_view reason);
-  void remove_damaged_snapshot(protocol::LogIndex index);
+  void remove_damaged_snapshot(protocol::LogIndex index,
+                               const std::optional<protocol::SnapshotCertificate>& certificate);
   void write_format_marker() const;
   void write_retain_from_index(std::uint64_t index);
   [[nodiscard]] std::uint64_t load_last_legacy_index() const;
@@ -57,6 +69,7 @@ class SnapshotStore {
   std::filesystem::path directory_;
   // Oldest first.
   std::deque<protocol::SnapshotCertificate> certificates_;
+  MissingSnapshots missing_snapshots_;
   std::uint64_t damaged_count_ = 0;
   std::uint64_t verified_output_index_ = 0;
   std::uint64_t last_legacy_index_ = 0;

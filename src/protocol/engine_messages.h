@@ -119,7 +119,8 @@ struct OutputMark {
   std::uint64_t checksum = 0;
 };
 
-// The sender's newest accepted snapshot, and a list of its SnapshotVotes for that and later ones.
+// The sender's newest accepted snapshot, and a list of its SnapshotVotes for its stored
+// snapshots and later ones.
 struct SnapshotStatus {
   SnapshotCertificate accepted;
   ByteSpan votes;

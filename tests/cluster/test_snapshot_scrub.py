@@ -15,5 +15,9 @@ def test_damage_of_older_snapshot_is_detected(cluster: Cluster) -> None:
         cluster.commit_orders(100)
         exchange.wait_for_value("snapshot_index", index, *REPLICA_IDS)
     path = exchange.get_directory(0) / "snapshots" / f"{100:020}.snapshot"
-    path.write_bytes(path.read_bytes()[:-1])
+    exchange.stop_engines(2)
+    contents = path.read_bytes()
+    path.write_bytes(contents[:-1])
     exchange.wait_for_value("damaged_snapshots", 1, 0)
+    exchange.wait_for_value("fetched_snapshots", 1, 0)
+    assert path.read_bytes() == contents

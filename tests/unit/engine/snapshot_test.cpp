@@ -2,6 +2,7 @@
 
 #include "base/whole_file.h"
 #include "config/config_file.h"
+#include "config/key_file.h"
 #include "config/layout.h"
 #include "config/link_setup.h"
 #include "engine/indexed_files.h"
@@ -83,6 +84,49 @@ TEST_F(SnapshotTest, AWipedEngineFetchesFromTheOnlyRunningPeer) {
   start_engine(0);
   commit_up_to(370);
   expect_equal_states();
+}
+
+// The mock replicas refuse the new keys, so only its lag makes the wiped engine fetch a snapshot.
+TEST_F(SnapshotTest, CertificatesAreRenewedAfterEveryKeyIsReplaced) {
+  start_engines();
+  commit_up_to(450);
+  for (Host& host : hosts_) host.engine.reset();
+  const auto older_file = read_whole_file(get_snapshot_path(0, 300));
+  const auto newer_file = read_whole_file(get_snapshot_path(0, 400));
+  for (std::uint32_t id = 0; id < hosts_.size(); ++id) {
+    const auto path = config::get_key_path(config_.directory, {link::Role::kEngine, id});
+    const crypto::SecretKey key = crypto::SecretKey::generate_key();
+    std::filesystem::remove(path);
+    config::write_key_file(path, key);
+    config_.public_keys[get_value(link::Role::kEngine)].at(id) = key.get_public_key();
+  }
+  config::save_cluster_config(config_);
+  start_engines();
+  run_until([&] {
+    return read_whole_file(get_snapshot_path(0, 300)) != older_file &&
+           read_whole_file(get_snapshot_path(0, 400)) != newer_file;
+  });
+  wipe_host(1, 400);
+  wipe_host(2, 400);
+  start_engine(1);
+  run_until([&] { return get_status(1).restored_snapshot_index == 400; });
+}
+
+TEST_F(SnapshotTest, AnOlderOneWithADamagedHeaderIsFetchedAgain) {
+  start_engines();
+  commit_up_to(250);
+  hosts_[0].engine.reset();
+  for (const std::uint64_t index : {100, 200}) flip_bit(get_snapshot_path(0, index), 12);
+  hosts_[0].first_index = hosts_[1].first_index = 100;
+  start_engine(0);
+  run_until([&] { return get_status(0).fetched_snapshot_count == 2; });
+
+  for (Host& host : hosts_) host.engine.reset();
+  EXPECT_EQ(read_retain_from_index(0), 100U);
+  flip_bit(get_snapshot_path(0, 200), 12);
+  start_engine(0);
+  run_until([&] { return get_status(0).applied_index == 250; });
+  EXPECT_EQ(get_status(0).restored_snapshot_index, 100U);
 }
 
 class DamagedSnapshotTest : public SnapshotTest, public testing::WithParamInterface<int> {};
