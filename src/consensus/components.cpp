@@ -268,8 +268,11 @@ Status Core::Components::get_status() const {
   status.timer_time = context.get_time();
   status.lag_batch_count = ledger.count_missing_batches();
   status.fetch = catch_up.get_progress();
+  // A working member misses commits only in a later view, which both peers would know.
+  const bool is_working = status.is_live && status.membership == Membership::kMember;
   for (const ReplicaId peer : context.peers) {
-    if (const Heartbeat& state = detector.get_peer_state(peer); state.is_working) {
+    const Heartbeat& state = detector.get_peer_state(peer);
+    if (state.is_working || (is_working && state.view <= status.view)) {
       status.peer_commits[peer] = {state.committed.batch_number, detector.get_ping_time(peer)};
     }
   }

@@ -32,7 +32,7 @@ struct ClockStatus {
   Duration log_time_lead{};
 };
 
-// A working peer had committed no batch above `batch_number` at `ping_time`.
+// At `ping_time`, no batch above `batch_number` had committed without this replica.
 struct PeerCommit {
   std::uint64_t batch_number = 0;
   MonotonicTime ping_time{};

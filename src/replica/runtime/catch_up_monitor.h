@@ -13,7 +13,7 @@ class CatchUpMonitor {
   // Ordering stage.
   void apply_status(const consensus::Status& status, MonotonicTime now);
 
-  // Any thread. The replica has committed all that a working peer had committed at this time. It is
+  // Any thread. The replica has committed all that the cluster had committed at this time. It is
   // MonotonicTime::min() until the replica has caught up once.
   [[nodiscard]] MonotonicTime get_caught_up_time() const { return caught_up_time_.load(); }
   // Any thread. The log up to this index contains all of that.
