@@ -68,11 +68,15 @@ std::vector<OutputSegment> OutputFiles::recover_segments(std::uint64_t restored_
   should_retry_.store(false);
   boost::asio::post(writer_, [&] {
     has_abandoned_write_ = false;
+    // Abandoned jobs have not released their blocks.
+    buffered_blocks_.clear();
+    backlog_bytes_.store(0);
     writer_idle.set_value();
   });
   writer_idle.get_future().wait();
   should_retry_.store(true);
 
+  create_directories_durably(pending_directory_);
   for (const std::uint64_t first_index : list_file_indexes(pending_directory_, kBlocksExtension)) {
     move_files(pending_directory_, directory_, first_index);
   }
@@ -179,6 +183,7 @@ void OutputFiles::write_index(const OutputSegment& segment) {
 }
 
 void OutputFiles::remove_pending_segments(std::uint64_t replayed_index) const {
+  if (!std::filesystem::exists(pending_directory_)) return;
   for (const std::uint64_t first_index : list_file_indexes(pending_directory_, kBlocksExtension)) {
     if (first_index <= replayed_index) remove_files(pending_directory_, first_index);
   }

@@ -2,6 +2,7 @@
 
 #include "config/layout.h"
 #include "engine/indexed_files.h"
+#include "engine/output_files.h"
 #include "unit/engine/engine_fixture.h"
 
 namespace slotlog::engine {
@@ -87,6 +88,28 @@ TEST_F(DurabilityTest, FailedWriteOfOutputIsRetried) {
   start_engine(0);
   commit_up_to(270);
   read_to_end(reader_->open_stream({.firm = 0}));
+}
+
+TEST_F(DurabilityTest, ARemovedPendingDirectoryBlocksNoSnapshot) {
+  start_engine(0);
+  start_engine(1);
+  commit_up_to(150);
+  ASSERT_TRUE(std::filesystem::remove(get_engine_directory(0) / "output" / "pending"));
+  commit_up_to(250);
+}
+
+TEST_F(DurabilityTest, ARestoreClearsTheBacklogOfAbandonedWrites) {
+  Context context(options_);
+  OutputFiles files(context, [] {});
+  const auto path = make_indexed_path(get_engine_directory(0) / "output", 1, ".output");
+  std::filesystem::create_directory(path);
+  constexpr std::uint32_t kBlockSize = 32 * 1024;
+  const auto block = std::make_shared<OutputBlock>(OutputBlock{1, 2, ByteVector(kBlockSize)});
+  for (std::uint64_t offset = 0; offset < 3 * kMebibyte; offset += kBlockSize) {
+    files.append_block({.size = kBlockSize, .segment = 1, .offset = offset}, block);
+  }
+  files.recover_segments(100, 100);
+  EXPECT_EQ(files.get_backlog_bytes(), 0U);
 }
 
 TEST_F(DurabilityTest, ReplayingEnginesServeNoStream) {
