@@ -8,6 +8,6 @@
 stream without credit.
 
 **Fix.** Engines report the day without credit, and the gateway discards orders as soon as two have reported
-it. Open: [while the output is stalled](gateway-order-limits.md), it does not learn the day.
+it.
 
 **Tests.** `test_closed_day_discards_orders_of_a_lagging_reader`.

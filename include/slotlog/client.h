@@ -147,6 +147,9 @@ class Client {
   // orders, it opens and closes the session number's next generation. Their outcomes are unknown,
   // and none of them commits after that open.
   void abort_session(SessionHandle session);
+  // Once the trading day `day_number` has closed, the replicas refuse the session's orders as in a
+  // halt that never ends. Does nothing unless the session is open.
+  void set_last_day(SessionHandle session, std::uint32_t day_number);
   // Frees an ended session's memory and its handle. Throws InputError if it has not ended.
   void release_session(SessionHandle session);
 

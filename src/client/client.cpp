@@ -61,6 +61,10 @@ void Client::abort_session(SessionHandle session) {
   implementation_->close_session(session);
 }
 
+void Client::set_last_day(SessionHandle session, std::uint32_t day_number) {
+  implementation_->get_linked_session(session).get_session().set_last_day(day_number);
+}
+
 void Client::release_session(SessionHandle session) { implementation_->release_session(session); }
 
 SubmitStatus Client::submit(SessionHandle session, std::span<const std::byte> payload,

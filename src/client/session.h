@@ -115,6 +115,7 @@ class Session {
   void request_close();
   // Call before request_close(). A resend timeout during a halt then supersedes the session.
   void request_abort();
+  void set_last_day(std::uint32_t day_number);
   // Ends the session as kRejected.
   void reject_session();
 
@@ -233,6 +234,8 @@ class Session {
   std::uint64_t opened_generation_ = 0;
   unsigned probe_count_ = 0;
   MonotonicTime last_probe_time_{};
+  // Sent with each query, and so on each new link.
+  std::optional<protocol::SessionDay> last_day_;
   bool is_abort_requested_ = false;
   bool defers_next_attach_ = false;
   bool has_history_ = false;

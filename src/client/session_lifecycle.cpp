@@ -89,6 +89,7 @@ void Session::attach_replica(ReplicaId replica) {
 }
 
 void Session::send_query(ReplicaId replica) {
+  if (last_day_) send_message(*environment_, replica, *last_day_);
   // A successor takes the acknowledgments along with the slot, and an inactive or halted firm's
   // resends get none. The history replaces them.
   const bool is_ending =
@@ -232,6 +233,12 @@ void Session::request_abort() {
   is_abort_requested_ = true;
   // Cancels the backoff of orders that have already timed out.
   if (is_halted_ && outstanding_count_ > 0 && resend_count_ > 0) resend_deadline_ = {};
+}
+
+void Session::set_last_day(std::uint32_t day_number) {
+  if (phase_ != Phase::kOpen) return;
+  last_day_ = {get_id(), day_number};
+  send_queries();
 }
 
 void Session::send_close_if_requested() {

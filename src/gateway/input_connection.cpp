@@ -40,8 +40,7 @@ void InputConnection::handle_events(std::uint32_t epoll_events) {
 
 InputConnection::Need InputConnection::run_step(MonotonicTime now) {
   step_time_ = now;
-  // Unread orders are dropped: they would delay the session's close, and nobody gets their answers.
-  if (is_hung_up_) close_connection("the client closed the connection");
+  if (is_hung_up_ && !is_logging_out_) handle_hang_up();
   if (!is_reading()) advance_login();
   bool needs_input = handle_packets();
   if (needs_input && reader_.is_readable()) {
@@ -53,10 +52,24 @@ InputConnection::Need InputConnection::run_step(MonotonicTime now) {
   return reader_.is_readable() ? Need::kImmediateStep : Need::kSocketEvent;
 }
 
+// A client that closes its socket behind a Logout Request answers the next output with a reset. Any
+// other client may have died, and its unread orders would delay the session's close.
+void InputConnection::handle_hang_up() {
+  if (state_ == State::kActive) {
+    is_logging_out_ = reader_.has_logout_request();
+    if (is_logging_out_) return;
+    if (const std::size_t size = reader_.count_unconsumed_bytes(); size != 0) {
+      spdlog::warn("{}: dropping {} bytes of input without a Logout Request", peer_->name, size);
+    }
+  }
+  close_connection("the client closed the connection");
+}
+
 void InputConnection::advance_login() {
   // The client may have logged in elsewhere since, and a new session would supersede that login.
   if (state_ <= State::kOpeningSession && reader_.has_peer_closed()) {
-    return close_connection("the client closed the connection");
+    return close_connection("the client closed the connection before Login Accepted",
+                            RejectCode::kSessionNotAvailable);
   }
   if (state_ == State::kVerifyingPassword && login_check_->is_finished.load()) {
     handle_verified_password();
@@ -65,6 +78,8 @@ void InputConnection::advance_login() {
   if (state_ == State::kOpeningSession) start_output();
   if (state_ == State::kOpeningOutput && peer_->is_accepted.load()) {
     state_ = State::kActive;
+    // The engines' report of the day's end may be late.
+    context_->client.set_last_day(*session_, peer_->day_number);
     has_progressed_ = true;
   }
 }

@@ -73,6 +73,7 @@ class InputConnection {
     return state_ == State::kAwaitingRequest || state_ == State::kActive;
   }
 
+  void handle_hang_up();
   void advance_login();
   void handle_verified_password();
   void open_session();
@@ -93,6 +94,8 @@ class InputConnection {
   PacketReader reader_;
   State state_ = State::kAwaitingRequest;
   bool is_hung_up_ = false;
+  // The connection has hung up behind a Logout Request that has yet to be handled.
+  bool is_logging_out_ = false;
   bool is_back_pressured_ = false;
   // The present halt has refused an order.
   bool is_halted_ = false;

@@ -69,6 +69,7 @@ void OutputConnection::advance_login(MonotonicTime now) try {
   spdlog::info("{}: logged in at sequence {} of day {}", peer_->name, request_.sequence,
                day_number_);
   state_ = State::kActive;
+  peer_->day_number = day_number_;
   peer_->is_accepted.store(true, std::memory_order_release);
   last_send_time_ = now;
   append_login_accepted(buffer_, request_.session_names->get_name(day_number_), request_.sequence);

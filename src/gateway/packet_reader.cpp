@@ -1,8 +1,10 @@
 #include "gateway/packet_reader.h"
 
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <utility>
 
@@ -11,6 +13,27 @@ namespace slotlog::gateway {
 void PacketReader::handle_events(std::uint32_t epoll_events) {
   is_readable_ = true;
   has_peer_closed_ |= (epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+}
+
+std::size_t PacketReader::count_unconsumed_bytes() const {
+  int size = 0;
+  return end_ - begin_ + (::ioctl(socket_, FIONREAD, &size) == 0 ? size : 0);
+}
+
+bool PacketReader::has_logout_request() const {
+  ByteVector input(buffer_.get() + begin_, buffer_.get() + end_);
+  const std::size_t buffered_size = input.size();
+  input.resize(count_unconsumed_bytes());
+  const ssize_t size =
+      ::recv(socket_, input.data() + buffered_size, input.size() - buffered_size, MSG_PEEK);
+  input.resize(buffered_size + std::max<ssize_t>(size, 0));
+  for (ByteSpan rest = input;;) {
+    const auto result = parse_packet(rest);
+    const auto* packet = std::get_if<Packet>(&result);
+    if (packet == nullptr) return false;
+    if (packet->type == PacketType::kLogoutRequest) return true;
+    rest = rest.subspan(kPacketHeaderSize + packet->payload.size());
+  }
 }
 
 bool PacketReader::receive_input() {

@@ -17,6 +17,9 @@ class PacketReader {
   [[nodiscard]] bool is_readable() const { return is_readable_; }
   // Whether the end of the input has arrived, possibly behind unread packets.
   [[nodiscard]] bool has_peer_closed() const { return has_peer_closed_; }
+  // Whether a Logout Request is among the unconsumed packets, including those in the socket.
+  [[nodiscard]] bool has_logout_request() const;
+  [[nodiscard]] std::size_t count_unconsumed_bytes() const;
   // One read. Call it only if peek_packet() is incomplete. Returns false at the end of the input.
   [[nodiscard]] bool receive_input();
 

@@ -15,7 +15,8 @@ struct Peer {
   FileDescriptor socket;
   // For the log: the source address, and then also the user.
   std::string name;
-  // Set by the output thread.
+  // Set by the output thread. `day_number` is constant once `is_accepted` is set.
+  std::uint32_t day_number = 0;
   std::atomic<bool> is_accepted = false;
   std::atomic<bool> is_day_closed = false;
 };

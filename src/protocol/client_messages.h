@@ -43,7 +43,14 @@ bool is_valid(const SignedOrders& message);
 // False if the valid `message` has only an open or a close.
 bool has_order_entry(const SignedOrders& message);
 
-using ClientRequest = std::variant<Order, SignedOrders, Attach, Detach, SessionQuery>;
+// After the close of the trading day `day_number`, the replica drops the session's orders from the
+// link that carries this message, and then reports a halt to it.
+struct SessionDay {
+  SessionId session{};
+  std::uint32_t day_number = 0;
+};
+
+using ClientRequest = std::variant<Order, SignedOrders, Attach, Detach, SessionQuery, SessionDay>;
 
 // kWrongLane: the slot's firm and the link's firm are in different lanes.
 enum class AttachStatus : std::uint8_t {

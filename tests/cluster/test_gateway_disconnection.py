@@ -1,7 +1,9 @@
 """Which connections the gateway ends, and that an ended one has no further effect."""
 
+import fcntl
 import socket
 import struct
+import termios
 import time
 import tomllib
 from contextlib import suppress
@@ -63,6 +65,22 @@ def test_closed_socket_drops_its_backlog(cluster: Cluster, is_reset: bool) -> No
     assert count_entries(cluster, "order") <= min(order_count + 256, 1999)
 
 
+def test_reset_behind_a_logout_drops_no_order(cluster: Cluster) -> None:
+    gateway = start_gateway(cluster)
+    connection = gateway.log_in(firm=0)
+    gateway.process.pause()
+    # This exceeds the gateway's input buffer, so the Logout Request stays in its socket.
+    connection.send_orders(*map(format_enter_order, range(1500)))
+    connection.socket.sendall(format_packet(b"O"))
+    wait_until(lambda: fcntl.ioctl(connection.socket, termios.TIOCOUTQ, bytes(4)) == bytes(4),
+               "the gateway's socket has the packets")
+    connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    connection.close()
+    gateway.process.resume()
+    wait_until(lambda: count_entries(cluster, "session_close"), "the session closes")
+    assert count_entries(cluster, "order") == 1500
+
+
 def test_closed_day_discards_orders_of_a_lagging_reader(cluster: Cluster) -> None:
     gateway = start_gateway(cluster)
     produce_output(gateway, 40_000)
@@ -99,7 +117,7 @@ def test_abandoned_login_leaves_a_later_connection_open(cluster: Cluster) -> Non
     abandoned.socket.shutdown(socket.SHUT_WR)
     connection = log_in(standby, request)
     paused.process.resume()
-    abandoned.read_disconnection()
+    assert abandoned.read_disconnection()[0] == "S"
     enter_order(connection, 1)
 
 

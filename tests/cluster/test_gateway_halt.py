@@ -8,7 +8,7 @@ from contextlib import ExitStack
 import pytest
 
 from harness.administration import copy_credentials
-from harness.cluster import Cluster
+from harness.cluster import REPLICA_IDS, Cluster
 from harness.engines import start_engines
 from harness.gateway import Connection, Gateway, format_packet
 from harness.gateway_steps import count_entries, create_gateway, enter_order, wait_for_packet
@@ -19,10 +19,6 @@ from harness.waiting import wait_until
 PROXY_HOST = "127.0.0.3"
 
 on_network = pytest.mark.parametrize("transport", ["network"])
-
-
-class OrderInNextDayError(AssertionError):
-    """An order of a closed day's connection has committed."""
 
 
 def wait_for_session_close(cluster: Cluster) -> None:
@@ -84,8 +80,6 @@ def test_blocked_order_of_a_connected_user_ends_with_its_day(
 
 
 @pytest.mark.parametrize("transport", ["shm"])
-@pytest.mark.xfail(reason="a gateway learns the trading day only from two engines",
-                   raises=OrderInNextDayError, strict=True)
 def test_closed_day_discards_orders_while_the_output_is_stalled(cluster: Cluster) -> None:
     cluster.start()
     engines = start_engines(cluster)
@@ -93,11 +87,10 @@ def test_closed_day_discards_orders_while_the_output_is_stalled(cluster: Cluster
     for engine in engines[1:]:
         engine.kill()
     cluster.start_command("close-day")
-    wait_until(lambda: any(entry.get("action") == "close_day" for entry in cluster.read_log(0)),
-               "the day ends")
+    wait_until(lambda: all(cluster.get_replica_status(replica_id)["day"] == 2
+                           for replica_id in REPLICA_IDS), "the day ends")
     wait_for_packet(connection, b"+", b"stalled")
     connection.send_orders(format_enter_order(1))
     connection.socket.sendall(format_packet(b"O"))
     wait_for_session_close(cluster)
-    if count_entries(cluster, "order"):
-        raise OrderInNextDayError
+    assert count_entries(cluster, "order") == 0

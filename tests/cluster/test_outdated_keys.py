@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+from contextlib import suppress
 
 import pytest
 
@@ -79,3 +80,20 @@ def test_engines_without_replicas_accept_added_firm_after_replay(
         assert explain_status().startswith("fewer than two engines have answered")
         cluster.start_nodes("replica-0", "replica-1", "replica-2")
         wait_until(lambda: not explain_status(), "the stream opens")
+
+
+class VoidKeyAcceptedError(AssertionError):
+    """A node has answered a key that the log made void."""
+
+
+@pytest.mark.xfail(reason="a wiped replica knows only the operator keys of its cluster.toml",
+                   raises=VoidKeyAcceptedError, strict=True)
+def test_wiped_replica_gives_no_status_to_a_rotated_operator_key(cluster: Cluster) -> None:
+    cluster.start()
+    directory = copy_credentials(cluster)
+    cluster.run_command("rotate-key", "operator-0", directory=directory).check_returncode()
+    cluster.stop_nodes("replica-0", "replica-1", "replica-2")
+    shutil.rmtree(cluster.get_data_directory("replica-1"))
+    cluster.start_nodes("replica-1")
+    with suppress(TimeoutError):
+        raise VoidKeyAcceptedError(cluster.get_replica_status(1))
