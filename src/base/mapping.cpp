@@ -43,6 +43,14 @@ Mapping::Mapping(int descriptor, std::size_t size) {
   *this = std::move(mapping);
 }
 
+void Mapping::replace_pages(Mapping source) {
+  if (::mremap(source.bytes_.data(), source.bytes_.size(), bytes_.size(),
+               MREMAP_MAYMOVE | MREMAP_FIXED, bytes_.data()) == MAP_FAILED) {
+    throw_system_error(fmt::format("mremap of {} bytes", bytes_.size()));
+  }
+  source.bytes_ = {};
+}
+
 Mapping::~Mapping() {
   if (!bytes_.empty()) ::munmap(bytes_.data(), bytes_.size());
 }

@@ -20,6 +20,8 @@ class Mapping {
   ~Mapping();
 
   [[nodiscard]] MutableByteSpan get_bytes() const { return bytes_; }
+  // Atomically maps the pages of `source`, which has the same size, at this mapping's address.
+  void replace_pages(Mapping source);
 
  private:
   MutableByteSpan bytes_;

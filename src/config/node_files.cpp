@@ -7,20 +7,21 @@
 namespace slotlog::config {
 
 NodeFiles::NodeFiles(const ClusterConfig& config, const link::PeerIdentity& node)
-    : required_paths_{get_config_path(config.directory), get_key_path(config.directory, node)} {
+    : live_path_(get_live_state_path(config, node)),
+      required_paths_{get_config_path(config.directory), get_key_path(config.directory, node)} {
   for (const auto get_path : {get_data_directory, get_socket_path}) {
     initial_ids_[get_path(config, node)] = find_file_id(get_path(config, node));
   }
-  const std::filesystem::path live_path = get_live_state_path(config, node);
   if (node.role == link::Role::kMemnode) {
     // It writes the file again after a loss.
-    required_paths_.push_back(live_path);
+    required_paths_.push_back(live_path_);
   } else {
-    initial_ids_[live_path] = find_file_id(live_path);
+    initial_ids_[live_path_] = find_file_id(live_path_);
   }
 }
 
 std::vector<std::string> NodeFiles::list_lost_paths() const {
+  const std::scoped_lock lock(mutex_);
   std::vector<std::string> paths;
   for (const auto& [path, initial_id] : initial_ids_) {
     if (find_file_id(path) != initial_id) paths.push_back(path);
@@ -29,6 +30,12 @@ std::vector<std::string> NodeFiles::list_lost_paths() const {
     if (!find_file_id(path)) paths.push_back(path);
   }
   return paths;
+}
+
+void NodeFiles::accept_live_file() {
+  const FileId id = find_file_id(live_path_);
+  const std::scoped_lock lock(mutex_);
+  if (id) initial_ids_[live_path_] = id;
 }
 
 NodeFiles::FileId NodeFiles::find_file_id(const std::filesystem::path& path) {

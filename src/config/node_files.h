@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <map>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,8 @@ class NodeFiles {
 
   // The paths that have been removed, replaced or mounted over. Thread-safe.
   [[nodiscard]] std::vector<std::string> list_lost_paths() const;
+  // The replica has written its live file again. Thread-safe.
+  void accept_live_file();
 
  private:
   // Device and inode; nothing for a missing file.
@@ -26,8 +29,10 @@ class NodeFiles {
 
   static FileId find_file_id(const std::filesystem::path& path);
 
+  std::filesystem::path live_path_;
   // These may be replaced.
   std::vector<std::filesystem::path> required_paths_;
+  mutable std::mutex mutex_;
   std::map<std::filesystem::path, FileId> initial_ids_;
 };
 

@@ -258,7 +258,8 @@ Status Core::Components::get_status() const {
                       ? Path::kFast
                       : (context.is_signed_pair() ? Path::kSigned : Path::kFastPair);
   }
-  status.is_superseded = registers.is_superseded();
+  status.is_starting = context.phase == Phase::kStarting;
+  status.is_superseded = registers.is_superseded() || startup.is_superseded();
   status.view_change_count = view_change_count_;
   status.retraction_count = context.retraction_count;
   status.attempt = context.attempt;

@@ -85,7 +85,7 @@ class Store {
 
   // Precedes every other write. In order and durably: sets the recovering mark if `is_recovering`,
   // stores `epoch` on the disk and in the buffer, moves a shutdown record into the buffer and
-  // removes it. May be called again with a higher epoch before confirm_epoch().
+  // removes it. May be called again with no lower epoch before confirm_epoch().
   virtual void begin_epoch(Epoch epoch, bool is_recovering) = 0;
   // Two memory nodes hold `epoch`. A shutdown record carries the last confirmed epoch.
   virtual void confirm_epoch(Epoch epoch) = 0;

@@ -26,6 +26,10 @@ namespace {
 // Covers pending orders, two session tables, queues and buffers.
 constexpr std::size_t kHeapBytesPerFirm = 224 * 1024;
 constexpr Duration kInstallationPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kRestartRetryInterval = std::chrono::seconds(1);
+// How long a shutdown waits for two memory nodes to confirm an epoch.
+constexpr Duration kConfirmationTimeout = std::chrono::seconds(3);
+constexpr Duration kConfirmationPollInterval = std::chrono::milliseconds(5);
 
 using protocol::ReplicaId;
 
@@ -40,21 +44,38 @@ std::uint16_t get_metrics_port(const config::Settings& settings, ReplicaId id) {
   return static_cast<std::uint16_t>(base_port == 0 ? 0 : base_port + get_value(id));
 }
 
+// Repeats `step` after each std::system_error, until a shutdown is requested.
+void retry_restart_step(const std::function<void()>& step) {
+  while (true) {
+    try {
+      return step();
+    } catch (const std::system_error& error) {
+      spdlog::warn("restarting the replica's threads failed and will be retried: {}", error.what());
+      if (wait_for_shutdown(kRestartRetryInterval)) throw;
+    }
+  }
+}
+
 // Members are in dependency order. In particular, a stage's links outlive it.
 class Replica {
  public:
   Replica(const config::ClusterConfig& config, ReplicaId id, const ThreadPlan& thread_plan,
-          const Extensions& extensions);
+          const Extensions& extensions, bool continues_process);
   ~Replica() { threads_.stop_threads(); }
 
   // Returns true after a shutdown, and false if a new Replica must continue an installed
   // checkpoint. Throws FirmCapacityError if the log needs a Replica with room for more firms.
   bool run_until_stopped();
+  [[nodiscard]] bool is_starting() const;
 
  private:
-  OrderingStage::Options make_ordering_options(const Extensions& extensions);
+  OrderingStage::Options make_ordering_options(const Extensions& extensions,
+                                               bool continues_process);
   void check_firm_capacity() const;
   [[nodiscard]] StatusReport collect_status() const;
+  [[nodiscard]] bool can_install_checkpoint() const;
+  void restore_buffer_file();
+  void wait_for_epoch_confirmation();
 
   ReplicaId id_;
   crypto::SecretKey secret_key_;
@@ -87,7 +108,7 @@ class Replica {
 };
 
 Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const ThreadPlan& thread_plan,
-                 const Extensions& extensions)
+                 const Extensions& extensions, bool continues_process)
     : id_(id),
       secret_key_(config::load_secret_key(config, {link::Role::kReplica, get_value(id)})),
       storage_(replica::make_storage_options(config, id)),
@@ -98,7 +119,7 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
             channels_.catch_up),
       authenticator_(config.get_cluster_id(), keys_),
       core_settings_(make_core_settings(config, id, threads_.signers.size())),
-      ordering_(make_ordering_options(extensions), channels_, shared_status_),
+      ordering_(make_ordering_options(extensions, continues_process), channels_, shared_status_),
       verifier_(authenticator_, channels_),
       log_service_(storage_, channels_),
       extract_signer_(storage_, config.get_cluster_id(), keys_),
@@ -148,17 +169,19 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
 bool Replica::run_until_stopped() {
   threads_.start_threads();
   spdlog::info("replica-{} started; metrics at {}", get_value(id_), metrics_server_.get_url());
-  while (!wait_for_shutdown(kInstallationPollInterval) && !storage_.is_installation_requested() &&
+  while (!wait_for_shutdown(kInstallationPollInterval) && !can_install_checkpoint() &&
          !threads_.has_capacity_error()) {
     check_firm_capacity();
     health_.sample_storage(storage_.get_status(), std::chrono::steady_clock::now());
+    restore_buffer_file();
   }
+  wait_for_epoch_confirmation();
   threads_.stop_threads();
   extract_signer_.stop_scan();
   delivery_.stop_reads();
   threads_.rethrow_failure();
   if (!is_shutdown_requested()) {
-    storage_.install_requested_checkpoint();
+    retry_restart_step([this] { storage_.install_requested_checkpoint(); });
     return false;
   }
   storage_.shut_down();
@@ -178,7 +201,47 @@ void Replica::check_firm_capacity() const {
   }
 }
 
-OrderingStage::Options Replica::make_ordering_options(const Extensions& extensions) {
+bool Replica::is_starting() const {
+  return shared_status_.get_core_status(std::chrono::steady_clock::now()).is_starting;
+}
+
+// The next Replica relies on a confirmed epoch. Until the disk works, this one reports its error.
+bool Replica::can_install_checkpoint() const {
+  return storage_.is_installation_requested() && !is_starting() &&
+         storage_.get_status().disk_error.empty();
+}
+
+// The status names the file for as long as this fails.
+void Replica::restore_buffer_file() {
+  const auto stop_writers = [this] {
+    threads_.ordering->stop_thread();
+    for (StageThread* thread : threads_.lanes) thread->stop_thread();
+  };
+  try {
+    if (storage_.restore_buffer_file(stop_writers)) {
+      health_.accept_live_file();
+      spdlog::warn("replica-{} has written its removed write-ahead buffer again", get_value(id_));
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("cannot restore the write-ahead buffer: {}", error.what());
+  }
+  threads_.start_threads();
+}
+
+// A shutdown record can replace the buffer only if the buffer's epoch is confirmed.
+void Replica::wait_for_epoch_confirmation() {
+  threads_.ordering->stop_thread();
+  if (!storage_.has_begun_epoch() || !is_starting() || threads_.ordering->has_failed()) return;
+  threads_.ordering->start_thread();
+  const MonotonicTime deadline = std::chrono::steady_clock::now() + kConfirmationTimeout;
+  while (is_starting() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kConfirmationPollInterval);
+  }
+}
+
+OrderingStage::Options Replica::make_ordering_options(const Extensions& extensions,
+                                                      bool continues_process) {
+  core_settings_.continues_process = continues_process;
   OrderingStage::Options options{.before_flush = extensions.before_flush};
   options.create_core = [this, &extensions](consensus::Environment& environment) {
     return extensions.create_core(core_settings_, authenticator_, storage_.get_store(),
@@ -199,15 +262,21 @@ StatusReport Replica::collect_status() const {
 // Returns true after a shutdown. Otherwise the next Replica continues as after a process crash,
 // with the firm capacity that this function leaves in `config`.
 bool run_instance(config::ClusterConfig& config, ReplicaId id, const ThreadPlan& thread_plan,
-                  const Extensions& extensions) {
+                  const Extensions& extensions, bool& has_raised_epoch) {
+  std::unique_ptr<Replica> replica;
+  const auto create_replica = [&] {
+    replica = std::make_unique<Replica>(config, id, thread_plan, extensions, has_raised_epoch);
+  };
   try {
-    return std::make_unique<Replica>(config, id, thread_plan, extensions)->run_until_stopped();
+    has_raised_epoch ? retry_restart_step(create_replica) : create_replica();
+    if (replica->run_until_stopped()) return true;
   } catch (const protocol::FirmCapacityError& error) {
     if (config.get_firm_capacity() == protocol::kMaxFirmCount) throw;
     config.settings.spare_firm_count += config.get_firm_capacity();
     spdlog::warn("{}; restarting with room for {} firms", error.what(), config.get_firm_capacity());
-    return false;
   }
+  has_raised_epoch |= replica && !replica->is_starting();
+  return false;
 }
 
 }  // namespace
@@ -218,7 +287,8 @@ void run_replica(const config::ClusterConfig& config, ReplicaId id, const Extens
   reserve_heap(kHeapBytesPerFirm * std::min<std::size_t>(config.get_firm_capacity(), 1024));
   run_unless_fenced(config, id, [&] {
     config::ClusterConfig current_config = config;
-    while (!run_instance(current_config, id, thread_plan, extensions)) {
+    bool has_raised_epoch = false;
+    while (!run_instance(current_config, id, thread_plan, extensions, has_raised_epoch)) {
     }
   });
 }

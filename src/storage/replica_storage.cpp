@@ -280,6 +280,12 @@ StorageStatus ReplicaStorage::get_status() const {
           .is_backfilling = is_backfilling()};
 }
 
+bool ReplicaStorage::restore_buffer_file(const std::function<void()>& stop_writers) {
+  return components_->files.buffer->restore_file(stop_writers);
+}
+
+bool ReplicaStorage::has_begun_epoch() const { return components_->store.has_begun_epoch(); }
+
 void ReplicaStorage::install_requested_checkpoint() {
   const protocol::CertifiedTable& checkpoint = *components_->transfer.find_installation();
   components_->drain_buffer();

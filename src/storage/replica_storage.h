@@ -93,8 +93,15 @@ class ReplicaStorage {
   // A peer may have entries before the log's start that this replica must still store or archive.
   [[nodiscard]] bool is_backfilling() const;
 
+  // Any one thread. See BufferFile::restore_file(), whose writers are the ordering and lane
+  // threads.
+  bool restore_buffer_file(const std::function<void()>& stop_writers);
+  // While the ordering thread is stopped: whether it has called Store::begin_epoch().
+  [[nodiscard]] bool has_begun_epoch() const;
+
   // After all other threads have stopped, in place of shut_down(). Requires
   // is_installation_requested(). The next ReplicaStorage has the new log and the same buffer.
+  // After a std::system_error, it can be called again.
   void install_requested_checkpoint();
 
   // After all other threads have stopped. Drains the buffer, writes the shutdown record and removes

@@ -12,6 +12,7 @@ ReplicaStore::ReplicaStore(const Options& options, const DiskState& disk_state, 
       disk_state_(disk_state) {}
 
 void ReplicaStore::begin_epoch(protocol::Epoch epoch, bool is_recovering) {
+  has_begun_epoch_ = true;
   BufferEpochs epochs = header_->epochs.get_value();
   epochs.current = epoch;
   if (is_recovering) epochs.is_recovering = 1;
@@ -103,7 +104,11 @@ void ReplicaStore::retire_buffer(std::uint64_t committed_batch_number) {
     }
     write_shutdown_record(options_->data_directory, record);
     // A memory node may hold the unconfirmed epoch, against which only the buffer is intact.
-    if (epochs.current != epochs.confirmed) return;
+    if (epochs.current != epochs.confirmed) {
+      return options_->report_event(
+          "warning: two memory nodes did not confirm this start, so the next one may need " +
+          options_->buffer_path.string());
+    }
   }
   remove_file_durably(options_->buffer_path);
 }

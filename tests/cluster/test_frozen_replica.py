@@ -6,8 +6,10 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import NODES, Cluster
+from harness.cluster import MEMNODES, NODES, Cluster
 from harness.load import run_checked_load
+from harness.storage import block_epoch_sync, start_with_blockable_syncs
+from harness.waiting import wait_until
 
 REPLICA_ID = 1
 REPLICA = f"replica-{REPLICA_ID}"
@@ -29,13 +31,17 @@ def address_replica_by_name(cluster: Cluster) -> None:
     config_path.write_text(config_path.read_text().replace(address, named_address))
 
 
+def remove_lock_and_socket(cluster: Cluster) -> None:
+    for path in (cluster.directory / "run").glob(f"{REPLICA}.*"):
+        path.unlink()
+
+
 def start_replacement(cluster: Cluster) -> None:
     """The new process has the same key and no state, and takes over the socket file."""
     new_directory = cluster.directory.parent / "new-host"
     shutil.copytree(cluster.directory, new_directory, ignore=shutil.ignore_patterns("data", "run"))
     (new_directory / "run").symlink_to(cluster.directory / "run")
-    for path in (cluster.directory / "run").glob(f"{REPLICA}.*"):
-        path.unlink()
+    remove_lock_and_socket(cluster)
     cluster.start_nodes(REPLICA, directory=new_directory)
 
 
@@ -70,3 +76,51 @@ def test_frozen_replica_is_fenced_by_its_replacement(cluster: Cluster, tmp_path:
         load.wait_for_commits()
         cluster.start_nodes("replica-2")
         cluster.wait_for_full_view()
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+@pytest.mark.parametrize("start_count", [1, 2])
+def test_replica_whose_disk_hung_in_its_start_is_fenced(cluster: Cluster, start_count: int) -> None:
+    cluster.initialize()
+    block_path = block_epoch_sync(cluster, REPLICA)
+    old_replica = cluster.nodes.pop(REPLICA)
+    old_replica.pause()
+    start_replacement(cluster)
+    cluster.start_nodes("replica-0", "replica-2")
+    cluster.wait_for_full_view()
+    if start_count == 2:
+        cluster.stop_nodes(REPLICA)
+        cluster.start_nodes(REPLICA, directory=cluster.directory.parent / "new-host")
+        cluster.wait_for_full_view()
+    block_path.unlink()
+    old_replica.resume()
+    assert old_replica.wait_for_exit() == 2
+    cluster.wait_for_full_view()
+
+    cluster.stop_nodes(REPLICA)
+    (cluster.get_data_directory(REPLICA) / "fenced").unlink()
+    cluster.start_nodes(REPLICA)
+    wait_until(lambda: "recovering, because" in cluster.nodes[REPLICA].read_stderr(),
+               "the old replica finds its state outdated")
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+def test_replica_whose_disk_hung_before_an_installation_is_fenced(cluster: Cluster) -> None:
+    cluster.initialize(retention_bytes=1 << 20, segment_bytes=256 << 10,
+                       checkpoint_interval_bytes=128 << 10, write_ahead_buffer_bytes=2 << 20)
+    cluster.start_nodes(*MEMNODES, "replica-0", "replica-2")
+    cluster.commit_orders(4000, payload_size=2000)
+    wait_until(lambda: all(cluster.get_replica_status(peer)["first_index"] > 1 for peer in (0, 2)),
+               "both peers have trimmed their logs")
+    (cluster.directory.parent / "block").touch()
+    block_path = start_with_blockable_syncs(cluster, REPLICA, "*/table.tmp")
+    old_replica = cluster.nodes.pop(REPLICA)
+    wait_until(lambda: "a sync is blocked" in old_replica.read_stderr(), "the installation hangs")
+    old_replica.pause()
+    start_replacement(cluster)
+    cluster.wait_for_full_view()
+    remove_lock_and_socket(cluster)
+    block_path.unlink()
+    old_replica.resume()
+    assert old_replica.wait_for_exit() == 2
+    assert "installed a peer's checkpoint" in old_replica.read_stderr()

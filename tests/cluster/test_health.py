@@ -94,11 +94,12 @@ def test_failing_or_hanging_disk_is_named(cluster: Cluster) -> None:
 
 
 @on_shared_memory
-def test_removed_buffer_is_named_until_a_clean_restart(cluster: Cluster) -> None:
+def test_replaced_buffer_is_named_until_a_clean_restart(cluster: Cluster) -> None:
     cluster.start()
     cluster.commit_orders(10)
     [path] = cluster.list_shared_memory_files("replica-0")
-    path.unlink()
+    path.with_suffix(".new").touch()
+    path.with_suffix(".new").replace(path)
     wait_for_problem(cluster, "files", f"{path} was removed")
     cluster.stop_nodes("replica-0")
     cluster.start_nodes("replica-0")

@@ -2,12 +2,13 @@
 
 import errno
 import os
+import signal
 import socket
 
 import pytest
 
 from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
-from harness.storage import flip_bit
+from harness.storage import block_epoch_sync, flip_bit, wait_until_joining_thread
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["network"])
@@ -73,6 +74,19 @@ def test_replica_starts_with_a_full_disk_and_an_uncommitted_batch(cluster: Clust
         cluster.wait_for_full_view()
 
 
+def test_shutdown_during_start_moves_the_buffer_to_disk(cluster: Cluster) -> None:
+    cluster.initialize()
+    block_path = block_epoch_sync(cluster, "replica-0")
+    replica = cluster.nodes.pop("replica-0")
+    replica.send_signal(signal.SIGTERM)
+    wait_until_joining_thread(replica)
+    block_path.unlink()
+    assert replica.wait_for_exit() == 0
+    assert not cluster.list_shared_memory_files("replica-0")
+    cluster.start_nodes(*REPLICAS[:2])
+    cluster.commit_orders(1)
+
+
 def start_with_unreadable_file(cluster: Cluster, node: str, pattern: str,
                                error_number: int = errno.EIO) -> None:
     path = max(cluster.get_data_directory(node).glob(pattern))
@@ -105,6 +119,7 @@ def test_node_recovers_from_unreadable_state(cluster: Cluster, node: str, name: 
     start_with_unreadable_file(cluster, node, name)
     cluster.wait_for_full_view()
     cluster.wait_for_memnodes()
+    assert cluster.get_status()["memnodes"][0]["node_epoch"] == (node == "memnode-0")
     cluster.check_promises()
 
 

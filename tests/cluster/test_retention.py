@@ -243,6 +243,20 @@ def test_recover_continues_a_trimmed_log(cluster: Cluster) -> None:
     commit_until_trimmed(cluster, last_entries[-1]["index"])
 
 
+@ONLY_SHM
+def test_installation_is_retried_after_a_write_error(cluster: Cluster) -> None:
+    cluster.start(**RETENTION)
+    replica = cluster.nodes["replica-2"]
+    replica.pause()
+    trim_past_stopped_replica(cluster)
+    blocked_path = cluster.get_data_directory("replica-2") / "checkpoints" / "table.tmp"
+    blocked_path.mkdir(parents=True)
+    replica.resume()
+    wait_until(lambda: "table.tmp" in replica.read_stderr(), "the installation fails")
+    blocked_path.rmdir()
+    cluster.wait_for_full_view()
+
+
 @pytest.fixture
 def small_disk(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     path = tmp_path_factory.mktemp("disk")

@@ -47,6 +47,18 @@ def test_unlinking_live_files_crashes_no_node(cluster: Cluster) -> None:
     cluster.check_promises()
 
 
+def test_removed_buffers_are_restored_and_survive_a_kill(cluster: Cluster) -> None:
+    cluster.start()
+    with run_checked_load(cluster) as load:
+        cluster.remove_shared_memory()
+        cluster.wait_until_healthy()
+        load.wait_for_commits()
+    cluster.kill_nodes(*NODES)
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    cluster.check_promises()
+
+
 def test_a_client_cannot_resize_its_rings(cluster: Cluster) -> None:
     cluster.start()
     with run_checked_load(cluster) as load:

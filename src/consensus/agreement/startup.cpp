@@ -12,6 +12,7 @@ Startup::Startup(Context& context, Ledger& ledger, RegisterClient& registers,
       damage_(stored.damage),
       disk_epoch_(stored.disk_epoch),
       buffer_epoch_(stored.buffer_epoch) {
+  if (context.settings.continues_process) known_epoch_ = disk_epoch_;
   if (!damage_.empty()) {
     context_.is_recovering = true;
     return;
@@ -36,11 +37,33 @@ bool Startup::advance_startup() {
     answers.push_back(answer);
     read_epoch = std::max(read_epoch, answer->registers[context_.get_id()].epoch);
   }
-  if (answers.size() >= 2 && (!has_begun_epoch_ || read_epoch > context_.epoch)) {
+  if (answers.size() >= 2 && known_epoch_ && read_epoch > known_epoch_)
+    handle_unknown_epoch(answers);
+  if (is_superseded()) return false;
+  const MonotonicTime now = context_.clock.get_real_time();
+  if (step_ == Step::kRaising && is_epoch_raised(answers)) {
+    if (now - raise_timeout_ <= reread_time_) {
+      finish_startup(answers);
+      return true;
+    }
+    // During a pause or a partition, another process may have raised the same epoch.
+    raise_timeout_ *= 2;
+    step_ = Step::kReading;
+  }
+  if (step_ == Step::kReading && answers.size() >= 2) {
     complete_previous_raise(answers, read_epoch);
-  } else if (has_begun_epoch_ && is_epoch_raised(answers)) {
-    finish_startup(answers);
-    return true;
+    if (step_ == Step::kRereading) {
+      // `now` precedes the syncs of begin_epoch().
+      context_.clock.request_pass();
+      return false;
+    }
+  } else if (step_ == Step::kRereading) {
+    reread_time_ = reread_time_.value_or(now);
+    if (answers.size() >= 2) {
+      step_ = Step::kRaising;
+      known_epoch_ = context_.epoch;
+      last_request_time_ = {};
+    }
   }
   if (context_.clock.fire_timer(last_request_time_, context_.timeout / 4)) send_request();
   return false;
@@ -52,18 +75,30 @@ bool Startup::is_epoch_raised(const Answers& answers) const {
          }) >= 2;
 }
 
+// On one node, the epoch may be that of a liar or of an interrupted start.
+void Startup::handle_unknown_epoch(const Answers& answers) {
+  const auto node_count = std::ranges::count_if(answers, [&](const RegisterAnswer* answer) {
+    return answer->registers[context_.get_id()].epoch > known_epoch_;
+  });
+  // The stored epoch may equal the other process's, so it does not show this state to be outdated.
+  if (node_count >= 2 && step_ == Step::kRereading) {
+    context_.store.begin_epoch(context_.epoch, /*is_recovering=*/true);
+  }
+  step_ = node_count >= 2 ? Step::kSuperseded : Step::kReading;
+  known_epoch_.reset();
+}
+
 // An epoch begins only when two nodes hold its predecessor. Otherwise interrupted starts could
 // leave an epoch on one node that exceeds the one a successor without their disk chooses, and that
 // node would refuse the successor forever.
 void Startup::complete_previous_raise(const Answers& answers, Epoch read_epoch) {
-  has_begun_epoch_ = false;
   const Epoch previous = std::max(read_epoch, std::min(disk_epoch_, buffer_epoch_));
   if (previous > std::exchange(context_.epoch, previous)) last_request_time_ = {};
   if (is_epoch_raised(answers)) begin_epoch(answers, read_epoch);
 }
 
 void Startup::send_request() {
-  if (context_.epoch == Epoch{}) {
+  if (context_.epoch == Epoch{} || step_ == Step::kRereading) {
     registers_.send_read();
   } else {
     registers_.send_write();
@@ -97,8 +132,10 @@ void Startup::begin_epoch(const Answers& answers, Epoch read_epoch) {
   context_.epoch = std::max({disk_epoch_, buffer_epoch_, Epoch{get_value(read_epoch) + 1}});
   context_.store.begin_epoch(context_.epoch, context_.is_recovering);
   disk_epoch_ = buffer_epoch_ = context_.epoch;
-  has_begun_epoch_ = true;
-  // Only answers to the raise count from here on.
+  // The disk may have blocked for any time, so the raise needs new answers.
+  step_ = Step::kRereading;
+  known_epoch_ = read_epoch;
+  reread_time_.reset();
   registers_.reset_view();
   last_request_time_ = {};
 }

@@ -15,13 +15,17 @@ class Startup {
   void add_seal(const SealCertificate& seal);
   // True once two memory nodes hold the new epoch.
   bool advance_startup();
+  // Another process has raised the epoch after this one read it. This start then never completes.
+  [[nodiscard]] bool is_superseded() const { return step_ == Step::kSuperseded; }
 
  private:
   using Answers = std::vector<const RegisterAnswer*>;
+  enum class Step : std::uint8_t { kReading, kRereading, kRaising, kSuperseded };
 
   std::string find_damage(const Answers& answers, Epoch read_epoch);
   // Whether two nodes hold the epoch in the context.
   [[nodiscard]] bool is_epoch_raised(const Answers& answers) const;
+  void handle_unknown_epoch(const Answers& answers);
   void complete_previous_raise(const Answers& answers, Epoch read_epoch);
   void begin_epoch(const Answers& answers, Epoch read_epoch);
   void finish_startup(const Answers& answers);
@@ -34,7 +38,12 @@ class Startup {
   Epoch disk_epoch_;
   Epoch buffer_epoch_;
   std::vector<BatchHandle> uncommitted_batches_;
-  bool has_begun_epoch_ = false;
+  Step step_ = Step::kReading;
+  // The epoch that two nodes held, or that this process is raising. A higher one is another's.
+  std::optional<Epoch> known_epoch_;
+  // The real time of the first read after the new epoch was stored.
+  std::optional<MonotonicTime> reread_time_;
+  Duration raise_timeout_ = std::chrono::seconds(1);
   MonotonicTime last_request_time_;
 };
 

@@ -43,6 +43,12 @@ bool FetchSource::is_expected(const FetchResponse& response) const {
   return request_ && response.request_id == request_->id;
 }
 
+void FetchSource::skip_response(const FetchResponse& response) {
+  if (!next_ || response.request_id != next_->id || !response.is_last) return;
+  next_.reset();
+  has_filled_budget_ = false;
+}
+
 bool FetchSource::add_response(const FetchResponse& response) {
   request_->byte_count += response.records.size();
   request_->is_committed = response.is_committed;

@@ -31,6 +31,8 @@ class FetchSource {
 
   // Whether `response` answers the oldest request.
   [[nodiscard]] bool is_expected(const FetchResponse& response) const;
+  // Takes any other response. A continuation that has ended early is not awaited.
+  void skip_response(const FetchResponse& response);
   // Counts an expected response. False if the peer has sent more than any request allows.
   [[nodiscard]] bool add_response(const FetchResponse& response);
   // Ends the oldest request. Returns true if it asked for a specific batch and got nothing.

@@ -99,7 +99,7 @@ void PeerFetch::restart_fetch() {
 
 void PeerFetch::handle_response(const FetchResponse& response,
                                 std::span<const Digest> order_digests) {
-  if (!source_.is_expected(response)) return;
+  if (!source_.is_expected(response)) return source_.skip_response(response);
   last_response_time_ = context_.get_time();
   const bool is_needed = !source_.is_abandoned();
   ByteSpan remaining = response.records;

@@ -18,6 +18,8 @@ struct Settings {
   protocol::ReplicaId id{};
   // Fresh and random for each start.
   protocol::StartNonce start_nonce{};
+  // This process raised the stored epoch, and has restarted its threads since.
+  bool continues_process = false;
   // From 1 to kMaxLaneCount. All replicas and clients use the same value.
   std::uint32_t lane_count = 1;
   PairPath pair_path = PairPath::kUnsigned;

@@ -50,6 +50,8 @@ struct Status {
   std::string_view unavailable_reason;
   // Not live, but in contact with a peer with which it can start a view.
   bool is_changing_view = false;
+  // Two memory nodes have not confirmed this start's epoch yet.
+  bool is_starting = true;
   // Another process runs as this replica, so this one must end.
   bool is_superseded = false;
   std::uint64_t view_change_count = 0;

@@ -19,6 +19,7 @@ void StageThread::join_spin_group(SpinGroup& group) {
 }
 
 void StageThread::start_thread() {
+  if (thread_.joinable() || failure_) return;
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), name_.c_str());
     try {

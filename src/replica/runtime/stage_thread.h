@@ -47,11 +47,14 @@ class StageThread {
   // Both precede start_thread(). `group` must exist until stop_thread() has returned.
   void pin_to_core(int core) { pinned_core_ = core; }
   void join_spin_group(SpinGroup& group);
+  // May follow stop_thread(). Does nothing if the thread is running or has failed.
   void start_thread();
   void stop_thread();
   [[nodiscard]] bool has_capacity_error() const { return has_capacity_error_; }
   // Follows stop_thread(). Throws the exception that ended the thread, if any.
   void rethrow_failure() const;
+  // Follows stop_thread().
+  [[nodiscard]] bool has_failed() const { return failure_ != nullptr; }
 
  private:
   link::PassResult run_pass();

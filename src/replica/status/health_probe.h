@@ -34,6 +34,7 @@ class HealthProbe {
   // One thread calls it several times per kDiskStallTimeout.
   void sample_storage(const storage::StorageStatus& status, MonotonicTime now);
   // Any thread.
+  void accept_live_file() { files_.accept_live_file(); }
   [[nodiscard]] HealthReport collect_report(std::set<link::PeerIdentity> missing_links,
                                             MonotonicTime now) const;
 

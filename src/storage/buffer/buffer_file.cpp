@@ -104,4 +104,32 @@ std::unique_ptr<BufferFile> BufferFile::create_empty(const Options& options) {
   return buffer;
 }
 
+bool BufferFile::restore_file(const std::function<void()>& stop_writers) {
+  const std::filesystem::path path = file_.get_path();
+  const ByteSpan bytes = mapping_.get_bytes();
+  // On a disk, a missing file may mean that its volume is not mounted.
+  if (mirror_ || std::filesystem::exists(path)) return false;
+  create_directories_durably(path.parent_path());
+  const std::filesystem::space_info space = std::filesystem::space(path.parent_path());
+  if (space.capacity != 0 && space.available < bytes.size()) return false;
+  File file(path, O_RDWR | O_CREAT | O_EXCL);
+  try {
+    lock_replica_file(file, get_memory().get_header().owner.replica);
+    allocate_file(file, bytes.size());
+    Mapping mapping(file.get_descriptor(), bytes.size());
+    stop_writers();
+    // The magic number comes last, so a start ignores an interrupted copy.
+    constexpr std::size_t kMagicSize = sizeof(BufferHeader::magic);
+    copy_bytes(bytes.subspan(kMagicSize), mapping.get_bytes().data() + kMagicSize);
+    std::atomic_ref(BufferMemory(mapping.get_bytes()).get_header().magic)
+        .store(get_memory().get_header().magic);
+    mapping_.replace_pages(std::move(mapping));
+  } catch (const std::exception&) {
+    std::filesystem::remove(path);
+    throw;
+  }
+  file_ = std::move(file);
+  return true;
+}
+
 }  // namespace slotlog::storage

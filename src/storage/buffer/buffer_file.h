@@ -35,6 +35,11 @@ class BufferFile {
   // Null for a buffer in shared memory.
   [[nodiscard]] BufferMirror* get_mirror() { return mirror_ ? &*mirror_ : nullptr; }
 
+  // Writes the file again if it was removed from shared memory and there is space, and returns
+  // whether it did. The memory keeps its address. It must not change between the call of
+  // `stop_writers` and the return.
+  bool restore_file(const std::function<void()>& stop_writers);
+
  private:
   File file_;
   Mapping mapping_;

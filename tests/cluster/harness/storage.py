@@ -4,7 +4,8 @@ import hashlib
 import shutil
 from pathlib import Path
 
-from harness.cluster import Cluster
+from harness.cluster import MEMNODES, Cluster
+from harness.process import Process
 from harness.waiting import wait_until
 
 
@@ -46,3 +47,28 @@ def wait_until_durable(cluster: Cluster) -> None:
 
 def wait_until_verified(cluster: Cluster) -> None:
     wait_until(lambda: cluster.run_command("verify").returncode == 0, "verify passes")
+
+
+def start_with_blockable_syncs(cluster: Cluster, node: str, pattern: str) -> Path:
+    """The replica's syncs of the files that match `pattern` block while the result exists."""
+    block_path = cluster.directory.parent / "block"
+    cluster.start_preloaded_node(node, "file_faults", SLOTLOG_BLOCKED_SYNCS=pattern,
+                                 SLOTLOG_BLOCK_FILE=block_path)
+    wait_until(lambda: f"{node} started" in cluster.nodes[node].read_stderr(), f"{node} started")
+    return block_path
+
+
+def block_epoch_sync(cluster: Cluster, node: str) -> Path:
+    """Starts the memory nodes and `node`, which stores its epoch until the result is removed."""
+    block_path = start_with_blockable_syncs(cluster, node, "*/state.tmp")
+    block_path.touch()
+    cluster.start_nodes(*MEMNODES)
+    wait_until(lambda: "a sync is blocked" in cluster.nodes[node].read_stderr(),
+               f"{node} is storing its epoch")
+    return block_path
+
+
+def wait_until_joining_thread(replica: Process) -> None:
+    """A replica's main thread otherwise waits in ppoll."""
+    wait_until(lambda: "futex" in Path(f"/proc/{replica.pid}/wchan").read_text(),
+               f"{replica.name} is stopping its threads")

@@ -367,6 +367,8 @@ TEST_P(LatencyBound, HostThatWithholdsCyclesFromEveryReplicaChangesNoView) {
     start_load();
     steal_cycles(percent);
     EXPECT_FALSE(measure_load(1s).has_refused);
+    // A replica that was excluded before the timeouts adapted returns in a view change.
+    wait_until("the view is full", [&] { return is_full_view(get_status(kFollower).view); });
     const Measurement settled = measure_load(4s);
     EXPECT_FALSE(settled.has_refused);
     EXPECT_EQ(settled.view_change_count, 0U) << percent << "% stolen";

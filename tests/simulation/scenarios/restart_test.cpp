@@ -221,6 +221,26 @@ TEST_P(Restart, PairViewOutlivesTheLossOfEachMemoryNodeInTurn) {
   commit_orders(5);
 }
 
+TEST_P(Restart, RaiseThatAPartitionDelayedDoesNotShareItsEpoch) {
+  start_cluster();
+  ReplicaProcess& replica = get_replica(kFollower);
+  const Epoch old_epoch = replica.get_image().disk.epoch;
+  replica.kill_process();
+  get_network().set_filter([&](const Envelope& envelope) {
+    return envelope.source != replica.get_address() ||
+           envelope.destination.role != Role::kMemnode ||
+           envelope.bytes[0] != kMessageType<MemnodeRequest, RegisterWrite>;
+  });
+  replica.start_process();
+  cluster_->run_for(1100ms);
+  // A replacement that started meanwhile has chosen this epoch too.
+  const Epoch delayed_epoch = replica.get_image().disk.epoch;
+  ASSERT_GT(delayed_epoch, old_epoch);
+  get_network().heal_links();
+  wait_for_full_view();
+  EXPECT_GT(replica.get_image().disk.epoch, delayed_epoch);
+}
+
 TEST_P(Restart, InterruptedStartsLeaveNoEpochAboveThatOfAWipedSuccessor) {
   start_cluster();
   ReplicaProcess& replica = get_replica(kFollower);
