@@ -161,6 +161,10 @@ void StateStore::write_live_record() {
   write_state_record(*record_, get_slot(record_->sequence));
   sync_live_file();
   std::atomic_ref(get_complete_sequence()).store(record_->sequence, std::memory_order_release);
+  if (!options_.is_on_disk) return;
+  // Overwrites the predecessor, which damage after a power loss would otherwise restore.
+  write_state_record(*record_, get_slot(record_->sequence + 1));
+  sync_live_file();
 }
 
 void StateStore::sync_live_file() const {

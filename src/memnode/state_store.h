@@ -20,7 +20,8 @@ std::optional<StateRecord> read_stored_record(const StoreOptions& options);
 
 // A memory node's files. The live file has two slots, which saves overwrite alternately, and the
 // sequence of the last complete save. So a save that a crash interrupts falls back to its
-// predecessor, and a complete one that is damaged later makes the node blank.
+// predecessor, and a complete one that is damaged later makes the node blank. On a disk, a save
+// writes and syncs both slots in turn, so it survives damage to either.
 class StateStore {
  public:
   // Moves a shutdown record into the live file and durably removes it. Throws if another copy of

@@ -34,10 +34,7 @@ std::uint64_t extend_entries_checksum(std::uint64_t checksum, Entry entry,
 }  // namespace
 
 BufferMirror::BufferMirror(const File& file, BufferMemory memory)
-    : file_(&file),
-      root_file_(file.get_path(), O_WRONLY | O_NOFOLLOW),
-      memory_(memory),
-      page_(kDirectIoAlignment) {
+    : file_(&file), memory_(memory), page_(kDirectIoAlignment) {
   static_assert(get_envelope_size(Root{}) + get_envelope_size(StateChecksums{}) <=
                 kExtensionOffset);
   static_assert(kExtensionOffset + get_envelope_size(RootExtension{}) <= kSectorSize);
@@ -137,37 +134,25 @@ void BufferMirror::sync_buffer(std::uint64_t first_changed_offset, std::uint64_t
                   header.head,
                   header.vote_record.get_value(),
                   root_.view_record_count + (has_view_changed ? 1 : 0)};
-  const std::uint64_t entries_checksum = seal_entries();
-  const std::uint64_t state_checksum = state_checksum_.update_checksum(memory_, resolved_offset);
-  const bool only_appends = first_offset == root_.head && !has_view_changed;
-  if (only_appends) {
-    write_roots({resolved_offset_, root, resolved_offset, entries_checksum}, state_checksum);
-    root_file_.start_write_back(0, page_.size());
-  }
+  seal_entries();
   write_entries(first_offset);
   if (has_view_changed) write_view_record(root.view_record_count);
   file_->sync_data();
 
   root_ = root;
   resolved_offset_ = resolved_offset;
-  root_state_checksum_ = state_checksum;
   synced_view_version_ = header.view_record.get_version();
   first_reverted_offset_ = UINT64_MAX;
-  // Unsynced, it still outlives `kill -9`, so that damage to the newest entries is not mistaken for
-  // an interrupted sync.
-  write_roots({resolved_offset, root, resolved_offset}, state_checksum);
-  if (!only_appends) file_->sync_data();
+  write_root(state_checksum_.update_checksum(memory_, resolved_offset));
+  file_->sync_data();
 }
 
-std::uint64_t BufferMirror::seal_entries() const {
-  std::uint64_t checksum = 0;
-  memory_.visit_entries(
-      root_.head, memory_.get_header().head, [&](std::uint64_t offset, Entry entry) {
-        entry.get_header().checksum = compute_entry_checksum(offset, entry);
-        checksum = extend_entries_checksum(checksum, entry, get_next_sync_number());
-        return true;
-      });
-  return checksum;
+void BufferMirror::seal_entries() const {
+  memory_.visit_entries(root_.head, memory_.get_header().head,
+                        [](std::uint64_t offset, Entry entry) {
+                          entry.get_header().checksum = compute_entry_checksum(offset, entry);
+                          return true;
+                        });
 }
 
 void BufferMirror::write_entries(std::uint64_t first_offset) {
@@ -198,16 +183,15 @@ void BufferMirror::write_view_record(std::uint64_t view_record_count) {
   file_->write_at(get_view_slot_offset(view_record_count), page_);
 }
 
-void BufferMirror::write_roots(const RootExtension& extension,
-                               std::uint64_t tentative_state_checksum) {
+void BufferMirror::write_root(std::uint64_t state_checksum) {
   std::ranges::fill(page_, std::byte{0});
   write_envelope(EnvelopeType::kBufferRoot, root_, page_);
-  write_envelope(EnvelopeType::kBufferStates,
-                 StateChecksums{root_state_checksum_.value_or(0), tentative_state_checksum},
+  write_envelope(EnvelopeType::kBufferStates, StateChecksums{state_checksum, state_checksum},
                  std::span(page_).subspan(get_envelope_size(root_)));
-  write_envelope(EnvelopeType::kBufferRootExtension, extension,
+  write_envelope(EnvelopeType::kBufferRootExtension,
+                 RootExtension{resolved_offset_, root_, resolved_offset_},
                  std::span(page_).subspan(kExtensionOffset));
-  root_file_.write_at(0, page_);
+  file_->write_at(0, page_);
 }
 
 }  // namespace slotlog::storage

@@ -8,10 +8,10 @@ namespace slotlog::storage {
 // Keeps a disk file equal to a buffer in private memory, as of the last sync. Whichever unsynced
 // sectors a power loss keeps, the file shows the buffer of the last sync or of the interrupted one.
 //
-// The first sector holds a *confirmed* root, whose data was synced before it was written, and a
-// *tentative* one. A sync that only appends entries writes them and a tentative root concurrently,
-// with one fdatasync; a load uses that root if those entries are whole. Any other sync makes the
-// entries and the view record durable first, and then a confirmed root.
+// A sync makes the entries and the view record durable, and then the *confirmed* root in the first
+// sector. Invalid data below that root is therefore damage, and never an interrupted write.
+// Release 0.3.0 also wrote a newer, *tentative* root concurrently with its entries. A load uses
+// that root if those entries are whole.
 //
 // Relative to a root, newer entries lie beyond its head, newer entry states carry a higher sync
 // number, and a newer view record is in the other of two slots.
@@ -61,21 +61,19 @@ class BufferMirror {
   [[nodiscard]] bool has_tentative_entries(const RootExtension& extension) const;
   [[nodiscard]] bool load_header();
   [[nodiscard]] bool load_entries();
-  // Returns the checksum of the entries from the synced head on.
-  std::uint64_t seal_entries() const;
+  // Sets the checksums of the entries from the synced head on.
+  void seal_entries() const;
   void write_entries(std::uint64_t first_offset);
   void write_range(std::uint64_t file_begin, std::uint64_t file_end) const;
   void write_view_record(std::uint64_t view_record_count);
-  void write_roots(const RootExtension& extension, std::uint64_t tentative_state_checksum);
+  void write_root(std::uint64_t state_checksum);
 
   const File* file_;
-  // The same file without O_DIRECT, so that the roots' write overlaps that of the entries.
-  File root_file_;
   BufferMemory memory_;
   AlignedBuffer page_;
   Root root_;
   std::uint64_t resolved_offset_ = 0;
-  // That of `root_`; nothing if the file has none.
+  // That of the loaded root; nothing if the file has none.
   std::optional<std::uint64_t> root_state_checksum_;
   StateChecksum state_checksum_;
   std::optional<std::uint64_t> synced_view_version_;

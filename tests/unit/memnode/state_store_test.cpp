@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -19,6 +20,8 @@ namespace fs = std::filesystem;
 
 // The arguments of fsync, which this program replaces.
 std::set<fs::path> synced_paths;
+// The file's contents at the last fdatasync of each path: what a power loss would leave.
+std::map<fs::path, ByteVector> synced_contents;
 
 // Changes the first and the last field, so that a partial save would show.
 NodeState make_state(std::uint64_t number) {
@@ -87,6 +90,26 @@ TEST_P(StateFiles, DamageNeverYieldsAnOlderState) {
   }
 }
 
+using StateFilesOnDisk = StateFiles;
+INSTANTIATE_TEST_SUITE_P(IsOnDisk, StateFilesOnDisk, testing::Values(true));
+
+TEST_P(StateFilesOnDisk, DamageAfterAPowerLossNeverYieldsAnOlderState) {
+  constexpr std::size_t kPageSize = 4096;
+  for (const std::uint64_t count : {2, 3}) {
+    save_states(count);
+    const ByteVector surviving = synced_contents.at(fs::canonical(options_.live_path));
+    // Each bit of `page_mask` zeroes one page.
+    for (const unsigned page_mask : {1, 2, 3, 4, 5, 6, 0}) {
+      ByteVector damaged = surviving;
+      for (std::size_t offset = 0; offset < damaged.size(); ++offset) {
+        if ((page_mask >> (offset / kPageSize) & 1) != 0) damaged[offset] = {};
+      }
+      replace_file_durably(options_.live_path, damaged);
+      EXPECT_EQ(load_state().value_or(make_state(count)), make_state(count)) << page_mask;
+    }
+  }
+}
+
 TEST_P(StateFiles, OlderShutdownRecordDoesNotReplaceTheLiveState) {
   save_states(2);
   write_genesis_record(options_.data_directory, options_.owner.cluster, {});
@@ -136,4 +159,11 @@ extern "C" int fsync(int descriptor) {
   slotlog::memnode::synced_paths.insert(
       std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor)));
   return static_cast<int>(::syscall(SYS_fsync, descriptor));
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int fdatasync(int descriptor) {
+  const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
+  slotlog::memnode::synced_contents[path] = slotlog::read_whole_file(path).value();
+  return static_cast<int>(::syscall(SYS_fdatasync, descriptor));
 }

@@ -6,6 +6,8 @@
 #include "base/file_io.h"
 #include "base/whole_file.h"
 #include "storage/buffer/buffer_format.h"
+#include "storage/format/checksum.h"
+#include "storage/format/envelope.h"
 #include "unit/storage/test_replica.h"
 
 namespace slotlog::storage {
@@ -13,6 +15,25 @@ namespace {
 
 namespace fs = std::filesystem;
 using namespace protocol;
+
+// The first sector of a buffer on disk, as release 0.3.0 defines it.
+struct ReleasedRoot {
+  std::uint64_t sync_number = 0;
+  Owner owner;
+  std::uint64_t capacity = 0;
+  BufferEpochs epochs;
+  BufferTail tail;
+  std::uint64_t head = 0;
+  VoteRecord vote_record;
+  std::uint64_t view_record_count = 0;
+};
+struct ReleasedRootExtension {
+  std::uint64_t confirmed_resolved_offset = 0;
+  ReleasedRoot tentative;
+  std::uint64_t tentative_resolved_offset = 0;
+  std::uint64_t entries_checksum = 0;
+};
+constexpr std::size_t kExtensionOffset = 256;
 
 class QueuedStoreTest : public testing::Test {
  protected:
@@ -55,17 +76,38 @@ class QueuedStoreTest : public testing::Test {
     File(path, O_WRONLY).write_at(keeps_roots ? kDirectIoAlignment : 0, lost);
   }
 
+  // Syncs the buffer's first entry and cuts the power. Leaves the roots of release 0.3.0, in which
+  // that sync is only tentative.
+  void sync_with_tentative_root() {
+    const fs::path& path = replica.options.buffer_path;
+    const auto decode_root = [](ByteSpan bytes) {
+      return decode_leading_envelope<ReleasedRoot>(EnvelopeType::kBufferRoot, bytes).value();
+    };
+    ByteVector page(kDirectIoAlignment);
+    write_envelope(EnvelopeType::kBufferRoot, decode_root(read_whole_file(path).value()), page);
+    replica.get_storage().sync_buffer();
+    replica.crash();
+    const ByteVector bytes = read_whole_file(path).value();
+    const ByteSpan entry_words =
+        ByteSpan(bytes).subspan(kBufferHeaderSize, offsetof(EntryHeader, record_size));
+    write_envelope(EnvelopeType::kBufferRootExtension,
+                   ReleasedRootExtension{.tentative = decode_root(bytes),
+                                         .entries_checksum = compute_checksum(entry_words, 0)},
+                   std::span(page).subspan(kExtensionOffset));
+    File(path, O_WRONLY).write_at(0, page);
+  }
+
   TestLog log{8, 2000};
   TestReplica replica{log, 0, kMemoryFileSystem};
 };
 
 TEST_F(QueuedStoreTest, ManyVotesAndCommitsShareOneSync) {
   const BatchHandle first = vote_for_batch(1, log);
-  EXPECT_EQ(count_syncs(), 1);
+  EXPECT_EQ(count_syncs(), 2);
   replica.get_store().commit_batch(first);
   for (std::uint64_t number = 2; number <= 30; ++number) vote_for_batch(number, log);
   EXPECT_LT(get_queue().get_synced_number(), get_queue().get_group_number());
-  EXPECT_EQ(count_syncs(), 1);
+  EXPECT_EQ(count_syncs(), 2);
   EXPECT_EQ(get_queue().get_synced_number(), get_queue().get_group_number());
   EXPECT_EQ(count_syncs(), 0);
 
@@ -102,7 +144,9 @@ TEST_F(QueuedStoreTest, OrderingThreadContinuesWhileASyncHangs) {
   std::vector<BatchHandle> handles{vote_for_batch(1, log)};
   const std::uint64_t first_number = get_queue().get_group_number();
   {
+    bool is_first_call = true;
     const SyncHook hook([&](const fs::path&) {
+      if (!std::exchange(is_first_call, false)) return 0;
       has_started.release();
       may_finish.acquire();
       return 0;
@@ -160,14 +204,25 @@ TEST_F(QueuedStoreTest, RootWithoutItsEntriesIsIgnored) {
   EXPECT_EQ(state.uncommitted_batches, std::vector{first});
 }
 
+TEST_F(QueuedStoreTest, TentativeRootOfAnEarlierReleaseIsLoaded) {
+  vote_for_batch(1, log);
+  sync_with_tentative_root();
+  const StoredState& state = replica.start();
+  EXPECT_EQ(state.damage, "");
+  EXPECT_EQ(state.vote_record.voted.position, log.get_tip(1).position);
+}
+
 TEST_F(QueuedStoreTest, RootIsIgnoredOverTheValidEntriesOfAnEarlierInterruptedSync) {
   TestLog branch(8, 2000, 1);
   branch.set_max_block_order_count(4);
   vote_for_batch(1, branch);
   interrupt_sync(/*keeps_roots=*/false);
   ASSERT_THAT(replica.start().uncommitted_batches, testing::IsEmpty());
+  const ByteVector synced = read_whole_file(replica.options.buffer_path).value();
   vote_for_batch(1, log);
-  interrupt_sync(/*keeps_roots=*/true);
+  sync_with_tentative_root();
+  File(replica.options.buffer_path, O_WRONLY)
+      .write_at(kBufferHeaderSize, ByteSpan(synced).subspan(kBufferHeaderSize));
   const StoredState& state = replica.start();
   EXPECT_EQ(state.damage, "");
   EXPECT_EQ(state.vote_record.voted.position, Position{});
@@ -186,6 +241,22 @@ TEST_F(QueuedStoreTest, FlippedBitInTheNewestSyncedEntryIsDamage) {
   vote_for_batch(1, log);
   replica.get_storage().sync_buffer();
   replica.crash();
+  flip_bit(replica.options.buffer_path, kBufferHeaderSize + 100);
+  EXPECT_THAT(replica.start().damage, testing::HasSubstr("damaged"));
+}
+
+TEST_F(QueuedStoreTest, FlippedBitInTheNewestSyncedEntryIsDamageAfterAPowerLoss) {
+  vote_for_batch(1, log);
+  ByteVector synced;
+  {
+    const SyncHook hook([&](const fs::path& path) {
+      synced = read_whole_file(path).value();
+      return 0;
+    });
+    replica.get_storage().sync_buffer();
+  }
+  replica.crash();
+  File(replica.options.buffer_path, O_WRONLY).write_at(0, synced);
   flip_bit(replica.options.buffer_path, kBufferHeaderSize + 100);
   EXPECT_THAT(replica.start().damage, testing::HasSubstr("damaged"));
 }
