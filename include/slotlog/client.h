@@ -54,7 +54,8 @@ enum class SubmitStatus : std::uint8_t {
   // The session is still opening, its window is full, it is at its rate limit, or the Client has
   // too many orders outstanding. Poll, then submit the order again.
   kBackPressure,
-  // Fewer than two replicas have reported a live view for the grace period.
+  // Two replicas count as down: after the grace period (80 ms) if links closed or an outage is
+  // reported, and after 1 s of silence or of a view change. A new Client waits up to 5 s for them.
   kUnavailable,
   // The session is closing, closed, superseded or rejected.
   kSessionEnded,

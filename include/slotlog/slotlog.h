@@ -24,7 +24,7 @@ typedef enum SlotlogResult {
   SLOTLOG_OK = 0,
 
   /* Refusals by slotlog_client_submit(): the order was not sent and will never commit. */
-  SLOTLOG_BACK_PRESSURE = 1, /* Wait, then submit the order again. */
+  SLOTLOG_BACK_PRESSURE = 1, /* Flow control: wait, then submit the order again. */
   SLOTLOG_UNAVAILABLE = 2,
   SLOTLOG_SESSION_ENDED = 3,
   SLOTLOG_EMPTY_ORDER = 4,
