@@ -7,7 +7,6 @@
 **Cause.** The example exchange replayed the entries of 0.2.0 with tokens per session number.
 
 **Fix.** `Entry::is_legacy` marks batches of disk format 1, for which tokens apply to the whole firm. An
-engine that 0.3.0 has already run keeps that replay, and records this in `snapshots/<index>.legacy`. A wiped
-engine of such a cluster uses the rules of 0.2.0, and may diverge until it takes its peers' snapshot.
+engine that 0.3.0 has already run keeps that replay, and records this in `snapshots/<index>.legacy`.
 
 **Tests.** `test_exchange_upgrade.py` and `LegacyEntryTest`.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <set>
 #include <thread>
 
 #include "base/errors.h"
@@ -37,6 +38,18 @@ void wait_for_drain(const OperatorClient& client) {
   }
 }
 
+std::optional<LogIndex> query_last_legacy_index(const OperatorClient& client) {
+  const Json status = client.query_status();
+  std::set<Json> values;
+  for (const Json& engine : status.at("engines")) {
+    const Json value = get_field(engine, "last_legacy_index");
+    if (value.is_number_unsigned() && !values.insert(value).second) {
+      return LogIndex{value.get<std::uint64_t>()};
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 TradingDay query_day(OperatorClient& client) { return client.query_registry({}).state.day; }
@@ -49,6 +62,12 @@ LogIndex halt_trading(OperatorClient& client) {
 
 LogIndex resume_trading(OperatorClient& client) {
   return client.execute_command({AdminAction::kResume}).day.state_index;
+}
+
+TradingDay close_day(OperatorClient& client) {
+  const AdminCommand command = make_close_command(query_last_legacy_index(client));
+  client.restart_timeout();
+  return client.execute_command(command).day;
 }
 
 LogIndex send_operator_message(OperatorClient& client, ByteSpan message) {

@@ -41,9 +41,8 @@ class CloseDayCommand final : public OperatorCommand {
   }
 
   Json run_operation(admin::OperatorClient& client) override {
-    const protocol::TradingDay day = only_waits_
-                                         ? admin::query_day(client)
-                                         : client.execute_command({AdminAction::kCloseDay}).day;
+    const protocol::TradingDay day =
+        only_waits_ ? admin::query_day(client) : admin::close_day(client);
     if (!only_waits_)
       spdlog::info("the day ended at index {}", get_value(day.previous_close_index));
     Json result = admin::wait_for_day_close(client, day);

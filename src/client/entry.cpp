@@ -6,7 +6,9 @@ namespace slotlog {
 std::optional<AdminCommand> decode_command(const Entry& entry) {
   const auto decoded = protocol::decode_command_payload(entry.signed_command);
   if (!decoded) return std::nullopt;
-  return protocol::set_nonce(decoded->signed_command.command, 0);
+  const AdminCommand& command = decoded->signed_command.command;
+  if (command.action == AdminAction::kCloseDay) return protocol::make_close_command(std::nullopt);
+  return protocol::set_nonce(command, 0);
 }
 
 std::span<const std::byte> get_operator_message(const Entry& entry) {

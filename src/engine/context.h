@@ -47,7 +47,7 @@ class Context {
 
   // Written by the thread that applies entries.
   std::atomic<std::uint64_t> applied_index = 0;
-  // The replica no longer has the next entry.
+  // The replica no longer has the next entry, or the engine cannot determine its rules.
   std::atomic<bool> is_stalled = false;
   // The output of the entries up to this snapshot index is on disk.
   std::atomic<std::uint64_t> synced_output_index = 0;

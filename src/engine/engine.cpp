@@ -6,6 +6,7 @@
 
 #include "base/deadline.h"
 #include "base/node_file.h"
+#include "engine/legacy_search.h"
 #include "engine/status_reporter.h"
 #include "engine/timer_driver.h"
 
@@ -82,13 +83,30 @@ class Engine::Implementation {
     }
     restored_index_ = state_.get_index();
     context_.applied_index.store(restored_index_);
-    feed_.seek_past_index(restored_index_);
+    last_legacy_index_ = context_.progress.get_last_legacy_index();
+    legacy_search_.reset();
+    rewind_feed();
+  }
+
+  void rewind_feed() {
+    feed_.seek_past_index(state_.get_index());
     entries_ = {};
+  }
+
+  void advance_legacy_search(Duration timeout) {
+    last_legacy_index_ = legacy_search_->poll_search(timeout);
+    if (!last_legacy_index_) return;
+    legacy_search_.reset();
+    rewind_feed();
   }
 
   // Returns false if it could neither apply nor wait for entries.
   bool run_step(Duration timeout) {
     if (restore_count_ == 0 || !output_.has_room()) return false;
+    if (legacy_search_) {
+      advance_legacy_search(timeout);
+      return true;
+    }
     if (entries_.empty())
       entries_ = feed_.wait_for_entries(std::min(timeout, timer_.check_timer()));
     apply_entries();
@@ -101,6 +119,11 @@ class Engine::Implementation {
     std::uint64_t remaining_count = interval - state_.get_index() % interval;
     for (; !entries_.empty(); entries_ = entries_.subspan(1)) {
       const Entry& entry = entries_.front();
+      if (entry.is_legacy && !last_legacy_index_) [[unlikely]] {
+        legacy_search_.emplace(context_, feed_);
+        rewind_feed();
+        break;
+      }
       const bool needs_snapshot = --remaining_count == 0 ||
                                   (entry.kind == EntryKind::kAdministration && is_day_close(entry));
       if (needs_snapshot && !snapshots_.has_room()) break;
@@ -114,7 +137,7 @@ class Engine::Implementation {
   }
 
   void apply_entry(const Entry& entry) {
-    if (!entry.is_legacy || entry.index <= snapshots_.get_last_legacy_index()) [[likely]] {
+    if (!entry.is_legacy || protocol::LogIndex{entry.index} <= last_legacy_index_) [[likely]] {
       return state_.apply_entry(entry);
     }
     Entry replayed_entry = entry;
@@ -142,6 +165,9 @@ class Engine::Implementation {
   StatusReporter reporter_{context_, state_, snapshots_, feed_};
   // Those that have been read and not yet applied.
   std::span<const Entry> entries_;
+  std::optional<protocol::LogIndex> last_legacy_index_;
+  // Set from the first legacy entry until `last_legacy_index_` has a value.
+  std::optional<LegacySearch> legacy_search_;
   std::uint64_t restore_count_ = 0;
   std::uint64_t restored_index_ = 0;
   std::uint64_t applied_timestamp_ns_ = 0;

@@ -15,6 +15,7 @@
 namespace slotlog::engine {
 namespace {
 
+constexpr std::string_view kDirectoryName = "output";
 constexpr std::string_view kBlocksExtension = ".output";
 constexpr std::string_view kIndexExtension = ".index";
 constexpr std::size_t kWriteSize = 1024 * 1024;
@@ -52,9 +53,24 @@ void move_files(const std::filesystem::path& source, const std::filesystem::path
 
 }  // namespace
 
+std::optional<std::uint64_t> find_last_legacy_output_index(const Context& context) {
+  const std::filesystem::path directory = context.directory / kDirectoryName;
+  if (!std::filesystem::exists(directory)) return std::nullopt;
+  std::uint64_t last_index = 0;
+  for (const std::uint64_t first_index : list_file_indexes(directory, kIndexExtension)) {
+    const ByteVector bytes =
+        read_whole_file(make_indexed_path(directory, first_index, kIndexExtension))
+            .value_or(ByteVector());
+    const auto file =
+        storage::decode_envelope<IndexFile>(storage::EnvelopeType::kOutputIndex, bytes);
+    if (file && storage::get_envelope_version(bytes) == 1) last_index = file->last_index;
+  }
+  return last_index;
+}
+
 OutputFiles::OutputFiles(Context& context, std::function<void()> on_progress)
     : context_(&context),
-      directory_(context.directory / "output"),
+      directory_(context.directory / kDirectoryName),
       pending_directory_(directory_ / "pending"),
       on_progress_(std::move(on_progress)),
       buffer_(kWriteSize + protocol::kMaxOutputChunkBytes) {

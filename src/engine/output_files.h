@@ -47,6 +47,10 @@ struct BlockRead {
   std::shared_ptr<const OutputBlock> block;
 };
 
+// The last index of the stored segments of disk format 1, or 0 if there is none. Nothing if the
+// engine has no output directory.
+[[nodiscard]] std::optional<std::uint64_t> find_last_legacy_output_index(const Context& context);
+
 // Stores each segment as a file of blocks and an index file, on background threads. A failed write
 // is reported and retried, while its blocks stay in memory and no later snapshot is signed.
 class OutputFiles {

@@ -10,6 +10,13 @@
 
 namespace slotlog::engine {
 
+// What the peers have reported about their LegacyBoundary.
+struct PeerBoundaries {
+  // Whether both are reachable, so that a missing value is one that the peer does not know.
+  bool is_complete = false;
+  std::vector<protocol::LogIndex> last_indexes;
+};
+
 // What an engine's threads know about whether it works. Thread-safe.
 class Progress {
  public:
@@ -28,7 +35,24 @@ class Progress {
     peer_count_.store(peer_count);
     is_diverged_.store(differing_count != 0 && differing_count == peer_count);
   }
+  void set_peer_boundaries(PeerBoundaries boundaries) {
+    const std::lock_guard lock(mutex_);
+    peer_boundaries_ = std::move(boundaries);
+  }
+  void set_last_legacy_index(std::optional<protocol::LogIndex> index) {
+    const std::lock_guard lock(mutex_);
+    last_legacy_index_ = index;
+  }
 
+  [[nodiscard]] PeerBoundaries get_peer_boundaries() const {
+    const std::lock_guard lock(mutex_);
+    return peer_boundaries_;
+  }
+  // Of this engine's LegacyBoundary; nothing while that is unknown.
+  [[nodiscard]] std::optional<protocol::LogIndex> get_last_legacy_index() const {
+    const std::lock_guard lock(mutex_);
+    return last_legacy_index_;
+  }
   [[nodiscard]] std::vector<protocol::OutputMark> get_marks() const {
     const std::lock_guard lock(mutex_);
     return marks_;
@@ -56,6 +80,8 @@ class Progress {
   mutable std::mutex mutex_;
   std::vector<protocol::OutputMark> marks_;
   std::optional<protocol::LogIndex> durable_index_;
+  std::optional<protocol::LogIndex> last_legacy_index_;
+  PeerBoundaries peer_boundaries_;
 };
 
 }  // namespace slotlog::engine

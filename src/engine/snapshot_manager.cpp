@@ -84,6 +84,7 @@ void SnapshotManager::run_tick(MonotonicTime now) {
   sign_saved_state();
   // It precedes the steps that write, so that the peers get the votes even if this disk is full.
   publish_status(now);
+  update_legacy_boundaries(now);
   accept_votes();
   compare_with_peers(now);
   follow_peer(peers_[0], peers_[1], now);
@@ -114,6 +115,7 @@ void SnapshotManager::check_keys(MonotonicTime now) {
 }
 
 void SnapshotManager::restore_at_start_up() {
+  context_->progress.set_last_legacy_index(store_.get_last_legacy_index());
   offer_buffer({}, std::max<std::size_t>(kFirstBufferBytes, store_.get_newest().snapshot.size));
   while (get_accepted_index() != 0) {
     if (restore_newest()) return;
@@ -302,6 +304,23 @@ void SnapshotManager::scrub_snapshots(MonotonicTime now) {
   if (now < scrub_time_) return;
   scrub_time_ = now + kScrubInterval;
   store_.scrub_snapshots();
+}
+
+void SnapshotManager::update_legacy_boundaries(MonotonicTime now) {
+  PeerBoundaries boundaries{.is_complete = true};
+  for (const SnapshotPeer& peer : peers_) {
+    if (!peer.is_reachable(now)) boundaries.is_complete = false;
+    if (const auto index = peer.get_last_legacy_index()) boundaries.last_indexes.push_back(*index);
+  }
+  const std::vector<LogIndex>& indexes = boundaries.last_indexes;
+  if (!context_->progress.get_last_legacy_index() && indexes.size() == 2 &&
+      indexes[0] == indexes[1]) {
+    context_->progress.set_last_legacy_index(indexes[0]);
+  }
+  context_->progress.set_peer_boundaries(std::move(boundaries));
+  if (const auto index = context_->progress.get_last_legacy_index()) {
+    store_.store_last_legacy_index(*index);
+  }
 }
 
 void SnapshotManager::update_accepted_votes() {

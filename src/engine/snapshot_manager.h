@@ -44,9 +44,6 @@ class SnapshotManager {
   }
   // Sets the fields about accepted, fetched, damaged and divergent snapshots.
   [[nodiscard]] EngineStatus get_status() const;
-  [[nodiscard]] std::uint64_t get_last_legacy_index() const {
-    return store_.get_last_legacy_index();
-  }
   void rethrow_failure() const { thread_.rethrow_failure(); }
 
   // For the output service.
@@ -76,6 +73,7 @@ class SnapshotManager {
   void renew_certificates();
   void fetch_missing_snapshots(SnapshotPeer& peer, const SnapshotPeer& other_peer,
                                MonotonicTime now);
+  void update_legacy_boundaries(MonotonicTime now);
   void update_accepted_votes();
   void compare_with_peers(MonotonicTime now);
   void follow_peer(SnapshotPeer& peer, const SnapshotPeer& other_peer, MonotonicTime now);

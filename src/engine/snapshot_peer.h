@@ -39,6 +39,9 @@ class SnapshotPeer {
 
   // Whether the peer has sent its status lately.
   [[nodiscard]] bool is_reachable(MonotonicTime now) const;
+  [[nodiscard]] std::optional<protocol::LogIndex> get_last_legacy_index() const {
+    return last_legacy_index_;
+  }
   // Whether the output differed at the latest index for which both engines have had a mark.
   bool compare_marks(std::span<const protocol::OutputMark> own_marks);
   // Whether the peer has voted for other bytes at the index of `snapshot`.
@@ -55,6 +58,9 @@ class SnapshotPeer {
  private:
   void handle_message(const protocol::SnapshotStatus& status, MonotonicTime now);
   void handle_message(const protocol::SnapshotChunk& chunk, MonotonicTime now);
+  void handle_message(const protocol::LegacyBoundary& boundary, MonotonicTime /*now*/) {
+    last_legacy_index_ = boundary.last_index;
+  }
   void request_chunks(link::Link& link);
   void fail_download(std::string_view reason, MonotonicTime now);
 
@@ -65,6 +71,7 @@ class SnapshotPeer {
   std::optional<protocol::SnapshotCertificate> certificate_;
   std::vector<protocol::SnapshotVote> votes_;
   std::vector<protocol::OutputMark> marks_;
+  std::optional<protocol::LogIndex> last_legacy_index_;
   bool has_other_output_ = false;
   MonotonicTime status_time_ = MonotonicTime::min();
 

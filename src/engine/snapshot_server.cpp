@@ -18,6 +18,10 @@ void SnapshotServer::publish_status(const ByteVector& status, MonotonicTime now)
   if (status == sent_status_ && now < repeat_time_) return;
   sent_status_ = status;
   repeat_time_ = now + kStatusRepeatInterval;
+  // It precedes the status, so a peer that has a status without it knows that there is none.
+  if (const std::optional<LogIndex> index = store_->get_last_legacy_index()) {
+    link_->send(encode_message<SnapshotResponse>(LegacyBoundary{*index}, send_buffer_));
+  }
   link_->send(status);
   link_->flush();
 }

@@ -9,6 +9,7 @@
 #include "base/whole_file.h"
 #include "config/layout.h"
 #include "engine/indexed_files.h"
+#include "engine/output_files.h"
 #include "storage/format/envelope.h"
 #include "storage/maintenance/retention_limit.h"
 
@@ -21,6 +22,8 @@ using storage::EnvelopeType;
 constexpr std::string_view kExtension = ".snapshot";
 // An empty file, whose name has the last legacy index.
 constexpr std::string_view kLegacyExtension = ".legacy";
+// An empty file. This release created the directory, so its snapshot 0 is not that of 0.3.0.
+constexpr std::string_view kUnknownLegacyName = "unknown.legacy";
 // A copy of the header of the highest snapshot that was ever stored.
 constexpr std::string_view kLatestCertificateName = "latest-certificate";
 constexpr std::size_t kKeptSnapshotCount = 2;
@@ -100,6 +103,7 @@ bool verify_certificate(const Context& context, const SnapshotCertificate& certi
 
 SnapshotStore::SnapshotStore(const Context& context)
     : context_(&context), directory_(context.directory / "snapshots") {
+  const bool is_directory_new = !std::filesystem::exists(directory_);
   create_directories_durably(directory_);
   // Throws for a header of a later release or of another cluster, before any file changes.
   for (const std::uint64_t number : list_file_indexes(directory_, kExtension)) {
@@ -108,7 +112,7 @@ SnapshotStore::SnapshotStore(const Context& context)
   if (const auto latest = read_header(context, directory_ / kLatestCertificateName)) {
     verified_output_index_ = find_last_kept_index(context, *latest);
   }
-  last_legacy_index_ = load_last_legacy_index();
+  load_last_legacy_index(is_directory_new);
   write_format_marker();
   storage::record_directory_owner(context.directory, context.get_directory_owner());
   for (const std::uint64_t number : list_file_indexes(directory_, kExtension)) {
@@ -130,12 +134,24 @@ SnapshotStore::SnapshotStore(const Context& context)
   apply_retention();
 }
 
-// Release 0.3.0 wrote snapshot 0 but no legacy file. It replayed the entries after its newest
-// snapshot of format 1 by its own rules, and all later output depends on that replay.
-std::uint64_t SnapshotStore::load_last_legacy_index() const {
+void SnapshotStore::load_last_legacy_index(bool is_directory_new) {
   const std::vector<std::uint64_t> stored = list_file_indexes(directory_, kLegacyExtension);
-  if (!stored.empty()) return stored.front();
-  std::uint64_t last_index = std::filesystem::exists(get_path(LogIndex{})) ? 0 : UINT64_MAX;
+  if (!stored.empty()) last_legacy_index_ = LogIndex{stored.front()};
+  if (last_legacy_index_ || std::filesystem::exists(directory_ / kUnknownLegacyName)) return;
+  if (const auto index = is_directory_new ? std::nullopt : infer_last_legacy_index()) {
+    return store_last_legacy_index(*index);
+  }
+  replace_file_durably(directory_ / kUnknownLegacyName, {});
+}
+
+// Release 0.2.0 wrote no snapshot 0. Release 0.3.0 replayed the entries after its newest snapshot
+// of format 1 by its own rules. The output of format 1 ends there too, and is retained for longer.
+std::optional<LogIndex> SnapshotStore::infer_last_legacy_index() const {
+  const std::optional<std::uint64_t> output_index = find_last_legacy_output_index(*context_);
+  if (!std::filesystem::exists(get_path(LogIndex{}))) {
+    return output_index ? std::optional(LogIndex{UINT64_MAX}) : std::nullopt;
+  }
+  std::uint64_t last_index = output_index.value_or(0);
   for (const std::uint64_t number : list_file_indexes(directory_, kExtension)) {
     const std::optional<ByteVector> header = read_range(get_path(LogIndex{number}), 0, kHeaderSize);
     if (header && storage::get_envelope_body(EnvelopeType::kSnapshotHeader, *header) &&
@@ -143,8 +159,14 @@ std::uint64_t SnapshotStore::load_last_legacy_index() const {
       last_index = std::max(last_index, number);
     }
   }
-  replace_file_durably(make_indexed_path(directory_, last_index, kLegacyExtension), {});
-  return last_index;
+  return LogIndex{last_index};
+}
+
+void SnapshotStore::store_last_legacy_index(LogIndex index) {
+  if (last_legacy_index_) return;
+  replace_file_durably(make_indexed_path(directory_, get_value(index), kLegacyExtension), {});
+  std::filesystem::remove(directory_ / kUnknownLegacyName);
+  last_legacy_index_ = index;
 }
 
 // Snapshot 0 is only a header. Every release reads it first, and stops at a later format version.

@@ -50,8 +50,12 @@ class SnapshotStore {
   [[nodiscard]] std::uint64_t get_damaged_count() const { return damaged_count_; }
   // An accepted snapshot has confirmed the output up to this index, even if its file is lost.
   [[nodiscard]] std::uint64_t get_verified_output_index() const { return verified_output_index_; }
-  // Entry::is_legacy applies up to this index. It is constant, so any thread may call this.
-  [[nodiscard]] std::uint64_t get_last_legacy_index() const { return last_legacy_index_; }
+  // Entry::is_legacy applies up to this index. Nothing if this engine's files do not determine it.
+  [[nodiscard]] std::optional<protocol::LogIndex> get_last_legacy_index() const {
+    return last_legacy_index_;
+  }
+  // Has no effect if an index is stored.
+  void store_last_legacy_index(protocol::LogIndex index);
 
  private:
   [[nodiscard]] std::filesystem::path get_path(protocol::LogIndex index) const;
@@ -62,7 +66,8 @@ class SnapshotStore {
                                const std::optional<protocol::SnapshotCertificate>& certificate);
   void write_format_marker() const;
   void write_retain_from_index(std::uint64_t index);
-  [[nodiscard]] std::uint64_t load_last_legacy_index() const;
+  void load_last_legacy_index(bool is_directory_new);
+  [[nodiscard]] std::optional<protocol::LogIndex> infer_last_legacy_index() const;
   void record_verified_output(const protocol::SnapshotCertificate& certificate);
 
   const Context* context_;
@@ -72,7 +77,7 @@ class SnapshotStore {
   MissingSnapshots missing_snapshots_;
   std::uint64_t damaged_count_ = 0;
   std::uint64_t verified_output_index_ = 0;
-  std::uint64_t last_legacy_index_ = 0;
+  std::optional<protocol::LogIndex> last_legacy_index_;
   // The retain-from-index of the previous process. It applies until the replica reports.
   protocol::LogIndex initial_durable_index_{};
   // As last written; 0 before that.

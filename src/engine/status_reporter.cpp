@@ -30,6 +30,8 @@ void StatusReporter::report_progress(MonotonicTime now) {
     context_->report_event(fmt::format("the engine's state is {} at index {}",
                                        get_engine_state_name(state), state_->get_index()));
   }
+  if (const auto index = progress.get_last_legacy_index())
+    feed_->send_request(LegacyBoundary{*index});
   send_report(state, {});
   feed_->send_request(ProgressQuery{static_cast<std::uint64_t>(now.time_since_epoch().count())});
 }

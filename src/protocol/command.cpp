@@ -23,6 +23,15 @@ std::string_view get_action_name(AdminAction action) {
 }
 
 namespace protocol {
+namespace {
+
+// The first bytes of the `key` of AdminAction::kCloseDay.
+struct CloseFields {
+  bool has_last_legacy_index = false;
+  LogIndex last_legacy_index{};
+};
+
+}  // namespace
 
 AdminCommand set_nonce(AdminCommand command, std::uint32_t nonce) {
   if (command.action == AdminAction::kSetRateLimit) {
@@ -31,6 +40,22 @@ AdminCommand set_nonce(AdminCommand command, std::uint32_t nonce) {
     command.rate_limit = nonce;
   }
   return command;
+}
+
+AdminCommand make_close_command(std::optional<LogIndex> last_legacy_index) {
+  AdminCommand command{AdminAction::kCloseDay};
+  if (last_legacy_index) write_value(command.key.data(), CloseFields{true, *last_legacy_index});
+  return command;
+}
+
+std::optional<LogIndex> find_last_legacy_index(const AdminCommand& command) {
+  ByteSpan bytes = command.key;
+  CloseFields fields;
+  if (command.action != AdminAction::kCloseDay || !read_value(bytes, fields) ||
+      !fields.has_last_legacy_index) {
+    return std::nullopt;
+  }
+  return fields.last_legacy_index;
 }
 
 bool is_valid(const CommandRequest& request) {

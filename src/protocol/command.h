@@ -38,6 +38,10 @@ constexpr bool is_valid(const SignedCommand& signed_command) {
 // different bytes. kAddFirm has no such field, and applies only once. 0 removes the nonce.
 AdminCommand set_nonce(AdminCommand command, std::uint32_t nonce);
 
+// AdminAction::kCloseDay, with the engines' LegacyBoundary in its unused `key`.
+AdminCommand make_close_command(std::optional<LogIndex> last_legacy_index);
+std::optional<LogIndex> find_last_legacy_index(const AdminCommand& command);
+
 // A command on its way to the log.
 struct CommandRequest {
   SignedCommand signed_command;

@@ -141,7 +141,7 @@ struct SnapshotChunk {
 };
 
 using SnapshotRequest = std::variant<SnapshotRead>;
-using SnapshotResponse = std::variant<SnapshotStatus, SnapshotChunk>;
+using SnapshotResponse = std::variant<SnapshotStatus, SnapshotChunk, LegacyBoundary>;
 
 ByteVector make_output_statement(FirmId firm, ByteSpan channel_binding);
 ByteVector make_snapshot_statement(const ClusterId& cluster, const SnapshotDescriptor& snapshot);

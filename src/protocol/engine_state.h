@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "protocol/ids.h"
+
 namespace slotlog::protocol {
 
 // An engine that is silent, or behind the log, for this long does not count as running.
@@ -29,5 +31,11 @@ constexpr std::string_view get_engine_state_name(EngineState state) {
                                                    "unreachable"};
   return kNames.at(static_cast<std::size_t>(state));
 }
+
+// An engine clears Entry::is_legacy above `last_index`. It sends this to its replica and its peers
+// periodically, once it knows the value.
+struct LegacyBoundary {
+  LogIndex last_index{};
+};
 
 }  // namespace slotlog::protocol

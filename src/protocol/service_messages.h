@@ -57,8 +57,8 @@ struct ProgressQuery {
 };
 
 // A subscriber repeats an ExtractQuery until its ExtractAnswer is signed.
-using SubscriberRequest =
-    std::variant<Subscribe, Credit, ExtractQuery, TimerDue, EngineReport, ProgressQuery>;
+using SubscriberRequest = std::variant<Subscribe, Credit, ExtractQuery, TimerDue, EngineReport,
+                                       ProgressQuery, LegacyBoundary>;
 
 // Whole batch records, at most kMaxBatchRecordSize bytes. Sent without records at the start of a
 // stream and periodically while it is idle.

@@ -19,6 +19,12 @@ void EngineMonitor::handle_request(const link::PeerIdentity& peer, const EngineR
   expiry_time_ = MonotonicTime::clock::now() + kEngineStallTimeout;
 }
 
+void EngineMonitor::handle_request(const link::PeerIdentity& peer, const LegacyBoundary& boundary) {
+  if (peer != engine_) return;
+  const std::lock_guard lock(mutex_);
+  summary_.last_legacy_index = boundary.last_index;
+}
+
 void EngineMonitor::handle_closed_link(const link::PeerIdentity& peer) {
   if (peer != engine_) return;
   const std::lock_guard lock(mutex_);

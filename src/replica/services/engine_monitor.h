@@ -16,6 +16,7 @@ struct EngineSummary {
   // Its `error` is empty.
   protocol::EngineReport report;
   std::string error;
+  std::optional<protocol::LogIndex> last_legacy_index;
 };
 
 // Handles what the replica's own engine sends besides its subscription.
@@ -31,6 +32,7 @@ class EngineMonitor {
   // Delivery thread. They ignore any other `peer`.
   void handle_request(const link::PeerIdentity& peer, const protocol::TimerDue& request);
   void handle_request(const link::PeerIdentity& peer, const protocol::EngineReport& report);
+  void handle_request(const link::PeerIdentity& peer, const protocol::LegacyBoundary& boundary);
   void handle_closed_link(const link::PeerIdentity& peer);
 
   // Any thread.

@@ -56,6 +56,9 @@ class SubscriberStream {
   void handle_request(const protocol::EngineReport& report) {
     engine_->handle_request(get_peer(), report);
   }
+  void handle_request(const protocol::LegacyBoundary& boundary) {
+    engine_->handle_request(get_peer(), boundary);
+  }
   [[nodiscard]] ByteSpan read_records(Cursor& cursor, MonotonicTime now);
   // Returns whether a committed command has made the link's key void.
   bool close_void_link();

@@ -116,7 +116,9 @@ Json make_engine_json(const EngineSummary& engine) {
           {"snapshot_index", get_value(report.snapshot_index)},
           {"state_version", report.state_version},
           {"peer_count", report.peer_count},
-          {"divergence_count", report.divergence_count}};
+          {"divergence_count", report.divergence_count},
+          {"last_legacy_index",
+           engine.last_legacy_index ? Json(get_value(*engine.last_legacy_index)) : Json()}};
 }
 
 Json make_health_json(const StatusReport& report) {

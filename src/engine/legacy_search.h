@@ -1,0 +1,29 @@
+#pragma once
+
+#include "engine/log_feed.h"
+
+namespace slotlog::engine {
+
+// Determines the LegacyBoundary of an engine whose files do not. It takes the value that both peers
+// report, or else the one in a later close of a day, or else that of one peer.
+class LegacySearch {
+ public:
+  // It reads `feed` ahead of the applied index. The references must outlive this object.
+  LegacySearch(Context& context, LogFeed& feed);
+
+  // Returns the last legacy index once the search has ended.
+  [[nodiscard]] std::optional<protocol::LogIndex> poll_search(Duration timeout);
+
+ private:
+  [[nodiscard]] std::optional<protocol::LogIndex> scan_entries(Duration timeout);
+  [[nodiscard]] bool has_scanned_log() const;
+  protocol::LogIndex adopt_index(protocol::LogIndex index, std::string_view source);
+
+  Context* context_;
+  LogFeed* feed_;
+  MonotonicTime peer_deadline_;
+  std::uint64_t scanned_index_ = 0;
+  bool has_reported_conflict_ = false;
+};
+
+}  // namespace slotlog::engine
