@@ -273,6 +273,7 @@ void Session::handle_delay_report(ReplicaId replica, MonotonicTime now) {
   if (now - get_quorum_value(delay_report_times_) >= kDelayedPeriod) return;
   is_delayed_ = true;
   delayed_signature_count_ = 0;
+  sign_delayed_orders(now);
 }
 
 // A replica takes a session's next resend only when the previous one has committed.

@@ -202,6 +202,7 @@ void Core::Components::start_view(const PositionCertificate& certificate) {
   voting.start_view(start);
   if (context.is_signed_pair()) signed_path.start_view();
   monitor.start_view();
+  if (is_full_view(context.get_view())) detector.note_full_view_start();
   context.environment.report_event(
       fmt::format("started {} at batch {}", describe_view(context.get_view()), start.batch_number));
 }

@@ -7,8 +7,11 @@ namespace {
 constexpr Duration kSampleInterval = std::chrono::microseconds(250);
 // While the lane commits, a score needs at least this many late samples to reach its limit.
 constexpr int kMinLateSamples = 8;
-// A firm should sign after this many late samples in a row that span two failure timeouts.
-constexpr unsigned kLateRunLength = 3;
+// A late sample adds this to its firm's score, and a prompt one subtracts 1. The firm should sign
+// once the score is at the threshold, and has been above 0 for two failure timeouts.
+constexpr unsigned kLateSampleScore = 2;
+constexpr unsigned kFirmScoreThreshold = 3 * kLateSampleScore;
+constexpr unsigned kMaxFirmScore = 2 * kFirmScoreThreshold;
 // If more samples are late, the delay is not aimed at single firms, and signing only adds load.
 constexpr double kMaxLateShare = 0.75;
 // A session that commits this many orders during a sample waits for its own earlier orders.
@@ -23,13 +26,15 @@ std::uint32_t get_seed(const Settings& settings) {
 
 }  // namespace
 
-DelayMonitor::DelayMonitor(LaneContext& context, const Admission& admission, const FirmGate& gate)
+DelayMonitor::DelayMonitor(LaneContext& context, const PendingOrders& pending,
+                           const Admission& admission, const FirmGate& gate)
     : context_(context),
       admission_(admission),
       gate_(gate),
       random_(get_seed(context.settings)),
       sample_times_(context.table.get_firm_count()),
-      late_runs_(context.table.get_firm_count()) {}
+      late_runs_(context.table.get_firm_count()),
+      scanner_(context, pending) {}
 
 void DelayMonitor::reset_view() {
   for (Scores* scores : {&unsigned_scores_, &signed_scores_}) {
@@ -39,6 +44,7 @@ void DelayMonitor::reset_view() {
   }
   waiting_firm_.reset();
   reset_time_ = context_.get_time();
+  scanner_.reset_scans();
 }
 
 // The replicas apply a halt at different times, so each holds orders that another has refused.
@@ -70,6 +76,7 @@ std::span<const SessionSlot> DelayMonitor::finish_samples() {
   if (is_sampling()) {
     advance_scores(unsigned_scores_);
     advance_scores(signed_scores_);
+    scanner_.scan_sessions(late_share_ > kMaxLateShare, delayed_slots_);
   } else {
     reset_view();
   }
@@ -98,7 +105,7 @@ void DelayMonitor::finish_sample(Scores& scores, const Sample& sample) {
   const SessionCursor& cursor = context_.table.get_cursor(slot);
   const bool is_late = !cursor.is_resolved(sample.session, sample.sequence);
   const bool is_flowing = cursor.next_sequence >= sample.committed_sequence + kMinFlowingCount;
-  if (!scores.is_signed) track_firm(slot, is_late && !is_flowing);
+  if (!scores.is_signed) track_firm(slot, is_late, is_flowing);
   if (!is_late) {
     for (Duration& value : scores.values.values) value = std::max(value - weight, Duration{});
     if (std::ranges::max(unsigned_scores_.values.values) == Duration{}) waiting_firm_.reset();
@@ -132,16 +139,19 @@ void DelayMonitor::add_delay(Scores& scores, ReplicaId member, Duration delay) {
   value = limit - limit / kMinLateSamples;
 }
 
-void DelayMonitor::track_firm(SessionSlot slot, bool is_late) {
+void DelayMonitor::track_firm(SessionSlot slot, bool is_late, bool is_flowing) {
   const FirmId firm = get_firm(slot);
-  if (std::exchange(sampled_firm_, firm) != firm) late_share_ += (is_late - late_share_) / 32;
+  if (std::exchange(sampled_firm_, firm) != firm) {
+    late_share_ += ((is_late && !is_flowing) - late_share_) / 32;
+  }
   LateRun& run = late_runs_[get_value(firm)];
-  if (!is_late || late_share_ > kMaxLateShare) {
-    run = {};
-  } else if (++run.sample_count == 1 || run.start_time <= reset_time_) {
-    run = {context_.get_time(), 1};
-  } else if (run.sample_count >= kLateRunLength &&
-             context_.get_time() - run.start_time >= 2 * context_.failure_timeout) {
+  if (late_share_ > kMaxLateShare || run.start_time <= reset_time_) run = {};
+  if (!is_late && run.score > 0) --run.score;
+  if (!is_late || is_flowing) return;
+  if (run.score == 0) run.start_time = context_.get_time();
+  run.score = std::min(run.score + kLateSampleScore, kMaxFirmScore);
+  if (run.score >= kFirmScoreThreshold &&
+      context_.get_time() - run.start_time >= 2 * context_.failure_timeout) {
     delayed_slots_.push_back(slot);
     run = {};
   }

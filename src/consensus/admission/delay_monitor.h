@@ -5,6 +5,7 @@
 
 #include "consensus/admission/admission.h"
 #include "consensus/admission/firm_gate.h"
+#include "consensus/admission/overdue_scanner.h"
 
 namespace slotlog::consensus {
 
@@ -17,7 +18,8 @@ namespace slotlog::consensus {
 // that waits while the others do not is told to sign, and signed orders have scores of their own.
 class DelayMonitor {
  public:
-  DelayMonitor(LaneContext& context, const Admission& admission, const FirmGate& gate);
+  DelayMonitor(LaneContext& context, const PendingOrders& pending, const Admission& admission,
+               const FirmGate& gate);
 
   void reset_view();
   // An order that was voted, and so waited for the leader, may now wait for its own firm.
@@ -56,10 +58,10 @@ class DelayMonitor {
     std::uint64_t committed_count = 0;
   };
 
-  // A firm's consecutive late samples.
+  // A firm's samples since its score was 0.
   struct LateRun {
     MonotonicTime start_time;
-    unsigned sample_count = 0;
+    unsigned score = 0;
   };
 
   [[nodiscard]] bool is_sampling() const;
@@ -67,7 +69,7 @@ class DelayMonitor {
   void advance_scores(Scores& scores);
   void finish_sample(Scores& scores, const Sample& sample);
   void add_delay(Scores& scores, ReplicaId member, Duration delay);
-  void track_firm(SessionSlot slot, bool is_late);
+  void track_firm(SessionSlot slot, bool is_late, bool is_flowing);
 
   LaneContext& context_;
   const Admission& admission_;
@@ -89,6 +91,7 @@ class DelayMonitor {
   // A moving average over the samples whose firm differs from the previous one's.
   double late_share_ = 0;
   FirmId sampled_firm_{};
+  OverdueScanner scanner_;
   std::vector<SessionSlot> delayed_slots_;
 };
 

@@ -90,8 +90,7 @@ void Standby::update_hold_ratio() {
 }
 
 bool Standby::is_keeping_up() const {
-  return context_.phase == Phase::kNonMember && holds_orders_ && context_.store.has_headroom() &&
-         !context_.wall_clocks.has_skewed_peer();
+  return context_.phase == Phase::kNonMember && holds_orders_ && context_.store.has_headroom();
 }
 
 }  // namespace slotlog::consensus

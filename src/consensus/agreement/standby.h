@@ -21,7 +21,8 @@ class Standby {
   void handle_proposal(ReplicaId source, const Propose& proposal);
   void advance_log();
 
-  // This replica holds the orders of the clients, its clock agrees and its disk keeps up.
+  // This replica holds the orders of the clients, and its disk keeps up. Each member compares the
+  // clocks itself, because a lying member could report a false one here.
   [[nodiscard]] bool is_keeping_up() const;
 
  private:

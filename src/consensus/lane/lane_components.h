@@ -31,7 +31,7 @@ class Lane::Components {
   FirmGate gate{context, pending};
   SessionMonitor sessions{context, admission};
   OperatorCommands commands{context, admission};
-  DelayMonitor delays{context, admission, gate};
+  DelayMonitor delays{context, pending, admission, gate};
   SignedResends resends{context, admission, gate, delays};
   EarlyAcknowledger acknowledger{context};
   LaneLog log;

@@ -97,8 +97,7 @@ bool ProgressMonitor::has_replacement() const {
   if (std::ranges::count_if(kMemnodeIds, is_answering) < 2) return false;
   if (is_full_view(view)) return true;
   const ReplicaId third = get_non_member(view);
-  return detector_.is_intact(third) && !detector_.is_slow(third) &&
-         detector_.get_peer_state(third).is_keeping_up;
+  return detector_.is_intact(third) && !detector_.is_slow(third) && detector_.is_keeping_up(third);
 }
 
 void ProgressMonitor::check_probe(const Probe& probe) {

@@ -55,7 +55,7 @@ bool Readmission::is_keeping_up(ReplicaId candidate) {
   // A recovering replica can replace no member until it has been readmitted, so it may be slow.
   const bool is_late =
       state.is_recovering ? detector_.is_silent(candidate) : detector_.is_slow(candidate);
-  return !is_late && !has_recent_fault && state.is_keeping_up &&
+  return !is_late && !has_recent_fault && detector_.is_keeping_up(candidate) &&
          state.view == context_.get_view() && state.committed.batch_number >= samples_[0];
 }
 

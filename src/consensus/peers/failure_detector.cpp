@@ -56,8 +56,8 @@ void FailureDetector::update_timeouts() {
 
   context_.timeout = std::min(backoff_factor * (retry_floor + network_time + memnode_time / 2),
                               settings.max_timeout / 3);
-  const Duration uncapped_timeout =
-      settings.min_timeout + kRetriesPerFailure * network_time + memnode_time + pause_time;
+  const Duration uncapped_timeout = settings.min_timeout + kRetriesPerFailure * network_time +
+                                    memnode_time + pauses_.get_timeout_allowance();
   silence_timeout_ = std::min(uncapped_timeout, settings.max_timeout);
   // A third of the capped timeout could be less than a view change takes on a slow disk.
   const bool is_trial =

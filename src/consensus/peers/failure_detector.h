@@ -20,6 +20,8 @@ class FailureDetector {
   // so that a liar's two pairs together cost under one timeout, and then doubles with each. A pair
   // that ends before half of its timeout does not count.
   void note_pair_view();
+  // The last pair has worked until a readmission, so the timeout is long enough.
+  void note_full_view_start() { pair_count_ = 0; }
   void note_commit();
   [[nodiscard]] bool has_recent_commit() const;
   void set_memnode_round_trip(Duration round_trip) { memnode_round_trip_ = round_trip; }
@@ -45,6 +47,10 @@ class FailureDetector {
   // The peer answers pings and is not recovering.
   [[nodiscard]] bool is_intact(ReplicaId peer) const {
     return !is_silent(peer) && !get_peer_state(peer).is_recovering;
+  }
+  // The non-member `peer` reports that it keeps up, and its clock agrees with this replica's.
+  [[nodiscard]] bool is_keeping_up(ReplicaId peer) const {
+    return get_peer_state(peer).is_keeping_up && !context_.wall_clocks.is_skewed(peer);
   }
   [[nodiscard]] bool has_intact_peer() const {
     return is_intact(context_.peers[0]) || is_intact(context_.peers[1]);
@@ -92,7 +98,7 @@ class FailureDetector {
   // The failure timeout without backoff or overload.
   Duration silence_timeout_{};
   Duration unloaded_timeout_{};
-  // The pair views since the last commit. On an idle log the count expires.
+  // The pair views since the last commit or full view. On an idle log the count expires.
   int pair_count_ = 0;
   MonotonicTime pair_time_;
 };

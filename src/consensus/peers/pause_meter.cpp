@@ -16,6 +16,13 @@ void PauseMeter::add_sample(MonotonicTime real_time, Duration paused_time) {
   recent_time_ -= recent_time_ * elapsed.count() / kDecayTime.count();
   recent_time_ += paused_time - std::exchange(paused_time_, paused_time);
   recent_time_ = std::min(recent_time_, kDecayTime);
+  has_frequent_pauses_ = recent_time_ > (has_frequent_pauses_ ? TimerClock::kMaxCountedPause / 2
+                                                              : TimerClock::kMaxCountedPause * 2);
+}
+
+Duration PauseMeter::get_timeout_allowance() const {
+  return std::max(get_allowance(),
+                  has_frequent_pauses_ ? TimerClock::kMaxCountedPause : Duration{});
 }
 
 Duration PauseMeter::get_allowance() const {

@@ -12,12 +12,16 @@ class PauseMeter {
   void add_sample(MonotonicTime real_time, Duration paused_time);
   // The recent paused time beyond that of one pause, which a healthy host also has.
   [[nodiscard]] Duration get_allowance() const;
+  // The same, but once it has reached one pause it stays there until the pauses have almost ended.
+  // A few short pauses in a row would otherwise let a peer's next long one expire the timeout.
+  [[nodiscard]] Duration get_timeout_allowance() const;
 
  private:
   MonotonicTime sample_time_;
   Duration paused_time_{};
   // Decays exponentially.
   Duration recent_time_{};
+  bool has_frequent_pauses_ = false;
 };
 
 }  // namespace slotlog::consensus

@@ -50,11 +50,6 @@ bool WallClocks::is_skewed(protocol::ReplicaId peer) const {
   return is_current(state) && state.heartbeat_time - state.agreement_time >= kSkewDelay;
 }
 
-bool WallClocks::has_skewed_peer() const {
-  return std::ranges::any_of(protocol::kReplicaIds,
-                             [this](protocol::ReplicaId peer) { return is_skewed(peer); });
-}
-
 ClockStatus WallClocks::get_status() const {
   ClockStatus status{.deferred_step = system_offset_ - offset_};
   for (const protocol::ReplicaId peer : protocol::kReplicaIds) {

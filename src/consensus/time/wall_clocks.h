@@ -38,7 +38,6 @@ class WallClocks {
   [[nodiscard]] bool is_confirmed_by(protocol::ReplicaId peer) const;
   // The clock of `peer` has disagreed with this replica's for kSkewDelay.
   [[nodiscard]] bool is_skewed(protocol::ReplicaId peer) const;
-  [[nodiscard]] bool has_skewed_peer() const;
   [[nodiscard]] ClockStatus get_status() const;
 
  private:

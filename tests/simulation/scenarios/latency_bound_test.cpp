@@ -134,6 +134,80 @@ TEST_P(LatencyBound, NoBehaviorKeepsAnyFirmSlow) {
   }
 }
 
+TEST_P(LatencyBound, LiarsClockDoesNotDisqualifyItsReplacement) {
+  start_liar(kLeader, "skew-clock-in-pair");
+  cluster_->run_for(250ms);
+  ASSERT_FALSE(is_full_view(get_status(kFollower).view));
+  ASSERT_TRUE(is_member(get_status(kFollower).view, kLeader));
+  EXPECT_AT_MOST(measure_load(2s).maximum, 25ms);
+  EXPECT_FALSE(is_member(get_status(kFollower).view, kLeader));
+}
+
+// The client's resend timeout follows the delay, so only the replicas' notice makes it sign.
+TEST_P(LatencyBound, PromptOrdersDoNotHideAQuietFirmsDelays) {
+  parameters_.settings.lane_count = 1;
+  parameters_.order_interval = 50ms;
+  parameters_.max_outstanding_orders = 1;
+  parameters_.resend_timeout = 1s;
+  for (const char* behavior : {"delay-most-orders-of-firm", "delay-few-orders-of-firm"}) {
+    start_liar(kLeader, behavior);
+    const Measurement result = measure_load(10s);
+    EXPECT_AT_MOST(result.median, 1ms) << behavior;
+    EXPECT_AT_MOST(result.maximum, 4 * kMinTimeout) << behavior;
+  }
+}
+
+// No order is overdue at a scan, so only the samples show these delays.
+TEST_P(LatencyBound, ShortDelaysOfMostOrdersMakeAFirmSign) {
+  parameters_.settings.lane_count = 1;
+  parameters_.order_interval = 50ms;
+  parameters_.max_outstanding_orders = 1;
+  start_cluster();
+  start_load();
+  std::uint64_t order_count = 0;
+  get_network().set_filter([&](const Envelope& envelope) {
+    const bool is_delayed = envelope.source == cluster_->clients[0].get_address() &&
+                            envelope.destination == make_address(kLeader) &&
+                            envelope.bytes[0] == kMessageType<ClientRequest, Order> &&
+                            ++order_count % 3 != 0;
+    if (is_delayed) deliver_later(envelope, 2ms);
+    return !is_delayed;
+  });
+  EXPECT_AT_MOST(measure_load(2s).median, 1ms);
+}
+
+// It sends 50,000 orders per second, and fills its window within a resend timeout.
+TEST_P(LatencyBound, TargetedBusyFirmSignsWithinAFewTimeouts) {
+  parameters_.settings.lane_count = 1;
+  parameters_.order_interval = 20us;
+  parameters_.correct_client_count = 1;
+  parameters_.faulty_client_count = 150;
+  start_cluster(kLeader, {"ignore-unsigned-firm"});
+  std::vector<SessionId> sessions;
+  for (FaultyClient& client : cluster_->faulty_clients) {
+    sessions.push_back(open_faulty_session(client));
+  }
+  start_load();
+  // The other firms take most of the samples.
+  std::size_t order_count = 0;
+  const auto run_other_firms = [&](Duration duration) {
+    for (; duration > Duration{}; duration -= 100us, ++order_count) {
+      const std::size_t index = order_count % sessions.size();
+      const Order order{sessions[index], 1 + order_count / sessions.size(), EntryType::kOrder,
+                        kPayload};
+      for (const ReplicaId id : kReplicaIds)
+        cluster_->faulty_clients[index].send_unsigned_order(id, order);
+      cluster_->run_for(100us);
+    }
+  };
+  run_other_firms(100ms);
+  get_replica(kLeader).start_misbehaving();
+  run_other_firms(10 * kMinTimeout);
+  static_cast<void>(cluster_->clients[0].take_latencies());
+  run_other_firms(100ms);
+  EXPECT_AT_MOST(cluster_->clients[0].take_latencies().back(), 3ms);
+}
+
 // After a retraction, a block that a follower cannot build is no evidence against the leader.
 TEST_P(LatencyBound, LeaderThatLiesAfterARetractionIsReplaced) {
   for (const std::uint32_t firm_count : {1, 4}) {

@@ -97,6 +97,15 @@ TEST_P(MembershipRules, ReplicaWithoutOrdersReplacesNoSlowMember) {
   EXPECT_TRUE(keeps_view(200ms));
 }
 
+TEST_P(MembershipRules, ReplicaWithAWrongClockReplacesNoSlowMember) {
+  start_cluster();
+  start_lasting_pair();
+  get_replica(kThird).set_clock_offset(-1h);
+  cluster_->run_for(250ms);
+  slow_down_follower();
+  EXPECT_TRUE(keeps_view(200ms));
+}
+
 // It can join only a full view, so leaving would renew the same pair.
 TEST_P(MembershipRules, RecoveringReplicaReplacesNoSlowMember) {
   start_cluster();
@@ -268,6 +277,18 @@ TEST_P(MembershipRules, NewPairOnAnIdleLogRegainsTheFullTimeout) {
   ASSERT_LT(get_status(kLeader).timeout, kMinTimeout);
   cluster_->run_for(3s);
   EXPECT_GE(get_status(kLeader).timeout, kMinTimeout);
+}
+
+TEST_P(MembershipRules, ReadmissionsOnAnIdleLogDoNotRaiseTheTimeout) {
+  start_cluster();
+  for (int count = 0; count < 14; ++count) {
+    get_replica(kThird).kill_process();
+    cluster_->run_for(500ms);
+    get_replica(kThird).start_process();
+    wait_for_full_view();
+    cluster_->run_for(1ms);
+    ASSERT_LT(get_status(kLeader).timeout, 2 * kMinTimeout) << count;
+  }
 }
 
 TEST_P(MembershipRules, OrderDoesNotExpireDuringAStall) {

@@ -196,11 +196,11 @@ TEST_P(RateLimit, OrdersThatALiarForwardsAreLimited) {
 TEST_P(RateLimit, PrepaidOrdersCauseNoViewChange) {
   start_cluster();
   FaultyClient& client = cluster_->faulty_clients[0];
+  set_limit(kFaultyFirm, 300);
   std::vector<std::vector<Order>> windows;
   for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
     windows.push_back(make_next_orders(open_session(number), kSessionWindow));
   }
-  set_limit(kFaultyFirm, 300);
   const std::uint64_t view_change_count = cluster_->count_view_changes();
   const std::size_t expected_count = count_entries() + windows.size() * kSessionWindow;
   for (Duration time{}; time < 8s; time += 1s) {

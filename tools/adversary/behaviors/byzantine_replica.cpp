@@ -100,6 +100,11 @@ void ByzantineLane::handle_peer_message(ReplicaId source, ByteSpan message) {
 }
 
 void ByzantineLane::finish_pass() {
+  for (const ByteVector& bytes : interceptor_.take_released_orders()) {
+    visit_list<Order>(bytes, [this](const Order& order) {
+      Lane::handle_order(order, compute_order_digest(order));
+    });
+  }
   if (const auto report = interceptor_.end_direct_firms())
     Lane::handle_peer_message(peer_, *report);
   Lane::finish_pass();

@@ -48,6 +48,8 @@ struct Context {
   std::uint64_t latest_sequence = 0;
   // The register epoch in each node's latest register answer.
   protocol::PerMemnode<protocol::Epoch> register_epochs;
+  // Encoded Orders that a behavior has delayed, and that the honest lane gets in its next pass.
+  std::vector<ByteVector> released_orders;
   ByteVector encode_buffer;
 
   void record_injection();

@@ -13,6 +13,11 @@ bool is_admission_message(const PeerMessage& message) {
   return std::holds_alternative<Echo>(message) || std::holds_alternative<ProposeBlock>(message);
 }
 
+// Grows so gradually that the clients' resend timeout follows.
+Duration get_growing_delay(Duration elapsed) {
+  return std::min<Duration>(elapsed / 5, std::chrono::milliseconds(900));
+}
+
 // Sends some peer messages late, in their order.
 class MessageDelayer : public Behavior {
  public:
@@ -74,7 +79,7 @@ class DelayVotes final : public MessageDelayer {
   }
 };
 
-// Raises the delay of its echoes and blocks so gradually that the clients' resend timeout follows.
+// Raises the delay of its echoes and blocks gradually.
 class DelayEchoes final : public MessageDelayer {
  public:
   using MessageDelayer::MessageDelayer;
@@ -85,7 +90,44 @@ class DelayEchoes final : public MessageDelayer {
   }
   Duration choose_delay() override {
     if (start_time_ == MonotonicTime{}) start_time_ = context_.now;
-    return std::min<Duration>((context_.now - start_time_) / 5, std::chrono::milliseconds(900));
+    return get_growing_delay(context_.now - start_time_);
+  }
+
+  MonotonicTime start_time_;
+};
+
+// Forms a pair and signs no full view. It reports a wrong clock to the non-member only, and then
+// delays its echoes and blocks.
+class SkewClockInPair final : public MessageDelayer {
+ public:
+  using MessageDelayer::MessageDelayer;
+
+  // Its honest core then leaves the full view.
+  Verdict filter_peer_input(ReplicaId source, PeerMessage& message) override {
+    auto* pong = std::get_if<Pong>(&message);
+    if (pong != nullptr && source == get_victim()) pong->state.is_store_full = true;
+    return Verdict::kPass;
+  }
+  Verdict filter_peer_output(ReplicaId destination, PeerMessage& message) override {
+    const auto* request = std::get_if<ViewRequest>(&message);
+    if (request != nullptr && is_full_view(request->view)) return Verdict::kDrop;
+    auto* pong = std::get_if<Pong>(&message);
+    if (pong != nullptr && destination == get_victim()) pong->state.wall_time_ns += kSkew.count();
+    return MessageDelayer::filter_peer_output(destination, message);
+  }
+
+ private:
+  static constexpr Duration kSkew = std::chrono::seconds(5);
+  // The non-member has noticed the skew by then.
+  static constexpr Duration kStartDelay = std::chrono::milliseconds(300);
+
+  [[nodiscard]] ReplicaId get_victim() const { return context_.list_peers()[1]; }
+  [[nodiscard]] bool is_delayed(PeerMessage& message) const override {
+    return is_admission_message(message);
+  }
+  Duration choose_delay() override {
+    if (start_time_ == MonotonicTime{}) start_time_ = context_.now + kStartDelay;
+    return get_growing_delay(std::max(context_.now - start_time_, Duration{}));
   }
 
   MonotonicTime start_time_;
@@ -168,6 +210,42 @@ class DelaySignedFirm final : public IgnoreUnsignedFirm {
   MonotonicTime release_time_;
 };
 
+// Delays `kDelayedCount` of every `kPeriod` unsigned orders of that firm, by a growing time.
+template <std::uint64_t kDelayedCount, std::uint64_t kPeriod>
+class DelaySomeOrders final : public IgnoreUnsignedFirm {
+ public:
+  using IgnoreUnsignedFirm::IgnoreUnsignedFirm;
+
+  Verdict filter_order(const Order& order, const Digest& /*digest*/) override {
+    if (!is_target(order.session) || order.sequence % kPeriod >= kDelayedCount)
+      return Verdict::kPass;
+    if (start_time_ == MonotonicTime{}) start_time_ = context_.now;
+    delayed_.push_back({context_.now + get_growing_delay(context_.now - start_time_)});
+    append_value(delayed_.back().bytes, order);
+    return Verdict::kDrop;
+  }
+  void finish_pass() override {
+    for (; get_next_deadline() <= context_.now; delayed_.pop_front()) {
+      context_.released_orders.push_back(std::move(delayed_.front().bytes));
+    }
+  }
+  [[nodiscard]] MonotonicTime get_next_deadline() const override {
+    return delayed_.empty() ? MonotonicTime::max() : delayed_.front().release_time;
+  }
+
+ private:
+  struct DelayedOrder {
+    MonotonicTime release_time;
+    ByteVector bytes;
+  };
+
+  MonotonicTime start_time_;
+  std::deque<DelayedOrder> delayed_;
+};
+
+using DelayMostOrders = DelaySomeOrders<2, 3>;
+using DelayFewOrders = DelaySomeOrders<1, 8>;
+
 }  // namespace
 
 std::vector<BehaviorType> list_delay_behaviors() {
@@ -178,7 +256,10 @@ std::vector<BehaviorType> list_delay_behaviors() {
           define_behavior<WithholdEchoes>("withhold-echoes", kNeedsEchoes),
           define_behavior<IgnoreUnsignedOrders>("ignore-unsigned-orders"),
           define_behavior<IgnoreUnsignedFirm>("ignore-unsigned-firm"),
-          define_behavior<DelaySignedFirm>("delay-signed-firm")};
+          define_behavior<DelaySignedFirm>("delay-signed-firm"),
+          define_behavior<DelayMostOrders>("delay-most-orders-of-firm"),
+          define_behavior<DelayFewOrders>("delay-few-orders-of-firm"),
+          define_behavior<SkewClockInPair>("skew-clock-in-pair")};
 }
 
 }  // namespace slotlog::adversary

@@ -129,7 +129,7 @@ std::optional<ByteSpan> Interceptor::end_direct_firms() {
 
 MonotonicTime Interceptor::get_next_deadline() const {
   if (!is_active_) return MonotonicTime::max();
-  MonotonicTime deadline = next_attack_time_;
+  MonotonicTime deadline = context_.released_orders.empty() ? next_attack_time_ : context_.now;
   for (const auto& behavior : behaviors_) {
     deadline = std::min(deadline, behavior->get_next_deadline());
   }

@@ -29,6 +29,9 @@ class Interceptor {
   // If a behavior needs echoes, reports a long wait to the leader. Returns that report if it is for
   // the honest lane. Call before finish_pass().
   std::optional<ByteSpan> end_direct_firms();
+  std::vector<ByteVector> take_released_orders() {
+    return std::exchange(context_.released_orders, {});
+  }
   void finish_pass();
   // A pass is due at this time, even if the core needs none.
   [[nodiscard]] MonotonicTime get_next_deadline() const;
