@@ -102,7 +102,8 @@ struct EngineStatus {
 class Engine {
  public:
   // `state_machine` must be in its initial state and outlive the engine. Throws InputError for an
-  // invalid option, cluster.toml or key, and std::runtime_error if the replica's engine is running.
+  // invalid option or cluster.toml. Throws std::runtime_error if the replica's engine is running,
+  // or if its key file is missing or does not match, as during a rotation.
   Engine(const EngineOptions& options, StateMachine& state_machine);
   Engine(Engine&&) noexcept;
   Engine& operator=(Engine&&) noexcept;

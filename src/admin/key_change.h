@@ -23,7 +23,8 @@ class KeyChange {
     return generated_key_;
   }
 
-  // Replaces cluster.toml, and the key file if the key was generated.
+  // Replaces cluster.toml, and the key file if the key was generated. After an addition, the
+  // process ignores SIGINT, SIGTERM and SIGHUP, so that it reports the new id.
   void save_files() const;
 
  private:
@@ -33,8 +34,16 @@ class KeyChange {
   File directory_lock_;
   config::ClusterConfig config_;
   link::PeerIdentity identity_;
+  bool is_addition_;
   std::optional<crypto::SecretKey> generated_key_;
 };
+
+// Whether a command ended while it saved the files that add `identity`.
+[[nodiscard]] bool is_addition_interrupted(const config::ClusterConfig& config,
+                                           const link::PeerIdentity& identity);
+// The file, pending or not, that has the secret of the identity's key in `config`, if one does.
+std::optional<std::filesystem::path> find_key_file(const config::ClusterConfig& config,
+                                                   const link::PeerIdentity& identity);
 
 // Creates the key file `path` durably. Throws InputError if it exists.
 crypto::SecretKey generate_key_file(const std::filesystem::path& path);

@@ -5,6 +5,7 @@
 #include "admin/key_change.h"
 #include "base/errors.h"
 #include "config/key_owner.h"
+#include "config/layout.h"
 
 namespace slotlog::admin {
 
@@ -16,6 +17,7 @@ namespace {
 LogIndex rotate_engine_key(OperatorClient& client, const link::PeerIdentity& engine,
                            const std::optional<crypto::PublicKey>& public_key) {
   config::check_identity(client.get_config(), engine);
+  check_key_not_retired(client, public_key);
   const KeyChange change(client.get_config().directory, engine, public_key);
   // An interrupted run may have saved cluster.toml with the new key, which must not be retired.
   const bool is_saved = client.get_config().find_public_key(engine) == change.get_public_key();
@@ -24,7 +26,53 @@ LogIndex rotate_engine_key(OperatorClient& client, const link::PeerIdentity& eng
   return index;
 }
 
+struct AdditionPlan {
+  std::uint32_t id = 0;
+  // The argument of KeyChange.
+  std::optional<crypto::PublicKey> public_key;
+};
+
+// Whether `owner`, which is in cluster.toml, still has to be added. Replicas that started with that
+// file have the key of a void addition too, so only `is_key_given` distinguishes it from a new one.
+bool is_addition_incomplete(OperatorClient& client, const KeyOwner& owner, bool is_key_given) {
+  if (is_addition_interrupted(client.get_config(), config::make_identity(owner))) return true;
+  if (client.get_config().generation == 1) return false;
+  const RegistryState state = client.query_registry(owner).state;
+  return state.key == crypto::PublicKey{} ||
+         (is_key_given && owner.role == KeyRole::kFirm && state.firm == FirmRecord{});
+}
+
+AdditionPlan plan_addition(OperatorClient& client, KeyRole role,
+                           const std::optional<crypto::PublicKey>& public_key) {
+  const config::ClusterConfig& config = client.get_config();
+  const auto& keys = config.get_public_keys(config::make_identity({role, 0}).role);
+  AdditionPlan plan{static_cast<std::uint32_t>(keys.size()), public_key};
+  if (public_key) {
+    const auto id = static_cast<std::uint32_t>(std::ranges::find(keys, *public_key) - keys.begin());
+    if (id < keys.size() && is_addition_incomplete(client, {role, id}, /*is_key_given=*/true))
+      plan.id = id;
+    return plan;
+  }
+  for (std::uint32_t id = plan.id;
+       id-- > 0 && is_addition_incomplete(client, {role, id}, /*is_key_given=*/false);) {
+    const link::PeerIdentity identity = config::make_identity({role, id});
+    const auto path = find_key_file(config, identity);
+    if (!path) continue;
+    const bool is_pending = *path != config::get_key_path(config.directory, identity);
+    plan = {id, is_pending ? std::nullopt : std::optional(keys[id])};
+  }
+  return plan;
+}
+
 }  // namespace
+
+void check_key_not_retired(OperatorClient& client,
+                           const std::optional<crypto::PublicKey>& public_key) {
+  if (public_key && client.is_key_retired(*public_key)) {
+    throw InputError(
+        "--public-key is a retired key, which the replicas refuse; generate a new one");
+  }
+}
 
 LogIndex retire_engine_key(OperatorClient& client, std::uint32_t engine_id) {
   const link::PeerIdentity engine{link::Role::kEngine, engine_id};
@@ -34,10 +82,11 @@ LogIndex retire_engine_key(OperatorClient& client, std::uint32_t engine_id) {
                                 .key = client.get_config().find_public_key(engine).value()});
 }
 
-LogIndex add_subscriber(OperatorClient& client, std::uint32_t subscriber,
+Addition add_subscriber(OperatorClient& client,
                         const std::optional<crypto::PublicKey>& public_key) {
+  const auto [subscriber, planned_key] = plan_addition(client, KeyRole::kSubscriber, public_key);
   const KeyChange change(client.get_config().directory, {link::Role::kSubscriber, subscriber},
-                         public_key);
+                         planned_key);
   const crypto::PublicKey key = client.query_registry({KeyRole::kSubscriber, subscriber}).state.key;
   if (key != crypto::PublicKey{} && key != change.get_public_key()) {
     throw InputError(fmt::format(
@@ -47,11 +96,12 @@ LogIndex add_subscriber(OperatorClient& client, std::uint32_t subscriber,
                                                 .subject = subscriber,
                                                 .key = change.get_public_key()});
   change.save_files();
-  return index;
+  return {subscriber, index};
 }
 
-LogIndex add_firm(OperatorClient& client, std::uint32_t firm, std::uint32_t rate_limit,
+Addition add_firm(OperatorClient& client, std::uint32_t rate_limit,
                   const std::optional<crypto::PublicKey>& public_key) {
+  const auto [firm, planned_key] = plan_addition(client, KeyRole::kFirm, public_key);
   const RegistryAnswer answer = client.query_registry({KeyRole::kFirm, firm});
   if (firm >= answer.firm_capacity) {
     throw InputError(
@@ -59,19 +109,26 @@ LogIndex add_firm(OperatorClient& client, std::uint32_t firm, std::uint32_t rate
                     "cluster.toml, which makes room for spare_firm_count more",
                     answer.firm_capacity));
   }
-  const KeyChange change(client.get_config().directory, {link::Role::kFirm, firm}, public_key);
+  const KeyChange change(client.get_config().directory, {link::Role::kFirm, firm}, planned_key);
   if (answer.state.key != crypto::PublicKey{} && answer.state.key != change.get_public_key()) {
     throw InputError(
         fmt::format("the cluster has firm {} already, so this cluster.toml is out of date", firm));
   }
-  LogIndex index =
-      client.commit_command({AdminAction::kAddFirm, firm, rate_limit, change.get_public_key()});
+  const RegistryState outcome =
+      client.execute_command({AdminAction::kAddFirm, firm, rate_limit, change.get_public_key()});
+  // Two stale answers can make a firm look void. Only an entry of this run proves that it was.
+  if (firm < client.get_config().get_firm_count() && outcome.last_command.number == 0 &&
+      !is_addition_interrupted(client.get_config(), {link::Role::kFirm, firm})) {
+    throw std::runtime_error(fmt::format(
+        "firm {} exists, although two replicas did not report it; nothing was added", firm));
+  }
+  LogIndex index = outcome.last_index;
   // An interrupted run may have added the firm with another limit.
   if (answer.state.key != crypto::PublicKey{} && answer.state.firm.rate_limit != rate_limit) {
     index = client.commit_command({AdminAction::kSetRateLimit, firm, rate_limit});
   }
   change.save_files();
-  return index;
+  return {firm, index};
 }
 
 LogIndex rotate_key(OperatorClient& client, const link::PeerIdentity& identity,

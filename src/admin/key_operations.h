@@ -6,16 +6,23 @@
 // `public_key` is given, updates the cluster directory, and returns the command's log index.
 namespace slotlog::admin {
 
-// `firm` is the next id of cluster.toml.
-protocol::LogIndex add_firm(OperatorClient& client, std::uint32_t firm, std::uint32_t rate_limit,
-                            const std::optional<crypto::PublicKey>& public_key);
+struct Addition {
+  std::uint32_t id = 0;
+  protocol::LogIndex index{};
+};
+
+// Both use the next id of cluster.toml, unless they repeat an addition that was interrupted or that
+// a recovery made void.
+Addition add_firm(OperatorClient& client, std::uint32_t rate_limit,
+                  const std::optional<crypto::PublicKey>& public_key);
+Addition add_subscriber(OperatorClient& client, const std::optional<crypto::PublicKey>& public_key);
 
 protocol::LogIndex rotate_key(OperatorClient& client, const link::PeerIdentity& identity,
                               const std::optional<crypto::PublicKey>& public_key);
 
-// `subscriber` is the next unused id.
-protocol::LogIndex add_subscriber(OperatorClient& client, std::uint32_t subscriber,
-                                  const std::optional<crypto::PublicKey>& public_key);
+// Throws InputError if `public_key` is given, and the replicas refuse it for nodes and engines.
+void check_key_not_retired(OperatorClient& client,
+                           const std::optional<crypto::PublicKey>& public_key);
 
 // Makes the replicas refuse the engine's present key. Returns 0, and does nothing, if that is its
 // replica's key.

@@ -86,6 +86,8 @@ void hand_over_leadership(OperatorClient& client, ReplicaId leader) {
 
 void replace_node(OperatorClient& client, const NodeReplacement& replacement) {
   check_replacement(client, replacement);
+  if (replacement.node.role == link::Role::kReplica)
+    check_key_not_retired(client, replacement.public_key);
   const link::PeerIdentity& node = replacement.node;
   const bool is_replica = node.role == link::Role::kReplica;
   KeyChange change(client.get_config().directory, node, replacement.public_key);

@@ -42,6 +42,9 @@ class OperatorClient {
   AdminCommand query_command(std::uint64_t number) {
     return links_->query_command(number, deadline_).last_command.command;
   }
+  bool is_key_retired(const crypto::PublicKey& key) {
+    return links_->is_key_retired(key, deadline_);
+  }
 
   [[nodiscard]] Json query_status() const;
   // Each replica's whole answer.

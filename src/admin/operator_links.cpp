@@ -64,6 +64,10 @@ RegistryState OperatorLinks::query_command(std::uint64_t number, MonotonicTime d
   return run_query(CommandQuery{++request_id_, number}, deadline).state;
 }
 
+bool OperatorLinks::is_key_retired(const crypto::PublicKey& key, MonotonicTime deadline) {
+  return run_query(RetiredKeyQuery{++request_id_, key}, deadline).state.key == key;
+}
+
 RegistryAnswer OperatorLinks::run_query(const OperatorRequest& query, MonotonicTime deadline) {
   link::IdleStrategy idle_strategy(poller_, {.mode = link::IdleMode::kSleep});
   Answers answers;

@@ -22,6 +22,7 @@ class OperatorLinks {
   protocol::RegistryAnswer query_registry(const protocol::KeyOwner& owner, MonotonicTime deadline);
   // The same for the state after the committed command `number`, without an owner.
   protocol::RegistryState query_command(std::uint64_t number, MonotonicTime deadline);
+  bool is_key_retired(const crypto::PublicKey& key, MonotonicTime deadline);
 
  private:
   struct Channel {

@@ -75,8 +75,7 @@ class AddFirmCommand final : public OperatorCommand {
   }
 
   Json run_operation(admin::OperatorClient& client) override {
-    const std::uint32_t firm = client.get_config().get_firm_count();
-    const protocol::LogIndex index = admin::add_firm(client, firm, rate_limit_, get_public_key());
+    const auto [firm, index] = admin::add_firm(client, rate_limit_, get_public_key());
     return {{"firm", firm}, {"index", get_value(index)}};
   }
 

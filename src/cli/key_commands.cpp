@@ -61,9 +61,7 @@ class AddSubscriberCommand final : public OperatorCommand {
   }
 
   admin::Json run_operation(admin::OperatorClient& client) override {
-    const auto subscriber = static_cast<std::uint32_t>(
-        client.get_config().get_public_keys(link::Role::kSubscriber).size());
-    const protocol::LogIndex index = admin::add_subscriber(client, subscriber, get_public_key());
+    const auto [subscriber, index] = admin::add_subscriber(client, get_public_key());
     return {{"subscriber", subscriber}, {"index", get_value(index)}};
   }
 };

@@ -20,6 +20,15 @@ config::ClusterConfig load_checked_config(const EngineOptions& options) {
   return config;
 }
 
+// A rotation replaces cluster.toml and the key file one after the other. An InputError would tell a
+// supervisor not to restart the engine.
+crypto::SecretKey load_engine_key(const config::ClusterConfig& config,
+                                  const link::PeerIdentity& engine) try {
+  return config::load_secret_key(config, engine);
+} catch (const InputError& error) {
+  throw std::runtime_error(error.what());
+}
+
 void deliver_event(const EngineOptions& options, std::string_view text,
                    std::uint64_t dropped_count) try {
   if (dropped_count > 0) {
@@ -42,7 +51,7 @@ Context::Context(const EngineOptions& engine_options)
       credentials_(config::redirect_to_engines(
           config, config::make_credentials(
                       live_config_, {link::Role::kEngine, options.replica},
-                      config::load_secret_key(config, {link::Role::kEngine, options.replica})))),
+                      load_engine_key(config, {link::Role::kEngine, options.replica})))),
       events_("engine-events", std::bind_front(deliver_event, std::cref(options))) {
   credentials_.find_public_key = std::bind_front(&Context::find_public_key, this);
 }

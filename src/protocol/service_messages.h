@@ -120,8 +120,15 @@ struct CommandQuery {
   std::uint64_t command_number = 0;
 };
 
+// Asks for a RegistryAnswer without an owner, whose key is `key` if a command has retired that.
+struct RetiredKeyQuery {
+  std::uint64_t request_id = 0;
+  crypto::PublicKey key{};
+};
+
 // A CommandRequest has no answer. Its sender repeats it until two replicas report it committed.
-using OperatorRequest = std::variant<StatusRequest, RegistryQuery, CommandRequest, CommandQuery>;
+using OperatorRequest =
+    std::variant<StatusRequest, RegistryQuery, CommandRequest, CommandQuery, RetiredKeyQuery>;
 
 // `json` is the node's element of the output of `slotlog status --json`.
 struct StatusResponse {

@@ -74,9 +74,13 @@ def test_replica_starts_with_a_full_disk_and_an_uncommitted_batch(cluster: Clust
         cluster.wait_for_full_view()
 
 
-def test_shutdown_during_start_moves_the_buffer_to_disk(cluster: Cluster) -> None:
+@pytest.mark.parametrize("failed_nodes", [(), pytest.param(MEMNODES[:2], marks=pytest.mark.xfail(
+    strict=True, reason="a shutdown record cannot carry an unconfirmed epoch"))])
+def test_shutdown_during_start_moves_the_buffer_to_disk(cluster: Cluster,
+                                                        failed_nodes: tuple[str, ...]) -> None:
     cluster.initialize()
     block_path = block_epoch_sync(cluster, "replica-0")
+    cluster.kill_nodes(*failed_nodes)
     replica = cluster.nodes.pop("replica-0")
     replica.send_signal(signal.SIGTERM)
     wait_until_joining_thread(replica)

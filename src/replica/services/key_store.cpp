@@ -67,4 +67,11 @@ std::optional<RegistryAnswer> KeyStore::answer_query(const CommandQuery& query) 
   return state ? std::optional(RegistryAnswer{query.request_id, *state}) : std::nullopt;
 }
 
+RegistryAnswer KeyStore::answer_query(const RetiredKeyQuery& query) const {
+  const RegistryPointer registry = shared_registry_->get_registry();
+  return {query.request_id,
+          {.last_command = registry->get_last_command(),
+           .key = registry->is_retired(query.key) ? query.key : crypto::PublicKey{}}};
+}
+
 }  // namespace slotlog::replica

@@ -25,6 +25,7 @@ class KeyStore final : public config::NodeKeyring {
   [[nodiscard]] protocol::RegistryAnswer answer_query(const protocol::RegistryQuery& query) const;
   [[nodiscard]] std::optional<protocol::RegistryAnswer> answer_query(
       const protocol::CommandQuery& query) const;
+  [[nodiscard]] protocol::RegistryAnswer answer_query(const protocol::RetiredKeyQuery& query) const;
 
  private:
   [[nodiscard]] std::optional<crypto::PublicKey> find_valid_key(

@@ -52,6 +52,10 @@ void OperatorStage::handle_request(link::Link& link, const CommandQuery& query) 
   }
 }
 
+void OperatorStage::handle_request(link::Link& link, const RetiredKeyQuery& query) {
+  link.send(encode_message<OperatorResponse>(keys_->answer_query(query), buffer_));
+}
+
 void OperatorStage::handle_request(link::Link& /*link*/, const CommandRequest& request) {
   if (command_lane_->commands.push_value(request)) command_lane_->poller->wake();
 }

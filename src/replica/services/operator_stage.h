@@ -29,6 +29,7 @@ class OperatorStage final : public Stage {
   void handle_request(link::Link& link, const protocol::StatusRequest& request);
   void handle_request(link::Link& link, const protocol::RegistryQuery& query);
   void handle_request(link::Link& link, const protocol::CommandQuery& query);
+  void handle_request(link::Link& link, const protocol::RetiredKeyQuery& query);
   void handle_request(link::Link& link, const protocol::CommandRequest& request);
   std::size_t log_events();
 

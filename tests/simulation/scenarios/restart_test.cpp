@@ -1,4 +1,6 @@
 // Replicas and memory nodes that stop, and return with all, some or none of their state.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace slotlog::simulation {
@@ -239,6 +241,30 @@ TEST_P(Restart, RaiseThatAPartitionDelayedDoesNotShareItsEpoch) {
   get_network().heal_links();
   wait_for_full_view();
   EXPECT_GT(replica.get_image().disk.epoch, delayed_epoch);
+}
+
+// Expected to fail: a register does not record which start raised its epoch.
+TEST_P(Restart, SimultaneousRaisesDoNotShareAnEpoch) {
+  start_cluster();
+  ReplicaProcess& replica = get_replica(kFollower);
+  const Epoch other_epoch{get_value(replica.get_image().disk.epoch) + 1};
+  replica.kill_process();
+  ByteVector buffer;
+  const ByteSpan other_raise =
+      encode_message<MemnodeRequest>(RegisterWrite{{}, {other_epoch}}, buffer);
+  get_network().set_filter([&](const Envelope& envelope) {
+    if (envelope.source == replica.get_address() && envelope.destination.role == Role::kMemnode &&
+        envelope.bytes[0] == kMessageType<MemnodeRequest, RegisterWrite>) {
+      deliver_later(
+          {envelope.source, envelope.destination, {other_raise.begin(), other_raise.end()}}, {});
+    }
+    return true;
+  });
+  replica.start_process();
+  cluster_->run_for(100ms);
+  const bool is_epoch_shared =
+      !get_status(kFollower).is_superseded && replica.get_image().disk.epoch == other_epoch;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_epoch_shared), "is_epoch_shared");
 }
 
 TEST_P(Restart, InterruptedStartsLeaveNoEpochAboveThatOfAWipedSuccessor) {

@@ -1,0 +1,9 @@
+# Repeating an interrupted `add-firm` added a second firm
+
+- **Found by:** an independent test of the operator's tools, by a model.
+- **Symptom:** The first firm was active without a key file. `add-subscriber` did the same.
+- **Cause:** The next id came from `cluster.toml`, which was saved before the key.
+- **Fix:** `keys/NAME.adding` exists while the files are saved, and a repeat completes that id. A pending key alone
+  would also match an interrupted rotation. SIGKILL between the marker's removal and the output still leaves a complete,
+  unreported firm.
+- **Test:** `test_repeated_addition_completes_the_interrupted_one` in `tests/cluster/test_repeated_key_commands.py`.
