@@ -40,8 +40,8 @@ void InputConnection::handle_events(std::uint32_t epoll_events) {
 
 InputConnection::Need InputConnection::run_step(MonotonicTime now) {
   step_time_ = now;
-  if (is_hung_up_ && !is_logging_out_) handle_hang_up();
   if (!is_reading()) advance_login();
+  if (is_hung_up_ && !is_logging_out_) handle_hang_up();
   bool needs_input = handle_packets();
   if (needs_input && reader_.is_readable()) {
     if (!reader_.receive_input()) close_connection("the client closed the connection");
