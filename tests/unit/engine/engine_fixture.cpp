@@ -128,8 +128,8 @@ void EngineTest::serve_log(link::Link& link, const Host& host) {
     const std::array payload{std::byte{1}};
     const Order order{make_session_id(make_session_slot(firm, 0), 1), index, EntryType::kOrder,
                       payload};
-    const ByteVector record =
-        make_batch_record({.next_index = LogIndex{index}}, index, std::array{order});
+    const ByteVector record = make_batch_record({.next_index = LogIndex{index}}, index,
+                                                std::array{order}, std::array{BlockOrderCount{1}});
     cluster_.send_message<SubscriberResponse>(
         link, LogData{request.stream_id, sent_bytes, LogIndex{last_index_}, record});
     sent_bytes += record.size();
