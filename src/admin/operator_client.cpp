@@ -76,7 +76,9 @@ bool OperatorClient::is_applied_permanently(const AdminCommand& command,
   if (command.action == AdminAction::kRevokeFirm) return state.firm.status == FirmStatus::kRevoked;
   const bool replaces_own_key =
       find_key_owner(command) == KeyOwner{KeyRole::kOperator, operator_id_};
-  return (command.action == AdminAction::kAddFirm || replaces_own_key) && state.key == command.key;
+  // After a void addition, the key is that of cluster.toml, and no command names the firm.
+  const bool is_firm_added = command.action == AdminAction::kAddFirm && state.firm != FirmRecord{};
+  return (is_firm_added || replaces_own_key) && state.key == command.key;
 }
 
 RegistryState OperatorClient::execute_command(const AdminCommand& command, ByteSpan message) {

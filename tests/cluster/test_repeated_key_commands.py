@@ -65,6 +65,7 @@ def test_void_addition_is_repeated_with_its_id(cluster: Cluster, have_replicas_k
     assert result.returncode == 0 and json.loads(result.stdout)["firm"] == FIRM_COUNT
     firm = json.loads(cluster.read_output("show-firm", "--firm", FIRM_COUNT))
     assert (firm["key"], firm["rate_limit"]) == (key, 500)
+    assert "add_firm" in cluster.read_output("tail", "--quorum", "--json")
     result = cluster.run_command("add-firm", *key_option, directory=operator_directory)
     assert "same public key" in result.stderr
 
