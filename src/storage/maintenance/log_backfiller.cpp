@@ -58,6 +58,7 @@ LogBackfiller::LogBackfiller(const Options& options, SegmentCatalog& catalog, Lo
       local_catalog_(options.data_directory),
       log_start_(catalog.get_log_start()),
       peer_(list_peers(options.owner.replica).front()) {
+  local_catalog_.set_log_start({});
   for (const SegmentId id : list_segments(options.data_directory)) local_catalog_.add_segment(id);
 }
 
