@@ -6,6 +6,8 @@
 #include <string_view>
 
 #include "config/live_config.h"
+#include "engine/mailbox.h"
+#include "engine/output_segment.h"
 #include "engine/progress.h"
 #include "link/identity.h"
 #include "link/link.h"
@@ -51,6 +53,11 @@ class Context {
   std::atomic<bool> is_stalled = false;
   // The output of the entries up to this snapshot index is on disk.
   std::atomic<std::uint64_t> synced_output_index = 0;
+  // How many Restores the output service has applied to its files.
+  std::atomic<std::uint64_t> output_restart_count = 0;
+  // From the snapshot thread to the output service. They are on disk.
+  Mailbox<OutputSegment> fetched_segments;
+  std::atomic<bool> is_fetching_output = false;
   Progress progress;
 
  private:

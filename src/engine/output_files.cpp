@@ -51,13 +51,81 @@ void move_files(const std::filesystem::path& source, const std::filesystem::path
   remove_files(source, first_index);
 }
 
+void write_index(const Context& context, const OutputSegment& segment) {
+  sync_path(
+      make_indexed_path(context.directory / kDirectoryName, segment.first_index, kBlocksExtension));
+  ByteVector blocks;
+  for (const BlockLocation& location : segment.blocks) protocol::append_value(blocks, location);
+  replace_file_durably(
+      make_indexed_path(context.directory / kDirectoryName, segment.first_index, kIndexExtension),
+      storage::encode_envelope(storage::EnvelopeType::kOutputIndex,
+                               IndexFile{context.config.cluster_id, segment.last_index, blocks}));
+}
+
+std::optional<OutputSegment> load_index(const Context& context,
+                                        const std::filesystem::path& directory,
+                                        std::uint64_t first_index) {
+  const auto path = make_indexed_path(directory, first_index, kIndexExtension);
+  const auto bytes = read_whole_file(path);
+  if (!bytes) return std::nullopt;
+  const auto file =
+      storage::decode_envelope<IndexFile>(storage::EnvelopeType::kOutputIndex, *bytes);
+  if (!file) return std::nullopt;
+  storage::check_cluster_name(file->cluster_id, context.config.cluster_id, path.string());
+  OutputSegment segment{first_index, file->last_index, {}};
+  protocol::visit_list<BlockLocation>(
+      file->blocks, [&](const BlockLocation& location) { segment.blocks.push_back(location); });
+  return segment;
+}
+
 }  // namespace
+
+std::vector<std::uint64_t> list_output_segments(const Context& context) {
+  return list_file_indexes(context.directory / kDirectoryName, kIndexExtension);
+}
+
+std::optional<OutputSegment> load_output_segment(const Context& context,
+                                                 std::uint64_t first_index) {
+  return load_index(context, context.directory / kDirectoryName, first_index);
+}
+
+std::shared_ptr<const OutputBlock> load_block(const Context& context,
+                                              const BlockLocation& location) {
+  const auto path =
+      make_indexed_path(context.directory / kDirectoryName, location.segment, kBlocksExtension);
+  auto block = std::make_shared<OutputBlock>(
+      OutputBlock{location.first_sequence, location.end_sequence, ByteVector(location.size)});
+  std::string problem = "wrong checksum";
+  try {
+    const ByteSpan bytes = File(path, O_RDONLY).read_at(location.offset, block->records);
+    if (storage::compute_checksum(bytes) == location.checksum) return block;
+  } catch (const std::system_error& error) {
+    problem = error.code().message();
+    if (is_resource_error(error.code())) {
+      context.report_event(fmt::format("cannot read {}: {}; retrying", path.string(), problem));
+      std::this_thread::sleep_for(kRetryDelay);
+      return nullptr;
+    }
+  }
+  context.report_event(fmt::format("cannot read messages {} to {} of firm {} from {}: {}",
+                                   location.first_sequence, location.end_sequence - 1,
+                                   location.firm, path.string(), problem));
+  return std::make_shared<OutputBlock>(
+      OutputBlock{location.end_sequence, location.end_sequence, {}});
+}
+
+void install_output_segment(const Context& context, const OutputSegment& segment,
+                            const std::filesystem::path& blocks_path) {
+  std::filesystem::rename(blocks_path, make_indexed_path(context.directory / kDirectoryName,
+                                                         segment.first_index, kBlocksExtension));
+  write_index(context, segment);
+}
 
 std::optional<std::uint64_t> find_last_legacy_output_index(const Context& context) {
   const std::filesystem::path directory = context.directory / kDirectoryName;
   if (!std::filesystem::exists(directory)) return std::nullopt;
   std::uint64_t last_index = 0;
-  for (const std::uint64_t first_index : list_file_indexes(directory, kIndexExtension)) {
+  for (const std::uint64_t first_index : list_output_segments(context)) {
     const ByteVector bytes =
         read_whole_file(make_indexed_path(directory, first_index, kIndexExtension))
             .value_or(ByteVector());
@@ -98,7 +166,7 @@ std::vector<OutputSegment> OutputFiles::recover_segments(std::uint64_t restored_
   }
   std::vector<OutputSegment> segments;
   for (const std::uint64_t first_index : list_file_indexes(directory_, kBlocksExtension)) {
-    std::optional<OutputSegment> segment = load_index(directory_, first_index);
+    std::optional<OutputSegment> segment = load_index(*context_, directory_, first_index);
     if (!segment || segment->last_index > valid_index) {
       remove_files(directory_, first_index);
     } else if (segment->last_index > restored_index) {
@@ -118,7 +186,7 @@ void OutputFiles::append_block(const BlockLocation& location,
 
 void OutputFiles::finish_segment(const OutputSegment& segment) {
   post_write([this] { write_buffer(); });
-  if (!segment.blocks.empty()) post_write([this, segment] { write_index(segment); });
+  if (!segment.blocks.empty()) post_write([this, segment] { write_index(*context_, segment); });
   post_write([this, index = segment.last_index] { remove_pending_segments(index); });
   post_write([this, index = segment.last_index] { context_->synced_output_index.store(index); });
 }
@@ -132,7 +200,7 @@ std::shared_ptr<BlockRead> OutputFiles::read_block(const BlockLocation& location
   boost::asio::post(reader_, [this, location, weak_read = std::weak_ptr(result)] {
     const std::shared_ptr<BlockRead> read = weak_read.lock();
     if (!read) return;
-    read->block = load_block(location);
+    read->block = load_block(*context_, location);
     read->is_done.store(true);
     on_progress_();
   });
@@ -188,59 +256,11 @@ void OutputFiles::write_buffer() {
   on_progress_();
 }
 
-void OutputFiles::write_index(const OutputSegment& segment) {
-  sync_path(make_indexed_path(directory_, segment.first_index, kBlocksExtension));
-  ByteVector blocks;
-  for (const BlockLocation& location : segment.blocks) protocol::append_value(blocks, location);
-  replace_file_durably(
-      make_indexed_path(directory_, segment.first_index, kIndexExtension),
-      storage::encode_envelope(storage::EnvelopeType::kOutputIndex,
-                               IndexFile{context_->config.cluster_id, segment.last_index, blocks}));
-}
-
 void OutputFiles::remove_pending_segments(std::uint64_t replayed_index) const {
   if (!std::filesystem::exists(pending_directory_)) return;
   for (const std::uint64_t first_index : list_file_indexes(pending_directory_, kBlocksExtension)) {
     if (first_index <= replayed_index) remove_files(pending_directory_, first_index);
   }
-}
-
-std::optional<OutputSegment> OutputFiles::load_index(const std::filesystem::path& directory,
-                                                     std::uint64_t first_index) const {
-  const auto path = make_indexed_path(directory, first_index, kIndexExtension);
-  const auto bytes = read_whole_file(path);
-  if (!bytes) return std::nullopt;
-  const auto file =
-      storage::decode_envelope<IndexFile>(storage::EnvelopeType::kOutputIndex, *bytes);
-  if (!file) return std::nullopt;
-  storage::check_cluster_name(file->cluster_id, context_->config.cluster_id, path.string());
-  OutputSegment segment{first_index, file->last_index, {}};
-  protocol::visit_list<BlockLocation>(
-      file->blocks, [&](const BlockLocation& location) { segment.blocks.push_back(location); });
-  return segment;
-}
-
-std::shared_ptr<const OutputBlock> OutputFiles::load_block(const BlockLocation& location) const {
-  const auto path = make_indexed_path(directory_, location.segment, kBlocksExtension);
-  auto block = std::make_shared<OutputBlock>(
-      OutputBlock{location.first_sequence, location.end_sequence, ByteVector(location.size)});
-  std::string problem = "wrong checksum";
-  try {
-    const ByteSpan bytes = File(path, O_RDONLY).read_at(location.offset, block->records);
-    if (storage::compute_checksum(bytes) == location.checksum) return block;
-  } catch (const std::system_error& error) {
-    problem = error.code().message();
-    if (is_resource_error(error.code())) {
-      context_->report_event(fmt::format("cannot read {}: {}; retrying", path.string(), problem));
-      std::this_thread::sleep_for(kRetryDelay);
-      return nullptr;
-    }
-  }
-  context_->report_event(fmt::format("cannot read messages {} to {} of firm {} from {}: {}",
-                                     location.first_sequence, location.end_sequence - 1,
-                                     location.firm, path.string(), problem));
-  return std::make_shared<OutputBlock>(
-      OutputBlock{location.end_sequence, location.end_sequence, {}});
 }
 
 }  // namespace slotlog::engine

@@ -19,34 +19,25 @@ struct OutputBlock {
   ByteVector records;
 };
 
-struct BlockLocation {
-  std::uint32_t firm = 0;
-  std::uint32_t size = 0;
-  std::uint64_t first_sequence = 0;
-  std::uint64_t end_sequence = 0;
-  // The first log index of the segment.
-  std::uint64_t segment = 0;
-  std::uint64_t offset = 0;
-  std::uint64_t checksum = 0;
-};
-
-// The output of the entries between two snapshots.
-struct OutputSegment {
-  std::uint64_t first_index = 1;
-  std::uint64_t last_index = 0;
-  std::vector<BlockLocation> blocks;
-
-  [[nodiscard]] std::uint64_t get_size() const {
-    return blocks.empty() ? 0 : blocks.back().offset + blocks.back().size;
-  }
-};
-
 struct BlockRead {
   std::atomic<bool> is_done = false;
   // For a damaged or missing block, an empty one at its end. Null if the read must be repeated.
   std::shared_ptr<const OutputBlock> block;
 };
 
+// These functions block, and any thread may call them.
+
+// The first indexes of the finished segments that are not pending, in ascending order.
+[[nodiscard]] std::vector<std::uint64_t> list_output_segments(const Context& context);
+// Nothing if its index file is missing or damaged.
+[[nodiscard]] std::optional<OutputSegment> load_output_segment(const Context& context,
+                                                               std::uint64_t first_index);
+// The result is as in BlockRead.
+[[nodiscard]] std::shared_ptr<const OutputBlock> load_block(const Context& context,
+                                                            const BlockLocation& location);
+// Renames the file at `blocks_path` to that of `segment`, and writes its index file.
+void install_output_segment(const Context& context, const OutputSegment& segment,
+                            const std::filesystem::path& blocks_path);
 // The last index of the stored segments of disk format 1, or 0 if there is none. Nothing if the
 // engine has no output directory.
 [[nodiscard]] std::optional<std::uint64_t> find_last_legacy_output_index(const Context& context);
@@ -82,11 +73,7 @@ class OutputFiles {
   void retry_write(const std::function<void()>& job);
   void buffer_block(const BlockLocation& location, std::shared_ptr<const OutputBlock> block);
   void write_buffer();
-  void write_index(const OutputSegment& segment);
   void remove_pending_segments(std::uint64_t replayed_index) const;
-  [[nodiscard]] std::optional<OutputSegment> load_index(const std::filesystem::path& directory,
-                                                        std::uint64_t first_index) const;
-  [[nodiscard]] std::shared_ptr<const OutputBlock> load_block(const BlockLocation& location) const;
 
   Context* context_;
   std::filesystem::path directory_;

@@ -1,6 +1,7 @@
 #include "engine/output_history.h"
 
 #include <algorithm>
+#include <map>
 
 #include "protocol/codec.h"
 #include "storage/format/checksum.h"
@@ -70,6 +71,26 @@ void OutputHistory::finish_segment(std::uint64_t index) {
   apply_retention();
 }
 
+void OutputHistory::insert_segment(const OutputSegment& segment) {
+  // A stored segment is fetched too if its index file has been damaged.
+  if (std::ranges::binary_search(segments_, segment.first_index, {}, &StoredSegment::first_index)) {
+    return;
+  }
+  std::map<std::uint32_t, std::vector<SealedBlock>> firm_blocks;
+  for (const BlockLocation& location : segment.blocks) {
+    firm_blocks[location.firm].push_back({location, {}});
+  }
+  for (const auto& [firm, blocks] : firm_blocks) {
+    std::deque<SealedBlock>& stored = get_firm(firm).sealed_blocks;
+    const auto position =
+        std::ranges::upper_bound(stored, segment.first_index, {},
+                                 [](const SealedBlock& block) { return block.location.segment; });
+    stored.insert(position, blocks.begin(), blocks.end());
+  }
+  add_segment(segment);
+  apply_retention();
+}
+
 bool OutputHistory::has_room() const { return files_.get_backlog_bytes() < kMaxBacklogBytes; }
 
 protocol::OutputChunk OutputHistory::read_chunk(OutputCursor& cursor) {
@@ -123,7 +144,9 @@ void OutputHistory::seal_block(std::uint32_t firm) {
 
 void OutputHistory::add_segment(const OutputSegment& segment) {
   if (segment.blocks.empty()) return;
-  segments_.push_back({segment.first_index, segment.get_size()});
+  segments_.insert(
+      std::ranges::upper_bound(segments_, segment.first_index, {}, &StoredSegment::first_index),
+      {segment.first_index, segment.get_size()});
   stored_bytes_ += segment.get_size();
 }
 

@@ -35,6 +35,8 @@ class OutputHistory {
   void append_record(std::uint32_t firm, ByteSpan record);
   // Follows the output of the entry `index`, at which a snapshot was taken.
   void finish_segment(std::uint64_t index);
+  // `segment` is on disk, and lies in a gap below the index of restart_history().
+  void insert_segment(const OutputSegment& segment);
   // No block may hold records of two days.
   void set_days(const DayHistory& days) { days_ = days; }
   [[nodiscard]] const DayHistory& get_days() const { return days_; }

@@ -65,12 +65,19 @@ std::size_t OutputService::run_pass(MonotonicTime now) {
     if (!command) break;
     std::visit([this](const auto& held) { handle_command(held); }, *command);
   }
+  insert_fetched_segments();
   // It precedes the check of the keys, so that they are at least as recent.
   const MonotonicTime key_time = context_->progress.get_caught_up_time();
   work_count += update_links();
   const protocol::EngineState state = context_->progress.get_state(now);
   for (FirmLink& link : links_) work_count += link.run_pass(now, key_time, state, read_buffer_);
   return work_count;
+}
+
+void OutputService::insert_fetched_segments() {
+  while (const std::optional<OutputSegment> segment = context_->fetched_segments.pop_value()) {
+    history_.insert_segment(*segment);
+  }
 }
 
 // It follows the commands, so a revoked key reads no output of entries after its revocation.
@@ -100,8 +107,11 @@ void OutputService::handle_command(const SegmentEnd& end) { history_.finish_segm
 
 void OutputService::handle_command(const OutputRestart& restart) {
   links_.clear();
+  // They precede the restart, which may delete their files.
+  insert_fetched_segments();
   history_.restart_history(restart.index, restart.valid_index, restart.message_counts);
   history_.set_days(restart.days);
+  ++context_->output_restart_count;
   has_history_ = true;
 }
 

@@ -56,6 +56,7 @@ EngineStatus SnapshotManager::get_status() const {
 
 std::size_t SnapshotManager::run_pass(MonotonicTime now) try {
   const std::size_t work_count = poll_links(now);
+  output_fetcher_.poll_fetch(now);
   if (now < tick_time_) return work_count;
   tick_time_ = now + kTickInterval;
   run_tick(now);
@@ -71,7 +72,7 @@ std::size_t SnapshotManager::poll_links(MonotonicTime now) {
   if (std::optional<std::unique_ptr<link::Link>> link = new_links_.pop_value()) {
     const std::uint32_t peer = (*link)->get_peer().id;
     poller_.add_link(**link);
-    servers_.insert_or_assign(peer, SnapshotServer(std::move(*link), store_));
+    servers_.insert_or_assign(peer, SnapshotServer(std::move(*link), *context_, store_));
   }
   std::size_t work_count = 0;
   for (auto& [peer, server] : servers_) work_count += server.serve_requests(now, read_buffer_);
@@ -274,8 +275,8 @@ bool SnapshotManager::restore_newest() {
   const std::uint64_t valid_output_index =
       divergence_ ? report_divergence(*divergence_, read_snapshot_summary(*bytes))
                   : std::max(index, store_.get_verified_output_index());
+  output_fetcher_.restart_fetch(index, ++restore_count_);
   restores_.push_value({std::move(*bytes), valid_output_index});
-  ++restore_count_;
   passed_index_ = index;
   divergence_.reset();
   candidates_.clear();

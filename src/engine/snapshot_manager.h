@@ -4,6 +4,7 @@
 #include <map>
 
 #include "engine/mailbox.h"
+#include "engine/output_fetcher.h"
 #include "engine/polling_thread.h"
 #include "engine/replicated_state.h"
 #include "engine/snapshot_peer.h"
@@ -99,6 +100,7 @@ class SnapshotManager {
   SnapshotStore store_;
   link::Poller poller_;
   std::vector<SnapshotPeer> peers_;
+  OutputFetcher output_fetcher_{*context_, peers_};
   std::map<std::uint32_t, SnapshotServer> servers_;
   // For the stored snapshots.
   std::vector<protocol::SnapshotVote> accepted_votes_;

@@ -124,6 +124,30 @@ std::optional<AcceptedSnapshot> SnapshotPeer::take_download(MonotonicTime now) {
                           std::exchange(download_, std::nullopt)->take_bytes()};
 }
 
+void SnapshotPeer::request_output_block(const OutputBlockRead& request) {
+  link::Link& link = *channel_.get_link();
+  link.send(encode_message<SnapshotRequest>(request, send_buffer_));
+  link.flush();
+}
+
+bool SnapshotPeer::seek_output_copy(const OutputBlockRead& request) {
+  while (!output_copies_.empty() && output_copies_.front().first != request) {
+    output_copies_.pop_front();
+  }
+  return !output_copies_.empty();
+}
+
+ByteVector SnapshotPeer::take_output_copy() {
+  ByteVector bytes = std::move(output_copies_.front().second);
+  output_copies_.pop_front();
+  return bytes;
+}
+
+void SnapshotPeer::handle_message(const OutputBlockCopy& copy, MonotonicTime /*now*/) {
+  if (output_copies_.size() == 2 * kOutputWindowBlockCount) return;
+  output_copies_.emplace_back(copy.request, ByteVector(copy.bytes.begin(), copy.bytes.end()));
+}
+
 void SnapshotPeer::handle_message(const SnapshotStatus& status, MonotonicTime now) {
   status_time_ = now;
   marks_.clear();

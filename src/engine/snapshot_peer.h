@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -9,6 +10,9 @@
 #include "protocol/certified_download.h"
 
 namespace slotlog::engine {
+
+// The unanswered OutputBlockReads. Their answers fit the ring beside those of a snapshot download.
+inline constexpr std::size_t kOutputWindowBlockCount = 16;
 
 struct AcceptedSnapshot {
   protocol::SnapshotCertificate certificate;
@@ -55,7 +59,15 @@ class SnapshotPeer {
   // Returns a complete download that has the certified digest.
   [[nodiscard]] std::optional<AcceptedSnapshot> take_download(MonotonicTime now);
 
+  // Requires is_reachable().
+  void request_output_block(const protocol::OutputBlockRead& request);
+  // Drops the answers before that to `request`, and returns whether that one has arrived.
+  bool seek_output_copy(const protocol::OutputBlockRead& request);
+  // Returns the bytes of the answer that seek_output_copy() has found.
+  [[nodiscard]] ByteVector take_output_copy();
+
  private:
+  void handle_message(const protocol::OutputBlockCopy& copy, MonotonicTime now);
   void handle_message(const protocol::SnapshotStatus& status, MonotonicTime now);
   void handle_message(const protocol::SnapshotChunk& chunk, MonotonicTime now);
   void handle_message(const protocol::LegacyBoundary& boundary, MonotonicTime /*now*/) {
@@ -84,6 +96,7 @@ class SnapshotPeer {
   // after each download that was too slow, because the next one starts from the beginning.
   Backoff time_per_chunk_{std::chrono::milliseconds(125), std::chrono::seconds(4)};
   MonotonicTime retry_time_{};
+  std::deque<std::pair<protocol::OutputBlockRead, ByteVector>> output_copies_;
   ByteVector send_buffer_;
 };
 

@@ -32,8 +32,7 @@ std::size_t SnapshotServer::serve_requests(MonotonicTime now, ring::ReadBuffer& 
     const std::optional<ByteSpan> record = link_->receive(read_buffer);
     if (!record) break;
     static_cast<void>(dispatch_message<SnapshotRequest>(
-        *record, [&](const SnapshotRead& request) { serve_read(request, now); }));
-    release_time_ = now + kReleaseTimeout;
+        *record, [&](const auto& request) { this->serve_read(request, now); }));
   }
   link_->flush();
   if (now >= release_time_) {
@@ -44,6 +43,7 @@ std::size_t SnapshotServer::serve_requests(MonotonicTime now, ring::ReadBuffer& 
 }
 
 void SnapshotServer::serve_read(const SnapshotRead& request, MonotonicTime now) {
+  release_time_ = now + kReleaseTimeout;
   const bool is_newest = request.index == store_->get_newest().snapshot.index;
   if (request.index != served_index_ && (is_newest || now >= older_load_time_)) {
     if (!is_newest) older_load_time_ = now + kOlderLoadInterval;
@@ -56,6 +56,11 @@ void SnapshotServer::serve_read(const SnapshotRead& request, MonotonicTime now) 
     chunk.bytes = rest.first(std::min(rest.size(), kSnapshotChunkBytes));
   }
   link_->send(encode_message<SnapshotResponse>(chunk, send_buffer_));
+}
+
+void SnapshotServer::serve_read(const OutputBlockRead& request, MonotonicTime /*now*/) {
+  const ByteVector bytes = output_copier_.copy_block(request);
+  link_->send(encode_message<SnapshotResponse>(OutputBlockCopy{request, bytes}, send_buffer_));
 }
 
 }  // namespace slotlog::engine

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "engine/output_copier.h"
 #include "engine/snapshot_store.h"
 #include "link/link.h"
 
@@ -9,12 +10,12 @@ namespace slotlog::engine {
 
 inline constexpr std::size_t kSnapshotChunkBytes = 128 * 1024;
 
-// Sends this engine's snapshot status, and its stored snapshots on request, to one peer.
+// Sends this engine's snapshot status, and its snapshots and output on request, to one peer.
 class SnapshotServer {
  public:
-  // `store` must outlive the server.
-  SnapshotServer(std::unique_ptr<link::Link> link, SnapshotStore& store)
-      : link_(std::move(link)), store_(&store) {}
+  // The references must outlive the server.
+  SnapshotServer(std::unique_ptr<link::Link> link, const Context& context, SnapshotStore& store)
+      : link_(std::move(link)), store_(&store), output_copier_(context) {}
 
   // Sends an encoded SnapshotStatus if it has changed or is due again.
   void publish_status(const ByteVector& status, MonotonicTime now);
@@ -25,9 +26,11 @@ class SnapshotServer {
 
  private:
   void serve_read(const protocol::SnapshotRead& request, MonotonicTime now);
+  void serve_read(const protocol::OutputBlockRead& request, MonotonicTime now);
 
   std::unique_ptr<link::Link> link_;
   SnapshotStore* store_;
+  OutputCopier output_copier_;
   ByteVector sent_status_;
   MonotonicTime repeat_time_{};
   // The verified snapshot that the peer is reading. It may have left the store meanwhile.

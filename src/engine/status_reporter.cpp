@@ -25,7 +25,11 @@ void StatusReporter::report_progress(MonotonicTime now) {
     target_index_ = feed_->get_committed_index();
     target_time_ = std::max(target_time_, feed_->get_data_time());
   }
-  const EngineState state = progress.get_state(now);
+  EngineState state = progress.get_state(now);
+  // An operator must not replace another host before this engine has the stored output.
+  if (state == EngineState::kRunning && context_->is_fetching_output.load()) {
+    state = EngineState::kLagging;
+  }
   if (std::exchange(reported_state_, state) != state) {
     context_->report_event(fmt::format("the engine's state is {} at index {}",
                                        get_engine_state_name(state), state_->get_index()));

@@ -140,8 +140,23 @@ struct SnapshotChunk {
   ByteSpan bytes;
 };
 
-using SnapshotRequest = std::variant<SnapshotRead>;
-using SnapshotResponse = std::variant<SnapshotStatus, SnapshotChunk, LegacyBoundary>;
+// Asks for a block of the newest segment of stored output that ends at or below `max_index`.
+struct OutputBlockRead {
+  LogIndex max_index{};
+  std::uint64_t block_number = 0;
+
+  bool operator==(const OutputBlockRead&) const = default;
+};
+
+// `bytes` is an engine::CopiedBlock, or empty if the sender does not have the block.
+struct OutputBlockCopy {
+  OutputBlockRead request;
+  ByteSpan bytes;
+};
+
+using SnapshotRequest = std::variant<SnapshotRead, OutputBlockRead>;
+using SnapshotResponse =
+    std::variant<SnapshotStatus, SnapshotChunk, LegacyBoundary, OutputBlockCopy>;
 
 ByteVector make_output_statement(FirmId firm, ByteSpan channel_binding);
 ByteVector make_snapshot_statement(const ClusterId& cluster, const SnapshotDescriptor& snapshot);

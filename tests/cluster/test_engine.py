@@ -1,5 +1,6 @@
 """The three matching engines stay equal, and the firms get their whole output, through faults."""
 
+import itertools
 import shutil
 import signal
 from collections.abc import Iterator
@@ -207,6 +208,38 @@ def test_engines_continue_after_two_replicas_trimmed_without_them(cluster: Clust
     wait_until(is_trimmed, "replicas 1 and 2 have trimmed index 200")
     exchange.start_engines(1, 2)
     exchange.wait_for_equal_states(*REPLICA_IDS)
+
+
+@pytest.mark.parametrize("transport, host_groups", [
+    ("shm", [(0,), (1,), (2,)]), ("network", [(0,), (1,), (2,)]),
+    pytest.param("shm", [(0, 1)], marks=pytest.mark.xfail(
+        reason="one copy of the output cannot be verified", raises=AssertionError, strict=True))])
+def test_output_survives_the_loss_of_engine_files(cluster: Cluster,
+                                                  host_groups: list[tuple[int, ...]]) -> None:
+    exchange = Exchange(cluster, "--snapshot-interval", 2000)
+    start_exchange(exchange, **RETENTION)
+    submitter = cluster.start_submitter(0)
+    tokens = itertools.count(1)
+
+    def is_trimmed() -> bool:
+        submitter.send_payloads([format_enter_order(next(tokens)) for _ in range(500)])
+        submitter.wait_for_outcomes()
+        exchange.wait_for_equal_states(*REPLICA_IDS)
+        return all(cluster.get_replica_status(replica_id)["first_index"] > 2000
+                   for replica_id in REPLICA_IDS)
+
+    wait_until(is_trimmed, "the replicas have trimmed index 2000")
+    submitter.finish()
+    exchange.wait_for_equal_states(*REPLICA_IDS)
+    expected_output = exchange.read_output(0)
+    for host_ids in host_groups:
+        exchange.stop_engines(*host_ids)
+        for host_id in host_ids:
+            shutil.rmtree(exchange.get_directory(host_id))
+        exchange.start_engines(*host_ids)
+        exchange.wait_for_value("restored_index", 1, *host_ids)
+        cluster.wait_until_healthy()
+    assert exchange.read_output(0) == expected_output
 
 
 @ONLY_SHM

@@ -19,11 +19,9 @@ def read_firm_output(exchange: Exchange) -> str:
     cluster.wait_for_full_view()
     exchange.start_engines(*REPLICA_IDS)
     exchange.wait_for_equal_states(*REPLICA_IDS)
-    reader = cluster.start_process("output", [cluster.bin_directory / "read_output",
-                                              cluster.directory, 0])
-    assert reader.wait_for_exit() == 0, reader.read_stderr()
+    output = exchange.read_output(0)
     exchange.stop_engines(*REPLICA_IDS)
-    return reader.read_stdout()
+    return output
 
 
 @pytest.mark.parametrize("transport", ["shm"])

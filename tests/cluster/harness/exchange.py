@@ -88,6 +88,13 @@ class Exchange:
         assert not any(report["divergences"] for report in reports), reports
         return reports[0]
 
+    def read_output(self, firm: int) -> str:
+        """Returns one line per message of `firm`, from sequence 1."""
+        reader = self.cluster.start_process("output", [
+            self.cluster.bin_directory / "read_output", self.cluster.directory, firm])
+        assert reader.wait_for_exit() == 0, reader.read_stderr()
+        return reader.read_stdout()
+
     def start_driver(self, *arguments: object) -> Process:
         driver = self.cluster.start_process("driver", [
             self.cluster.bin_directory / "order_driver", self.cluster.directory,

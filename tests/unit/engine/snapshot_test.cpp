@@ -28,6 +28,10 @@ class SnapshotTest : public EngineTest {
     return index;
   }
 
+  std::vector<std::uint64_t> list_output_indexes(std::uint32_t replica) const {
+    return list_file_indexes(get_engine_directory(replica) / "output", ".index");
+  }
+
   // The replica then has the log only after `snapshot_index`.
   void wipe_host(std::uint32_t replica, std::uint64_t snapshot_index) {
     hosts_.at(replica).engine.reset();
@@ -84,6 +88,59 @@ TEST_F(SnapshotTest, AWipedEngineFetchesFromTheOnlyRunningPeer) {
   start_engine(0);
   commit_up_to(370);
   expect_equal_states();
+}
+
+TEST_F(SnapshotTest, OutputSurvivesWipingTheHostsInTurn) {
+  start_engines();
+  commit_up_to(350);
+  for (const std::uint32_t replica : {0, 1, 2}) {
+    wipe_host(replica, 300);
+    for (Host& host : hosts_) host.first_index = 301;
+    start_engine(replica);
+    ASSERT_NO_FATAL_FAILURE(run_until([&] { return list_output_indexes(replica).size() == 3; }));
+  }
+  for (const std::uint32_t firm : {0, 1}) read_to_end(reader_->open_stream({.firm = firm}));
+}
+
+TEST_F(SnapshotTest, AGapBetweenStoredOutputIsFetched) {
+  start_engines();
+  commit_up_to(150);
+  run_until([&] { return list_output_indexes(2).size() == 1; });
+  hosts_[2].engine.reset();
+  commit_up_to(350);
+  for (Host& host : hosts_) host.first_index = 301;
+  start_engine(2);
+  commit_up_to(450);
+  ASSERT_NO_FATAL_FAILURE(run_until([&] { return list_output_indexes(2).size() == 4; }));
+  commit_up_to(550);
+  hosts_[0].engine.reset();
+  for (const std::uint32_t firm : {0, 1}) read_to_end(reader_->open_stream({.firm = firm}));
+}
+
+TEST_F(SnapshotTest, OutputThatDiffersBetweenThePeersIsNotFetched) {
+  hosts_[0].machine.false_output_index = 190;
+  start_engine(0);
+  last_index_ = 200;
+  run_until([&] { return list_output_indexes(0).size() == 2; });
+  hosts_[0].engine.reset();
+  const std::filesystem::path false_directory = config_.directory / "false-output";
+  std::filesystem::rename(get_engine_directory(0) / "output", false_directory);
+  hosts_[0].machine.false_output_index = 0;
+  start_engines();
+  commit_up_to(350);
+  run_until([&] { return list_output_indexes(0).size() == 3; });
+  std::filesystem::copy(
+      false_directory, get_engine_directory(0) / "output",
+      std::filesystem::copy_options::overwrite_existing | std::filesystem::copy_options::recursive);
+
+  wipe_host(2, 300);
+  for (Host& host : hosts_) host.first_index = 301;
+  start_engine(2);
+  run_until([&] {
+    const std::vector<std::uint64_t> indexes = list_output_indexes(2);
+    return !indexes.empty() && indexes.front() == 1 && indexes.back() == 201;
+  });
+  EXPECT_THAT(list_output_indexes(2), ElementsAre(1, 201));
 }
 
 // The mock replicas refuse the new keys, so only its lag makes the wiped engine fetch a snapshot.

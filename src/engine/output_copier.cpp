@@ -1,0 +1,36 @@
+#include "engine/output_copier.h"
+
+#include "protocol/codec.h"
+
+namespace slotlog::engine {
+namespace {
+
+// The result has no blocks if no segment ends at or below `max_index`.
+OutputSegment find_newest_segment(const Context& context, std::uint64_t max_index) {
+  for (auto indexes = list_output_segments(context); !indexes.empty(); indexes.pop_back()) {
+    if (indexes.back() > max_index) continue;
+    std::optional<OutputSegment> segment = load_output_segment(context, indexes.back());
+    if (segment && segment->last_index <= max_index) return std::move(*segment);
+  }
+  return {};
+}
+
+}  // namespace
+
+ByteVector OutputCopier::copy_block(const protocol::OutputBlockRead& request) try {
+  if (request.block_number == 0 || request.max_index != max_index_) {
+    segment_ = find_newest_segment(*context_, get_value(request.max_index));
+    max_index_ = request.max_index;
+  }
+  if (request.block_number >= segment_.blocks.size()) return {};
+  const BlockLocation& location = segment_.blocks[request.block_number];
+  const std::shared_ptr<const OutputBlock> block = load_block(*context_, location);
+  ByteVector bytes;
+  protocol::append_value(bytes, CopiedBlock{segment_.last_index, segment_.get_size(), location,
+                                            block ? ByteSpan(block->records) : ByteSpan()});
+  return bytes;
+} catch (const std::system_error&) {
+  return {};  // The peer asks again later.
+}
+
+}  // namespace slotlog::engine

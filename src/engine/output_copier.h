@@ -1,0 +1,33 @@
+#pragma once
+
+#include "engine/output_files.h"
+#include "protocol/engine_messages.h"
+
+namespace slotlog::engine {
+
+// Correct engines encode the same bytes for a block.
+struct CopiedBlock {
+  std::uint64_t segment_last_index = 0;
+  std::uint64_t segment_size = 0;
+  BlockLocation location;
+  // Empty if the sender's block is damaged.
+  ByteSpan records;
+};
+
+// Reads the stored output that one peer asks for.
+class OutputCopier {
+ public:
+  // `context` must outlive this object.
+  explicit OutputCopier(const Context& context) : context_(&context) {}
+
+  // Returns OutputBlockCopy::bytes. It blocks.
+  [[nodiscard]] ByteVector copy_block(const protocol::OutputBlockRead& request);
+
+ private:
+  const Context* context_;
+  // The segment for requests with `max_index_`. A request for block 0 loads it again.
+  protocol::LogIndex max_index_{};
+  OutputSegment segment_;
+};
+
+}  // namespace slotlog::engine

@@ -1,0 +1,165 @@
+#include "engine/output_fetcher.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "protocol/codec.h"
+
+namespace slotlog::engine {
+namespace {
+
+using namespace protocol;
+
+constexpr Duration kResponseTimeout = kEngineStallTimeout;
+// One sync of a whole segment would make the peers count this engine as unreachable.
+constexpr std::size_t kBlocksPerSync = 1024;
+
+}  // namespace
+
+void OutputFetcher::restart_fetch(std::uint64_t restored_index, std::uint64_t restore_count) {
+  restored_index_ = restored_index;
+  restore_count_ = restore_count;
+  gaps_.clear();
+  discard_segment();
+  attempt_time_ = {};
+  attempt_interval_.reset_delay();
+  activity_deadline_ = MonotonicTime::max();
+  context_->is_fetching_output.store(true);
+}
+
+void OutputFetcher::poll_fetch(MonotonicTime now) {
+  if (context_->output_restart_count.load() != restore_count_) return;
+  activity_deadline_ = std::min(activity_deadline_, now + kResponseTimeout);
+  try {
+    advance_attempt(now);
+  } catch (const std::system_error& error) {
+    context_->report_event(fmt::format("cannot fetch output: {}", error.what()));
+    gaps_.clear();
+    discard_segment();
+  }
+  if (gaps_.empty()) activity_deadline_ = {};
+  context_->is_fetching_output.store(now < activity_deadline_);
+}
+
+void OutputFetcher::advance_attempt(MonotonicTime now) {
+  if (gaps_.empty() && now < attempt_time_) return;
+  if (gaps_.empty()) attempt_interval_.double_delay();
+  attempt_time_ = now + attempt_interval_.get_delay();
+  if (gaps_.empty()) {
+    gaps_ = list_gaps();
+    fetched_bytes_ = 0;
+  }
+  while (!gaps_.empty() && take_copies()) {
+    resend_time_ = MonotonicTime::clock::now() + kResponseTimeout;
+    // A later attempt counts as activity only once it stores a block.
+    if (now < activity_deadline_ || file_ || fetched_bytes_ != 0) activity_deadline_ = resend_time_;
+  }
+  if (!gaps_.empty()) request_blocks(now);
+}
+
+// A range of entries without output is a gap too.
+std::deque<OutputFetcher::Gap> OutputFetcher::list_gaps() const {
+  std::deque<Gap> gaps;
+  Gap gap{1, restored_index_, 0};
+  for (auto indexes = list_output_segments(*context_); !indexes.empty(); indexes.pop_back()) {
+    const std::optional<OutputSegment> segment = load_output_segment(*context_, indexes.back());
+    if (!segment) continue;
+    if (segment->last_index < gap.last_index) {
+      gaps.push_back({segment->last_index + 1, gap.last_index, gap.newer_bytes});
+    }
+    gap.last_index = std::min(gap.last_index, segment->first_index - 1);
+    gap.newer_bytes += segment->get_size();
+  }
+  if (gap.last_index != 0) gaps.push_back(gap);
+  return gaps;
+}
+
+OutputBlockRead OutputFetcher::make_request(std::uint64_t block_number) const {
+  return {LogIndex{gaps_.front().last_index}, block_number};
+}
+
+void OutputFetcher::request_blocks(MonotonicTime now) {
+  if (!peers_[0].is_reachable(now) || !peers_[1].is_reachable(now)) return;
+  const std::uint64_t stored_count = segment_.blocks.size();
+  if (now >= resend_time_) {
+    resend_time_ = now + kResponseTimeout;
+    requested_count_ = stored_count;
+  }
+  const std::uint64_t end_number = stored_count == 0 ? 1 : stored_count + kOutputWindowBlockCount;
+  for (; requested_count_ < end_number; ++requested_count_) {
+    for (SnapshotPeer& peer : peers_) peer.request_output_block(make_request(requested_count_));
+  }
+}
+
+// Returns false unless both peers have answered the request for the next block.
+bool OutputFetcher::take_copies() {
+  const OutputBlockRead request = make_request(segment_.blocks.size());
+  const bool has_first = peers_[0].seek_output_copy(request);
+  const bool has_second = peers_[1].seek_output_copy(request);
+  if (!has_first || !has_second) return false;
+  compare_copies(peers_[0].take_output_copy(), peers_[1].take_output_copy());
+  return true;
+}
+
+// A faulty peer can make it skip any segment. It cannot prolong the attempt, because any two calls
+// pass a block or a segment of the correct peer.
+void OutputFetcher::compare_copies(ByteSpan first_bytes, ByteSpan second_bytes) {
+  const auto first = decode_value<CopiedBlock>(first_bytes);
+  const auto second = decode_value<CopiedBlock>(second_bytes);
+  if (!first || !second) return shorten_gap(0);
+  if (first->segment_last_index != second->segment_last_index) {
+    return shorten_gap(std::min(first->segment_last_index, second->segment_last_index) + 1);
+  }
+  const Gap& gap = gaps_.front();
+  const BlockLocation& location = first->location;
+  if (!std::ranges::equal(first_bytes, second_bytes) || first->records.size() != location.size ||
+      location.segment < gap.first_index || (file_ && location.segment != segment_.first_index)) {
+    return shorten_gap(std::min(location.segment, second->location.segment));
+  }
+  // Retention keeps the newest segment, whatever its size.
+  const std::uint64_t newer_bytes = gap.newer_bytes + fetched_bytes_;
+  if (newer_bytes != 0 &&
+      newer_bytes + first->segment_size > context_->options.output_retention_bytes) {
+    return shorten_gap(0);
+  }
+  store_block(*first);
+}
+
+void OutputFetcher::store_block(const CopiedBlock& block) {
+  if (!file_) {
+    file_.emplace(blocks_path_, O_WRONLY | O_CREAT | O_TRUNC);
+    segment_ = {block.location.segment, block.segment_last_index, {}};
+  }
+  file_->write_at(block.location.offset, block.records);
+  segment_.blocks.push_back(block.location);
+  if (segment_.blocks.size() % kBlocksPerSync == 0) file_->sync_data();
+  if (segment_.get_size() < block.segment_size) return;
+
+  install_output_segment(*context_, segment_, blocks_path_);
+  context_->fetched_segments.push_value(segment_);
+  context_->report_event(fmt::format("fetched the output of indexes {} to {}", segment_.first_index,
+                                     segment_.last_index));
+  fetched_bytes_ += block.segment_size;
+  shorten_gap(segment_.first_index);
+}
+
+void OutputFetcher::shorten_gap(std::uint64_t end_index) {
+  discard_segment();
+  Gap& gap = gaps_.front();
+  if (gap.first_index < end_index && end_index <= gap.last_index) {
+    gap.last_index = end_index - 1;
+  } else {
+    gaps_.pop_front();
+  }
+}
+
+void OutputFetcher::discard_segment() {
+  file_.reset();
+  segment_ = {};
+  requested_count_ = 0;
+  std::error_code ignored_error;
+  std::filesystem::remove(blocks_path_, ignored_error);
+}
+
+}  // namespace slotlog::engine

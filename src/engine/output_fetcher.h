@@ -1,0 +1,61 @@
+#pragma once
+
+#include "base/file_io.h"
+#include "engine/output_copier.h"
+#include "engine/snapshot_peer.h"
+
+namespace slotlog::engine {
+
+// Fills the gaps in the stored output below a restored snapshot, newest first. It stores only
+// blocks for which both peers send the same bytes. An attempt visits each gap once.
+class OutputFetcher {
+ public:
+  // `context` and the two `peers` must outlive this object.
+  OutputFetcher(Context& context, std::span<SnapshotPeer> peers)
+      : context_(&context), peers_(peers), blocks_path_(context.directory / "incomplete-output") {}
+
+  // Precedes the Restore with the number `restore_count`.
+  void restart_fetch(std::uint64_t restored_index, std::uint64_t restore_count);
+  // It blocks on the disk.
+  void poll_fetch(MonotonicTime now);
+
+ private:
+  struct Gap {
+    std::uint64_t first_index = 0;
+    std::uint64_t last_index = 0;
+    // The size of the later segments when the attempt started.
+    std::uint64_t newer_bytes = 0;
+  };
+
+  void advance_attempt(MonotonicTime now);
+  [[nodiscard]] std::deque<Gap> list_gaps() const;
+  [[nodiscard]] protocol::OutputBlockRead make_request(std::uint64_t block_number) const;
+  void request_blocks(MonotonicTime now);
+  bool take_copies();
+  void compare_copies(ByteSpan first_bytes, ByteSpan second_bytes);
+  void store_block(const CopiedBlock& block);
+  // Ends the current segment, and continues with the part of its gap below `end_index`.
+  void shorten_gap(std::uint64_t end_index);
+  void discard_segment();
+
+  Context* context_;
+  std::span<SnapshotPeer> peers_;
+  std::filesystem::path blocks_path_;
+  std::uint64_t restored_index_ = 0;
+  std::uint64_t restore_count_ = 0;
+  MonotonicTime attempt_time_ = MonotonicTime::max();
+  Backoff attempt_interval_{std::chrono::seconds(1), std::chrono::minutes(10)};
+  // Context::is_fetching_output is set until this time.
+  MonotonicTime activity_deadline_{};
+
+  // Of the current attempt, newest first.
+  std::deque<Gap> gaps_;
+  std::uint64_t fetched_bytes_ = 0;
+  // The blocks that `file_` has so far.
+  OutputSegment segment_;
+  std::optional<File> file_;
+  std::uint64_t requested_count_ = 0;
+  MonotonicTime resend_time_{};
+};
+
+}  // namespace slotlog::engine

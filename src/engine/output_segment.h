@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace slotlog::engine {
+
+struct BlockLocation {
+  std::uint32_t firm = 0;
+  std::uint32_t size = 0;
+  std::uint64_t first_sequence = 0;
+  std::uint64_t end_sequence = 0;
+  // The first log index of the segment.
+  std::uint64_t segment = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t checksum = 0;
+};
+
+// The output of the entries between two snapshots.
+struct OutputSegment {
+  std::uint64_t first_index = 1;
+  std::uint64_t last_index = 0;
+  std::vector<BlockLocation> blocks;
+
+  [[nodiscard]] std::uint64_t get_size() const {
+    return blocks.empty() ? 0 : blocks.back().offset + blocks.back().size;
+  }
+};
+
+}  // namespace slotlog::engine
