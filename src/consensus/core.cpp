@@ -23,6 +23,10 @@ void Core::set_time(MonotonicTime now, WallTime wall_time) {
   context.log_clock.advance_time();
 }
 
+void Core::set_suspended_time(Duration suspended_time) {
+  components_->context.wall_clocks.set_suspended_time(suspended_time);
+}
+
 void Core::handle_lane_report(LaneId source, ByteSpan report) {
   components_->route_lane_report(source, report);
 }

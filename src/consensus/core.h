@@ -33,6 +33,8 @@ class Core {
   virtual ~Core();
 
   virtual void set_time(MonotonicTime now, WallTime wall_time);
+  // See WallClocks::set_suspended_time(). Call it before set_time().
+  void set_suspended_time(Duration suspended_time);
 
   // `report` is an encoded LaneReport.
   void handle_lane_report(protocol::LaneId source, ByteSpan report);

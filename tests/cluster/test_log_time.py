@@ -13,12 +13,16 @@ pytestmark = pytest.mark.parametrize("transport", ["shm"])
 DAY_SECONDS = 86_400
 
 
-def start_cluster(cluster: Cluster, offset_seconds: int = 0) -> None:
+class WrongTimestampError(AssertionError):
+    pass
+
+
+def start_cluster(cluster: Cluster, offset_seconds: int = 0, **variables: object) -> None:
     cluster.initialize()
     set_clock_offset(cluster, offset_seconds, *REPLICA_IDS)
     cluster.start_nodes(*MEMNODES)
     for replica_id in REPLICA_IDS:
-        start_with_offset_clock(cluster, replica_id)
+        start_with_offset_clock(cluster, replica_id, **variables)
     cluster.wait_for_full_view()
 
 
@@ -32,6 +36,13 @@ def commit_timed_order(cluster: Cluster) -> float:
 def check_timestamp_is_current(cluster: Cluster) -> None:
     start_time = time.time()
     assert start_time - 0.01 <= commit_timed_order(cluster) <= time.time()
+
+
+def check_timestamp_follows_step(cluster: Cluster, offset_seconds: int) -> None:
+    set_clock_offset(cluster, offset_seconds, *REPLICA_IDS)
+    error_seconds = commit_timed_order(cluster) - time.time() - offset_seconds
+    if abs(error_seconds) > DAY_SECONDS / 2:
+        raise WrongTimestampError(f"the timestamp is off by {error_seconds} s")
 
 
 def check_log_time_advances(cluster: Cluster) -> None:
@@ -71,6 +82,23 @@ def test_brief_jump_of_all_clocks_does_not_reach_the_log(cluster: Cluster) -> No
     check_timestamp_is_current(cluster)
     set_clock_offset(cluster, 0, *REPLICA_IDS)
     check_timestamp_is_current(cluster)
+
+
+def test_timestamps_follow_a_suspend_of_all_hosts(cluster: Cluster) -> None:
+    start_cluster(cluster, SLOTLOG_SHIFTS_BOOT_TIME=1)
+    check_timestamp_is_current(cluster)
+    check_timestamp_follows_step(cluster, DAY_SECONDS)
+    cluster.wait_for_full_view()
+    cluster.check_promises()
+
+
+@pytest.mark.xfail(reason="a step may be temporary, and timestamps never decrease",
+                   raises=WrongTimestampError, strict=True)
+@pytest.mark.parametrize("error_seconds", [-DAY_SECONDS, DAY_SECONDS])
+def test_timestamps_follow_a_correction_of_all_clocks(cluster: Cluster, error_seconds: int) -> None:
+    start_cluster(cluster, error_seconds)
+    cluster.commit_orders(1)
+    check_timestamp_follows_step(cluster, 0)
 
 
 def test_log_that_is_ahead_of_all_clocks_keeps_advancing(cluster: Cluster) -> None:

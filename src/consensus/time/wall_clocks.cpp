@@ -24,6 +24,14 @@ void WallClocks::set_system_time(WallTime system_time) {
   follow_time_ = timer_.get_time();
 }
 
+void WallClocks::set_suspended_time(Duration suspended_time) {
+  const Duration increase = suspended_time - suspended_time_.value_or(suspended_time);
+  if (increase < Duration{}) return;
+  suspended_time_ = suspended_time;
+  offset_ += increase;
+  highest_offset_ += increase;
+}
+
 void WallClocks::handle_heartbeat(protocol::ReplicaId source, const protocol::Heartbeat& state) {
   Peer& peer = peers_[source];
   const bool was_current = is_current(peer);

@@ -26,6 +26,9 @@ class WallClocks {
 
   // Call after TimerClock::set_time().
   void set_system_time(WallTime system_time);
+  // `suspended_time` is a lower bound of the total time that the monotonic clock has omitted while
+  // the host was suspended. That time has elapsed, so it is no step of the system clock.
+  void set_suspended_time(Duration suspended_time);
   void handle_heartbeat(protocol::ReplicaId source, const protocol::Heartbeat& state);
 
   // The time since the Unix epoch.
@@ -60,6 +63,7 @@ class WallClocks {
   Duration system_offset_{};
   Duration offset_{};
   Duration highest_offset_{};
+  std::optional<Duration> suspended_time_;
   // The last time at which `offset_` followed the system clock.
   std::optional<MonotonicTime> follow_time_;
   protocol::PerReplica<Peer> peers_;

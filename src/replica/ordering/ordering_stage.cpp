@@ -1,5 +1,7 @@
 #include "replica/ordering/ordering_stage.h"
 
+#include <ctime>
+
 #include "replica/fencing.h"
 
 namespace slotlog::replica {
@@ -14,6 +16,13 @@ constexpr std::size_t kLogMessagesPerPass = 1;
 constexpr Duration kMinPublishInterval = 1ms;
 // Between these reads the monotonic clock, which each pass reads anyway, advances the wall time.
 constexpr Duration kWallClockInterval = 100us;
+
+// Unlike the monotonic clock, this one includes the time for which the host was suspended.
+Duration read_boot_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_BOOTTIME, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
 
 }  // namespace
 
@@ -52,10 +61,12 @@ std::size_t OrderingStage::run_pass(MonotonicTime now) {
   return work_count;
 }
 
-// The wall clock is read first, so that a pause between the two reads cannot advance timestamps.
+// The monotonic clock is read last, so that a pause between the reads cannot advance timestamps.
 void OrderingStage::read_wall_clock() {
   wall_time_ = std::chrono::system_clock::now();
+  const Duration boot_time = read_boot_time();
   wall_clock_time_ = std::chrono::steady_clock::now();
+  core_->set_suspended_time(boot_time - wall_clock_time_.time_since_epoch());
 }
 
 MonotonicTime OrderingStage::get_next_deadline() const {

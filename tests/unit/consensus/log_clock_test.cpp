@@ -91,6 +91,18 @@ TEST_F(LogClockTest, BriefForwardStepReachesNoTimestamp) {
   EXPECT_EQ(log_clock_.choose_timestamp(), get_true_time(24h));
 }
 
+TEST_F(LogClockTest, SuspendAppliesAtOnceAndAConcurrentStepDoesNot) {
+  wall_clocks_.set_suspended_time(5h);
+  own_error_ = 1h + 24h;
+  // A pause between the clock reads gives a value that is too low.
+  for (const Duration suspended_time : {6h, 4h, 6h}) {
+    wall_clocks_.set_suspended_time(suspended_time);
+    run_for(10ms);
+    EXPECT_EQ(log_clock_.choose_timestamp(), get_true_time(1h));
+  }
+  EXPECT_EQ(wall_clocks_.get_status().deferred_step, 24h);
+}
+
 TEST_F(LogClockTest, ForwardStepAppliesAtOnceIfAPeerAgrees) {
   own_error_ = 24h;
   report_clock(kLeader, 24h);
