@@ -23,8 +23,8 @@ handshake and connection attempt therefore checks the file's modification time, 
 polls. Signatures were first verified only against the last snapshot, which was unsafe
 ([protocol-review.md](protocol-review.md)); now one that fails checks the file too.
 
-What remains: a stolen old key and a liar can forge a checkpoint below the bound. Closing that needs the
-other replicas to sign every retained checkpoint again.
+A stolen old key and a liar can still forge a checkpoint below the bound, so
+[a running replica does not trust one](bug-former-key-forges-checkpoint.md).
 
 The argument was not model-checked. `test_maintenance.py` replaces all three replicas in turn under load
 and requires that no replica counts an invalid message.

@@ -117,6 +117,14 @@ bool Authenticator::verify_certificate(const CheckpointCertificate& certificate)
          verify_checkpoint(signers[1], checkpoint, signatures[1]);
 }
 
+bool Authenticator::verify_with_current_keys(const CheckpointCertificate& certificate) const {
+  const auto& [checkpoint, signers, signatures] = certificate;
+  const ByteVector statement = encode_statement(Domain::kCheckpoint, cluster_, checkpoint);
+  return signers[0] != signers[1] &&
+         keyring_->verify_replica(signers[0], statement, signatures[0]) &&
+         keyring_->verify_replica(signers[1], statement, signatures[1]);
+}
+
 Signature Authenticator::sign_orders(std::span<const Digest> order_digests) const {
   return keyring_->sign_statement(encode_orders_statement(cluster_, order_digests));
 }

@@ -237,7 +237,8 @@ struct RepairResponse {
   ByteSpan records;
 };
 
-// A CheckpointQuery and its answer, for a replica that lost stored certificates.
+// A CheckpointQuery and its answer, for a replica that lost stored certificates or
+// that needs a checkpoint confirmed before it installs it.
 struct CertificateRepairRequest {
   std::uint64_t batch_number = 0;
 };

@@ -8,6 +8,7 @@ from typing import Any
 
 import pytest
 
+from harness.administration import replace_node
 from harness.clocks import set_clock_offset, start_with_offset_clock
 from harness.cluster import MEMNODES, REPLICA_IDS, REPLICAS, Cluster
 from harness.engines import start_engine
@@ -89,6 +90,23 @@ def test_replacing_disks_in_turn_keeps_the_retained_log(cluster: Cluster, tmp_pa
         indexes = {json.loads(line)["index"] for path in merged.glob("*/*") for line in
                    cluster.read_output("tail", "--archive", path, "--json").splitlines()}
         assert indexes >= set(range(1, close_index + 1))
+
+
+@pytest.mark.parametrize("is_trimmed", [False, True])
+def test_replica_catches_up_if_its_former_key_signed_every_checkpoint(cluster: Cluster,
+                                                                      is_trimmed: bool) -> None:
+    cluster.start(retention_bytes=1 << (20 if is_trimmed else 30), **SMALL_SEGMENTS)
+    cluster.stop_nodes("replica-2")
+    cluster.commit_orders(1500, payload_size=2000)
+    wait_until(lambda: all((cluster.get_replica_status(replica_id)["first_index"] > 1) == is_trimmed
+                           for replica_id in (0, 1)), "both members have applied the retention")
+    cluster.start_nodes("replica-2")
+    cluster.wait_until_healthy()
+    cluster.stop_nodes("replica-1")
+    replace_node(cluster, "replica-1")
+    assert (cluster.get_replica_status(1)["committed_index"]
+            >= cluster.get_last_acknowledged_index())
+    wait_until_verified(cluster)
 
 
 def test_close_day_does_not_count_an_archive_that_lacks_part_of_the_day(cluster: Cluster,

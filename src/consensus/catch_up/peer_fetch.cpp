@@ -195,18 +195,24 @@ void PeerFetch::query_evidence() {
     context_.send_message(other, PositionQuery{fetched_.get_tip_number()});
   }
   if (anchors_.empty()) {
-    context_.send_message(source_.get_peer(), CheckpointQuery{fetched_.get_proved_number()});
+    context_.send_message(source_.get_peer(), CheckpointQuery{get_checkpoint_cursor()});
   }
 }
 
 void PeerFetch::handle_checkpoint(const CheckpointCertificate& certificate) {
   const Position& position = certificate.checkpoint.position;
-  if (anchors_.empty() && fetched_.has_unproved_batches() &&
-      position.batch_number > fetched_.get_proved_number() && context_.verify_from(get_peer(), [&] {
+  if (!anchors_.empty() || !fetched_.has_unproved_batches() ||
+      position.batch_number <= get_checkpoint_cursor() || !context_.verify_from(get_peer(), [&] {
         return context_.authenticator.verify_certificate(certificate);
       })) {
-    anchors_.push_back(position);
+    return;
   }
+  if (context_.authenticator.verify_with_current_keys(certificate)) {
+    return anchors_.push_back(position);
+  }
+  // A later checkpoint proves the same batches through the chain.
+  skipped_checkpoint_number_ = position.batch_number;
+  context_.send_message(get_peer(), CheckpointQuery{skipped_checkpoint_number_});
 }
 
 void PeerFetch::apply_evidence() {

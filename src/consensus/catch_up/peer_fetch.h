@@ -60,6 +60,10 @@ class PeerFetch {
   [[nodiscard]] std::uint64_t get_next_batch_number() const {
     return get_received_tip().position.batch_number + 1;
   }
+  // Only a checkpoint above this batch number is of use.
+  [[nodiscard]] std::uint64_t get_checkpoint_cursor() const {
+    return std::max(fetched_.get_proved_number(), skipped_checkpoint_number_);
+  }
   // Returns whether the fetch waits for the peer, rather than for evidence or for the store.
   bool request_batches(const Position& target);
   void await_evidence(bool is_staging_full);
@@ -81,6 +85,8 @@ class PeerFetch {
   std::optional<ChainScan> scan_;
   // Positions that a checkpoint certificate or a scan proves committed, in log order.
   std::deque<Position> anchors_;
+  // The batch number of the peer's last certificate with a former key's signature.
+  std::uint64_t skipped_checkpoint_number_ = 0;
   std::vector<Digest> order_digests_;
 
   PeerFetchProgress progress_;

@@ -38,6 +38,7 @@ bool CheckpointFetcher::verify_certificate(Peer& peer, const CheckpointCertifica
   ++peer.verification_count;
   if (!authenticator_->verify_certificate(certificate)) return false;
   peer.verified_certificate = certificate;
+  peer.has_current_keys = authenticator_->verify_with_current_keys(certificate);
   return true;
 }
 
@@ -60,6 +61,8 @@ void CheckpointFetcher::handle_chunk(ReplicaId source, const TableChunk& chunk) 
       (!peer.download || batch_number != peer.download->get_batch_number()) &&
       chunk.table_size <= max_table_size_ && verify_certificate(peer, chunk.certificate)) {
     peer.download.emplace(chunk.certificate, chunk.table_size);
+    peer.unconfirmed_checkpoint = chunk.certificate.checkpoint;
+    if (peer.has_current_keys) peer.unconfirmed_checkpoint.reset();
   }
   if (!peer.download || !peer.download->append_chunk(chunk)) return;
   peer.chunk_tick = tick_;
@@ -67,6 +70,13 @@ void CheckpointFetcher::handle_chunk(ReplicaId source, const TableChunk& chunk) 
       peer.download->get_offset() % (kChunksPerRequest * settings_.chunk_bytes) == 0) {
     advance_download(source);
   }
+}
+
+bool CheckpointFetcher::handle_confirmation(ReplicaId source, const Checkpoint& checkpoint) {
+  Peer& peer = peers_[get_other_peer(source)];
+  if (peer.unconfirmed_checkpoint != checkpoint) return false;
+  peer.unconfirmed_checkpoint.reset();
+  return true;
 }
 
 void CheckpointFetcher::run_tick(std::uint64_t next_batch_number, const FetchProgress& progress) {
@@ -122,10 +132,16 @@ void CheckpointFetcher::advance_download(ReplicaId peer_id) {
     return send_message(peer_id,
                         TableRequest{download->get_batch_number(), download->get_offset()});
   }
+  const bool has_timed_out = tick_ - peer.chunk_tick > settings_.timeout_tick_count;
+  if (peer.unconfirmed_checkpoint) {
+    // The other peer may have trimmed this checkpoint since the download began.
+    if (has_timed_out) return download.reset();
+    return send_message(get_other_peer(peer_id),
+                        CertificateRepairRequest{download->get_batch_number() - 1});
+  }
   // A checkpoint that precedes the other peer's log may be a faulty peer's, so the other has time
   // to deliver its own.
-  if (download->get_batch_number() + 1 >= get_highest_offer() ||
-      tick_ - peer.chunk_tick > settings_.timeout_tick_count) {
+  if (download->get_batch_number() + 1 >= get_highest_offer() || has_timed_out) {
     store_->request_installation(download->take_checkpoint());
     peers_ = {};
     needs_checkpoint_ = false;

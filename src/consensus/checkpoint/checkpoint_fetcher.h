@@ -11,7 +11,8 @@ namespace slotlog::consensus {
 //
 // An installation leaves a gap in the local log, so one faulty peer must not cause it: either both
 // peers offer a checkpoint, or one does and the other serves too few batches. The table is then
-// downloaded from every peer that offered, so a slow one delays nothing.
+// downloaded from every peer that offered, so a slow one delays nothing. A certificate with a
+// former key's signature may be forged, so the other peer must have the same checkpoint.
 class CheckpointFetcher {
  public:
   // The references must outlive this object.
@@ -21,6 +22,8 @@ class CheckpointFetcher {
 
   void handle_offer(protocol::ReplicaId source, const protocol::CheckpointOffer& offer);
   void handle_chunk(protocol::ReplicaId source, const protocol::TableChunk& chunk);
+  // `source` has certified `checkpoint`. Returns whether the other peer's download awaited that.
+  bool handle_confirmation(protocol::ReplicaId source, const protocol::Checkpoint& checkpoint);
   // `next_batch_number` follows this replica's committed log.
   void run_tick(std::uint64_t next_batch_number, const FetchProgress& progress);
 
@@ -30,14 +33,21 @@ class CheckpointFetcher {
     std::uint64_t first_batch_number = 0;
     std::uint64_t offer_tick = 0;
     std::optional<TableDownload> download;
+    // That of `download`, while it needs the other peer's confirmation.
+    std::optional<protocol::Checkpoint> unconfirmed_checkpoint;
     // The latest tick in which the download advanced.
     std::uint64_t chunk_tick = 0;
     std::optional<protocol::CheckpointCertificate> verified_certificate;
+    // No signature of `verified_certificate` is that of a former key.
+    bool has_current_keys = false;
     // In the current tick.
     std::uint32_t verification_count = 0;
   };
 
   bool verify_certificate(Peer& peer, const protocol::CheckpointCertificate& certificate);
+  [[nodiscard]] protocol::ReplicaId get_other_peer(protocol::ReplicaId peer_id) const {
+    return peer_ids_[peer_id == peer_ids_[0] ? 1 : 0];
+  }
   void expire_offer(Peer& peer) const;
   [[nodiscard]] std::uint64_t get_highest_offer() const;
   void update_need(const FetchProgress& progress);

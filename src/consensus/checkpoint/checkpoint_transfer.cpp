@@ -30,6 +30,8 @@ bool CheckpointTransfer::handle_message(ReplicaId source, ByteSpan message) {
     fetcher_.handle_offer(source, *offer);
   } else if (const auto* chunk = std::get_if<TableChunk>(&*decoded)) {
     fetcher_.handle_chunk(source, *chunk);
+  } else if (const auto* response = std::get_if<CertificateRepairResponse>(&*decoded)) {
+    return fetcher_.handle_confirmation(source, response->certificate.checkpoint);
   } else {
     return false;
   }

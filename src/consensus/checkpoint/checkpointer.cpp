@@ -135,7 +135,7 @@ void Checkpointer::handle_lost_certificate(ReplicaId source,
   if (batch_number <= repair_cursors_[source]) return;
   repair_cursors_[source] = batch_number;
   if (batch_number <= repair_end_ && !certificates_.contains(batch_number) &&
-      authenticator_->verify_certificate(certificate)) {
+      authenticator_->verify_with_current_keys(certificate)) {
     add_certificate(certificate);
   }
   request_lost_certificate(source);

@@ -81,8 +81,9 @@ std::size_t MaintenanceStage::run_pass(MonotonicTime now) {
 
 std::size_t MaintenanceStage::handle_requests(PeerChannel& channel) {
   return channel.maintenance_requests.consume_bytes(kRequestsPerPass, [&](ByteSpan request) {
-    if (!checkpointer_.handle_message(channel.peer, request) &&
-        !transfer_.handle_message(channel.peer, request)) {
+    // `transfer_` is first, because it takes only the CertificateRepairResponse that it awaits.
+    if (!transfer_.handle_message(channel.peer, request) &&
+        !checkpointer_.handle_message(channel.peer, request)) {
       storage_->handle_repair_message(channel.peer, request, send_);
     }
   });

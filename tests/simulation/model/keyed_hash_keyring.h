@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "protocol/authenticator.h"
@@ -27,6 +28,14 @@ class KeyedHashKeyring final : public protocol::Keyring {
   [[nodiscard]] bool verify_replica(protocol::ReplicaId signer, ByteSpan statement,
                                     const protocol::Signature& signature) const override {
     return signature == compute_signature(make_address(signer), statement);
+  }
+  // The signature of a replica's former key is that of its current key, reversed.
+  [[nodiscard]] bool verify_former_replica(protocol::ReplicaId signer,
+                                           const protocol::StatementScope& /*scope*/,
+                                           ByteSpan statement,
+                                           const protocol::Signature& signature) const override {
+    const protocol::Signature current = compute_signature(make_address(signer), statement);
+    return std::equal(current.rbegin(), current.rend(), signature.begin());
   }
   [[nodiscard]] bool verify_firm(protocol::FirmId signer, ByteSpan statement,
                                  const protocol::Signature& signature) const override {

@@ -1,4 +1,6 @@
 // The leader proposes a reliable firm's orders without echoes. These use the production timeouts.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace slotlog::simulation {
@@ -105,6 +107,15 @@ TEST_P(DirectFirms, FaultyOrderCostsOneRetractionAndOnlyItsFirmStaysEchoed) {
     EXPECT_LT(cluster_->clients[0].take_latencies().back(), 2ms);
     EXPECT_EQ(cluster_->count_view_changes(), view_change_count_);
   }
+}
+
+// Expected to fail: the leader has proposed the order before a follower finds the other version.
+TEST_P(DirectFirms, EquivocatingFirmDelaysOnlyItself) {
+  start_load();
+  FaultyClient& client = cluster_->faulty_clients[0];
+  send_correct_orders(client);
+  send_faulty_order(client, Fault::kDifferent);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_retractions(), 0U), "count_retractions");
 }
 
 // Nothing else commits in that firm's lane, so no prompt sample follows the late one.

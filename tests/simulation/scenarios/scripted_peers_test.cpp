@@ -176,20 +176,28 @@ TEST_F(ScriptedPeers, ForgedSignatureDoesNotMakeAReplicaRecover) {
   EXPECT_EQ(get_status().membership, consensus::Membership::kMember);
 }
 
-class ScriptedCheckpoint : public ScriptedPeers, public testing::WithParamInterface<bool> {};
+class ScriptedFetch : public ScriptedPeers {
+ protected:
+  // Returns a batch that only the liar claims to be committed.
+  Batch fetch_batch() {
+    start_replica();
+    Batch batch = make_batch({});
+    // The reports make the replica fetch, and confirm nothing.
+    for (const ReplicaId peer : {kLiar, kOtherPeer}) receive_message(peer, Committed{Position{9}});
+    receive_message(kLiar, Pong{find_last_message<Ping>().value().state});
+    for (int count = 0; count < 5; ++count) run_passes();
+    const std::uint64_t request_id = find_last_message<FetchRequest>().value().request_id;
+    receive_message(kLiar, FetchResponse{request_id, true, true, batch.record});
+    return batch;
+  }
+};
+
+class ScriptedCheckpoint : public ScriptedFetch, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(IsValid, ScriptedCheckpoint, testing::Bool());
 
 TEST_P(ScriptedCheckpoint, FetchedBatchCommitsOnlyUnderAValidCertificate) {
   const bool is_valid = GetParam();
-  start_replica();
-  const Batch batch = make_batch({});
-  // The reports make the replica fetch, and confirm nothing.
-  for (const ReplicaId peer : {kLiar, kOtherPeer}) receive_message(peer, Committed{Position{9}});
-  receive_message(kLiar, Pong{find_last_message<Ping>().value().state});
-  for (int count = 0; count < 5; ++count) run_passes();
-  const std::uint64_t request_id = find_last_message<FetchRequest>().value().request_id;
-  receive_message(kLiar, FetchResponse{request_id, true, true, batch.record});
-
+  const Batch batch = fetch_batch();
   const Checkpoint checkpoint{batch.tip.position};
   receive_message(
       kLiar, CheckpointCertificate{
@@ -198,6 +206,22 @@ TEST_P(ScriptedCheckpoint, FetchedBatchCommitsOnlyUnderAValidCertificate) {
                  {get_authenticator(kLiar).sign_checkpoint(checkpoint),
                   get_authenticator(is_valid ? kOtherPeer : kLiar).sign_checkpoint(checkpoint)}});
   EXPECT_EQ(get_status().committed, is_valid ? batch.tip : LogTip{});
+}
+
+TEST_F(ScriptedFetch, CertificateOfAFormerKeyCommitsNothing) {
+  const Batch batch = fetch_batch();
+  const Checkpoint checkpoint{batch.tip.position};
+  CheckpointCertificate certificate{checkpoint,
+                                    {kLiar, kOtherPeer},
+                                    {get_authenticator(kLiar).sign_checkpoint(checkpoint),
+                                     get_authenticator(kOtherPeer).sign_checkpoint(checkpoint)}};
+  std::ranges::reverse(certificate.signatures[1]);
+  ASSERT_TRUE(get_authenticator(kTested).verify_certificate(certificate));
+  receive_message(kLiar, certificate);
+  EXPECT_EQ(get_status().committed, LogTip{});
+  EXPECT_EQ(find_last_message<CheckpointQuery>().value_or(CheckpointQuery{}).batch_number, 1U);
+  receive_message(kOtherPeer, PositionAnswer{batch.tip.position});
+  EXPECT_EQ(get_status().committed, batch.tip);
 }
 
 }  // namespace

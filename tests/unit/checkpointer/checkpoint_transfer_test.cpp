@@ -5,6 +5,8 @@
 #include <deque>
 #include <random>
 
+#include "unit/checkpointer/replaced_keyring.h"
+
 namespace slotlog::consensus {
 namespace {
 
@@ -15,13 +17,7 @@ constexpr ReplicaId kFetcher{0};
 constexpr ReplicaId kCorrect{1};
 constexpr ReplicaId kFaulty{2};
 
-Ed25519Keyring make_keyring(ReplicaId id) {
-  const auto make_key = [](int seed) { return crypto::SecretKey({static_cast<std::byte>(seed)}); };
-  return {
-      make_key(get_value(id)),
-      {{make_key(0).get_public_key(), make_key(1).get_public_key(), make_key(2).get_public_key()}},
-      {}};
-}
+ReplacedKeyring make_keyring(ReplicaId id) { return ReplacedKeyring(get_value(id)); }
 
 CertifiedTable make_checkpoint(std::uint64_t batch_number) {
   CertifiedTable result{{.signers = {kCorrect, kFaulty}},
@@ -29,7 +25,7 @@ CertifiedTable make_checkpoint(std::uint64_t batch_number) {
   CheckpointCertificate& certificate = result.certificate;
   certificate.checkpoint = {{batch_number}, crypto::compute_digest({result.table})};
   for (std::size_t index = 0; index < certificate.signers.size(); ++index) {
-    const Ed25519Keyring keyring = make_keyring(certificate.signers[index]);
+    const ReplacedKeyring keyring = make_keyring(certificate.signers[index]);
     certificate.signatures[index] =
         Authenticator({}, keyring).sign_checkpoint(certificate.checkpoint);
   }
@@ -60,7 +56,7 @@ struct Node final : TransferStore {
     if (!installed) installed = std::move(checkpoint);
   }
 
-  Ed25519Keyring keyring;
+  ReplacedKeyring keyring;
   Authenticator authenticator{{}, keyring};
   CheckpointTransfer transfer;
   std::uint64_t first_batch_number = 1;
@@ -104,7 +100,7 @@ class CheckpointTransferTest : public testing::Test {
       for (Node& node : nodes_) node.transfer.run_timers(now_, node.next_batch_number, progress);
       for (; !queue_.empty(); queue_.pop_front()) {
         const Envelope envelope = queue_.front();
-        if (!filter(envelope)) continue;
+        if (!filter(envelope) || answer_certificate_request(envelope)) continue;
         EXPECT_TRUE(get_node(envelope.destination)
                         .transfer.handle_message(envelope.source, envelope.bytes));
       }
@@ -126,6 +122,20 @@ class CheckpointTransferTest : public testing::Test {
   PeerFetchProgress progress_per_tick{.wait_duration = kSettings.tick_interval};
 
  private:
+  // As the Checkpointer of a node that has a checkpoint at each batch from its base on.
+  bool answer_certificate_request(const Envelope& envelope) {
+    const auto message = decode_message<PeerMessage>(envelope.bytes).value();
+    const auto* request = std::get_if<CertificateRepairRequest>(&message);
+    if (request == nullptr) return false;
+    const std::uint64_t batch_number =
+        std::max(request->batch_number + 1, get_node(envelope.destination).first_batch_number - 1);
+    ByteVector buffer;
+    const ByteSpan response = encode_message<PeerMessage>(
+        CertificateRepairResponse{make_checkpoint(batch_number).certificate}, buffer);
+    get_node(envelope.source).transfer.handle_message(envelope.destination, response);
+    return true;
+  }
+
   std::deque<Node> nodes_;
   std::deque<Envelope> queue_;
   MonotonicTime now_;
@@ -193,6 +203,47 @@ TEST_F(CheckpointTransferTest, ForgedCertificateOrTableIsNeverInstalled) {
   get_node(kCorrect).trim_log(200);
   run_ticks(2);
   EXPECT_EQ(get_installed_batch_number(), 200U);
+}
+
+TEST_F(CheckpointTransferTest, FalseCheckpointOfAFormerKeyIsNeverInstalled) {
+  get_node(kFaulty).trim_log(300);
+  CertifiedTable& forged = get_node(kFaulty).base.value();
+  forged.table.back() ^= std::byte{1};
+  forged.certificate.checkpoint.table_digest = crypto::compute_digest({forged.table});
+  forged.certificate.signatures[1] =
+      get_node(kFaulty).authenticator.sign_checkpoint(forged.certificate.checkpoint);
+  sign_with_former_key(forged.certificate);
+  ByteVector buffer;
+  for (int tick = 0; tick < 50; ++tick) {
+    run_ticks(1);
+    get_node(kFetcher).transfer.handle_message(
+        kFaulty,
+        encode_message<PeerMessage>(CertificateRepairResponse{forged.certificate}, buffer));
+  }
+  EXPECT_EQ(get_installed_batch_number(), 0U);
+  get_node(kCorrect).trim_log(200);
+  run_ticks(2 * kSettings.timeout_tick_count);
+  EXPECT_EQ(get_installed_batch_number(), 200U);
+}
+
+TEST_F(CheckpointTransferTest, CheckpointOfAFormerKeyIsInstalledOnceBothPeersHaveIt) {
+  const auto trim_log = [this](ReplicaId id, std::uint64_t batch_number) {
+    get_node(id).trim_log(batch_number);
+    sign_with_former_key(get_node(id).base.value().certificate);
+  };
+  trim_log(kCorrect, 100);
+  trim_log(kFaulty, 200);
+  const auto pass_all = std::exchange(filter, [](const Envelope& envelope) {
+    return envelope.bytes.front() != kMessageType<PeerMessage, CertificateRepairRequest>;
+  });
+  run_ticks(3);
+  EXPECT_EQ(get_installed_batch_number(), 0U);
+  // Neither peer can confirm the downloaded checkpoints any more.
+  trim_log(kCorrect, 300);
+  trim_log(kFaulty, 400);
+  filter = pass_all;
+  run_ticks(4 * kSettings.timeout_tick_count);
+  EXPECT_EQ(get_installed_batch_number(), 400U);
 }
 
 TEST_F(CheckpointTransferTest, OldCheckpointDoesNotOvertakeOneThatTheOtherLogContinues) {

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "unit/checkpointer/replaced_keyring.h"
 #include "unit/storage/test_log.h"
 
 namespace slotlog::consensus {
@@ -14,16 +15,8 @@ using namespace protocol;
 constexpr std::uint64_t kIntervalBytes = 2000;
 constexpr std::uint64_t kBatchCount = 400;
 
-crypto::SecretKey make_key(std::size_t id) {
-  return crypto::SecretKey({static_cast<std::byte>(id)});
-}
-
-struct Node final : CheckpointStore, Keyring {
-  explicit Node(std::size_t id)
-      : keyring(make_key(id),
-                {{make_key(0).get_public_key(), make_key(1).get_public_key(),
-                  make_key(2).get_public_key()}},
-                {}) {}
+struct Node final : CheckpointStore, ReplacedKeyring {
+  explicit Node(std::size_t id) : ReplacedKeyring(id), keyring(id) {}
 
   void save_checkpoint(const Checkpoint& checkpoint, LogIndex /*last_index*/,
                        ByteVector table) override {
@@ -46,9 +39,8 @@ struct Node final : CheckpointStore, Keyring {
     ++operation_count;
     return keyring.verify_replica(signer, statement, signature);
   }
-  bool verify_firm(FirmId, ByteSpan, const Signature&) const override { return false; }
 
-  Ed25519Keyring keyring;
+  ReplacedKeyring keyring;
   Authenticator authenticator{{}, *this};
   StoredCheckpoints stored{SessionTable(storage::kTestFirmCount)};
   std::unique_ptr<Checkpointer> checkpointer;
@@ -144,6 +136,20 @@ TEST_F(CheckpointerTest, LostCertificatesAreRefetchedAndForgedOnesRefused) {
   EXPECT_EQ(nodes[0].stored.certificates.size(), checkpoint_count);
   nodes[0].checkpointer->run_timers(now);
   EXPECT_TRUE(messages.empty());
+}
+
+TEST_F(CheckpointerTest, FalseCertificateOfAFormerKeyDoesNotReplaceALostOne) {
+  apply_log(0, log);
+  apply_log(1, log);
+  run_network(10);
+  CheckpointCertificate forged = nodes[0].stored.certificates.back();
+  forged.checkpoint.table_digest = {};
+  forged.signatures[1] = nodes[1].authenticator.sign_checkpoint(forged.checkpoint);
+  sign_with_former_key(forged);
+  nodes[0].stored = {nodes[0].stored.table};
+  start_node(0);
+  deliver_message(1, 0, CertificateRepairResponse{forged});
+  EXPECT_TRUE(nodes[0].stored.certificates.empty());
 }
 
 TEST_F(CheckpointerTest, QueryReturnsTheLowestCertificateAboveTheBatchNumber) {
