@@ -22,6 +22,10 @@ namespace {
 namespace fs = std::filesystem;
 using config::ClusterConfig;
 
+// The predecessor may have been recovered since its cluster.toml was copied. Links, files and
+// resumption points identify a generation by its number, so this many are left to those recoveries.
+constexpr std::uint64_t kSkippedGenerationCount = 9;
+
 // The nodes' files exist already, with their new keys.
 void copy_client_keys(const ClusterConfig& predecessor, const ClusterConfig& config) {
   const fs::path source = config::get_key_path(predecessor.directory, {}).parent_path();
@@ -30,8 +34,7 @@ void copy_client_keys(const ClusterConfig& predecessor, const ClusterConfig& con
            fs::copy_options::recursive | fs::copy_options::skip_existing);
 }
 
-// Leaves what a replica has after a power loss: a committed log and no votes. Returns the
-// registry at the end of that log.
+// Gives replica 0 the archive's log. Returns the registry at the end of that log.
 protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive& archive) {
   storage::Options options = config::make_storage_options(config, protocol::ReplicaId{0});
   options.firm_count = protocol::kMaxFirmCount;
@@ -56,8 +59,6 @@ protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive
   });
   copy.flush_batches();
   storage::write_log_start(options.data_directory, start);
-  storage::write_disk_state(options.data_directory,
-                            {.owner = options.owner, .is_recovering = true});
   return copy.get_registry();
 }
 
@@ -77,6 +78,16 @@ void apply_logged_keys(const protocol::Registry& registry, ClusterConfig& config
   }
 }
 
+// Leaves replica 0 with what it has after a power loss: a committed log and no votes.
+void skip_generations(ClusterConfig& config) {
+  config.generation += kSkippedGenerationCount;
+  std::vector<std::uint64_t>& indexes = config.generation_first_indexes;
+  indexes.insert(indexes.end(), kSkippedGenerationCount, config::kSkippedGenerationIndex);
+  const storage::Options options = config::make_storage_options(config, protocol::ReplicaId{0});
+  storage::write_disk_state(options.data_directory,
+                            {.owner = options.owner, .is_recovering = true});
+}
+
 }  // namespace
 
 ClusterConfig create_successor_cluster(const fs::path& directory, const ClusterPlan& plan,
@@ -90,6 +101,7 @@ ClusterConfig create_successor_cluster(const fs::path& directory, const ClusterP
       create_directories_durably(options.data_directory);
     }
     apply_logged_keys(restore_replica(config, archive), config);
+    skip_generations(config);
     ClusterRecovery recovery(config, protocol::ReplicaId{0});
     if (const std::string problem = recovery.find_problem(); !problem.empty()) {
       throw std::runtime_error(problem);

@@ -15,7 +15,8 @@ std::optional<Recovery> find_recovery(const config::ClusterConfig& config,
   const bool is_disputed =
       std::ranges::any_of(config.disputed_generations,
                           [&](std::uint64_t generation) { return generation > from_generation; });
-  return Recovery{config.generation, *index, !is_disputed};
+  return Recovery{config.generation, *index,
+                  !is_disputed && !config::is_skipped_generation(config, from_generation)};
 }
 
 void check_resumption(const config::ClusterConfig& config,

@@ -148,6 +148,13 @@ Transport ClusterConfig::get_transport(Role role) const {
   return settings.node_transport;
 }
 
+bool is_skipped_generation(const ClusterConfig& config, std::uint64_t generation) {
+  const std::vector<std::uint64_t>& indexes = config.generation_first_indexes;
+  const std::uint64_t recovery_count = config.generation - generation;
+  return recovery_count < indexes.size() &&
+         indexes[indexes.size() - 1 - recovery_count] == kSkippedGenerationIndex;
+}
+
 std::optional<std::uint64_t> find_first_reassigned_index(const ClusterConfig& config,
                                                          std::uint64_t generation) {
   if (generation == 0 || generation > config.generation) {
@@ -160,6 +167,7 @@ std::optional<std::uint64_t> find_first_reassigned_index(const ClusterConfig& co
     throw InputError(fmt::format("generation_first_indexes has {} elements, expected {}",
                                  config.generation_first_indexes.size(), config.generation - 1));
   }
+  if (is_skipped_generation(config, generation)) return 1;
   return std::ranges::min(std::span(config.generation_first_indexes).last(recovery_count));
 }
 

@@ -45,6 +45,10 @@ struct FileVersion {
   bool operator==(const FileVersion&) const = default;
 };
 
+// The element of `generation_first_indexes` for a generation that a successor cluster skipped. It
+// assigned no index again, which is also how release 0.3.0 reads this value.
+inline constexpr std::uint64_t kSkippedGenerationIndex = INT64_MAX;
+
 // The contents of cluster.toml. It holds no secret.
 struct ClusterConfig {
   // The directory that the file was read from, as an absolute path.
@@ -90,8 +94,11 @@ struct ClusterConfig {
   return role == link::Role::kReplica || role == link::Role::kMemnode;
 }
 
+// Whether only another site can have run `generation`, with a log that `config` does not describe.
+[[nodiscard]] bool is_skipped_generation(const ClusterConfig& config, std::uint64_t generation);
+
 // The lowest index that a generation after `generation` may have assigned again; nothing if
-// `generation` is the current one. Throws InputError if the cluster never had `generation`.
+// `generation` is the current one, and 1 if it was skipped. Throws InputError for a later one.
 [[nodiscard]] std::optional<std::uint64_t> find_first_reassigned_index(const ClusterConfig& config,
                                                                        std::uint64_t generation);
 

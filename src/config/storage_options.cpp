@@ -8,6 +8,17 @@
 #include "config/layout.h"
 
 namespace slotlog::config {
+namespace {
+
+std::optional<protocol::LogIndex> find_generation_first_index(const ClusterConfig& config) {
+  if (config.generation_first_indexes.empty() ||
+      std::ranges::count(config.disputed_generations, config.generation) > 0) {
+    return std::nullopt;
+  }
+  return protocol::LogIndex{config.generation_first_indexes.back()};
+}
+
+}  // namespace
 
 storage::Options make_storage_options(const ClusterConfig& config, protocol::ReplicaId id) {
   const link::PeerIdentity node{link::Role::kReplica, get_value(id)};
@@ -25,7 +36,8 @@ storage::Options make_storage_options(const ClusterConfig& config, protocol::Rep
                         config.settings.archive_command, get_retain_from_path(config, id)},
           .disk_reserve_bytes = config.settings.disk_reserve_bytes,
           .disk_warning_percent = config.settings.disk_warning_percent,
-          .first_void_indexes = list_first_void_indexes(config, /*includes_disputed=*/false)};
+          .first_void_indexes = list_first_void_indexes(config, /*includes_disputed=*/false),
+          .generation_first_index = find_generation_first_index(config)};
 }
 
 protocol::PerReplica<storage::Options> make_storage_options(const ClusterConfig& config) {
@@ -46,7 +58,9 @@ storage::FirstVoidIndexes list_first_void_indexes(const ClusterConfig& config,
     if (includes_disputed || std::ranges::count(config.disputed_generations, generation) == 0) {
       lowest_index = std::min(lowest_index, *index);
     }
-    indexes[--generation] = protocol::LogIndex{lowest_index};
+    --generation;
+    indexes[generation] =
+        protocol::LogIndex{is_skipped_generation(config, generation) ? 1 : lowest_index};
   }
   return indexes;
 }

@@ -47,11 +47,11 @@ def test_clients_leave_a_superseded_site(cluster: Cluster, monkeypatch: pytest.M
         shutil.copy(tmp_path / "successor" / "cluster.toml", directory)
 
         wait_for_status(client, session, slotlog.SessionStatus.REJECTED)
-        assert "cluster generation 2, expected 1" in client.explain_refusal(session)
-        assert client.find_recovery(1).cluster_generation == 2
+        assert "cluster generation 11, expected 1" in client.explain_refusal(session)
+        assert client.find_recovery(1).cluster_generation == 11
         wait_for_status(client, client.open_session(1), slotlog.SessionStatus.REJECTED)
         wait_for_stream(slotlog.StreamStatus.REJECTED)
-        with pytest.raises(slotlog.SubscriptionError, match="cluster generation 2"):
+        with pytest.raises(slotlog.SubscriptionError, match="cluster generation 11"):
             wait_until(lambda: subscriber.wait() is None, "the subscriber fails")
 
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.audit import assert_failure
 from harness.cluster import NODES, REPLICAS, Cluster
 from harness.process import Process
 from harness.standby import read_report, start_standby, wait_until_copied
@@ -78,7 +79,6 @@ def test_a_successor_has_the_keys_of_its_log(cluster: Cluster, tmp_path: Path) -
     cluster.read_output("halt")
 
 
-@pytest.mark.xfail(reason="a generation has no identity other than its number", strict=True)
 def test_a_successor_does_not_reuse_the_generation_of_a_recovery(cluster: Cluster,
                                                                  tmp_path: Path) -> None:
     cluster.initialize()
@@ -96,3 +96,8 @@ def test_a_successor_does_not_reuse_the_generation_of_a_recovery(cluster: Cluste
     cluster.read_output("init", "--from-cluster", outdated_directory, "--from-archive",
                         tmp_path / "copy")
     assert cluster.read_config()["generation"] != generation
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    arguments = ("--replica", 0, "--from", 5, "--from-generation")
+    cluster.read_output("tail", *arguments, 1)
+    assert_failure(cluster.run_command("tail", *arguments, generation), 1, "from 1 on again")

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -59,6 +60,8 @@ struct Options {
 
   // Omits disputed recoveries, which keep entries beyond their index.
   FirstVoidIndexes first_void_indexes;
+  // The index after the log that the last recovery kept. Nothing if that recovery was disputed.
+  std::optional<protocol::LogIndex> generation_first_index;
 
   // Receives text for the operator's log, on any thread.
   std::function<void(std::string_view)> report_event = [](std::string_view) {};

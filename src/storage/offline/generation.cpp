@@ -99,17 +99,16 @@ void refuse_incomplete_import(const Options& options) {
 
 void check_generation_start(const Options& options, const Inspection& inspection) {
   const std::uint64_t generation = options.owner.cluster.generation;
-  const auto index = options.first_void_indexes.find(generation - 1);
-  if (!inspection.damage.empty() || inspection.disk_state->epoch != protocol::Epoch{} ||
-      index == options.first_void_indexes.end() || get_value(index->second) == UINT64_MAX ||
-      index->second == inspection.durable_tip.next_index) {
+  const auto index = options.generation_first_index;
+  if (!inspection.damage.empty() || inspection.disk_state->epoch != protocol::Epoch{} || !index ||
+      *index == inspection.durable_tip.next_index) {
     return;
   }
   throw InputError(fmt::format(
       "generation {} starts at index {} in {}, and at index {} in cluster.toml, so they are of two "
       "recoveries; run `slotlog recover --import` with the later one",
       generation, get_value(inspection.durable_tip.next_index), options.data_directory.string(),
-      get_value(index->second)));
+      get_value(*index)));
 }
 
 void move_log_aside(const Options& options, std::string_view reason) {
