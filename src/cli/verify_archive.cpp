@@ -7,6 +7,7 @@
 #include "base/hex.h"
 #include "config/storage_options.h"
 #include "storage/archive/archive_verification.h"
+#include "storage/maintenance/archive_record.h"
 
 namespace slotlog::cli {
 namespace {
@@ -27,6 +28,16 @@ Json compare_with_replicas(storage::Archive& archive, const config::ClusterConfi
   return comparisons;
 }
 
+// The highest index for which the archive_command of a replica in `config` has succeeded.
+std::uint64_t read_archived_index(const config::ClusterConfig& config) {
+  protocol::LogIndex index{};
+  for (const storage::Options& options : config::make_storage_options(config).values) {
+    const storage::ArchiveRecord record(options, protocol::LogIndex{1});
+    index = std::max(index, record.find_last_range(protocol::LogIndex{UINT64_MAX}).last);
+  }
+  return get_value(index);
+}
+
 void print_text(const Json& report) {
   const auto get_text = [](const Json& value) {
     return value.is_string() ? value.get<std::string>() : value.dump();
@@ -45,7 +56,12 @@ void print_text(const Json& report) {
                get_text(comparison["replica"]), get_text(comparison["last_index"]));
   }
   if (!report["verified"].get<bool>()) return fmt::print("verification failed\n");
-  fmt::print("verified: the chain is valid{}\n",
+  const std::string omission = report["archived_index"] > report["last_index"]
+                                   ? fmt::format(", but lacks the archived indexes {} to {}",
+                                                 report["last_index"].get<std::uint64_t>() + 1,
+                                                 get_text(report["archived_index"]))
+                                   : "";
+  fmt::print("verified: the chain is valid{}{}\n", omission,
              report["comparisons"].empty() ? "; no replica's log was available to compare" : "");
 }
 
@@ -54,8 +70,13 @@ void print_text(const Json& report) {
 ExitCode run_archive_verification(const std::filesystem::path& path,
                                   const std::optional<config::ClusterConfig>& config,
                                   std::size_t thread_count, bool prints_json) {
+  // It is read first, because a running replica may archive further segments.
+  const std::uint64_t archived_index = config ? read_archived_index(*config) : 0;
   storage::Archive archive(path);
-  if (config) archive.check_cluster_name(config->cluster_id);
+  if (config) {
+    archive.check_cluster_name(config->cluster_id);
+    archive.set_first_void_indexes(config::list_first_void_indexes(*config));
+  }
   storage::ReplicaVerification result = storage::verify_archive(archive, thread_count);
   const Json comparisons =
       config ? compare_with_replicas(archive, *config, result.damage) : Json::array();
@@ -66,6 +87,7 @@ ExitCode run_archive_verification(const std::filesystem::path& path,
               {"path", archive.get_directory().string()},
               {"first_index", get_value(result.start.next_index)},
               {"last_index", get_value(get_last_index(result.tip))},
+              {"archived_index", archived_index},
               {"chain_digest", encode_hex(result.tip.position.digest)},
               {"segment_count", result.segment_count},
               {"damage", Json::array()},

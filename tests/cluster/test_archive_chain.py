@@ -153,6 +153,7 @@ def test_an_archive_yields_no_void_entry(cluster: Cluster, tmp_path: Path,
     result = cluster.run_command("tail", "--archive", archive, "--json")
     assert_failure(result, 1, "a recovery replaced")
     assert len(parse_entries(result.stdout)) == void_entries[0]["index"] - 1
+    assert_failure(cluster.run_command("verify", "--archive", archive), 1, "a recovery replaced")
 
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
@@ -266,18 +267,41 @@ def test_verify_fails_for_an_archive_that_is_cut_between_blocks(cluster: Cluster
                    "the file ends before index")
 
 
-@pytest.mark.parametrize("copy_options", [
-    "-n", pytest.param("-f", marks=pytest.mark.xfail(
-        reason="cp replaces a live segment by an archived file of the same name", strict=True))])
-def test_restoring_an_interrupted_copy_keeps_the_live_segment(cluster: Cluster, tmp_path: Path,
-                                                              copy_options: str) -> None:
-    cluster.start(**SMALL_SEGMENTS)
+def archive_trading_day(cluster: Cluster, archive: Path) -> list[Entry]:
+    """Returns the log, all of which replica 0 has archived and retained. The nodes are stopped."""
+    archive.mkdir()
+    cluster.start(archive_command=f'test "$2" != 0 || cp "$1" {archive}/', **SMALL_SEGMENTS)
     commit_mixed_orders(cluster, 6)
+    cluster.read_output("close-day")
+    wait_until_durable(cluster)
     log = cluster.read_log(0)
+    wait_until(lambda: cluster.get_replica_status(0)["archived_index"] == len(log),
+               "replica 0 has archived the day")
     cluster.stop_nodes(*reversed(NODES))
-    segment = list_segments(cluster, "replica-0")[0]
-    (tmp_path / segment.name).write_bytes(segment.read_bytes()[:128 << 10])
-    subprocess.run(["cp", copy_options, tmp_path / segment.name, segment.parent], check=False)
+    return log
+
+
+def test_verify_names_the_indexes_of_a_missing_last_file(cluster: Cluster, tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    log = archive_trading_day(cluster, archive)
+    assert "lacks" not in cluster.read_output("verify", "--archive", archive)
+    last_path = max(archive.iterdir())
+    last_path.unlink()
+    assert (f"lacks the archived indexes {parse_first_index(last_path)} to {len(log)}"
+            in cluster.read_output("verify", "--archive", archive))
+
+
+@pytest.mark.parametrize("copy_option, has_ordinary_name", [
+    ("-f", False), ("-n", True), pytest.param("-f", True, marks=pytest.mark.xfail(
+        reason="0.3.0 archived files under the names of the live segments", strict=True))])
+def test_restoring_an_interrupted_copy_keeps_the_live_segment(
+        cluster: Cluster, tmp_path: Path, copy_option: str, has_ordinary_name: bool) -> None:
+    log = archive_trading_day(cluster, tmp_path / "archive")
+    segment, copy = list_segments(cluster, "replica-0")[0], min((tmp_path / "archive").iterdir())
+    copy.write_bytes(copy.read_bytes()[:128 << 10])
+    if has_ordinary_name:
+        copy = copy.rename(copy.with_name(segment.name))
+    subprocess.run(["cp", copy_option, copy, segment.parent], check=False)
     (segment.parent / "start").unlink()
     cluster.start_nodes("replica-0")
     cluster.get_replica_status(0)

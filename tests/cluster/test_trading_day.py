@@ -54,8 +54,9 @@ def check_archive(cluster: Cluster, archive: Path, replica_id: int, close_index:
     segments = cluster.get_data_directory(f"replica-{replica_id}") / "segments"
     paths = [path for path in segments.glob("*.segment")
              if int(path.stem.split("-")[1]) <= close_index]
-    assert {path.name: path.read_bytes() for path in paths} == {
-        path.name: path.read_bytes() for path in (archive / str(replica_id)).iterdir()}
+    assert sorted((path.stem, path.read_bytes()) for path in paths) == sorted(
+        (path.stem.rsplit("-", 2)[0], path.read_bytes())
+        for path in (archive / str(replica_id)).iterdir())
     cluster.read_output("verify", "--archive", archive / str(replica_id))
     output = cluster.read_output("tail", "--archive", archive / str(replica_id), "--json")
     entries = [json.loads(line) for line in output.splitlines()][:close_index]

@@ -129,12 +129,17 @@ void Archive::check_history(const LogTip& tip) const {
                              " does not match the chain of the other segments");
   }
   const SegmentFile& segment = segments_[open_segment_index_];
-  const auto index = first_void_indexes_.find(segment.confirming_generation);
-  if (index != first_void_indexes_.end() && index->second < tip.next_index) {
-    throw std::runtime_error(
-        fmt::format("{} is of generation {}, and a recovery replaced the entries from index {}",
-                    segment.path.string(), index->first, get_value(index->second)));
+  if (const auto reason = describe_void_entries(segment, tip)) {
+    throw std::runtime_error(fmt::format("{} {}", segment.path.string(), *reason));
   }
+}
+
+std::optional<std::string> Archive::describe_void_entries(const SegmentFile& segment,
+                                                          const LogTip& tip) const {
+  const auto index = first_void_indexes_.find(segment.confirming_generation);
+  if (index == first_void_indexes_.end() || index->second >= tip.next_index) return std::nullopt;
+  return fmt::format("is of generation {}, and a recovery replaced the entries from index {}",
+                     index->first, get_value(index->second));
 }
 
 void Archive::visit_batches(LogIndex index, const BatchVisitor& visitor) {

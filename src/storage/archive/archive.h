@@ -37,6 +37,11 @@ class Archive {
     first_void_indexes_ = std::move(indexes);
   }
 
+  // Nothing unless such a recovery replaced an entry of `segment` up to `tip`. The text continues
+  // the segment's name.
+  [[nodiscard]] std::optional<std::string> describe_void_entries(const SegmentFile& segment,
+                                                                 const protocol::LogTip& tip) const;
+
   // Calls `visitor` with each batch from the one that holds `index`, while it returns true. Each
   // has been verified against the chain.
   using BatchVisitor = std::function<bool(const protocol::DigestedBatch&)>;

@@ -27,6 +27,13 @@ std::optional<Damage> find_damage(const Archive& archive, const SegmentFile& seg
   if (segment.is_conflicting) {
     return Damage{segment.path, 0, "it does not match the chain of the other segments"};
   }
+  // The log may continue in another file, which replaces the void end of this one.
+  if (segment.is_selected && archive.describe_void_entries(segment, *segment.tip)) {
+    const auto end = read_segment_tip(segment.path, *segment.last_batch_number);
+    if (const auto reason = archive.describe_void_entries(segment, end.value_or(*segment.tip))) {
+      return Damage{segment.path, 0, "it " + *reason};
+    }
+  }
   return std::nullopt;
 }
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/whole_file.h"
-#include "storage/format/state_files.h"
 #include "storage/segments/archived_segments.h"
 
 namespace slotlog::storage {
@@ -17,8 +16,11 @@ constexpr std::chrono::minutes kArchiveTimeout{10};
 // Bounds the time of one call.
 constexpr std::uint64_t kMaxCheckedBytesPerStep = 4 * kFrameSize;
 
-// Holds the uniquely named hard link that archive_command is reading.
-fs::path get_link_directory(const Options& options) { return options.data_directory / "archiving"; }
+// Holds the uniquely named hard link that archive_command is reading. The segments may have a
+// volume of their own.
+fs::path get_link_directory(const Options& options) {
+  return get_segment_directory(options.data_directory) / "archiving";
+}
 
 ArchivedRange get_range(const ClosedSegment& segment) {
   return {segment.id.first_index, protocol::LogIndex{get_value(segment.end.first_index) - 1}};
@@ -122,16 +124,11 @@ SegmentArchiver::State SegmentArchiver::finish_job() {
   return State::kIdle;
 }
 
-// A repair or a restart may have extended a segment that is archived under its ordinary name.
 fs::path SegmentArchiver::prepare_archive_path() const {
   const SegmentId id = job_->segment.id;
-  fs::path path = catalog_->get_path(id);
+  const fs::path path = catalog_->get_path(id);
   const fs::path directory = get_link_directory(*options_);
   fs::remove_all(directory);
-  if (fs::exists(get_original_log_marker_path(options_->data_directory)) && !job_->is_damaged &&
-      !record_->contains_range({id.first_index, id.first_index})) {
-    return path;
-  }
   create_directories_durably(directory);
   fs::path link_path = directory / make_unique_segment_name(path, id);
   fs::create_hard_link(path, link_path);

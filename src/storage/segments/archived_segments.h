@@ -3,7 +3,8 @@
 #include "storage/segments/segment_format.h"
 
 // A replica that has lost state writes some batches again, in segments with other boundaries. Under
-// their own names these would replace longer ones in the archive, so they get a unique name:
+// their own names these would replace longer ones in the archive, and a restored file would replace
+// a replica's segment. So each is archived under a unique name:
 // <first batch>-<first index>-<last index>-<part of the salt>.segment.
 namespace slotlog::storage {
 

@@ -1,5 +1,6 @@
 #include "base/whole_file.h"
 #include "storage/format/envelope.h"
+#include "storage/segments/archived_segments.h"
 #include "unit/storage/test_replica.h"
 
 namespace slotlog::storage {
@@ -42,7 +43,7 @@ TEST_F(Archiving, RestartDoesNotExtendTheSegmentOfAClosedDay) {
   replica.crash();
   replica.start();
   replica.flush();
-  EXPECT_EQ(fs::file_size(closed), fs::file_size(archive / closed.filename()));
+  EXPECT_EQ(fs::file_size(closed), fs::file_size(list_archived_segments(archive).at(0).path));
   replica.expect_log();
 }
 

@@ -1,6 +1,7 @@
 #include <fstream>
 
 #include "storage/checkpoints/checkpoint_files.h"
+#include "storage/segments/archived_segments.h"
 #include "storage/segments/log_start.h"
 #include "unit/storage/test_replica.h"
 
@@ -152,7 +153,9 @@ TEST_F(Retention, FailingArchiveCommandKeepsTheSegment) {
   EXPECT_EQ(get_status().retention.error, "");
   for (const fs::path& path : {paths[0], paths[1]}) {
     EXPECT_FALSE(fs::exists(path));
-    EXPECT_TRUE(fs::exists(archive / path.filename()));
+    EXPECT_EQ(std::ranges::count(list_archived_segments(archive),
+                                 parse_segment_id(path.filename().string()), &ArchivedSegment::id),
+              1);
   }
 }
 
