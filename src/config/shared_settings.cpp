@@ -1,7 +1,10 @@
 #include "config/shared_settings.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "base/hex.h"
 #include "config/settings_table.h"
 
 namespace slotlog::config {
@@ -37,12 +40,21 @@ constexpr auto kLocalKeys = std::to_array<std::string_view>({
 
 }  // namespace
 
-SettingTexts list_shared_settings(const Settings& settings) {
+SettingTexts list_shared_settings(const ClusterConfig& config) {
   SettingTexts texts;
-  visit_settings(settings, [&texts](const SettingSpec& spec, const auto& value) {
+  visit_settings(config.settings, [&texts](const SettingSpec& spec, const auto& value) {
     if (std::ranges::find(kLocalKeys, spec.key) != kLocalKeys.end()) return;
     texts.emplace(spec.key, format_setting_value(value));
   });
+  std::vector<std::string> key_prefixes;
+  for (const crypto::PublicKey& key : config.get_public_keys(link::Role::kReplica)) {
+    key_prefixes.push_back(encode_hex(ByteSpan(key).first(4)));
+  }
+  texts.emplace("replica_keys", fmt::to_string(fmt::join(key_prefixes, "/")));
+  if (!config.generation_first_indexes.empty()) {
+    texts.emplace("generation_first_indexes",
+                  fmt::to_string(config.generation_first_indexes.back()));
+  }
   return texts;
 }
 

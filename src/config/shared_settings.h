@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "config/settings.h"
+#include "config/cluster_config.h"
 
 namespace slotlog::config {
 
@@ -11,7 +11,8 @@ namespace slotlog::config {
 using SettingTexts = std::map<std::string, std::string>;
 
 // The settings that must be equal on all nodes. A new setting is one of them unless
-// shared_settings.cpp lists it as local.
-[[nodiscard]] SettingTexts list_shared_settings(const Settings& settings);
+// shared_settings.cpp lists it as local. They include the start of each replica's key, and of the
+// generation.
+[[nodiscard]] SettingTexts list_shared_settings(const ClusterConfig& config);
 
 }  // namespace slotlog::config

@@ -28,7 +28,14 @@ struct JoinAnswer {
   NodeState state;
 };
 
+// Precedes each JoinAnswer. Release 0.3.0 ignores it.
+struct ReplicaKeys {
+  protocol::PerReplica<crypto::PublicKey> keys;
+};
+
 // Messages between memory nodes. The link identifies the sender.
 using NodeMessage = std::variant<JoinRequest, JoinAnswer>;
+// Those, and the one that the server handles itself.
+using NodeLinkMessage = std::variant<JoinRequest, JoinAnswer, ReplicaKeys>;
 
 }  // namespace slotlog::memnode

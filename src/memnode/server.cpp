@@ -201,8 +201,37 @@ std::size_t Server::read_replica_link(ReplicaId replica, MonotonicTime now) {
 
 std::size_t Server::read_node_link(MemnodeId node, const LinkPointer& link) {
   const auto message = link && link->has_input() ? link->receive(read_buffer_) : std::nullopt;
-  if (message) node_.handle_node_message(node, *message);
-  return message ? 1 : 0;
+  if (!message) return 0;
+  const auto decoded = decode_message<NodeLinkMessage>(*message);
+  if (const auto* keys = decoded ? std::get_if<ReplicaKeys>(&*decoded) : nullptr) {
+    check_replica_keys(node, *keys);
+  } else if (decoded && !(has_unknown_key_[node] && std::holds_alternative<JoinAnswer>(*decoded))) {
+    node_.handle_node_message(node, *message);
+  }
+  return 1;
+}
+
+// A rejoin without a replica's key would discard the valid certificates that it has signed.
+void Server::check_replica_keys(MemnodeId node, const ReplicaKeys& message) {
+  const auto config = live_config_->reload_config();
+  const bool has_unknown_key = std::ranges::any_of(message.keys.values, [&](const auto& key) {
+    return std::ranges::count(config->get_public_keys(Role::kReplica), key) == 0 &&
+           std::ranges::count(config->former_replica_keys, key, &config::FormerReplicaKey::key) ==
+               0;
+  });
+  if (!std::exchange(has_unknown_key_[node], has_unknown_key) && has_unknown_key) {
+    spdlog::warn(
+        "memory node {} has a replica key that cluster.toml lacks; install the current file",
+        get_value(node));
+  }
+}
+
+void Server::send_replica_keys(link::Link& link) {
+  ReplicaKeys message;
+  std::ranges::copy(live_config_->reload_config()->get_public_keys(Role::kReplica),
+                    message.keys.values.begin());
+  ByteVector buffer;
+  link.send(encode_message<NodeLinkMessage>(message, buffer));
 }
 
 void Server::send_to_replica(ReplicaId replica, ByteSpan message) {
@@ -213,6 +242,7 @@ void Server::send_to_node(MemnodeId node, ByteSpan message) {
   const bool is_request = message.front() == kMessageType<NodeMessage, JoinRequest>;
   const LinkPointer& link = (is_request ? dialed_node_links_ : accepted_node_links_)[node];
   if (!link) return;
+  if (!is_request) send_replica_keys(*link);
   link->send(message);
   link->flush();
 }
@@ -245,7 +275,7 @@ std::string Server::format_status() const {
                               {"ready", node_.is_ready()},
                               {"node_epoch", get_value(node_.get_state().node_epochs[id_])}};
   if (!node_.is_ready()) json["reason"] = "no state: waiting for both other memory nodes";
-  json["settings"] = config::list_shared_settings(live_config_->get_initial_config().settings);
+  json["settings"] = config::list_shared_settings(*live_config_->reload_config());
   json["lost_paths"] = files_.list_lost_paths();
   json["awaited_memnodes"] = nlohmann::ordered_json::array();
   for (const MemnodeId node : kMemnodeIds) {

@@ -34,6 +34,8 @@ class Server final : private Environment {
   void adopt_link(LinkPointer link, LinkPointer& slot);
   std::size_t read_replica_link(protocol::ReplicaId replica, MonotonicTime now);
   std::size_t read_node_link(protocol::MemnodeId node, const LinkPointer& link);
+  void check_replica_keys(protocol::MemnodeId node, const ReplicaKeys& message);
+  void send_replica_keys(link::Link& link);
   std::size_t answer_operators();
   [[nodiscard]] std::string format_status() const;
 
@@ -60,6 +62,8 @@ class Server final : private Environment {
   protocol::PerMemnode<LinkPointer> accepted_node_links_;
   protocol::PerMemnode<LinkPointer> dialed_node_links_;
   protocol::PerMemnode<std::optional<link::Connector>> connectors_;
+  // Whether that node has a replica key that this node's cluster.toml lacks.
+  protocol::PerMemnode<bool> has_unknown_key_;
   std::vector<LinkPointer> operator_links_;
   link::Listener listener_;
   config::NodeFiles files_;

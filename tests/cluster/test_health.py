@@ -60,6 +60,27 @@ def test_different_setting_is_named(cluster: Cluster, node: str, key: str, value
     wait_for_problem(cluster, "settings", f"{value} on {node}")
 
 
+@pytest.mark.parametrize("transport", ["network"])
+def test_memory_node_does_not_rejoin_with_outdated_replica_keys(cluster: Cluster) -> None:
+    cluster.initialize()
+    directory = shutil.copytree(cluster.directory, cluster.directory.with_name("outdated"))
+    shutil.rmtree(directory / "memnode-2")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    cluster.stop_nodes("replica-1")
+    cluster.read_output("replace-node", "replica-1")
+    cluster.stop_nodes("memnode-2")
+    cluster.start_nodes("memnode-2", directory=directory)
+    wait_until(lambda: cluster.nodes["memnode-2"].read_stderr().count("cluster.toml lacks") == 2
+               or cluster.get_status()["memnodes"][2].get("ready"), "both peers have answered")
+    assert not cluster.get_status()["memnodes"][2].get("ready")
+    wait_until(lambda: "replica_keys must be equal" in cluster.read_output("status"),
+               "the table names the difference")
+    shutil.copy(cluster.directory / "cluster.toml", directory)
+    cluster.start_nodes("replica-1")
+    cluster.wait_until_healthy()
+
+
 @on_shared_memory
 def test_local_setting_may_differ(cluster: Cluster) -> None:
     cluster.start()

@@ -4,7 +4,7 @@ namespace slotlog::replica {
 
 HealthProbe::HealthProbe(const config::ClusterConfig& config, protocol::ReplicaId id,
                          const SlotDirectory& slots)
-    : settings_(config.settings),
+    : config_(std::make_unique<config::LiveConfig>(config)),
       files_(config, {link::Role::kReplica, get_value(id)}),
       slots_(&slots) {}
 
@@ -18,12 +18,12 @@ void HealthProbe::sample_storage(const storage::StorageStatus& status, Monotonic
 
 HealthReport HealthProbe::collect_report(std::set<link::PeerIdentity> missing_links,
                                          MonotonicTime now) const {
-  HealthReport report{.shared_settings = config::list_shared_settings(settings_),
+  HealthReport report{.shared_settings = config::list_shared_settings(*config_->reload_config()),
                       .missing_links = std::move(missing_links),
                       .lost_paths = files_.list_lost_paths(),
                       .is_disk_stalled = is_disk_stalled_};
   // Without a disconnect timeout, clients send no heartbeats.
-  const Duration timeout = settings_.disconnect_timeout;
+  const Duration timeout = config_->get_initial_config().settings.disconnect_timeout;
   for (protocol::SessionSlot slot{}; slots_->has_slot(slot);
        slot = protocol::SessionSlot{get_value(slot) + 1}) {
     if (slots_->get_owner(slot) == ConnectionId{}) continue;

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <set>
 
+#include "config/live_config.h"
 #include "config/node_files.h"
 #include "config/shared_settings.h"
 #include "protocol/slot_bitmap.h"
@@ -39,7 +40,7 @@ class HealthProbe {
                                             MonotonicTime now) const;
 
  private:
-  config::Settings settings_;
+  std::unique_ptr<config::LiveConfig> config_;
   config::NodeFiles files_;
   const SlotDirectory* slots_;
   protocol::LogIndex durable_index_{};

@@ -1,0 +1,11 @@
+# A node with outdated replica keys discarded valid certificates
+
+- **Found by:** A review of the protocol, by a model.
+- **Symptom:** A blank memory node with the `cluster.toml` from before `replace-node` became ready. It could not verify
+  the new key's signatures, so it dropped register writes that it had acknowledged. With a liar, a fork was argued and
+  not reproduced.
+- **Cause:** No node compared its replica keys with another's.
+- **Fix:** Memory nodes send their replica keys before each join answer, and a node ignores the answers of one that has
+  a key unknown to it. Every node reports its replica keys as a shared setting. A replica with the old file still counts
+  as faulty; it has no link to the new replica, which therefore does not finish recovering.
+- **Test:** `test_memory_node_does_not_rejoin_with_outdated_replica_keys` in `tests/cluster/test_health.py`.
