@@ -12,6 +12,7 @@
 #include "config/config_file.h"
 #include "config/layout.h"
 #include "storage/format/state_files.h"
+#include "storage/offline/generation.h"
 #include "storage/offline/log_excerpt.h"
 
 namespace slotlog::admin {
@@ -26,17 +27,26 @@ void mark_engine(const config::ClusterConfig& source, const config::ClusterConfi
   if (has_engine(source, id)) retain_log_for_engine(destination, id);
 }
 
-// Whether a node of this host has stored anything in the generation of `config`.
-bool has_started_generation(const config::ClusterConfig& config) {
-  return std::ranges::any_of(list_local_nodes(config), [&](const link::PeerIdentity& node) {
-    if (node.role == link::Role::kMemnode) {
-      const auto record = read_memnode_record(config, protocol::kMemnodeIds.at(node.id));
-      return record && record->state != memnode::NodeState{};
-    }
-    const auto state = storage::read_disk_state(config::get_data_directory(config, node));
-    return state && state->owner.cluster.generation >= config.generation &&
-           state->epoch != protocol::Epoch{};
-  });
+bool has_genesis_record(const config::ClusterConfig& config, const link::PeerIdentity& node) {
+  const auto record = read_memnode_record(config, protocol::kMemnodeIds.at(node.id));
+  return record && record->state == memnode::NodeState{};
+}
+
+// False only if the files of `node` show that it has not run in the generation of `config`. Missing
+// or damaged files show nothing.
+bool may_have_run(const config::ClusterConfig& config, const link::PeerIdentity& node) {
+  if (node.role == link::Role::kMemnode) {
+    const protocol::MemnodeId id = protocol::kMemnodeIds.at(node.id);
+    if (read_memnode_record(config, id)) return !has_genesis_record(config, node);
+    config::ClusterConfig previous = config;
+    --previous.generation;
+    return !read_memnode_record(previous, id);
+  }
+  const std::filesystem::path directory = config::get_data_directory(config, node);
+  if (std::filesystem::exists(storage::get_import_marker_path(directory))) return false;
+  const auto state = storage::read_disk_state(directory);
+  return !state || (state->owner.cluster.generation >= config.generation &&
+                    (state->epoch != protocol::Epoch{} || state->is_recovering));
 }
 
 }  // namespace
@@ -83,12 +93,17 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
   const std::vector<File> memnode_locks = lock_memnodes(config);
   const bool has_equal_history =
       has_new_config && recovered.generation_first_indexes == config.generation_first_indexes;
-  if (has_new_config && has_started_generation(config)) {
+  if (has_new_config &&
+      std::ranges::any_of(list_local_nodes(config), [&](const link::PeerIdentity& node) {
+        return may_have_run(config, node);
+      })) {
     throw InputError(fmt::format(
-        "{} has generation {}, in which the nodes of this host have already run; {}",
+        "{} has generation {}, in which a node of this host has run, or has no files that show "
+        "otherwise; {}",
         directory.string(), recovered.generation,
-        has_equal_history ? "for a new recovery, run `slotlog recover --confirm` there first"
-                          : "it is of another recovery than theirs, so no host may use it"));
+        has_equal_history
+            ? "start the nodes without an import, or export every host for a new recovery"
+            : "it is of another recovery than theirs, so no host may use it"));
   }
   config.generation = recovered.generation - 1;
   const auto replicas = make_reporting_storage_options(config);
@@ -99,14 +114,17 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
     const protocol::ReplicaId id = get_replica_id(node);
     imports.try_emplace(id, replicas[id], config::get_data_directory(recovered, node));
   }
-  if (has_equal_history &&
-      std::ranges::all_of(imports, [](const auto& item) { return item.second.is_complete(); })) {
+  const auto has_imported = [&](const link::PeerIdentity& node) {
+    return node.role == link::Role::kReplica ? imports.at(get_replica_id(node)).is_complete()
+                                             : has_genesis_record(config, node);
+  };
+  config.generation = recovered.generation;
+  if (has_equal_history && std::ranges::all_of(list_local_nodes(config), has_imported)) {
     throw InputError(fmt::format("this host has already imported generation {} as {} has it",
                                  recovered.generation, directory.string()));
   }
   const bool is_disputed =
       std::ranges::count(recovered.disputed_generations, recovered.generation) > 0;
-  config.generation = recovered.generation;
   config.generation_first_indexes = recovered.generation_first_indexes;
   config.disputed_generations = recovered.disputed_generations;
   config.former_replica_keys = recovered.former_replica_keys;

@@ -418,3 +418,27 @@ def test_report_of_no_loss_states_that_memnodes_must_be_current(cluster: Cluster
     # Equal files remain if hosts 0 and 2 commit further orders, and host 0 is then restored.
     lose_disks(cluster, "replica-2", "memnode-2")
     assert "assumes that no memory node was restored" in recover_cluster(cluster, uses_export=False)
+
+
+def test_import_of_the_running_generation_is_refused_after_a_loss_of_disks(
+        cluster: Cluster) -> None:
+    cluster.initialize()
+    recover_cluster(cluster, uses_export=True)
+    start_cluster(cluster)
+    cluster.commit_orders(10)
+    stop_cluster(cluster)
+    lose_disks(cluster, *NODES)
+    result = cluster.run_command("recover", "--import", cluster.directory.with_name("recovery"))
+    assert result.returncode == 2 and not hash_stored_files(cluster)
+
+
+def test_import_with_the_new_config_resets_outdated_memnodes(cluster: Cluster,
+                                                             tmp_path: Path) -> None:
+    cluster.start()
+    stop_cluster(cluster)
+    shutil.copytree(cluster.directory, tmp_path / "old", ignore=shutil.ignore_patterns("run"))
+    recover_cluster(cluster, uses_export=True)
+    for node in MEMNODES:
+        shutil.copytree(tmp_path / "old" / node, cluster.directory / node, dirs_exist_ok=True)
+    cluster.read_output("recover", "--import", cluster.directory.with_name("recovery"))
+    start_cluster(cluster)
