@@ -60,6 +60,7 @@ std::span<const Entry> LogSource::poll_entries(MonotonicTime now) {
   stream_.clear_batches();
   if (is_connected() && channel_.is_link_outdated()) channel_.drop_link();
   if (channel_.adopt_link()) {
+    has_link_answered_ = false;
     stream_.restart_stream();
     restart_time_ = now;
   }
@@ -137,6 +138,7 @@ void LogSource::handle_message(const protocol::LogData& data, MonotonicTime now)
   if (result == LogStream::Result::kMalformed) channel_.count_malformed_message();
   if (result == LogStream::Result::kIgnored) return;
   if (result == LogStream::Result::kAccepted) {
+    if (!has_link_answered_) progress_.reset();
     data_time_ = now;
     restart_time_ = now + kSilenceTimeout;
   } else {

@@ -55,6 +55,7 @@ class LogSource {
   void handle_message(const protocol::ExtractAnswer& /*answer*/, MonotonicTime /*now*/) {}
   void handle_message(const protocol::ProgressAnswer& answer, MonotonicTime /*now*/) {
     progress_ = answer;
+    has_link_answered_ = true;
   }
   template <class Request>
   void send_request(link::Link& link, const Request& request);
@@ -63,6 +64,8 @@ class LogSource {
   ReplicaChannel channel_;
   LogStream stream_;
   std::optional<protocol::ProgressAnswer> progress_;
+  // Whether `progress_` came over the present link. A replica of 0.3.0 sends data without it.
+  bool has_link_answered_ = false;
   MonotonicTime subscription_time_{};
   MonotonicTime data_time_{};
   // When to subscribe again, unless valid data arrives first.

@@ -112,7 +112,8 @@ void EngineTest::serve_log(link::Link& link, const Host& host) {
   const auto cursor = cursors_.find(link.get_channel_binding());
   if (cursor == cursors_.end()) return;
   auto& [request, sent_bytes, pending_query] = cursor->second;
-  if (const auto query = std::exchange(pending_query, std::nullopt)) {
+  if (const auto query = std::exchange(pending_query, std::nullopt);
+      query && host.answers_progress_queries) {
     cluster_.send_message<SubscriberResponse>(
         link,
         ProgressAnswer{query->time_ns, LogIndex{last_index_}, LogIndex{host.max_durable_index}});

@@ -43,6 +43,8 @@ class EngineTest : public testing::Test {
     // The replica has trimmed the entries below this.
     std::uint64_t first_index = 1;
     bool is_replica_silent = false;
+    // False for a replica of 0.3.0.
+    bool answers_progress_queries = true;
     // The replica's disk has no entry above this.
     std::uint64_t max_durable_index = UINT64_MAX;
     // The replica reports the entries above this as committed, but does not send them yet.
