@@ -102,7 +102,8 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
         "otherwise; {}",
         directory.string(), recovered.generation,
         has_equal_history
-            ? "start the nodes without an import, or export every host for a new recovery"
+            ? "if no node has started since that recovery, import with the previous cluster.toml. "
+              "Otherwise start the nodes without an import, or export every host for a new recovery"
             : "it is of another recovery than theirs, so no host may use it"));
   }
   config.generation = recovered.generation - 1;
