@@ -13,3 +13,13 @@
 - **Tests:** `QueuedStoreTest.FlippedBitInTheNewestSyncedEntryIsDamageAfterAPowerLoss` and
   `StateFilesOnDisk.DamageAfterAPowerLossNeverYieldsAnOlderState` fail without the fix.
   `QueuedStoreTest.TentativeRootOfAnEarlierReleaseIsLoaded` and `test_released_data.py` open the released formats.
+
+`bench/storage/measure_disk_durability.py --duration 2` ran `b2c1875` and `516364d` alternately on an otherwise idle 32-vCPU AMD EPYC
+machine. The later commit has other fixes too. A bare sync took 124 to 180 us.
+
+| Figure | One sync | Two syncs |
+|---|---|---|
+| p50 at 1,000 orders/s, us | 391, 424, 453 | 692, 758, 766 |
+| p50 at 300,000 orders/s, us | 602, 553, 510 | 987, 518, 676 |
+| p50 at 1.5M orders/s, us | 1,532, 1,286, 1,171 | 2,146, 1,729, 2,073 |
+| Committed of 1.5M orders/s | 1.44M, 1.50M, 1.50M | 1.27M, 1.31M, 1.24M |
