@@ -13,4 +13,4 @@ failover can take 10 ms longer for 0.7 s more.
 **Open.** 10 of the 48 runs still change a view. In the two that were traced, it was the readmission of a replica that had been
 excluded in the first second, before the pauses added up.
 
-**Tests.** That scenario.
+**Tests.** That scenario and, expected to fail, `LatencyBound.HostThatStartsToWithholdCyclesChangesNoView`.

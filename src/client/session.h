@@ -182,6 +182,8 @@ class Session {
 
   // session_lifecycle.cpp
   void attach_replica(protocol::ReplicaId replica);
+  [[nodiscard]] bool has_lost_attachment(protocol::ReplicaId replica,
+                                         const protocol::SessionState& state) const;
   void send_query(protocol::ReplicaId replica);
   void send_queries();
   void schedule_probe(MonotonicTime now);

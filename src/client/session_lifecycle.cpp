@@ -175,7 +175,19 @@ void Session::handle_response(ReplicaId replica, const protocol::SessionState& s
     send_open(next_generation);
   } else if (is_overtaken && !has_ended()) {
     end_session(Phase::kSuperseded);
+  } else if (has_lost_attachment(replica, state)) {
+    unanswered_counts_[replica] = 0;
+    attach_replica(replica);
+    schedule_probe(now);
   }
+}
+
+// `replica` has committed the oldest entry, but has not acknowledged it even after a resend.
+bool Session::has_lost_attachment(ReplicaId replica, const protocol::SessionState& state) const {
+  return bindings_[replica] == Binding::kAttached && unanswered_counts_[replica] > 0 &&
+         !window_.is_empty() && state.session == get_id() && opened_generation_ > 0 &&
+         state.next_sequence > window_.get_first_sequence() &&
+         window_.get_pending(0).acknowledged_indexes[replica] == protocol::LogIndex{};
 }
 
 void Session::send_open(std::uint64_t generation) {

@@ -10,7 +10,6 @@ constexpr std::size_t kMaxFollowerDepth = 2 * kPipelineDepth;
 static_assert(kMaxFollowerDepth < PositionRing::kCapacity);
 
 constexpr std::size_t kMaxProposalsPerPass = 4;
-constexpr std::size_t kMaxResentProposals = 32;
 
 }  // namespace
 
@@ -267,10 +266,9 @@ void Voting::resend_proposals(ReplicaId peer_id) {
   if (!context_.clock.fire_timer(peer.stall_time, context_.timeout / 3)) return;
   const std::uint64_t first =
       std::max({voted_end, start_.batch_number + 1, ledger_.get_committed().batch_number + 1});
+  // The follower drops every cut after a gap, so it gets back in step only if these reach the tip.
   for (const StoredCut& cut : cuts_) {
-    if (cut.get_batch_number() - first < kMaxResentProposals) {
-      context_.send_message(peer_id, cut.get_cut());
-    }
+    if (cut.get_batch_number() >= first) context_.send_message(peer_id, cut.get_cut());
   }
 }
 

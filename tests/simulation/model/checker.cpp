@@ -13,9 +13,27 @@ void Checker::record_submission(const Order& order) {
   submitted_.insert(compute_order_digest(order));
 }
 
-void Checker::record_publication(ReplicaId replica, const BatchHeader& header) {
+void Checker::record_publication(ReplicaId replica, const BatchPointer& batch) {
+  const BatchHeader& header = batch->header;
+  published_batches_[header.position.batch_number].try_emplace(header.position.digest, batch);
   holders_[header.position.digest].insert(replica);
   next_indexes_[header.position.digest] = get_tip(header).next_index;
+}
+
+bool Checker::has_published(ReplicaId replica, const Position& position) const {
+  const auto found = holders_.find(position.digest);
+  return found != holders_.end() && found->second.contains(replica);
+}
+
+bool Checker::is_ancestor(const Position& ancestor, const Position& position) const {
+  if (ancestor.batch_number >= position.batch_number) return ancestor == position;
+  const auto children = published_batches_.find(ancestor.batch_number + 1);
+  return children != published_batches_.end() &&
+         std::ranges::any_of(children->second, [&](const auto& entry) {
+           const StoredBatch& child = *entry.second;
+           return is_child_of(child.get_digested_batch(), ancestor) &&
+                  is_ancestor(child.header.position, position);
+         });
 }
 
 LogIndex Checker::get_next_index(const Position& position) const {

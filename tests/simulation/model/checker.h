@@ -30,7 +30,7 @@ class Checker {
 
   // The session's own client, or the operator, sent `order` to some replica.
   void record_submission(const protocol::Order& order);
-  void record_publication(protocol::ReplicaId replica, const protocol::BatchHeader& header);
+  void record_publication(protocol::ReplicaId replica, const BatchPointer& batch);
   void record_prepared_order(protocol::ReplicaId replica, protocol::View view,
                              const protocol::Acknowledgment& order);
   // A Byzantine replica counts as a holder of every batch.
@@ -55,6 +55,12 @@ class Checker {
   [[nodiscard]] bool has_uncommitted_acceptance() const { return !accepted_digests_.empty(); }
   // The index that follows a published batch, or else the first.
   [[nodiscard]] protocol::LogIndex get_next_index(const protocol::Position& position) const;
+  // Whether `replica` has ever stored the batch at `position` durably.
+  [[nodiscard]] bool has_published(protocol::ReplicaId replica,
+                                   const protocol::Position& position) const;
+  // Whether published batches lead from `ancestor` to `position`, or the two are equal.
+  [[nodiscard]] bool is_ancestor(const protocol::Position& ancestor,
+                                 const protocol::Position& position) const;
   // The number of views in which a correct replica voted or signed.
   [[nodiscard]] std::uint64_t get_view_count() const { return views_.size(); }
   // The number of later attempts in which a correct replica voted.
@@ -74,6 +80,8 @@ class Checker {
   std::set<protocol::Digest> submitted_;
   std::map<protocol::Digest, std::set<protocol::ReplicaId>> holders_;
   std::map<protocol::Digest, protocol::LogIndex> next_indexes_;
+  // By batch number and chain digest.
+  std::map<std::uint64_t, std::map<protocol::Digest, BatchPointer>> published_batches_;
   // The prepared acknowledgments that no CommittedThrough has covered, by their view and index.
   protocol::PerReplica<std::map<protocol::CommittedThrough, protocol::Acknowledgment>>
       prepared_orders_;

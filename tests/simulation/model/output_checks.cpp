@@ -36,36 +36,51 @@ void check_stored(const Sender& sender, View view, bool is_stored, std::string_v
   }
 }
 
-// A repeated vote may name a batch that the replica has discarded for a higher view's commit.
-void check_support(const Sender& sender, const RankedPosition& subject, std::uint64_t attempt = 0) {
-  if (!sender.checker.check_vote(sender.id, subject, attempt)) return;
-  if (!is_member(subject.view, sender.id) ||
-      !(sender.store.has_position(subject.position) || is_overtaken(sender, subject.view))) {
-    throw Violation("replica {} supported {} in {} without being a member that stores it",
-                    get_value(sender.id), format_position(subject.position),
-                    format_view(subject.view));
+// The sync for which a vote waited may have stored its retraction too. No prepared position is
+// retracted.
+bool may_be_retracted(const Sender& sender, View view, std::uint64_t attempt) {
+  if (!sender.store.is_on_disk() || !is_full_view(view) || attempt == Checker::kEveryAttempt) {
+    return false;
   }
-}
-
-bool may_be_retracted(const consensus::Status& status, View view, std::uint64_t attempt) {
+  const consensus::Status status = sender.get_status();
   return status.retraction_count > 0 &&
          std::pair(view, attempt) < std::pair(status.view, status.attempt);
 }
 
+// That sync may also have stored a higher view's commits, without its seal. The vote then equals
+// one that was sent before them and delayed on its link.
+bool conflicts_with_synced_log(const Sender& sender, const Position& position) {
+  const std::size_t batch_count = sender.store.get_readable_count();
+  if (!sender.store.is_on_disk() || batch_count == 0) return false;
+  if (position.batch_number <= batch_count) return !sender.store.has_committed(position);
+  const BatchPointer& last_batch = sender.store.get_committed()[batch_count - 1];
+  return last_batch && !sender.checker.is_ancestor(last_batch->header.position, position);
+}
+
+// The batch was stored once. It may have been discarded since only if the vote is a repeat, or
+// waited for a sync.
+void check_support(const Sender& sender, const RankedPosition& subject, std::uint64_t attempt = 0) {
+  const auto& [view, position] = subject;
+  const bool is_repeat = !sender.checker.check_vote(sender.id, subject, attempt);
+  const bool is_stored =
+      sender.store.has_position(position) ||
+      (sender.checker.has_published(sender.id, position) &&
+       (is_repeat || is_overtaken(sender, view) || may_be_retracted(sender, view, attempt) ||
+        conflicts_with_synced_log(sender, position)));
+  if (!is_member(view, sender.id) || !is_stored) {
+    throw Violation("replica {} supported {} in {} without being a member that stores it",
+                    get_value(sender.id), format_position(position), format_view(view));
+  }
+}
+
 void check_vote(const Sender& sender, const RankedPosition& subject, std::uint64_t attempt = 0) {
   check_intact(sender, "a vote");
-  const Buffer& buffer = sender.store.get_buffer();
-  if (sender.store.is_on_disk() && may_be_retracted(sender.get_status(), subject.view, attempt)) {
-    // The same sync may have stored its retraction, which lowers the position but not the view.
-    check_stored(
-        sender, subject.view,
-        subject.view <= buffer.vote_record.voted.view && has_started_view(sender, subject.view),
-        "a vote");
-    return static_cast<void>(sender.checker.check_vote(sender.id, subject, attempt));
-  }
-  check_stored(sender, subject.view,
-               get_rank(subject) <= get_rank(buffer.vote_record.voted) &&
-                   has_started_view(sender, subject.view),
+  // A retraction lowers the stored position, but not its view.
+  const RankedPosition& voted = sender.store.get_buffer().vote_record.voted;
+  const bool is_recorded =
+      get_rank(subject) <= get_rank(voted) ||
+      (subject.view == voted.view && may_be_retracted(sender, subject.view, attempt));
+  check_stored(sender, subject.view, is_recorded && has_started_view(sender, subject.view),
                "a vote");
   check_support(sender, subject, attempt);
 }
@@ -76,7 +91,10 @@ void check_message(const Sender& sender, const Vote& vote) {
 void check_message(const Sender& sender, const Prepared& vote) {
   check_vote(sender, vote.subject, Checker::kEveryAttempt);
   const RankedPosition& recorded = sender.store.get_buffer().vote_record.prepared;
-  const bool is_extended = sender.store.is_on_disk() && get_rank(vote.subject) < get_rank(recorded);
+  const bool is_extended = sender.store.is_on_disk() &&
+                           (vote.subject.view < recorded.view ||
+                            (vote.subject.view == recorded.view &&
+                             sender.checker.is_ancestor(vote.subject.position, recorded.position)));
   check_stored(sender, vote.subject.view, vote.subject == recorded || is_extended, "Prepared");
 }
 void check_message(const Sender& sender, const ViewState& state) {

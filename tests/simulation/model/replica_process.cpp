@@ -269,7 +269,7 @@ void ReplicaProcess::forward_to_log_service(ReplicaId source, ByteSpan message) 
 }
 
 void ReplicaProcess::observe_publication(const BatchPointer& batch) {
-  world_.checker.record_publication(id_, batch->header);
+  world_.checker.record_publication(id_, batch);
 }
 
 void ReplicaProcess::observe_commit(const BatchPointer& batch) {

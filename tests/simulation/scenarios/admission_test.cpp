@@ -154,6 +154,21 @@ TEST_P(Admission, LateDetachDoesNotLeaveAClientDependentOnALiar) {
   EXPECT_GT(acknowledgment_count, 100U);
 }
 
+TEST_P(Admission, DetachedClientAttachesOnceItSeesAnUnacknowledgedCommit) {
+  parameters_.correct_client_count = 1;
+  parameters_.resend_timeout = 30ms;
+  start_cluster();
+  CorrectClient& client = cluster_->clients[0];
+  ByteVector detach;
+  encode_message<ClientRequest>(Detach{SessionSlot{0}}, detach);
+  for (const ReplicaId id : list_peers(kLeader)) {
+    get_network().deliver_message({client.get_address(), make_address(id), detach});
+  }
+  const std::uint64_t signature_count = client.get_signature_count();
+  commit_orders(1);
+  EXPECT_LE(client.get_signature_count(), signature_count + 2);
+}
+
 TEST_P(Admission, FirmThatOneReplicaCensorsStillCommits) {
   for (const ReplicaId censor : {kLeader, kFollower}) {
     start_cluster(censor, {"censor-firm"});

@@ -1,4 +1,6 @@
 // No fault keeps a firm slow. These use the production timeouts, and bound each firm's latency.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/model/violation.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -449,6 +451,18 @@ TEST_P(LatencyBound, HostThatWithholdsCyclesFromEveryReplicaChangesNoView) {
   }
 }
 
+// Expected to fail: the first long pause precedes the other replicas' own, and looks like a hang.
+TEST_P(LatencyBound, HostThatStartsToWithholdCyclesChangesNoView) {
+  std::uint64_t view_change_count = 0;
+  for (parameters_.seed = 1; parameters_.seed <= 4; ++parameters_.seed) {
+    start_cluster();
+    start_load();
+    steal_cycles(10);
+    view_change_count += measure_load(500ms).view_change_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(view_change_count, 0U), "view_change_count");
+}
+
 TEST_P(LatencyBound, LiarIsReplacedOnAHostThatWithholdsCycles) {
   start_cluster(kOtherFollower, {"withhold-echoes"});
   start_load();
@@ -614,6 +628,28 @@ TEST_P(LatencyBound, FullPipelineAddsNoLatencyOnASlowNetwork) {
   }
   start_load();
   EXPECT_AT_MOST(measure_load(50ms).maximum, 7ms);
+}
+
+// A follower drops all that follow a lost one, so a repeat of only some never closes the gap.
+TEST_P(LatencyBound, FollowerRecoversFromOneLostCutOrBlockUnderLoad) {
+  parameters_.order_interval = 10us;
+  parameters_.max_pass_delay = 2us;
+  parameters_.settings.lane_count = 1;
+  parameters_.max_payload_size = 8;
+  for (const std::byte type :
+       {kMessageType<PeerMessage, Propose>, kMessageType<PeerMessage, ProposeBlock>}) {
+    start_cluster();
+    start_load();
+    bool is_lost = false;
+    get_network().set_filter([&](const Envelope& envelope) {
+      return envelope.source != make_address(kLeader) || envelope.bytes[0] != type ||
+             std::exchange(is_lost, true);
+    });
+    EXPECT_EQ(measure_load(5ms).view_change_count, 0U);
+    const Measurement settled = measure_load(30ms);
+    EXPECT_EQ(settled.view_change_count, 0U) << std::to_integer<int>(type);
+    EXPECT_AT_MOST(settled.maximum, kFastLatency) << std::to_integer<int>(type);
+  }
 }
 
 TEST_P(LatencyBound, SmallOrderDoesNotWaitForAnotherSessionsLargeOrders) {
