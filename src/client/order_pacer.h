@@ -29,6 +29,7 @@ class OrderPacer {
   void record_wait(Duration duration) {
     if (is_limited()) refill_time_ += duration / 2;
   }
+  void cancel_wait(MonotonicTime now) { refill_time_ = std::min(refill_time_, now); }
 
   [[nodiscard]] MonotonicTime get_deadline() const {
     return is_limited() ? refill_time_ + interval_ : MonotonicTime::max();

@@ -28,10 +28,14 @@ Duration ResendPolicy::get_timeout() const {
   return std::clamp(2 * mean_latency_ + 4 * latency_deviation_, minimum_timeout_, maximum_timeout_);
 }
 
-Duration ResendPolicy::draw_backoff(unsigned attempt_count) {
+Duration ResendPolicy::get_backoff(unsigned attempt_count) const {
   constexpr unsigned kMaxDoublingCount = 16;
-  const Duration backoff =
-      std::min(get_timeout() * (1 << std::min(attempt_count, kMaxDoublingCount)), maximum_timeout_);
+  return std::min(get_timeout() * (1 << std::min(attempt_count, kMaxDoublingCount)),
+                  maximum_timeout_);
+}
+
+Duration ResendPolicy::draw_backoff(unsigned attempt_count) {
+  const Duration backoff = get_backoff(attempt_count);
   return backoff + draw_up_to(backoff / 2);
 }
 

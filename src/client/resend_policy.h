@@ -26,7 +26,9 @@ class ResendPolicy {
   // Zero before the first commit.
   [[nodiscard]] Duration get_lowest_latency() const { return lowest_latency_.value_or(Duration{}); }
   [[nodiscard]] Duration get_timeout() const;
-  // get_timeout() doubled `attempt_count` times, plus a random 0 to 50%.
+  // get_timeout() doubled `attempt_count` times.
+  [[nodiscard]] Duration get_backoff(unsigned attempt_count) const;
+  // The same, plus a random 0 to 50%.
   [[nodiscard]] Duration draw_backoff(unsigned attempt_count);
 
   // Takes one signature from the budget, and returns when it may be made. Sessions get theirs in

@@ -227,6 +227,7 @@ void Session::handle_timers(MonotonicTime now) {
 }
 
 void Session::restart_timers(MonotonicTime now) {
+  pacer_.cancel_wait(now);
   resend_count_ = 0;
   if (resend_deadline_ == MonotonicTime::max()) return;
   // Never later, or a cluster that keeps becoming available would postpone the resend forever.
@@ -251,7 +252,9 @@ void Session::handle_resend_timeout(MonotonicTime now) {
     return;
   }
   if (!window_.is_empty()) {
-    pacer_.record_wait(now - std::max(window_.get_pending(0).send_time, last_resend_time_));
+    // Any time beyond the backoff is the client's own pause, a halt or an outage.
+    const Duration elapsed = now - std::max(window_.get_pending(0).send_time, last_resend_time_);
+    pacer_.record_wait(std::min(elapsed, policy_->get_backoff(resend_count_)));
   }
   last_resend_time_ = now;
   resend_deadline_ = now + policy_->draw_backoff(++resend_count_);

@@ -166,6 +166,26 @@ TEST_P(RateLimit, ClientKeepsItsLimitWhileItReconnects) {
   EXPECT_NEAR(count_commits(100ms), 10, 2);
 }
 
+TEST_P(RateLimit, WaitDuringAHaltOrPauseCostsNoAllowance) {
+  parameters_.max_outstanding_orders = 1;
+  for (const bool is_paused : {false, true}) {
+    start_cluster();
+    set_limit(kCorrectFirm, 200);
+    drop_session_states();
+    commit_command({AdminAction::kBeginHalt});
+    commit_command({AdminAction::kHalt});
+    get_client().set_remaining_orders(UINT64_MAX);
+    cluster_->run_for(5ms);
+    get_network().heal_links();
+    if (is_paused) get_client().pause_process();
+    cluster_->run_for(6s);
+    set_limit(kCorrectFirm, 100);
+    commit_command({AdminAction::kResume});
+    if (is_paused) get_client().resume_process();
+    EXPECT_GE(count_commits(1s), 100) << is_paused;
+  }
+}
+
 TEST_P(RateLimit, LaggingReplicaChargesOnlyTheOrdersThatItReceives) {
   start_cluster();
   set_limit(kCorrectFirm, 100);
