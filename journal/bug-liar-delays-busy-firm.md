@@ -12,4 +12,7 @@ meanwhile committed one window per resend timeout.
 on the number of firms or on which orders are sampled. In the simulator the firm signs after 77 ms. A sample of a session that keeps
 committing now leaves the score unchanged.
 
+With `ignore-unsigned-firm` against a firm of 72,000 orders per second, at 500,000 in total, that firm's p99 over 1.8 s was 13 to 20 ms. On
+`2625519` it was 83 to 133 ms. These are four runs each, on a shared host with 32 vCPUs.
+
 **Tests.** `LatencyBound.TargetedBusyFirmSignsWithinAFewTimeouts`.

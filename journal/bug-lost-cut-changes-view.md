@@ -7,8 +7,8 @@
 **Cause.** A follower had missed a cut, and drops all that follow a gap. The leader repeated only 32 of up to 128, and refilled its
 pipeline meanwhile, so the gap never closed. Repeats of blocks have a limit of 64, with which the test shows no such stall.
 
-**Fix.** The leader repeats all cuts that the follower has not voted for. That seed passed with
-this change and no limit on the block count. Cost: up to four times the repeated cuts during a stall.
+**Fix.** The leader repeats all cuts that the follower has not voted for. That seed passes with
+this change. Cost: up to four times the repeated cuts during a stall.
 
 **Not a bug.** Seed 97695 has three faulty firms. The correct firms had almost finished, and two faulty ones with orders that the leader
 did not propose were all that a lane waited for. That cannot be told from a censoring leader, and the promise allows

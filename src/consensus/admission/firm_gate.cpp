@@ -49,9 +49,10 @@ void FirmGate::apply_registry() {
     }
     has_restrictions_ = true;
     if (!restriction || restriction->record != record) {
-      const std::uint32_t previous_limit = restriction ? restriction->record.rate_limit : 0;
-      restriction = std::make_unique<Restriction>(Restriction{record});
-      if (context_.phase != Phase::kStarting) exempt_windows(firm, previous_limit);
+      const std::unique_ptr<Restriction> previous =
+          std::exchange(restriction, std::make_unique<Restriction>(Restriction{record}));
+      if (context_.phase != Phase::kStarting)
+        exempt_windows(firm, previous ? *previous : Restriction{});
     }
   }
 }
@@ -65,15 +66,21 @@ FirmGate::Restriction* FirmGate::find_limit(FirmId firm) const {
   return restriction != nullptr && restriction->record.rate_limit != 0 ? restriction : nullptr;
 }
 
-void FirmGate::exempt_windows(FirmId firm, std::uint32_t previous_limit) {
+void FirmGate::exempt_windows(FirmId firm, const Restriction& previous) {
+  const std::uint32_t previous_limit = previous.record.rate_limit;
   const std::uint64_t entry_count = previous_limit == 0
                                         ? kSessionWindow
                                         : std::min<std::uint64_t>(previous_limit, kSessionWindow);
   for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
     const SessionSlot slot = make_session_slot(firm, number);
     const SessionCursor& cursor = context_.table.get_cursor(slot);
-    find_restriction(firm)->exempt_ranges[number] = {make_session_id(slot, cursor.generation),
-                                                     cursor.next_sequence, entry_count};
+    const SessionId session = make_session_id(slot, cursor.generation);
+    const EntryRange& kept = previous.exempt_ranges[number];
+    const std::uint64_t end =
+        std::max(cursor.next_sequence + entry_count,
+                 kept.session == session ? kept.first_sequence + kept.entry_count : 0);
+    find_restriction(firm)->exempt_ranges[number] = {session, cursor.next_sequence,
+                                                     end - cursor.next_sequence};
   }
 }
 

@@ -65,7 +65,7 @@ class FirmGate {
   [[nodiscard]] Restriction* find_restriction(FirmId firm) const;
   // Null unless the firm has a rate limit.
   [[nodiscard]] Restriction* find_limit(FirmId firm) const;
-  void exempt_windows(FirmId firm, std::uint32_t previous_limit);
+  void exempt_windows(FirmId firm, const Restriction& previous);
   // The entries of `range` that are unresolved, not exempt, and unless `includes_held`, not held.
   [[nodiscard]] std::uint64_t count_chargeable(const Restriction& restriction,
                                                const EntryRange& range,

@@ -121,6 +121,16 @@ TEST_P(RateLimit, NewLimitExemptsOnlyOneWindow) {
   EXPECT_NEAR(count_commits(3s), 400 + kSessionWindow, 25);
 }
 
+TEST_P(RateLimit, SecondLimitKeepsTheExemptWindow) {
+  parameters_.max_outstanding_orders = 8;
+  start_cluster();
+  drop_session_states();
+  set_limit(kCorrectFirm, 10);
+  set_limit(kCorrectFirm, 100);
+  get_client().set_remaining_orders(UINT64_MAX);
+  EXPECT_NEAR(count_commits(3s), 400 + kSessionWindow, 25);
+}
+
 TEST_P(RateLimit, ClientRepaysAnOvershoot) {
   start_cluster();
   drop_session_states();
