@@ -192,10 +192,6 @@ void Core::Components::start_view(const PositionCertificate& certificate) {
   // A follower may lack the third signature when the first proposal reaches it.
   if (context.is_leader() && is_full_view(context.get_view())) context.send_to_peers(certificate);
   catch_up.reset_view();
-  // A replica's replacement ends with the start of a view. Another replica may lie after that, so
-  // no claim of the replaced one may remain. The tree has `start`, so none is needed.
-  ledger.clear_reports();
-  catch_up.clear_commit_claims();
   ledger.get_tree().discard_branches(start, /*keeps_pinned=*/false);
   context.log_clock.start_view(ledger.get_tree().find_tip(start)->timestamp_ns);
   send_core_state();

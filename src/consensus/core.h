@@ -43,6 +43,9 @@ class Core {
   void handle_signature_job(const SignatureJob& job);
 
   void handle_link_event(protocol::ReplicaId peer, LinkEvent event);
+  // Forgets each commit claim that only one peer has made. Call it after the last message of a
+  // retired key, because the other peer may lie from then on.
+  void clear_commit_claims();
   // `message` holds arbitrary bytes.
   virtual void handle_peer_message(protocol::ReplicaId source, ByteSpan message);
   virtual void handle_memnode_message(protocol::MemnodeId source, ByteSpan message);

@@ -47,7 +47,11 @@ std::size_t OrderingStage::run_pass(MonotonicTime now) {
   const bool is_full_pass = work_count == 0 || now >= full_pass_time_ + kFullPassInterval;
   if (is_full_pass) {
     full_pass_time_ = now;
-    work_count += links_.update_links(channels_->ordering.node_links) + read_worker_results();
+    const std::size_t link_count = links_.update_links(channels_->ordering.node_links);
+    if (link_monitor_.update_retired_peers(links_, link_count > 0, channels_->registry)) {
+      core_->clear_commit_claims();
+    }
+    work_count += link_count + read_worker_results();
   }
 
   link_monitor_.report_closed_links(links_, *core_);
@@ -83,7 +87,7 @@ MonotonicTime OrderingStage::get_next_deadline() const {
 
 std::size_t OrderingStage::read_peer(PeerChannel& channel) {
   const auto handle_message = [&](const auto& message) {
-    this->handle_received(channel.peer, message);
+    if (!link_monitor_.is_retired(channel.peer)) this->handle_received(channel.peer, message);
   };
   const std::size_t message_count =
       reader_.read_messages(channel.peer, links_.replicas[channel.peer], handle_message);

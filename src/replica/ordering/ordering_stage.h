@@ -40,7 +40,7 @@ class OrderingStage final : public Stage {
   OutputRouter router_;
   std::unique_ptr<consensus::Core> core_;
   PeerReader reader_;
-  PeerLinkMonitor link_monitor_;
+  PeerLinkMonitor link_monitor_{{channels_->peers[0].peer, channels_->peers[1].peer}};
 
   MonotonicTime now_{};
   MonotonicTime full_pass_time_{};

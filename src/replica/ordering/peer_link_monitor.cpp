@@ -26,4 +26,19 @@ void PeerLinkMonitor::report_forged_records(const NodeLinks& links, consensus::C
   }
 }
 
+bool PeerLinkMonitor::update_retired_peers(const NodeLinks& links, bool has_new_link,
+                                           const SharedRegistry& registry) {
+  const bool has_new_command = registry.has_replaced(*registry_);
+  if (!has_new_command && !has_new_link) return false;
+  bool has_retired_peer = false;
+  registry_ = registry.get_registry();
+  for (const ReplicaId peer : peers_) {
+    const LinkLease& link = links.replicas[peer];
+    if (!link && !has_new_command) continue;
+    const bool is_retired = !link || is_link_void(*registry_, *link);
+    has_retired_peer |= !std::exchange(is_retired_[peer], is_retired) && is_retired;
+  }
+  return has_retired_peer;
+}
+
 }  // namespace slotlog::replica

@@ -3,7 +3,7 @@
 namespace slotlog::simulation {
 namespace {
 
-// kOtherPeer lies and is replaced before kLaterMemberView starts. kLiar lies afterwards.
+// kOtherPeer lies until its key is retired. kLiar lies afterwards.
 class ReplacedPeer : public ScriptedPeers {
  protected:
   void start_non_member() {
@@ -38,7 +38,7 @@ TEST_F(ReplacedPeer, ItsReportConfirmsNoFetchedBatch) {
   start_non_member();
   const Batch forged = make_batch({});
   receive_message(kOtherPeer, Committed{forged.tip.position});
-  propose_start(kLaterMemberView, {});
+  clear_commit_claims();
   serve_batch(kLiar, forged);
   expect_commit_needs_current_report(forged);
 }
@@ -47,7 +47,7 @@ TEST_F(ReplacedPeer, ItsStagedBatchIsNotConfirmedByAReport) {
   start_non_member();
   const Batch forged = make_batch({});
   serve_batch(kOtherPeer, forged);
-  propose_start(kLaterMemberView, {});
+  clear_commit_claims();
   receive_message(kLiar, Committed{forged.tip.position});
   expect_commit_needs_current_report(forged);
 }

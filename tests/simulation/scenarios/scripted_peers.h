@@ -68,6 +68,7 @@ class ScriptedPeers : public testing::Test,
     }
     return std::nullopt;
   }
+  void clear_commit_claims() { core_->clear_commit_claims(); }
   void forget_messages() { sent_messages_.clear(); }
   [[nodiscard]] RankedPosition get_last_vote() const {
     return find_last_message<Vote>().value_or(Vote{}).subject;
