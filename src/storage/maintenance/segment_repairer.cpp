@@ -16,6 +16,15 @@ constexpr std::uint32_t kMaxUnansweredPerRewrite = 4 * kMaxUnansweredPerPeer;
 constexpr std::size_t kMaxLocalBytesPerStep = 4 * kFrameSize;
 constexpr std::string_view kNoSpaceReason = "the copy would use the space of disk_reserve_bytes";
 
+// Empty if the batch is missing, damaged or unreadable.
+ByteSpan find_record(SegmentCursor& cursor, std::uint64_t batch_number) try {
+  ByteSpan records = cursor.find_records({batch_number});
+  const auto record = read_batch_record(records);
+  return record ? record->bytes : ByteSpan{};
+} catch (const std::system_error&) {
+  return {};
+}
+
 }  // namespace
 
 SegmentRepairer::SegmentRepairer(const Options& options, SegmentCatalog& catalog,
@@ -140,10 +149,15 @@ bool SegmentRepairer::handle_message(ReplicaId source, const PeerMessage& messag
 void SegmentRepairer::handle_request(ReplicaId source, const RepairRequest& request,
                                      const Send& send) {
   records_.clear();
+  SegmentCursor cursor(*catalog_, SegmentCursor::Validation::kChainByCaller);
   for (std::uint64_t batch_number = request.first_batch_number;
        batch_number <= request.last_batch_number;) {
     const std::size_t space = kMaxBatchRecordSize - records_.size();
     ByteSpan records = reader_->read_batches(batch_number, request.last_batch_number, space);
+    // The requester verifies the chain, so it may get the blocks that follow damage too.
+    if (records.empty() && !catalog_->is_trimmed({batch_number})) {
+      records = find_record(cursor, batch_number);
+    }
     if (records.empty() || records.size() > space) break;
     records_.insert(records_.end(), records.begin(), records.end());
     while (read_batch_record(records)) ++batch_number;

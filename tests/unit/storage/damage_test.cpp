@@ -85,6 +85,29 @@ TEST_F(DamageTest, CutLastSegmentWithoutTheBufferLeavesAPrefixAndRecovers) {
   }
 }
 
+TEST_F(DamageTest, RepairRequestGetsAValidBlockAfterADamagedOne) {
+  replica.start();
+  replica.write_blocks(18);
+  replica.shut_down();
+  replica.start();
+  flip_bit(replica.list_segment_paths()[0], kBlockAlignment + kBlockHeaderSize + 70);
+  const auto request_batch = [&](std::uint64_t batch_number) {
+    ByteVector buffer;
+    ByteVector records;
+    replica.get_storage().handle_repair_message(
+        ReplicaId{1},
+        encode_message<PeerMessage>(RepairRequest{batch_number, batch_number}, buffer),
+        [&](ReplicaId, ByteSpan message) {
+          const auto response =
+              std::get<RepairResponse>(decode_message<PeerMessage>(message).value());
+          records.assign(response.records.begin(), response.records.end());
+        });
+    return records;
+  };
+  EXPECT_TRUE(request_batch(1).empty());
+  EXPECT_TRUE(std::ranges::equal(request_batch(8), log.get_batch(8).record.bytes));
+}
+
 TEST_F(DamageTest, FlippedBitInAStateFileIsDamage) {
   replica.start();
   replica.write_blocks(2);
