@@ -7,7 +7,6 @@ was archived again under its name. With `cp -n`, the archive lacked an acknowled
 
 **Cause.** A start continued the last block with records, and deleted the empty segment after it.
 
-**Fix.** A start continues a valid empty last segment. A segment whose first entry is already archived gets a
-unique name, whatever made it grow.
+**Fix.** A start continues a valid empty last segment. Every segment is archived under a unique name.
 
 **Tests.** `Archiving.RestartDoesNotExtendTheSegmentOfAClosedDay`.
