@@ -164,7 +164,8 @@ void RequestHandler::attach_slot(Connection& connection, SessionSlot slot) {
 
 void RequestHandler::refuse_attach(Connection& connection, AttachResult result, Duration work) {
   connections_->send_response(connection, result);
-  shared_status_->count_drop(connection.firm, DropReason::kMalformed);
+  // The refusal proves no fault: this replica may lack the firm or its current key.
+  shared_status_->count_drop(connection.firm, DropReason::kUnattached);
   charge_waste(connection, work);
 }
 

@@ -15,8 +15,8 @@ namespace slotlog::replica {
 
 // Why a lane dropped a valid record of a firm.
 enum class DropReason : std::uint8_t {
-  kMalformed,    // Not a ClientRequest, or an Attach that proves no key.
-  kUnattached,   // Its session slot is not attached to the link.
+  kMalformed,    // Not a ClientRequest.
+  kUnattached,   // Its session slot is not attached to the link, or it is a refused Attach.
   kRateLimited,  // Its session slot has exceeded a rate limit.
 };
 inline constexpr std::size_t kDropReasonCount = 3;

@@ -197,6 +197,18 @@ TEST_F(LaneStageTest, AttachesAnotherFirmsSlotOnlyWithItsSignatureForThisLink) {
                           AttachStatus::kWrongKey, AttachStatus::kAttached));
 }
 
+// A correct client sends these to a replica that has not applied an add-firm or a key rotation.
+TEST_F(LaneStageTest, DoesNotCountARefusedAttachAsMalformed) {
+  const auto link = connect_firm(0);
+  send_request(*link, Attach{make_session_slot(FirmId{kFirmCount}, 0)});
+  send_request(*link, sign_attach(*link, kSlot, 0));
+  run_until_idle();
+  EXPECT_THAT(take_attach_statuses(*link),
+              ElementsAre(AttachStatus::kUnknownFirm, AttachStatus::kWrongKey));
+  EXPECT_EQ(shared_status_.get_drop_count(FirmId{0}, DropReason::kMalformed), 0U);
+  EXPECT_EQ(shared_status_.get_drop_count(FirmId{0}, DropReason::kUnattached), 2U);
+}
+
 class TwoLaneStageTest : public LaneStageTest {
  protected:
   TwoLaneStageTest() : LaneStageTest(2) {}
