@@ -4,6 +4,6 @@
 - **Symptom:** 8 of 8 runs failed with "has trimmed index".
 - **Cause:** The range started at the oldest entry, which had to outlast the search, the signing and the start of the
   transfer.
-- **Fix:** Each further attempt skips more of the retained entries, up to 63%. The extract states its range. An
-  `--until` before the retained log is an error.
-- **Test:** `test_export_succeeds_while_the_log_is_trimmed` in `tests/cluster/test_slow_subscribers.py`.
+- **Fix:** The error names the cause and advises `--since`. Skipping ahead [omitted retained orders](bug-export-skips-retained-entries.md),
+  so `export` still fails in this case. An `--until` before the retained log is an error.
+- **Test:** `test_export_does_not_skip_ahead_while_the_log_is_trimmed` in `tests/cluster/test_slow_subscribers.py`.

@@ -1,7 +1,6 @@
 #include "audit/export.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include "audit/extract_signatures.h"
 #include "audit/log_history.h"
@@ -94,13 +93,12 @@ void keep_earlier_signature(const config::ClusterConfig& config, const std::file
   }
 }
 
-ExtractProof attempt_export(const config::ClusterConfig& config, const ExportOptions& options,
-                            std::uint64_t skipped_percent) {
+ExtractProof attempt_export(const config::ClusterConfig& config, const ExportOptions& options) {
   ExtractWriter writer(options.output_path);
   const auto history = open_replica_history({.cluster_directory = config.directory,
                                              .subscriber_id = options.subscriber_id,
                                              .requires_two_replicas = true},
-                                            options.timeout, skipped_percent);
+                                            options.timeout);
   ExtractClaim claim = find_range(*history, options);
   ExtractProof proof =
       collect_signatures(config, options.subscriber_id, claim.query, options.timeout);
@@ -115,18 +113,16 @@ ExtractProof attempt_export(const config::ClusterConfig& config, const ExportOpt
 
 }  // namespace
 
-// Retention may trim the oldest entries between their signing and their transfer, so each attempt
-// leaves it more time.
 ExtractProof export_from_replicas(const config::ClusterConfig& config,
                                   const ExportOptions& options) {
-  for (std::uint64_t skipped_percent = 0;;
-       skipped_percent = raise_skipped_percent(skipped_percent)) {
-    try {
-      return attempt_export(config, options, skipped_percent);
-    } catch (const IndexNotRetainedError& error) {
-      if (options.since_ns || skipped_percent >= kMaxSkippedPercent) throw;
-      spdlog::warn("{}; starting the extract later", error.what());
-    }
+  try {
+    return attempt_export(config, options);
+  } catch (const IndexNotRetainedError& error) {
+    throw IndexNotRetainedError(
+        fmt::format("the log was trimmed during the export; pass a later start with --since, or "
+                    "read an archive with --archive: {}",
+                    error.what()),
+        error.get_first_index());
   }
 }
 

@@ -17,19 +17,15 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kWaitInterval = std::chrono::milliseconds(100);
 // The start of a log that is being trimmed may move between two subscriptions.
 constexpr int kMaxStartAttempts = 16;
-constexpr int kExactStartAttempts = 3;
 
 // Each read is a subscription of its own, for which a replica seeks.
 class ReplicaHistory final : public LogHistory {
  public:
-  ReplicaHistory(SubscriberOptions options, Duration timeout, std::uint64_t skipped_percent)
+  ReplicaHistory(SubscriberOptions options, Duration timeout)
       : options_(std::move(options)), timeout_(timeout) {
     options_.from_generation = config::load_cluster_config(options_.cluster_directory).generation;
-    read_log(client::kUnreachedPosition, [this](const Subscriber& subscriber, auto /*entries*/) {
-      last_index_ = subscriber.get_committed_index().value_or(0);
-      return !subscriber.get_committed_index();
-    });
-    if (last_index_ > 0) find_start(skipped_percent);
+    last_index_ = read_committed_index();
+    if (last_index_ > 0) find_start();
   }
 
   [[nodiscard]] Start get_start() const override { return start_; }
@@ -59,22 +55,30 @@ class ReplicaHistory final : public LogHistory {
   }
 
  private:
-  void find_start(std::uint64_t skipped_percent) {
+  std::uint64_t read_committed_index() {
+    std::uint64_t index = 0;
+    read_log(client::kUnreachedPosition, [&](const Subscriber& subscriber, auto /*entries*/) {
+      index = subscriber.get_committed_index().value_or(0);
+      return !subscriber.get_committed_index();
+    });
+    return index;
+  }
+
+  void find_start() {
     std::uint64_t index = 1;
     for (int attempt = 1;; ++attempt) {
       try {
-        // An installed checkpoint or a closed day can leave a log without entries.
-        if (index > last_index_) throw std::runtime_error("the log retains no entry");
         const std::uint64_t timestamp_ns = read_timestamp(index);
         if (index > 1) start_ = {index, timestamp_ns};
         return;
       } catch (const IndexNotRetainedError& error) {
         if (attempt == kMaxStartAttempts) throw;
         index = std::max(index, error.get_first_index());
-        if (index < last_index_) index += (last_index_ - index) * skipped_percent / 100;
-        // The first attempts may only find the start that two replicas share.
-        if (attempt >= kExactStartAttempts)
-          skipped_percent = raise_skipped_percent(skipped_percent);
+        if (index <= last_index_) continue;
+        // The log was trimmed beyond `last_index_` after that was read.
+        if (index <= read_committed_index()) throw;
+        // An installed checkpoint or a closed day can leave a log without entries.
+        throw std::runtime_error("the log retains no entry");
       }
     }
   }
@@ -170,9 +174,9 @@ std::string describe_timeout(const Subscriber& subscriber, const SubscriberOptio
       Seconds(timeout).count(), error.empty() ? "it does not answer" : error);
 }
 
-std::unique_ptr<LogHistory> open_replica_history(const SubscriberOptions& options, Duration timeout,
-                                                 std::uint64_t skipped_percent) {
-  return std::make_unique<ReplicaHistory>(options, timeout, skipped_percent);
+std::unique_ptr<LogHistory> open_replica_history(const SubscriberOptions& options,
+                                                 Duration timeout) {
+  return std::make_unique<ReplicaHistory>(options, timeout);
 }
 
 std::unique_ptr<LogHistory> open_archive_history(storage::Archive& archive) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <functional>
 #include <memory>
 
@@ -39,16 +38,9 @@ class LogHistory {
   void check_retention(std::uint64_t timestamp_ns) const;
 };
 
-inline constexpr std::uint64_t kMaxSkippedPercent = 63;
-// The share of the retained entries to skip after retention has overtaken an attempt to read them.
-[[nodiscard]] constexpr std::uint64_t raise_skipped_percent(std::uint64_t skipped_percent) {
-  return std::min(2 * skipped_percent + 1, kMaxSkippedPercent);
-}
-
-// Reads the replica, or the two replicas, of `options`, whose `from_index` is ignored. The history
-// of a trimmed log omits at least `skipped_percent` of the retained entries, the oldest.
-std::unique_ptr<LogHistory> open_replica_history(const SubscriberOptions& options, Duration timeout,
-                                                 std::uint64_t skipped_percent = 0);
+// Reads the replica, or the two replicas, of `options`, whose `from_index` is ignored.
+std::unique_ptr<LogHistory> open_replica_history(const SubscriberOptions& options,
+                                                 Duration timeout);
 // Names what `subscriber` has waited for during `timeout`.
 [[nodiscard]] std::string describe_timeout(const Subscriber& subscriber,
                                            const SubscriberOptions& options, Duration timeout);

@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from harness.audit import SMALL_SEGMENTS, format_time, parse_entries
-from harness.cluster import Cluster
+from harness.audit import SMALL_SEGMENTS, format_time, parse_entries, read_entries
+from harness.cluster import REPLICA_IDS, Cluster
 from harness.proxy import proxy_replicas
 from harness.python_package import load_package
 from harness.waiting import wait_until
@@ -39,17 +39,31 @@ def test_search_of_tail_since_is_not_counted_as_silence(cluster: Cluster, tmp_pa
     assert last_entry in parse_entries(result.stdout)
 
 
-def test_export_succeeds_while_the_log_is_trimmed(cluster: Cluster, tmp_path: Path) -> None:
+def test_export_does_not_skip_ahead_while_the_log_is_trimmed(cluster: Cluster,
+                                                             tmp_path: Path) -> None:
     cluster.start(client_grace_period_us=60_000_000, retention_bytes=4 << 20, **SMALL_SEGMENTS)
     cluster.commit_orders(1200, payload_size=4096)
     path = tmp_path / "extract.jsonl"
     with proxy_replicas(cluster, tmp_path / "remote", 1 << 30, stall_seconds=0.3) as directory:
         export = cluster.start_command("export", "--firm", 0, "--output", path, directory=directory)
-        for _ in range(8):
+        for _ in range(40):
             time.sleep(0.4)
+            if not export.is_running():
+                break
             cluster.commit_orders(70, payload_size=4096)
-        assert export.wait_for_exit() == 0, export.read_stderr()
+        exit_status = export.wait_for_exit()
+    if exit_status != 0:
+        assert exit_status == 1 and "--since" in export.read_stderr(), export.read_stderr()
+        assert not path.exists()
+        wait_until(
+            lambda: cluster.run_command("export", "--firm", 0, "--output", path).returncode == 0,
+            "export succeeds after trimming has ended")
     cluster.read_output("verify-export", path)
+    first_index = max(cluster.get_replica_status(replica_id)["first_index"]
+                      for replica_id in REPLICA_IDS)
+    first_entry = read_entries(cluster, "--quorum", "--from", first_index)[0]
+    # The range excludes this timestamp, which a trimmed entry may share.
+    assert parse_entries(path.read_text())[-1]["since_ns"] <= first_entry["timestamp_ns"] + 1
 
 
 def test_subscriber_that_polls_rarely_advances(cluster: Cluster,
