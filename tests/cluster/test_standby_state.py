@@ -101,3 +101,30 @@ def test_a_successor_does_not_reuse_the_generation_of_a_recovery(cluster: Cluste
     arguments = ("--replica", 0, "--from", 5, "--from-generation")
     cluster.read_output("tail", *arguments, 1)
     assert_failure(cluster.run_command("tail", *arguments, generation), 1, "from 1 on again")
+
+
+class ReusedGenerationError(AssertionError):
+    """Two clusters that can commit different logs have the same id and generation."""
+
+
+@pytest.mark.xfail(reason="the generation of a successor depends only on the copied cluster.toml",
+                   raises=ReusedGenerationError, strict=True)
+def test_two_successors_of_one_config_have_different_generations(cluster: Cluster,
+                                                                 tmp_path: Path) -> None:
+    cluster.start()
+    standby = start_standby(cluster, tmp_path / "copy")
+    cluster.commit_orders(10)
+    wait_until_copied(cluster, standby)
+    assert standby.terminate() == 0
+    cluster.stop_nodes(*NODES)
+    predecessor_directory = cluster.directory
+    generations = []
+    for name in ("first-successor", "second-successor"):
+        cluster.directory = tmp_path / name
+        cluster.read_output("init", "--from-cluster", predecessor_directory, "--from-archive",
+                            tmp_path / "copy")
+        generations.append(cluster.read_config()["generation"])
+        cluster.remove_shared_memory()
+    cluster.directory = predecessor_directory
+    if generations[0] == generations[1]:
+        raise ReusedGenerationError(f"both successors have generation {generations[0]}")
