@@ -2,10 +2,12 @@
 
 import struct
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from harness.cluster import REPLICAS, Cluster
+from harness.engines import start_engines
 from harness.process import Process
 from harness.waiting import wait_until
 
@@ -36,6 +38,31 @@ def test_malformed_message_is_counted_for_every_role(cluster: Cluster) -> None:
         return all(count.get("malformed") for count in counts)
 
     wait_until(are_all_counted, "each sender has a count of malformed messages")
+
+
+class UncountedMessageError(AssertionError):
+    """A node refused a malformed message, but reports no count for its source."""
+
+
+@pytest.mark.xfail(reason="an engine keeps no count of malformed messages per source",
+                   raises=UncountedMessageError, strict=True)
+def test_engine_counts_a_malformed_message(cluster: Cluster) -> None:
+    cluster.start()
+    start_engines(cluster)
+    sender = start_sender(cluster, "firm-0", "engine-0", b"\xff")
+    # The sender exits when the engine closes the link.
+    assert sender.wait_for_exit() == 0, sender.read_stderr()
+    cluster.commit_orders(1, firm=1)
+    index = cluster.get_last_acknowledged_index()
+    engine_status: dict[str, Any] = {}
+
+    def has_later_report() -> bool:
+        engine_status.update(next(iter(cluster.get_status()["engines"]), {}))
+        return bool(engine_status.get("applied_index", 0) >= index)
+
+    wait_until(has_later_report, f"engine-0 reports index {index}")
+    if not engine_status.get("refused_messages", {}).get("firm-0", {}).get("malformed"):
+        raise UncountedMessageError(f"no count for firm-0 in {engine_status}")
 
 
 def test_endless_extract_delays_only_its_subscriber(cluster: Cluster, tmp_path: Path) -> None:

@@ -17,9 +17,13 @@ int main(int argc, char** argv) try {
   const link::PeerIdentity identity = link::parse_identity(argv[2]);
   const link::PeerIdentity node = link::parse_identity(argv[3]);
   const std::string record(std::istreambuf_iterator<char>(std::cin), {});
-  link::Connector connector(
-      config::load_credentials(config, identity),
-      {.endpoint = config::get_connect_endpoint(config, identity.role, node), .peer = node});
+  const link::Endpoint endpoint =
+      node.role == link::Role::kEngine
+          ? config::get_engine_endpoint(config, config.get_transport(identity.role),
+                                        static_cast<protocol::ReplicaId>(node.id))
+          : config::get_connect_endpoint(config, identity.role, node);
+  link::Connector connector(config::load_credentials(config, identity),
+                            {.endpoint = endpoint, .peer = node});
   link::Poller poller;
   ring::ReadBuffer buffer(link::kMaxRecordBytes);
   std::unique_ptr<link::Link> link;
