@@ -1,13 +1,15 @@
 """Orders of a gateway that learns late of a halt or of the end of a day."""
 
+import json
 import re
 import threading
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 
 from harness.administration import copy_credentials
+from harness.audit import read_entries
 from harness.cluster import REPLICA_IDS, Cluster
 from harness.engines import start_engines
 from harness.gateway import Connection, Gateway, format_packet
@@ -94,3 +96,40 @@ def test_closed_day_discards_orders_while_the_output_is_stalled(cluster: Cluster
     connection.socket.sendall(format_packet(b"O"))
     wait_for_session_close(cluster)
     assert count_entries(cluster, "order") == 0
+
+
+def send_orders_until(connection: Connection, stop_event: threading.Event) -> None:
+    """Repeats one token, so that the engines answer only the first order."""
+    orders = [format_enter_order(1)] * 100
+    with suppress(OSError):
+        while not stop_event.wait(0.0002):
+            connection.send_orders(*orders)
+
+
+class LateOrderError(AssertionError):
+    """An order committed after the close of its connection's trading day."""
+
+
+@pytest.mark.xfail(reason="replicas check a session's day on receipt of an order, not at commit",
+                   raises=LateOrderError, strict=False)
+@pytest.mark.parametrize("transport", ["shm"])
+def test_orders_in_flight_at_a_close_do_not_commit_in_the_next_day(cluster: Cluster) -> None:
+    cluster.start()
+    start_engines(cluster)
+    gateway = create_gateway(cluster)
+    # The race needs orders in flight, so each firm tries it on a day of its own.
+    for firm in range(3):
+        connection = gateway.log_in(firm)
+        has_day_closed = threading.Event()
+        sender = threading.Thread(target=send_orders_until, args=(connection, has_day_closed))
+        sender.start()
+        try:
+            wait_for_packet(connection, b"S")
+            close_index = json.loads(cluster.read_output("close-day"))["index"]
+        finally:
+            has_day_closed.set()
+            sender.join()
+        connection.close()
+        entries = read_entries(cluster, "--quorum", "--from", close_index, "--firm", firm)
+        if late_count := sum(entry["type"] == "order" for entry in entries):
+            raise LateOrderError(f"{late_count} orders committed after the close at {close_index}")
