@@ -7,7 +7,6 @@ disconnected and its orders were canceled.
 
 **Cause.** The login continued although the client's FIN had arrived.
 
-**Fix.** A login is dropped if the FIN precedes the opening of its session. Cost: a client must not half-close
-before Login Accepted.
+**Fix.** A login [supersedes no session](bug-half-closed-login-is-rejected.md) if the FIN precedes the opening of its own.
 
 **Tests.** `test_abandoned_login_leaves_a_later_connection_open`.

@@ -31,6 +31,9 @@ struct SessionOptions {
   std::optional<std::uint32_t> number;
   // Fetches what Client::resolve_order() and get_history() need before the session opens.
   bool fetches_history = false;
+  // If false and the number has an open session, that one is unaffected, and the new one ends as
+  // kSuperseded. The new session has its own links.
+  bool may_supersede = true;
 };
 
 // open_session() returns the lowest handle, from 0, that the Client does not use.

@@ -60,10 +60,12 @@ SessionHandle Client::Implementation::open_session(const SessionOptions& options
   const std::size_t index = std::ranges::find_if(sessions_, std::logical_not()) - sessions_.begin();
   if (index == sessions_.size()) sessions_.emplace_back();
   const auto handle = static_cast<SessionHandle>(index);
-  LinkGroup& group = choose_group(credentials);
+  // Only the link's own firm may query a slot without attaching to it.
+  LinkGroup& group = choose_group(credentials, shares_links_ && options.may_supersede);
   sessions_[index] = std::allocate_shared<LinkedSession>(
       std::pmr::polymorphic_allocator<>(&session_memory_), context_, group, handle, credentials,
       std::move(number_lock), options.fetches_history);
+  if (!options.may_supersede) sessions_[index]->get_session().forbid_superseding();
   group.add_session(*sessions_[index]);
   polled_groups_.reserve(groups_.capacity());
   submitting_sessions_.reserve(sessions_.capacity());
@@ -89,10 +91,11 @@ void Client::Implementation::restart_connection_period() {
 }
 
 // Large rings cost each replica 2.5 MiB, so only a lane with several firms gets them.
-LinkGroup& Client::Implementation::choose_group(const link::Credentials& credentials) {
+LinkGroup& Client::Implementation::choose_group(const link::Credentials& credentials,
+                                                bool shares_links) {
   using client::LinkSharing;
   LinkSharing sharing = LinkSharing::kNone;
-  if (shares_links_) {
+  if (shares_links) {
     const auto lane_count = static_cast<std::uint32_t>(context_.config.settings.lane_count);
     const protocol::LaneId lane = get_lane(protocol::FirmId{credentials.identity.id}, lane_count);
     const auto last = std::find_if(groups_.rbegin(), groups_.rend(), [&](const auto& group) {

@@ -44,7 +44,7 @@ class Client::Implementation {
   // The numbers of the sessions of `firm` that have not ended.
   [[nodiscard]] client::SessionNumberSet list_session_numbers(protocol::FirmId firm) const;
   void restart_connection_period();
-  client::LinkGroup& choose_group(const link::Credentials& credentials);
+  client::LinkGroup& choose_group(const link::Credentials& credentials, bool shares_links);
   void schedule_polling(client::LinkGroup& group);
 
   void reserve_outcomes();

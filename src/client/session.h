@@ -112,6 +112,8 @@ class Session {
   void digest_new_orders(MonotonicTime now);
   [[nodiscard]] bool has_new_orders() const { return digested_count_ < window_.get_size(); }
 
+  // Call before handle_connect(). See SessionOptions::may_supersede.
+  void forbid_superseding() { may_supersede_ = false; }
   void request_close();
   // Call before request_close(). A resend timeout during a halt then supersedes the session.
   void request_abort();
@@ -189,6 +191,7 @@ class Session {
   void schedule_probe(MonotonicTime now);
   void handle_probe_timeout(MonotonicTime now);
   void send_open(std::uint64_t generation);
+  void send_open_if_slot_is_free(std::uint64_t generation);
   void start_generation(std::uint64_t generation);
   void handle_foreign_open(protocol::ReplicaId replica);
   void handle_committed_open(MonotonicTime now);
@@ -239,10 +242,13 @@ class Session {
   // Sent with each query, and so on each new link.
   std::optional<protocol::SessionDay> last_day_;
   bool is_abort_requested_ = false;
+  bool may_supersede_ = true;
   bool defers_next_attach_ = false;
   bool has_history_ = false;
   // The highest generation that each replica reported, plus 1. 0 before its first report.
   protocol::PerReplica<std::uint64_t> next_generations_;
+  // As each replica last reported. Valid where `next_generations_` is not 0.
+  protocol::PerReplica<bool> is_slot_open_;
   protocol::PerReplica<bool> has_foreign_open_;
   // The replica has sent no SessionState since the latest query for the history.
   protocol::PerReplica<bool> is_history_pending_;

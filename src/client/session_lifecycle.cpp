@@ -81,7 +81,8 @@ void Session::handle_disconnect(ReplicaId replica) {
 
 void Session::attach_replica(ReplicaId replica) {
   if (bindings_[replica] != Binding::kRejected) bindings_[replica] = Binding::kRequested;
-  environment_->send_attach(replica);
+  // An attachment takes the slot from its open session.
+  if (may_supersede_ || phase_ != Phase::kQuerying) environment_->send_attach(replica);
   send_query(replica);
   for (std::size_t offset = 0; offset < window_.get_size(); ++offset) {
     environment_->send_request(replica, window_.get_message(offset));
@@ -157,6 +158,7 @@ void Session::handle_response(ReplicaId replica, const protocol::SessionState& s
   is_history_pending_[replica] = false;
   next_generations_[replica] =
       std::max(next_generations_[replica], get_generation(state.session) + 1);
+  is_slot_open_[replica] = state.is_open;
   if (phase_ == Phase::kFetchingHistory && state.session == get_id()) {
     if (state.has_history) handle_history(replica, state.history);
   } else if (outstanding_count_ > 0) {
@@ -193,6 +195,24 @@ bool Session::has_lost_attachment(ReplicaId replica, const protocol::SessionStat
 void Session::send_open(std::uint64_t generation) {
   // Another open has won. A further attempt would only supersede that session.
   if (is_close_requested_) return end_session(Phase::kClosed);
+  if (!may_supersede_) return send_open_if_slot_is_free(generation);
+  start_generation(generation);
+}
+
+// Until two replicas agree, each further report repeats the call.
+void Session::send_open_if_slot_is_free(std::uint64_t generation) {
+  protocol::PerReplica<bool> is_in_use;
+  protocol::PerReplica<bool> is_free;
+  for (const ReplicaId replica : kReplicaIds) {
+    const bool is_current = next_generations_[replica] >= generation;
+    is_in_use[replica] = is_current && is_slot_open_[replica];
+    is_free[replica] = is_current && !is_slot_open_[replica];
+  }
+  if (get_quorum_value(is_in_use)) return end_session(Phase::kSuperseded);
+  if (!get_quorum_value(is_free)) return;
+  for (const ReplicaId replica : kReplicaIds) {
+    if (bindings_[replica] == Binding::kRequested) environment_->send_attach(replica);
+  }
   start_generation(generation);
 }
 

@@ -12,6 +12,8 @@ namespace {
 // send 100 per second, and one more per order.
 constexpr Duration kPacketCost = std::chrono::milliseconds(10);
 constexpr Duration kPacketBurst = 1000 * kPacketCost;
+constexpr const char* kSessionInUseReason =
+    "the client closed the connection before Login Accepted, and the user has an open session";
 
 }  // namespace
 
@@ -66,10 +68,10 @@ void InputConnection::handle_hang_up() {
 }
 
 void InputConnection::advance_login() {
-  // The client may have logged in elsewhere since, and a new session would supersede that login.
-  if (state_ <= State::kOpeningSession && reader_.has_peer_closed()) {
-    return close_connection("the client closed the connection before Login Accepted",
-                            RejectCode::kSessionNotAvailable);
+  if (state_ <= State::kOpeningSession && reader_.has_peer_closed() &&
+      std::exchange(may_supersede_, false) && session_) {
+    close_session();
+    state_ = State::kAwaitingSlot;
   }
   if (state_ == State::kVerifyingPassword && login_check_->is_finished.load()) {
     handle_verified_password();
@@ -111,7 +113,7 @@ void InputConnection::handle_verified_password() {
         RejectCode::kSessionNotAvailable);
   }
   const std::string username = convert_to_upper_case(request.username);
-  context_->disconnect_slot(*check->slot, username);
+  if (may_supersede_) context_->disconnect_slot(*check->slot, username);
   username_ = username;
   slot_ = check->slot;
   requested_sequence_ = request.sequence;
@@ -120,7 +122,10 @@ void InputConnection::handle_verified_password() {
 }
 
 void InputConnection::open_session() try {
-  session_ = context_->sessions.try_open_session(*slot_, username_);
+  if (!may_supersede_ && context_->sessions.has_live_session(*slot_, username_)) {
+    return close_connection(kSessionInUseReason, RejectCode::kSessionNotAvailable);
+  }
+  session_ = context_->sessions.try_open_session(*slot_, username_, may_supersede_);
   if (session_) state_ = State::kOpeningSession;
 } catch (const std::runtime_error& error) {
   spdlog::error("{}: {}", peer_->name, error.what());
@@ -131,6 +136,9 @@ void InputConnection::open_session() try {
 void InputConnection::start_output() {
   const SessionStatus status = context_->client.get_status(*session_);
   if (status == SessionStatus::kOpening) return;
+  if (status == SessionStatus::kSuperseded && !may_supersede_) {
+    return close_connection(kSessionInUseReason, RejectCode::kSessionNotAvailable);
+  }
   if (status != SessionStatus::kOpen) {
     return close_connection(explain_refusal(), RejectCode::kSessionNotAvailable);
   }

@@ -93,6 +93,9 @@ class InputConnection {
   std::string source_;
   PacketReader reader_;
   State state_ = State::kAwaitingRequest;
+  // False if the client's FIN preceded the session's opening. The client may be waiting for the
+  // answer, or may have logged in elsewhere since.
+  bool may_supersede_ = true;
   bool is_hung_up_ = false;
   // The connection has hung up behind a Logout Request that has yet to be handled.
   bool is_logging_out_ = false;

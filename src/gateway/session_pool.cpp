@@ -1,16 +1,27 @@
 #include "gateway/session_pool.h"
 
+#include <algorithm>
+
 namespace slotlog::gateway {
 
 std::optional<SessionHandle> SessionPool::try_open_session(const SessionSlot& slot,
-                                                           const std::string& username) {
+                                                           const std::string& username,
+                                                           bool may_supersede) {
   if (sessions_.contains(slot)) return std::nullopt;
   for (const SessionSlot& closing_slot : closing_slots_) {
     if (sessions_.at(closing_slot).username == username) return std::nullopt;
   }
-  const SessionHandle session = client_->open_session({.firm = slot.firm, .number = slot.number});
+  const SessionHandle session = client_->open_session(
+      {.firm = slot.firm, .number = slot.number, .may_supersede = may_supersede});
   sessions_.emplace(slot, UserSession{session, username});
   return session;
+}
+
+bool SessionPool::has_live_session(const SessionSlot& slot, const std::string& username) const {
+  return std::ranges::any_of(sessions_, [&](const auto& entry) {
+    return (entry.first == slot || entry.second.username == username) &&
+           std::ranges::count(closing_slots_, entry.first) == 0;
+  });
 }
 
 void SessionPool::close_session(const SessionSlot& slot) {

@@ -18,7 +18,10 @@ class SessionPool {
   // Returns nothing while `slot` is in use or another session of `username` is closing. Throws what
   // Client::open_session() throws.
   [[nodiscard]] std::optional<SessionHandle> try_open_session(const SessionSlot& slot,
-                                                              const std::string& username);
+                                                              const std::string& username,
+                                                              bool may_supersede);
+  // Whether `slot` or `username` has a session that is not closing.
+  [[nodiscard]] bool has_live_session(const SessionSlot& slot, const std::string& username) const;
   // `slot` must have a session that was not closed before.
   void close_session(const SessionSlot& slot);
   void release_ended_sessions();

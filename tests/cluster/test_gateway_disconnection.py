@@ -121,6 +121,37 @@ def test_abandoned_login_leaves_a_later_connection_open(cluster: Cluster) -> Non
     enter_order(connection, 1)
 
 
+def submit_with_half_close(gateway: Gateway, request: bytes, token: int) -> str:
+    """Returns the reject code, if any."""
+    gateway.process.pause()
+    connection = gateway.connect(request + format_packet(b"U", format_enter_order(token)))
+    connection.socket.shutdown(socket.SHUT_WR)
+    gateway.process.resume()
+    return connection.read_disconnection()[0]
+
+
+@pytest.mark.xfail(reason="the session stays open in the log", raises=AssertionError, strict=True)
+def test_half_closed_login_replaces_the_session_of_a_dead_gateway(cluster: Cluster) -> None:
+    stopped, standby = start_gateway(cluster), create_gateway(cluster, "standby")
+    request = add_user(cluster, "ALICE", 0)
+    connection = log_in(stopped, request)
+    cluster.kill_nodes("gateway")
+    connection.close()
+    assert submit_with_half_close(standby, request, 1) == ""
+
+
+def test_half_closed_login_submits_its_orders(cluster: Cluster) -> None:
+    gateway = start_gateway(cluster)
+    request = add_user(cluster, "ALICE", 0)
+    assert [submit_with_half_close(gateway, request, token) for token in range(5)] == [""] * 5
+    live_connection = log_in(gateway, request)
+    assert submit_with_half_close(gateway, request, 5) == "S"
+    live_connection.send_orders(format_enter_order(6))
+    live_connection.socket.sendall(format_packet(b"O"))
+    wait_until(lambda: count_entries(cluster, "session_close") >= 6, "the sessions close")
+    assert count_entries(cluster, "order") == 6
+
+
 def test_rejected_login_leaves_a_later_connection_open(cluster: Cluster) -> None:
     first, second = start_gateway(cluster, login_timeout=1), create_gateway(cluster, "second")
     requests = [add_user(cluster, f"U{index}", index % FIRM_COUNT) for index in range(16)]
