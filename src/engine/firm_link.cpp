@@ -47,6 +47,10 @@ void FirmLink::check_keys() {
   owner_key_ = *successor->permit;
 }
 
+bool FirmLink::has_skipped_gap() const {
+  return std::ranges::any_of(streams_, &OutputCursor::has_skipped_gap, &Stream::cursor);
+}
+
 std::size_t FirmLink::read_requests(MonotonicTime now, ring::ReadBuffer& read_buffer) {
   std::size_t request_count = 0;
   for (; request_count < kRequestsPerPass && link_->has_input(); ++request_count) {

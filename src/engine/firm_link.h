@@ -30,6 +30,7 @@ class FirmLink {
   void check_keys();
   // A link that lost a request or carried an invalid one is closed too, and its reader redials.
   [[nodiscard]] bool has_ended() const { return is_broken_ || link_->is_closed(); }
+  [[nodiscard]] bool has_skipped_gap() const;
 
  private:
   struct Stream {

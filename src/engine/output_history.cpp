@@ -184,7 +184,10 @@ std::shared_ptr<const OutputBlock> OutputHistory::find_block(OutputCursor& curso
   const auto sealed = std::ranges::upper_bound(
       firm.sealed_blocks, cursor.next_sequence, {},
       [](const SealedBlock& candidate) { return candidate.location.end_sequence; });
-  if (sealed == firm.sealed_blocks.end()) return firm.open_block;
+  const bool is_open = sealed == firm.sealed_blocks.end();
+  cursor.has_skipped_gap |= cursor.next_sequence < (is_open ? firm.open_block->first_sequence
+                                                            : sealed->location.first_sequence);
+  if (is_open) return firm.open_block;
   std::shared_ptr<const OutputBlock> block = sealed->cached.lock();
   if (!block) cursor.pending_read = files_.read_block(sealed->location);
   return block;

@@ -18,6 +18,8 @@ struct OutputCursor {
   std::shared_ptr<const OutputBlock> block;
   std::size_t offset = 0;
   std::shared_ptr<BlockRead> pending_read;
+  // It has passed, or is about to pass, messages that no stored segment had.
+  bool has_skipped_gap = false;
 };
 
 // Every firm's output by sequence. The newest blocks are in memory and the others on disk. No

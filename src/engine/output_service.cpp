@@ -77,6 +77,8 @@ std::size_t OutputService::run_pass(MonotonicTime now) {
 void OutputService::insert_fetched_segments() {
   while (const std::optional<OutputSegment> segment = context_->fetched_segments.pop_value()) {
     history_.insert_segment(*segment);
+    // A stream cannot rewind. Its reader redials and reopens it at the next undelivered message.
+    std::erase_if(links_, std::mem_fn(&FirmLink::has_skipped_gap));
   }
 }
 

@@ -102,6 +102,29 @@ TEST_F(SnapshotTest, OutputSurvivesWipingTheHostsInTurn) {
   for (const std::uint32_t firm : {0, 1}) read_to_end(reader_->open_stream({.firm = firm}));
 }
 
+TEST_F(SnapshotTest, AnOpenStreamGetsFetchedOutput) {
+  // The output exceeds the window that the paused stream buffers.
+  for (Host& host : hosts_) host.machine.message_size = 4096;
+  start_engines();
+  commit_up_to(350);
+  hosts_[0].engine.reset();
+  wipe_host(2, 300);
+  for (Host& host : hosts_) host.first_index = 301;
+  start_engine(2);
+  commit_up_to(350);
+  const OutputStreamHandle stream = reader_->open_stream({.firm = 0});
+  reader_->set_stream_paused(stream, true);
+  run_until([&] {
+    return std::ranges::count_if(reader_->get_statistics(),
+                                 [](const auto& engine) { return engine.is_connected; }) == 2;
+  });
+  start_engine(0);
+  ASSERT_NO_FATAL_FAILURE(run_until([&] { return list_output_indexes(2).size() == 3; }));
+  hosts_[0].engine.reset();
+  reader_->set_stream_paused(stream, false);
+  read_to_end(stream);
+}
+
 TEST_F(SnapshotTest, AGapBetweenStoredOutputIsFetched) {
   start_engines();
   commit_up_to(150);
