@@ -5,12 +5,12 @@
 namespace slotlog::engine {
 namespace {
 
-// The result has no blocks if no segment ends at or below `max_index`.
+// The result has no blocks if no segment starts at or below `max_index`.
 OutputSegment find_newest_segment(const Context& context, std::uint64_t max_index) {
   for (auto indexes = list_output_segments(context); !indexes.empty(); indexes.pop_back()) {
     if (indexes.back() > max_index) continue;
     std::optional<OutputSegment> segment = load_output_segment(context, indexes.back());
-    if (segment && segment->last_index <= max_index) return std::move(*segment);
+    if (segment) return std::move(*segment);
   }
   return {};
 }
@@ -22,6 +22,7 @@ ByteVector OutputCopier::copy_block(const protocol::OutputBlockRead& request) tr
     segment_ = find_newest_segment(*context_, get_value(request.max_index));
     max_index_ = request.max_index;
   }
+  if (request.slice_first_index != protocol::LogIndex{}) return copy_slice_block(request);
   if (request.block_number >= segment_.blocks.size()) return {};
   const BlockLocation& location = segment_.blocks[request.block_number];
   const std::shared_ptr<const OutputBlock> block = load_block(*context_, location);
@@ -31,6 +32,26 @@ ByteVector OutputCopier::copy_block(const protocol::OutputBlockRead& request) tr
   return bytes;
 } catch (const std::system_error&) {
   return {};  // The peer asks again later.
+}
+
+ByteVector OutputCopier::copy_slice_block(const protocol::OutputBlockRead& request) {
+  const std::uint64_t first_index = get_value(request.slice_first_index);
+  const std::uint64_t last_index = get_value(request.max_index);
+  if (first_index < segment_.first_index || last_index > segment_.last_index) return {};
+  if (request.block_number == 0) {
+    slice_.emplace(*context_, segment_, first_index, last_index);
+    next_slice_request_ = request;
+  }
+  if (!slice_ || request != next_slice_request_) return {};
+  ++next_slice_request_.block_number;
+  ByteVector records;
+  const std::optional<BlockLocation> location = slice_->read_block(records);
+  if (!location) return {};
+  const std::uint64_t min_size =
+      location->offset + location->size + (slice_->has_next_block() ? 1 : 0);
+  ByteVector bytes;
+  protocol::append_value(bytes, CopiedBlock{last_index, min_size, *location, records});
+  return bytes;
 }
 
 }  // namespace slotlog::engine

@@ -1,13 +1,14 @@
 #pragma once
 
-#include "engine/output_files.h"
+#include "engine/output_slice.h"
 #include "protocol/engine_messages.h"
 
 namespace slotlog::engine {
 
-// Correct engines encode the same bytes for a block.
+// Correct engines encode the same bytes for a block of a slice.
 struct CopiedBlock {
   std::uint64_t segment_last_index = 0;
+  // For a slice it is a lower bound, which exceeds the end of every block but the last.
   std::uint64_t segment_size = 0;
   BlockLocation location;
   // Empty if the sender's block is damaged.
@@ -24,10 +25,14 @@ class OutputCopier {
   [[nodiscard]] ByteVector copy_block(const protocol::OutputBlockRead& request);
 
  private:
+  [[nodiscard]] ByteVector copy_slice_block(const protocol::OutputBlockRead& request);
+
   const Context* context_;
   // The segment for requests with `max_index_`. A request for block 0 loads it again.
   protocol::LogIndex max_index_{};
   OutputSegment segment_;
+  std::optional<OutputSlice> slice_;
+  protocol::OutputBlockRead next_slice_request_;
 };
 
 }  // namespace slotlog::engine

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/codec.h"
+#include "storage/format/checksum.h"
 
 namespace slotlog::engine {
 namespace {
@@ -14,6 +15,18 @@ using namespace protocol;
 constexpr Duration kResponseTimeout = kEngineStallTimeout;
 // One sync of a whole segment would make the peers count this engine as unreachable.
 constexpr std::size_t kBlocksPerSync = 1024;
+
+// A peer whose block is damaged confirms the other peer's records by the checksum in its index.
+std::optional<CopiedBlock> merge_copies(CopiedBlock first, CopiedBlock second) {
+  if (first.records.empty()) std::swap(first, second);
+  const bool is_confirmed =
+      first.segment_last_index == second.segment_last_index &&
+      first.segment_size == second.segment_size && first.location == second.location &&
+      first.records.size() == first.location.size &&
+      (second.records.empty() ? storage::compute_checksum(first.records) == second.location.checksum
+                              : std::ranges::equal(first.records, second.records));
+  return is_confirmed ? std::optional(first) : std::nullopt;
+}
 
 }  // namespace
 
@@ -76,7 +89,7 @@ std::deque<OutputFetcher::Gap> OutputFetcher::list_gaps() const {
 }
 
 OutputBlockRead OutputFetcher::make_request(std::uint64_t block_number) const {
-  return {LogIndex{gaps_.front().last_index}, block_number};
+  return {LogIndex{gaps_.front().last_index}, block_number, LogIndex{slice_first_index_}};
 }
 
 void OutputFetcher::request_blocks(MonotonicTime now) {
@@ -102,28 +115,41 @@ bool OutputFetcher::take_copies() {
   return true;
 }
 
-// A faulty peer can make it skip any segment. It cannot prolong the attempt, because any two calls
-// pass a block or a segment of the correct peer.
+// A faulty peer can make it skip or split any segment. The attempt still ends, because any two
+// calls pass a block or shorten the gap.
 void OutputFetcher::compare_copies(ByteSpan first_bytes, ByteSpan second_bytes) {
   const auto first = decode_value<CopiedBlock>(first_bytes);
   const auto second = decode_value<CopiedBlock>(second_bytes);
-  if (!first || !second) return shorten_gap(0);
-  if (first->segment_last_index != second->segment_last_index) {
-    return shorten_gap(std::min(first->segment_last_index, second->segment_last_index) + 1);
-  }
+  if (!first || !second) return shorten_gap(slice_first_index_);
   const Gap& gap = gaps_.front();
-  const BlockLocation& location = first->location;
-  if (!std::ranges::equal(first_bytes, second_bytes) || first->records.size() != location.size ||
-      location.segment < gap.first_index || (file_ && location.segment != segment_.first_index)) {
-    return shorten_gap(std::min(location.segment, second->location.segment));
+  const std::uint64_t first_index =
+      std::max({first->location.segment, second->location.segment, gap.first_index});
+  const std::uint64_t last_index =
+      std::min({first->segment_last_index, second->segment_last_index, gap.last_index});
+  if (first_index > last_index) return shorten_gap(last_index + 1);
+  const std::optional<CopiedBlock> block = merge_copies(*first, *second);
+  if (!block || block->location.segment != first_index || block->segment_last_index != last_index ||
+      (file_ && first_index != segment_.first_index)) {
+    // Correct peers may differ in the boundaries of their segments and blocks.
+    if (slice_first_index_ == 0) return start_slice(first_index, last_index);
+    context_->report_event(
+        fmt::format("cannot fetch the output of indexes {} to {}: the peers' copies differ",
+                    first_index, last_index));
+    return shorten_gap(slice_first_index_);
   }
   // Retention keeps the newest segment, whatever its size.
   const std::uint64_t newer_bytes = gap.newer_bytes + fetched_bytes_;
   if (newer_bytes != 0 &&
-      newer_bytes + first->segment_size > context_->options.output_retention_bytes) {
+      newer_bytes + block->segment_size > context_->options.output_retention_bytes) {
     return shorten_gap(0);
   }
-  store_block(*first);
+  store_block(*block);
+}
+
+void OutputFetcher::start_slice(std::uint64_t first_index, std::uint64_t last_index) {
+  discard_segment();
+  gaps_.front().last_index = last_index;
+  slice_first_index_ = first_index;
 }
 
 void OutputFetcher::store_block(const CopiedBlock& block) {
@@ -157,7 +183,7 @@ void OutputFetcher::shorten_gap(std::uint64_t end_index) {
 void OutputFetcher::discard_segment() {
   file_.reset();
   segment_ = {};
-  requested_count_ = 0;
+  requested_count_ = slice_first_index_ = 0;
   std::error_code ignored_error;
   std::filesystem::remove(blocks_path_, ignored_error);
 }

@@ -7,7 +7,7 @@
 namespace slotlog::engine {
 
 // Fills the gaps in the stored output below a restored snapshot, newest first. It stores only
-// blocks for which both peers send the same bytes. An attempt visits each gap once.
+// blocks that both peers confirm. An attempt visits each gap once.
 class OutputFetcher {
  public:
   // `context` and the two `peers` must outlive this object.
@@ -33,6 +33,7 @@ class OutputFetcher {
   void request_blocks(MonotonicTime now);
   bool take_copies();
   void compare_copies(ByteSpan first_bytes, ByteSpan second_bytes);
+  void start_slice(std::uint64_t first_index, std::uint64_t last_index);
   void store_block(const CopiedBlock& block);
   // Ends the current segment, and continues with the part of its gap below `end_index`.
   void shorten_gap(std::uint64_t end_index);
@@ -51,6 +52,8 @@ class OutputFetcher {
   // Of the current attempt, newest first.
   std::deque<Gap> gaps_;
   std::uint64_t fetched_bytes_ = 0;
+  // Unless 0, the current segment is the OutputSlice from this index to the end of the gap.
+  std::uint64_t slice_first_index_ = 0;
   // The blocks that `file_` has so far.
   OutputSegment segment_;
   std::optional<File> file_;

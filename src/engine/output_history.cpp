@@ -9,8 +9,6 @@
 namespace slotlog::engine {
 namespace {
 
-// A block is sent as one chunk.
-constexpr std::size_t kMaxBlockBytes = 32 * 1024;
 static_assert(kMaxBlockBytes <= protocol::kMaxOutputChunkBytes);
 constexpr std::uint64_t kCacheBytes = 32 * kMebibyte;
 constexpr std::uint64_t kMaxBacklogBytes = 256 * kMebibyte;
@@ -73,8 +71,16 @@ void OutputHistory::finish_segment(std::uint64_t index) {
 
 void OutputHistory::insert_segment(const OutputSegment& segment) {
   // A stored segment is fetched too if its index file has been damaged.
-  if (std::ranges::binary_search(segments_, segment.first_index, {}, &StoredSegment::first_index)) {
-    return;
+  const auto replaced =
+      std::ranges::find(segments_, segment.first_index, &StoredSegment::first_index);
+  if (replaced != segments_.end()) {
+    for (Firm& firm : firms_) {
+      std::erase_if(firm.sealed_blocks, [&](const SealedBlock& block) {
+        return block.location.segment == segment.first_index;
+      });
+    }
+    stored_bytes_ -= replaced->size;
+    segments_.erase(replaced);
   }
   std::map<std::uint32_t, std::vector<SealedBlock>> firm_blocks;
   for (const BlockLocation& location : segment.blocks) {

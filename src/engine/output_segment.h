@@ -5,6 +5,9 @@
 
 namespace slotlog::engine {
 
+// A block is sent as one chunk.
+inline constexpr std::size_t kMaxBlockBytes = 32 * 1024;
+
 struct BlockLocation {
   std::uint32_t firm = 0;
   std::uint32_t size = 0;
@@ -14,6 +17,8 @@ struct BlockLocation {
   std::uint64_t segment = 0;
   std::uint64_t offset = 0;
   std::uint64_t checksum = 0;
+
+  bool operator==(const BlockLocation&) const = default;
 };
 
 // The output of the entries between two snapshots.

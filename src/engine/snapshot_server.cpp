@@ -28,7 +28,7 @@ void SnapshotServer::publish_status(const ByteVector& status, MonotonicTime now)
 
 std::size_t SnapshotServer::serve_requests(MonotonicTime now, ring::ReadBuffer& read_buffer) {
   std::size_t request_count = 0;
-  for (; request_count < kRequestsPerPass; ++request_count) {
+  for (; request_count < kRequestsPerPass && !copy_limiter_.is_overdrawn(now); ++request_count) {
     const std::optional<ByteSpan> record = link_->receive(read_buffer);
     if (!record) break;
     static_cast<void>(dispatch_message<SnapshotRequest>(
@@ -59,7 +59,10 @@ void SnapshotServer::serve_read(const SnapshotRead& request, MonotonicTime now) 
 }
 
 void SnapshotServer::serve_read(const OutputBlockRead& request, MonotonicTime /*now*/) {
+  const MonotonicTime start_time = MonotonicTime::clock::now();
   const ByteVector bytes = output_copier_.copy_block(request);
+  copy_limiter_.force_charge(start_time, 2 * (MonotonicTime::clock::now() - start_time),
+                             kStatusRepeatInterval);
   link_->send(encode_message<SnapshotResponse>(OutputBlockCopy{request, bytes}, send_buffer_));
 }
 

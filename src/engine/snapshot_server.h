@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/rate_limiter.h"
 #include "engine/output_copier.h"
 #include "engine/snapshot_store.h"
 #include "link/link.h"
@@ -31,6 +32,8 @@ class SnapshotServer {
   std::unique_ptr<link::Link> link_;
   SnapshotStore* store_;
   OutputCopier output_copier_;
+  // One request may scan a whole segment, so copying gets at most half of the thread's time.
+  RateLimiter copy_limiter_;
   ByteVector sent_status_;
   MonotonicTime repeat_time_{};
   // The verified snapshot that the peer is reading. It may have left the store meanwhile.

@@ -140,10 +140,12 @@ struct SnapshotChunk {
   ByteSpan bytes;
 };
 
-// Asks for a block of the newest segment of stored output that ends at or below `max_index`.
+// Asks for a block of the newest segment of stored output that starts at or below `max_index`.
 struct OutputBlockRead {
   LogIndex max_index{};
   std::uint64_t block_number = 0;
+  // Unless 0, it asks for the engine::OutputSlice from this index to `max_index`, in block order.
+  LogIndex slice_first_index{};
 
   bool operator==(const OutputBlockRead&) const = default;
 };

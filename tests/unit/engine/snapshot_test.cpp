@@ -166,6 +166,37 @@ TEST_F(SnapshotTest, OutputThatDiffersBetweenThePeersIsNotFetched) {
   EXPECT_THAT(list_output_indexes(2), ElementsAre(1, 201));
 }
 
+TEST_F(SnapshotTest, ABlockThatIsDamagedAtOnePeerIsFetched) {
+  start_engines();
+  commit_up_to(350);
+  run_until([&] { return list_output_indexes(0).size() == 3; });
+  std::fstream(make_indexed_path(get_engine_directory(0) / "output", 101, ".output")) << "damaged";
+  for (const std::uint32_t replica : {1, 0}) {
+    wipe_host(replica, 300);
+    for (Host& host : hosts_) host.first_index = 301;
+    start_engine(replica);
+    ASSERT_NO_FATAL_FAILURE(run_until([&] { return list_output_indexes(replica).size() == 3; }));
+  }
+  for (const std::uint32_t firm : {0, 1}) read_to_end(reader_->open_stream({.firm = firm}));
+}
+
+TEST_F(SnapshotTest, SegmentsWithDifferentBoundariesAreFetched) {
+  for (Host& host : hosts_) host.machine.message_size = 4096;
+  start_engines();
+  options_.snapshot_interval = 150;
+  start_engine(0);
+  last_index_ = 350;
+  commit_up_to(350);
+  for (const std::uint32_t replica : {1, 0}) {
+    wipe_host(replica, 300);
+    for (Host& host : hosts_) host.first_index = 301;
+    start_engine(replica);
+    ASSERT_NO_FATAL_FAILURE(run_until([&] { return list_output_indexes(replica).size() == 4; }));
+    EXPECT_THAT(list_output_indexes(replica), ElementsAre(1, 101, 151, 201));
+  }
+  for (const std::uint32_t firm : {0, 1}) read_to_end(reader_->open_stream({.firm = firm}));
+}
+
 // The mock replicas refuse the new keys, so only its lag makes the wiped engine fetch a snapshot.
 TEST_F(SnapshotTest, CertificatesAreRenewedAfterEveryKeyIsReplaced) {
   start_engines();

@@ -1,0 +1,19 @@
+# A wiped engine skipped segments that differed between its peers
+
+**Found by.** An independent test of the fixes, by a model.
+
+**Symptom.** After one flipped bit in an output file, or a rolling change of `snapshot_interval`, replacing two hosts in
+turn ended streams as `kNotRetained`.
+
+**Cause.** `OutputFetcher` silently skipped a segment unless both peers had the same boundaries and intact blocks.
+
+**Fix.** Where the copies differ, it fetches their intersection, which each peer encodes as an `OutputSlice`. A peer with a
+damaged block confirms the other's records by the checksum in its index file. That checksum is not cryptographic, but a
+false block needs a wiped engine, a damaged one and a lying one at once. Differing copies are logged.
+
+**Open.** Output is not scrubbed. A segment is still skipped, and `wait-healthy` passes, if a peer's index file is damaged,
+or if a block is damaged where the boundaries differ too.
+
+**Cost.** A peer reads its whole segment for each slice. Copying gets at most half of the snapshot thread's time.
+
+**Tests.** In `SnapshotTest`: `ABlockThatIsDamagedAtOnePeerIsFetched` and `SegmentsWithDifferentBoundariesAreFetched`.
