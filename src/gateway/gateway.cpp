@@ -134,6 +134,8 @@ bool Gateway::evict_connection() {
 
 void Gateway::disconnect_slot(const SessionSlot& slot, const std::string& username) {
   for (auto& [connection, is_scheduled] : entries_) {
+    // The new login waits for the slot.
+    if (connection.get_slot() == slot && connection.has_pending_logout()) continue;
     if (connection.get_slot() == slot || connection.get_username() == username) {
       connection.close_connection("replaced by a new login");
     }

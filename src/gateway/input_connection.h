@@ -55,6 +55,10 @@ class InputConnection {
   [[nodiscard]] const std::optional<SessionSlot>& get_slot() const { return slot_; }
   // In upper case. Empty until the password has been verified.
   [[nodiscard]] const std::string& get_username() const { return username_; }
+  // Whether it will end by itself, after the orders that precede a Logout Request.
+  [[nodiscard]] bool has_pending_logout() const {
+    return state_ == State::kActive && reader_.has_logout_request();
+  }
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
 
  private:

@@ -81,6 +81,16 @@ def test_reset_behind_a_logout_drops_no_order(cluster: Cluster) -> None:
     assert count_entries(cluster, "order") == 1500
 
 
+def test_login_behind_a_logout_drops_no_order(cluster: Cluster) -> None:
+    gateway = start_gateway(cluster, login_timeout=TIMEOUT_SECONDS)
+    cluster.read_output("set-rate-limit", "--firm", 0, "--rate", 500)
+    connection = gateway.log_in(firm=0)
+    connection.socket.sendall(format_packet(b"U", b"?") * 1500 + format_packet(b"O"))
+    gateway.log_in(firm=0)
+    wait_until(lambda: count_entries(cluster, "session_close"), "the first session closes")
+    assert count_entries(cluster, "order") == 1500
+
+
 def test_closed_day_discards_orders_of_a_lagging_reader(cluster: Cluster) -> None:
     gateway = start_gateway(cluster)
     produce_output(gateway, 40_000)
