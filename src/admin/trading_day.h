@@ -12,7 +12,7 @@ protocol::TradingDay query_day(OperatorClient& client);
 protocol::LogIndex halt_trading(OperatorClient& client);
 protocol::LogIndex resume_trading(OperatorClient& client);
 
-// Also logs the last legacy index that two engines report, which engines without files need.
+// Also logs the last legacy index that the engines report, which engines without files need.
 protocol::TradingDay close_day(OperatorClient& client);
 
 // Returns the index of the entry. Throws InputError for an invalid size of `message`.

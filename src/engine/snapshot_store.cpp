@@ -159,6 +159,9 @@ std::optional<LogIndex> SnapshotStore::infer_last_legacy_index() const {
       last_index = std::max(last_index, number);
     }
   }
+  // An engine that restored a peer's snapshot under 0.3.0 has no file of format 1 either.
+  const bool has_snapshot = list_file_indexes(directory_, kExtension).size() > 1;
+  if (last_index == 0 && has_snapshot && !has_output_from_start(*context_)) return std::nullopt;
   return LogIndex{last_index};
 }
 

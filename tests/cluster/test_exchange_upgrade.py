@@ -54,6 +54,22 @@ def test_wiped_engines_keep_delivered_output(cluster: Cluster, version: str) -> 
 
 
 @pytest.mark.parametrize("transport", ["shm"])
+def test_engines_without_early_output_do_not_outvote_the_third(cluster: Cluster) -> None:
+    delivered = start_upgraded_cluster(cluster, "0.3.0-after-snapshot")
+    exchange = Exchange(cluster)
+    for engine_id in (0, 1):
+        for path in (exchange.get_directory(engine_id) / "output").iterdir():
+            path.unlink()
+    exchange.start_engines(*REPLICA_IDS)
+    cluster.wait_until_healthy()
+    cluster.read_output("close-day")
+    exchange.stop_engines(*REPLICA_IDS)
+    for engine_id in REPLICA_IDS:
+        shutil.rmtree(exchange.get_directory(engine_id))
+    assert read_firm_output(exchange) == delivered
+
+
+@pytest.mark.parametrize("transport", ["shm"])
 @pytest.mark.parametrize(("version", "closes_day"), [
     *((version, True) for version in VERSIONS), ("0.2.0", False),
     pytest.param("0.3.0", False, marks=pytest.mark.xfail(
