@@ -28,6 +28,10 @@ def hold_lock(method: Method) -> Method:
     def call_method(self: Any, *arguments: Any, **keywords: Any) -> Any:
         if self._lock._is_owned():
             return method(self, *arguments, **keywords)
+        if self._queue_lock._is_owned():
+            # A signal handler has interrupted a blocked call, which releases `_queue_lock`.
+            with self._lock:
+                return method(self, *arguments, **keywords)
         try:
             self._queue_lock.acquire()
             with self._lock:

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -133,6 +134,35 @@ def test_second_thread_runs_after_one_wait(client: Any, session: Any) -> None:
     finally:
         is_finished.set()
         thread.join()
+
+
+def test_error_in_a_signal_handler_does_not_fail_a_blocked_call(client: Any, session: Any) -> None:
+    has_handler_started = False
+
+    def submit_invalid_payload(*_: object) -> None:
+        nonlocal has_handler_started
+        if client._queue_lock._is_owned() and not has_handler_started:
+            has_handler_started = True
+            with pytest.raises(TypeError):
+                client.submit(session, "text")
+
+    def interrupt_blocked_call() -> None:
+        with client._lock:
+            is_locked.set()
+            while not has_handler_started:
+                signal.pthread_kill(main_thread_id, signal.SIGUSR1)
+                time.sleep(0.01)
+
+    is_locked, main_thread_id = threading.Event(), threading.get_ident()
+    previous_handler = signal.signal(signal.SIGUSR1, submit_invalid_payload)
+    thread = threading.Thread(target=interrupt_blocked_call)
+    thread.start()
+    try:
+        is_locked.wait()
+        client.get_session_state(session)
+    finally:
+        thread.join()
+        signal.signal(signal.SIGUSR1, previous_handler)
 
 
 def test_forked_child_connects(cluster: Cluster, slotlog: ModuleType) -> None:
