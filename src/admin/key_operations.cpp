@@ -33,15 +33,16 @@ struct AdditionPlan {
 };
 
 // Whether `owner`, which is in cluster.toml, still has to be added. Replicas that started with that
-// file have the key of a void addition too, so only `is_key_given` distinguishes it from a new one.
-bool is_addition_incomplete(OperatorClient& client, const KeyOwner& owner, bool is_key_given) {
+// file have the key of a void addition too.
+bool is_addition_incomplete(OperatorClient& client, const KeyOwner& owner) {
   if (is_addition_interrupted(client.get_config(), config::make_identity(owner))) return true;
   if (client.get_config().generation == 1) return false;
   const RegistryState state = client.query_registry(owner).state;
   return state.key == crypto::PublicKey{} ||
-         (is_key_given && owner.role == KeyRole::kFirm && state.firm == FirmRecord{});
+         (owner.role == KeyRole::kFirm && state.firm == FirmRecord{});
 }
 
+// Only `public_key` selects a void addition, because its secret key has been distributed.
 AdditionPlan plan_addition(OperatorClient& client, KeyRole role,
                            const std::optional<crypto::PublicKey>& public_key) {
   const config::ClusterConfig& config = client.get_config();
@@ -49,13 +50,12 @@ AdditionPlan plan_addition(OperatorClient& client, KeyRole role,
   AdditionPlan plan{static_cast<std::uint32_t>(keys.size()), public_key};
   if (public_key) {
     const auto id = static_cast<std::uint32_t>(std::ranges::find(keys, *public_key) - keys.begin());
-    if (id < keys.size() && is_addition_incomplete(client, {role, id}, /*is_key_given=*/true))
-      plan.id = id;
+    if (id < keys.size() && is_addition_incomplete(client, {role, id})) plan.id = id;
     return plan;
   }
-  for (std::uint32_t id = plan.id;
-       id-- > 0 && is_addition_incomplete(client, {role, id}, /*is_key_given=*/false);) {
+  for (std::uint32_t id = plan.id; id-- > 0;) {
     const link::PeerIdentity identity = config::make_identity({role, id});
+    if (!is_addition_interrupted(config, identity)) break;
     const auto path = find_key_file(config, identity);
     if (!path) continue;
     const bool is_pending = *path != config::get_key_path(config.directory, identity);

@@ -59,8 +59,10 @@ def test_void_addition_is_repeated_with_its_id(cluster: Cluster, have_replicas_k
         config_path.write_text("".join(line for line in lines if key not in line))
     cluster.start_nodes(*NODES)
 
+    result = cluster.run_command("add-firm", directory=operator_directory)
+    assert result.returncode == 0 and json.loads(result.stdout)["firm"] == FIRM_COUNT + 1
     key_option = ["--public-key", key]
-    result = cluster.run_command("add-firm", "--rate", 500, *key_option * have_replicas_key,
+    result = cluster.run_command("add-firm", "--rate", 500, *key_option,
                                  directory=operator_directory)
     assert result.returncode == 0 and json.loads(result.stdout)["firm"] == FIRM_COUNT
     firm = json.loads(cluster.read_output("show-firm", "--firm", FIRM_COUNT))
