@@ -31,6 +31,7 @@ constexpr Duration kRestartRetryInterval = std::chrono::seconds(1);
 constexpr Duration kConfirmationTimeout = std::chrono::seconds(3);
 constexpr Duration kConfirmationPollInterval = std::chrono::milliseconds(5);
 
+using protocol::Epoch;
 using protocol::ReplicaId;
 
 storage::Options make_storage_options(const config::ClusterConfig& config, ReplicaId id) {
@@ -60,17 +61,19 @@ void retry_restart_step(const std::function<void()>& step) {
 class Replica {
  public:
   Replica(const config::ClusterConfig& config, ReplicaId id, const ThreadPlan& thread_plan,
-          const Extensions& extensions, bool continues_process);
+          const Extensions& extensions, std::optional<Epoch> process_epoch);
   ~Replica() { threads_.stop_threads(); }
 
   // Returns true after a shutdown, and false if a new Replica must continue an installed
   // checkpoint. Throws FirmCapacityError if the log needs a Replica with room for more firms.
   bool run_until_stopped();
-  [[nodiscard]] bool is_starting() const;
+  // Returns the last epoch that this Replica stored.
+  std::optional<Epoch> stop_and_get_epoch();
 
  private:
+  [[nodiscard]] bool is_starting() const;
   OrderingStage::Options make_ordering_options(const Extensions& extensions,
-                                               bool continues_process);
+                                               std::optional<Epoch> process_epoch);
   void check_firm_capacity() const;
   [[nodiscard]] StatusReport collect_status() const;
   [[nodiscard]] bool can_install_checkpoint() const;
@@ -108,7 +111,7 @@ class Replica {
 };
 
 Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const ThreadPlan& thread_plan,
-                 const Extensions& extensions, bool continues_process)
+                 const Extensions& extensions, std::optional<Epoch> process_epoch)
     : id_(id),
       secret_key_(config::load_secret_key(config, {link::Role::kReplica, get_value(id)})),
       storage_(replica::make_storage_options(config, id)),
@@ -119,7 +122,7 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
             channels_.catch_up),
       authenticator_(config.get_cluster_id(), keys_),
       core_settings_(make_core_settings(config, id, threads_.signers.size())),
-      ordering_(make_ordering_options(extensions, continues_process), channels_, shared_status_),
+      ordering_(make_ordering_options(extensions, process_epoch), channels_, shared_status_),
       verifier_(authenticator_, channels_),
       log_service_(storage_, channels_),
       extract_signer_(storage_, config.get_cluster_id(), keys_),
@@ -190,6 +193,11 @@ bool Replica::run_until_stopped() {
   return true;
 }
 
+std::optional<Epoch> Replica::stop_and_get_epoch() {
+  threads_.stop_threads();
+  return storage_.get_begun_epoch();
+}
+
 void Replica::check_firm_capacity() const {
   const RegistryPointer registry = channels_.registry.get_registry();
   const auto& firms = registry->get_firms();
@@ -231,7 +239,7 @@ void Replica::restore_buffer_file() {
 // A shutdown record can replace the buffer only if the buffer's epoch is confirmed.
 void Replica::wait_for_epoch_confirmation() {
   threads_.ordering->stop_thread();
-  if (!storage_.has_begun_epoch() || !is_starting() || threads_.ordering->has_failed()) return;
+  if (!storage_.get_begun_epoch() || !is_starting() || threads_.ordering->has_failed()) return;
   threads_.ordering->start_thread();
   const MonotonicTime deadline = std::chrono::steady_clock::now() + kConfirmationTimeout;
   while (is_starting() && std::chrono::steady_clock::now() < deadline) {
@@ -240,8 +248,8 @@ void Replica::wait_for_epoch_confirmation() {
 }
 
 OrderingStage::Options Replica::make_ordering_options(const Extensions& extensions,
-                                                      bool continues_process) {
-  core_settings_.continues_process = continues_process;
+                                                      std::optional<Epoch> process_epoch) {
+  core_settings_.process_epoch = process_epoch;
   OrderingStage::Options options{.before_flush = extensions.before_flush};
   options.create_core = [this, &extensions](consensus::Environment& environment) {
     return extensions.create_core(core_settings_, authenticator_, storage_.get_store(),
@@ -262,20 +270,20 @@ StatusReport Replica::collect_status() const {
 // Returns true after a shutdown. Otherwise the next Replica continues as after a process crash,
 // with the firm capacity that this function leaves in `config`.
 bool run_instance(config::ClusterConfig& config, ReplicaId id, const ThreadPlan& thread_plan,
-                  const Extensions& extensions, bool& has_raised_epoch) {
+                  const Extensions& extensions, std::optional<Epoch>& process_epoch) {
   std::unique_ptr<Replica> replica;
   const auto create_replica = [&] {
-    replica = std::make_unique<Replica>(config, id, thread_plan, extensions, has_raised_epoch);
+    replica = std::make_unique<Replica>(config, id, thread_plan, extensions, process_epoch);
   };
   try {
-    has_raised_epoch ? retry_restart_step(create_replica) : create_replica();
+    process_epoch ? retry_restart_step(create_replica) : create_replica();
     if (replica->run_until_stopped()) return true;
   } catch (const protocol::FirmCapacityError& error) {
     if (config.get_firm_capacity() == protocol::kMaxFirmCount) throw;
     config.settings.spare_firm_count += config.get_firm_capacity();
     spdlog::warn("{}; restarting with room for {} firms", error.what(), config.get_firm_capacity());
   }
-  has_raised_epoch |= replica && !replica->is_starting();
+  if (replica) process_epoch = std::max(process_epoch, replica->stop_and_get_epoch());
   return false;
 }
 
@@ -287,8 +295,8 @@ void run_replica(const config::ClusterConfig& config, ReplicaId id, const Extens
   reserve_heap(kHeapBytesPerFirm * std::min<std::size_t>(config.get_firm_capacity(), 1024));
   run_unless_fenced(config, id, [&] {
     config::ClusterConfig current_config = config;
-    bool has_raised_epoch = false;
-    while (!run_instance(current_config, id, thread_plan, extensions, has_raised_epoch)) {
+    std::optional<Epoch> process_epoch;
+    while (!run_instance(current_config, id, thread_plan, extensions, process_epoch)) {
     }
   });
 }

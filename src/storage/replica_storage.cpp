@@ -284,7 +284,9 @@ bool ReplicaStorage::restore_buffer_file(const std::function<void()>& stop_write
   return components_->files.buffer->restore_file(stop_writers);
 }
 
-bool ReplicaStorage::has_begun_epoch() const { return components_->store.has_begun_epoch(); }
+std::optional<protocol::Epoch> ReplicaStorage::get_begun_epoch() const {
+  return components_->store.get_begun_epoch();
+}
 
 void ReplicaStorage::install_requested_checkpoint() {
   const protocol::CertifiedTable& checkpoint = *components_->transfer.find_installation();

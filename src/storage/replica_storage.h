@@ -96,8 +96,8 @@ class ReplicaStorage {
   // Any one thread. See BufferFile::restore_file(), whose writers are the ordering and lane
   // threads.
   bool restore_buffer_file(const std::function<void()>& stop_writers);
-  // While the ordering thread is stopped: whether it has called Store::begin_epoch().
-  [[nodiscard]] bool has_begun_epoch() const;
+  // While the ordering thread is stopped: the last epoch that it passed to Store::begin_epoch().
+  [[nodiscard]] std::optional<protocol::Epoch> get_begun_epoch() const;
 
   // After all other threads have stopped, in place of shut_down(). Requires
   // is_installation_requested(). The next ReplicaStorage has the new log and the same buffer.

@@ -12,7 +12,7 @@ ReplicaStore::ReplicaStore(const Options& options, const DiskState& disk_state, 
       disk_state_(disk_state) {}
 
 void ReplicaStore::begin_epoch(protocol::Epoch epoch, bool is_recovering) {
-  has_begun_epoch_ = true;
+  begun_epoch_ = epoch;
   BufferEpochs epochs = header_->epochs.get_value();
   epochs.current = epoch;
   if (is_recovering) epochs.is_recovering = 1;

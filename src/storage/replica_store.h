@@ -43,8 +43,8 @@ class ReplicaStore final : public protocol::Store {
   // The disk's mark may be removed from now on; the buffer keeps its own. Any thread.
   void set_mark_obsolete() { is_mark_obsolete_ = true; }
   [[nodiscard]] bool has_obsolete_mark() const { return is_mark_obsolete_; }
-  // Whether this process has called begin_epoch(). For the thread that calls it.
-  [[nodiscard]] bool has_begun_epoch() const { return has_begun_epoch_; }
+  // The last argument of begin_epoch(). For the thread that calls it.
+  [[nodiscard]] std::optional<protocol::Epoch> get_begun_epoch() const { return begun_epoch_; }
   // Replaces the buffer by a shutdown record. The segments hold every committed batch.
   void retire_buffer(std::uint64_t committed_batch_number);
 
@@ -54,7 +54,7 @@ class ReplicaStore final : public protocol::Store {
   WriteAheadBuffer buffer_;
   BufferHeader* header_;
   const Options* options_;
-  bool has_begun_epoch_ = false;
+  std::optional<protocol::Epoch> begun_epoch_;
 
   // Shared with the writer thread.
   alignas(2 * kCacheLineSize) std::atomic<bool> is_mark_obsolete_ = false;

@@ -257,6 +257,20 @@ def test_installation_is_retried_after_a_write_error(cluster: Cluster) -> None:
     cluster.wait_for_full_view()
 
 
+@ONLY_SHM
+def test_damaged_state_does_not_fence_an_installing_replica(cluster: Cluster) -> None:
+    cluster.start(**RETENTION)
+    replica = cluster.nodes["replica-2"]
+    replica.pause()
+    trim_past_stopped_replica(cluster)
+    state_path = cluster.get_data_directory("replica-2") / "state"
+    flip_bit(state_path, state_path.stat().st_size // 2)
+    replica.resume()
+    wait_until(lambda: "installed a peer's checkpoint" in replica.read_stderr(),
+               "the replica restarts its threads")
+    cluster.wait_for_full_view()
+
+
 @pytest.fixture
 def small_disk(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     path = tmp_path_factory.mktemp("disk")

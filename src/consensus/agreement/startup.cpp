@@ -11,8 +11,8 @@ Startup::Startup(Context& context, Ledger& ledger, RegisterClient& registers,
       registers_(registers),
       damage_(stored.damage),
       disk_epoch_(stored.disk_epoch),
-      buffer_epoch_(stored.buffer_epoch) {
-  if (context.settings.continues_process) known_epoch_ = disk_epoch_;
+      buffer_epoch_(stored.buffer_epoch),
+      known_epoch_(context.settings.process_epoch) {
   if (!damage_.empty()) {
     context_.is_recovering = true;
     return;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/time.h"
 #include "protocol/depth_limit.h"
 #include "protocol/memnode_messages.h"
@@ -18,8 +20,8 @@ struct Settings {
   protocol::ReplicaId id{};
   // Fresh and random for each start.
   protocol::StartNonce start_nonce{};
-  // This process raised the stored epoch, and has restarted its threads since.
-  bool continues_process = false;
+  // The last epoch that this process stored, if it has restarted its threads since.
+  std::optional<protocol::Epoch> process_epoch;
   // From 1 to kMaxLaneCount. All replicas and clients use the same value.
   std::uint32_t lane_count = 1;
   PairPath pair_path = PairPath::kUnsigned;
