@@ -37,8 +37,11 @@ bool Startup::advance_startup() {
     answers.push_back(answer);
     read_epoch = std::max(read_epoch, answer->registers[context_.get_id()].epoch);
   }
-  if (answers.size() >= 2 && known_epoch_ && read_epoch > known_epoch_)
+  if (step_ == Step::kChecking) {
     handle_unknown_epoch(answers);
+  } else if (!is_superseded() && known_epoch_ && read_epoch > known_epoch_) {
+    begin_epoch_check(read_epoch);
+  }
   if (is_superseded()) return false;
   const MonotonicTime now = context_.clock.get_real_time();
   if (step_ == Step::kRaising && is_epoch_raised(answers)) {
@@ -75,13 +78,23 @@ bool Startup::is_epoch_raised(const Answers& answers) const {
          }) >= 2;
 }
 
-// On one node, the epoch may be that of a liar or of an interrupted start.
+// The other nodes may have answered before the raise reached them, so all are read again.
+void Startup::begin_epoch_check(Epoch unknown_epoch) {
+  step_ = Step::kChecking;
+  unknown_epoch_ = unknown_epoch;
+  registers_.reset_view();
+  last_request_time_ = {};
+}
+
+// On one node alone, the epoch is that of a liar or of an interrupted start. Only answers from both
+// other nodes distinguish that from a replacement's raise.
 void Startup::handle_unknown_epoch(const Answers& answers) {
   const auto node_count = std::ranges::count_if(answers, [&](const RegisterAnswer* answer) {
     return answer->registers[context_.get_id()].epoch > known_epoch_;
   });
+  if (node_count < 2 && std::ssize(answers) - node_count < 2) return;
   // The stored epoch may equal the other process's, so it does not show this state to be outdated.
-  if (node_count >= 2 && step_ == Step::kRereading) {
+  if (node_count >= 2 && context_.epoch > known_epoch_) {
     context_.store.begin_epoch(context_.epoch, /*is_recovering=*/true);
   }
   step_ = node_count >= 2 ? Step::kSuperseded : Step::kReading;
@@ -92,13 +105,14 @@ void Startup::handle_unknown_epoch(const Answers& answers) {
 // leave an epoch on one node that exceeds the one a successor without their disk chooses, and that
 // node would refuse the successor forever.
 void Startup::complete_previous_raise(const Answers& answers, Epoch read_epoch) {
-  const Epoch previous = std::max(read_epoch, std::min(disk_epoch_, buffer_epoch_));
+  const Epoch previous =
+      std::max({read_epoch, unknown_epoch_, std::min(disk_epoch_, buffer_epoch_)});
   if (previous > std::exchange(context_.epoch, previous)) last_request_time_ = {};
   if (is_epoch_raised(answers)) begin_epoch(answers, read_epoch);
 }
 
 void Startup::send_request() {
-  if (context_.epoch == Epoch{} || step_ == Step::kRereading) {
+  if (context_.epoch == Epoch{} || step_ == Step::kRereading || step_ == Step::kChecking) {
     registers_.send_read();
   } else {
     registers_.send_write();

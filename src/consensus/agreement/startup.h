@@ -20,11 +20,12 @@ class Startup {
 
  private:
   using Answers = std::vector<const RegisterAnswer*>;
-  enum class Step : std::uint8_t { kReading, kRereading, kRaising, kSuperseded };
+  enum class Step : std::uint8_t { kReading, kRereading, kRaising, kChecking, kSuperseded };
 
   std::string find_damage(const Answers& answers, Epoch read_epoch);
   // Whether two nodes hold the epoch in the context.
   [[nodiscard]] bool is_epoch_raised(const Answers& answers) const;
+  void begin_epoch_check(Epoch unknown_epoch);
   void handle_unknown_epoch(const Answers& answers);
   void complete_previous_raise(const Answers& answers, Epoch read_epoch);
   void begin_epoch(const Answers& answers, Epoch read_epoch);
@@ -41,6 +42,8 @@ class Startup {
   Step step_ = Step::kReading;
   // The epoch that two nodes held, or that this process is raising. A higher one is another's.
   std::optional<Epoch> known_epoch_;
+  // The last epoch above `known_epoch_` that an answer held.
+  Epoch unknown_epoch_{};
   // The real time of the first read after the new epoch was stored.
   std::optional<MonotonicTime> reread_time_;
   Duration raise_timeout_ = std::chrono::seconds(1);

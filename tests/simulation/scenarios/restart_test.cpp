@@ -243,6 +243,41 @@ TEST_P(Restart, RaiseThatAPartitionDelayedDoesNotShareItsEpoch) {
   EXPECT_GT(replica.get_image().disk.epoch, delayed_epoch);
 }
 
+TEST_P(Restart, UnknownEpochOnOneOfTwoNodesNeedsTheThirdAnswer) {
+  for (const bool is_replaced : {false, true}) {
+    start_cluster();
+    ReplicaProcess& replica = get_replica(kFollower);
+    const Epoch other_epoch{get_value(replica.get_image().disk.epoch) + 1};
+    replica.kill_process();
+    get_network().set_filter([&](const Envelope& envelope) {
+      return envelope.source != replica.get_address() ||
+             replica.get_image().disk.epoch < other_epoch;
+    });
+    replica.start_process();
+    wait_until("the epoch is stored",
+               [&] { return replica.get_image().disk.epoch == other_epoch; });
+    ByteVector buffer;
+    const ByteSpan other_raise =
+        encode_message<MemnodeRequest>(RegisterWrite{{}, {other_epoch}}, buffer);
+    for (std::size_t index = 0; index < (is_replaced ? 2U : 1U); ++index) {
+      deliver_later({replica.get_address(),
+                     cluster_->memnodes[index].get_address(),
+                     {other_raise.begin(), other_raise.end()}},
+                    {});
+    }
+    cluster_->run_for(1ms);
+    get_network().heal_links();
+    get_network().block_link(replica.get_address(), cluster_->memnodes[1].get_address());
+    cluster_->run_for(100ms);
+    EXPECT_EQ(replica.get_image().disk.epoch, other_epoch);
+
+    get_network().heal_links();
+    cluster_->run_for(100ms);
+    EXPECT_EQ(get_status(kFollower).is_superseded, is_replaced);
+    if (!is_replaced) wait_for_full_view();
+  }
+}
+
 // Expected to fail: a register does not record which start raised its epoch.
 TEST_P(Restart, SimultaneousRaisesDoNotShareAnEpoch) {
   start_cluster();
