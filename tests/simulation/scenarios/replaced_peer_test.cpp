@@ -38,6 +38,7 @@ TEST_F(ReplacedPeer, ItsReportConfirmsNoFetchedBatch) {
   start_non_member();
   const Batch forged = make_batch({});
   receive_message(kOtherPeer, Committed{forged.tip.position});
+  propose_start(kLaterMemberView, {});
   clear_commit_claims();
   serve_batch(kLiar, forged);
   expect_commit_needs_current_report(forged);
@@ -47,6 +48,7 @@ TEST_F(ReplacedPeer, ItsStagedBatchIsNotConfirmedByAReport) {
   start_non_member();
   const Batch forged = make_batch({});
   serve_batch(kOtherPeer, forged);
+  propose_start(kLaterMemberView, {});
   clear_commit_claims();
   receive_message(kLiar, Committed{forged.tip.position});
   expect_commit_needs_current_report(forged);
