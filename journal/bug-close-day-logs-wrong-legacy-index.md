@@ -7,7 +7,7 @@ delivered Canceled into an Executed.
 
 **Cause.** A directory of 0.3.0 without files of format 1 counted as evidence of a replay from index 1.
 
-**Fix.** With a snapshot, it counts only if the output has no gap from sequence 1 on. Otherwise the index is unknown.
+**Fix.** It counts only if all output up to the newest snapshot is stored. Otherwise the index is unknown.
 `close-day` logs one engine's value if the other two are running and have none.
 
 **Cost.** In that case the one engine is trusted. If retention under 0.3.0 deleted the first output of every engine,

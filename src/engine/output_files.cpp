@@ -4,7 +4,6 @@
 
 #include <boost/asio/post.hpp>
 #include <future>
-#include <map>
 #include <thread>
 
 #include "base/whole_file.h"
@@ -122,17 +121,19 @@ void install_output_segment(const Context& context, const OutputSegment& segment
   write_index(context, segment);
 }
 
-bool has_output_from_start(const Context& context) {
-  std::map<std::uint32_t, std::uint64_t> last_sequences;
+bool has_output_from_start(const Context& context, std::span<const std::uint64_t> message_counts) {
+  std::vector<std::uint64_t> last_sequences(message_counts.size());
   for (const std::uint64_t first_index : list_output_segments(context)) {
     const OutputSegment segment =
         load_output_segment(context, first_index).value_or(OutputSegment{});
     for (const BlockLocation& block : segment.blocks) {
-      if (block.first_sequence != last_sequences[block.firm] + 1) return false;
-      last_sequences[block.firm] = block.end_sequence - 1;
+      if (block.firm < last_sequences.size() &&
+          block.first_sequence == last_sequences[block.firm] + 1) {
+        last_sequences[block.firm] = block.end_sequence - 1;
+      }
     }
   }
-  return !last_sequences.empty();
+  return std::ranges::equal(last_sequences, message_counts, std::greater_equal());
 }
 
 std::optional<std::uint64_t> find_last_legacy_output_index(const Context& context) {

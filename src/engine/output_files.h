@@ -38,8 +38,9 @@ struct BlockRead {
 // Renames the file at `blocks_path` to that of `segment`, and writes its index file.
 void install_output_segment(const Context& context, const OutputSegment& segment,
                             const std::filesystem::path& blocks_path);
-// Whether there is stored output, and each firm's starts at sequence 1 and has no gap.
-[[nodiscard]] bool has_output_from_start(const Context& context);
+// Whether the first `message_counts[N]` messages of each firm N are stored.
+[[nodiscard]] bool has_output_from_start(const Context& context,
+                                         std::span<const std::uint64_t> message_counts);
 // The last index of the stored segments of disk format 1, or 0 if there is none. Nothing if the
 // engine has no output directory.
 [[nodiscard]] std::optional<std::uint64_t> find_last_legacy_output_index(const Context& context);

@@ -67,7 +67,8 @@ std::pair<SnapshotHeader, SnapshotExtension> read_headers(ByteSpan& snapshot) {
 
 SnapshotSummary read_snapshot_summary(ByteSpan snapshot) {
   const auto [header, extension] = read_headers(snapshot);
-  return {header.index, header.output_checksum, extension.state_version};
+  return {header.index, header.output_checksum, extension.state_version,
+          decode_numbers(header.message_counts)};
 }
 
 bool is_day_close(const Entry& entry) {

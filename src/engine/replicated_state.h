@@ -12,6 +12,8 @@ struct SnapshotSummary {
   std::uint64_t index = 0;
   std::uint64_t output_checksum = 0;
   std::uint32_t state_version = 0;
+  // Indexed by firm.
+  std::vector<std::uint64_t> message_counts;
 };
 
 // Throws std::runtime_error for an unknown format.

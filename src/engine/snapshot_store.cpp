@@ -10,6 +10,7 @@
 #include "config/layout.h"
 #include "engine/indexed_files.h"
 #include "engine/output_files.h"
+#include "engine/replicated_state.h"
 #include "storage/format/envelope.h"
 #include "storage/maintenance/retention_limit.h"
 
@@ -63,6 +64,14 @@ std::optional<ByteVector> read_range(const std::filesystem::path& path, std::uin
     throw;
   }
   return std::nullopt;
+}
+
+// Returns nothing unless the file's snapshot has the digest of `snapshot`.
+std::optional<ByteVector> read_snapshot(const std::filesystem::path& path,
+                                        const SnapshotDescriptor& snapshot) {
+  std::optional<ByteVector> bytes = read_range(path, kHeaderSize, snapshot.size);
+  if (bytes && crypto::compute_digest({*bytes}) != snapshot.digest) bytes.reset();
+  return bytes;
 }
 
 // Returns nothing if the file is missing or its header is damaged.
@@ -160,9 +169,17 @@ std::optional<LogIndex> SnapshotStore::infer_last_legacy_index() const {
     }
   }
   // An engine that restored a peer's snapshot under 0.3.0 has no file of format 1 either.
-  const bool has_snapshot = list_file_indexes(directory_, kExtension).size() > 1;
-  if (last_index == 0 && has_snapshot && !has_output_from_start(*context_)) return std::nullopt;
+  if (last_index == 0 && !has_complete_output()) return std::nullopt;
   return LogIndex{last_index};
+}
+
+bool SnapshotStore::has_complete_output() const {
+  const LogIndex newest_index{list_file_indexes(directory_, kExtension).back()};
+  if (newest_index == LogIndex{}) return true;
+  const std::optional<SnapshotCertificate> certificate = read_certificate(newest_index);
+  const auto bytes =
+      certificate ? read_snapshot(get_path(newest_index), certificate->snapshot) : std::nullopt;
+  return bytes && has_output_from_start(*context_, read_snapshot_summary(*bytes).message_counts);
 }
 
 void SnapshotStore::store_last_legacy_index(LogIndex index) {
@@ -236,11 +253,8 @@ void SnapshotStore::scrub_snapshots() {
 std::optional<ByteVector> SnapshotStore::load_snapshot(LogIndex index) {
   const auto certificate = std::ranges::find(certificates_, index, get_index);
   if (certificate == certificates_.end()) return std::nullopt;
-  const SnapshotDescriptor& snapshot = certificate->snapshot;
-  std::optional<ByteVector> bytes = read_range(get_path(index), kHeaderSize, snapshot.size);
-  if (read_certificate(index) && bytes && crypto::compute_digest({*bytes}) == snapshot.digest) {
-    return bytes;
-  }
+  std::optional<ByteVector> bytes = read_snapshot(get_path(index), certificate->snapshot);
+  if (read_certificate(index) && bytes) return bytes;
   remove_damaged_snapshot(index, *certificate);
   return std::nullopt;
 }

@@ -68,6 +68,8 @@ class SnapshotStore {
   void write_retain_from_index(std::uint64_t index);
   void load_last_legacy_index(bool is_directory_new);
   [[nodiscard]] std::optional<protocol::LogIndex> infer_last_legacy_index() const;
+  // Whether all output up to the newest snapshot file is stored. Requires the file of snapshot 0.
+  [[nodiscard]] bool has_complete_output() const;
   void record_verified_output(const protocol::SnapshotCertificate& certificate);
 
   const Context* context_;
