@@ -49,7 +49,8 @@ InputConnection::Need InputConnection::run_step(MonotonicTime now) {
     if (!reader_.receive_input()) close_connection("the client closed the connection");
     needs_input = handle_packets();
   }
-  if (std::exchange(has_progressed_, false)) last_progress_time_ = now;
+  // After a stall within this pass, the input may be much newer than `now`.
+  if (std::exchange(has_progressed_, false)) last_progress_time_ = MonotonicTime::clock::now();
   if (!needs_input) return Need::kClientEvent;
   return reader_.is_readable() ? Need::kImmediateStep : Need::kSocketEvent;
 }

@@ -201,6 +201,26 @@ def test_paused_gateway_keeps_clients_that_sent_heartbeats(cluster: Cluster) -> 
         wait_for_packet(connection, b"+", b"logged out")
 
 
+def test_pause_before_a_read_is_not_idle_time(cluster: Cluster) -> None:
+    start_gateway(cluster)
+    stop_path = cluster.directory / "stop"
+    prefix = cluster.command_prefix
+    cluster.command_prefix = [*prefix, "env", f"SLOTLOG_STOP_FILE={stop_path}",
+                              f"LD_PRELOAD={cluster.bin_directory}/stop_before_recv.so"]
+    gateway = create_gateway(cluster, "preloaded", idle_timeout=8)
+    cluster.command_prefix = prefix
+    connection = gateway.log_in(firm=0)
+    stop_path.touch()
+    connection.socket.sendall(format_packet(b"R"))
+    wait_until(lambda: not stop_path.exists(), "the gateway stops before its read")
+    time.sleep(8.5)
+    connection.socket.sendall(format_packet(b"R"))
+    gateway.process.resume()
+    for _ in range(2):
+        wait_for_packet(connection, b"H")
+    enter_order(connection, 1)
+
+
 def test_concurrently_added_users_get_different_sessions(cluster: Cluster) -> None:
     cluster.initialize()
     commands = [cluster.start_command("gateway-user", f"U{index}", "--firm", index // 8)
