@@ -210,12 +210,15 @@ def test_engines_continue_after_two_replicas_trimmed_without_them(cluster: Clust
     exchange.wait_for_equal_states(*REPLICA_IDS)
 
 
-@pytest.mark.parametrize("transport, host_groups", [
-    ("shm", [(0,), (1,), (2,)]), ("network", [(0,), (1,), (2,)]),
-    pytest.param("shm", [(0, 1)], marks=pytest.mark.xfail(
+@pytest.mark.parametrize("transport, host_groups, damages_index_file", [
+    ("shm", [(0,), (1,), (2,)], False), ("network", [(0,), (1,), (2,)], False),
+    pytest.param("shm", [(1,), (0,)], True, marks=pytest.mark.xfail(
+        reason="output files are not scrubbed", raises=AssertionError, strict=True)),
+    pytest.param("shm", [(0, 1)], False, marks=pytest.mark.xfail(
         reason="one copy of the output cannot be verified", raises=AssertionError, strict=True))])
 def test_output_survives_the_loss_of_engine_files(cluster: Cluster,
-                                                  host_groups: list[tuple[int, ...]]) -> None:
+                                                  host_groups: list[tuple[int, ...]],
+                                                  damages_index_file: bool) -> None:
     exchange = Exchange(cluster, "--snapshot-interval", 2000)
     start_exchange(exchange, **RETENTION)
     submitter = cluster.start_submitter(0)
@@ -232,6 +235,8 @@ def test_output_survives_the_loss_of_engine_files(cluster: Cluster,
     submitter.finish()
     exchange.wait_for_equal_states(*REPLICA_IDS)
     expected_output = exchange.read_output(0)
+    if damages_index_file:
+        min((exchange.get_directory(0) / "output").glob("*.index")).write_bytes(b"damaged")
     for host_ids in host_groups:
         exchange.stop_engines(*host_ids)
         for host_id in host_ids:
