@@ -106,6 +106,17 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
               "Otherwise start the nodes without an import, or export every host for a new recovery"
             : "it is of another recovery than theirs, so no host may use it"));
   }
+  config.generation = recovered.generation;
+  for (const link::PeerIdentity& node : list_local_nodes(config)) {
+    if (node.role == link::Role::kMemnode &&
+        read_memnode_record(config, protocol::kMemnodeIds.at(node.id)) &&
+        may_have_run(config, node)) {
+      throw InputError(
+          fmt::format("memnode-{} has run in generation {}; start it with the cluster.toml of {}, "
+                      "without an import",
+                      node.id, recovered.generation, directory.string()));
+    }
+  }
   config.generation = recovered.generation - 1;
   const auto replicas = make_reporting_storage_options(config);
   // Every refusal precedes the first change.

@@ -192,6 +192,8 @@ void Core::Components::start_view(const PositionCertificate& certificate) {
   // A follower may lack the third signature when the first proposal reaches it.
   if (context.is_leader() && is_full_view(context.get_view())) context.send_to_peers(certificate);
   catch_up.reset_view();
+  // A liar that was reinstalled with its key returns here. Another replica may lie after that.
+  clear_commit_claims();
   ledger.get_tree().discard_branches(start, /*keeps_pinned=*/false);
   context.log_clock.start_view(ledger.get_tree().find_tip(start)->timestamp_ns);
   send_core_state();
@@ -201,6 +203,11 @@ void Core::Components::start_view(const PositionCertificate& certificate) {
   if (is_full_view(context.get_view())) detector.note_full_view_start();
   context.environment.report_event(
       fmt::format("started {} at batch {}", describe_view(context.get_view()), start.batch_number));
+}
+
+void Core::Components::clear_commit_claims() {
+  ledger.clear_reports();
+  catch_up.clear_commit_claims();
 }
 
 Heartbeat Core::Components::make_heartbeat(std::uint64_t ping_time_ns) const {

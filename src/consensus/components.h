@@ -26,6 +26,7 @@ class Core::Components {
   void route_memnode_message(MemnodeId source, ByteSpan bytes);
   void route_lane_report(LaneId source, ByteSpan bytes);
   void finish_pass();
+  void clear_commit_claims();
 
   [[nodiscard]] std::string_view get_unavailable_reason() const;
   [[nodiscard]] Status get_status() const;

@@ -48,10 +48,7 @@ void Core::handle_link_event(ReplicaId peer, LinkEvent event) {
   }
 }
 
-void Core::clear_commit_claims() {
-  components_->ledger.clear_reports();
-  components_->catch_up.clear_commit_claims();
-}
+void Core::clear_commit_claims() { components_->clear_commit_claims(); }
 
 void Core::handle_peer_message(ReplicaId source, ByteSpan message) {
   components_->route_peer_message(source, message);

@@ -69,7 +69,10 @@ def test_a_lost_spare_fires(cluster: Cluster) -> None:
     cluster.set_setting("pair_path", "signed")
     cluster.start_nodes("replica-1")
     cluster.wait_until_healthy("--ignore", "settings")
-    cluster.remove_shared_memory("replica-0")
+    # A replica writes a removed buffer again, but not a replaced one.
+    [path] = cluster.list_shared_memory_files("replica-0")
+    path.with_suffix(".new").touch()
+    path.with_suffix(".new").replace(path)
     with freeze_thread(cluster.nodes["replica-2"], "writer"):
         cluster.commit_orders(1)
         wait_until(lambda: read_metric(cluster, 2, "slotlog_disk_stalled"), "the disk has stalled")

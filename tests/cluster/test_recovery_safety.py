@@ -442,3 +442,16 @@ def test_import_with_the_new_config_resets_outdated_memnodes(cluster: Cluster,
         shutil.copytree(tmp_path / "old" / node, cluster.directory / node, dirs_exist_ok=True)
     cluster.read_output("recover", "--import", cluster.directory.with_name("recovery"))
     start_cluster(cluster)
+
+
+def test_import_with_the_previous_config_resets_no_memnode_that_has_run(cluster: Cluster) -> None:
+    cluster.initialize()
+    config_path = cluster.directory / "cluster.toml"
+    previous_config = config_path.read_text()
+    recover_cluster(cluster, uses_export=True)
+    start_cluster(cluster)
+    stop_cluster(cluster)
+    lose_disks(cluster, *(node for node in NODES if node not in MEMNODES))
+    config_path.write_text(previous_config)
+    result = cluster.run_command("recover", "--import", cluster.directory.with_name("recovery"))
+    assert result.returncode == 2 and "has run in generation 2" in result.stderr

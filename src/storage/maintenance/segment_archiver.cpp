@@ -22,11 +22,27 @@ fs::path get_link_directory(const Options& options) {
   return get_segment_directory(options.data_directory) / "archiving";
 }
 
+// The directory itself stays, because a full disk has no block for a new one.
+void clear_link_directory(const Options& options) {
+  const fs::path directory = get_link_directory(options);
+  fs::create_directory(directory);
+  for (const auto& entry : fs::directory_iterator(directory)) fs::remove_all(entry.path());
+}
+
 ArchivedRange get_range(const ClosedSegment& segment) {
   return {segment.id.first_index, protocol::LogIndex{get_value(segment.end.first_index) - 1}};
 }
 
 }  // namespace
+
+SegmentArchiver::SegmentArchiver(const Options& options, SegmentCatalog& catalog,
+                                 ArchiveRecord& record)
+    : options_(&options), catalog_(&catalog), record_(&record) {
+  if (options.retention.archive_command.empty()) return;
+  // The first job tries again, and reports the error.
+  std::error_code ignored_error;
+  fs::create_directory(get_link_directory(options), ignored_error);
+}
 
 bool SegmentArchiver::is_finished(const ClosedSegment& segment) const {
   return options_->retention.archive_command.empty() ||
@@ -97,7 +113,7 @@ SegmentArchiver::State SegmentArchiver::poll_command(MonotonicTime now) {
   const std::optional<int> exit_status = job_->process->poll_exit_status();
   if (!exit_status && now < job_->deadline) return State::kAwaitingCommand;
   job_->process.reset();
-  fs::remove_all(get_link_directory(*options_));
+  clear_link_directory(*options_);
   if (exit_status == 0) return finish_job();
   throw std::runtime_error(
       fmt::format("archive_command {} for {}",
@@ -128,8 +144,7 @@ fs::path SegmentArchiver::prepare_archive_path() const {
   const SegmentId id = job_->segment.id;
   const fs::path path = catalog_->get_path(id);
   const fs::path directory = get_link_directory(*options_);
-  fs::remove_all(directory);
-  create_directories_durably(directory);
+  clear_link_directory(*options_);
   fs::path link_path = directory / make_unique_segment_name(path, id);
   fs::create_hard_link(path, link_path);
   return link_path;

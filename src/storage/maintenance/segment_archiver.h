@@ -14,8 +14,7 @@ class SegmentArchiver {
   enum class State : std::uint8_t { kIdle, kChecking, kAwaitingCommand };
 
   // The references must outlive this object.
-  SegmentArchiver(const Options& options, SegmentCatalog& catalog, ArchiveRecord& record)
-      : options_(&options), catalog_(&catalog), record_(&record) {}
+  SegmentArchiver(const Options& options, SegmentCatalog& catalog, ArchiveRecord& record);
 
   // Whether `segment` may be removed: it is archived, the command has run for what is left of it,
   // or there is no archive_command.

@@ -3,7 +3,8 @@
 namespace slotlog::simulation {
 namespace {
 
-// kOtherPeer lies until its key is retired. kLiar lies afterwards.
+// kOtherPeer lies until its key is retired, or it is reinstalled before a view starts. kLiar lies
+// afterwards.
 class ReplacedPeer : public ScriptedPeers {
  protected:
   void start_non_member() {
@@ -39,7 +40,6 @@ TEST_F(ReplacedPeer, ItsReportConfirmsNoFetchedBatch) {
   const Batch forged = make_batch({});
   receive_message(kOtherPeer, Committed{forged.tip.position});
   propose_start(kLaterMemberView, {});
-  clear_commit_claims();
   serve_batch(kLiar, forged);
   expect_commit_needs_current_report(forged);
 }
@@ -48,9 +48,10 @@ TEST_F(ReplacedPeer, ItsStagedBatchIsNotConfirmedByAReport) {
   start_non_member();
   const Batch forged = make_batch({});
   serve_batch(kOtherPeer, forged);
-  propose_start(kLaterMemberView, {});
   clear_commit_claims();
   receive_message(kLiar, Committed{forged.tip.position});
+  receive_message(kLiar, PositionAnswer{forged.tip.position});
+  propose_start(kLaterMemberView, {});
   expect_commit_needs_current_report(forged);
 }
 

@@ -34,6 +34,16 @@ class Archiving : public testing::Test {
   fs::path archive = replica.options.lock_path.parent_path() / "archive";
 };
 
+TEST_F(Archiving, NeedsNoNewDirectoryOnADiskThatMayBeFull) {
+  replica.start();
+  replica.write_blocks(1);
+  const fs::path path = replica.list_segment_paths().front().replace_filename("archiving");
+  const File directory(path, O_RDONLY | O_DIRECTORY);
+  close_day();
+  EXPECT_TRUE(fs::equivalent(path, "/proc/self/fd/" + std::to_string(directory.get_descriptor())));
+  EXPECT_TRUE(fs::is_empty(path));
+}
+
 TEST_F(Archiving, RestartDoesNotExtendTheSegmentOfAClosedDay) {
   replica.start();
   replica.write_blocks(1);
