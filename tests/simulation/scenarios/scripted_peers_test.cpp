@@ -66,6 +66,27 @@ TEST_F(ScriptedPeers, MemberThatMissedTheOnlyPingGetsTimeToAnswerTheNext) {
   EXPECT_GT(get_status().peers[kLiar].suspicions, 0U);
 }
 
+// The retry timeout is 80 ms and the ping interval 20 ms. The view starts just after a ping.
+TEST_F(ScriptedPeers, SilentMemberGetsHalfATimeoutFromTheFirstPingOfAView) {
+  using std::chrono::milliseconds;
+  parameters_.settings.min_retry_timeout = milliseconds(80);
+  parameters_.settings.min_timeout = parameters_.settings.max_timeout = milliseconds(240);
+  start_replica();
+  const auto wait_for_ping = [&] {
+    forget_messages();
+    while (!find_last_message<Ping>()) run_passes();
+    return find_last_message<Ping>().value().state;
+  };
+  for (int count = 0; count < 20; ++count) receive_message(kOtherPeer, Pong{wait_for_ping()});
+  propose_start(kMemberView, {});
+  ASSERT_EQ(wait_for_ping().view, kMemberView);
+  const MonotonicTime ping_time = now_;
+  while (now_ < ping_time + milliseconds(38)) run_passes();
+  EXPECT_EQ(get_status().peers[kLiar].suspicions, 0U);
+  while (now_ < ping_time + milliseconds(42)) run_passes();
+  EXPECT_GT(get_status().peers[kLiar].suspicions, 0U);
+}
+
 // A non-member stores the leader's batches without the checks of a vote.
 TEST_F(ScriptedPeers, StoredBatchThatWasNeitherVotedNorCertifiedStartsNoView) {
   start_replica();
