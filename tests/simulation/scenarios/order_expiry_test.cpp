@@ -49,6 +49,19 @@ TEST_P(OrderExpiry, DifferentScanPhasesDoNotMakeTheLeaderSuspect) {
   EXPECT_EQ(get_committed_sequence(), kLastSequence);
 }
 
+// At most two scans run between two commits, so the last order's age never exceeds 1.
+TEST_P(OrderExpiry, CommitResetsTheAgeOfTheSessionsPendingOrders) {
+  constexpr std::uint64_t kLastSequence = 16;
+  start_cluster();
+  open_session();
+  send_order(kLastSequence);
+  for (std::uint64_t sequence = 1; sequence < kLastSequence; ++sequence) {
+    send_order(sequence);
+    cluster_->run_for(parameters_.settings.expiry_interval * 9 / 5);
+  }
+  EXPECT_EQ(get_committed_sequence(), kLastSequence);
+}
+
 TEST_P(OrderExpiry, OverloadedLeaderDiscardsOldEchoes) {
   parameters_.buffer_bytes = 64 << 10;
   parameters_.burst_percent = 0;
