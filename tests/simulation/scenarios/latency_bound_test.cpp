@@ -178,6 +178,29 @@ TEST_P(LatencyBound, ShortDelaysOfMostOrdersMakeAFirmSign) {
   EXPECT_AT_MOST(measure_load(2s).median, 1ms);
 }
 
+// Most samples are prompt and the delay is below `resend_timeout`, so only the scans detect it.
+TEST_P(LatencyBound, LongDelaysOfFewOrdersMakeAFirmSign) {
+  parameters_.settings.lane_count = 1;
+  parameters_.max_outstanding_orders = 1;
+  parameters_.resend_timeout = 1s;
+  start_cluster();
+  start_load();
+  const std::uint64_t initial_signature_count = cluster_->clients[0].get_signature_count();
+  get_network().set_filter([&](const Envelope& envelope) {
+    if (envelope.source != cluster_->clients[0].get_address() ||
+        envelope.destination != make_address(kLeader)) {
+      return true;
+    }
+    const ClientRequest request = decode_message<ClientRequest>(envelope.bytes).value();
+    const auto* order = std::get_if<Order>(&request);
+    const bool is_delayed = order != nullptr && order->sequence % 64 == 0;
+    if (is_delayed) deliver_later(envelope, 200ms);
+    return !is_delayed;
+  });
+  EXPECT_AT_MOST(measure_load(1s).maximum, 4 * kMinTimeout);
+  EXPECT_GT(cluster_->clients[0].get_signature_count(), initial_signature_count);
+}
+
 // It sends 50,000 orders per second, and fills its window within a resend timeout.
 TEST_P(LatencyBound, TargetedBusyFirmSignsWithinAFewTimeouts) {
   parameters_.settings.lane_count = 1;
