@@ -16,9 +16,9 @@ class FetchSources : public Scenario {
     parameters_.checkpoint_interval_bytes = 4 * kMaxBatchRecordSize;
   }
 
-  void run_follower_outage() {
+  void run_follower_outage(std::size_t log_bytes = kLogBytes) {
     get_replica(kFollower).kill_process();
-    commit_orders(2 * kLogBytes / parameters_.max_payload_size / parameters_.correct_client_count);
+    commit_orders(2 * log_bytes / parameters_.max_payload_size / parameters_.correct_client_count);
   }
 
   void wait_for_trimming(ReplicaId id) {
@@ -88,6 +88,34 @@ TEST_P(FetchSources, FalseBatchesCauseNoDelay) {
     run_follower_outage();
     get_replica(liar).start_misbehaving();
     EXPECT_LT(measure_catch_up(), 30ms);
+  }
+}
+
+TEST_P(FetchSources, PeerThatAnswersPingsButNoFetchRequestCausesNoDelay) {
+  for (const ReplicaId liar : {kLeader, kOtherFollower}) {
+    start_cluster();
+    run_follower_outage();
+    drop_messages<FetchResponse>([liar](const Envelope& envelope, const FetchResponse&) {
+      return envelope.source == make_address(liar);
+    });
+    EXPECT_LT(measure_catch_up(), 30ms);
+  }
+}
+
+// The log is too small for a query by size, so only PeerFetch::kMaxQueryDelay causes queries.
+TEST_P(FetchSources, SlowFetchCommitsBatchesEverySecond) {
+  start_cluster();
+  run_follower_outage(4 * kLogBytes);
+  const std::uint64_t last_batch_number = get_status(kLeader).committed.position.batch_number;
+  delay_batches(200ms);
+  get_replica(kFollower).start_process();
+  wait_until("the follower is running", [&] { return get_replica(kFollower).is_running(); });
+  const auto get_committed = [&] { return get_status(kFollower).committed.position.batch_number; };
+  // The first requests time out until the read timeout has adapted.
+  for (Duration timeout = 2s; get_committed() < last_batch_number; timeout = 1s) {
+    const std::uint64_t batch_number = get_committed();
+    ASSERT_TRUE(cluster_->run_until([&] { return get_committed() > batch_number; }, timeout))
+        << "no commit after batch " << batch_number << " of " << last_batch_number;
   }
 }
 
