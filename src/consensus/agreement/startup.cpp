@@ -82,17 +82,24 @@ bool Startup::is_epoch_raised(const Answers& answers) const {
 void Startup::begin_epoch_check(Epoch unknown_epoch) {
   step_ = Step::kChecking;
   unknown_epoch_ = unknown_epoch;
+  disagreement_time_.reset();
   registers_.reset_view();
   last_request_time_ = {};
 }
 
 // On one node alone, the epoch is that of a liar or of an interrupted start. Only answers from both
-// other nodes distinguish that from a replacement's raise.
+// other nodes distinguish that from a replacement's raise. A recovering replica has no votes
+// that could be outdated, so it continues as a new process if the third node stays silent.
 void Startup::handle_unknown_epoch(const Answers& answers) {
   const auto node_count = std::ranges::count_if(answers, [&](const RegisterAnswer* answer) {
     return answer->registers[context_.get_id()].epoch > known_epoch_;
   });
-  if (node_count < 2 && std::ssize(answers) - node_count < 2) return;
+  if (node_count < 2 && std::ssize(answers) - node_count < 2) {
+    if (answers.size() < 2 || !context_.is_recovering) return;
+    const MonotonicTime now = context_.get_time();
+    disagreement_time_ = disagreement_time_.value_or(now);
+    if (now - *disagreement_time_ <= raise_timeout_) return;
+  }
   // The stored epoch may equal the other process's, so it does not show this state to be outdated.
   if (node_count >= 2 && context_.epoch > known_epoch_) {
     context_.store.begin_epoch(context_.epoch, /*is_recovering=*/true);

@@ -44,6 +44,8 @@ class Startup {
   std::optional<Epoch> known_epoch_;
   // The last epoch above `known_epoch_` that an answer held.
   Epoch unknown_epoch_{};
+  // When two answers first disagreed on it.
+  std::optional<MonotonicTime> disagreement_time_;
   // The real time of the first read after the new epoch was stored.
   std::optional<MonotonicTime> reread_time_;
   Duration raise_timeout_ = std::chrono::seconds(1);

@@ -244,11 +244,13 @@ TEST_P(Restart, RaiseThatAPartitionDelayedDoesNotShareItsEpoch) {
 }
 
 TEST_P(Restart, UnknownEpochOnOneOfTwoNodesNeedsTheThirdAnswer) {
-  for (const bool is_replaced : {false, true}) {
+  for (const auto& [is_replaced, is_wiped] :
+       {std::pair(false, false), {true, false}, {false, true}}) {
     start_cluster();
     ReplicaProcess& replica = get_replica(kFollower);
     const Epoch other_epoch{get_value(replica.get_image().disk.epoch) + 1};
     replica.kill_process();
+    if (is_wiped) replica.stop_and_get_image() = {.disk = {}};
     get_network().set_filter([&](const Envelope& envelope) {
       return envelope.source != replica.get_address() ||
              replica.get_image().disk.epoch < other_epoch;
@@ -270,6 +272,9 @@ TEST_P(Restart, UnknownEpochOnOneOfTwoNodesNeedsTheThirdAnswer) {
     get_network().block_link(replica.get_address(), cluster_->memnodes[1].get_address());
     cluster_->run_for(100ms);
     EXPECT_EQ(replica.get_image().disk.epoch, other_epoch);
+    // Only a recovering replica continues without that answer.
+    cluster_->run_for(1500ms);
+    EXPECT_EQ(replica.get_image().disk.epoch > other_epoch, is_wiped);
 
     get_network().heal_links();
     cluster_->run_for(100ms);
