@@ -9,12 +9,12 @@
   |---|---|
   | Catch-up | Skips it and asks for the next. A later certificate or the other peer's position proves the batches |
   | Installation | Waits until the other peer sends the same checkpoint. One of the two is correct |
-  | Repair of lost certificates | Ignores it |
+  | Repair of lost certificates | Ignores it, unless it is of the replica's own newest table |
 
   Signing every retained checkpoint again was rejected on paper: it needs the same two peers, and rewrites their journals.
   No message or file format changes.
 - **Cost:** Such an installation needs both peers. Only a replaced, wiped or restored replica is behind the replacement, and
-  one that is recovering needs both anyway. Lost certificates of former keys stay lost.
+  one that is recovering needs both anyway. Older lost certificates of former keys stay lost.
 - **Still open:** `recover` and `verify` accept former keys. They have no peer to ask, and such a certificate may be the
   only base of a trimmed log.
 - **Tests:** `ScriptedFetch.CertificateOfAFormerKeyCommitsNothing` and the three `*FormerKey*` cases of `checkpointer_test` fail

@@ -36,6 +36,8 @@ Checkpointer::Checkpointer(ReplicaId id, std::uint64_t interval_bytes,
   if (count_to_table(certificates_) + count_to_table(uncertified_) <
       table_.get_log_size() / interval_bytes_ + get_day().number - 1) {
     repair_end_ = table_batch_number;
+    stored_checkpoint_ = {table_.get_tip().position,
+                          crypto::compute_digest({table_.encode_table()})};
   }
 }
 
@@ -135,7 +137,9 @@ void Checkpointer::handle_lost_certificate(ReplicaId source,
   if (batch_number <= repair_cursors_[source]) return;
   repair_cursors_[source] = batch_number;
   if (batch_number <= repair_end_ && !certificates_.contains(batch_number) &&
-      authenticator_->verify_with_current_keys(certificate)) {
+      (certificate.checkpoint == stored_checkpoint_
+           ? authenticator_->verify_certificate(certificate)
+           : authenticator_->verify_with_current_keys(certificate))) {
     add_certificate(certificate);
   }
   request_lost_certificate(source);

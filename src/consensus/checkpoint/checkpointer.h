@@ -76,6 +76,9 @@ class Checkpointer {
   std::map<std::uint64_t, protocol::CheckpointCertificate> certificates_;
   // If the store lost checkpoints up to `repair_end_`, each peer's certificates are read in order.
   std::uint64_t repair_end_ = 0;
+  // That of the table at `repair_end_`. It is true, so a former key's certificate of it is
+  // accepted.
+  protocol::Checkpoint stored_checkpoint_;
   protocol::PerReplica<std::uint64_t> repair_cursors_;
   MonotonicTime next_resend_time_{};
   std::uint64_t last_resent_batch_number_ = 0;

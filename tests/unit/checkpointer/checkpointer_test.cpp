@@ -152,6 +152,18 @@ TEST_F(CheckpointerTest, FalseCertificateOfAFormerKeyDoesNotReplaceALostOne) {
   EXPECT_TRUE(nodes[0].stored.certificates.empty());
 }
 
+TEST_F(CheckpointerTest, CertificateOfAFormerKeyIsRepairedIfItMatchesTheOwnTable) {
+  apply_log(0, log);
+  apply_log(1, log);
+  run_network(10);
+  CheckpointCertificate certificate = nodes[0].stored.certificates.back();
+  sign_with_former_key(certificate);
+  nodes[0].stored = {nodes[0].stored.table};
+  start_node(0);
+  deliver_message(1, 0, CertificateRepairResponse{certificate});
+  EXPECT_EQ(nodes[0].stored.certificates, std::vector{certificate});
+}
+
 TEST_F(CheckpointerTest, QueryReturnsTheLowestCertificateAboveTheBatchNumber) {
   apply_log(0, log);
   apply_log(1, log);
