@@ -1,0 +1,16 @@
+# What the fixes after 0.3.0 cost
+
+Each figure is the p50 commit latency, in microseconds, of one `slotlog bench --duration 5` with 600 firms. Runs
+alternated between the two commits on a 32-core virtual machine, after one warm-up each. All were verified, with no refusal.
+
+| Workload | Commit | 0.3.0 (`2625519`) | That commit |
+|---|---|---|---|
+| 1.5M orders/s, shared memory | `e58a79e` | 14.0, 14.8, 17.8 | 13.4, 17.5, 17.3 |
+| 1.5M orders/s, shared memory | `24b9f6d` | 553, 17.0, 17.8 | 50,070, 13.8, 13.0 |
+| 0.5M orders/s, loopback network | `24b9f6d` | 146, 124, 102 | 121, 124, 138 |
+
+In the first runs of the last two rows, the machine's cores waited for the host's for a total of 29 s (0.3.0) and 65 s,
+against 1 to 4 s in the other runs. Apart from those, the ranges of the two versions overlap.
+
+A whole run on shared memory takes about 0.9 s longer. The cause was not investigated. Disk durability
+[has a second sync](../docs/storage.md), which that page measures.
