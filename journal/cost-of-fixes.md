@@ -13,4 +13,4 @@ In the first runs of the last two rows, the machine's cores waited for the host'
 against 1 to 4 s in the other runs. Apart from those, the ranges of the two versions overlap.
 
 A whole run on shared memory takes about 0.9 s longer. The cause was not investigated. Disk durability
-[has a second sync](../docs/storage.md), which that page measures.
+[has a second sync](bug-damaged-last-sync-rolls-back.md), measured separately.
