@@ -69,7 +69,9 @@ void ProgressMonitor::check_member(ReplicaId peer) {
     const bool is_closed = detector_.is_disconnected(peer);
     context_.report_stall(peer, is_closed ? "its link has closed" : "it does not answer pings",
                           is_closed ? Duration{} : context_.failure_timeout);
-  } else if (state.is_store_full && !context_.is_overloaded() && has_replacement()) {
+  } else if (state.is_store_full && !context_.is_overloaded() && has_replacement() &&
+             context_.clock.is_due(detector_.get_commit_time() + context_.failure_timeout / 4)) {
+    // One firm can fill a correct member's buffer for the duration of a sync.
     context_.raise_suspicion(peer, "its write-ahead buffer is full");
   } else if (context_.wall_clocks.is_skewed(peer) && detector_.is_intact(third) &&
              context_.wall_clocks.is_confirmed_by(third)) {

@@ -195,6 +195,21 @@ TEST_P(MembershipRules, MemberWithAFullBufferIsReplacedBeforeTheTimeout) {
   }
 }
 
+TEST_P(MembershipRules, BufferThatIsFullForAFractionOfTheTimeoutIsBackPressure) {
+  parameters_.buffer_bytes = 32 << 10;
+  parameters_.settings.min_timeout = 200ms;
+  start_cluster();
+  start_load();
+  get_replica(kThird).set_disk_stalled(true);
+  std::size_t entry_count = 0;
+  while (std::exchange(entry_count, count_entries()) != count_entries()) {
+    ASSERT_TRUE(keeps_view(20ms));
+  }
+  get_replica(kThird).set_disk_stalled(false);
+  EXPECT_TRUE(keeps_view(300ms));
+  EXPECT_GT(count_entries(), entry_count);
+}
+
 // Each pair has one of them.
 TEST_P(MembershipRules, TwoFullBuffersAreBackPressureForTheThirdReplica) {
   parameters_.buffer_bytes = 32 << 10;
