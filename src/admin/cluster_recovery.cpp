@@ -99,6 +99,12 @@ std::optional<std::uint64_t> find_disputed_index(const config::ClusterConfig& co
   return index < get_value(plan.kept.next_index) ? std::optional(index) : std::nullopt;
 }
 
+// A TOML integer has 63 value bits.
+std::uint64_t make_log_id(const protocol::LogTip& tip) {
+  const ByteSpan prefix = ByteSpan(tip.position.digest).first(sizeof(std::uint64_t));
+  return protocol::decode_value<std::uint64_t>(prefix).value() >> 1U;
+}
+
 std::string format_loss(const RecoveryPlan& plan, std::optional<std::uint64_t> disputed_index,
                         std::size_t memnode_count) {
   if (disputed_index) {
@@ -232,6 +238,7 @@ void ClusterRecovery::start_next_generation() {
   config_.generation_first_indexes.push_back(
       disputed_index_.value_or(get_value(logs_.get_plan().kept.next_index)));
   if (disputed_index_) config_.disputed_generations.push_back(config_.generation);
+  config_.disputed_log_id = disputed_index_ ? make_log_id(logs_.get_plan().kept) : 0;
   // The new generation numbers its views from 0 again, and accepts no earlier signature.
   config_.former_replica_keys.clear();
   for (const ReplicaId id : protocol::kReplicaIds) reset_void_retention_limit(config_, id);

@@ -92,7 +92,7 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
   }
   const std::vector<File> memnode_locks = lock_memnodes(config);
   const bool has_equal_history =
-      has_new_config && recovered.generation_first_indexes == config.generation_first_indexes;
+      has_new_config && recovered.get_recovery_id() == config.get_recovery_id();
   if (has_new_config &&
       std::ranges::any_of(list_local_nodes(config), [&](const link::PeerIdentity& node) {
         return may_have_run(config, node);
@@ -138,7 +138,9 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
   const bool is_disputed =
       std::ranges::count(recovered.disputed_generations, recovered.generation) > 0;
   config.generation_first_indexes = recovered.generation_first_indexes;
+  config.predecessor_generations = recovered.predecessor_generations;
   config.disputed_generations = recovered.disputed_generations;
+  config.disputed_log_id = recovered.disputed_log_id;
   config.former_replica_keys = recovered.former_replica_keys;
   for (const link::PeerIdentity& node : list_local_nodes(config)) {
     if (node.role == link::Role::kReplica) {

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <chrono>
+#include <utility>
+
 #include "admin/cluster_recovery.h"
 #include "base/errors.h"
 #include "base/whole_file.h"
@@ -22,9 +25,18 @@ namespace {
 namespace fs = std::filesystem;
 using config::ClusterConfig;
 
-// The predecessor may have been recovered since its cluster.toml was copied. Links, files and
-// resumption points identify a generation by its number, so this many are left to those recoveries.
-constexpr std::uint64_t kSkippedGenerationCount = 9;
+// Files, signatures and resumption points identify a generation by its number. Recoveries and other
+// successors of `predecessor` may exist, so this number must differ from theirs without a message.
+// The time in microseconds also orders them. The random part covers a clock that is behind.
+std::uint64_t choose_unique_generation(std::uint64_t predecessor) {
+  const std::int64_t time_us =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  std::uint32_t random_value = 0;
+  crypto::fill_random(std::as_writable_bytes(std::span(&random_value, 1)));
+  const std::uint64_t base =
+      std::cmp_greater(time_us, predecessor) ? static_cast<std::uint64_t>(time_us) : predecessor;
+  return base + 1 + (base == predecessor ? random_value : 0);
+}
 
 // The nodes' files exist already, with their new keys.
 void copy_client_keys(const ClusterConfig& predecessor, const ClusterConfig& config) {
@@ -80,9 +92,10 @@ void apply_logged_keys(const protocol::Registry& registry, ClusterConfig& config
 
 // Leaves replica 0 with what it has after a power loss: a committed log and no votes.
 void skip_generations(ClusterConfig& config) {
-  config.generation += kSkippedGenerationCount;
-  std::vector<std::uint64_t>& indexes = config.generation_first_indexes;
-  indexes.insert(indexes.end(), kSkippedGenerationCount, config::kSkippedGenerationIndex);
+  config.predecessor_generations = config::list_predecessor_generations(config);
+  config.predecessor_generations.push_back(config.generation);
+  // The recovery that follows adds 1.
+  config.generation = choose_unique_generation(config.generation) - 1;
   const storage::Options options = config::make_storage_options(config, protocol::ReplicaId{0});
   storage::write_disk_state(options.data_directory,
                             {.owner = options.owner, .is_recovering = true});

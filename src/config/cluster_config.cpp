@@ -148,11 +148,25 @@ Transport ClusterConfig::get_transport(Role role) const {
   return settings.node_transport;
 }
 
+std::uint64_t ClusterConfig::get_recovery_id() const {
+  if (disputed_log_id != 0) return disputed_log_id;
+  return generation_first_indexes.empty() ? 0 : generation_first_indexes.back();
+}
+
+std::vector<std::uint64_t> list_predecessor_generations(const ClusterConfig& config) {
+  std::vector<std::uint64_t> generations = config.predecessor_generations;
+  const std::size_t count = config.generation_first_indexes.size();
+  while (generations.size() < count) {
+    generations.push_back(config.generation - (count - generations.size()));
+  }
+  generations.resize(count);
+  return generations;
+}
+
 bool is_skipped_generation(const ClusterConfig& config, std::uint64_t generation) {
-  const std::vector<std::uint64_t>& indexes = config.generation_first_indexes;
-  const std::uint64_t recovery_count = config.generation - generation;
-  return recovery_count < indexes.size() &&
-         indexes[indexes.size() - 1 - recovery_count] == kSkippedGenerationIndex;
+  const std::vector<std::uint64_t> generations = list_predecessor_generations(config);
+  return !generations.empty() && generations.front() < generation &&
+         generation < config.generation && std::ranges::count(generations, generation) == 0;
 }
 
 std::optional<std::uint64_t> find_first_reassigned_index(const ClusterConfig& config,
@@ -161,13 +175,16 @@ std::optional<std::uint64_t> find_first_reassigned_index(const ClusterConfig& co
     throw InputError(fmt::format("the cluster generation is {}, expected 1 to {}", generation,
                                  config.generation));
   }
-  const std::uint64_t recovery_count = config.generation - generation;
-  if (recovery_count == 0) return std::nullopt;
-  if (recovery_count > config.generation_first_indexes.size()) {
-    throw InputError(fmt::format("generation_first_indexes has {} elements, expected {}",
-                                 config.generation_first_indexes.size(), config.generation - 1));
-  }
+  if (generation == config.generation) return std::nullopt;
   if (is_skipped_generation(config, generation)) return 1;
+  const std::vector<std::uint64_t> generations = list_predecessor_generations(config);
+  const auto recovery_count =
+      static_cast<std::size_t>(generations.end() - std::ranges::find(generations, generation));
+  if (recovery_count == 0) {
+    throw InputError(fmt::format(
+        "generation_first_indexes has {} elements, and none for the end of generation {}",
+        generations.size(), generation));
+  }
   return std::ranges::min(std::span(config.generation_first_indexes).last(recovery_count));
 }
 
@@ -208,6 +225,14 @@ void check_identity(const ClusterConfig& config, const link::PeerIdentity& ident
 
 void check_cluster_config(const ClusterConfig& config) {
   if (config.generation == 0) throw InputError("generation is 0, expected at least 1");
+  std::vector<std::uint64_t> generations = list_predecessor_generations(config);
+  generations.push_back(config.generation);
+  if (std::ranges::adjacent_find(generations, std::greater_equal()) != generations.end()) {
+    throw InputError(fmt::format(
+        "generation_first_indexes and predecessor_generations describe the generations {}, "
+        "expected ascending numbers",
+        fmt::join(generations, ", ")));
+  }
   check_settings(config.settings);
   for (const Role role : kRoles) {
     const bool is_per_node = is_node(role) || role == Role::kEngine;

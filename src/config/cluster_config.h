@@ -45,10 +45,6 @@ struct FileVersion {
   bool operator==(const FileVersion&) const = default;
 };
 
-// The element of `generation_first_indexes` for a generation that a successor cluster skipped. It
-// assigned no index again, which is also how release 0.3.0 reads this value.
-inline constexpr std::uint64_t kSkippedGenerationIndex = INT64_MAX;
-
 // The contents of cluster.toml. It holds no secret.
 struct ClusterConfig {
   // The directory that the file was read from, as an absolute path.
@@ -57,13 +53,18 @@ struct ClusterConfig {
   std::optional<FileVersion> file_version;
 
   protocol::ClusterName cluster_id{};
-  // Starts at 1. `slotlog recover` raises it.
+  // Starts at 1. `slotlog recover` adds 1, and a successor cluster takes a unique higher number.
   std::uint64_t generation = 1;
   // The first index at which each of the latest generations may differ from its predecessor; the
   // current one's is last.
   std::vector<std::uint64_t> generation_first_indexes;
+  // The predecessors that belong to the first elements of `generation_first_indexes`, through the
+  // latest successor cluster's. The generations after them are consecutive.
+  std::vector<std::uint64_t> predecessor_generations;
   // The generations that kept one of two divergent logs, and so kept entries beyond that index.
   std::vector<std::uint64_t> disputed_generations;
+  // If the current generation is disputed, 63 bits of the kept log's chain digest. Otherwise 0.
+  std::uint64_t disputed_log_id = 0;
 
   Settings settings;
   NodeAddresses replica_addresses;
@@ -73,6 +74,8 @@ struct ClusterConfig {
   std::vector<FormerReplicaKey> former_replica_keys;
 
   [[nodiscard]] protocol::ClusterId get_cluster_id() const { return {cluster_id, generation}; }
+  // Identifies the log that the current generation started with. 0 before the first recovery.
+  [[nodiscard]] std::uint64_t get_recovery_id() const;
   [[nodiscard]] const std::vector<crypto::PublicKey>& get_public_keys(link::Role role) const;
   [[nodiscard]] std::optional<crypto::PublicKey> find_public_key(
       const link::PeerIdentity& identity) const;
@@ -93,6 +96,9 @@ struct ClusterConfig {
 [[nodiscard]] constexpr bool is_node(link::Role role) {
   return role == link::Role::kReplica || role == link::Role::kMemnode;
 }
+
+// For each element of `generation_first_indexes`, the generation that it ended.
+[[nodiscard]] std::vector<std::uint64_t> list_predecessor_generations(const ClusterConfig& config);
 
 // Whether only another site can have run `generation`, with a log that `config` does not describe.
 [[nodiscard]] bool is_skipped_generation(const ClusterConfig& config, std::uint64_t generation);

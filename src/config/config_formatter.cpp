@@ -69,7 +69,11 @@ std::string format_cluster_config(const ClusterConfig& config) {
       "format_version = {}\ncluster_id = \"{}\"\ngeneration = {}\n{}\n",
       kConfigFormatVersion, encode_hex(config.cluster_id), config.generation,
       format_integers("generation_first_indexes", config.generation_first_indexes) +
+          format_integers("predecessor_generations", config.predecessor_generations) +
           format_integers("disputed_generations", config.disputed_generations));
+  if (config.disputed_log_id != 0) {
+    text += fmt::format("disputed_log_id = {}\n\n", config.disputed_log_id);
+  }
   visit_settings(config.settings, [&text](const SettingSpec& spec, const auto& value) {
     text += format_setting(spec, value);
   });

@@ -206,7 +206,11 @@ ClusterConfig parse_cluster_config(std::string_view text) {
   config.generation =
       read_integer({.key = "generation", .minimum = 1}, reader.get_value("generation"));
   config.generation_first_indexes = read_positive_integers(reader, "generation_first_indexes");
+  config.predecessor_generations = read_positive_integers(reader, "predecessor_generations");
   config.disputed_generations = read_positive_integers(reader, "disputed_generations");
+  if (const toml::node* node = reader.find_value("disputed_log_id")) {
+    config.disputed_log_id = read_integer({.key = "disputed_log_id", .minimum = 1}, *node);
+  }
   read_settings(reader, config.settings);
   upgrade_released_settings(reader, config.settings);
   config.replica_addresses = read_addresses(reader, "replica_addresses");

@@ -29,7 +29,8 @@ link::Credentials make_credentials(const std::shared_ptr<LiveConfig>& config,
                                    const link::PeerIdentity& identity,
                                    const crypto::SecretKey& secret_key) {
   const ClusterConfig& initial = config->get_initial_config();
-  return {.cluster = {initial.cluster_id, initial.generation, protocol::kWireVersion},
+  return {.cluster = {initial.cluster_id, initial.generation, protocol::kWireVersion,
+                      initial.get_recovery_id()},
           .identity = identity,
           .secret_key = secret_key,
           .find_public_key =

@@ -50,17 +50,18 @@ protocol::PerReplica<storage::Options> make_storage_options(const ClusterConfig&
 
 storage::FirstVoidIndexes list_first_void_indexes(const ClusterConfig& config,
                                                   bool includes_disputed) {
-  storage::FirstVoidIndexes indexes;
-  const std::vector<std::uint64_t>& first_indexes = config.generation_first_indexes;
+  const std::vector<std::uint64_t> predecessors = list_predecessor_generations(config);
   std::uint64_t generation = config.generation;
   std::uint64_t lowest_index = UINT64_MAX;
-  for (auto index = first_indexes.rbegin(); index != first_indexes.rend(); ++index) {
+  storage::FirstVoidIndexes indexes{{generation, protocol::LogIndex{lowest_index}}};
+  for (std::size_t count = predecessors.size(); count-- > 0;) {
     if (includes_disputed || std::ranges::count(config.disputed_generations, generation) == 0) {
-      lowest_index = std::min(lowest_index, *index);
+      lowest_index = std::min(lowest_index, config.generation_first_indexes[count]);
     }
-    --generation;
-    indexes[generation] =
-        protocol::LogIndex{is_skipped_generation(config, generation) ? 1 : lowest_index};
+    generation = predecessors[count];
+    indexes[generation] = protocol::LogIndex{lowest_index};
+    // The numbers that a successor cluster skipped belong to other sites.
+    indexes.try_emplace(generation + 1, protocol::LogIndex{1});
   }
   return indexes;
 }

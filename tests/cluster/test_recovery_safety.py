@@ -343,6 +343,20 @@ def test_repeated_recovery_replaces_an_import(cluster: Cluster, tmp_path: Path,
     cluster.check_promises()
 
 
+def test_links_refuse_the_config_of_a_replaced_recovery(cluster: Cluster, tmp_path: Path) -> None:
+    _, second = export_two_recoveries(cluster, tmp_path)
+    outdated_directory = shutil.copytree(cluster.directory, tmp_path / "outdated",
+                                         ignore=shutil.ignore_patterns("run"))
+    (outdated_directory / "run").symlink_to(cluster.directory / "run")
+    cluster.read_output("recover", "--import", second)
+    cluster.start_nodes(*MEMNODES, *REPLICAS[1:])
+    replica = cluster.start_command("replica", "--id", 0, directory=outdated_directory)
+    cluster.commit_orders(10)
+    result = cluster.run_command("tail", "--replica", 1, directory=outdated_directory)
+    assert result.returncode == 1 and "two different recoveries" in result.stderr
+    replica.kill()
+
+
 def test_import_does_not_replace_a_generation_that_ran(cluster: Cluster, tmp_path: Path) -> None:
     _, second = export_two_recoveries(cluster, tmp_path)
     start_cluster(cluster)

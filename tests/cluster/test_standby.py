@@ -140,7 +140,8 @@ def test_a_new_cluster_continues_the_copy(cluster: Cluster, tmp_path: Path) -> N
     assert standby.terminate() == 0
 
     continue_at_second_site(cluster, tmp_path / "copy")
-    assert cluster.read_config()["generation"] == old_config["generation"] + 10
+    assert cluster.read_config()["generation"] > old_config["generation"]
+    assert cluster.read_config()["predecessor_generations"] == [old_config["generation"]]
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
     assert cluster.read_log(2)[:len(log)] == log

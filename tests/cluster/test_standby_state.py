@@ -103,12 +103,6 @@ def test_a_successor_does_not_reuse_the_generation_of_a_recovery(cluster: Cluste
     assert_failure(cluster.run_command("tail", *arguments, generation), 1, "from 1 on again")
 
 
-class ReusedGenerationError(AssertionError):
-    """Two clusters that can commit different logs have the same id and generation."""
-
-
-@pytest.mark.xfail(reason="the generation of a successor depends only on the copied cluster.toml",
-                   raises=ReusedGenerationError, strict=True)
 def test_two_successors_of_one_config_have_different_generations(cluster: Cluster,
                                                                  tmp_path: Path) -> None:
     cluster.start()
@@ -125,6 +119,13 @@ def test_two_successors_of_one_config_have_different_generations(cluster: Cluste
                             tmp_path / "copy")
         generations.append(cluster.read_config()["generation"])
         cluster.remove_shared_memory()
-    cluster.directory = predecessor_directory
-    if generations[0] == generations[1]:
-        raise ReusedGenerationError(f"both successors have generation {generations[0]}")
+    assert generations[0] < generations[1]
+    cluster.read_output("recover", "--confirm")
+    assert cluster.read_config()["generation"] == generations[1] + 1
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    arguments = ("--replica", 0, "--from", 5, "--from-generation")
+    for generation in (1, generations[1]):
+        cluster.read_output("tail", *arguments, generation)
+    for generation in (generations[0], generations[0] + 1):
+        assert_failure(cluster.run_command("tail", *arguments, generation), 1, "from 1 on again")

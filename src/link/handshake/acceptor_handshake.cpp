@@ -33,6 +33,10 @@ void AcceptorHandshake::handle_hello(const HandshakeFrame& frame) {
   if (std::ranges::count(policy_->allowed_roles, peer.role) == 0) {
     return refuse_peer(FailureReason::kRoleNotAllowed);
   }
+  const std::uint64_t recovery_id = get_credentials().cluster.recovery_id;
+  if (hello.recovery_id != 0 && recovery_id != 0 && hello.recovery_id != recovery_id) {
+    return refuse_peer(FailureReason::kOtherGeneration);
+  }
   const auto key = get_credentials().find_public_key(peer);
   if (!key) return refuse_key(peer, std::nullopt);
   peer_key_ = *key;

@@ -18,7 +18,8 @@ void DialerHandshake::handle_channel_open() {
                      .id = identity.id,
                      .carries_many_sessions = request_.carries_many_sessions,
                      .uses_rdma = get_channel().uses_rdma(),
-                     .link_index = request_.link_index};
+                     .link_index = request_.link_index,
+                     .recovery_id = get_credentials().cluster.recovery_id};
   crypto::fill_random(hello.nonce);
   hello_ = encode_frame(hello);
   send_frame(hello_);

@@ -155,6 +155,11 @@ std::string Handshake::describe_refusal(FailureReason reason, const Preamble& pe
     case FailureReason::kOtherCluster:
       return "the peer belongs to another cluster";
     case FailureReason::kOtherGeneration:
+      if (peer.generation == credentials_->cluster.generation) {
+        return fmt::format(
+            "the peer and cluster.toml have cluster generation {} from two different recoveries",
+            peer.generation.value());
+      }
       return fmt::format("the peer runs cluster generation {}, but cluster.toml has generation {}",
                          peer.generation.value(), credentials_->cluster.generation);
     case FailureReason::kUnknownIdentity:

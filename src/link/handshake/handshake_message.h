@@ -38,6 +38,7 @@ struct HelloMessage {
   HandshakeNonce nonce;
   std::uint8_t uses_rdma;
   std::uint8_t link_index;
+  boost::endian::little_uint64_t recovery_id;
 };
 
 // 2. Acceptor to dialer. The signature covers the hello and these terms.

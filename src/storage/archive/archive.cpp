@@ -136,10 +136,10 @@ void Archive::check_history(const LogTip& tip) const {
 
 std::optional<std::string> Archive::describe_void_entries(const SegmentFile& segment,
                                                           const LogTip& tip) const {
-  const auto index = first_void_indexes_.find(segment.confirming_generation);
-  if (index == first_void_indexes_.end() || index->second >= tip.next_index) return std::nullopt;
+  const LogIndex index = find_first_void_index(first_void_indexes_, segment.confirming_generation);
+  if (index >= tip.next_index) return std::nullopt;
   return fmt::format("is of generation {}, and a recovery replaced the entries from index {}",
-                     index->first, get_value(index->second));
+                     segment.confirming_generation, get_value(index));
 }
 
 void Archive::visit_batches(LogIndex index, const BatchVisitor& visitor) {

@@ -34,8 +34,16 @@ struct RetentionOptions {
   std::filesystem::path limit_path;
 };
 
-// For each earlier generation, the first of its indexes that a recovery has replaced.
-using FirstVoidIndexes = std::map<std::uint64_t, protocol::LogIndex>;
+// By generation, the first of its indexes that a recovery has replaced. An element also applies to
+// the generations between its key and the next one.
+using FirstVoidIndexes = std::map<std::uint64_t, protocol::LogIndex, std::greater<>>;
+
+// The highest possible index if no entry of `generation` is known to be void.
+inline protocol::LogIndex find_first_void_index(const FirstVoidIndexes& indexes,
+                                                std::uint64_t generation) {
+  const auto element = indexes.lower_bound(generation);
+  return element == indexes.end() ? protocol::LogIndex{UINT64_MAX} : element->second;
+}
 
 struct Options {
   Owner owner;

@@ -216,9 +216,8 @@ void adopt_archived_segments(const Options& options) {
       if (file.tip) check_cluster(file.cluster, options.owner.cluster, file.path.string());
     }
     link_segment_files(files, [&](const SegmentFile& file) {
-      const auto index = options.first_void_indexes.find(file.cluster.generation);
-      return is_restored && index != options.first_void_indexes.end() &&
-             index->second < file.tip->next_index;
+      return is_restored && find_first_void_index(options.first_void_indexes,
+                                                  file.cluster.generation) < file.tip->next_index;
     });
   } catch (const std::system_error&) {
     // An ordinary start does not need the segments before the newest table.
