@@ -9,6 +9,6 @@ behind and one lied, or when a timed-out `resume` was still pending.
 
 **Fix.** Both always commit. A repeat leaves the state and the printed index unchanged, and adds entries to the log.
 Key rotations lost the same shortcut, except that of the operator's own key, which cannot commit twice. `show-firm`
-and `close-day --wait` only read, and can still be stale if two replicas are behind or faulty.
+and `close-day --wait` only read, and have [their own fix](bug-liar-repeats-stale-answer.md).
 
 **Test.** `test_repeated_command_succeeds_only_on_its_own_commit`.

@@ -9,5 +9,5 @@
 **Fix.** `SubscriberStream` checks the registry between reading and sending. Cost: one atomic load per
 message.
 
-**Tests.** `test_rotated_key_reads_no_later_order_from_paused_replica`. It depends on a race, and passed in
-its one run without the fix.
+**Tests.** `test_rotated_key_reads_no_later_order_from_paused_replica`. It stops only the control thread,
+so it depends on no race, and it fails on 0.3.0.

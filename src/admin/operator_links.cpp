@@ -78,7 +78,9 @@ RegistryAnswer OperatorLinks::run_query(const OperatorRequest& query, MonotonicT
     if (const auto agreed = find_agreement(answers)) return *agreed;
     const MonotonicTime now = std::chrono::steady_clock::now();
     if (now >= deadline || is_refused()) {
-      throw std::runtime_error("no two replicas give the same answer" + describe_failures());
+      throw std::runtime_error(
+          "no two replicas give the same answer and can show that it is current" +
+          describe_failures());
     }
     if (now >= repeat_time) {
       send_request(query);

@@ -63,7 +63,10 @@ LogStream::Result LogStream::handle_data(const protocol::LogData& data,
   if (data.stream_id != stream_id_) return Result::kIgnored;
   if (data.stream_offset != stream_offset_) return Result::kLost;
   stream_offset_ += data.records.size();
-  committed_index_ = std::max(committed_index_.value_or(0), get_value(data.committed_index));
+  const std::uint64_t index = get_value(data.committed_index) & ~protocol::kUnconfirmedIndexFlag;
+  committed_index_ = std::max(committed_index_.value_or(0), index);
+  if (!first_report_) first_report_ = index;
+  if (!confirmed_index_ && index == get_value(data.committed_index)) confirmed_index_ = index;
   for (ByteSpan records = data.records; !records.empty();) {
     if (!read_batch(records, entries)) return Result::kMalformed;
   }

@@ -42,7 +42,9 @@ class LogStream {
     next_index_ = index;
     restart_stream();
   }
-  void clear_committed_index() { committed_index_.reset(); }
+  void clear_committed_index() {
+    committed_index_ = first_report_ = confirmed_index_ = std::nullopt;
+  }
   // Returns a request once a quarter of the window has been consumed.
   std::optional<protocol::Credit> take_credit();
 
@@ -55,16 +57,24 @@ class LogStream {
   [[nodiscard]] std::optional<std::uint64_t> get_committed_index() const {
     return committed_index_;
   }
+  // The first index that the replica reported since clear_committed_index().
+  [[nodiscard]] std::optional<std::uint64_t> get_first_report() const { return first_report_; }
+  // The first of those that came without kUnconfirmedIndexFlag.
+  [[nodiscard]] std::optional<std::uint64_t> get_confirmed_index() const {
+    return confirmed_index_;
+  }
 
  private:
   bool read_batch(ByteSpan& records, std::vector<Entry>& entries);
 
   std::uint64_t next_index_;
   std::uint64_t window_bytes_;
-  std::uint64_t stream_id_ = 0;
+  std::uint64_t stream_id_ = protocol::kConfirmingStreamFlag;
   std::uint64_t stream_offset_ = 0;
   std::uint64_t byte_limit_ = 0;
   std::optional<std::uint64_t> committed_index_;
+  std::optional<std::uint64_t> first_report_;
+  std::optional<std::uint64_t> confirmed_index_;
   std::vector<protocol::BatchRecord> batches_;
 };
 

@@ -78,16 +78,18 @@ void QuorumFollower::accept_entry(const Entry& entry) {
   }
 }
 
-// Of only two reports the lower may be a lagging replica's, so it has to reach the other's first.
-// A third report outvotes a liar that claims more than it can deliver.
+// A liar can repeat a lagging replica's report. So the second highest counts only once it has
+// reached the first reports of all replicas, or those that two replicas confirmed to be current.
 void QuorumFollower::update_committed_index() {
-  const auto reports = list_committed_indexes(sources_);
-  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
-    if (!reports[replica] || !first_reports_[replica]) first_reports_[replica] = reports[replica];
-  }
-  const std::optional<std::uint64_t> index = get_second_highest(reports);
-  if (committed_index_ || *std::ranges::min_element(reports) ||
-      index >= *std::ranges::max_element(first_reports_)) {
+  const std::optional<std::uint64_t> index = get_second_highest(list_committed_indexes(sources_));
+  const auto count_reached = [&](auto get_report) {
+    return std::ranges::count_if(sources_, [&](const LogSource& source) {
+      const std::optional<std::uint64_t> report = std::invoke(get_report, source.get_stream());
+      return report && report <= index;
+    });
+  };
+  if (committed_index_ || count_reached(&LogStream::get_first_report) == kReplicaCount ||
+      count_reached(&LogStream::get_confirmed_index) >= 2) {
     committed_index_ = std::max(committed_index_, index);
   }
 }

@@ -49,8 +49,6 @@ class QuorumFollower final : public LogFollower {
   std::uint64_t from_index_;
   std::uint64_t next_index_;
   std::optional<std::uint64_t> committed_index_;
-  // The first committed index that each replica reported on its current link.
-  std::array<std::optional<std::uint64_t>, protocol::kReplicaCount> first_reports_;
   std::vector<Entry> entries_;
 };
 

@@ -50,7 +50,9 @@ void Core::Components::supervise_view() {
   detector.update_timeouts();
   send_core_state();
   const bool is_committing = context.phase == Phase::kActive && detector.has_recent_commit();
-  registers.repair_registers(is_committing);
+  // Only the memory nodes can refute a peer's claim of a later view.
+  registers.repair_registers(is_committing && !detector.has_peer_in_later_view());
+  commit_bounds.update_memnode_bound();
   if (const auto ping_time_ns = detector.start_ping()) {
     detector.set_memnode_round_trip(registers.get_round_trip());
     context.send_to_peers(Ping{make_heartbeat(*ping_time_ns)});
@@ -273,14 +275,7 @@ Status Core::Components::get_status() const {
   status.timer_time = context.get_time();
   status.lag_batch_count = ledger.count_missing_batches();
   status.fetch = catch_up.get_progress();
-  // A working member misses commits only in a later view, which both peers would know.
-  const bool is_working = status.is_live && status.membership == Membership::kMember;
-  for (const ReplicaId peer : context.peers) {
-    const Heartbeat& state = detector.get_peer_state(peer);
-    if (state.is_working || (is_working && state.view <= status.view)) {
-      status.peer_commits[peer] = {state.committed.batch_number, detector.get_ping_time(peer)};
-    }
-  }
+  status.commit_bounds = commit_bounds.list_bounds();
   for (const MemnodeId node : kMemnodeIds) {
     status.is_memnode_answering[node] = registers.is_answering(node);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "consensus/agreement/commit_bounds.h"
 #include "consensus/agreement/pair_commit.h"
 #include "consensus/agreement/signed_path.h"
 #include "consensus/agreement/standby.h"
@@ -42,6 +43,7 @@ class Core::Components {
   Voting voting{context, ledger, lanes, registers};
   SignedPath signed_path{context, ledger, voting, registers};
   PairCommit pair_commit{context, ledger, registers, catch_up};
+  CommitBounds commit_bounds{context, detector, registers, voting};
   Standby standby{context, ledger, lanes};
   ProgressMonitor monitor{context, ledger, voting, detector, registers};
   ViewChange view_change{context, ledger, registers, catch_up};

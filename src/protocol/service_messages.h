@@ -10,6 +10,12 @@
 // Messages on subscriber and operator links.
 namespace slotlog::protocol {
 
+// In a `stream_id`: the subscriber understands kUnconfirmedIndexFlag. Version 0.3.0 sets neither.
+inline constexpr std::uint64_t kConfirmingStreamFlag = std::uint64_t{1} << 63;
+// In LogData::committed_index: the replica cannot show that it has all that the cluster had
+// committed when the link opened.
+inline constexpr std::uint64_t kUnconfirmedIndexFlag = std::uint64_t{1} << 63;
+
 // Starts a stream at the batch that holds `from_index`, and ends the link's previous stream. A
 // subscriber that lost a message subscribes again with a new `stream_id`. With the id of the
 // current stream, it acts as a Credit.
@@ -107,7 +113,8 @@ struct StatusRequest {
   std::uint64_t request_id = 0;
 };
 
-// Asks a replica for a RegistryAnswer about `owner`.
+// Asks a replica for a RegistryAnswer about `owner`. It answers this and a RetiredKeyQuery only
+// once it has all that the cluster had committed when the link opened.
 struct RegistryQuery {
   std::uint64_t request_id = 0;
   KeyOwner owner;

@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import signal
 from contextlib import suppress
 
 import pytest
@@ -11,6 +10,7 @@ from harness.administration import copy_credentials
 from harness.cluster import FIRM_COUNT, REPLICA_IDS, Cluster
 from harness.exchange import Exchange
 from harness.python_package import load_package
+from harness.tracing import freeze_thread
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["network"])
@@ -38,21 +38,21 @@ def test_wiped_replica_accepts_added_subscriber_after_catch_up(cluster: Cluster)
 
 
 def test_rotated_key_reads_no_later_order_from_paused_replica(cluster: Cluster) -> None:
+    """The control thread also closes void links, so only that thread is paused."""
     cluster.start()
     cluster.commit_orders(1)
-    for attempt in range(6):
-        cluster.wait_for_full_view()
-        tail = cluster.start_command("tail", "--replica", 1, "--follow", "--json", "--from",
-                                     cluster.get_last_acknowledged_index(),
-                                     directory=copy_credentials(cluster, f"copy-{attempt}"))
-        wait_until(tail.read_stdout, "tail has started")
-        cluster.nodes["replica-1"].send_signal(signal.SIGSTOP)
+    tail = cluster.start_command("tail", "--replica", 1, "--follow", "--json", "--from", 1,
+                                 directory=copy_credentials(cluster))
+    cluster.read_output("add-subscriber")
+    valid_tail = cluster.start_command("tail", "--replica", 1, "--follow", "--subscriber", 1)
+    wait_until(lambda: tail.read_stdout() and valid_tail.read_stdout(), "both tails have started")
+    with freeze_thread(cluster.nodes["replica-1"], "control"):
         index = json.loads(cluster.read_output("rotate-key", "subscriber-0"))["index"]
         cluster.commit_orders(2000)
-        cluster.nodes["replica-1"].resume()
-        assert tail.wait_for_exit() != 0
-        assert '"order"' not in "".join(line for line in tail.read_stdout().splitlines()
-                                        if json.loads(line)["index"] > index)
+        wait_until(lambda: valid_tail.read_stdout().count("\n") > index + 2000,
+                   "replica-1 has sent the later orders to the valid key")
+    assert tail.wait_for_exit() != 0
+    assert max(json.loads(line)["index"] for line in tail.read_stdout().splitlines()) <= index
 
 
 def test_engines_without_replicas_accept_added_firm_after_replay(

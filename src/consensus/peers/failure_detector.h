@@ -57,6 +57,11 @@ class FailureDetector {
   }
   // The state in the peer's latest Pong.
   [[nodiscard]] const Heartbeat& get_peer_state(ReplicaId peer) const { return peers_[peer].state; }
+  [[nodiscard]] bool has_peer_in_later_view() const {
+    return std::ranges::any_of(context_.peers, [this](ReplicaId peer) {
+      return get_peer_state(peer).view > context_.get_view();
+    });
+  }
   // When the Ping left that this Pong answered.
   [[nodiscard]] MonotonicTime get_ping_time(ReplicaId peer) const {
     return peers_[peer].pong_time - peers_[peer].latest_round_trip;

@@ -7,6 +7,7 @@ constexpr Duration kEpochCheckInterval = std::chrono::milliseconds(500);
 // Waking a memory node can stall the caller, so a committing replica reads rarely.
 constexpr Duration kCommittingCheckInterval = std::chrono::seconds(5);
 constexpr Duration kAnswerTimeout = 3 * kEpochCheckInterval;
+constexpr Duration kMinSealCheckInterval = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -17,9 +18,14 @@ void RegisterClient::reset_view() {
   certified_ = {};
   matched_ = {};
   committable_.reset();
+  seal_check_.reset();
+  seal_check_time_ = {};
 }
 
 RequestId RegisterClient::make_request_id() {
+  if (!seal_check_ && context_.get_time() >= seal_check_time_ + kMinSealCheckInterval) {
+    seal_check_ = SealCheck{request_counter_ + 1, context_.get_time()};
+  }
   return {context_.settings.start_nonce, ++request_counter_};
 }
 
@@ -85,6 +91,7 @@ std::optional<SealCertificate> RegisterClient::handle_answer(MemnodeId node,
   if (own.epoch == context_.epoch) answer_deadlines_[node] = MonotonicTime::max();
   shows_higher_epoch_[node] = context_.phase != Phase::kStarting && own.epoch > context_.epoch;
   if (auto seal = find_higher_seal(answer)) return seal;
+  advance_seal_check(node, answer.id);
   if (own.epoch < context_.epoch) needs_write_ = true;
 
   const RegisterAnswer* previous = find_answer(node);
@@ -108,7 +115,20 @@ void RegisterClient::handle_answer(MemnodeId node, const MatchAnswer& answer) {
       return;
     }
   }
+  advance_seal_check(node, answer.id);
   add_evidence(matched_, node, answer.matched);
+}
+
+void RegisterClient::advance_seal_check(MemnodeId node, const RequestId& id) {
+  if (!seal_check_ || id.counter < seal_check_->first_counter) return;
+  SealCheck& check = *seal_check_;
+  check.node_epochs[node] = node_epochs_[node];
+  const auto has_answered = [&](MemnodeId other) {
+    return check.node_epochs[other] == node_epochs_[other];
+  };
+  if (std::ranges::count_if(kMemnodeIds, has_answered) < 2) return;
+  seal_check_time_ = check.start_time;
+  seal_check_.reset();
 }
 
 std::optional<SealCertificate> RegisterClient::find_higher_seal(const RegisterAnswer& answer) {

@@ -36,6 +36,8 @@ class RegisterClient {
   // The node has answered one of the last few requests, with its current node epoch and this
   // replica's epoch, so it would count in a view change.
   [[nodiscard]] bool is_answering(MemnodeId node) const;
+  // After this time, two nodes held no seal certificate above the current view.
+  [[nodiscard]] MonotonicTime get_seal_check_time() const { return seal_check_time_; }
   // Of the faster of the last two reads or writes.
   [[nodiscard]] Duration get_round_trip() const { return std::ranges::min(round_trips_); }
 
@@ -55,12 +57,20 @@ class RegisterClient {
     Epoch node_epoch{};
   };
 
+  // Collects the answers to the requests from `first_counter` on that show no higher seal.
+  struct SealCheck {
+    std::uint64_t first_counter = 0;
+    MonotonicTime start_time;
+    PerMemnode<std::optional<Epoch>> node_epochs;
+  };
+
   template <class Request>
   void send_request(const Request& request);
   RequestId make_request_id();
   void start_register_request();
   bool accept_answer(MemnodeId node, const RequestId& id, const PerMemnode<Epoch>& node_epochs);
   std::optional<SealCertificate> find_higher_seal(const RegisterAnswer& answer);
+  void advance_seal_check(MemnodeId node, const RequestId& id);
   void mark_faulty(ReplicaId owner);
   void add_evidence(PerMemnode<Evidence>& kind, MemnodeId node, const RankedPosition& shown);
 
@@ -78,6 +88,9 @@ class RegisterClient {
   PerMemnode<Evidence> certified_;
   PerMemnode<Evidence> matched_;
   std::optional<Position> committable_;
+
+  std::optional<SealCheck> seal_check_;
+  MonotonicTime seal_check_time_;
 
   std::uint64_t last_register_counter_ = 0;
   MonotonicTime last_register_time_;

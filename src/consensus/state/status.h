@@ -32,11 +32,13 @@ struct ClockStatus {
   Duration log_time_lead{};
 };
 
-// At `ping_time`, no batch above `batch_number` had committed without this replica.
-struct PeerCommit {
+// At `time`, no batch above `batch_number` had committed without this replica.
+struct CommitBound {
   std::uint64_t batch_number = 0;
-  MonotonicTime ping_time{};
+  MonotonicTime time{};
 };
+// The latest from both peers, and the latest from two memory nodes.
+using CommitBoundList = std::array<std::optional<CommitBound>, 2>;
 
 // Trivially copyable.
 struct Status {
@@ -64,8 +66,8 @@ struct Status {
   // How far the highest position that a peer reports committed is ahead.
   std::uint64_t lag_batch_count = 0;
   FetchProgress fetch;
-  protocol::PerReplica<std::optional<PeerCommit>> peer_commits;
-  // The present time of the TimerClock, which is the base of each `ping_time`.
+  CommitBoundList commit_bounds;
+  // The present time of the TimerClock, which is the base of their times.
   MonotonicTime timer_time{};
   protocol::PerMemnode<bool> is_memnode_answering;
   protocol::PerMemnode<std::uint64_t> malformed_memnode_messages;

@@ -8,25 +8,27 @@ constexpr Duration kFirstReportTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
-// Either peer's report suffices, so a liar that claims a later batch delays nothing.
+// Either bound suffices, so a liar that is silent or claims a later batch only causes a delay.
 void CatchUpMonitor::apply_status(const consensus::Status& status, MonotonicTime now) {
   if (!start_time_) {
     start_time_ = now;
     sample_ = {status.timer_time, now};
   }
   committed_index_.store(get_last_index(status.committed));
-  const auto confirm_report = [&](const std::optional<consensus::PeerCommit>& report) {
-    if (!report || report->batch_number > status.committed.position.batch_number) return false;
-    if (report->ping_time > sample_.timer_time) {
-      caught_up_time_.store(sample_.real_time + (report->ping_time - sample_.timer_time));
+  const auto confirm_bound = [&](const std::optional<consensus::CommitBound>& bound) {
+    if (!bound || bound->batch_number > status.committed.position.batch_number) return false;
+    if (bound->time > sample_.timer_time) {
+      caught_up_time_.store(sample_.real_time + (bound->time - sample_.timer_time));
       sample_ = {status.timer_time, now};
     }
     return true;
   };
-  for (const protocol::ReplicaId peer : protocol::kReplicaIds) {
-    std::optional<consensus::PeerCommit>& target = targets_[peer];
-    if (confirm_report(status.peer_commits[peer]) || confirm_report(target) || !target) {
-      target = status.peer_commits[peer];
+  for (std::size_t source = 0; source < targets_.size(); ++source) {
+    const std::optional<consensus::CommitBound>& bound = status.commit_bounds[source];
+    std::optional<consensus::CommitBound>& target = targets_[source];
+    if (confirm_bound(bound) || confirm_bound(target) || !target ||
+        (bound && bound->batch_number <= target->batch_number)) {
+      target = bound;
     }
   }
   if (get_caught_up_time() != MonotonicTime::min()) return;

@@ -33,8 +33,8 @@ class CatchUpMonitor {
   };
 
   ClockSample sample_;
-  // Per peer, the report whose batch the replica has yet to commit.
-  protocol::PerReplica<std::optional<consensus::PeerCommit>> targets_;
+  // Per source, the bound whose batch the replica has yet to commit.
+  consensus::CommitBoundList targets_;
   std::optional<MonotonicTime> start_time_;
   std::atomic<MonotonicTime> caught_up_time_ = MonotonicTime::min();
   std::atomic<protocol::LogIndex> committed_index_{};

@@ -13,11 +13,12 @@ class DeliveryStage final : public Stage {
  public:
   // The references must outlive this object.
   DeliveryStage(const storage::ReplicaStorage& storage, DeliveryChannel& channel,
-                const SharedRegistry& registry, ExtractSigner& extract_signer,
-                EngineMonitor& engine)
+                const SharedRegistry& registry, const CatchUpMonitor& catch_up,
+                ExtractSigner& extract_signer, EngineMonitor& engine)
       : storage_(&storage),
         channel_(&channel),
         registry_(&registry),
+        catch_up_(&catch_up),
         extract_signer_(&extract_signer),
         engine_(&engine) {}
 
@@ -32,6 +33,7 @@ class DeliveryStage final : public Stage {
   const storage::ReplicaStorage* storage_;
   DeliveryChannel* channel_;
   const SharedRegistry* registry_;
+  const CatchUpMonitor* catch_up_;
   ExtractSigner* extract_signer_;
   EngineMonitor* engine_;
   HistoryThread history_thread_;

@@ -12,24 +12,34 @@ namespace {
 
 constexpr std::size_t kEventsPerPass = 64;
 
+// A liar could repeat an outdated answer to these, and the operator would then believe it.
+template <class Request>
+constexpr bool kReadsLatestState =
+    std::is_same_v<Request, RegistryQuery> || std::is_same_v<Request, RetiredKeyQuery>;
+
 }  // namespace
 
 std::size_t OperatorStage::run_pass(MonotonicTime /*now*/) {
-  std::erase_if(links_, [](const LinkLease& link) { return link->is_closed(); });
+  std::erase_if(connections_,
+                [](const Connection& connection) { return connection.link->is_closed(); });
   std::size_t work_count = log_events();
   while (LinkLease link = channel_->operator_links.take_lease()) {
-    links_.push_back(std::move(link));
+    connections_.push_back({std::move(link), MonotonicTime::clock::now()});
     ++work_count;
   }
-  for (const LinkLease& link : links_) work_count += answer_request(*link);
+  for (const Connection& connection : connections_) work_count += answer_request(connection);
   return work_count;
 }
 
-std::size_t OperatorStage::answer_request(link::Link& link) {
+std::size_t OperatorStage::answer_request(const Connection& connection) {
+  link::Link& link = *connection.link;
   const std::optional<ByteSpan> record = link.receive(read_buffer_);
   if (!record) return 0;
-  const bool is_decoded = dispatch_message<OperatorRequest>(
-      *record, [&](const auto& request) { this->handle_request(link, request); });
+  const bool is_current = catch_up_->get_caught_up_time() >= connection.open_time;
+  const bool is_decoded =
+      dispatch_message<OperatorRequest>(*record, [&]<class Request>(const Request& request) {
+        if (is_current || !kReadsLatestState<Request>) this->handle_request(link, request);
+      });
   if (!is_decoded) link.count_malformed_message();
   link.flush();
   return 1;

@@ -19,13 +19,19 @@ class OperatorStage final : public Stage {
                 std::function<StatusReport()> collect_report)
       : channel_(&channels.control),
         command_lane_(channels.lanes.front().get()),
+        catch_up_(&channels.catch_up),
         keys_(&keys),
         collect_report_(std::move(collect_report)) {}
 
   std::size_t run_pass(MonotonicTime now) override;
 
  private:
-  std::size_t answer_request(link::Link& link);
+  struct Connection {
+    LinkLease link;
+    MonotonicTime open_time;
+  };
+
+  std::size_t answer_request(const Connection& connection);
   void handle_request(link::Link& link, const protocol::StatusRequest& request);
   void handle_request(link::Link& link, const protocol::RegistryQuery& query);
   void handle_request(link::Link& link, const protocol::CommandQuery& query);
@@ -35,9 +41,10 @@ class OperatorStage final : public Stage {
 
   ControlChannel* channel_;
   LaneChannel* command_lane_;
+  const CatchUpMonitor* catch_up_;
   const KeyStore* keys_;
   std::function<StatusReport()> collect_report_;
-  std::vector<LinkLease> links_;
+  std::vector<Connection> connections_;
   ring::ReadBuffer read_buffer_{2 * kMaxOperatorMessageSize};
   ByteVector buffer_;
 };

@@ -117,8 +117,19 @@ bool SubscriberStream::end_trimmed_stream(const Cursor& cursor) {
   return true;
 }
 
+// With a buffer on a disk, the reader's index follows the core's after a sync.
+LogIndex SubscriberStream::make_reported_index(const Cursor& cursor) {
+  if (!confirmed_index_ && catch_up_->get_caught_up_time() >= open_time_) {
+    confirmed_index_ = catch_up_->get_committed_index();
+  }
+  const LogIndex index = reader_.get_committed_index();
+  const bool is_confirmed = confirmed_index_ && index >= *confirmed_index_;
+  if (is_confirmed || (cursor.stream_id & kConfirmingStreamFlag) == 0) return index;
+  return LogIndex{get_value(index) | kUnconfirmedIndexFlag};
+}
+
 void SubscriberStream::send_records(Cursor& cursor, ByteSpan records, MonotonicTime now) {
-  const LogData data{cursor.stream_id, cursor.sent_bytes, reader_.get_committed_index(), records};
+  const LogData data{cursor.stream_id, cursor.sent_bytes, make_reported_index(cursor), records};
   link_->send(encode_message<SubscriberResponse>(data, buffer_));
   link_->flush();
   cursor.sent_bytes += records.size();

@@ -17,10 +17,12 @@ namespace slotlog::replica {
 class SubscriberStream {
  public:
   SubscriberStream(LinkLease link, StreamReader reader, const SharedRegistry& registry,
-                   ExtractSigner& extract_signer, EngineMonitor& engine)
+                   const CatchUpMonitor& catch_up, ExtractSigner& extract_signer,
+                   EngineMonitor& engine)
       : link_(std::move(link)),
         reader_(std::move(reader)),
         registry_(&registry),
+        catch_up_(&catch_up),
         extract_signer_(&extract_signer),
         engine_(&engine) {}
 
@@ -64,6 +66,8 @@ class SubscriberStream {
   bool close_void_link();
   // Returns whether the next entry is trimmed, in which case it has sent a LogError.
   bool end_trimmed_stream(const Cursor& cursor);
+  // LogData::committed_index.
+  [[nodiscard]] protocol::LogIndex make_reported_index(const Cursor& cursor);
   void send_records(Cursor& cursor, ByteSpan records, MonotonicTime now);
 
   LinkLease link_;
@@ -71,6 +75,10 @@ class SubscriberStream {
   const SharedRegistry* registry_;
   // The latest registry in which the link's key was valid.
   RegistryPointer checked_registry_;
+  const CatchUpMonitor* catch_up_;
+  MonotonicTime open_time_ = MonotonicTime::clock::now();
+  // The cluster had committed nothing above it at `open_time_`.
+  std::optional<protocol::LogIndex> confirmed_index_;
   ExtractSigner* extract_signer_;
   EngineMonitor* engine_;
   bool is_read_after_close_ = false;

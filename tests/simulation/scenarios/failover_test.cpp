@@ -64,23 +64,6 @@ TEST_P(Failover, PausedReplicaReturnsWithin20MillisecondsEveryTime) {
   }
 }
 
-// Otherwise its partner alone would decide whether it has caught up, and so may serve readers.
-TEST_P(Failover, PongOfTheNonMemberConfirmsTheLogOfAPairMember) {
-  start_cluster();
-  start_load();
-  pause_replica(kOtherFollower, 2 * get_status(kLeader).timeout);
-  drop_messages<ViewRequest>(
-      [](const Envelope& /*envelope*/, const ViewRequest& /*request*/) { return true; });
-  const MonotonicTime start_time = get_status(kFollower).timer_time;
-  cluster_->run_for(100ms);
-  ASSERT_TRUE(is_excluded(kOtherFollower));
-  const consensus::Status status = get_status(kFollower);
-  const consensus::PeerCommit report =
-      status.peer_commits[kOtherFollower].value_or(consensus::PeerCommit{});
-  EXPECT_GT(report.ping_time, start_time);
-  EXPECT_LE(report.batch_number, status.committed.position.batch_number);
-}
-
 TEST_P(Failover, OutdatedRequestOfTheLeaderDoesNotBlockReadmission) {
   start_cluster();
   start_load();

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "config/config_file.h"
 #include "protocol/service_messages.h"
@@ -25,6 +24,7 @@ struct ServedLog {
   bool is_silent = false;
   // The replica reports this many committed entries beyond `last_index`.
   std::uint64_t unsent_count = 0;
+  bool is_confirmed = true;
 };
 
 ByteVector make_record(std::uint64_t index, Falsified falsified) {
@@ -60,8 +60,9 @@ class QuorumSubscriberTest : public testing::Test {
     for (auto index = get_value(request.from_index); index <= log.last_index; ++index) {
       std::ranges::copy(make_record(index, log.falsified), std::back_inserter(records));
     }
-    cluster_.send_message<SubscriberResponse>(
-        link, LogData{request.stream_id, 0, LogIndex{log.last_index + log.unsent_count}, records});
+    const LogIndex report{(log.last_index + log.unsent_count) |
+                          (log.is_confirmed ? 0 : kUnconfirmedIndexFlag)};
+    cluster_.send_message<SubscriberResponse>(link, LogData{request.stream_id, 0, report, records});
   }
 
   template <class Condition>
@@ -130,11 +131,24 @@ TEST_F(QuorumSubscriberTest, LowerOfTwoReportsIsNotTheCommittedIndex) {
   EXPECT_EQ(subscriber_.get_committed_index(), kEntryCount);
 }
 
-// Expected to fail: the reports equal those of a liar that invents entries.
 TEST_F(QuorumSubscriberTest, LiarAndLaggingReplicaDoNotLowerTheCommittedIndex) {
   logs_[1].last_index = logs_[2].last_index = kEntryCount / 2;
+  logs_[1].is_confirmed = false;
+  read_until(
+      [&] { return std::ranges::min(answer_counts_) > 0 && last_index_ == kEntryCount / 2; });
+  EXPECT_TRUE(subscriber_.wait(10ms).empty());
+  EXPECT_EQ(subscriber_.get_committed_index(), std::nullopt);
+
+  logs_[1] = {};
+  cluster_.close_links(ReplicaId{1});
+  read_whole_log();
+  EXPECT_EQ(subscriber_.get_committed_index(), kEntryCount);
+}
+
+TEST_F(QuorumSubscriberTest, ThreeEqualReportsNeedNoConfirmation) {
+  logs_.fill({.is_confirmed = false});
   read_until([&] { return subscriber_.get_committed_index().has_value(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(subscriber_.get_committed_index(), kEntryCount), "");
+  EXPECT_EQ(subscriber_.get_committed_index(), kEntryCount);
 }
 
 // Replica 0 has sent false entries, and replica 1 will send the same.

@@ -1,0 +1,58 @@
+#include "consensus/agreement/commit_bounds.h"
+
+namespace slotlog::consensus {
+
+// An active member has voted for every commit, unless a later view exists. A correct member of that
+// view has stored its seal certificate on two memory nodes.
+void CommitBounds::update_memnode_bound() {
+  const MonotonicTime time = registers_.get_seal_check_time();
+  if (time <= seal_check_time_) return;
+  seal_check_time_ = time;
+  if (context_.phase == Phase::kActive) {
+    memnode_bound_ = CommitBound{voting_.get_voted().batch_number, time};
+  } else if (context_.phase == Phase::kNonMember) {
+    if (const auto number = find_registered_batch_number()) {
+      memnode_bound_ = CommitBound{*number, time};
+    }
+  }
+}
+
+std::optional<std::uint64_t> CommitBounds::find_registered_batch_number() const {
+  std::optional<std::uint64_t> highest;
+  const auto is_higher = [&](const RankedPosition& subject) {
+    return subject.view == context_.get_view() && subject.position.batch_number > highest;
+  };
+  for (const MemnodeId node : kMemnodeIds) {
+    const RegisterAnswer* answer = registers_.find_answer(node);
+    if (answer == nullptr) continue;
+    if (is_higher(answer->matched)) highest = answer->matched.position.batch_number;
+    for (const Register& stored : answer->registers.values) {
+      if (is_higher(stored.certificate.subject) &&
+          context_.authenticator.verify_certificate(stored.certificate)) {
+        highest = stored.certificate.subject.position.batch_number;
+      }
+    }
+  }
+  return highest;
+}
+
+// One of the two peers is correct. It knows of each later view, and has committed each entry that a
+// client has accepted without this replica.
+std::optional<CommitBound> CommitBounds::find_peer_bound() const {
+  const auto [first_id, second_id] = context_.peers;
+  const Heartbeat& first = detector_.get_peer_state(first_id);
+  const Heartbeat& second = detector_.get_peer_state(second_id);
+  const MonotonicTime time =
+      std::min(detector_.get_ping_time(first_id), detector_.get_ping_time(second_id));
+  std::uint64_t batch_number = UINT64_MAX;
+  if ((first.is_working || second.is_working) && !first.is_recovering && !second.is_recovering) {
+    batch_number = std::max(first.committed.batch_number, second.committed.batch_number);
+  }
+  if (context_.phase == Phase::kActive && !detector_.has_peer_in_later_view()) {
+    batch_number = std::min(batch_number, voting_.get_voted().batch_number);
+  }
+  if (batch_number == UINT64_MAX) return std::nullopt;
+  return CommitBound{batch_number, time};
+}
+
+}  // namespace slotlog::consensus

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "consensus/agreement/voting.h"
+#include "consensus/peers/failure_detector.h"
+
+namespace slotlog::consensus {
+
+// Finds upper bounds of the cluster's commits. No bound rests on one peer's word, because that peer
+// may lie while it commits with the other.
+class CommitBounds {
+ public:
+  CommitBounds(const Context& context, const FailureDetector& detector,
+               const RegisterClient& registers, const Voting& voting)
+      : context_(context), detector_(detector), registers_(registers), voting_(voting) {}
+
+  void update_memnode_bound();
+  [[nodiscard]] CommitBoundList list_bounds() const { return {find_peer_bound(), memnode_bound_}; }
+
+ private:
+  [[nodiscard]] std::optional<CommitBound> find_peer_bound() const;
+  // The highest position of the current view that a memory node shows matched or certified.
+  [[nodiscard]] std::optional<std::uint64_t> find_registered_batch_number() const;
+
+  const Context& context_;
+  const FailureDetector& detector_;
+  const RegisterClient& registers_;
+  const Voting& voting_;
+  MonotonicTime seal_check_time_;
+  std::optional<CommitBound> memnode_bound_;
+};
+
+}  // namespace slotlog::consensus

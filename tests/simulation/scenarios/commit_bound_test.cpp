@@ -1,0 +1,122 @@
+// The bounds from which a replica concludes that its log is current. One liar can neither falsify
+// nor withhold them.
+#include "simulation/scenarios/scenario.h"
+
+namespace slotlog::simulation {
+namespace {
+
+class CommitBounds : public Scenario {
+ protected:
+  CommitBounds() {
+    parameters_.settings = {.pair_path = GetParam()};
+    parameters_.correct_client_count = 1;
+    parameters_.resend_timeout = 10ms;
+    parameters_.grace_period = 80ms;
+  }
+
+  // Whether `id` has committed up to a bound that is later than `time`.
+  bool is_current_since(ReplicaId id, MonotonicTime time) {
+    const consensus::Status status = get_status(id);
+    return std::ranges::any_of(status.commit_bounds, [&](const auto& bound) {
+      return bound && bound->time > time &&
+             bound->batch_number <= status.committed.position.batch_number;
+    });
+  }
+
+  bool becomes_current(ReplicaId id, Duration timeout) {
+    const MonotonicTime start_time = get_status(id).timer_time;
+    return cluster_->run_until([&] { return is_current_since(id, start_time); }, timeout);
+  }
+
+  static bool is_between(const Envelope& sent, ReplicaId source, ReplicaId destination) {
+    return sent.source == make_address(source) && sent.destination == make_address(destination);
+  }
+
+  void exclude_other_follower() {
+    cluster_->run_for(2s);
+    drop_messages<ViewRequest>(
+        [](const Envelope&, const ViewRequest& request) { return is_full_view(request.view); });
+    get_replica(kOtherFollower).pause_process();
+    commit_orders(3);
+    get_replica(kOtherFollower).resume_process();
+    wait_for_replication();
+    ASSERT_EQ(get_status(kOtherFollower).membership, consensus::Membership::kNonMember);
+  }
+
+  // From now on kOtherFollower hears of its peers only the leader's pongs, which repeat its own
+  // state. The memory nodes answer it if `reaches_memnodes`.
+  void deceive_other_follower(bool reaches_memnodes) {
+    const consensus::Status status = get_status(kOtherFollower);
+    get_network().set_filter([=, this](const Envelope& sent) {
+      if (sent.destination != make_address(kOtherFollower)) return true;
+      if (!sent.source.is_replica()) return reaches_memnodes;
+      auto message = decode_message<PeerMessage>(sent.bytes).value();
+      auto* pong = std::get_if<Pong>(&message);
+      if (pong == nullptr || sent.source != make_address(kLeader)) return false;
+      pong->state.view = status.view;
+      pong->state.is_working = true;
+      pong->state.committed = status.committed.position;
+      Envelope falsified = sent;
+      encode_message<PeerMessage>(message, falsified.bytes);
+      deliver_later(falsified, 1us);
+      return false;
+    });
+    commit_orders(3);
+  }
+};
+
+SLOTLOG_INSTANTIATE_SCENARIOS(CommitBounds);
+
+TEST_P(CommitBounds, LiarDoesNotConfirmTheLogOfAnExcludedMember) {
+  for (const bool reaches_memnodes : {false, true}) {
+    start_cluster();
+    wait_for_replication();
+    deceive_other_follower(reaches_memnodes);
+    EXPECT_FALSE(becomes_current(kOtherFollower, 2s)) << reaches_memnodes;
+  }
+}
+
+TEST_P(CommitBounds, LiarDoesNotConfirmTheLogOfALaggingNonMember) {
+  start_cluster();
+  exclude_other_follower();
+  deceive_other_follower(/*reaches_memnodes=*/true);
+  EXPECT_FALSE(becomes_current(kOtherFollower, 2s));
+}
+
+TEST_P(CommitBounds, PongsOfBothPeersConfirmTheLog) {
+  start_cluster();
+  exclude_other_follower();
+  get_network().set_filter([](const Envelope& sent) {
+    return sent.source.is_replica() && sent.bytes[0] != kMessageType<PeerMessage, ViewRequest>;
+  });
+  for (const ReplicaId id : kReplicaIds) EXPECT_TRUE(becomes_current(id, 100ms));
+}
+
+TEST_P(CommitBounds, MemoryNodesConfirmTheLogWithoutOnePeer) {
+  start_cluster();
+  exclude_other_follower();
+  get_network().set_filter([](const Envelope& sent) {
+    return !is_between(sent, kLeader, kOtherFollower) && !is_between(sent, kOtherFollower, kLeader);
+  });
+  for (const ReplicaId id : kReplicaIds) EXPECT_TRUE(becomes_current(id, 600ms));
+}
+
+TEST_P(CommitBounds, ClaimOfALaterViewAndBatchOnlyDelaysTheConfirmation) {
+  start_cluster();
+  get_network().set_filter([this](const Envelope& sent) {
+    if (!is_between(sent, kLeader, kFollower)) return true;
+    auto message = decode_message<PeerMessage>(sent.bytes).value();
+    auto* pong = std::get_if<Pong>(&message);
+    if (pong == nullptr) return true;
+    pong->state.view = View{get_value(pong->state.view) + 900};
+    pong->state.committed.batch_number += 1000;
+    Envelope falsified = sent;
+    encode_message<PeerMessage>(message, falsified.bytes);
+    deliver_later(falsified, 1us);
+    return false;
+  });
+  EXPECT_TRUE(becomes_current(kFollower, 600ms));
+}
+
+}  // namespace
+}  // namespace slotlog::simulation
