@@ -243,7 +243,7 @@ void ClusterRecovery::start_next_generation() {
   config_.former_replica_keys.clear();
   for (const ReplicaId id : protocol::kReplicaIds) reset_void_retention_limit(config_, id);
   for (const protocol::MemnodeId id : protocol::kMemnodeIds) reset_memnode(config_, id);
-  config::save_cluster_config(config_);
+  config::save_recovered_config(config_);
 }
 
 }  // namespace slotlog::admin

@@ -151,7 +151,7 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
       reset_memnode(config, protocol::kMemnodeIds.at(node.id));
     }
   }
-  config::save_cluster_config(config);
+  config::save_recovered_config(config);
 }
 
 }  // namespace slotlog::admin

@@ -109,12 +109,14 @@ class ReplicaHistory final : public LogHistory {
 
 class ArchiveHistory final : public LogHistory {
  public:
-  explicit ArchiveHistory(storage::Archive& archive) : archive_(&archive) {}
-
-  [[nodiscard]] Start get_start() const override {
-    return {get_value(protocol::get_last_index(archive_->get_start())),
-            archive_->get_start().timestamp_ns};
+  // The chain does not prove the timestamp of the archive's start. The first entry's is no lower.
+  explicit ArchiveHistory(storage::Archive& archive) : archive_(&archive) {
+    start_.index = get_value(protocol::get_last_index(archive.get_start()));
+    if (start_.index > 0)
+      start_.timestamp_ns = archive.read_timestamp(archive.get_start().next_index);
   }
+
+  [[nodiscard]] Start get_start() const override { return start_; }
   [[nodiscard]] std::uint64_t get_last_index() const override {
     return get_value(protocol::get_last_index(archive_->get_tip()));
   }
@@ -135,6 +137,7 @@ class ArchiveHistory final : public LogHistory {
 
  private:
   storage::Archive* archive_;
+  Start start_;
 };
 
 }  // namespace

@@ -77,4 +77,9 @@ void save_cluster_config(const ClusterConfig& config) {
                        std::as_bytes(std::span(text)));
 }
 
+void save_recovered_config(const ClusterConfig& config) {
+  const std::string text = format_cluster_config(config);
+  replace_file_durably(get_config_path(config.directory), std::as_bytes(std::span(text)));
+}
+
 }  // namespace slotlog::config

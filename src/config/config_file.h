@@ -32,4 +32,8 @@ void save_cluster_config(const ClusterConfig& config);
 // InputError.
 void apply_setting(Settings& settings, std::string_view assignment);
 
+// Like save_cluster_config(), but replaces a symbolic link instead of its target, which the
+// original of a copied directory may still use.
+void save_recovered_config(const ClusterConfig& config);
+
 }  // namespace slotlog::config

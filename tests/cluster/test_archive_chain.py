@@ -308,6 +308,25 @@ def test_restoring_an_interrupted_copy_keeps_the_live_segment(
     assert read_entries(cluster, "--archive", segment.parent) == log
 
 
+@pytest.mark.parametrize("segment_index", [0, -1])
+def test_segment_that_a_restored_copy_replaced_is_fetched_again(
+        cluster: Cluster, segment_index: int) -> None:
+    cluster.start(**SMALL_SEGMENTS)
+    commit_mixed_orders(cluster)
+    wait_until_durable(cluster)
+    log = cluster.read_log(0)
+    cluster.stop_nodes("replica-0")
+    # 0.3.0 archived under this name, also before it reopened and extended a segment.
+    segment = [path for path in list_segments(cluster, "replica-0")
+               if path.stat().st_size > 4096][segment_index]
+    segment.write_bytes(segment.read_bytes()[:segment.stat().st_size // 2])
+    (segment.parent / "start").unlink()
+    cluster.start_nodes("replica-0")
+    cluster.wait_for_full_view()
+    assert cluster.read_log(0)[:len(log)] == log
+    wait_until(lambda: cluster.run_command("verify").returncode == 0, "the segment is repaired")
+
+
 def test_quorum_readers_start_on_a_trimmed_log_with_one_replica_down(cluster: Cluster,
                                                                      tmp_path: Path) -> None:
     cluster.start(retention_bytes=1 << 30, **SMALL_SEGMENTS)

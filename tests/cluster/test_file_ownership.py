@@ -91,3 +91,12 @@ def test_replaced_file_keeps_its_owner_and_mode(cluster: Cluster) -> None:
     assert cluster.read_config()["generation"] == 2
     status = config_path.stat()
     assert (status.st_uid, status.st_mode & 0o777) == (SERVICE_USER_ID, 0o640)
+
+
+def test_start_leaves_the_archiving_directory_to_the_service(cluster: Cluster) -> None:
+    cluster.initialize(archive_command="true")
+    give_to_service(list_files(cluster.directory))
+    cluster.start_nodes(*NODES)
+    cluster.commit_orders(1)
+    cluster.stop_nodes(*reversed(NODES))
+    check_owners(cluster)

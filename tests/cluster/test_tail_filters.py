@@ -136,9 +136,8 @@ def test_archives_are_read_and_verified_offline(cluster: Cluster, tmp_path: Path
 
     shutil.rmtree(cluster.get_data_directory("replica-0"))
     shutil.copytree(archive, cluster.get_data_directory("replica-0") / "segments")
-    # A start would give the restored files these names.
-    for path in list_segments(cluster, "replica-0"):
-        path.rename(path.with_stem(path.stem.rsplit("-", 2)[0]))
+    report = json.loads(cluster.read_output("verify", "--json"))["replicas"][0]
+    assert report["last_index"] == len(entries) and report["signed_index"] > 0
     cluster.read_output("verify")
 
     min(archive.iterdir()).unlink()

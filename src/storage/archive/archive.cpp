@@ -176,15 +176,16 @@ void Archive::visit_batches(LogIndex index, const BatchVisitor& visitor) {
 }
 
 std::uint64_t Archive::read_timestamp(LogIndex index) {
-  const LogTarget target{.index = index};
-  const auto block = find_block(target);
-  if (const auto header = block ? find_batch_header(*block, target) : std::nullopt) {
-    return header->timestamp_ns;
+  // The chain does not prove the timestamp in a segment's header, which a peer may have named.
+  for (LogTarget target{.index = index};;) {
+    const auto block = find_block(target);
+    if (const auto header = block ? find_batch_header(*block, target) : std::nullopt) {
+      return header->timestamp_ns;
+    }
+    const SegmentFile* next = find_next_segment(target);
+    if (next == nullptr) return tip_.timestamp_ns;
+    target.index = next->id.first_index;
   }
-  const SegmentFile* next = find_next_segment(target);
-  if (next == nullptr) return tip_.timestamp_ns;
-  if (!next->parent) throw_missing_index(index);
-  return next->parent->timestamp_ns;
 }
 
 std::optional<LogTip> Archive::read_tip(std::uint64_t batch_number) {

@@ -191,8 +191,14 @@ void LogBackfiller::append_records(ByteSpan records, const Send& send) {
   }
   if (!rewrite_->append_records(records)) {
     // The chain after a start proves all of it but the timestamp, which a faulty peer can falsify.
-    if (const auto start = rewrite_->get_corrected_end()) set_log_start(*start);
-    return abandon_attempt("the batches do not end at the log's start");
+    const auto start = rewrite_->get_corrected_end();
+    if (!start) return abandon_attempt("the batches do not end at the log's start");
+    set_log_start(*start);
+    // This peer's range is proved, so it keeps its turn. The other could falsify the start again.
+    const ReplicaId peer = peer_;
+    end_attempt();
+    peer_ = peer;
+    return;
   }
   unanswered_count_ = 0;
   progress_time_ = now_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/file_owner.h"
 #include "base/whole_file.h"
 #include "storage/segments/archived_segments.h"
 
@@ -25,7 +26,7 @@ fs::path get_link_directory(const Options& options) {
 // The directory itself stays, because a full disk has no block for a new one.
 void clear_link_directory(const Options& options) {
   const fs::path directory = get_link_directory(options);
-  fs::create_directory(directory);
+  create_directory_with_inherited_owner(directory);
   for (const auto& entry : fs::directory_iterator(directory)) fs::remove_all(entry.path());
 }
 
@@ -39,9 +40,11 @@ SegmentArchiver::SegmentArchiver(const Options& options, SegmentCatalog& catalog
                                  ArchiveRecord& record)
     : options_(&options), catalog_(&catalog), record_(&record) {
   if (options.retention.archive_command.empty()) return;
-  // The first job tries again, and reports the error.
-  std::error_code ignored_error;
-  fs::create_directory(get_link_directory(options), ignored_error);
+  try {
+    create_directory_with_inherited_owner(get_link_directory(options));
+  } catch (const std::system_error&) {
+    // The first job tries again, and reports the error.
+  }
 }
 
 bool SegmentArchiver::is_finished(const ClosedSegment& segment) const {
@@ -146,6 +149,8 @@ fs::path SegmentArchiver::prepare_archive_path() const {
   const fs::path directory = get_link_directory(*options_);
   clear_link_directory(*options_);
   fs::path link_path = directory / make_unique_segment_name(path, id);
+  // The archive may have a copy from before the damage, with the same salt and last index.
+  if (job_->is_damaged) link_path.replace_extension(".damaged.segment");
   fs::create_hard_link(path, link_path);
   return link_path;
 }

@@ -45,6 +45,10 @@ void SegmentRepairer::poll_repair(MonotonicTime now, const Send& send) {
     if (rewrite_ && catalog_->is_trimmed({rewrite_->get_range().begin.position.batch_number + 1})) {
       return abandon_rewrite("the start of the range was trimmed");
     }
+    if (rewrite_ && now > rewrite_start_time_ + rewrite_timeout_.get_delay()) {
+      rewrite_timeout_.double_delay();
+      return abandon_rewrite("the transfer timed out");
+    }
     if (now < retry_time_) return;
     if (unanswered_count_ == kMaxUnansweredPerRewrite) return abandon_rewrite("no peer answers");
     if (!rewrite_) start_rewrite();
@@ -68,6 +72,7 @@ void SegmentRepairer::start_rewrite() {
       fmt::format("{} is damaged; repairing batches {} to {}", catalog_->get_path(segment).string(),
                   range->begin.position.batch_number + 1, range->end.position.batch_number));
   rewrite_.emplace(options_->owner.cluster, *catalog_, *range);
+  rewrite_start_time_ = now_;
   // A failure is a peer's or the local blocks'. Attempts cycle through all four combinations.
   if (failed_rewrite_count_ / 2 % 2 == 0) {
     local_cursor_.emplace(*catalog_, SegmentCursor::Validation::kChainByCaller);
@@ -104,6 +109,8 @@ bool SegmentRepairer::append_records(ByteSpan records) {
   rewrite_.reset();
   local_cursor_.reset();
   unanswered_count_ = failed_rewrite_count_ = 0;
+  first_peer_ = peer_;
+  rewrite_timeout_.reset_delay();
   retry_interval_.reset_delay();
   scrubber_.restart_segment();
   ++repaired_count_;
@@ -117,7 +124,9 @@ void SegmentRepairer::abandon_rewrite(std::string_view reason) {
   unanswered_count_ = 0;
   ++failed_rewrite_count_;
   retry_time_ = now_ + retry_interval_.get_delay();
+  peer_ = first_peer_;
   switch_peer();
+  first_peer_ = peer_;
 }
 
 void SegmentRepairer::send_request(const Send& send) {

@@ -50,6 +50,11 @@ class SegmentRepairer {
   std::optional<SegmentRewrite> rewrite_;
   std::optional<SegmentCursor> local_cursor_;
   protocol::ReplicaId peer_;
+  // The peers take turns at starting a rewrite, because one false batch makes all of it fail.
+  protocol::ReplicaId first_peer_ = peer_;
+  MonotonicTime rewrite_start_time_{};
+  // Ends the turn of a peer that answers slowly. It doubles, so that a slow link succeeds.
+  Backoff rewrite_timeout_{std::chrono::seconds(10), std::chrono::hours(24)};
   MonotonicTime now_{};
   // While a request is outstanding or after a failure, nothing is due before this time.
   MonotonicTime retry_time_{};

@@ -18,9 +18,9 @@ std::string format_directory_prefix(const Options& options) {
   return fmt::format("detached-{}-", options.owner.cluster.generation);
 }
 
-// Returns a new detached directory, in which `write_copies(directory)` has run.
+// Creates a new detached directory, and calls `write_copies(directory)`.
 template <class Function>
-fs::path create_detached_directory(const Options& options, const Function& write_copies) {
+void create_detached_directory(const Options& options, const Function& write_copies) {
   fs::path directory;
   for (int number = 1; directory.empty() || fs::exists(directory); ++number) {
     directory =
@@ -40,7 +40,6 @@ fs::path create_detached_directory(const Options& options, const Function& write
       "saving data beyond the continued log in {}; delete it when the cluster is healthy and no "
       "entry in it is needed",
       directory.string()));
-  return directory;
 }
 
 // Copies `copied_path` and moves `moved_paths`, which are in the same subdirectory of the data
@@ -48,12 +47,19 @@ fs::path create_detached_directory(const Options& options, const Function& write
 void detach_files(const Options& options, const fs::path& copied_path,
                   const std::vector<fs::path>& moved_paths) {
   const fs::path name = copied_path.parent_path().filename();
-  const fs::path directory = create_detached_directory(options, [&](const fs::path& target) {
-    create_directories_durably(target / name);
-    copy_file_durably(copied_path, target / name / copied_path.filename());
+  create_detached_directory(options, [&](const fs::path& directory) {
+    const fs::path target = directory / name;
+    create_directories_durably(target);
+    copy_file_durably(copied_path, target / copied_path.filename());
+    for (const fs::path& path : moved_paths) {
+      std::error_code error;
+      fs::create_hard_link(path, target / path.filename(), error);
+      // The segments may have a volume of their own.
+      if (error) copy_file_durably(path, target / path.filename());
+    }
+    sync_path(target);
   });
-  for (const fs::path& path : moved_paths) fs::rename(path, directory / name / path.filename());
-  sync_path(directory / name);
+  for (const fs::path& path : moved_paths) fs::remove(path);
   sync_path(copied_path.parent_path());
 }
 

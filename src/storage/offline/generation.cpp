@@ -1,20 +1,44 @@
 #include "storage/offline/generation.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
+#include "base/directory_contents.h"
 #include "base/errors.h"
 #include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/format/ownership.h"
 #include "storage/format/state_files.h"
 #include "storage/segments/archived_segments.h"
+#include "storage/segments/log_start.h"
 #include "storage/segments/segment_reader.h"
 
 namespace slotlog::storage {
 namespace {
 
-std::filesystem::path get_superseded_path(const std::filesystem::path& data_directory, int number) {
-  return data_directory / fmt::format("superseded-{}", number);
+// Whether `directory` is a symbolic link or a mount point, which must keep its name.
+bool is_separate_volume(const std::filesystem::path& directory) {
+  struct statx status {};
+  return std::filesystem::is_symlink(directory) ||
+         (::statx(AT_FDCWD, directory.c_str(), 0, 0, &status) == 0 &&
+          (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0);
+}
+
+// The newest segment is first and the log's start is last, so an interruption leaves a prefix.
+void move_segment_files(const std::filesystem::path& data_directory,
+                        const std::filesystem::path& target) {
+  const std::filesystem::path directory = get_segment_directory(data_directory);
+  std::vector paths{get_log_start_path(data_directory)};
+  for (const ArchivedSegment& segment : list_archived_segments(directory)) {
+    paths.push_back(segment.path);
+  }
+  create_directories_durably(target);
+  for (auto path = paths.rbegin(); path != paths.rend(); ++path) {
+    if (std::filesystem::exists(*path)) std::filesystem::rename(*path, target / path->filename());
+  }
+  sync_path(target);
+  sync_path(directory);
 }
 
 // Nothing if the first header is damaged. Throws for another cluster or a later generation.
@@ -28,17 +52,10 @@ std::optional<protocol::ClusterId> read_segment_cluster(const Options& options,
   return header->cluster;
 }
 
-// With either kind of name, in log order.
-std::vector<ArchivedSegment> list_segment_files(const Options& options) {
-  const std::filesystem::path directory = get_segment_directory(options.data_directory);
-  return std::filesystem::exists(directory) ? list_archived_segments(directory)
-                                            : std::vector<ArchivedSegment>{};
-}
-
 // Without a state file, only the newest valid block can show the generation. A recovery continues
 // a segment of the previous one.
 bool has_current_segments(const Options& options) {
-  const std::vector<ArchivedSegment> segments = list_segment_files(options);
+  const std::vector<ArchivedSegment> segments = list_segment_files(options.data_directory);
   std::optional<protocol::ClusterId> cluster;
   SegmentReader reader;
   for (auto segment = segments.rbegin(); !cluster && segment != segments.rend(); ++segment) {
@@ -76,7 +93,7 @@ void check_segment_clusters(const Options& options, const SegmentCatalog& catalo
 }
 
 void refuse_unadopted_segments(const Options& options) {
-  for (const ArchivedSegment& segment : list_segment_files(options)) {
+  for (const ArchivedSegment& segment : list_segment_files(options.data_directory)) {
     if (segment.path == get_segment_path(options.data_directory, segment.id)) continue;
     throw std::runtime_error(
         fmt::format("{} is a restored segment that is not part of the log yet; start replica {} "
@@ -113,24 +130,35 @@ void check_generation_start(const Options& options, const Inspection& inspection
 
 void move_log_aside(const Options& options, std::string_view reason) {
   const std::filesystem::path& data_directory = options.data_directory;
-  if (!std::filesystem::exists(get_segment_directory(data_directory)) &&
+  const std::filesystem::path segment_directory = get_segment_directory(data_directory);
+  if (!has_files(segment_directory) &&
       !std::filesystem::exists(get_checkpoint_directory(data_directory))) {
     return;
   }
-  std::filesystem::path target;
-  for (int number = 1; target.empty() || std::filesystem::exists(target); ++number) {
-    target = get_superseded_path(data_directory, number);
+  std::string name;
+  for (int number = 1; name.empty() || std::filesystem::exists(data_directory / name) ||
+                       std::filesystem::exists(segment_directory / name);
+       ++number) {
+    name = fmt::format("superseded-{}", number);
   }
+  const std::filesystem::path target = data_directory / name;
+  std::string location = target;
   create_directories_durably(target);
   for (const std::filesystem::path& path :
        {get_shutdown_record_path(data_directory), get_checkpoint_directory(data_directory),
-        get_segment_directory(data_directory)}) {
-    if (std::filesystem::exists(path)) std::filesystem::rename(path, target / path.filename());
+        segment_directory}) {
+    if (!std::filesystem::exists(path)) continue;
+    if (path == segment_directory && is_separate_volume(path)) {
+      move_segment_files(data_directory, path / name);
+      location += " and " + (path / name).string();
+    } else {
+      std::filesystem::rename(path, target / path.filename());
+    }
   }
   sync_path(target);
   sync_path(data_directory);
   options.report_event(fmt::format(
-      "moved a log that {} to {}; delete it when it is no longer needed", reason, target.string()));
+      "moved a log that {} to {}; delete it when it is no longer needed", reason, location));
 }
 
 }  // namespace slotlog::storage

@@ -91,21 +91,26 @@ Options make_next_options(const Options& options, const fs::path& data_directory
 
 }  // namespace
 
-void export_excerpt(const Options& options, const fs::path& excerpt_directory) {
+void export_excerpt(const Options& options, const fs::path& target_directory) {
   const File lock = acquire_replica_lock(options);
   const fs::path& directory = options.data_directory;
   refuse_incomplete_import(options);
   static_cast<void>(is_current_generation(options));
   refuse_unadopted_segments(options);
-  if (options.is_buffer_on_disk) {
-    copy_file_durably(options.buffer_path, excerpt_directory / options.buffer_path.filename());
-  } else if (fs::exists(options.buffer_path) && !fs::exists(get_shutdown_record_path(directory))) {
+  if (!options.is_buffer_on_disk && fs::exists(options.buffer_path) &&
+      !fs::exists(get_shutdown_record_path(directory))) {
     throw std::runtime_error(
         fmt::format("{} may hold orders that the disk lacks; start replica {} and stop it with "
                     "SIGTERM",
                     options.buffer_path.string(), get_value(options.owner.replica)));
   }
   const LogTip start = choose_excerpt_start(options);
+  // Recovery would take an incomplete excerpt for a replica that has lost its log.
+  const fs::path excerpt_directory = target_directory.string() + ".incomplete";
+  fs::remove_all(excerpt_directory);
+  if (options.is_buffer_on_disk) {
+    copy_file_durably(options.buffer_path, excerpt_directory / options.buffer_path.filename());
+  }
   write_log_start(excerpt_directory, start);
   copy_log(directory, excerpt_directory, start);
   for (const fs::path& detached_directory : list_detached_directories(options)) {
@@ -116,6 +121,8 @@ void export_excerpt(const Options& options, const fs::path& excerpt_directory) {
     copy_segments(detached_directory, target, catalog.find_segment({.index = start.next_index}));
   }
   copy_file_durably(get_disk_state_path(directory), get_disk_state_path(excerpt_directory));
+  fs::rename(excerpt_directory, target_directory);
+  sync_path(target_directory.parent_path());
 }
 
 ExcerptImport::ExcerptImport(Options options, fs::path excerpt_directory)

@@ -8,7 +8,7 @@ namespace slotlog::storage {
 
 // Creates `excerpt_directory`. Throws if the replica is running, or has state only in shared
 // memory.
-void export_excerpt(const Options& options, const std::filesystem::path& excerpt_directory);
+void export_excerpt(const Options& options, const std::filesystem::path& target_directory);
 
 // Replaces the end of the replica's log, and its state, by an excerpt that recovery has converted
 // to the next generation. `options` are of the old one. If it is interrupted, it can be repeated.

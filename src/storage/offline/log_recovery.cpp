@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/assertion.h"
+#include "base/directory_contents.h"
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/offline/generation.h"
 #include "storage/offline/recovery_input.h"
@@ -140,8 +141,10 @@ void LogRecovery::convert_replica(ReplicaId id) {
   ++options.owner.cluster.generation;
   StoppedReplica* prefix = replicas_[id].get();
   // An interrupted recovery has stored the input. The excerpt of an imported replica has none.
-  if (prefix->has_log() && !(prefix->is_converted() &&
-                             read_recovery_input(options.data_directory, options_[id].owner))) {
+  // Only an empty directory declares a replica lost.
+  if (has_files(options.data_directory) &&
+      !(prefix->is_converted() &&
+        read_recovery_input(options.data_directory, options_[id].owner))) {
     write_recovery_input(options.data_directory, make_recovery_input(options_[id].owner, *prefix));
   }
   const RecoveryPlan::Replica& plan = plan_.replicas[id];

@@ -14,6 +14,7 @@
 #include "storage/offline/checkpoint_verification.h"
 #include "storage/offline/tip_reader.h"
 #include "storage/segments/log_start.h"
+#include "storage/segments/segment_chain.h"
 #include "storage/segments/segment_verification.h"
 
 namespace slotlog::storage {
@@ -29,6 +30,8 @@ constexpr auto kTableTimeout = std::chrono::seconds(3);
 struct SegmentTask {
   std::filesystem::path path;
   SegmentId id;
+  // It starts within the previous segment, whose chain has its parent position.
+  bool overlaps_previous = false;
   bool is_last = false;
   SegmentVerification result;
 };
@@ -93,9 +96,9 @@ bool is_copied_archive(const Options& options) {
     if (entry.path() != get_segment_directory(directory) && entry.path().filename() != "lost+found")
       return false;
   }
-  const std::vector<SegmentId> segments = list_segments(directory);
+  const std::vector<ArchivedSegment> segments = list_segment_files(directory);
   SegmentReader reader;
-  if (!segments.empty()) reader.open_segment(get_segment_path(directory, segments.front()));
+  if (!segments.empty()) reader.open_segment(segments.front().path);
   const auto header = reader.read_header(0);
   return header && header->cluster.name == options.owner.cluster.name;
 }
@@ -115,14 +118,31 @@ void check_small_files(const Options& options, ReplicaVerification& report) {
   }
 }
 
+// With restored segments, these are the files that a start would select, and the unreadable ones.
+std::vector<SegmentTask> list_segment_tasks(const std::filesystem::path& data_directory) {
+  std::vector<SegmentTask> tasks;
+  const std::vector<SegmentFile> files = link_restored_log(data_directory);
+  if (files.empty()) {
+    for (const SegmentId id : list_segments(data_directory)) {
+      tasks.push_back({get_segment_path(data_directory, id), id});
+    }
+    return tasks;
+  }
+  bool is_linked = false;
+  for (const SegmentFile& file : files) {
+    if (!file.is_selected && file.tip && !file.is_conflicting) continue;
+    tasks.push_back({file.path, file.id, file.is_selected && is_linked});
+    is_linked = file.is_linked;
+  }
+  return tasks;
+}
+
 Snapshot take_snapshot(const Options& options) {
   Snapshot snapshot{read_shutdown_record(options.data_directory),
                     read_log_start(options.data_directory)};
   const SegmentId first = make_segment_id(snapshot.start);
-  for (const SegmentId id : list_segments(options.data_directory)) {
-    if (id < first) continue;
-    snapshot.segments.push_back({get_segment_path(options.data_directory, id), id});
-  }
+  snapshot.segments = list_segment_tasks(options.data_directory);
+  std::erase_if(snapshot.segments, [&](const SegmentTask& task) { return task.id < first; });
   if (!snapshot.segments.empty()) snapshot.segments.back().is_last = true;
   return snapshot;
 }
@@ -147,8 +167,8 @@ void join_segments(const Options& options, Snapshot& snapshot, ReplicaVerificati
   const auto report_gap = [&](std::string reason) {
     if (end) report.damage.push_back({end->path, end->offset, std::move(reason)});
   };
-  for (const auto& [path, id, is_last, result] : snapshot.segments) {
-    if (result.parent && !is_same_prefix(*result.parent, report.tip)) {
+  for (const auto& [path, id, overlaps_previous, is_last, result] : snapshot.segments) {
+    if (result.parent && !overlaps_previous && !is_same_prefix(*result.parent, report.tip)) {
       report_gap(fmt::format("the log ends at batch {}, and {} does not continue it",
                              report.tip.position.batch_number, path.filename().string()));
     }

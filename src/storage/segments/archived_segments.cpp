@@ -44,6 +44,11 @@ std::vector<ArchivedSegment> list_archived_segments(const fs::path& directory) {
   return segments;
 }
 
+std::vector<ArchivedSegment> list_segment_files(const fs::path& data_directory) {
+  const fs::path directory = get_segment_directory(data_directory);
+  return fs::exists(directory) ? list_archived_segments(directory) : std::vector<ArchivedSegment>{};
+}
+
 fs::path exclude_segment_file(const fs::path& path, std::string_view suffix) {
   fs::path target = fmt::format("{}.{}", path.string(), suffix);
   for (int number = 2; fs::exists(target); ++number) {

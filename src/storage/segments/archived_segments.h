@@ -28,4 +28,7 @@ std::vector<ArchivedSegment> list_archived_segments(const std::filesystem::path&
 std::filesystem::path exclude_segment_file(const std::filesystem::path& path,
                                            std::string_view suffix);
 
+// The segments of a replica, with either kind of name, in log order.
+std::vector<ArchivedSegment> list_segment_files(const std::filesystem::path& data_directory);
+
 }  // namespace slotlog::storage

@@ -182,4 +182,13 @@ void link_segment_files(std::span<SegmentFile> files, const SegmentPredicate& ha
   for (SegmentFile* file : readable) classify_file(file, selected);
 }
 
+std::vector<SegmentFile> link_restored_log(const std::filesystem::path& data_directory) {
+  if (std::ranges::none_of(list_segment_files(data_directory), &ArchivedSegment::has_unique_name)) {
+    return {};
+  }
+  std::vector<SegmentFile> files = read_segment_files(get_segment_directory(data_directory));
+  link_segment_files(files);
+  return files;
+}
+
 }  // namespace slotlog::storage

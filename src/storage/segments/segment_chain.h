@@ -53,4 +53,7 @@ std::vector<SegmentFile> read_segment_files(const std::filesystem::path& directo
 using SegmentPredicate = std::function<bool(const SegmentFile&)>;
 void link_segment_files(std::span<SegmentFile> files, const SegmentPredicate& has_void_tip = {});
 
+// A replica's linked segment files if one of them still has its name from an archive; else nothing.
+std::vector<SegmentFile> link_restored_log(const std::filesystem::path& data_directory);
+
 }  // namespace slotlog::storage

@@ -69,6 +69,25 @@ TEST_F(Archiving, SegmentThatNoPeerRepairsIsTrimmedAndReportedAsAGap) {
   EXPECT_EQ(get_archived_range().first, log.get_tip(9).next_index);
 }
 
+TEST_F(Archiving, DamagedSegmentDoesNotReplaceItsValidCopy) {
+  replica.options.retention.archive_command = "cp \"$1\" " + archive.string();
+  replica.start();
+  replica.write_blocks(6);
+  replica.write_certified_checkpoint();
+  close_day();
+  replica.shut_down();
+  const fs::path path = list_archived_segments(archive).at(0).path;
+  const auto expected_bytes = read_whole_file(path);
+  fs::remove(replica.options.data_directory / "archived");
+  flip_bit(replica.list_segment_paths().front(), kBlockAlignment + 500);
+  replica.options.retention.bytes = 1;
+  replica.start();
+  replica.write_blocks(1);
+  replica.write_certified_checkpoint();
+  close_day();
+  EXPECT_TRUE(read_whole_file(path) == expected_bytes);
+}
+
 TEST_F(Archiving, CursorOfAnEarlierReleaseIsContinued) {
   struct Cursor {
     ClusterId cluster;

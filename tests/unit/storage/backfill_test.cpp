@@ -152,6 +152,36 @@ TEST_F(Backfill, FalseTimestampOfARangeIsCorrected) {
   expect_whole_log();
 }
 
+TEST_F(Backfill, SmallRangesWithFalseTimestampsDoNotStarveTheCorrectPeer) {
+  int false_range_count = 0;
+  filter_response = [&](std::size_t source, std::uint64_t batch_number, ByteVector& records) {
+    if (source != 1 || batch_number != 0) return true;
+    const LogTip start = read_log_start(replicas[0].options.data_directory);
+    LogTip begin = log.get_tip(start.position.batch_number - 1);
+    begin.timestamp_ns = 0;
+    records.clear();
+    append_value(records, begin);
+    ++false_range_count;
+    return true;
+  };
+  run_backfill();
+  EXPECT_LE(false_range_count, 2 * std::ssize(replicas[2].list_segment_paths()));
+  expect_whole_log();
+}
+
+TEST_F(Backfill, FalseTimestampOfARangeDoesNotDateAGap) {
+  int range_count = 1;
+  filter_response = [&](std::size_t, std::uint64_t batch_number, ByteVector& records) {
+    if (batch_number == 0) std::fill_n(records.rbegin(), 8, std::byte{0});
+    if (batch_number == 0 && --range_count < 0) records.clear();
+    return true;
+  };
+  run_backfill();
+  const std::filesystem::path& directory = replicas[0].options.data_directory;
+  const LogTip start = log.get_tip(read_log_start(directory).position.batch_number);
+  EXPECT_GE(Archive(directory).read_timestamp(get_last_index(start)), start.timestamp_ns);
+}
+
 // The first pass ends at a false start that nothing corrects. The second fetches what precedes it.
 TEST_F(Backfill, FalseTimestampOfARangeLeavesTheArchiveReadable) {
   const std::filesystem::path path = replicas[0].options.data_directory / "archive";

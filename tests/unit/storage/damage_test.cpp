@@ -274,6 +274,33 @@ TEST_F(RepairTest, TwoDamagedReplicasRepairEachOther) {
   expect_repaired(replicas[1]);
 }
 
+TEST_F(RepairTest, PeerThatAnswersSlowlyLosesItsTurn) {
+  is_lost = [](std::size_t, std::size_t target) { return target == 1; };
+  fs::remove(paths[1]);
+  run_repairs(3);
+  for (std::uint64_t number = 46; number < 90; ++number) {
+    ByteVector buffer;
+    const RepairResponse response{number, log.get_batch(number).record.bytes};
+    send_message(1, ReplicaId{0}, encode_message<PeerMessage>(response, buffer));
+    run_repairs(8);
+  }
+  expect_repaired(replicas[0]);
+}
+
+TEST_F(RepairTest, PeerThatSendsOneFalseBatchAndStopsLosesItsTurn) {
+  TestLog forged(4, 200, 46);
+  ByteVector buffer;
+  const ByteSpan response =
+      encode_message<PeerMessage>(RepairResponse{46, forged.get_batch(46).record.bytes}, buffer);
+  is_lost = [&](std::size_t, std::size_t target) {
+    if (target == 1) messages.emplace_back(1, 0, ByteVector(response.begin(), response.end()));
+    return target == 1;
+  };
+  fs::remove(paths[1]);
+  run_repairs();
+  expect_repaired(replicas[0]);
+}
+
 TEST_F(RepairTest, ConsistentForgedChainIsNeverInstalled) {
   is_lost = [](auto...) { return true; };
   fs::remove(paths[1]);

@@ -1,0 +1,74 @@
+"""`slotlog recover` with linked directories and files, and after a failed export."""
+
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import NODES, Cluster
+from harness.storage import flip_bit, hash_stored_files, list_segments, wait_until_durable
+
+pytestmark = pytest.mark.parametrize("transport", ["shm"])
+
+
+@pytest.mark.parametrize("is_superseded", [False, True])
+def test_segments_stay_on_their_own_volume(cluster: Cluster, is_superseded: bool) -> None:
+    cluster.initialize(checkpoint_interval_bytes=32 << 20, write_ahead_buffer_bytes=128 << 20,
+                       segment_bytes=256 << 10)
+    data_directory = cluster.get_data_directory("replica-0")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as volume:
+        (data_directory / "segments").symlink_to(volume)
+        cluster.start_nodes(*NODES)
+        cluster.wait_for_full_view()
+        for _ in range(4):
+            cluster.commit_orders(200, payload_size=2000)
+            wait_until_durable(cluster)
+        cluster.stop_nodes(*reversed(NODES))
+        previous_state = (data_directory / "state").read_bytes()
+        if not is_superseded:
+            flip_bit(list_segments(cluster, "replica-0")[0], 5000)
+        cluster.read_output("recover", "--confirm")
+        if is_superseded:
+            (data_directory / "state").write_bytes(previous_state)
+        cluster.start_nodes(*NODES)
+        cluster.wait_for_full_view()
+        cluster.check_promises()
+        cluster.stop_nodes(*reversed(NODES))
+        assert (data_directory / "segments").is_symlink()
+        assert any(Path(volume).glob("superseded-1/*.segment")) == is_superseded
+
+
+@pytest.mark.parametrize("is_outdated", [False, True])
+def test_failed_export_does_not_declare_a_host_lost(cluster: Cluster, tmp_path: Path,
+                                                    is_outdated: bool) -> None:
+    cluster.initialize()
+    cluster.read_output("recover", "--export", tmp_path / "previous")
+    cluster.read_output("recover", "--confirm")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    cluster.commit_orders(10, payload_size=2000)
+    wait_until_durable(cluster)
+    cluster.stop_nodes(*reversed(NODES))
+    if is_outdated:
+        shutil.copy(cluster.directory / "cluster.toml", tmp_path / "previous")
+        cluster.run_command("recover", "--confirm", directory=tmp_path / "previous")
+        hashes = hash_stored_files(cluster)
+        result = cluster.run_command("recover", "--import", tmp_path / "previous")
+        assert "has changed" in result.stderr and hash_stored_files(cluster) == hashes
+    else:
+        cluster.command_prefix = ["prlimit", "--fsize=8192", "--core=0"]
+        assert cluster.run_command("recover", "--export", tmp_path / "next").returncode != 0
+        cluster.command_prefix = []
+        assert not (tmp_path / "next/replica-0/data").exists()
+        cluster.read_output("recover", "--export", tmp_path / "next")
+
+
+def test_recovery_keeps_the_target_of_a_linked_config(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.initialize()
+    path = cluster.directory / "cluster.toml"
+    target = path.rename(tmp_path / "shared.toml")
+    path.symlink_to(target)
+    expected_text = target.read_text()
+    cluster.read_output("recover", "--confirm")
+    assert target.read_text() == expected_text and cluster.read_config()["generation"] == 2
