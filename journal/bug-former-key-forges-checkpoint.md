@@ -15,8 +15,7 @@
   No message or file format changes.
 - **Cost:** Such an installation needs both peers. Only a replaced, wiped or restored replica is behind the replacement, and
   one that is recovering needs both anyway. Older lost certificates of former keys stay lost.
-- **Still open:** `recover` and `verify` accept former keys. They have no peer to ask, and such a certificate may be the
-  only base of a trimmed log.
+- **Offline commands:** See [`recover` and `verify`](bug-recover-trusts-former-key.md).
 - **Tests:** `ScriptedFetch.CertificateOfAFormerKeyCommitsNothing` and the three `*FormerKey*` cases of `checkpointer_test` fail
   without the fix. `test_replica_catches_up_if_its_former_key_signed_every_checkpoint` checks progress on real processes.
   The forgery itself was not run on real processes.

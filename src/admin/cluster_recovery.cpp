@@ -6,11 +6,13 @@
 #include <fstream>
 #include <set>
 
+#include "admin/key_change.h"
 #include "admin/recovery_steps.h"
 #include "base/errors.h"
 #include "base/whole_file.h"
 #include "config/config_file.h"
 #include "config/layout.h"
+#include "storage/offline/firm_capacity.h"
 
 namespace slotlog::admin {
 namespace {
@@ -165,7 +167,9 @@ ClusterRecovery::ClusterRecovery(config::ClusterConfig config, std::optional<Rep
       authenticator_(config_.get_cluster_id(), keyring_),
       options_{&authenticator_, read_registers(config_), has_several_hosts(config_),
                truncates_at_damage},
-      logs_(make_reporting_storage_options(config_), source, options_),
+      logs_(storage::call_with_firm_capacity(
+          make_reporting_storage_options(config_),
+          [&](const auto& replicas) { return storage::LogRecovery(replicas, source, options_); })),
       disputed_index_(find_disputed_index(config_, logs_.get_plan())) {}
 
 std::string ClusterRecovery::format_report() const {
@@ -241,6 +245,7 @@ void ClusterRecovery::start_next_generation() {
   config_.disputed_log_id = disputed_index_ ? make_log_id(logs_.get_plan().kept) : 0;
   // The new generation numbers its views from 0 again, and accepts no earlier signature.
   config_.former_replica_keys.clear();
+  invalidate_revoked_keys(config_);
   for (const ReplicaId id : protocol::kReplicaIds) reset_void_retention_limit(config_, id);
   for (const protocol::MemnodeId id : protocol::kMemnodeIds) reset_memnode(config_, id);
   config::save_recovered_config(config_);

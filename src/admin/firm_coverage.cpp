@@ -63,13 +63,18 @@ Json list_firms(OperatorClient& client) {
   Json firms = Json::array();
   // The log may have firms that this cluster.toml lacks.
   for (std::uint32_t firm = 0; firm < kMaxFirmCount; ++firm) {
-    const RegistryState state = client.query_registry({KeyRole::kFirm, firm}).state;
-    if (state.key == crypto::PublicKey{}) break;
+    const RegistryAnswer answer = client.query_registry({KeyRole::kFirm, firm});
+    const RegistryState& state = answer.state;
+    client.restart_timeout();
+    // A void addition leaves an unused id before later firms.
+    if (state.key == crypto::PublicKey{}) {
+      if (firm >= std::max(answer.firm_capacity, client.get_config().get_firm_count())) break;
+      continue;
+    }
     firms.push_back({{"id", firm},
                      {"status", get_status_name(state.firm.status)},
                      {"rate_limit", state.firm.rate_limit},
                      {"sessions", list_sessions(FirmId{firm}, bitmaps)}});
-    client.restart_timeout();
   }
   return {{"firms", std::move(firms)}, {"unseen_replicas", std::move(unseen_replicas)}};
 }

@@ -33,7 +33,57 @@ fs::path get_addition_marker_path(const config::ClusterConfig& config,
   return config::get_key_path(config.directory, identity).replace_extension(".adding");
 }
 
+// `extension` is ".added" for a firm that `add-firm` has added, and ".revoked" once it is revoked.
+fs::path get_firm_marker_path(const config::ClusterConfig& config, std::uint32_t firm,
+                              std::string_view extension) {
+  const fs::path key_path = config::get_key_path(config.directory, {link::Role::kFirm, firm});
+  return key_path.parent_path() / "added-firms" / key_path.filename().replace_extension(extension);
+}
+
+fs::path get_former_key_path(const config::ClusterConfig& config,
+                             const link::PeerIdentity& identity, std::size_t index) {
+  return config::get_key_path(config.directory, identity) += fmt::format(".former-{}", index + 1);
+}
+
+std::size_t count_former_keys(const config::ClusterConfig& config,
+                              const link::PeerIdentity& identity) {
+  std::size_t count = 0;
+  while (fs::exists(get_former_key_path(config, identity, count))) ++count;
+  return count;
+}
+
 }  // namespace
+
+crypto::PublicKey generate_unusable_key() {
+  return crypto::SecretKey::generate_key().get_public_key();
+}
+
+std::vector<crypto::SecretKey> read_former_keys(const config::ClusterConfig& config,
+                                                const link::PeerIdentity& identity) {
+  // Each key costs a handshake with every replica.
+  constexpr std::size_t kMaxKeyCount = 4;
+  std::vector<crypto::SecretKey> keys;
+  for (std::size_t index = count_former_keys(config, identity);
+       index-- > 0 && keys.size() < kMaxKeyCount;) {
+    keys.push_back(config::read_key_file(get_former_key_path(config, identity, index)));
+  }
+  return keys;
+}
+
+void record_revocation(const config::ClusterConfig& config, std::uint32_t firm) {
+  const fs::path path = get_firm_marker_path(config, firm, ".added");
+  if (!fs::exists(path)) return;
+  fs::rename(path, get_firm_marker_path(config, firm, ".revoked"));
+  sync_path(path.parent_path());
+}
+
+void invalidate_revoked_keys(config::ClusterConfig& config) {
+  auto& keys = config.public_keys.at(static_cast<std::size_t>(link::Role::kFirm));
+  for (std::uint32_t firm = 0; firm < keys.size(); ++firm) {
+    if (fs::exists(get_firm_marker_path(config, firm, ".revoked")))
+      keys[firm] = generate_unusable_key();
+  }
+}
 
 bool is_addition_interrupted(const config::ClusterConfig& config,
                              const link::PeerIdentity& identity) {
@@ -96,10 +146,24 @@ void KeyChange::save_files() const {
   if (generated_key_) {
     const fs::path path = config::get_key_path(config_.directory, identity_);
     copy_owner_and_mode(path, File(get_pending_path(), O_RDONLY | O_NOFOLLOW).get_descriptor());
+    if (identity_.role == link::Role::kOperator && fs::exists(path)) {
+      const fs::path former_path =
+          get_former_key_path(config_, identity_, count_former_keys(config_, identity_));
+      fs::create_hard_link(path, former_path);
+    }
     fs::rename(get_pending_path(), path);
     sync_path(path.parent_path());
+  } else if (fs::exists(get_pending_path()) &&
+             find_key_file(config_, identity_) != get_pending_path()) {
+    // An interrupted run may have committed that key. The next rotation must not restore it.
+    remove_file_durably(get_pending_path());
   }
   if (!fs::exists(marker_path)) return;
+  if (identity_.role == link::Role::kFirm) {
+    const fs::path path = get_firm_marker_path(config_, identity_.id, ".added");
+    create_directories_durably(path.parent_path());
+    replace_file_durably(path, {});
+  }
   install_shutdown_handler();
   remove_file_durably(marker_path);
 }

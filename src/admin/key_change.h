@@ -48,4 +48,18 @@ std::optional<std::filesystem::path> find_key_file(const config::ClusterConfig& 
 // Creates the key file `path` durably. Throws InputError if it exists.
 crypto::SecretKey generate_key_file(const std::filesystem::path& path);
 
+// A public key whose secret key nobody has.
+[[nodiscard]] crypto::PublicKey generate_unusable_key();
+
+// The latest secret keys that rotations of the operator `identity` have replaced. A recovery that
+// makes those rotations void makes one of them valid again.
+[[nodiscard]] std::vector<crypto::SecretKey> read_former_keys(const config::ClusterConfig& config,
+                                                              const link::PeerIdentity& identity);
+
+// Notes a committed revocation beside the keys, if `firm` was added from this directory.
+void record_revocation(const config::ClusterConfig& config, std::uint32_t firm);
+// Gives those firms unusable keys. Replicas accept a key of cluster.toml that no command overrides,
+// so it would be valid after a recovery that makes the addition and the revocation void.
+void invalidate_revoked_keys(config::ClusterConfig& config);
+
 }  // namespace slotlog::admin

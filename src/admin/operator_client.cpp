@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "admin/key_change.h"
 #include "base/errors.h"
 #include "config/config_file.h"
 #include "config/key_file.h"
@@ -45,7 +46,10 @@ OperatorClient::OperatorClient(const OperatorOptions& options)
       links_(std::in_place, config_, operator_id_, std::vector{key_}) {}
 
 void OperatorClient::add_next_key(const crypto::SecretKey& key) {
-  links_.emplace(config_, operator_id_, std::vector{key_, key});
+  if (config_.generation > 1) former_keys_ = read_former_keys(config_, get_identity());
+  std::vector keys{key_, key};
+  keys.insert(keys.end(), former_keys_.begin(), former_keys_.end());
+  links_.emplace(config_, operator_id_, keys);
 }
 
 RegistryAnswer OperatorClient::query_registry(const KeyOwner& owner) {
@@ -61,10 +65,10 @@ RegistryState OperatorClient::query_known_owner(const KeyOwner& owner) {
   return state;
 }
 
-SignedCommand OperatorClient::sign_command(const AdminCommand& command,
-                                           std::uint64_t number) const {
+SignedCommand OperatorClient::sign_command(const AdminCommand& command, std::uint64_t number,
+                                           const crypto::SecretKey& key) const {
   SignedCommand signed_command{number, operator_id_, command};
-  const Ed25519Keyring keyring(key_, {}, {});
+  const Ed25519Keyring keyring(key, {}, {});
   signed_command.signature =
       Authenticator(config_.get_cluster_id(), keyring).sign_command(signed_command);
   return signed_command;
@@ -119,7 +123,12 @@ RegistryState OperatorClient::send_until_committed(const AdminCommand& command, 
       throw InputError(fmt::format("{} does not apply to firm {}: {}",
                                    get_action_name(command.action), command.subject, conflict));
     }
-    if (!sent) sent = sign_command(command, state.last_command.number + 1);
+    if (!sent) {
+      const auto former =
+          std::ranges::find(former_keys_, state.key, &crypto::SecretKey::get_public_key);
+      sent = sign_command(command, state.last_command.number + 1,
+                          former == former_keys_.end() ? key_ : *former);
+    }
     links_->send_request(CommandRequest{*sent, message});
   }
   throw std::runtime_error("the command has not committed within the timeout");

@@ -56,7 +56,8 @@ class OperatorClient {
 
  private:
   [[nodiscard]] protocol::SignedCommand sign_command(const AdminCommand& command,
-                                                     std::uint64_t number) const;
+                                                     std::uint64_t number,
+                                                     const crypto::SecretKey& key) const;
   [[nodiscard]] bool is_applied_permanently(const AdminCommand& command,
                                             const protocol::RegistryState& state) const;
   // `sent` receives each signed command before it is sent.
@@ -68,6 +69,8 @@ class OperatorClient {
   Duration timeout_;
   MonotonicTime deadline_;
   crypto::SecretKey key_;
+  // Empty except in a rotation of `key_`, which may repeat a void one.
+  std::vector<crypto::SecretKey> former_keys_;
   std::optional<OperatorLinks> links_;
 };
 

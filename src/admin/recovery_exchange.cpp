@@ -12,6 +12,7 @@
 #include "config/config_file.h"
 #include "config/layout.h"
 #include "storage/format/state_files.h"
+#include "storage/offline/firm_capacity.h"
 #include "storage/offline/generation.h"
 #include "storage/offline/log_excerpt.h"
 
@@ -65,7 +66,9 @@ void export_local_replicas(const config::ClusterConfig& config,
                                    excerpt_directory.string()));
     }
     if (node.role != link::Role::kReplica) continue;
-    storage::export_excerpt(replicas[get_replica_id(node)], excerpt_directory);
+    storage::call_with_firm_capacity(replicas, [&](const auto& options) {
+      storage::export_excerpt(options[get_replica_id(node)], excerpt_directory);
+    });
     mark_engine(config, copy, get_replica_id(node));
   }
   for (const link::PeerIdentity& node : list_local_nodes(config)) {
@@ -124,7 +127,9 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
   for (const link::PeerIdentity& node : list_local_nodes(config)) {
     if (node.role != link::Role::kReplica) continue;
     const protocol::ReplicaId id = get_replica_id(node);
-    imports.try_emplace(id, replicas[id], config::get_data_directory(recovered, node));
+    storage::call_with_firm_capacity(replicas, [&](const auto& options) {
+      imports.try_emplace(id, options[id], config::get_data_directory(recovered, node));
+    });
   }
   const auto has_imported = [&](const link::PeerIdentity& node) {
     return node.role == link::Role::kReplica ? imports.at(get_replica_id(node)).is_complete()

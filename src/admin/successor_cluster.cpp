@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "admin/cluster_recovery.h"
+#include "admin/key_change.h"
 #include "base/errors.h"
 #include "base/whole_file.h"
 #include "config/config_file.h"
@@ -78,10 +79,11 @@ protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive
 void apply_logged_keys(const protocol::Registry& registry, ClusterConfig& config) {
   for (const link::Role role : config::kKeyRoles) {
     std::vector<crypto::PublicKey>& keys = config.public_keys[protocol::get_value(role)];
-    for (std::uint32_t id = 0; id <= keys.size(); ++id) {
+    for (std::uint32_t id = 0; id < protocol::kMaxFirmCount; ++id) {
       const crypto::PublicKey* key = registry.find_key(config::find_key_owner({role, id}).value());
       if (key == nullptr) continue;
-      if (id == keys.size()) keys.emplace_back();
+      // A void addition leaves an unused id.
+      while (id >= keys.size()) keys.push_back(generate_unusable_key());
       keys[id] = *key;
       const fs::path path = config::get_key_path(config.directory, {role, id});
       if (fs::exists(path) && config::read_key_file(path).get_public_key() != *key)

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "admin/firm_coverage.h"
+#include "admin/key_change.h"
 #include "admin/key_operations.h"
 #include "base/hex.h"
 #include "cli/operator_command.h"
@@ -97,8 +98,14 @@ class ChangeFirmCommand final : public OperatorCommand {
   }
 
   Json run_operation(admin::OperatorClient& client) override {
-    client.query_known_owner({KeyRole::kFirm, command_.subject});
-    return {{"firm", command_.subject}, {"index", get_value(client.commit_command(command_))}};
+    const bool is_revocation = command_.action == AdminAction::kRevokeFirm;
+    // After a void addition, the replicas would accept the firm once they get this cluster.toml.
+    if (!is_revocation || command_.subject >= client.get_config().get_firm_count()) {
+      client.query_known_owner({KeyRole::kFirm, command_.subject});
+    }
+    const protocol::LogIndex index = client.commit_command(command_);
+    if (is_revocation) admin::record_revocation(client.get_config(), command_.subject);
+    return {{"firm", command_.subject}, {"index", get_value(index)}};
   }
 
   AdminCommand command_;

@@ -11,6 +11,7 @@
 #include "config/node_keyring.h"
 #include "config/storage_options.h"
 #include "storage/archive/archive.h"
+#include "storage/offline/firm_capacity.h"
 #include "storage/offline/verification.h"
 
 namespace slotlog::cli {
@@ -144,7 +145,9 @@ class VerifyCommand final : public Command {
     const protocol::Authenticator authenticator(config.get_cluster_id(), keyring);
     const auto replicas = config::make_storage_options(config);
     storage::Verification verification =
-        storage::verify_replicas(replicas, thread_count_, &authenticator);
+        storage::call_with_firm_capacity(replicas, [&](const auto& options) {
+          return storage::verify_replicas(options, thread_count_, &authenticator);
+        });
     storage::check_checkpoints_exist(replicas, config.settings.checkpoint_interval_bytes,
                                      verification);
     (prints_json_ ? print_json : print_text)(verification);

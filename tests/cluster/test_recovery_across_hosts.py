@@ -1,6 +1,5 @@
 """`slotlog recover` on excerpts of the logs, and readers that resume after it."""
 
-import json
 import shutil
 from pathlib import Path
 
@@ -34,8 +33,6 @@ def test_excerpts_recover_the_whole_log(cluster: Cluster, tmp_path: Path, durabi
     cluster.start(durability=durability, segment_bytes=256 << 10)
     cluster.commit_orders(2000, payload_size=2000)
     wait_until_durable(cluster)
-    wait_until(lambda: json.loads(cluster.read_output("verify", "--json"))["replicas"][0]
-               ["signed_index"] > 1700, "the last checkpoint is certified")
     assert "running" in cluster.run_command("recover", "--export", tmp_path / "early").stderr
     cluster.cut_power(*NODES)
     recover_through_excerpts(cluster, tmp_path / "recovery")

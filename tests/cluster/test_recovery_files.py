@@ -57,9 +57,10 @@ def test_failed_export_does_not_declare_a_host_lost(cluster: Cluster, tmp_path: 
         result = cluster.run_command("recover", "--import", tmp_path / "previous")
         assert "has changed" in result.stderr and hash_stored_files(cluster) == hashes
     else:
-        cluster.command_prefix = ["prlimit", "--fsize=8192", "--core=0"]
-        assert cluster.run_command("recover", "--export", tmp_path / "next").returncode != 0
-        cluster.command_prefix = []
+        export = cluster.start_process("export", [
+            "prlimit", "--fsize=8192", "--core=0", cluster.program, "recover", cluster.directory,
+            "--export", tmp_path / "next"])
+        assert export.wait_for_exit() != 0
         assert not (tmp_path / "next/replica-0/data").exists()
         cluster.read_output("recover", "--export", tmp_path / "next")
 

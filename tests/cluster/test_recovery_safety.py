@@ -1,5 +1,6 @@
 """A start, `recover` and `--import` destroy no valid block, and prove a report of no loss."""
 
+import json
 import re
 import shutil
 from pathlib import Path
@@ -179,8 +180,8 @@ def test_replica_that_was_declared_lost_imports_and_rejoins(cluster: Cluster,
     check_continued_log(cluster, int(re.findall(r"starts at index (\d+)", report)[0]))
 
 
-def test_recover_refuses_a_trimmed_fork_without_a_certificate(cluster: Cluster,
-                                                              tmp_path: Path) -> None:
+def fork_last_replica(cluster: Cluster, tmp_path: Path) -> None:
+    """Gives replica 2 a longer log of another history, with certified checkpoints."""
     cluster.start()
     cluster.commit_orders(10)
     stop_cluster(cluster)
@@ -195,12 +196,34 @@ def test_recover_refuses_a_trimmed_fork_without_a_certificate(cluster: Cluster,
     cluster.commit_orders(10, firm=1)
     stop_cluster(cluster)
     lose_disks(cluster, "replica-2")
-    (tmp_path / "fork/replica-2/data/checkpoints/journal").unlink()
     (tmp_path / "fork/replica-2/data").rename(cluster.get_data_directory("replica-2"))
+
+
+def check_fork_is_refused(cluster: Cluster, tmp_path: Path) -> None:
     cluster.read_output("recover", "--export", tmp_path / "recovery")
     result = cluster.run_command("recover", "--confirm", directory=tmp_path / "recovery")
     assert result.returncode == 1 and "--source" in result.stderr
     assert NO_LOSS not in result.stdout and "proved" not in result.stdout
+
+
+def test_recover_refuses_a_trimmed_fork_without_a_certificate(cluster: Cluster,
+                                                              tmp_path: Path) -> None:
+    fork_last_replica(cluster, tmp_path)
+    (cluster.get_data_directory("replica-2") / "checkpoints/journal").unlink()
+    check_fork_is_refused(cluster, tmp_path)
+
+
+def test_former_key_proves_no_checkpoint_of_one_replica(cluster: Cluster, tmp_path: Path) -> None:
+    fork_last_replica(cluster, tmp_path)
+    path = cluster.directory / "cluster.toml"
+    for replica_id, key in enumerate(cluster.read_config()["replica_keys"][:2]):
+        output = cluster.run_command("generate-key", directory=tmp_path / str(replica_id)).stdout
+        path.write_text(path.read_text().replace(key, re.findall("[0-9a-f]{64}", output)[0])
+                        + f'[[former_replica_keys]]\nreplica = {replica_id}\nkey = "{key}"\n'
+                        "last_view = 1000\nlast_batch = 100000\n")
+    report = json.loads(cluster.run_command("verify", "--json").stdout)
+    assert report["replicas"][2]["signed_index"] == 0 and not report["replicas"][2]["damage"]
+    check_fork_is_refused(cluster, tmp_path)
 
 
 def test_recover_refuses_the_directory_in_which_init_wrote_the_bundles(cluster: Cluster) -> None:

@@ -2,6 +2,8 @@
 
 import json
 import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import pytest
 
@@ -37,21 +39,28 @@ def test_addition_does_not_take_the_id_of_an_interrupted_rotation(cluster: Clust
     assert json.loads(cluster.read_output("add-firm"))["firm"] == FIRM_COUNT
 
 
-@pytest.mark.parametrize("have_replicas_key", [False, True])
-def test_void_addition_is_repeated_with_its_id(cluster: Cluster, have_replicas_key: bool) -> None:
-    cluster.start()
+@contextmanager
+def make_commands_void(cluster: Cluster) -> Iterator[None]:
+    """Recovers the running cluster to its state before the block, and leaves it stopped."""
     cluster.commit_orders(1)
     cluster.stop_nodes(*reversed(NODES))
     backup_directory = shutil.copytree(cluster.directory, cluster.directory.parent / "backup",
                                        ignore=shutil.ignore_patterns("run"))
     cluster.start_nodes(*NODES)
-    cluster.read_output("add-firm", "--rate", 500)
-    key = cluster.read_config()["firm_keys"][FIRM_COUNT]
+    yield
     cluster.cut_power(*NODES)
     for node in NODES:
         shutil.rmtree(cluster.directory / node)
         shutil.move(backup_directory / node, cluster.directory)
     cluster.read_output("recover", "--confirm")
+
+
+@pytest.mark.parametrize("have_replicas_key", [False, True])
+def test_void_addition_is_repeated_with_its_id(cluster: Cluster, have_replicas_key: bool) -> None:
+    cluster.start()
+    with make_commands_void(cluster):
+        cluster.read_output("add-firm", "--rate", 500)
+    key = cluster.read_config()["firm_keys"][FIRM_COUNT]
     operator_directory = copy_credentials(cluster)
     if not have_replicas_key:
         config_path = cluster.directory / "cluster.toml"
@@ -61,6 +70,7 @@ def test_void_addition_is_repeated_with_its_id(cluster: Cluster, have_replicas_k
 
     result = cluster.run_command("add-firm", directory=operator_directory)
     assert result.returncode == 0 and json.loads(result.stdout)["firm"] == FIRM_COUNT + 1
+    assert json.loads(cluster.read_output("firms", "--json"))["firms"][-1]["id"] == FIRM_COUNT + 1
     key_option = ["--public-key", key]
     result = cluster.run_command("add-firm", "--rate", 500, *key_option,
                                  directory=operator_directory)
@@ -93,3 +103,76 @@ def test_engine_without_its_rotated_key_exits_with_a_restartable_status(cluster:
     key_path.write_text(old_key)
     engine = start_engine(cluster, 1)
     assert engine.wait_for_exit() == 1 and "wrong key" in engine.read_stderr()
+
+
+def test_void_addition_and_revocation_leave_no_valid_key(cluster: Cluster) -> None:
+    cluster.start()
+    with make_commands_void(cluster):
+        cluster.read_output("add-firm")
+        key = cluster.read_config()["firm_keys"][FIRM_COUNT]
+        cluster.read_output("revoke-firm", "--firm", FIRM_COUNT)
+    cluster.start_nodes(*NODES)
+    assert key not in cluster.read_output("show-firm", "--firm", FIRM_COUNT)
+
+
+class RevokedKeyAcceptedError(AssertionError):
+    """The replicas have the key of a firm whose addition and revocation are void."""
+
+
+@pytest.mark.parametrize("have_replicas_key", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="only the operator's directory has a record of the revocation",
+    raises=RevokedKeyAcceptedError, strict=True))])
+def test_void_revocation_from_another_directory_is_repeated(cluster: Cluster,
+                                                            have_replicas_key: bool) -> None:
+    cluster.start()
+    directory = copy_credentials(cluster)
+    path = directory / "cluster.toml"
+    revocation = ("revoke-firm", f"--firm={FIRM_COUNT}")
+    with make_commands_void(cluster):
+        assert cluster.run_command("add-firm", directory=directory).returncode == 0
+        if have_replicas_key:
+            shutil.copy(path, cluster.directory)
+        assert cluster.run_command(*revocation, directory=directory).returncode == 0
+    path.write_text(path.read_text().replace("generation = 1", "generation = 2"))
+    cluster.start_nodes(*NODES)
+    if "active" in cluster.run_command("show-firm", "--firm", FIRM_COUNT).stdout:
+        raise RevokedKeyAcceptedError(f"firm {FIRM_COUNT} is active")
+    assert cluster.run_command(*revocation, directory=directory).returncode == 0
+    assert "revoke_firm" in cluster.read_output("tail", "--quorum", "--json")
+
+
+def test_void_second_rotation_of_the_operator_key_is_repeated(cluster: Cluster) -> None:
+    cluster.start()
+    cluster.read_output("rotate-key", "operator-0")
+    with make_commands_void(cluster):
+        for _ in range(2):
+            cluster.read_output("rotate-key", "operator-0")
+    cluster.start_nodes(*NODES)
+    cluster.read_output("rotate-key", "operator-0")
+    cluster.read_output("halt")
+
+
+def test_rotation_does_not_restore_the_key_of_an_interrupted_run(cluster: Cluster) -> None:
+    cluster.start()
+    kill_after_config_replacement(cluster, "rotate-key", "firm-1")
+    replaced_key = cluster.read_config()["firm_keys"][1]
+    output = cluster.run_command("generate-key", directory=cluster.directory / "own.key").stdout
+    cluster.read_output("rotate-key", "firm-1", "--public-key", output.strip())
+    cluster.read_output("rotate-key", "firm-1")
+    assert cluster.read_config()["firm_keys"][1] != replaced_key
+
+
+def test_offline_commands_accept_more_firms_than_the_config_has(cluster: Cluster) -> None:
+    cluster.start()
+    path = cluster.directory / "cluster.toml"
+    outdated_text = path.read_text()
+    cluster.read_output("add-firm")
+    cluster.commit_orders(1000, FIRM_COUNT, payload_size=2000)
+    cluster.stop_nodes(*reversed(NODES))
+    path.write_text(outdated_text)
+    cluster.set_setting("spare_firm_count", 0)
+    cluster.read_output("verify")
+    directory = cluster.directory.with_name("recovery")
+    cluster.read_output("recover", "--export", directory)
+    assert cluster.run_command("recover", "--confirm", directory=directory).returncode == 0
+    cluster.read_output("recover", "--import", directory)

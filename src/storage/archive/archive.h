@@ -47,7 +47,7 @@ class Archive {
   using BatchVisitor = std::function<bool(const protocol::DigestedBatch&)>;
   void visit_batches(protocol::LogIndex index, const BatchVisitor& visitor);
 
-  // For an index between two segments, the timestamp of the last missing entry.
+  // For a missing or damaged entry, an upper bound: the first timestamp of a later segment.
   [[nodiscard]] std::uint64_t read_timestamp(protocol::LogIndex index);
   [[nodiscard]] std::optional<protocol::LogTip> read_tip(std::uint64_t batch_number);
 

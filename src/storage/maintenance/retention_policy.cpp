@@ -62,8 +62,8 @@ ClosedSegment RetentionPolicy::read_segment(SegmentId id, SegmentId next, Monoto
   if (id < catalog_->get_first_segment()) {
     SegmentReader reader;
     reader.open_segment(path);
-    const auto tip = reader.find_tip();
-    segment.end = tip ? std::max(id, make_segment_id(*tip)) : id;
+    const auto header = reader.find_last_header();
+    segment.end = header ? std::max(id, make_segment_id(header->tip)) : id;
   }
   return segment;
 }

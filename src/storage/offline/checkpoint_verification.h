@@ -4,6 +4,7 @@
 
 #include "protocol/authenticator.h"
 #include "storage/checkpoints/checkpoint_files.h"
+#include "storage/offline/checkpoint_witnesses.h"
 #include "storage/offline/verification.h"
 
 namespace slotlog::storage {
@@ -25,8 +26,8 @@ struct CheckpointFiles {
 class CheckpointVerifier {
  public:
   // `authenticator` must outlive this object.
-  explicit CheckpointVerifier(const protocol::Authenticator& authenticator)
-      : authenticator_(&authenticator) {}
+  CheckpointVerifier(const protocol::Authenticator& authenticator,
+                     const protocol::PerReplica<CheckpointFiles>& files);
 
   // Adds the certificates with valid signatures, and reports the first without them.
   void add_certificates(const Options& options, const CheckpointFiles& files,
@@ -36,14 +37,20 @@ class CheckpointVerifier {
                      ReplicaVerification& report) const;
 
  private:
-  void check_chain(const Options& options, const CheckpointFiles& files,
-                   ReplicaVerification& report) const;
-  void check_tables(const Options& options, const CheckpointFiles& files,
-                    ReplicaVerification& report) const;
+  using Checkpoints = std::multimap<std::uint64_t, protocol::Checkpoint>;
+
+  // Returns the last index that `checkpoints` cover.
+  static protocol::LogIndex check_chain(const Checkpoints& checkpoints, const Options& options,
+                                        const CheckpointFiles& files, ReplicaVerification& report);
+  static void check_tables(const Checkpoints& checkpoints, const Options& options,
+                           const CheckpointFiles& files, ReplicaVerification& report);
 
   const protocol::Authenticator* authenticator_;
+  CheckpointWitnesses witnesses_;
   // By batch number. Two checkpoints of one batch differ only if two replicas lied.
-  std::multimap<std::uint64_t, protocol::Checkpoint> certified_;
+  Checkpoints certified_;
+  // These have valid signatures, but may be forged. They bind only the replica that stores them.
+  protocol::PerReplica<Checkpoints> unproved_;
 };
 
 }  // namespace slotlog::storage

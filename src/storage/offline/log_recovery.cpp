@@ -25,6 +25,7 @@ LogRecovery::LogRecovery(const PerReplica<Options>& replicas, std::optional<Repl
     replicas_[id] = std::make_unique<StoppedReplica>(options_[id]);
     evidence_.add_replica(options_[id], *replicas_[id]);
   }
+  evidence_.add_checkpoints(options_);
   for (const PerReplica<Register>& registers : options.registers)
     evidence_.add_registers(registers);
   PerReplica<std::string> damage;

@@ -7,6 +7,7 @@
 #include "base/whole_file.h"
 #include "protocol/view.h"
 #include "storage/checkpoints/checkpoint_files.h"
+#include "storage/offline/checkpoint_witnesses.h"
 
 namespace slotlog::storage {
 
@@ -14,14 +15,25 @@ using namespace protocol;
 
 void RecoveryEvidence::add_replica(const Options& options, const StoppedReplica& replica) {
   data_directories_.push_back(options.data_directory);
-  for (const CheckpointCertificate& certificate : load_checkpoint_journal(options).certificates) {
+  const PositionCertificate& certificate = replica.get_view_record().certificate;
+  if (is_valid(certificate)) positions_.push_back(certificate.subject);
+}
+
+void RecoveryEvidence::add_checkpoints(const PerReplica<Options>& replicas) {
+  CheckpointWitnesses witnesses;
+  std::vector<CheckpointCertificate> certificates;
+  for (const ReplicaId id : kReplicaIds) {
+    const CheckpointJournal journal = load_checkpoint_journal(replicas[id]);
+    witnesses.add_journal(id, journal);
+    std::ranges::copy(journal.certificates, std::back_inserter(certificates));
+  }
+  for (const CheckpointCertificate& certificate : certificates) {
     const std::uint64_t batch_number = certificate.checkpoint.position.batch_number;
-    if (!checkpoints_.contains(batch_number) && is_valid(certificate)) {
+    if (!checkpoints_.contains(batch_number) && is_valid(certificate) &&
+        (authenticator_ == nullptr || witnesses.is_proved(certificate, *authenticator_))) {
       checkpoints_.emplace(batch_number, certificate.checkpoint);
     }
   }
-  const PositionCertificate& certificate = replica.get_view_record().certificate;
-  if (is_valid(certificate)) positions_.push_back(certificate.subject);
 }
 
 void RecoveryEvidence::add_registers(const PerReplica<Register>& registers) {

@@ -16,6 +16,7 @@ class RecoveryEvidence {
       : authenticator_(authenticator) {}
 
   void add_replica(const Options& options, const StoppedReplica& replica);
+  void add_checkpoints(const protocol::PerReplica<Options>& replicas);
   void add_registers(const protocol::PerReplica<protocol::Register>& registers);
 
   // Why `replica`, whose files are undamaged, must be an old copy; empty if nothing shows that.

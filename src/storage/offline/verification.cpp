@@ -63,6 +63,8 @@ void check_file(const std::filesystem::path& path, ReplicaVerification& report,
                 const Predicate& is_valid_file) try {
   const auto bytes = read_checksummed_file(path);
   if (bytes && !is_valid_file(*bytes)) report.damage.push_back({path, 0, "checksum mismatch"});
+} catch (const FirmCapacityError&) {
+  throw;
 } catch (const InputError& error) {
   report.damage.push_back({path, 0, error.what()});
 }
@@ -232,7 +234,7 @@ void compare_replicas(const PerReplica<Options>& replicas, Verification& verific
 void check_signed_checkpoints(const PerReplica<Options>& replicas,
                               const PerReplica<CheckpointFiles>& files,
                               const Authenticator& authenticator, Verification& verification) {
-  CheckpointVerifier verifier(authenticator);
+  CheckpointVerifier verifier(authenticator, files);
   for (const ReplicaId id : kReplicaIds) {
     verifier.add_certificates(replicas[id], files[id], verification.replicas[id]);
   }
