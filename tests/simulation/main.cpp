@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "cli/command.h"
+#include "simulation/campaign/run_plan.h"
 #include "simulation/campaign/seeded_run.h"
 
 namespace slotlog::simulation {
@@ -55,6 +56,8 @@ class SimulatorCommand final : public cli::Command {
                                   .set_value_name("FIRST..LAST")
                                   .exclude_option(seed);
     parser.add_flag("--trace", is_traced_, "Print every message and event").exclude_option(seeds);
+    parser.add_option("--profile", profile_name_, "Skip the seeds of all other profiles")
+        .set_choices({kProfileNames.begin(), kProfileNames.end()});
     parser.add_option("--jobs", job_count_, "Threads for --seeds").set_range(1, 1024);
     parser.add_option("--max-failures", max_failure_count_, "Stop after this many failed seeds");
   }
@@ -76,6 +79,8 @@ class SimulatorCommand final : public cli::Command {
   void run_seeds() {
     for (std::uint64_t offset = 0; (offset = next_offset_++) <= range_.last - range_.first;) {
       current_seed = range_.first + offset;
+      const Profile profile = draw_run_plan(current_seed).profile;
+      if (profile_name_ && profile_name_ != kProfileNames.at(protocol::get_value(profile))) continue;
       const RunResult result = run_seed(current_seed, is_traced_);
       const std::scoped_lock lock(mutex_);
       ++run_count_;
@@ -99,6 +104,7 @@ class SimulatorCommand final : public cli::Command {
 
   std::uint64_t seed_ = 1;
   std::optional<std::string> seeds_;
+  std::optional<std::string> profile_name_;
   bool is_traced_ = false;
   std::uint32_t job_count_ = 1;
   std::uint64_t max_failure_count_ = 10;

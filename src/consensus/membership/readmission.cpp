@@ -59,8 +59,20 @@ bool Readmission::is_keeping_up(ReplicaId candidate) {
          state.view == context_.get_view() && state.committed.batch_number >= samples_[0];
 }
 
+// Until this replica's pauses had raised its timeout, the same pauses excluded correct peers. The
+// largest debt takes one `interval` to repay, so a liar at most doubles its failures.
+void Readmission::cancel_debt_after_pauses() {
+  const Duration free_debt = kFreeDebtFactor * context_.settings.max_probation;
+  const Duration interval = free_debt + context_.settings.max_probation;
+  if (detector_.has_frequent_pauses() && debt_end_time_ > context_.get_time() + free_debt &&
+      context_.clock.fire_timer(cancellation_time_, interval)) {
+    debt_end_time_ = {};
+  }
+}
+
 bool Readmission::has_passed_probation(ReplicaId candidate) {
   const Settings& settings = context_.settings;
+  cancel_debt_after_pauses();
   if (!is_keeping_up(candidate)) lapse_time_ = context_.get_time();
   return context_.clock.is_due(std::max(lapse_time_ + settings.min_probation,
                                         debt_end_time_ - kFreeDebtFactor * settings.max_probation));

@@ -25,6 +25,7 @@ class Readmission {
 
  private:
   void add_debt(Duration failure_cost);
+  void cancel_debt_after_pauses();
   bool is_keeping_up(ReplicaId candidate);
   bool has_passed_probation(ReplicaId candidate);
   void advance_member();
@@ -37,6 +38,7 @@ class Readmission {
 
   // When the debt reaches zero.
   MonotonicTime debt_end_time_;
+  MonotonicTime cancellation_time_;
   MonotonicTime full_view_end_time_;
   // When the candidate last did not keep up.
   MonotonicTime lapse_time_;

@@ -84,9 +84,9 @@ std::optional<std::uint64_t> FailureDetector::start_ping() {
   if (!context_.clock.fire_timer(last_ping_time_, interval)) return std::nullopt;
   if (context_.get_time() >= pair_time_ + 2 * context_.settings.max_timeout) pair_count_ = 0;
   const Duration lane_paused_time(context_.sum_lane_statuses(&LaneStatus::paused_time_ns));
-  pauses_.add_sample(
-      context_.clock.get_real_time(),
-      (context_.clock.get_paused_time() + lane_paused_time) / (context_.settings.lane_count + 1));
+  const Duration core_paused_time = context_.clock.get_paused_time();
+  pauses_.add_sample(context_.clock.get_real_time(),
+      (core_paused_time + lane_paused_time) / (context_.settings.lane_count + 1), core_paused_time);
   ping_times_.push_back(ping_offset_ + last_ping_time_.time_since_epoch().count());
   return ping_times_.back();
 }

@@ -27,6 +27,8 @@ class FailureDetector {
   void set_memnode_round_trip(Duration round_trip) { memnode_round_trip_ = round_trip; }
   // Follows the round trips, the view, and this replica's pauses and overload.
   void update_timeouts();
+  // This replica's host withholds cycles from it.
+  [[nodiscard]] bool has_frequent_pauses() const { return pauses_.has_frequent_pauses(); }
 
   [[nodiscard]] MonotonicTime get_last_ping_time() const { return last_ping_time_; }
   // Returns the time to put in a Ping, when one is due.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
+
 #include "base/time.h"
 
 namespace slotlog::consensus {
@@ -8,20 +10,35 @@ namespace slotlog::consensus {
 // of every member, so it waits for several overlapping pauses where the host withholds cycles.
 class PauseMeter {
  public:
-  // `paused_time` is the mean TimerClock::get_paused_time() of this replica's threads.
-  void add_sample(MonotonicTime real_time, Duration paused_time);
+  // `paused_time` is the mean TimerClock::get_paused_time() of this replica's threads, and
+  // `core_paused_time` that of its ordering thread.
+  void add_sample(MonotonicTime real_time, Duration paused_time, Duration core_paused_time);
   // The recent paused time beyond that of one pause, which a healthy host also has.
   [[nodiscard]] Duration get_allowance() const;
-  // The same, but once it has reached one pause it stays there until the pauses have almost ended.
-  // A few short pauses in a row would otherwise let a peer's next long one expire the timeout.
+  // The same, but while pauses are frequent it covers consecutive pauses of both peers.
   [[nodiscard]] Duration get_timeout_allowance() const;
+  [[nodiscard]] bool has_frequent_pauses() const;
 
  private:
+  static constexpr int kBucketCount = 14;
+
+  // The pauses of one time interval.
+  struct PauseTotals {
+    MonotonicTime start_time;
+    Duration paused_time{};
+    Duration longest_pause{};
+  };
+
+  void advance_window(const PauseTotals& sample);
+
   MonotonicTime sample_time_;
   Duration paused_time_{};
+  Duration core_paused_time_{};
   // Decays exponentially.
   Duration recent_time_{};
-  bool has_frequent_pauses_ = false;
+  // A sliding window, oldest first, and its totals.
+  boost::circular_buffer<PauseTotals> buckets_{kBucketCount};
+  PauseTotals window_;
 };
 
 }  // namespace slotlog::consensus

@@ -119,7 +119,10 @@ RunPlan draw_run_plan(std::uint64_t seed) {
   draw_workload(random, parameters);
   if (plan.profile == Profile::kFaultyClients) {
     parameters.faulty_client_count = draw_choice(random, {1U, 3U});
-    if (parameters.faulty_client_count == 3) parameters.correct_client_count = 9;
+    // Three among seven or twelve.
+    if (parameters.faulty_client_count == 3) {
+      parameters.correct_client_count = draw_choice(random, {4U, 9U});
+    }
   }
   draw_links(random, plan);
   plan.fault_phase_duration = random.draw_duration(40ms, 200ms);

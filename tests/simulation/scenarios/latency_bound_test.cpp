@@ -466,12 +466,32 @@ TEST_P(LatencyBound, HostThatWithholdsCyclesFromEveryReplicaChangesNoView) {
     start_load();
     steal_cycles(percent);
     EXPECT_FALSE(measure_load(1s).has_refused);
-    // A replica that was excluded before the timeouts adapted returns in a view change.
-    wait_until("the view is full", [&] { return is_full_view(get_status(kFollower).view); });
     const Measurement settled = measure_load(4s);
     EXPECT_FALSE(settled.has_refused);
     EXPECT_EQ(settled.view_change_count, 0U) << percent << "% stolen";
   }
+}
+
+// Some of these runs have consecutive pauses of both peers, and some a probation from the start.
+TEST_P(LatencyBound, WithheldCyclesChangeNoViewWithOtherSeeds) {
+#ifdef SLOTLOG_SANITIZED
+  GTEST_SKIP() << "the scenario with one seed covers the same code under the sanitizers";
+#endif
+  for (parameters_.seed = 1; parameters_.seed <= 10; ++parameters_.seed) {
+    start_cluster();
+    start_load();
+    steal_cycles(10);
+    cluster_->run_for(1s);
+    EXPECT_EQ(measure_load(4s).view_change_count, 0U) << "seed " << parameters_.seed;
+  }
+}
+
+// Its debt is canceled only once.
+TEST_P(LatencyBound, LiarHasAProbationOnAHostThatWithholdsCycles) {
+  start_liar(kOtherFollower, "withhold-echoes");
+  steal_cycles(10);
+  cluster_->run_for(3s);
+  EXPECT_LE(measure_load(2s).view_change_count, 2U);
 }
 
 // Expected to fail: the first long pause precedes the other replicas' own, and looks like a hang.

@@ -19,6 +19,7 @@ std::string format_pair_path(const testing::TestParamInfo<consensus::PairPath>& 
 
 Scenario::Scenario() {
   parameters_.is_traced = std::getenv("SLOTLOG_TRACE") != nullptr;
+  if (const char* seed = std::getenv("SLOTLOG_SEED")) parameters_.seed = std::stoull(seed);
   parameters_.settings.pair_path = GetParam();
 }
 
