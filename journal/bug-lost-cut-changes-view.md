@@ -10,8 +10,6 @@ pipeline meanwhile, so the gap never closed. Repeats of blocks have a limit of 6
 **Fix.** The leader repeats all cuts that the follower has not voted for. That seed passes with
 this change. Cost: up to four times the repeated cuts during a stall.
 
-**Not a bug.** Seed 97695 has three faulty firms. The correct firms had almost finished, and two faulty ones with orders that the leader
-did not propose were all that a lane waited for. That cannot be told from a censoring leader, and the promise allows
-several firms a bounded rate of view changes. The simulator's check is stricter than that promise, and is unchanged.
+Seed 97695 had [another cause](bug-minority-of-firms-changes-view.md).
 
 **Tests.** `LatencyBound.FollowerRecoversFromOneLostCutOrBlockUnderLoad`. A seed does not replay after a change to the core.

@@ -10,4 +10,5 @@ the replica is correct. In turn, a vote that may have been retracted or overtake
 **Fix.** Every vote, repeats included, needs membership and a batch that its sender once stored durably. A first vote's batch may be gone only after a
 retraction in a full view, a higher seal, or a conflicting synced commit. A `Prepared` below the stored one of its view must be its ancestor.
 
-**Tests.** That seed passes on `2625519` with only this check replaced. It does not replay on later commits.
+**Tests.** That seed passes on `2625519` with only this check replaced. It does not replay on later commits, so
+`DiskDurability.VoteMayLeaveWithTheSyncOfAConflictingCommit` scripts its case. That scenario fails without the exception for a conflicting commit.

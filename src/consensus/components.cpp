@@ -47,6 +47,7 @@ void Core::Components::finish_pass() {
 void Core::Components::supervise_view() {
   supervision_time_ = context.get_time();
   follow_registry();
+  detector.set_store_full(ledger.is_store_full());
   detector.update_timeouts();
   send_core_state();
   const bool is_committing = context.phase == Phase::kActive && detector.has_recent_commit();
@@ -87,6 +88,7 @@ void Core::Components::send_core_state() {
       context.is_recovering,
       context.phase == Phase::kActive ? selector.is_working() : context.phase == Phase::kNonMember,
       context.is_overloaded(),
+      context.is_storage_blocked,
       follow_value(sent_state_.timeout_ns, context.timeout),
       follow_value(sent_state_.failure_timeout_ns, context.failure_timeout),
       follow_value(sent_state_.delay_threshold_ns, context.delay_threshold)};

@@ -80,7 +80,8 @@ class SimulatorCommand final : public cli::Command {
     for (std::uint64_t offset = 0; (offset = next_offset_++) <= range_.last - range_.first;) {
       current_seed = range_.first + offset;
       const Profile profile = draw_run_plan(current_seed).profile;
-      if (profile_name_ && profile_name_ != kProfileNames.at(protocol::get_value(profile))) continue;
+      if (profile_name_ && profile_name_ != kProfileNames.at(protocol::get_value(profile)))
+        continue;
       const RunResult result = run_seed(current_seed, is_traced_);
       const std::scoped_lock lock(mutex_);
       ++run_count_;

@@ -29,6 +29,7 @@ std::uint32_t get_seed(const Settings& settings) {
 DelayMonitor::DelayMonitor(LaneContext& context, const PendingOrders& pending,
                            const Admission& admission, const FirmGate& gate)
     : context_(context),
+      pending_(pending),
       admission_(admission),
       gate_(gate),
       random_(get_seed(context.settings)),
@@ -37,6 +38,11 @@ DelayMonitor::DelayMonitor(LaneContext& context, const PendingOrders& pending,
       scanner_(context, pending) {}
 
 void DelayMonitor::reset_view() {
+  reset_scores();
+  scanner_.reset_scans();
+}
+
+void DelayMonitor::reset_scores() {
   for (Scores* scores : {&unsigned_scores_, &signed_scores_}) {
     scores->samples.clear();
     scores->values = {};
@@ -44,12 +50,6 @@ void DelayMonitor::reset_view() {
   }
   waiting_firm_.reset();
   reset_time_ = context_.get_time();
-  scanner_.reset_scans();
-}
-
-// The replicas apply a halt at different times, so each holds orders that another has refused.
-bool DelayMonitor::is_sampling() const {
-  return context_.is_working && !context_.is_overloaded && !gate_.is_halted();
 }
 
 // An open is no sample, because a client may send it before it has reached the third replica.
@@ -64,6 +64,21 @@ void DelayMonitor::sample_order(SessionId session, std::uint64_t sequence) {
                                       context_.table.get_cursor(get_slot(session)).next_sequence});
 }
 
+// A firm that awaits an order which was no sample sends no other, and would still count as prompt.
+void DelayMonitor::sample_pending_orders() {
+  const auto is_held = [](const PendingOrder& version) { return version.is_held; };
+  for (auto slot = pending_.find_occupied_slot(0); slot;
+       slot = pending_.find_occupied_slot(get_value(*slot) + 1)) {
+    const SessionCursor& cursor = context_.table.get_cursor(*slot);
+    const SessionId session = make_session_id(*slot, cursor.generation);
+    if (firm_samples_.is_prompt(get_firm(*slot)) &&
+        pending_.get_versions(*slot).find_version(session, cursor.next_sequence, is_held) !=
+            nullptr) {
+      sample_order(session, cursor.next_sequence);
+    }
+  }
+}
+
 // The peers need time to verify the signature.
 void DelayMonitor::note_signed_order(SessionId session, std::uint64_t sequence) {
   if (sequence == 0) return;
@@ -73,13 +88,18 @@ void DelayMonitor::note_signed_order(SessionId session, std::uint64_t sequence) 
 
 std::span<const SessionSlot> DelayMonitor::finish_samples() {
   delayed_slots_.clear();
-  if (is_sampling()) {
+  // The replicas apply a halt at different times, so each holds orders that another has refused.
+  if (context_.is_stalled() || gate_.is_halted()) {
+    reset_view();
+    return delayed_slots_;
+  }
+  if (context_.is_overloaded) {
+    reset_scores();
+  } else {
     advance_scores(unsigned_scores_);
     advance_scores(signed_scores_);
-    scanner_.scan_sessions(late_share_ > kMaxLateShare, delayed_slots_);
-  } else {
-    reset_view();
   }
+  scanner_.scan_sessions(context_.is_overloaded || late_share_ > kMaxLateShare, delayed_slots_);
   return delayed_slots_;
 }
 
@@ -105,7 +125,10 @@ void DelayMonitor::finish_sample(Scores& scores, const Sample& sample) {
   const SessionCursor& cursor = context_.table.get_cursor(slot);
   const bool is_late = !cursor.is_resolved(sample.session, sample.sequence);
   const bool is_flowing = cursor.next_sequence >= sample.committed_sequence + kMinFlowingCount;
-  if (!scores.is_signed) track_firm(slot, is_late, is_flowing);
+  if (!scores.is_signed) {
+    track_firm(slot, is_late, is_flowing);
+    firm_samples_.add_sample(sample.session, sample.sequence, is_late);
+  }
   if (!is_late) {
     for (Duration& value : scores.values.values) value = std::max(value - weight, Duration{});
     if (std::ranges::max(unsigned_scores_.values.values) == Duration{}) waiting_firm_.reset();
@@ -134,7 +157,11 @@ void DelayMonitor::add_delay(Scores& scores, ReplicaId member, Duration delay) {
   Duration& value = scores.values[member];
   value += delay;
   if (value < limit) return;
-  context_.send_to_core(SlowMember{context_.get_view(), member, scores.is_signed, value.count()});
+  if (scores.is_signed || !firm_samples_.is_late_minority()) {
+    context_.send_to_core(SlowMember{context_.get_view(), member, scores.is_signed, value.count()});
+  } else {
+    sample_pending_orders();
+  }
   // The core may find no replacement just now.
   value = limit - limit / kMinLateSamples;
 }

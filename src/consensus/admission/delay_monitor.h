@@ -5,6 +5,7 @@
 
 #include "consensus/admission/admission.h"
 #include "consensus/admission/firm_gate.h"
+#include "consensus/admission/firm_samples.h"
 #include "consensus/admission/overdue_scanner.h"
 
 namespace slotlog::consensus {
@@ -64,14 +65,16 @@ class DelayMonitor {
     unsigned score = 0;
   };
 
-  [[nodiscard]] bool is_sampling() const;
+  void reset_scores();
   [[gnu::noinline]] void sample_order(SessionId session, std::uint64_t sequence);
+  void sample_pending_orders();
   void advance_scores(Scores& scores);
   void finish_sample(Scores& scores, const Sample& sample);
   void add_delay(Scores& scores, ReplicaId member, Duration delay);
   void track_firm(SessionSlot slot, bool is_late, bool is_flowing);
 
   LaneContext& context_;
+  const PendingOrders& pending_;
   const Admission& admission_;
   const FirmGate& gate_;
 
@@ -84,6 +87,7 @@ class DelayMonitor {
   Scores signed_scores_{.is_signed = true};
   // The firm of the latest sample that waited for an echo or a block, while a score is above zero.
   std::optional<FirmId> waiting_firm_;
+  FirmSamples firm_samples_{context_};
 
   // By firm. Those that started before `reset_time_` do not count.
   std::vector<LateRun> late_runs_;

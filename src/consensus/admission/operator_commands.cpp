@@ -7,8 +7,8 @@ namespace {
 constexpr int kLifetimeInTimeouts = 8;
 // Bounds the ticks that a faulty replica or engine can log, and lets a waiting command go first.
 constexpr Duration kMinTickInterval = std::chrono::milliseconds(1);
-
-Duration get_censorship_timeout(const LaneContext& context) { return 8 * context.failure_timeout; }
+// In failure timeouts, on a follower.
+constexpr int kCensorshipTimeoutCount = 8;
 
 }  // namespace
 
@@ -48,7 +48,8 @@ void OperatorCommands::add_command(ReplicaId source, const CommandRequest& reque
   if (!is_current(kept)) {
     kept = {command, ByteVector(request.message.begin(), request.message.end()),
             verify_command(command),
-            context_.get_time() + kLifetimeInTimeouts * get_censorship_timeout(context_)};
+            context_.get_time() +
+                kLifetimeInTimeouts * kCensorshipTimeoutCount * context_.failure_timeout};
     if (source == context_.get_id() && kept.is_valid) start_timer();
   }
   if (kept.is_valid) hold_command(kept);
@@ -129,10 +130,10 @@ void OperatorCommands::advance_commands() {
   context_.status.has_inherited_command &= is_timer_running_;
   if (!is_timer_running_) return;
 
-  // A full disk is back pressure. Only the leader knows whose echo is missing, so it goes first.
-  if (context_.is_overloaded) timer_start_time_ = context_.get_time();
-  const Duration timeout = get_censorship_timeout(context_) / (context_.is_leader() ? 2 : 1);
-  if (context_.phase == Phase::kActive && context_.get_time() - timer_start_time_ > timeout) {
+  // Only the leader knows whose echo is missing, so it goes first.
+  const int timeout_count = kCensorshipTimeoutCount / (context_.is_leader() ? 2 : 1);
+  if (context_.phase == Phase::kActive &&
+      context_.get_time() > context_.get_wait_deadline(timer_start_time_, timeout_count)) {
     context_.raise_suspicion(context_.is_leader()
                                  ? admission_.find_awaited_member(get_slot(kCommandSession))
                                  : get_leader(context_.get_view()),

@@ -53,7 +53,8 @@ bool OverdueScanner::add_overdue_time(SlotState& state, Duration interval,
                                       bool are_most_firms_late) const {
   const MonotonicTime now = context_.get_time();
   const Duration limit = kLimitTimeoutCount * context_.failure_timeout;
-  if (are_most_firms_late) return now - state.start_time >= limit;
+  if (are_most_firms_late)
+    return now >= context_.get_wait_deadline(state.start_time, kLimitTimeoutCount);
   state.score_end_time =
       std::max(state.score_end_time, now - interval) + kScorePerOverdueTime * interval;
   return state.score_end_time - now >= limit;

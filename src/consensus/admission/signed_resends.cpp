@@ -219,20 +219,17 @@ void SignedResends::advance_timed_resend(TimedResend& timed) {
     context_.send_to_peers(message);
     hold_orders(*timed.resend);
   }
-  const Duration timeout =
-      (context_.is_leader() ? kLeaderCensorshipTimeouts : kFollowerCensorshipTimeouts) *
-      context_.failure_timeout;
-  // A stalled member is ProgressMonitor's concern, and overload is back pressure. Both still count
-  // towards the longest timeout.
-  if (!context_.is_working || context_.is_overloaded) timed.resume_time = context_.get_time();
+  const int timeout_count =
+      context_.is_leader() ? kLeaderCensorshipTimeouts : kFollowerCensorshipTimeouts;
+  // Stalls still count towards the longest timeout.
   if (context_.phase == Phase::kActive &&
       context_.clock.is_due(std::min(
-          std::max(timed.start_time, timed.resume_time) + timeout,
+          context_.get_wait_deadline(timed.start_time, timeout_count),
           timed.start_time + kFollowerCensorshipTimeouts * context_.settings.max_timeout))) {
-    context_.raise_suspicion(context_.is_leader()
-                                 ? admission_.find_awaited_member(get_slot(message.session))
-                                 : get_leader(context_.get_view()),
-                             "a signed order did not commit in time", timeout);
+    context_.raise_suspicion(
+        context_.is_leader() ? admission_.find_awaited_member(get_slot(message.session))
+                             : get_leader(context_.get_view()),
+        "a signed order did not commit in time", timeout_count * context_.failure_timeout);
   }
 }
 

@@ -55,8 +55,6 @@ class SignedResends {
     ResendPointer resend;
     MonotonicTime start_time;
     MonotonicTime forward_time;
-    // The end of the latest stall or overload.
-    MonotonicTime resume_time;
   };
 
   // Also true if the firm's key or status is not the one under which `message` was accepted,

@@ -26,6 +26,19 @@ struct LaneContext : BasicContext<LaneContext> {
     return table.has_slot(slot) && get_lane(get_firm(slot), settings.lane_count) == lane;
   }
 
+  // A stalled member is ProgressMonitor's concern, and a blocked disk is back pressure.
+  [[nodiscard]] bool is_stalled() const { return !is_working || is_storage_blocked; }
+  // When an entry that waits since `start_time` has waited for `timeout_count` failure timeouts. A
+  // stall restarts the wait. So does overload, but only within as many of its longer timeouts.
+  [[nodiscard]] MonotonicTime get_wait_deadline(MonotonicTime start_time, int timeout_count) const {
+    start_time = is_stalled() ? get_time() : std::max(start_time, stall_end_time);
+    if (!is_overloaded) {
+      start_time = std::clamp(overload_end_time, start_time,
+                              start_time + timeout_count * settings.get_overload_allowance());
+    }
+    return start_time + timeout_count * failure_timeout;
+  }
+
   template <class Report>
   void send_to_core(const Report& report) {
     environment.send_to_core(encode_message<LaneReport>(report, message_buffer));
@@ -50,6 +63,9 @@ struct LaneContext : BasicContext<LaneContext> {
   View view{};
   bool is_working = false;
   bool is_overloaded = false;
+  bool is_storage_blocked = false;
+  MonotonicTime stall_end_time;
+  MonotonicTime overload_end_time;
   // The next one to send.
   LaneStatus status;
   MonotonicTime suspicion_time;

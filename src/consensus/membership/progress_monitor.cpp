@@ -70,7 +70,8 @@ void ProgressMonitor::check_member(ReplicaId peer) {
     context_.report_stall(peer, is_closed ? "its link has closed" : "it does not answer pings",
                           is_closed ? Duration{} : context_.failure_timeout);
   } else if (state.is_store_full && !context_.is_overloaded() && has_replacement() &&
-             context_.clock.is_due(detector_.get_commit_time() + context_.failure_timeout / 4)) {
+             context_.clock.is_due(detector_.get_stall_start_time() +
+                                   context_.failure_timeout / 4)) {
     // One firm can fill a correct member's buffer for the duration of a sync.
     context_.raise_suspicion(peer, "its write-ahead buffer is full");
   } else if (context_.wall_clocks.is_skewed(peer) && detector_.is_intact(third) &&
@@ -88,7 +89,7 @@ bool ProgressMonitor::is_unresponsive(ReplicaId peer) {
   return detector_.is_silent(peer) &&
          context_.clock.is_due(ping_start_time + context_.timeout / 2) &&
          (detector_.is_disconnected(peer) ||
-          context_.clock.is_due(detector_.get_commit_time() + context_.failure_timeout));
+          context_.clock.is_due(detector_.get_stall_start_time() + context_.failure_timeout));
 }
 
 // A view change needs two memory nodes, and a pair needs a third replica that could take over. One
@@ -103,7 +104,7 @@ bool ProgressMonitor::has_replacement() const {
 }
 
 void ProgressMonitor::check_probe(const Probe& probe) {
-  const MonotonicTime progress_time = std::max(probe.start_time, detector_.get_commit_time());
+  const MonotonicTime progress_time = detector_.get_stall_start_time(probe.start_time);
   if (context_.clock.is_due(progress_time + context_.failure_timeout)) {
     context_.report_stall(voting_.find_late_member(probe.batch_number),
                           "a batch did not commit in time", context_.get_time() - progress_time);

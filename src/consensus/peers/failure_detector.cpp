@@ -67,10 +67,35 @@ void FailureDetector::update_timeouts() {
   context_.are_peers_overloaded = std::ranges::all_of(context_.peers, [this](ReplicaId peer) {
     return !is_silent(peer) && get_peer_state(peer).is_overloaded;
   });
-  context_.failure_timeout = context_.is_overloaded() ? settings.max_timeout : unloaded_timeout_;
+  const bool was_blocked = std::exchange(context_.is_storage_blocked, is_storage_blocked());
+  if (was_blocked && !context_.is_storage_blocked) unblock_time_ = context_.get_time();
+  const Duration overload_time =
+      context_.is_overloaded() ? settings.get_overload_allowance() : Duration{};
+  context_.failure_timeout =
+      context_.is_storage_blocked
+          ? settings.max_timeout
+          : std::min(unloaded_timeout_ + overload_time, settings.max_timeout);
   context_.delay_threshold = retry_floor / 4 + 2 * network_time + pause_time;
   if (!is_full_view(context_.get_view())) context_.delay_threshold += memnode_time;
   if (context_.is_signed_pair()) context_.delay_threshold += retry_floor;
+}
+
+// A liar can claim a full buffer and saturate a correct peer's lanes, but the latter only while
+// batches commit.
+bool FailureDetector::is_storage_blocked() const {
+  if (is_store_full_ || context_.get_sync_wait() > unloaded_timeout_) return true;
+  const bool has_full_peer = std::ranges::any_of(context_.peers, [this](ReplicaId peer) {
+    return !is_silent(peer) && get_peer_state(peer).is_store_full;
+  });
+  const bool is_stalled = context_.get_time() - commit_time_ > unloaded_timeout_;
+  return has_full_peer &&
+         (!context_.store.has_headroom() || (context_.are_peers_overloaded && is_stalled));
+}
+
+MonotonicTime FailureDetector::get_stall_start_time(MonotonicTime wait_start_time) const {
+  const MonotonicTime start_time = std::max(wait_start_time, commit_time_);
+  if (context_.is_storage_blocked) return start_time;
+  return std::clamp(unblock_time_, start_time, start_time + context_.settings.max_timeout);
 }
 
 bool FailureDetector::is_overdue(ReplicaId peer) const {
@@ -86,7 +111,8 @@ std::optional<std::uint64_t> FailureDetector::start_ping() {
   const Duration lane_paused_time(context_.sum_lane_statuses(&LaneStatus::paused_time_ns));
   const Duration core_paused_time = context_.clock.get_paused_time();
   pauses_.add_sample(context_.clock.get_real_time(),
-      (core_paused_time + lane_paused_time) / (context_.settings.lane_count + 1), core_paused_time);
+                     (core_paused_time + lane_paused_time) / (context_.settings.lane_count + 1),
+                     core_paused_time);
   ping_times_.push_back(ping_offset_ + last_ping_time_.time_since_epoch().count());
   return ping_times_.back();
 }

@@ -25,6 +25,7 @@ class FailureDetector {
   void note_commit();
   [[nodiscard]] bool has_recent_commit() const;
   void set_memnode_round_trip(Duration round_trip) { memnode_round_trip_ = round_trip; }
+  void set_store_full(bool is_full) { is_store_full_ = is_full; }
   // Follows the round trips, the view, and this replica's pauses and overload.
   void update_timeouts();
   // This replica's host withholds cycles from it.
@@ -73,6 +74,9 @@ class FailureDetector {
   // The failure timeout while this replica is not overloaded.
   [[nodiscard]] Duration get_unloaded_timeout() const { return unloaded_timeout_; }
   [[nodiscard]] MonotonicTime get_commit_time() const { return commit_time_; }
+  // From when a wait counts against a member. A commit restarts it. So does the end of this
+  // replica's back pressure, within Settings::max_timeout, because the peers' disks resume later.
+  [[nodiscard]] MonotonicTime get_stall_start_time(MonotonicTime wait_start_time = {}) const;
   // From either peer. Until then the timeouts are those of a slow network, and pings are rare.
   [[nodiscard]] MonotonicTime get_first_pong_time() const { return first_pong_time_; }
 
@@ -88,6 +92,8 @@ class FailureDetector {
     bool is_disconnected = false;
   };
 
+  [[nodiscard]] bool is_storage_blocked() const;
+
   Context& context_;
   PerReplica<Peer> peers_;
   PauseMeter pauses_;
@@ -98,10 +104,13 @@ class FailureDetector {
   MonotonicTime busy_start_time_;
   MonotonicTime busy_end_time_;
   MonotonicTime commit_time_;
+  // When Context::is_storage_blocked last became false.
+  MonotonicTime unblock_time_;
   MonotonicTime first_pong_time_;
   // Until the first pong, that of a slow network.
   Duration round_trip_ = std::chrono::milliseconds(4);
   Duration memnode_round_trip_{};
+  bool is_store_full_ = false;
   // The failure timeout without backoff or overload.
   Duration silence_timeout_{};
   Duration unloaded_timeout_{};

@@ -45,7 +45,8 @@ bool PauseMeter::has_frequent_pauses() const { return window_.paused_time > kFre
 
 Duration PauseMeter::get_timeout_allowance() const {
   if (!has_frequent_pauses()) return get_allowance();
-  return std::max(get_allowance(), kLongestPauseFactor * std::min(window_.longest_pause, TimerClock::kMaxCountedPause));
+  return std::max(get_allowance(), kLongestPauseFactor * std::min(window_.longest_pause,
+                                                                  TimerClock::kMaxCountedPause));
 }
 
 Duration PauseMeter::get_allowance() const {

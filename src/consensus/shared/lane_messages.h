@@ -25,8 +25,9 @@ struct CoreState {
   bool is_recovering = false;
   // A member of an active view that waits for no stalled member, or a non-member.
   bool is_working = false;
-  // Context::is_overloaded().
+  // Those of Context.
   bool is_overloaded = false;
+  bool is_storage_blocked = false;
   // Those of BasicContext, each to within an eighth.
   std::int64_t timeout_ns = 0;
   std::int64_t failure_timeout_ns = 0;

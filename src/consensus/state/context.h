@@ -40,9 +40,10 @@ struct Context : BasicContext<Context> {
   [[nodiscard]] Duration get_sync_time() const {
     return sync_queue != nullptr ? sync_queue->get_sync_time() : Duration{};
   }
-  [[nodiscard]] bool has_slow_sync() const {
-    return sync_gate && sync_gate->get_wait_duration() > timeout / 4;
+  [[nodiscard]] Duration get_sync_wait() const {
+    return sync_gate ? sync_gate->get_wait_duration() : Duration{};
   }
+  [[nodiscard]] bool has_slow_sync() const { return get_sync_wait() > timeout / 4; }
   // This replica's own lanes or disk limit the commit rate, so a peer's may do so too.
   [[nodiscard]] bool has_own_overload() const {
     return !store.has_headroom() || has_slow_sync() ||
@@ -108,6 +109,8 @@ struct Context : BasicContext<Context> {
   std::optional<Suspicion> suspicion;
   // Both report it, so a correct one does. Replacing either would not help.
   bool are_peers_overloaded = false;
+  // A correct replica's disk holds up the commits, so a stall is back pressure.
+  bool is_storage_blocked = false;
   PerReplica<PeerCounters> counters;
   std::uint64_t retraction_count = 0;
   PerReplica<MonotonicTime> fault_times;

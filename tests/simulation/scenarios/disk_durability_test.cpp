@@ -64,6 +64,48 @@ TEST_P(DiskDurability, NothingCommitsBeforeEveryPrepareIsSynced) {
   commit_orders(1);
 }
 
+// The vote equals one that was delayed on its link, so the checker must accept it.
+TEST_P(DiskDurability, VoteMayLeaveWithTheSyncOfAConflictingCommit) {
+  start_cluster();
+  cluster_->run_for(2ms);
+  const consensus::Status initial = get_status(kFollower);
+  std::map<std::byte, std::vector<Envelope>> held_messages;
+  std::optional<Position> voted_position;
+  get_network().set_filter([&](const Envelope& envelope) {
+    if (envelope.source.role == Role::kMemnode)
+      return envelope.destination != make_address(kFollower);
+    if (!envelope.source.is_replica() || !envelope.destination.is_replica()) return true;
+    const PeerMessage message = decode_message<PeerMessage>(envelope.bytes).value();
+    const auto* vote = std::get_if<Vote>(&message);
+    if (vote != nullptr && envelope.source == make_address(kFollower))
+      voted_position = vote->subject.position;
+    const bool is_delivered = envelope.destination != make_address(kFollower) || envelope.lane ||
+                              std::holds_alternative<Ping>(message) ||
+                              std::holds_alternative<Pong>(message);
+    if (!is_delivered) held_messages[envelope.bytes[0]].push_back(envelope);
+    return is_delivered;
+  });
+  commit_orders(1);
+  cluster_->run_for(20ms);
+
+  set_sync_stalled(kFollower, true);
+  for (const std::byte type :
+       {kMessageType<PeerMessage, Propose>, kMessageType<PeerMessage, FetchResponse>}) {
+    for (const Envelope& envelope : held_messages[type]) get_network().deliver_message(envelope);
+    cluster_->run_for(100us);
+  }
+  const Position committed = get_status(kFollower).committed.position;
+  ASSERT_GT(committed.batch_number, initial.committed.position.batch_number);
+  ASSERT_EQ(get_status(kFollower).view, initial.view);
+  voted_position.reset();
+  set_sync_stalled(kFollower, false);
+  wait_until("the vote leaves", [&] { return voted_position.has_value(); });
+  EXPECT_FALSE(cluster_->world.checker.is_ancestor(voted_position.value_or(committed), committed));
+  get_network().heal_links();
+  commit_orders(1);
+  wait_for_replication();
+}
+
 // The checker fails if an entry that any replica committed is replaced.
 TEST_P(DiskDurability, PowerLossEverywhereAtAnyTimeLosesNoCommit) {
   start_cluster();

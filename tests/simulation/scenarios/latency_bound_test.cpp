@@ -145,6 +145,19 @@ TEST_P(LatencyBound, LiarsClockDoesNotDisqualifyItsReplacement) {
   EXPECT_FALSE(is_member(get_status(kFollower).view, kLeader));
 }
 
+// The last check is expected to fail: a full view needs the liar's signature.
+TEST_P(LatencyBound, LiarThatSignsNoFullViewKeepsNoFirmSlow) {
+  parameters_.settings.max_probation = 100ms;
+  start_cluster();
+  start_load();
+  drop_messages<ViewRequest>([](const Envelope& envelope, const ViewRequest& request) {
+    return envelope.source == make_address(kLeader) && is_full_view(request.view);
+  });
+  pause_replica(kOtherFollower, 2 * kMinTimeout);
+  EXPECT_AT_MOST(measure_load(500ms).median, kFastLatency);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster_->is_in_full_view()), "is_in_full_view");
+}
+
 // The client's resend timeout follows the delay, so only the replicas' notice makes it sign.
 TEST_P(LatencyBound, PromptOrdersDoNotHideAQuietFirmsDelays) {
   parameters_.settings.lane_count = 1;
@@ -420,6 +433,62 @@ TEST_P(LatencyBound, MinorityOfFirmsThatSkipAMemberCausesNoViewChange) {
       EXPECT_AT_MOST(settled.median, 1ms);
     }
   }
+}
+
+// Three firms of seven send most of the orders, and so provide most of the samples.
+TEST_P(LatencyBound, BusyMinorityOfFirmsCausesNoViewChange) {
+  parameters_.faulty_client_count = 3;
+  parameters_.order_interval = 20ms;
+  for (const ReplicaId skipped : {kLeader, kOtherFollower}) {
+    start_cluster();
+    start_load();
+    std::vector<SessionId> sessions;
+    for (FaultyClient& client : cluster_->faulty_clients) {
+      sessions.push_back(open_faulty_session(client));
+    }
+    const std::uint64_t view_change_count = cluster_->count_view_changes();
+    for (std::size_t order_count = 0; order_count < 600; ++order_count) {
+      const std::size_t index = order_count % sessions.size();
+      for (const ReplicaId id : list_peers(skipped)) {
+        cluster_->faulty_clients[index].send_unsigned_order(
+            id, {sessions[index], 1 + order_count / sessions.size(), EntryType::kOrder, kPayload});
+      }
+      cluster_->run_for(500us);
+    }
+    EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
+  }
+}
+
+// The prompt samples of the six firms that have stopped expire. Before that, the other two are a
+// minority, which signs for 2 s.
+TEST_P(LatencyBound, IdleFirmsDoNotProtectASlowMember) {
+  parameters_.correct_client_count = 2;
+  parameters_.faulty_client_count = 6;
+  for (const auto& [idle_time, timeout] : {std::pair(120ms, 20ms), std::pair(0ms, 2200ms)}) {
+    start_cluster();
+    start_load();
+    for (FaultyClient& client : cluster_->faulty_clients) {
+      const Order order{open_faulty_session(client), 1, EntryType::kOrder, kPayload};
+      for (const ReplicaId id : kReplicaIds) client.send_unsigned_order(id, order);
+    }
+    cluster_->run_for(idle_time);
+    drop_unsigned_orders(0, [] { return kOtherFollower; });
+    const Measurement result = measure_load(timeout);
+    EXPECT_GT(result.view_change_count, 0U);
+    EXPECT_AT_MOST(result.maximum, 25ms);
+  }
+}
+
+// Few of them are sampled within one timeout, so most firms' latest samples are still prompt.
+TEST_P(LatencyBound, MemberThatDelaysManyFirmsIsReplacedWithinTheTimeout) {
+  parameters_.correct_client_count = 100;
+  parameters_.order_interval = 50ms;
+  start_cluster();
+  start_load();
+  for (const CorrectClient& client : cluster_->clients) {
+    get_network().set_extra_delay(client.get_address(), make_address(kOtherFollower), 2ms);
+  }
+  EXPECT_TRUE(cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 2 * kMinTimeout));
 }
 
 TEST_P(LatencyBound, MajorityOfFirmsChangesTheViewAtABoundedRate) {

@@ -11,7 +11,8 @@ using namespace std::chrono_literals;
 using namespace protocol;
 
 // A scripted run on healthy links, once per pair path. The checker of the seeded runs applies
-// throughout. Set SLOTLOG_TRACE=1 to print every message, and SLOTLOG_SEED for another default seed.
+// throughout. Set SLOTLOG_TRACE=1 to print every message, and SLOTLOG_SEED for another default
+// seed.
 class Scenario : public testing::TestWithParam<consensus::PairPath> {
  protected:
   Scenario();

@@ -102,11 +102,13 @@ class SkewClockInPair final : public MessageDelayer {
  public:
   using MessageDelayer::MessageDelayer;
 
-  // Its honest core then leaves the full view.
+  // Its honest core then finds the full view stalled by the victim's buffer, and leaves it.
   Verdict filter_peer_input(ReplicaId source, PeerMessage& message) override {
     auto* pong = std::get_if<Pong>(&message);
     if (pong != nullptr && source == get_victim()) pong->state.is_store_full = true;
-    return Verdict::kPass;
+    const bool is_vote =
+        std::holds_alternative<Vote>(message) || std::holds_alternative<Prepared>(message);
+    return is_vote && source == get_victim() ? Verdict::kDrop : Verdict::kPass;
   }
   Verdict filter_peer_output(ReplicaId destination, PeerMessage& message) override {
     const auto* request = std::get_if<ViewRequest>(&message);

@@ -1,0 +1,37 @@
+#include "consensus/admission/firm_samples.h"
+
+namespace slotlog::consensus {
+namespace {
+
+// A sample counts for this long, plus one failure timeout.
+constexpr Duration kSampleLifetime = std::chrono::milliseconds(100);
+// Sampling most of many firms takes several failure timeouts, so this many late ones suffice.
+constexpr int kSufficientFirmCount = 8;
+
+}  // namespace
+
+void FirmSamples::add_sample(SessionId session, std::uint64_t sequence, bool is_late) {
+  Firm& firm = firms_[get_value(get_firm(session))];
+  const MonotonicTime now = context_.get_time();
+  firm = is_late ? Firm{firm.prompt_time, now, session, sequence, firm.late_count + 1} : Firm{now};
+}
+
+bool FirmSamples::is_late_minority() const {
+  const MonotonicTime start_time = context_.get_time() - kSampleLifetime - context_.failure_timeout;
+  int late_count = 0;
+  int waiting_count = 0;
+  int prompt_count = 0;
+  for (const Firm& firm : firms_) {
+    const bool is_late = firm.late_count > 0 && firm.late_time > start_time;
+    // A retraction makes one sample of any firm late, but that order then commits.
+    const bool is_waiting =
+        is_late && (firm.late_count > 1 || !context_.table.get_cursor(get_slot(firm.session))
+                                                .is_resolved(firm.session, firm.sequence));
+    late_count += is_late;
+    waiting_count += is_waiting;
+    prompt_count += !is_waiting && firm.prompt_time > start_time;
+  }
+  return late_count < kSufficientFirmCount && prompt_count >= std::max(waiting_count, 1);
+}
+
+}  // namespace slotlog::consensus

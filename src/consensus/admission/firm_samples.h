@@ -1,0 +1,36 @@
+#pragma once
+
+#include "consensus/lane/lane_context.h"
+
+namespace slotlog::consensus {
+
+// The latest samples of each firm. A score weighs the firms by their samples, and a quiet firm has
+// few of those, so a few busy firms could otherwise pass for a majority.
+class FirmSamples {
+ public:
+  explicit FirmSamples(const LaneContext& context)
+      : context_(context), firms_(context.table.get_firm_count()) {}
+
+  void add_sample(SessionId session, std::uint64_t sequence, bool is_late);
+  [[nodiscard]] bool is_prompt(FirmId firm) const {
+    return firms_[get_value(firm)].late_count == 0;
+  }
+  // Whether only a few firms are late, and they are at most half of the recently sampled ones.
+  [[nodiscard]] bool is_late_minority() const;
+
+ private:
+  struct Firm {
+    MonotonicTime prompt_time;
+    // Of the latest late sample.
+    MonotonicTime late_time;
+    SessionId session{};
+    std::uint64_t sequence = 0;
+    // Since the latest prompt sample.
+    std::uint64_t late_count = 0;
+  };
+
+  const LaneContext& context_;
+  std::vector<Firm> firms_;
+};
+
+}  // namespace slotlog::consensus

@@ -1,0 +1,105 @@
+// Overload lengthens the timeouts, but hides no faulty member. These use the production timeouts.
+#include "simulation/scenarios/scenario.h"
+
+namespace slotlog::simulation {
+namespace {
+
+class Overload : public Scenario {
+ protected:
+  Overload() {
+    parameters_.settings = {.pair_path = GetParam()};
+    parameters_.correct_client_count = 4;
+    parameters_.order_interval = 1ms;
+    parameters_.burst_percent = 0;
+    parameters_.inbox_capacity = 8192;
+    parameters_.resend_timeout = 10ms;
+    parameters_.grace_period = 80ms;
+  }
+
+  // Every lane has long passes with many orders.
+  void start_saturated_cluster(ReplicaId liar, const std::string& behavior) {
+    parameters_.correct_client_count = 16;
+    parameters_.max_outstanding_orders = 32;
+    parameters_.max_pass_delay = 200us;
+    parameters_.order_interval = 100us;
+    parameters_.burst_percent = 100;
+    parameters_.max_payload_size = 8;
+    parameters_.buffer_bytes = 64 << 20;
+    parameters_.checkpoint_interval_bytes = 8 << 20;
+    start_cluster(liar, {behavior});
+    cluster_->set_remaining_orders(UINT64_MAX);
+    cluster_->run_for(20ms);
+  }
+
+  bool commits_first_firm_within(Duration timeout) {
+    cluster_->run_for(5ms);
+    const CorrectClient& client = cluster_->clients[0];
+    const std::uint64_t initial_count = client.get_committed_count();
+    return cluster_->run_until([&] { return client.get_committed_count() > initial_count; },
+                               timeout);
+  }
+};
+
+SLOTLOG_INSTANTIATE_SCENARIOS(Overload);
+
+TEST_P(Overload, ReplicasWithHalfFullBuffersReplaceAHungMember) {
+  parameters_.buffer_bytes = 64 << 10;
+  start_cluster();
+  cluster_->set_remaining_orders(UINT64_MAX);
+  cluster_->run_for(50ms);
+  for (const ReplicaId id : {kLeader, kFollower}) get_replica(id).set_disk_stalled(true);
+  std::set<ReplicaId> overloaded_replicas;
+  drop_messages<Pong>([&](const Envelope& envelope, const Pong& pong) {
+    if (pong.state.is_overloaded) overloaded_replicas.insert(envelope.source.get_replica_id());
+    return false;
+  });
+  wait_until("both report overload", [&] { return overloaded_replicas.size() == 2; });
+  get_replica(kOtherFollower).pause_process();
+  const auto is_replaced = [&] { return !is_member(get_status(kLeader).view, kOtherFollower); };
+  EXPECT_FALSE(cluster_->run_until(is_replaced, 50ms));
+  EXPECT_TRUE(cluster_->run_until(is_replaced, 60ms));
+}
+
+TEST_P(Overload, SaturatedReplicasReplaceACensor) {
+#ifdef SLOTLOG_SANITIZED
+  GTEST_SKIP() << "simulating saturated lanes for this long takes minutes under the sanitizers";
+#endif
+  start_saturated_cluster(kLeader, "censor-firm");
+  get_replica(kLeader).start_misbehaving();
+  EXPECT_TRUE(commits_first_firm_within(600ms));
+}
+
+// A liar can raise the resend timeout to this value with growing delays.
+TEST_P(Overload, SaturatedReplicasTellADelayedFirmToSign) {
+#ifdef SLOTLOG_SANITIZED
+  GTEST_SKIP() << "simulating saturated lanes for this long takes minutes under the sanitizers";
+#endif
+  parameters_.resend_timeout = 1s;
+  start_saturated_cluster(kLeader, "ignore-unsigned-firm");
+  get_replica(kLeader).start_misbehaving();
+  EXPECT_TRUE(commits_first_firm_within(600ms));
+}
+
+// The clients sign meanwhile, and their orders are older than every timeout when the stall ends.
+TEST_P(Overload, LongStallOfEveryDiskKeepsTheView) {
+  parameters_.buffer_bytes = 32 << 10;
+  parameters_.grace_period = 1s;
+  for (const bool is_buffer_on_disk : {false, true}) {
+    parameters_.is_buffer_on_disk = is_buffer_on_disk;
+    start_cluster();
+    cluster_->set_remaining_orders(UINT64_MAX);
+    const std::uint64_t view_change_count = cluster_->count_view_changes();
+    for (const bool is_stalled : {true, false}) {
+      for (ReplicaProcess& replica : cluster_->replicas) {
+        is_buffer_on_disk ? replica.set_sync_stalled(is_stalled)
+                          : replica.set_disk_stalled(is_stalled);
+      }
+      cluster_->run_for(700ms);
+      EXPECT_EQ(cluster_->count_view_changes(), view_change_count)
+          << "is_buffer_on_disk " << is_buffer_on_disk << ", is_stalled " << is_stalled;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace slotlog::simulation
