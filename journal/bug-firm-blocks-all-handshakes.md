@@ -14,4 +14,7 @@ A dialing process bounds such sockets per acceptor and key; it cannot account fo
 exited.
 
 **Tests.** `UnreadRingTest.CountsAgainstTheDialersQuota` and
-`UnreadRingTest.DialerLeavesABoundedNumberAtOneAcceptor`.
+`UnreadDialerRingTest.DialerLeavesABoundedNumberAtOneAcceptor`.
+
+**Open.** The rings of successive processes add up (`BoundCoversSuccessiveProcesses`, expected to fail). A sender cannot
+recall a descriptor, so the acceptor would have to create both rings, and released clients could not link to it.

@@ -12,4 +12,5 @@ holds the handshake's reservation meanwhile, which bounds the blocked threads. C
 end of a shared-memory handshake. The kernel offers no way to abandon the `close`, so an exited node remains a
 zombie until the FUSE server ends.
 
-**Tests.** `FuseDescriptorTest.IsRefusedWithoutWaitingForItsClose`.
+**Tests.** `FuseDescriptorTest.IsRefusedWithoutWaitingForItsClose` and, expected to fail,
+`LeavesNoZombieAfterTheReceiverIsKilled`.

@@ -1,10 +1,12 @@
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <linux/fuse.h>
 #include <sys/mount.h>
 
 #include <future>
 
 #include "link/shm/unix_messages.h"
+#include "unit/link/forked_process.h"
 #include "unit/link/link_fixture.h"
 
 namespace slotlog::link {
@@ -101,6 +103,37 @@ TEST(FuseDescriptorTest, IsRefusedWithoutWaitingForItsClose) {
   file.blocks_close.notify_all();
   EXPECT_EQ(result.get().status, UnixMessage::Status::kFailed);
   wait_until([&] { return reservation.use_count() == 1; });
+}
+
+// Expected to fail: no signal ends a `close` that the FUSE server has begun to handle.
+TEST(FuseDescriptorTest, LeavesNoZombieAfterTheReceiverIsKilled) {
+  std::array<int, 2> sockets{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()), 0);
+  const FileDescriptor sender(sockets[0]);
+  std::array<std::byte, 8> message{};
+  // A byte starts the receiver, and the end of the stream shows that it has been killed.
+  std::array<int, 2> controls{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM, 0, controls.data()), 0);
+  const FileDescriptor control(controls[0]);
+  ForkedProcess receiver([&] {
+    ::recv(controls[1], message.data(), 1, 0);
+    std::ignore = receive_unix_message(sockets[1], message, /*expects_region=*/true);
+    std::ignore = ::raise(SIGKILL);
+  });
+  ::close(sockets[1]);
+  ::close(controls[1]);
+  FuseFile file;
+  if (!file.is_mounted()) GTEST_SKIP() << "mounting FUSE needs /dev/fuse and CAP_SYS_ADMIN";
+  ASSERT_TRUE(send_unix_message(sender.get(), message, file.open_file().get()));
+
+  file.blocks_close = true;
+  EXPECT_EQ(::send(control.get(), message.data(), 1, 0), 1);
+  EXPECT_EQ(::recv(control.get(), message.data(), 1, 0), 0);
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(receiver.try_reap()), "try_reap");
+  file.blocks_close = false;
+  file.blocks_close.notify_all();
+  wait_until([&] { return receiver.try_reap(); });
 }
 
 }  // namespace

@@ -1,11 +1,13 @@
 #include "link/shm/unix_messages.h"
 
+#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
 #include "link/handshake/dialer_handshake.h"
 #include "link/os/socket.h"
 #include "link/shm/unix_channel.h"
+#include "unit/link/forked_process.h"
 #include "unit/link/link_fixture.h"
 #include "unit/link/scripted_channel.h"
 
@@ -145,23 +147,28 @@ TEST_P(UnreadRingTest, CountsAgainstTheDialersQuota) {
   EXPECT_NE(connect_link_pair().acceptor, nullptr);
 }
 
-TEST_P(UnreadRingTest, DialerLeavesABoundedNumberAtOneAcceptor) {
-  ListeningSocket socket(endpoint);
-  const Credentials replica = make_test_credentials(kTestReplica);
-  const AcceptPolicy policy = make_test_policy();
-  const Connector connector(make_test_credentials(kTestFirm),
-                            {.endpoint = endpoint,
-                             .peer = kTestReplica,
-                             .handshake_timeout = kTestTimeout,
-                             .max_retry_delay = std::chrono::microseconds(500)});
-  const auto has_stopped_dialing = [&] {
+// An acceptor that leaves each dialer's ring in its socket.
+class UnreadDialerRingTest : public LinkFixture {
+ protected:
+  static constexpr std::size_t kMaxRingCount = 192;
+
+  Connector start_dialer() {
+    return Connector(make_test_credentials(kTestFirm),
+                     {.endpoint = endpoint,
+                      .peer = kTestReplica,
+                      .handshake_timeout = kTestTimeout,
+                      .max_retry_delay = std::chrono::microseconds(500)});
+  }
+
+  static bool has_stopped_dialing(const Connector& connector) {
     const auto failure = connector.get_last_failure();
     return failure && failure->message.ends_with("too many failed handshakes");
-  };
-  std::deque<ManualEnd<AcceptorHandshake>> acceptors;
-  wait_until([&] {
+  }
+
+  // Returns false if no connection is pending.
+  bool accept_dialer(ListeningSocket& socket) {
     FileDescriptor connection = socket.accept_connection().socket;
-    if (!connection.is_open()) return has_stopped_dialing();
+    if (!connection.is_open()) return false;
     auto& acceptor =
         acceptors.emplace_back(std::move(connection), Side::kAcceptor, replica, policy);
     acceptor.receive_next_frame();
@@ -172,11 +179,37 @@ TEST_P(UnreadRingTest, DialerLeavesABoundedNumberAtOneAcceptor) {
     acceptor.send_next_frame();
     EXPECT_EQ(acceptor.peek_refusal(), 0);
     ::shutdown(acceptor.transport.get_socket(), SHUT_WR);
-    return acceptors.size() > 192;
+    return true;
+  }
+
+  const Credentials replica = make_test_credentials(kTestReplica);
+  const AcceptPolicy policy = make_test_policy();
+  std::deque<ManualEnd<AcceptorHandshake>> acceptors;
+};
+INSTANTIATE_TEST_SUITE_P(Unix, UnreadDialerRingTest, testing::Values(TestTransport::kSharedMemory));
+
+TEST_P(UnreadDialerRingTest, DialerLeavesABoundedNumberAtOneAcceptor) {
+  ListeningSocket socket(endpoint);
+  const Connector connector = start_dialer();
+  wait_until([&] {
+    return accept_dialer(socket) ? acceptors.size() > kMaxRingCount : has_stopped_dialing(connector);
   });
-  EXPECT_LE(acceptors.size(), 192);
+  EXPECT_LE(acceptors.size(), kMaxRingCount);
   acceptors.clear();
   wait_until([&] { return socket.accept_connection().socket.is_open(); });
+}
+
+// Expected to fail: a process does not know the rings that an earlier process left.
+TEST_P(UnreadDialerRingTest, BoundCoversSuccessiveProcesses) {
+  ListeningSocket socket(endpoint);
+  for (int process_count = 0; process_count < 2; ++process_count) {
+    ForkedProcess dialer([this] {
+      const Connector connector = start_dialer();
+      wait_until([&] { return has_stopped_dialing(connector); });
+    });
+    wait_until([&] { return !accept_dialer(socket) && dialer.try_reap(); });
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(acceptors.size(), kMaxRingCount), "acceptors.size()");
 }
 
 }  // namespace
