@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import functools
 import itertools
+import os
 import struct
 import threading
 import weakref
@@ -16,6 +17,17 @@ from slotlog.errors import InputError
 
 Result = TypeVar("Result")
 Method = TypeVar("Method", bound=Callable[..., Any])
+
+_objects: "weakref.WeakSet[NativeObject[Any]]" = weakref.WeakSet()
+
+
+def _reset_locks() -> None:
+    """A forked child lacks the threads that hold the locks of the objects that it inherits."""
+    for native_object in _objects:
+        native_object._create_locks()
+
+
+os.register_at_fork(after_in_child=_reset_locks)
 
 
 def hold_lock(method: Method) -> Method:
@@ -60,10 +72,8 @@ class NativeObject(abc.ABC, Generic[Result]):
         self._results: list[Result] = []
         # Incremented whenever the elements of `_output` are stored or discarded.
         self._output_version = 0
-        self._lock = threading.RLock()
-        self._queue_lock = threading.RLock()
-        # Guards the handle during a wake-up, which must not wait for `_lock`.
-        self._wake_lock = threading.RLock()
+        self._create_locks()
+        _objects.add(self)
         # Null after close(), which the C functions report as an error.
         self._handle = ctypes.c_void_p()
         if result := create(*arguments, ctypes.byref(self._handle)):
@@ -71,6 +81,12 @@ class NativeObject(abc.ABC, Generic[Result]):
         self._destroy = weakref.finalize(self, destroy, self._handle.value)
         # At exit, a daemon thread may still be inside a call.
         self._destroy.atexit = False
+
+    def _create_locks(self) -> None:
+        self._lock = threading.RLock()
+        self._queue_lock = threading.RLock()
+        # Guards the handle during a wake-up, which must not wait for `_lock`.
+        self._wake_lock = threading.RLock()
 
     @hold_lock
     def close(self) -> None:

@@ -4,6 +4,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "base/file_owner.h"
 #include "base/whole_file.h"
@@ -51,6 +53,16 @@ std::optional<ByteSpan> File::try_read_at(std::uint64_t offset, MutableByteSpan 
 } catch (const std::system_error& error) {
   if (!is_media_error(error)) throw;
   return std::nullopt;
+}
+
+ByteSpan File::read_pages_at(std::uint64_t offset, MutableByteSpan output) const {
+  if (const auto bytes = try_read_at(offset, output)) return *bytes;
+  const std::size_t size = std::min(output.size(), std::max(get_size(), offset) - offset);
+  for (std::size_t start = 0; start < size; start += kDirectIoAlignment) {
+    const auto page = output.subspan(start, std::min(kDirectIoAlignment, output.size() - start));
+    if (!try_read_at(offset + start, page)) std::ranges::fill(page, std::byte{});
+  }
+  return output.first(size);
 }
 
 void File::write_at(std::uint64_t offset, ByteSpan bytes) const {

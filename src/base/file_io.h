@@ -31,6 +31,8 @@ class File {
   // The same, but returns nothing after a media error.
   [[nodiscard]] std::optional<ByteSpan> try_read_at(std::uint64_t offset,
                                                     MutableByteSpan output) const;
+  // For contents with checksums: a page with a media error reads as zeros, and so as other damage.
+  [[nodiscard]] ByteSpan read_pages_at(std::uint64_t offset, MutableByteSpan output) const;
   void write_at(std::uint64_t offset, ByteSpan bytes) const;
   void set_size(std::uint64_t size) const;
   // Starts to write the range's dirty pages, without waiting. sync_data() reports any failure.

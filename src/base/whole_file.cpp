@@ -10,6 +10,11 @@
 #include "base/file_owner.h"
 
 namespace slotlog {
+namespace {
+
+constexpr std::size_t kCopyBufferSize = 1 << 20;
+
+}  // namespace
 
 // The size is that of the open file, since another process may remove or replace `path` meanwhile.
 std::optional<ByteVector> read_whole_file(const std::filesystem::path& path) try {
@@ -28,10 +33,7 @@ std::optional<ByteVector> read_checksummed_file(const std::filesystem::path& pat
   if (!is_media_error(error)) throw;
   const File file(path, O_RDONLY);
   ByteVector contents(file.get_size());
-  for (std::size_t offset = 0; offset < contents.size(); offset += kDirectIoAlignment) {
-    const std::size_t size = std::min(kDirectIoAlignment, contents.size() - offset);
-    static_cast<void>(file.try_read_at(offset, std::span(contents).subspan(offset, size)));
-  }
+  contents.resize(file.read_pages_at(0, contents).size());
   return contents;
 }
 
@@ -51,10 +53,14 @@ void copy_file_durably(const std::filesystem::path& source, const std::filesyste
   if (!fs::exists(source)) return;
   const fs::path temporary_path = target.parent_path() / "copy.tmp";
   create_directories_durably(target.parent_path());
-  // copy_file() keeps the owner of a target that exists.
+  const File source_file(source, O_RDONLY);
   fs::remove(temporary_path);
   const File temporary_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL);
-  fs::copy_file(source, temporary_path, fs::copy_options::overwrite_existing);
+  fs::permissions(temporary_path, fs::status(source).permissions());
+  ByteVector buffer(kCopyBufferSize);
+  for (std::uint64_t offset = 0; offset < source_file.get_size(); offset += buffer.size()) {
+    temporary_file.write_at(offset, source_file.read_pages_at(offset, buffer));
+  }
   sync_path(temporary_path);
   fs::rename(temporary_path, target);
   sync_path(target.parent_path());

@@ -19,7 +19,8 @@ std::optional<ByteVector> read_checksummed_file(const std::filesystem::path& pat
 void replace_file_durably(const std::filesystem::path& path, ByteSpan contents);
 
 // The same with the contents of `source`, which may be large. Creates the directory of `target`.
-// Does nothing if `source` does not exist.
+// Does nothing if `source` does not exist. `source` must have checksums, because a page with a
+// media error is copied as zeros.
 void copy_file_durably(const std::filesystem::path& source, const std::filesystem::path& target);
 
 // Calls fsync on a file, or on a directory to make its entries durable.

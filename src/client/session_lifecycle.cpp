@@ -234,7 +234,8 @@ void Session::handle_foreign_open(ReplicaId replica) {
 void Session::handle_committed_open(MonotonicTime now) {
   opened_generation_ = get_generation(window_.get_session());
   schedule_first_heartbeat(now);
-  phase_ = parameters_.fetches_history ? Phase::kFetchingHistory : Phase::kOpen;
+  // request_abort() opens a further generation, which needs no history.
+  phase_ = parameters_.fetches_history && !has_history_ ? Phase::kFetchingHistory : Phase::kOpen;
   if (phase_ == Phase::kFetchingHistory) {
     send_queries();
     resend_deadline_ = now + policy_->draw_backoff(0);

@@ -177,6 +177,21 @@ sys.exit(any([os.wait()[1] for _ in range(4)]))
         assert process.wait() == 0
 
 
+def test_forked_child_closes_a_client_that_another_thread_used(cluster: Cluster,
+                                                               slotlog: ModuleType) -> None:
+    with start_program(cluster, """
+import signal, threading
+threading.Thread(target=lambda: [client.wait(1) for _ in range(1000)], daemon=True).start()
+time.sleep(0.5)
+if os.fork() == 0:
+    signal.alarm(60)
+    client.close()
+    os._exit(0)
+os._exit(os.wait()[1] != 0)
+""") as process:
+        assert process.wait() == 0
+
+
 def test_forked_child_does_not_delay_the_disconnect(cluster: Cluster, slotlog: ModuleType) -> None:
     with start_program(cluster, """
 is_opened(client, session, 60)

@@ -8,14 +8,15 @@ import socket
 import pytest
 
 from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
-from harness.storage import block_epoch_sync, flip_bit, wait_until_joining_thread
+from harness.storage import (block_epoch_sync, flip_bit, wait_until_durable,
+                             wait_until_joining_thread)
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["network"])
 
 
-def make_fault_prefix(cluster: Cluster, assignment: str) -> list[str]:
-    return ["env", f"LD_PRELOAD={cluster.bin_directory}/file_faults.so", assignment]
+def make_fault_prefix(cluster: Cluster, *assignments: str) -> list[str]:
+    return ["env", f"LD_PRELOAD={cluster.bin_directory}/file_faults.so", *assignments]
 
 
 def test_init_syncs_the_key_directory(cluster: Cluster) -> None:
@@ -125,6 +126,46 @@ def test_node_recovers_from_unreadable_state(cluster: Cluster, node: str, name: 
     cluster.wait_for_memnodes()
     assert cluster.get_status()["memnodes"][0]["node_epoch"] == (node == "memnode-0")
     cluster.check_promises()
+
+
+def prepare_unreadable_sector(cluster: Cluster, block_index: int) -> list[str]:
+    """Leaves three blocks of orders in a stopped cluster. Returns the prefix of a command for
+    which the last sector of one of them is unreadable on replica-0."""
+    cluster.start()
+    end_offsets = []
+    for _ in range(3):
+        cluster.commit_orders(10)
+        wait_until_durable(cluster)
+        path = max(cluster.get_data_directory("replica-0").glob("segments/*.segment"))
+        end_offsets.append(path.stat().st_size)
+    cluster.stop_nodes(*reversed(NODES))
+    os.link(path, cluster.directory.parent / path.name)
+    return make_fault_prefix(cluster, f"SLOTLOG_UNREADABLE_FILES={path}",
+                             f"SLOTLOG_READ_ERRNO={errno.EIO}",
+                             f"SLOTLOG_UNREADABLE_OFFSET={end_offsets[block_index] - 1}")
+
+
+@pytest.mark.parametrize("command", ["replica", "export", "recover"])
+def test_unreadable_newest_segment_counts_as_damage(cluster: Cluster, command: str) -> None:
+    cluster.command_prefix = prepare_unreadable_sector(cluster, 0)
+    if command == "replica":
+        cluster.start_nodes("replica-0")
+    else:
+        process = cluster.start_command("recover", *(
+            ["--confirm"] if command == "recover" else
+            ["--export", str(cluster.directory.parent / "excerpt")]))
+        assert process.wait_for_exit() == 0, process.read_stderr()
+    cluster.command_prefix = []
+    cluster.start_nodes(*(node for node in NODES if node not in cluster.nodes))
+    cluster.wait_for_full_view()
+    cluster.check_promises()
+
+
+def test_unreadable_sector_hides_no_earlier_block(cluster: Cluster) -> None:
+    cluster.command_prefix = prepare_unreadable_sector(cluster, 2)
+    process = cluster.start_command("tail", "--json", "--archive",
+                                    cluster.get_data_directory("replica-0"))
+    assert process.wait_for_exit() != 0 and process.read_stdout().count('"order"') >= 20
 
 
 def test_rotation_is_repeatable_after_a_kill_during_key_generation(cluster: Cluster) -> None:

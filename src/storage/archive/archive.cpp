@@ -36,6 +36,7 @@ Archive::Archive(const fs::path& path) {
   directory_ = *directory;
   may_grow_ = directory_ != path;
   segments_ = read_segment_files(directory_);
+  std::erase_if(segments_, [this](const SegmentFile& segment) { return is_trimmed(segment); });
   link_segment_files(segments_);
   find_end();
   for (const SegmentFile& segment : segments_) {
@@ -45,6 +46,10 @@ Archive::Archive(const fs::path& path) {
     if (segment.is_conflicting && !conflicting_segment_) conflicting_segment_ = segment;
   }
   find_start();
+}
+
+bool Archive::is_trimmed(const SegmentFile& segment) const {
+  return may_grow_ && !fs::exists(fs::symlink_status(segment.path));
 }
 
 void Archive::find_start() {

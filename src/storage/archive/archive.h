@@ -51,6 +51,9 @@ class Archive {
   [[nodiscard]] std::uint64_t read_timestamp(protocol::LogIndex index);
   [[nodiscard]] std::optional<protocol::LogTip> read_tip(std::uint64_t batch_number);
 
+  // Whether a running replica has removed `segment` since the directory was listed.
+  [[nodiscard]] bool is_trimmed(const SegmentFile& segment) const;
+
  private:
   void find_start();
   void find_end();

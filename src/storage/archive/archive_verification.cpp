@@ -85,6 +85,11 @@ ReplicaVerification verify_archive(const Archive& archive, std::size_t thread_co
   const SegmentFile* previous = nullptr;
   for (std::size_t index = 0; index < segments.size(); ++index) {
     const SegmentFile& segment = segments[index];
+    if (segment.tip && archive.is_trimmed(segment)) {
+      report.start = *segment.tip;
+      previous = nullptr;
+      continue;
+    }
     if (segment.is_selected && segment.parent && previous != nullptr && !previous->is_linked) {
       report.damage.push_back({segment.path, 0, describe_gap(*previous, segment)});
     }

@@ -50,8 +50,7 @@ void remove_void_batches(const Options& options, const SegmentFile& file) {
     throw InputError(fmt::format("{} is damaged at batch {} and has void entries; remove it",
                                  file.path.string(), *file.last_batch_number));
   }
-  fs::remove(temporary_path);
-  fs::copy_file(file.path, temporary_path);
+  copy_file_durably(file.path, temporary_path);
   fs::permissions(temporary_path, fs::perms::owner_write, fs::perm_options::add);
   SegmentAppender appender(block->header.cluster);
   appender.continue_segment(temporary_path, block->header.offset, block->header.parent);

@@ -130,7 +130,7 @@ void SegmentReader::fill_cache(std::uint64_t offset, std::uint64_t size) {
   cache_ = {};
   if (!file_) return;
   if (memory_.size() < size) memory_.resize(size);
-  cache_ = file_->try_read_at(offset, std::span(memory_).first(size)).value_or(ByteSpan{});
+  cache_ = file_->read_pages_at(offset, std::span(memory_).first(size));
 }
 
 std::optional<protocol::LogTip> read_segment_parent(const std::filesystem::path& path,

@@ -1,6 +1,7 @@
 // An LD_PRELOAD library that injects faults into the files whose paths match a pattern of fnmatch:
-//   SLOTLOG_UNREADABLE_FILES  pread fails with SLOTLOG_READ_ERRNO if the file has a second link.
+//   SLOTLOG_UNREADABLE_FILES  A read fails with SLOTLOG_READ_ERRNO if the file has a second link.
 //                             A file that replaces it is therefore readable.
+//   SLOTLOG_UNREADABLE_OFFSET If set, only a pread that covers this byte fails.
 //   SLOTLOG_KILL_AT_WRITE     SIGKILL precedes pwrite.
 //   SLOTLOG_KILL_AT_SYNC      SIGKILL precedes a sync.
 //   SLOTLOG_BLOCKED_SYNCS     A sync blocks while SLOTLOG_BLOCK_FILE exists.
@@ -48,18 +49,30 @@ void inject_sync_faults(int descriptor) {
   }
 }
 
-}  // namespace
-
-// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc's names are reserved.
-extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
+bool inject_read_fault(int descriptor) {
   struct stat status {};
   const char* error_number = secure_getenv("SLOTLOG_READ_ERRNO");
   if (error_number != nullptr && matches_pattern(descriptor, "SLOTLOG_UNREADABLE_FILES") &&
       fstat(descriptor, &status) == 0 && status.st_nlink > 1) {
     errno = std::stoi(error_number);
-    return -1;
+    return true;
   }
+  return false;
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc's names are reserved.
+extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
+  const char* fault_offset = secure_getenv("SLOTLOG_UNREADABLE_OFFSET");
+  const bool covers_offset = fault_offset == nullptr || std::stoul(fault_offset) - offset < size;
+  if (covers_offset && inject_read_fault(descriptor)) return -1;
   return syscall(SYS_pread64, descriptor, buffer, size, offset);
+}
+
+extern "C" ssize_t sendfile(int output, int input, off_t* offset, size_t size) {
+  if (inject_read_fault(input)) return -1;
+  return syscall(SYS_sendfile, output, input, offset, size);
 }
 
 extern "C" ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {

@@ -162,6 +162,29 @@ TEST_F(SessionTest, HistoryIsNotRequestedAgainBeforeAResponse) {
   EXPECT_EQ(process.session.get_status(), SessionStatus::kOpen);
 }
 
+TEST_F(SessionTest, AbortDuringAHaltKeepsTheHistory) {
+  Process& first = open_process();
+  first.submit_order();
+  run_for(100us);
+  first.is_paused = true;
+  Process& process = open_process(/*fetches_history=*/true);
+  const SessionId id = process.session.get_id();
+  filter_response_ = [id](ReplicaId, ClientResponse& response) {
+    if (auto* state = std::get_if<SessionState>(&response); state && state->session == id) {
+      *state = {.session = id, .next_sequence = 1, .is_open = true, .is_halted = true};
+    }
+    const auto* acknowledgment = std::get_if<Acknowledgment>(&response);
+    return acknowledgment == nullptr || acknowledgment->session != id;
+  };
+  ASSERT_EQ(process.submit_order(), SubmitStatus::kAccepted);
+  process.session.request_close();
+  process.session.request_abort();
+  run_for(5s);
+  ASSERT_NE(process.session.get_id(), id);
+  EXPECT_EQ(process.session.get_status(), SessionStatus::kClosed);
+  EXPECT_EQ(process.session.get_history().size(), 1U);
+}
+
 TEST_F(SessionTest, ResumeDoesNotReviveTheSessionOfASuspendedFirm) {
   Process& process = open_process();
   ASSERT_EQ(process.submit_order(), SubmitStatus::kAccepted);

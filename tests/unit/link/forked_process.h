@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <exception>
 #include <system_error>
 
 namespace slotlog::link {
@@ -15,7 +16,11 @@ class ForkedProcess {
   explicit ForkedProcess(Body body) : id_(::fork()) {
     if (id_ < 0) throw std::system_error(errno, std::generic_category(), "fork");
     if (id_ > 0) return;
-    [&]() noexcept { body(); }();
+    try {
+      body();
+    } catch (...) {
+      std::terminate();
+    }
     ::_exit(0);
   }
   ForkedProcess(const ForkedProcess&) = delete;

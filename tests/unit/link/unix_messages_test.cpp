@@ -192,7 +192,8 @@ TEST_P(UnreadDialerRingTest, DialerLeavesABoundedNumberAtOneAcceptor) {
   ListeningSocket socket(endpoint);
   const Connector connector = start_dialer();
   wait_until([&] {
-    return accept_dialer(socket) ? acceptors.size() > kMaxRingCount : has_stopped_dialing(connector);
+    return accept_dialer(socket) ? acceptors.size() > kMaxRingCount
+                                 : has_stopped_dialing(connector);
   });
   EXPECT_LE(acceptors.size(), kMaxRingCount);
   acceptors.clear();

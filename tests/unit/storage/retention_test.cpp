@@ -1,5 +1,6 @@
 #include <fstream>
 
+#include "storage/archive/archive_verification.h"
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/segments/archived_segments.h"
 #include "storage/segments/log_start.h"
@@ -72,6 +73,18 @@ TEST_F(Retention, CheckpointsThatReachTheWriterTogetherAllowTrimming) {
   replica.write_certified_checkpoint();
   replica.trim_log();
   EXPECT_GT(get_first_batch_number(), 2 * kIntervalBatchCount);
+}
+
+TEST_F(Retention, SegmentThatIsTrimmedDuringVerificationIsNoDamage) {
+  replica.start();
+  write_intervals(5);
+  const Archive archive(replica.options.data_directory);
+  write_intervals(1);
+  replica.trim_log();
+  ASSERT_GT(get_first_batch_number(), archive.get_start().position.batch_number + 1);
+  const ReplicaVerification report = verify_archive(archive, 1);
+  EXPECT_TRUE(report.damage.empty());
+  EXPECT_GT(report.start.next_index, archive.get_start().next_index);
 }
 
 TEST_F(Retention, TrimmedLogSurvivesRestartsAndTheLossOfItsNewestTable) {
