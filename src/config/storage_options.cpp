@@ -37,6 +37,7 @@ storage::Options make_storage_options(const ClusterConfig& config, protocol::Rep
           .disk_reserve_bytes = config.settings.disk_reserve_bytes,
           .disk_warning_percent = config.settings.disk_warning_percent,
           .first_void_indexes = list_first_void_indexes(config, /*includes_disputed=*/false),
+          .first_disputed_indexes = list_first_void_indexes(config),
           .generation_first_index = find_generation_first_index(config)};
 }
 

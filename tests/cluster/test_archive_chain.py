@@ -169,10 +169,16 @@ def test_an_archive_yields_no_void_entry(cluster: Cluster, tmp_path: Path,
     assert json.loads(cluster.read_output("verify-export", extract))["order_count"] == 0
 
 
-@pytest.mark.parametrize("round_count", [0, 2, 12])
+@pytest.mark.parametrize("round_count, is_disputed",
+                         [(0, False), (2, False), (12, False), (0, True)])
 def test_a_restored_replica_serves_no_void_entry(cluster: Cluster, tmp_path: Path,
-                                                 round_count: int) -> None:
+                                                 round_count: int, is_disputed: bool) -> None:
     first_void_index = archive_void_orders(cluster, tmp_path / "archive")[0]["index"]
+    if is_disputed:
+        # `recover` writes this if a lost replica had a log that diverged from the kept one.
+        path = cluster.directory / "cluster.toml"
+        path.write_text(path.read_text().replace(f"indexes = [{first_void_index}]",
+                                                 "indexes = [2]\ndisputed_generations = [2]"))
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
     if round_count > 0:

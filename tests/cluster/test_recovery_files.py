@@ -1,11 +1,13 @@
-"""`slotlog recover` with linked directories and files, and after a failed export."""
+"""Directories and files on other volumes, and `slotlog recover` after a failed export."""
 
+import os
 import shutil
 import tempfile
 from pathlib import Path
 
 import pytest
 
+from harness.administration import copy_credentials
 from harness.cluster import NODES, Cluster
 from harness.storage import flip_bit, hash_stored_files, list_segments, wait_until_durable
 
@@ -73,3 +75,24 @@ def test_recovery_keeps_the_target_of_a_linked_config(cluster: Cluster, tmp_path
     expected_text = target.read_text()
     cluster.read_output("recover", "--confirm")
     assert target.read_text() == expected_text and cluster.read_config()["generation"] == 2
+
+
+class BlockedStatusError(AssertionError):
+    """A node does not answer `status`."""
+
+
+@pytest.mark.xfail(reason="each handshake waits for a check of cluster.toml",
+                   raises=BlockedStatusError, strict=True)
+def test_status_answers_while_the_config_cannot_be_read(cluster: Cluster) -> None:
+    cluster.start()
+    directory = copy_credentials(cluster)
+    path = cluster.directory / "cluster.toml"
+    # Opening a FIFO blocks, like opening a file on a hung network volume.
+    os.mkfifo(directory / "fifo")
+    (directory / "fifo").rename(path)
+    result = cluster.run_command("status", directory=directory)
+    descriptor = os.open(path, os.O_RDWR)
+    Path(shutil.copy(directory / "cluster.toml", directory / "copy.toml")).rename(path)
+    os.close(descriptor)
+    if result.returncode != 0:
+        raise BlockedStatusError(result.stdout)

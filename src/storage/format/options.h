@@ -68,6 +68,8 @@ struct Options {
 
   // Omits disputed recoveries, which keep entries beyond their index.
   FirstVoidIndexes first_void_indexes;
+  // Includes them.
+  FirstVoidIndexes first_disputed_indexes;
   // The index after the log that the last recovery kept. Nothing if that recovery was disputed.
   std::optional<protocol::LogIndex> generation_first_index;
 

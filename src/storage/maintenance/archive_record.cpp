@@ -51,6 +51,7 @@ ArchiveRecord::ArchiveRecord(const Options& options, LogIndex first_index) : opt
   if (cursor && cursor->cluster == options.owner.cluster) {
     indexes_.add(Interval::right_open(get_value(std::min(first_index, cursor->first_index)),
                                       get_value(cursor->end_index)));
+    has_cursor_file_ = true;
   }
 }
 
@@ -65,11 +66,20 @@ ArchivedRange ArchiveRecord::find_last_range(LogIndex end_index) const {
 
 void ArchiveRecord::add_range(const ArchivedRange& range) {
   indexes_.add(make_interval(range));
+  write_record();
+}
+
+void ArchiveRecord::convert_cursor_file() {
+  if (has_cursor_file_) write_record();
+}
+
+void ArchiveRecord::write_record() {
   ByteVector ranges;
   for (const Interval& interval : indexes_) protocol::append_value(ranges, make_range(interval));
   replace_file_durably(get_record_path(*options_),
                        encode_envelope(EnvelopeType::kArchiveRecord,
                                        RecordFile{options_->owner.cluster, closed_day_, ranges}));
+  has_cursor_file_ = false;
 }
 
 void ArchiveRecord::add_close_index(LogIndex index) {

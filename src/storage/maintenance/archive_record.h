@@ -24,6 +24,8 @@ class ArchiveRecord {
   [[nodiscard]] ArchivedRange find_last_range(protocol::LogIndex end_index) const;
   // Durable. If it throws, as on a full disk, this object has the range nevertheless.
   void add_range(const ArchivedRange& range);
+  // The file of 0.3.0 covers the log from its start, so call this before that start is lowered.
+  void convert_cursor_file();
 
   // Is stored with the next range.
   void add_close_index(protocol::LogIndex index);
@@ -32,9 +34,12 @@ class ArchiveRecord {
   [[nodiscard]] protocol::LogIndex get_closed_day_first_index() const { return closed_day_.first; }
 
  private:
+  void write_record();
+
   const Options* options_;
   boost::icl::interval_set<std::uint64_t> indexes_;
   ArchivedRange closed_day_;
+  bool has_cursor_file_ = false;
 };
 
 }  // namespace slotlog::storage

@@ -215,6 +215,7 @@ void LogBackfiller::add_segment() {
   const auto [begin, end] = rewrite_->get_range();
   // This replica may have archived another segment under the same name.
   remove_file_durably(get_original_log_marker_path(options_->data_directory));
+  trimmer_->convert_archive_record();
   trimmer_->invalidate_segments();
   rewrite_->replace_segments();
   // The catalog does not list the files that an installation left before the start.

@@ -38,6 +38,7 @@ class LogTrimmer {
   bool poll_retention(MonotonicTime now);
   // The last entry of the latest closed trading day.
   void set_close_index(protocol::LogIndex index) { record_.add_close_index(index); }
+  void convert_archive_record() { record_.convert_cursor_file(); }
   // Segment files were replaced, or added before the log's start.
   void invalidate_segments();
   // Whether the entry before the log's start is within the retention limits, may be needed by the

@@ -22,7 +22,7 @@ void Scrubber::scrub_if_due(MonotonicTime now) {
     const auto next = catalog_->find_next_segment(segment_);
     if (!scrub_segment(next, byte_count)) continue;
     is_open_ = false;
-    const bool is_pass_finished = !next || *next >= make_segment_id(*pass_end_);
+    const bool is_pass_finished = !next || *next > make_segment_id(*pass_end_);
     segment_ = is_pass_finished ? SegmentId{} : *next;
     if (is_pass_finished) {
       pass_end_.reset();

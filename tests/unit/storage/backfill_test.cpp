@@ -1,7 +1,9 @@
 #include <deque>
 #include <thread>
 
+#include "base/whole_file.h"
 #include "protocol/peer_messages.h"
+#include "storage/format/envelope.h"
 #include "storage/archive/archive_verification.h"
 #include "storage/segments/log_start.h"
 #include "storage/segments/segment_verification.h"
@@ -208,6 +210,22 @@ TEST_F(Backfill, FalseTimestampOfARangeLeavesTheArchiveReadable) {
   std::uint64_t batch_count = 0;
   archive.visit_batches(LogIndex{1}, [&](const DigestedBatch&) { return ++batch_count != 0; });
   EXPECT_EQ(batch_count, kBatchCount);
+}
+
+TEST_F(Backfill, CursorOfAnEarlierReleaseDoesNotCoverFetchedEntries) {
+  struct Cursor {
+    ClusterId cluster;
+    LogIndex first_index;
+    LogIndex end_index;
+  };
+  const Options& options = replicas[0].options;
+  const Cursor cursor{options.owner.cluster, log.get_tip(kBatchCount).next_index,
+                      log.get_tip(kBatchCount + 1).next_index};
+  replace_file_durably(options.data_directory / "archived",
+                       encode_envelope(EnvelopeType::kArchiveCursor, cursor));
+  replicas[0].start();
+  run_backfill();
+  EXPECT_FALSE(ArchiveRecord(options, LogIndex{1}).contains_range({LogIndex{1}, LogIndex{1}}));
 }
 
 TEST_F(Backfill, ConcurrentVerificationFindsNoDamage) {

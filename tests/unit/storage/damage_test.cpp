@@ -252,6 +252,17 @@ TEST_F(RepairTest, MissingCutAndHeaderlessSegmentsAreRepairedTogether) {
   expect_repaired(replicas[0]);
 }
 
+TEST_F(RepairTest, HeaderOfAnEmptyLastSegmentIsRewritten) {
+  TestReplica& replica = replicas[0];
+  replica.get_storage().close_day(replica.get_storage().get_durable_index());
+  run_repairs(1);
+  const SegmentId id = make_segment_id(log.get_tip(150));
+  const fs::path path = get_segment_path(replica.options.data_directory, id);
+  flip_bit(path, 20);
+  run_repairs();
+  EXPECT_FALSE(verify_segment(path, id).damage);
+}
+
 TEST_F(RepairTest, RepairDoesNotUseTheDiskReserve) {
   TestReplica& replica = replicas[0];
   flip_bit(paths[0], 2 * kBlockAlignment + 500);
