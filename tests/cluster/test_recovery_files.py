@@ -1,5 +1,6 @@
 """Directories and files on other volumes, and `slotlog recover` after a failed export."""
 
+import json
 import os
 import shutil
 import tempfile
@@ -90,9 +91,9 @@ def test_status_answers_while_the_config_cannot_be_read(cluster: Cluster) -> Non
     # Opening a FIFO blocks, like opening a file on a hung network volume.
     os.mkfifo(directory / "fifo")
     (directory / "fifo").rename(path)
-    result = cluster.run_command("status", directory=directory)
+    result = cluster.run_command("status", "--json", directory=directory)
     descriptor = os.open(path, os.O_RDWR)
     Path(shutil.copy(directory / "cluster.toml", directory / "copy.toml")).rename(path)
     os.close(descriptor)
-    if result.returncode != 0:
+    if not any(replica["reachable"] for replica in json.loads(result.stdout)["replicas"]):
         raise BlockedStatusError(result.stdout)

@@ -79,6 +79,25 @@ def test_a_successor_has_the_keys_of_its_log(cluster: Cluster, tmp_path: Path) -
     cluster.read_output("halt")
 
 
+def test_a_successor_has_the_operator_key_before_a_void_rotation(cluster: Cluster,
+                                                                 tmp_path: Path) -> None:
+    cluster.start()
+    standby = start_standby(cluster, tmp_path / "copy")
+    cluster.read_output("rotate-key", "operator-0")
+    cluster.commit_orders(1)
+    wait_until_durable(cluster)
+    wait_until_copied(cluster, standby)
+    assert standby.terminate() == 0
+    cluster.read_output("rotate-key", "operator-0")
+    cluster.stop_nodes(*reversed(NODES))
+    predecessor_directory, cluster.directory = cluster.directory, tmp_path / "successor"
+    cluster.read_output("init", "--from-cluster", predecessor_directory, "--from-archive",
+                        tmp_path / "copy")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    cluster.read_output("halt")
+
+
 def test_a_successor_does_not_reuse_the_generation_of_a_recovery(cluster: Cluster,
                                                                  tmp_path: Path) -> None:
     cluster.initialize()

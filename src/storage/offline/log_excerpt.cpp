@@ -33,20 +33,21 @@ void copy_log(const fs::path& source, const fs::path& target, const LogTip& star
   copy_file_durably(get_shutdown_record_path(source), get_shutdown_record_path(target));
 }
 
-// One segment before the newest certified checkpoint's, which proves the omitted prefix, so that
-// the logs of replicas that are close overlap. An engine whose replica starts with the excerpt also
-// needs the entries after its snapshot.
+// One segment before the newest table's, so that the logs of replicas that are close overlap, but
+// not after the newest certified checkpoint, which proves the omitted prefix. An engine whose
+// replica starts with the excerpt also needs the entries after its snapshot.
 LogTip choose_excerpt_start(const Options& options) {
   const SegmentCatalog catalog(options.data_directory);
-  std::uint64_t batch_number = 0;
+  std::uint64_t certified_number = 0;
   for (const auto& certificate : load_checkpoint_journal(options).certificates) {
-    batch_number = std::max(batch_number, certificate.checkpoint.position.batch_number);
+    certified_number = std::max(certified_number, certificate.checkpoint.position.batch_number);
   }
-  batch_number = std::min(batch_number, load_newest_table(options).get_tip().position.batch_number);
+  const std::uint64_t table_number = load_newest_table(options).get_tip().position.batch_number;
   std::optional id =
-      std::min(catalog.find_segment({.batch_number = batch_number}),
+      std::min(catalog.find_segment({.batch_number = table_number}),
                catalog.find_segment({.index = read_retention_limit(options.retention.limit_path)}));
   while ((id = catalog.find_previous_segment(*id))) {
+    if (id->first_batch_number > certified_number + 1) continue;
     if (const auto parent = find_segment_parent(catalog, *id)) return *parent;
   }
   return catalog.get_log_start();

@@ -216,8 +216,10 @@ void adopt_archived_segments(const Options& options) {
     }
     link_segment_files(files, [&](const SegmentFile& file) {
       // A disputed entry of a restored file counts only if the chain of a kept one includes it.
-      const FirstVoidIndexes& indexes = file.has_unique_name() ? options.first_disputed_indexes : options.first_void_indexes;
-      return is_restored && find_first_void_index(indexes, file.cluster.generation) < file.tip->next_index;
+      const FirstVoidIndexes& indexes =
+          file.has_unique_name() ? options.first_disputed_indexes : options.first_void_indexes;
+      return is_restored &&
+             find_first_void_index(indexes, file.cluster.generation) < file.tip->next_index;
     });
   } catch (const std::system_error&) {
     // An ordinary start does not need the segments before the newest table.

@@ -3,8 +3,8 @@
 
 #include "base/whole_file.h"
 #include "protocol/peer_messages.h"
-#include "storage/format/envelope.h"
 #include "storage/archive/archive_verification.h"
+#include "storage/format/envelope.h"
 #include "storage/segments/log_start.h"
 #include "storage/segments/segment_verification.h"
 #include "unit/storage/test_replica.h"
