@@ -96,11 +96,12 @@ mutations: test-packages
 campaign: test-packages
 	cmake --preset release
 	cmake --build --preset release -j $(JOBS) \
-	  --target slotlog slotlog-adversary recording_engine record_output load_engine record_load offset_clock
+	  --target slotlog slotlog-adversary slotlog-faulty-client recording_engine record_output \
+	  load_engine record_load offset_clock
 	$(PYTHON) -m pytest tests/cluster/fault_campaign.py tests/cluster/test_checker.py \
 	  -n $(CLUSTER_JOBS) --stream-rate 1000 --campaign-seed $(SEED)
-	TMPDIR=/dev/shm $(PYTHON) -m pytest tests/cluster/load_campaign.py -rP \
-	  --load-rate $(RUN_RATE) --campaign-seed $(SEED)
+	TMPDIR=/dev/shm $(PYTHON) -m pytest tests/cluster/default_settings_campaign.py \
+	  tests/cluster/load_campaign.py -rP --load-rate $(RUN_RATE) --campaign-seed $(SEED)
 
 build-packages test-packages: %-packages:
 	@scripts/install_packages.sh $*

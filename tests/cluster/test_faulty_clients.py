@@ -56,17 +56,20 @@ def test_faulty_firm_causes_no_view_change(cluster: Cluster, behavior: str) -> N
     cluster.commit_orders(10, firm=FAULTY_FIRM)
 
 
-@pytest.mark.parametrize("omits_leader", [True, False])
-def test_firm_that_omits_a_replica_delays_only_itself(cluster: Cluster, omits_leader: bool) -> None:
-    start_cluster(cluster)
+def check_omitted_replica(cluster: Cluster, omits_leader: bool) -> None:
     omitted_replica = (cluster.find_leader() + (0 if omits_leader else 1)) % len(REPLICA_IDS)
     run_beside_load(cluster, "omit-replica", "--omit", omitted_replica)
     cluster.check_promises()
     assert run_beside_load(cluster, "censored", "--omit", omitted_replica) > 0
 
 
-def test_direct_firm_that_equivocates_causes_a_retraction(cluster: Cluster) -> None:
+@pytest.mark.parametrize("omits_leader", [True, False])
+def test_firm_that_omits_a_replica_delays_only_itself(cluster: Cluster, omits_leader: bool) -> None:
     start_cluster(cluster)
+    check_omitted_replica(cluster, omits_leader)
+
+
+def check_retraction(cluster: Cluster) -> None:
     views = get_views(cluster)
     load = Load(cluster)
     load.wait_for_commits()
@@ -80,6 +83,11 @@ def test_direct_firm_that_equivocates_causes_a_retraction(cluster: Cluster) -> N
     assert get_views(cluster) == views
     logs = [cluster.read_log(replica_id) for replica_id in REPLICA_IDS]
     assert all(first == second == third for first, second, third in zip(*logs))
+
+
+def test_direct_firm_that_equivocates_causes_a_retraction(cluster: Cluster) -> None:
+    start_cluster(cluster)
+    check_retraction(cluster)
 
 
 def test_half_written_order_is_never_delivered(cluster: Cluster) -> None:

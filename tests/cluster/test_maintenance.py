@@ -27,8 +27,7 @@ def test_leadership_moves_by_command(cluster: Cluster) -> None:
     assert result.returncode == 1 and "not in one full view" in result.stderr
 
 
-def test_rolling_restart_refuses_nothing(cluster: Cluster) -> None:
-    cluster.start(**LONG_GRACE_PERIOD)
+def check_rolling_restart(cluster: Cluster) -> None:
     with run_checked_load(cluster) as load:
         for node in NODES:
             cluster.stop_nodes(node)
@@ -36,6 +35,11 @@ def test_rolling_restart_refuses_nothing(cluster: Cluster) -> None:
             cluster.start_nodes(node)
             cluster.read_output("wait-healthy", "--timeout", 55)
     assert load.count_outcomes("refused") == 0
+
+
+def test_rolling_restart_refuses_nothing(cluster: Cluster) -> None:
+    cluster.start(**LONG_GRACE_PERIOD)
+    check_rolling_restart(cluster)
 
 
 def test_every_replica_is_replaced_while_the_same_clients_run(cluster: Cluster) -> None:

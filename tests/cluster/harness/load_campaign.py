@@ -40,6 +40,15 @@ class LoadOptions:
     max_latency_seconds: float
 
 
+def start_with_product_defaults(cluster: Cluster, firm_count: int, **settings: object) -> None:
+    """Unlike `Cluster.start`, changes no setting but `settings`."""
+    cluster.read_output("init", "--firms", firm_count, "--transport", cluster.transport,
+                        *(f"--set={key}={value}" for key, value in settings.items()))
+    cluster.register_cluster_id()
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+
+
 class LoadEngines(EngineSet):
     def __init__(self, cluster: Cluster, record_directory: Path, snapshot_interval: int) -> None:
         self._record_directory = record_directory
@@ -79,12 +88,7 @@ class LoadCampaign(FaultInjector):
         self._directory = cluster.directory.parent / "record"
         self._directory.mkdir()
         self._gateway_firm = options.firm_count + CRASHING_FIRM_COUNT
-        cluster.read_output("init", "--firms", self._gateway_firm + 1,
-                            "--transport", cluster.transport,
-                            *(f"--set={key}={value}" for key, value in settings.items()))
-        cluster.register_cluster_id()
-        cluster.start_nodes(*NODES)
-        cluster.wait_for_full_view()
+        start_with_product_defaults(cluster, self._gateway_firm + 1, **settings)
         super().__init__(cluster, random, LoadEngines(cluster, self._directory, options.rate))
         self._faults: list[Fault] = []
         self._numbers = count()
@@ -119,18 +123,16 @@ class LoadCampaign(FaultInjector):
         self._faults.append(Fault(name, start_ns, time.time_ns(), kind))
 
     def run_adversary(self, replica: str, behavior: str) -> None:
-        """Starts the load. A client crashes during the lie, and the liar is killed after it."""
+        """A client crashes during the lie. The liar is then wiped and restarted."""
         adversary = self._start_liar(replica, behavior, CENSORED_FIRM)
-        self.start_load()
         role = "leader" if REPLICAS[self._cluster.find_leader()] == replica else "follower"
         start_ns = time.time_ns()
         adversary.send_signal(signal.SIGUSR1)
         self._commit_for(ATTACK_SECONDS)
         self._replace_crashing_client()
         self._commit_for(ATTACK_SECONDS / 2)
-        self._kill_hosts(replica)
-        self._wait_for_commits()
         self._faults.append(Fault(f"{behavior} as {role}", start_ns, time.time_ns()))
+        self.wipe_replica(replica)
 
     def step_clock(self, replica: str) -> None:
         """Its wall clock is wrong by an hour, in one direction and then in the other."""
