@@ -17,7 +17,7 @@ or the client's session set-up and subscribers.
 | A liar could extend a retired key's checkpoints from a batch number to a log index | Known from audit.md | The higher claim counts once both peers have reached it. `ExclusionMonitorTest` |
 | A retired key could become another replica's, and then sign a checkpoint twice | Reading | Refused. `NoNodeCanTakeAFormerKey` |
 | A memory node killed between `unlink` and the directory's `fsync` never synced it. A power loss soon after the restart could restore its old shutdown record | Reading | Every removal syncs. `StartSyncsARemovalThatAKillInterrupted` |
-| After a failed `fdatasync`, a restarted memory node trusted a cached page that the disk lacked | Reading | It writes the record again. No test: that needs a failing block device |
+| After a failed `fdatasync`, a restarted memory node trusted a cached page that the disk lacked | Reading | It writes the record again. `StateLoadedAfterAFailedSyncSurvivesAPowerLoss` tests it with a model of the page cache |
 | Of 23 new mutations of existing rules, 10 survived 4,000 seeds | `check_mutations.py` | `ScriptedPeers`, and a write-ahead check on each message in the simulator |
 | Nothing tested that outputs wait for the sync with disk durability | Reading | `HeldOutputsIgnoreFlushesUntilThePassEnds` |
 | `no_chain_scan` survived: one fetch request grew larger than its test's whole backlog | `check_mutations.py` | The backlog now exceeds a request |

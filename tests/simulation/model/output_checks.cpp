@@ -59,14 +59,14 @@ bool conflicts_with_synced_log(const Sender& sender, const Position& position) {
 
 // The batch was stored once. It may have been discarded since only if the vote is a repeat, or
 // waited for a sync.
-void check_support(const Sender& sender, const RankedPosition& subject, std::uint64_t attempt = 0) {
+void check_support(const Sender& sender, const RankedPosition& subject, std::uint64_t attempt = 0,
+                   bool is_retractable = false) {
   const auto& [view, position] = subject;
   const bool is_repeat = !sender.checker.check_vote(sender.id, subject, attempt);
-  const bool is_stored =
-      sender.store.has_position(position) ||
-      (sender.checker.has_published(sender.id, position) &&
-       (is_repeat || is_overtaken(sender, view) || may_be_retracted(sender, view, attempt) ||
-        conflicts_with_synced_log(sender, position)));
+  const bool is_stored = sender.store.has_position(position) ||
+                         (sender.checker.has_published(sender.id, position) &&
+                          (is_repeat || is_overtaken(sender, view) || is_retractable ||
+                           conflicts_with_synced_log(sender, position)));
   if (!is_member(view, sender.id) || !is_stored) {
     throw Violation("replica {} supported {} in {} without being a member that stores it",
                     get_value(sender.id), format_position(position), format_view(view));
@@ -77,12 +77,12 @@ void check_vote(const Sender& sender, const RankedPosition& subject, std::uint64
   check_intact(sender, "a vote");
   // A retraction lowers the stored position, but not its view.
   const RankedPosition& voted = sender.store.get_buffer().vote_record.voted;
+  const bool is_retractable = may_be_retracted(sender, subject.view, attempt);
   const bool is_recorded =
-      get_rank(subject) <= get_rank(voted) ||
-      (subject.view == voted.view && may_be_retracted(sender, subject.view, attempt));
+      get_rank(subject) <= get_rank(voted) || (subject.view == voted.view && is_retractable);
   check_stored(sender, subject.view, is_recorded && has_started_view(sender, subject.view),
                "a vote");
-  check_support(sender, subject, attempt);
+  check_support(sender, subject, attempt, is_retractable);
 }
 
 void check_message(const Sender& sender, const Vote& vote) {

@@ -1,4 +1,5 @@
 // One correct peer that has the batches is enough, whatever the other answers.
+#include "consensus/catch_up/fetch_source.h"
 #include "simulation/scenarios/scenario.h"
 #include "simulation/scenarios/scripted_peers.h"
 
@@ -130,6 +131,37 @@ TEST_P(FetchSources, FalseBatchesAndAnOfferCauseNoInstallation) {
     delay_batches(20ms);
     EXPECT_LT(measure_catch_up(), 400ms);
     EXPECT_EQ(get_replica(kFollower).get_installation_count(), 0U);
+  }
+}
+
+// CatchUp resumes its requests to the slower peer when that peer's measurement expires.
+TEST(FetchSourceTest, MeasurementExpiresAfterFiveSecondsOrEightTimesItsDuration) {
+  const ClusterParameters parameters;
+  MachineImage image;
+  NullObserver observer;
+  SimulatedStore store(image, parameters, observer);
+  const KeyedHashKeyring keyring(make_address(ReplicaId{0}));
+  const Authenticator authenticator(kClusterId, keyring);
+  NullEnvironment environment;
+  consensus::Context context(parameters.settings, authenticator, store, environment);
+  const consensus::FailureDetector detector(context);
+  consensus::FetchSource source(context, detector, ReplicaId{1});
+  const auto advance_time = [&](Duration duration) {
+    context.clock.set_time(context.get_time() + duration, /*tolerance=*/duration);
+  };
+  // The first call only sets the clock's origin.
+  advance_time({});
+
+  const ByteVector records(kMaxBatchRecordSize);
+  for (const auto& [duration, lifetime] : {std::pair(100ms, 5s), std::pair(6000ms, 48s)}) {
+    source.send_request(1, {});
+    advance_time(duration);
+    ASSERT_TRUE(source.add_response({.records = records}));
+    source.finish_request(/*is_answered=*/true);
+    advance_time(lifetime);
+    EXPECT_EQ(source.estimate_duration(records.size()), duration);
+    advance_time(1ms);
+    EXPECT_EQ(source.estimate_duration(records.size()), Duration{});
   }
 }
 

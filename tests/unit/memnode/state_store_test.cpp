@@ -22,6 +22,10 @@ namespace fs = std::filesystem;
 std::set<fs::path> synced_paths;
 // The file's contents at the last fdatasync of each path: what a power loss would leave.
 std::map<fs::path, ByteVector> synced_contents;
+// If positive, the number of the next fdatasync call that fails with EIO, counted from 1.
+int failing_sync_number = 0;
+
+constexpr std::size_t kPageSize = 4096;
 
 // Changes the first and the last field, so that a partial save would show.
 NodeState make_state(std::uint64_t number) {
@@ -94,7 +98,6 @@ using StateFilesOnDisk = StateFiles;
 INSTANTIATE_TEST_SUITE_P(IsOnDisk, StateFilesOnDisk, testing::Values(true));
 
 TEST_P(StateFilesOnDisk, DamageAfterAPowerLossNeverYieldsAnOlderState) {
-  constexpr std::size_t kPageSize = 4096;
   for (const std::uint64_t count : {2, 3}) {
     save_states(count);
     const ByteVector surviving = synced_contents.at(fs::canonical(options_.live_path));
@@ -107,6 +110,33 @@ TEST_P(StateFilesOnDisk, DamageAfterAPowerLossNeverYieldsAnOlderState) {
       replace_file_durably(options_.live_path, damaged);
       EXPECT_EQ(load_state().value_or(make_state(count)), make_state(count)) << page_mask;
     }
+  }
+}
+
+// A failed fdatasync leaves its pages cached and clean. In this model, such a page reaches the disk
+// only if its contents change again.
+TEST_P(StateFilesOnDisk, StateLoadedAfterAFailedSyncSurvivesAPowerLoss) {
+  for (const int sync_number : {1, 2}) {
+    SCOPED_TRACE(sync_number);
+    {
+      StateStore store(options_);
+      store.save_state(make_state(1));
+      failing_sync_number = sync_number;
+      ASSERT_THROW(store.save_state(make_state(2)), std::system_error);
+    }
+    const fs::path path = fs::canonical(options_.live_path);
+    ByteVector surviving = synced_contents.at(path);
+    const ByteVector cached = read_whole_file(path).value();
+    const std::optional<NodeState> loaded_state = load_state();
+    ASSERT_TRUE(loaded_state == make_state(1) || loaded_state == make_state(2));
+
+    for (std::size_t offset = 0; offset < surviving.size(); offset += kPageSize) {
+      const ByteSpan page = ByteSpan(synced_contents.at(path)).subspan(offset, kPageSize);
+      if (std::ranges::equal(page, ByteSpan(cached).subspan(offset, kPageSize))) continue;
+      std::ranges::copy(page, &surviving[offset]);
+    }
+    replace_file_durably(path, surviving);
+    EXPECT_EQ(load_state(), loaded_state);
   }
 }
 
@@ -163,6 +193,10 @@ extern "C" int fsync(int descriptor) {
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int fdatasync(int descriptor) {
+  if (int& number = slotlog::memnode::failing_sync_number; number > 0 && --number == 0) {
+    errno = EIO;
+    return -1;
+  }
   const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
   slotlog::memnode::synced_contents[path] = slotlog::read_whole_file(path).value();
   return static_cast<int>(::syscall(SYS_fdatasync, descriptor));

@@ -60,6 +60,14 @@ TEST(SessionTableTest, HistoryOutlivesItsGeneration) {
   EXPECT_EQ(table.encode_history(kSlot).size(), 3 * get_encoded_size(Acknowledgment{}));
 }
 
+TEST(SessionTableTest, CommitCountContinuesInTheNextGeneration) {
+  SessionTable table = make_table(2);
+  EXPECT_EQ(table.get_commit_count(kSlot), 3U);
+  commit_order(table, make_open(kSecond));
+  commit_order(table, make_order(kSecond, 1));
+  EXPECT_EQ(table.get_commit_count(kSlot), 5U);
+}
+
 TEST(SessionTableTest, DecodedTableContinuesLikeTheOriginal) {
   SessionTable original = make_table(kSessionWindow + 3);
   std::optional<SessionTable> decoded =

@@ -138,15 +138,19 @@ TEST_F(QueuedStoreTest, RootIsWrittenOnlyAfterTheViewRecordThatItSelects) {
   EXPECT_EQ(replica.start().view_record.seal.view, View{2});
 }
 
-TEST_F(QueuedStoreTest, OrderingThreadContinuesWhileASyncHangs) {
+// The parameter is the number of the fdatasync call that hangs: 1 for the data, 2 for the root.
+class HangingSyncTest : public QueuedStoreTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(CallNumber, HangingSyncTest, testing::Values(1, 2));
+
+TEST_P(HangingSyncTest, OrderingThreadContinuesWhileASyncHangs) {
   std::binary_semaphore has_started(0);
   std::binary_semaphore may_finish(0);
   std::vector<BatchHandle> handles{vote_for_batch(1, log)};
   const std::uint64_t first_number = get_queue().get_group_number();
   {
-    bool is_first_call = true;
+    int call_count = 0;
     const SyncHook hook([&](const fs::path&) {
-      if (!std::exchange(is_first_call, false)) return 0;
+      if (++call_count != GetParam()) return 0;
       has_started.release();
       may_finish.acquire();
       return 0;
