@@ -1,6 +1,7 @@
 """A running client trusts only the keys and the cluster generation of its current cluster.toml."""
 
 import shutil
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -47,11 +48,12 @@ def test_clients_leave_a_superseded_site(cluster: Cluster, monkeypatch: pytest.M
         shutil.copy(tmp_path / "successor" / "cluster.toml", directory)
 
         wait_for_status(client, session, slotlog.SessionStatus.REJECTED)
-        assert "cluster generation 11, expected 1" in client.explain_refusal(session)
-        assert client.find_recovery(1).cluster_generation == 11
+        generation = tomllib.loads((directory / "cluster.toml").read_text())["generation"]
+        assert f"cluster generation {generation}, expected 1" in client.explain_refusal(session)
+        assert client.find_recovery(1).cluster_generation == generation
         wait_for_status(client, client.open_session(1), slotlog.SessionStatus.REJECTED)
         wait_for_stream(slotlog.StreamStatus.REJECTED)
-        with pytest.raises(slotlog.SubscriptionError, match="cluster generation 11"):
+        with pytest.raises(slotlog.SubscriptionError, match=f"cluster generation {generation}"):
             wait_until(lambda: subscriber.wait() is None, "the subscriber fails")
 
 
