@@ -230,6 +230,7 @@ void Lane::Components::expire_versions() {
 void Lane::Components::send_status() {
   LaneStatus& status = context.status;
   load.add_pass(context.get_time(), status.arrival_count + status.committed_count);
+  if (load.is_pass_busy()) context.clock.request_pass_at(context.get_time() + kTimerInterval);
   status.is_saturated = load.is_saturated();
   status.paused_time_ns = context.clock.get_paused_time().count();
   if (status.is_saturated) context.clock.request_pass_at(context.get_time() + context.timeout);

@@ -20,6 +20,8 @@ class LoadMeter {
     was_busy_ = entry_count - std::exchange(entry_count_, entry_count) >= kBusyEntryCount;
   }
 
+  // The time until the next add_pass() counts as busy, so the lane must not sleep before it.
+  [[nodiscard]] bool is_pass_busy() const { return was_busy_; }
   [[nodiscard]] bool is_saturated() const { return busy_time_ > kSaturatedBusyTime; }
 
  private:

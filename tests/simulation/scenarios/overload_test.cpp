@@ -60,6 +60,30 @@ TEST_P(Overload, ReplicasWithHalfFullBuffersReplaceAHungMember) {
   EXPECT_TRUE(cluster_->run_until(is_replaced, 60ms));
 }
 
+// Each burst takes a few short passes, and the lanes sleep until the next.
+TEST_P(Overload, BurstsAtALowRateAreNoOverload) {
+  parameters_.faulty_client_count = 1;
+  parameters_.max_pass_delay = 3us;
+  parameters_.buffer_bytes = 64 << 20;
+  start_cluster();
+  get_network().set_conditions({50us, 50us});
+  FaultyClient& client = cluster_->faulty_clients[0];
+  const std::array<std::byte, 8> payload{};
+  Order order{open_faulty_session(client), 1, EntryType::kOrder, payload};
+  const std::size_t initial_count = count_entries();
+  bool has_overload = false;
+  drop_messages<Pong>([&](const Envelope& /*envelope*/, const Pong& pong) {
+    has_overload |= pong.state.is_overloaded;
+    return false;
+  });
+  for (; order.sequence <= 6400; ++order.sequence) {
+    for (const ReplicaId id : kReplicaIds) client.send_unsigned_order(id, order);
+    if (order.sequence % 64 == 0) cluster_->run_for(400us);
+  }
+  wait_until("every order commits", [&] { return count_entries() == initial_count + 6400; });
+  EXPECT_FALSE(has_overload);
+}
+
 TEST_P(Overload, SaturatedReplicasReplaceACensor) {
 #ifdef SLOTLOG_SANITIZED
   GTEST_SKIP() << "simulating saturated lanes for this long takes minutes under the sanitizers";
