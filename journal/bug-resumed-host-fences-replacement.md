@@ -5,9 +5,7 @@
 - **Cause:** A start decided on two answers. If one node had missed the replacement's raise, the other's epoch counted as
   that of an interrupted start.
 - **Fix:** After an unknown epoch, a start reads all nodes again and waits until two hold such an epoch or two do not.
-- **Cost:** If a start first sees an interrupted start's epoch after its first read, and another memory node has failed
+- **Cost:** If a start first sees a liar's epoch after its first read, and another memory node has failed
   since, an intact replica waits for that node. A recovering one waits for 1 s: waiting for ever failed simulator seed
   13543.
-- **Open:** In seed 96169 the killed predecessor's raise reaches two nodes after the first read, so the start counts as
-  replaced. Distinguishing the two needs a start nonce in the register.
 - **Test:** `Restart.UnknownEpochOnOneOfTwoNodesNeedsTheThirdAnswer` in `tests/simulation/scenarios/restart_test.cpp`.

@@ -21,6 +21,7 @@
 
 #define MEMNODE_COUNT 3
 #define LOST_VERSION 0
+#define RANGE_SIZE 2  /* starts do not overlap here, so one epoch above the base suffices */
 
 typedef Disk {
   bit is_present;
@@ -124,7 +125,8 @@ inline raise_node_epoch(node) {
 inline classify_state() {
   is_recovering = !IS_INTACT;
   MARK_GOAL(INTACT_FROM_BUFFER + !buffer.is_complete, !is_recovering && sent_version > 1);
-  epoch = MAX(read_epoch, disk.epoch) + 1;
+  epoch = (MAX(read_epoch + 1, disk.epoch) + RANGE_SIZE - 1) / RANGE_SIZE * RANGE_SIZE;
+  read_epoch = 0;
   answered_nodes = 0;
   phase = (is_recovering -> MARKING : STORING_EPOCH)
 }
@@ -142,6 +144,15 @@ inline load_buffer() {
   buffer.epoch = epoch
 }
 
+#define IS_RAISED (phase == RAISING_EPOCH && HAS_QUORUM)
+
+/* Two nodes hold the base of the range. */
+inline choose_epoch() {
+  epoch++;
+  answered_nodes = 0;
+  phase = STORING_EPOCH
+}
+
 inline send_message() {
   CHECK(intact_state_is_current, buffer.version == sent_version);
   sent_version++;
@@ -149,7 +160,7 @@ inline send_message() {
   has_sent = true
 }
 
-/* The record carries the epoch that this run raised on two nodes. */
+/* The record carries the last epoch that this run stored, even if no node holds it. */
 inline write_record() {
   disk.has_record = true;
   disk.record_epoch = epoch;
@@ -189,7 +200,8 @@ active proctype run_replica() {
   :: d_step { phase == RAISING_EPOCH -> raise_node_epoch(0) }
   :: d_step { phase == RAISING_EPOCH -> raise_node_epoch(1) }
   :: d_step { phase == RAISING_EPOCH -> raise_node_epoch(2) }
-  :: d_step { phase == RAISING_EPOCH && HAS_QUORUM -> answered_nodes = 0; phase = RUNNING }
+  :: d_step { IS_RAISED && epoch % RANGE_SIZE == 0 -> choose_epoch() }
+  :: d_step { IS_RAISED && epoch % RANGE_SIZE != 0 -> answered_nodes = 0; phase = RUNNING }
   :: d_step { phase == RUNNING && !is_recovering && !has_sent -> send_message() }
   /* Rejoining through a full view supersedes everything that the replica sent before. */
   :: d_step {
@@ -206,7 +218,9 @@ active proctype run_replica() {
       is_recovering = false;
       phase = RUNNING
     }
-  :: d_step { phase == RUNNING -> write_record(); phase = REMOVING_BUFFER }
+  :: d_step {
+      phase == RUNNING || phase == RAISING_EPOCH -> write_record(); phase = REMOVING_BUFFER
+    }
   :: d_step { phase == REMOVING_BUFFER -> remove_buffer(); stop_process() }
   od
 }

@@ -80,9 +80,17 @@ void MemoryNode::handle_request(ReplicaId source, const MatchVote& vote, Monoton
   }
 }
 
-void MemoryNode::handle_request(ReplicaId source, const RegisterRead& read, MonotonicTime /*now*/) {
-  ++replicas_[source].counters.register_requests;
-  queue_register_answer(source, read.id);
+void MemoryNode::handle_request(ReplicaId source, const RegisterRead& read, MonotonicTime now) {
+  ReplicaContext& reader = replicas_[source];
+  ++reader.counters.register_requests;
+  RequestId id = read.id;
+  if ((id.counter & kProcessAgeFlag) != 0 && reader.range_time) {
+    const std::chrono::microseconds process_age(id.get_sequence_number());
+    const auto range_age = std::chrono::ceil<std::chrono::microseconds>(now - *reader.range_time);
+    // The rates of the two clocks may differ by 0.1%.
+    if (range_age < process_age - process_age / 1000) id.counter |= kRecentRangeFlag;
+  }
+  queue_register_answer(source, id);
 }
 
 void MemoryNode::handle_request(ReplicaId source, const RegisterWrite& write, MonotonicTime now) {
@@ -106,7 +114,9 @@ void MemoryNode::raise_epoch(ReplicaId owner, Epoch epoch, MonotonicTime now) {
   Register& stored = state_.registers[owner];
   clear_invalid_fields(stored, *authenticator_);
   const Epoch known_epoch = std::max(stored.epoch, context.other_nodes_epoch);
+  const Epoch next_base = get_next_range_base(stored.epoch);
   stored.epoch = std::min(epoch, Epoch{get_value(known_epoch) + kMaxEpochRaise});
+  if (stored.epoch >= next_base) context.range_time = now;
   if (stored.epoch < epoch) query_other_nodes();
 }
 

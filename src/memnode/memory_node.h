@@ -50,6 +50,8 @@ class MemoryNode {
   [[nodiscard]] bool can_accept_message(protocol::ReplicaId source) const;
   // `message` holds arbitrary bytes.
   void handle_replica_message(protocol::ReplicaId source, ByteSpan message, MonotonicTime now);
+  // A replica with a new key supersedes its predecessor, whichever process started later.
+  void handle_key_change(protocol::ReplicaId replica) { replicas_[replica].range_time.reset(); }
   void handle_node_message(protocol::MemnodeId source, ByteSpan message);
   void finish_pass(MonotonicTime now);
 
@@ -70,6 +72,8 @@ class MemoryNode {
     boost::container::static_vector<protocol::RequestId, kMaxPendingAnswers> pending_answers;
     // The highest epoch of this replica that another node has shown.
     protocol::Epoch other_nodes_epoch{};
+    // When a write moved the register into its epoch range, if this process received that write.
+    std::optional<MonotonicTime> range_time;
     RateLimiter raise_limiter;
     ReplicaCounters counters;
   };

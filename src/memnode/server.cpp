@@ -171,6 +171,9 @@ std::size_t Server::adopt_links() {
   const auto [role, id] = link->get_peer();
   if (role == Role::kReplica) {
     link->set_refusal_counters(refusal_counters_.values.at(id));
+    if (std::exchange(link_keys_.values.at(id), link->get_peer_key()) != link->get_peer_key()) {
+      node_.handle_key_change(static_cast<ReplicaId>(id));
+    }
     adopt_link(std::move(link), replica_links_.values.at(id));
   } else if (role == Role::kMemnode) {
     adopt_link(std::move(link), accepted_node_links_.values.at(id));

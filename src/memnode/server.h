@@ -58,6 +58,8 @@ class Server final : private Environment {
 
   // A peer's newest link replaces its previous one.
   protocol::PerReplica<LinkPointer> replica_links_;
+  // Of each replica's latest link.
+  protocol::PerReplica<crypto::PublicKey> link_keys_;
   // A node sends its requests on links that it dials, and gets the answers on the same.
   protocol::PerMemnode<LinkPointer> accepted_node_links_;
   protocol::PerMemnode<LinkPointer> dialed_node_links_;

@@ -10,12 +10,33 @@ namespace slotlog::protocol {
 // One write raises a register's epoch by at most this much, beyond what any node has stored.
 inline constexpr std::uint64_t kMaxEpochRaise = 1U << 20;
 
+// Each start takes a new range of epochs. It raises its register to the range's base and then to a
+// random epoch above it, which distinguishes it from a simultaneous start.
+inline constexpr std::uint64_t kEpochRangeSize = kMaxEpochRaise / 2;
+
+constexpr Epoch get_range_base(Epoch epoch) {
+  return Epoch{get_value(epoch) / kEpochRangeSize * kEpochRangeSize};
+}
+
+constexpr Epoch get_next_range_base(Epoch epoch) {
+  return Epoch{get_value(get_range_base(epoch)) + kEpochRangeSize};
+}
+
+// Bits of RequestId::counter, which a memory node of release 0.3.0 echoes unchanged. With the first,
+// the other bits are the age of the sender's process in microseconds. The node adds the second to
+// its answer if the sender's register has entered its range within that time.
+inline constexpr std::uint64_t kProcessAgeFlag = std::uint64_t{1} << 63;
+inline constexpr std::uint64_t kRecentRangeFlag = std::uint64_t{1} << 62;
+
 using StartNonce = std::array<std::byte, 16>;
 
 struct RequestId {
   StartNonce nonce{};
   std::uint64_t counter = 0;
 
+  [[nodiscard]] std::uint64_t get_sequence_number() const {
+    return counter & ~(kProcessAgeFlag | kRecentRangeFlag);
+  }
   bool operator==(const RequestId&) const = default;
 };
 

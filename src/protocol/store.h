@@ -87,7 +87,7 @@ class Store {
   // stores `epoch` on the disk and in the buffer, moves a shutdown record into the buffer and
   // removes it. May be called again with no lower epoch before confirm_epoch().
   virtual void begin_epoch(Epoch epoch, bool is_recovering) = 0;
-  // Two memory nodes hold `epoch`. A shutdown record carries the last confirmed epoch.
+  // Two memory nodes hold `epoch`.
   virtual void confirm_epoch(Epoch epoch) = 0;
   // Removes the recovering mark. Should not block: until the removal is durable, a restart merely
   // recovers again.

@@ -27,12 +27,16 @@ namespace {
 constexpr std::size_t kHeapBytesPerFirm = 224 * 1024;
 constexpr Duration kInstallationPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kRestartRetryInterval = std::chrono::seconds(1);
-// How long a shutdown waits for two memory nodes to confirm an epoch.
-constexpr Duration kConfirmationTimeout = std::chrono::seconds(3);
-constexpr Duration kConfirmationPollInterval = std::chrono::milliseconds(5);
 
 using protocol::Epoch;
 using protocol::ReplicaId;
+
+// What a process keeps across restarts of its threads.
+struct ProcessState {
+  MonotonicTime start_time = std::chrono::steady_clock::now();
+  // The last that it stored.
+  std::optional<Epoch> epoch;
+};
 
 storage::Options make_storage_options(const config::ClusterConfig& config, ReplicaId id) {
   storage::Options options = config::make_storage_options(config, id);
@@ -61,7 +65,7 @@ void retry_restart_step(const std::function<void()>& step) {
 class Replica {
  public:
   Replica(const config::ClusterConfig& config, ReplicaId id, const ThreadPlan& thread_plan,
-          const Extensions& extensions, std::optional<Epoch> process_epoch);
+          const Extensions& extensions, const ProcessState& process);
   ~Replica() { threads_.stop_threads(); }
 
   // Returns true after a shutdown, and false if a new Replica must continue an installed
@@ -73,12 +77,11 @@ class Replica {
  private:
   [[nodiscard]] bool is_starting() const;
   OrderingStage::Options make_ordering_options(const Extensions& extensions,
-                                               std::optional<Epoch> process_epoch);
+                                               const ProcessState& process);
   void check_firm_capacity() const;
   [[nodiscard]] StatusReport collect_status() const;
   [[nodiscard]] bool can_install_checkpoint() const;
   void restore_buffer_file();
-  void wait_for_epoch_confirmation();
 
   ReplicaId id_;
   crypto::SecretKey secret_key_;
@@ -111,7 +114,7 @@ class Replica {
 };
 
 Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const ThreadPlan& thread_plan,
-                 const Extensions& extensions, std::optional<Epoch> process_epoch)
+                 const Extensions& extensions, const ProcessState& process)
     : id_(id),
       secret_key_(config::load_secret_key(config, {link::Role::kReplica, get_value(id)})),
       storage_(replica::make_storage_options(config, id)),
@@ -122,7 +125,7 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
             channels_.catch_up),
       authenticator_(config.get_cluster_id(), keys_),
       core_settings_(make_core_settings(config, id, threads_.signers.size())),
-      ordering_(make_ordering_options(extensions, process_epoch), channels_, shared_status_),
+      ordering_(make_ordering_options(extensions, process), channels_, shared_status_),
       verifier_(authenticator_, channels_),
       log_service_(storage_, channels_),
       extract_signer_(storage_, config.get_cluster_id(), keys_),
@@ -179,7 +182,6 @@ bool Replica::run_until_stopped() {
     health_.sample_storage(storage_.get_status(), std::chrono::steady_clock::now());
     restore_buffer_file();
   }
-  wait_for_epoch_confirmation();
   threads_.stop_threads();
   extract_signer_.stop_scan();
   delivery_.stop_reads();
@@ -237,20 +239,10 @@ void Replica::restore_buffer_file() {
   threads_.start_threads();
 }
 
-// A shutdown record can replace the buffer only if the buffer's epoch is confirmed.
-void Replica::wait_for_epoch_confirmation() {
-  threads_.ordering->stop_thread();
-  if (!storage_.get_begun_epoch() || !is_starting() || threads_.ordering->has_failed()) return;
-  threads_.ordering->start_thread();
-  const MonotonicTime deadline = std::chrono::steady_clock::now() + kConfirmationTimeout;
-  while (is_starting() && std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(kConfirmationPollInterval);
-  }
-}
-
 OrderingStage::Options Replica::make_ordering_options(const Extensions& extensions,
-                                                      std::optional<Epoch> process_epoch) {
-  core_settings_.process_epoch = process_epoch;
+                                                      const ProcessState& process) {
+  core_settings_.process_start_time = process.start_time;
+  core_settings_.process_epoch = process.epoch;
   OrderingStage::Options options{.before_flush = extensions.before_flush};
   options.create_core = [this, &extensions](consensus::Environment& environment) {
     return extensions.create_core(core_settings_, authenticator_, storage_.get_store(),
@@ -271,20 +263,20 @@ StatusReport Replica::collect_status() const {
 // Returns true after a shutdown. Otherwise the next Replica continues as after a process crash,
 // with the firm capacity that this function leaves in `config`.
 bool run_instance(config::ClusterConfig& config, ReplicaId id, const ThreadPlan& thread_plan,
-                  const Extensions& extensions, std::optional<Epoch>& process_epoch) {
+                  const Extensions& extensions, ProcessState& process) {
   std::unique_ptr<Replica> replica;
   const auto create_replica = [&] {
-    replica = std::make_unique<Replica>(config, id, thread_plan, extensions, process_epoch);
+    replica = std::make_unique<Replica>(config, id, thread_plan, extensions, process);
   };
   try {
-    process_epoch ? retry_restart_step(create_replica) : create_replica();
+    process.epoch ? retry_restart_step(create_replica) : create_replica();
     if (replica->run_until_stopped()) return true;
   } catch (const protocol::FirmCapacityError& error) {
     if (config.get_firm_capacity() == protocol::kMaxFirmCount) throw;
     config.settings.spare_firm_count += config.get_firm_capacity();
     spdlog::warn("{}; restarting with room for {} firms", error.what(), config.get_firm_capacity());
   }
-  if (replica) process_epoch = std::max(process_epoch, replica->stop_and_get_epoch());
+  if (replica) process.epoch = std::max(process.epoch, replica->stop_and_get_epoch());
   return false;
 }
 
@@ -292,12 +284,12 @@ bool run_instance(config::ClusterConfig& config, ReplicaId id, const ThreadPlan&
 
 void run_replica(const config::ClusterConfig& config, ReplicaId id, const Extensions& extensions,
                  const std::optional<std::string>& pinned_cores) {
+  ProcessState process;
   const ThreadPlan thread_plan = prepare_threads(config, id, pinned_cores);
   reserve_heap(kHeapBytesPerFirm * std::min<std::size_t>(config.get_firm_capacity(), 1024));
   run_unless_fenced(config, id, [&] {
     config::ClusterConfig current_config = config;
-    std::optional<Epoch> process_epoch;
-    while (!run_instance(current_config, id, thread_plan, extensions, process_epoch)) {
+    while (!run_instance(current_config, id, thread_plan, extensions, process)) {
     }
   });
 }

@@ -96,19 +96,13 @@ void ReplicaStore::retire_buffer(std::uint64_t committed_batch_number) {
   const BufferEpochs epochs = header_->epochs.get_value();
   // An inactive buffer holds at most a copy of the record, and a recovering one no protocol state.
   if (is_buffer_active() && epochs.is_recovering == 0) {
-    ShutdownRecord record{options_->owner, epochs.confirmed, committed_batch_number,
+    ShutdownRecord record{options_->owner, epochs.current, committed_batch_number,
                           header_->view_record.get_value(), header_->vote_record.get_value()};
     for (const BatchHandle handle : list_uncommitted_batches()) {
       const ByteSpan bytes = get_batch(handle).record.bytes;
       record.uncommitted_batches.emplace_back(bytes.begin(), bytes.end());
     }
     write_shutdown_record(options_->data_directory, record);
-    // A memory node may hold the unconfirmed epoch, against which only the buffer is intact.
-    if (epochs.current != epochs.confirmed) {
-      return options_->report_event(
-          "warning: two memory nodes did not confirm this start, so the next one may need " +
-          options_->buffer_path.string());
-    }
   }
   remove_file_durably(options_->buffer_path);
 }

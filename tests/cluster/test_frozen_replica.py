@@ -16,6 +16,10 @@ REPLICA = f"replica-{REPLICA_ID}"
 HOST_NAME = "replica-host.test"
 
 
+class FencedReplacementError(AssertionError):
+    """The older of two processes has fenced the newer."""
+
+
 def use_hosts_file(cluster: Cluster, hosts_path: Path) -> None:
     """Makes later processes resolve names with `hosts_path`, in a private mount namespace."""
     script = 'mount --bind "$0" /etc/hosts && exec "$@"'
@@ -124,3 +128,45 @@ def test_replica_whose_disk_hung_before_an_installation_is_fenced(cluster: Clust
     old_replica.resume()
     assert old_replica.wait_for_exit() == 2
     assert "installed a peer's checkpoint" in old_replica.read_stderr()
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+@pytest.mark.parametrize("restarted_nodes", [(), pytest.param(MEMNODES, marks=pytest.mark.xfail(
+    reason="a memory node does not store the time of a raise", raises=FencedReplacementError,
+    strict=True))])
+def test_replica_that_was_paused_before_its_first_read_is_fenced(
+        cluster: Cluster, restarted_nodes: tuple[str, ...]) -> None:
+    cluster.initialize()
+    cluster.start_nodes(REPLICA)
+    old_replica = cluster.nodes.pop(REPLICA)
+    wait_until(lambda: f"{REPLICA} started" in old_replica.read_stderr(), "its threads run")
+    old_replica.pause()
+    start_replacement(cluster)
+    cluster.start_nodes(*MEMNODES, "replica-0", "replica-2")
+    cluster.wait_for_full_view()
+    cluster.stop_nodes(*restarted_nodes)
+    cluster.start_nodes(*restarted_nodes)
+    old_replica.resume()
+    wait_until(lambda: not (old_replica.is_running() and cluster.nodes[REPLICA].is_running()),
+               "one process exits")
+    if old_replica.is_running():
+        raise FencedReplacementError(cluster.nodes.pop(REPLICA).read_stderr())
+    assert old_replica.wait_for_exit() == 2
+    cluster.wait_for_full_view()
+    cluster.commit_orders(1)
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+def test_one_of_two_simultaneous_starts_is_fenced(cluster: Cluster) -> None:
+    cluster.initialize()
+    cluster.start_nodes(REPLICA)
+    first = cluster.nodes.pop(REPLICA)
+    wait_until(lambda: f"{REPLICA} started" in first.read_stderr(), "its threads run")
+    start_replacement(cluster)
+    second = cluster.nodes.pop(REPLICA)
+    wait_until(lambda: f"{REPLICA} started" in second.read_stderr(), "its threads run")
+    cluster.start_nodes(*MEMNODES)
+    wait_until(lambda: not (first.is_running() and second.is_running()), "one process exits")
+    fenced, survivor = (second, first) if first.is_running() else (first, second)
+    assert fenced.wait_for_exit() == 2
+    assert survivor.terminate() == 0

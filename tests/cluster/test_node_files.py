@@ -75,8 +75,7 @@ def test_replica_starts_with_a_full_disk_and_an_uncommitted_batch(cluster: Clust
         cluster.wait_for_full_view()
 
 
-@pytest.mark.parametrize("failed_nodes", [(), pytest.param(MEMNODES[:2], marks=pytest.mark.xfail(
-    strict=True, reason="a shutdown record cannot carry an unconfirmed epoch"))])
+@pytest.mark.parametrize("failed_nodes", [(), MEMNODES[:2]])
 def test_shutdown_during_start_moves_the_buffer_to_disk(cluster: Cluster,
                                                         failed_nodes: tuple[str, ...]) -> None:
     cluster.initialize()
@@ -88,7 +87,7 @@ def test_shutdown_during_start_moves_the_buffer_to_disk(cluster: Cluster,
     block_path.unlink()
     assert replica.wait_for_exit() == 0
     assert not cluster.list_shared_memory_files("replica-0")
-    cluster.start_nodes(*REPLICAS[:2])
+    cluster.start_nodes(*failed_nodes, *REPLICAS[:2])
     cluster.commit_orders(1)
 
 

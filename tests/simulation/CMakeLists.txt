@@ -21,3 +21,5 @@ foreach(range RANGE 3)
   add_test(NAME simulation.seeds_${first}_to_${last}
            COMMAND slotlog-simulator --seeds ${first}..${last})
 endforeach()
+# A killed start's writes reach two memory nodes after its successor's first read.
+add_test(NAME simulation.seed_96169 COMMAND slotlog-simulator --seed 96169)

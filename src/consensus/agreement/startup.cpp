@@ -2,7 +2,21 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
+
 namespace slotlog::consensus {
+namespace {
+
+// Within this time, a running replacement writes its epoch to a node that lacks it.
+constexpr Duration kDisagreementTimeout = std::chrono::seconds(1);
+
+Epoch choose_epoch(Epoch range_base, const StartNonce& nonce) {
+  std::uint64_t random_bits = 0;
+  std::memcpy(&random_bits, nonce.data(), sizeof(random_bits));
+  return Epoch{get_value(range_base) + 1 + random_bits % (kEpochRangeSize - 1)};
+}
+
+}  // namespace
 
 Startup::Startup(Context& context, Ledger& ledger, RegisterClient& registers,
                  const StoredState& stored)
@@ -37,45 +51,44 @@ bool Startup::advance_startup() {
     answers.push_back(answer);
     read_epoch = std::max(read_epoch, answer->registers[context_.get_id()].epoch);
   }
+  if (!known_epoch_ && answers.size() >= 2) known_epoch_ = compute_known_epoch(answers);
   if (step_ == Step::kChecking) {
-    handle_unknown_epoch(answers);
+    handle_unknown_epoch(answers, read_epoch);
   } else if (!is_superseded() && known_epoch_ && read_epoch > known_epoch_) {
     begin_epoch_check(read_epoch);
   }
   if (is_superseded()) return false;
-  const MonotonicTime now = context_.clock.get_real_time();
   if (step_ == Step::kRaising && is_epoch_raised(answers)) {
-    if (now - raise_timeout_ <= reread_time_) {
+    if (context_.epoch != get_range_base(context_.epoch)) {
       finish_startup(answers);
       return true;
     }
-    // During a pause or a partition, another process may have raised the same epoch.
-    raise_timeout_ *= 2;
-    step_ = Step::kReading;
-  }
-  if (step_ == Step::kReading && answers.size() >= 2) {
+    // Two nodes hold the base, so every later start takes a higher range.
+    begin_epoch(answers, read_epoch, choose_epoch(context_.epoch, context_.settings.start_nonce));
+  } else if (step_ == Step::kReading && answers.size() >= 2) {
     complete_previous_raise(answers, read_epoch);
-    if (step_ == Step::kRereading) {
-      // `now` precedes the syncs of begin_epoch().
-      context_.clock.request_pass();
-      return false;
-    }
-  } else if (step_ == Step::kRereading) {
-    reread_time_ = reread_time_.value_or(now);
-    if (answers.size() >= 2) {
-      step_ = Step::kRaising;
-      known_epoch_ = context_.epoch;
-      last_request_time_ = {};
-    }
   }
   if (context_.clock.fire_timer(last_request_time_, context_.timeout / 4)) send_request();
   return false;
 }
 
 bool Startup::is_epoch_raised(const Answers& answers) const {
-  return std::ranges::count(answers, context_.epoch, [&](const RegisterAnswer* answer) {
-           return answer->registers[context_.get_id()].epoch;
+  return std::ranges::count_if(answers, [&](const RegisterAnswer* answer) {
+           return answer->registers[context_.get_id()].epoch >= context_.epoch;
          }) >= 2;
+}
+
+// A predecessor's writes may still arrive. None exceeds the base that follows the highest range in
+// which any two nodes were when this process started.
+Epoch Startup::compute_known_epoch(const Answers& answers) const {
+  Epoch known_epoch = std::max(disk_epoch_, buffer_epoch_);
+  for (const RegisterAnswer* answer : answers) {
+    const Epoch epoch = answer->registers[context_.get_id()].epoch;
+    const bool is_recent = (answer->id.counter & kRecentRangeFlag) != 0;
+    known_epoch =
+        std::max(known_epoch, is_recent ? get_range_base(epoch) : get_next_range_base(epoch));
+  }
+  return known_epoch;
 }
 
 // The other nodes may have answered before the raise reached them, so all are read again.
@@ -87,10 +100,10 @@ void Startup::begin_epoch_check(Epoch unknown_epoch) {
   last_request_time_ = {};
 }
 
-// On one node alone, the epoch is that of a liar or of an interrupted start. Only answers from both
+// On one node alone, the epoch is that of a liar or of a simultaneous start. Only answers from both
 // other nodes distinguish that from a replacement's raise. A recovering replica has no votes
 // that could be outdated, so it continues as a new process if the third node stays silent.
-void Startup::handle_unknown_epoch(const Answers& answers) {
+void Startup::handle_unknown_epoch(const Answers& answers, Epoch read_epoch) {
   const auto node_count = std::ranges::count_if(answers, [&](const RegisterAnswer* answer) {
     return answer->registers[context_.get_id()].epoch > known_epoch_;
   });
@@ -98,28 +111,28 @@ void Startup::handle_unknown_epoch(const Answers& answers) {
     if (answers.size() < 2 || !context_.is_recovering) return;
     const MonotonicTime now = context_.get_time();
     disagreement_time_ = disagreement_time_.value_or(now);
-    if (now - *disagreement_time_ <= raise_timeout_) return;
-  }
-  // The stored epoch may equal the other process's, so it does not show this state to be outdated.
-  if (node_count >= 2 && context_.epoch > known_epoch_) {
-    context_.store.begin_epoch(context_.epoch, /*is_recovering=*/true);
+    if (now - *disagreement_time_ <= kDisagreementTimeout) return;
   }
   step_ = node_count >= 2 ? Step::kSuperseded : Step::kReading;
-  known_epoch_.reset();
+  known_epoch_ = std::max(unknown_epoch_, read_epoch);
 }
 
-// An epoch begins only when two nodes hold its predecessor. Otherwise interrupted starts could
+// A range begins only when two nodes are in its predecessor. Otherwise interrupted starts could
 // leave an epoch on one node that exceeds the one a successor without their disk chooses, and that
 // node would refuse the successor forever.
 void Startup::complete_previous_raise(const Answers& answers, Epoch read_epoch) {
   const Epoch previous =
-      std::max({read_epoch, unknown_epoch_, std::min(disk_epoch_, buffer_epoch_)});
+      get_range_base(std::max({read_epoch, unknown_epoch_, std::min(disk_epoch_, buffer_epoch_)}));
   if (previous > std::exchange(context_.epoch, previous)) last_request_time_ = {};
-  if (is_epoch_raised(answers)) begin_epoch(answers, read_epoch);
+  if (!is_epoch_raised(answers)) return;
+  const Epoch lowest = std::max({disk_epoch_, buffer_epoch_, get_next_range_base(previous)});
+  begin_epoch(answers, read_epoch, lowest == get_range_base(lowest) ? lowest : get_next_range_base(lowest));
 }
 
 void Startup::send_request() {
-  if (context_.epoch == Epoch{} || step_ == Step::kRereading || step_ == Step::kChecking) {
+  if (const auto start_time = context_.settings.process_start_time; start_time && !known_epoch_) {
+    registers_.send_first_read(std::max(context_.clock.get_real_time() - *start_time, Duration{}));
+  } else if (context_.epoch == Epoch{} || step_ == Step::kChecking) {
     registers_.send_read();
   } else {
     registers_.send_write();
@@ -147,17 +160,12 @@ std::string Startup::find_damage(const Answers& answers, Epoch read_epoch) {
   return {};
 }
 
-void Startup::begin_epoch(const Answers& answers, Epoch read_epoch) {
+void Startup::begin_epoch(const Answers& answers, Epoch read_epoch, Epoch epoch) {
   damage_ = find_damage(answers, read_epoch);
   context_.is_recovering = !damage_.empty();
-  context_.epoch = std::max({disk_epoch_, buffer_epoch_, Epoch{get_value(read_epoch) + 1}});
-  context_.store.begin_epoch(context_.epoch, context_.is_recovering);
-  disk_epoch_ = buffer_epoch_ = context_.epoch;
-  // The disk may have blocked for any time, so the raise needs new answers.
-  step_ = Step::kRereading;
-  known_epoch_ = read_epoch;
-  reread_time_.reset();
-  registers_.reset_view();
+  context_.store.begin_epoch(epoch, context_.is_recovering);
+  known_epoch_ = disk_epoch_ = buffer_epoch_ = context_.epoch = epoch;
+  step_ = Step::kRaising;
   last_request_time_ = {};
 }
 

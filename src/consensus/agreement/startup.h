@@ -15,20 +15,21 @@ class Startup {
   void add_seal(const SealCertificate& seal);
   // True once two memory nodes hold the new epoch.
   bool advance_startup();
-  // Another process has raised the epoch after this one read it. This start then never completes.
+  // Another process has raised the epoch since this one started. This start then never completes.
   [[nodiscard]] bool is_superseded() const { return step_ == Step::kSuperseded; }
 
  private:
   using Answers = std::vector<const RegisterAnswer*>;
-  enum class Step : std::uint8_t { kReading, kRereading, kRaising, kChecking, kSuperseded };
+  enum class Step : std::uint8_t { kReading, kRaising, kChecking, kSuperseded };
 
   std::string find_damage(const Answers& answers, Epoch read_epoch);
-  // Whether two nodes hold the epoch in the context.
+  // Whether two nodes hold at least the epoch in the context.
   [[nodiscard]] bool is_epoch_raised(const Answers& answers) const;
+  [[nodiscard]] Epoch compute_known_epoch(const Answers& answers) const;
   void begin_epoch_check(Epoch unknown_epoch);
-  void handle_unknown_epoch(const Answers& answers);
+  void handle_unknown_epoch(const Answers& answers, Epoch read_epoch);
   void complete_previous_raise(const Answers& answers, Epoch read_epoch);
-  void begin_epoch(const Answers& answers, Epoch read_epoch);
+  void begin_epoch(const Answers& answers, Epoch read_epoch, Epoch epoch);
   void finish_startup(const Answers& answers);
   void send_request();
 
@@ -40,15 +41,12 @@ class Startup {
   Epoch buffer_epoch_;
   std::vector<BatchHandle> uncommitted_batches_;
   Step step_ = Step::kReading;
-  // The epoch that two nodes held, or that this process is raising. A higher one is another's.
+  // Neither this process nor a correct one that ended before its start has written a higher epoch.
   std::optional<Epoch> known_epoch_;
   // The last epoch above `known_epoch_` that an answer held.
   Epoch unknown_epoch_{};
   // When two answers first disagreed on it.
   std::optional<MonotonicTime> disagreement_time_;
-  // The real time of the first read after the new epoch was stored.
-  std::optional<MonotonicTime> reread_time_;
-  Duration raise_timeout_ = std::chrono::seconds(1);
   MonotonicTime last_request_time_;
 };
 

@@ -49,6 +49,13 @@ void RegisterClient::send_read() {
   start_register_request();
 }
 
+void RegisterClient::send_first_read(Duration process_age) {
+  const auto microseconds = static_cast<std::uint64_t>(process_age / std::chrono::microseconds(1));
+  request_counter_ = std::max(request_counter_ + 1, microseconds);
+  send_request(RegisterRead{{context_.settings.start_nonce, request_counter_ | kProcessAgeFlag}});
+  start_register_request();
+}
+
 void RegisterClient::send_write() {
   const ViewRecord& record = context_.view_record;
   send_request(RegisterWrite{make_request_id(), {context_.epoch, record.seal, record.certificate}});
@@ -74,8 +81,9 @@ void RegisterClient::repair_registers(bool is_committing) {
 
 bool RegisterClient::accept_answer(MemnodeId node, const RequestId& id,
                                    const PerMemnode<Epoch>& node_epochs) {
-  if (id.nonce != context_.settings.start_nonce || id.counter < first_counter_of_view_ ||
-      id.counter > request_counter_) {
+  const std::uint64_t counter = id.get_sequence_number();
+  if (id.nonce != context_.settings.start_nonce || counter < first_counter_of_view_ ||
+      counter > request_counter_) {
     return false;
   }
   for (const MemnodeId other : kMemnodeIds) {
@@ -95,9 +103,10 @@ std::optional<SealCertificate> RegisterClient::handle_answer(MemnodeId node,
   if (own.epoch < context_.epoch) needs_write_ = true;
 
   const RegisterAnswer* previous = find_answer(node);
-  if (previous != nullptr && previous->id.counter >= answer.id.counter) return std::nullopt;
+  const std::uint64_t counter = answer.id.get_sequence_number();
+  if (previous != nullptr && previous->id.get_sequence_number() >= counter) return std::nullopt;
   answers_[node] = answer;
-  if (answer.id.counter == last_register_counter_ && ++answer_count_ == 2) {
+  if (counter == last_register_counter_ && ++answer_count_ == 2) {
     round_trips_ = {round_trips_[1], context_.get_time() - last_register_time_};
   }
   // The own register is trusted only once this start has raised its epoch, which verifies it.

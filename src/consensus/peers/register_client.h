@@ -13,6 +13,8 @@ class RegisterClient {
   void reset_view();
 
   void send_read();
+  // A read with kProcessAgeFlag.
+  void send_first_read(Duration process_age);
   // Writes the epoch, seal certificate and position certificate in the context.
   void send_write();
   void send_vote(const RankedPosition& subject);

@@ -20,6 +20,8 @@ struct Settings {
   protocol::ReplicaId id{};
   // Fresh and random for each start.
   protocol::StartNonce start_nonce{};
+  // On the clock of Core::set_time().
+  std::optional<MonotonicTime> process_start_time;
   // The last epoch that this process stored, if it has restarted its threads since.
   std::optional<protocol::Epoch> process_epoch;
   // From 1 to kMaxLaneCount. All replicas and clients use the same value.

@@ -37,7 +37,7 @@ class DoubleBuffered {
 
 struct BufferEpochs {
   protocol::Epoch current{};
-  // The last that two memory nodes held.
+  // The last that two memory nodes held. Only releases up to 0.3.0 read it.
   protocol::Epoch confirmed{};
   // Repeats the disk's mark, which restoring an old copy of the disk would remove.
   std::uint8_t is_recovering = 0;

@@ -19,7 +19,7 @@ struct DiskState {
 // The write-ahead buffer of a replica that stopped cleanly, with every committed batch in segments.
 struct ShutdownRecord {
   Owner owner;
-  // The last epoch that two memory nodes confirmed.
+  // Possibly unconfirmed. Every later start exceeds it before it votes.
   protocol::Epoch epoch{};
   std::uint64_t committed_batch_number = 0;
   protocol::ViewRecord view_record;

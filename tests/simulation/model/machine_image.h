@@ -19,7 +19,6 @@ struct BufferEntry {
 // The circular write-ahead buffer. Only its oldest entry can be freed.
 struct Buffer {
   protocol::Epoch epoch{};
-  protocol::Epoch confirmed_epoch{};
   bool is_recovering = false;
   protocol::ViewRecord view_record;
   protocol::VoteRecord vote_record;

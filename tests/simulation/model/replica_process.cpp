@@ -98,6 +98,7 @@ void ReplicaProcess::create_state() {
   settings.id = id_;
   settings.signer_count =
       static_cast<std::uint8_t>(world_.random.draw_between(1, consensus::kMaxSignerCount));
+  settings.process_start_time = get_time();
   settings.start_nonce = world_.random.draw_bytes<StartNonce>();
   consensus::Environment& environment = *this;
   memory_->core = std::make_unique<adversary::ByzantineCore>(

@@ -166,7 +166,7 @@ std::size_t SimulatedStore::get_readable_count() const {
 }
 
 void SimulatedStore::confirm_epoch(Epoch epoch) {
-  begin_write().confirmed_epoch = epoch;
+  if (begin_write().epoch != epoch) throw Violation("store: the confirmed epoch is not stored");
   has_confirmed_epoch_ = true;
 }
 
@@ -298,11 +298,8 @@ void SimulatedStore::write_shutdown_record() {
   if (!has_begun_epoch_) return;
   sync_buffer();
   sync_disk();
-  Buffer record = *find_buffer();
-  record.epoch = record.confirmed_epoch;
-  if (!is_recovering_) image_->disk.shutdown_record = std::move(record);
-  // A memory node may hold an unconfirmed epoch, against which only the buffer is intact.
-  if (is_recovering_ || has_confirmed_epoch_) image_->buffer.reset();
+  if (!is_recovering_) image_->disk.shutdown_record = *find_buffer();
+  image_->buffer.reset();
 }
 
 void SimulatedStore::trim_log(LogIndex last_index) {

@@ -1,6 +1,4 @@
 // Replicas and memory nodes that stop, and return with all, some or none of their state.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 
 namespace slotlog::simulation {
@@ -248,16 +246,17 @@ TEST_P(Restart, UnknownEpochOnOneOfTwoNodesNeedsTheThirdAnswer) {
        {std::pair(false, false), {true, false}, {false, true}}) {
     start_cluster();
     ReplicaProcess& replica = get_replica(kFollower);
-    const Epoch other_epoch{get_value(replica.get_image().disk.epoch) + 1};
+    const Epoch base = get_next_range_base(replica.get_image().disk.epoch);
+    const Epoch other_epoch{get_value(base) + 1};
     replica.kill_process();
     if (is_wiped) replica.stop_and_get_image() = {.disk = {}};
     get_network().set_filter([&](const Envelope& envelope) {
       return envelope.source != replica.get_address() ||
-             replica.get_image().disk.epoch < other_epoch;
+             replica.get_image().disk.epoch < base;
     });
     replica.start_process();
     wait_until("the epoch is stored",
-               [&] { return replica.get_image().disk.epoch == other_epoch; });
+               [&] { return replica.get_image().disk.epoch == base; });
     ByteVector buffer;
     const ByteSpan other_raise =
         encode_message<MemnodeRequest>(RegisterWrite{{}, {other_epoch}}, buffer);
@@ -271,7 +270,7 @@ TEST_P(Restart, UnknownEpochOnOneOfTwoNodesNeedsTheThirdAnswer) {
     get_network().heal_links();
     get_network().block_link(replica.get_address(), cluster_->memnodes[1].get_address());
     cluster_->run_for(100ms);
-    EXPECT_EQ(replica.get_image().disk.epoch, other_epoch);
+    EXPECT_EQ(replica.get_image().disk.epoch, base);
     // Only a recovering replica continues without that answer.
     cluster_->run_for(1500ms);
     EXPECT_EQ(replica.get_image().disk.epoch > other_epoch, is_wiped);
@@ -283,28 +282,84 @@ TEST_P(Restart, UnknownEpochOnOneOfTwoNodesNeedsTheThirdAnswer) {
   }
 }
 
-// Expected to fail: a register does not record which start raised its epoch.
 TEST_P(Restart, SimultaneousRaisesDoNotShareAnEpoch) {
+  for (const std::uint64_t other_offset : {std::uint64_t{1}, kEpochRangeSize - 1}) {
+    start_cluster();
+    ReplicaProcess& replica = get_replica(kFollower);
+    const Epoch base = get_next_range_base(replica.get_image().disk.epoch);
+    const Epoch other_epoch{get_value(base) + other_offset};
+    replica.kill_process();
+    ByteVector buffer;
+    const ByteSpan other_raise =
+        encode_message<MemnodeRequest>(RegisterWrite{{}, {other_epoch}}, buffer);
+    get_network().set_filter([&](const Envelope& envelope) {
+      if (envelope.source == replica.get_address() && envelope.destination.role == Role::kMemnode &&
+          replica.get_image().disk.epoch > base) {
+        deliver_later(
+            {envelope.source, envelope.destination, {other_raise.begin(), other_raise.end()}}, {});
+      }
+      return true;
+    });
+    replica.start_process();
+    cluster_->run_for(1s);
+    EXPECT_EQ(get_range_base(replica.get_image().disk.epoch), base);
+    EXPECT_NE(replica.get_image().disk.epoch, other_epoch);
+    EXPECT_EQ(get_status(kFollower).is_superseded, other_offset > 1);
+  }
+}
+
+TEST_P(Restart, LateWritesOfAKilledPredecessorDoNotSupersede) {
+  for (const auto& [is_wiped, delays_base] :
+       {std::pair(false, false), {false, true}, {true, false}, {true, true}}) {
+    start_cluster();
+    ReplicaProcess& replica = get_replica(kFollower);
+    Epoch last_epoch = replica.stop_and_get_image().disk.epoch;
+    if (!delays_base) last_epoch = get_next_range_base(last_epoch);
+    std::vector<Envelope> late_writes;
+    get_network().set_filter([&](const Envelope& envelope) {
+      const bool is_late =
+          envelope.source == replica.get_address() && replica.get_image().disk.epoch > last_epoch;
+      if (is_late) late_writes.push_back(envelope);
+      return !is_late;
+    });
+    replica.start_process();
+    wait_until("the predecessor has sent its raise", [&] { return late_writes.size() >= 3; });
+    MachineImage& image = replica.stop_and_get_image();
+    if (is_wiped) image = {.disk = {}};
+    last_epoch = image.disk.epoch;
+    const std::vector<Envelope> predecessor_writes = std::exchange(late_writes, {});
+    replica.start_process();
+    wait_until("the successor has read its register", [&] { return !late_writes.empty(); });
+    for (const Envelope& write : predecessor_writes) get_network().deliver_message(write);
+    cluster_->run_for(1ms);
+    get_network().heal_links();
+    wait_for_full_view();
+    EXPECT_FALSE(get_status(kFollower).is_superseded);
+  }
+}
+
+TEST_P(Restart, ShutdownRecordOfAnUnconfirmedEpochIsOlderThanAWipedSuccessor) {
   start_cluster();
   ReplicaProcess& replica = get_replica(kFollower);
-  const Epoch other_epoch{get_value(replica.get_image().disk.epoch) + 1};
-  replica.kill_process();
-  ByteVector buffer;
-  const ByteSpan other_raise =
-      encode_message<MemnodeRequest>(RegisterWrite{{}, {other_epoch}}, buffer);
+  const Epoch old_epoch = replica.stop_and_get_image().disk.epoch;
+  bool are_writes_lost = true;
   get_network().set_filter([&](const Envelope& envelope) {
-    if (envelope.source == replica.get_address() && envelope.destination.role == Role::kMemnode &&
-        envelope.bytes[0] == kMessageType<MemnodeRequest, RegisterWrite>) {
-      deliver_later(
-          {envelope.source, envelope.destination, {other_raise.begin(), other_raise.end()}}, {});
-    }
-    return true;
+    return envelope.source != replica.get_address() ||
+           (envelope.destination.role == Role::kMemnode &&
+            !(are_writes_lost && envelope.bytes[0] == kMessageType<MemnodeRequest, RegisterWrite>));
   });
   replica.start_process();
-  cluster_->run_for(100ms);
-  const bool is_epoch_shared =
-      !get_status(kFollower).is_superseded && replica.get_image().disk.epoch == other_epoch;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_epoch_shared), "is_epoch_shared");
+  wait_until("the epoch is stored", [&] { return replica.get_image().disk.epoch > old_epoch; });
+  replica.shut_down();
+  const MachineImage backup = std::exchange(replica.stop_and_get_image(), {.disk = {}});
+  are_writes_lost = false;
+  replica.start_process();
+  wait_until("the successor has started", [&] { return !get_status(kFollower).is_starting; });
+
+  replica.stop_and_get_image() = backup;
+  replica.start_process();
+  wait_until("the backup has started", [&] { return !get_status(kFollower).is_starting; });
+  EXPECT_EQ(get_status(kFollower).membership, Membership::kRecovering);
 }
 
 TEST_P(Restart, InterruptedStartsLeaveNoEpochAboveThatOfAWipedSuccessor) {

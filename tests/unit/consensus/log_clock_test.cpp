@@ -146,12 +146,12 @@ TEST_F(LogClockTest, OnlyALastingDifferenceIsSkew) {
   report_clock(kLeader, {});
   report_clock(kLeader, -5s);
   run_for(WallClocks::kSkewDelay);
-  EXPECT_FALSE(wall_clocks_.is_skewed(kLeader));
+  for (const auto peer : protocol::kReplicaIds) EXPECT_FALSE(wall_clocks_.is_skewed(peer));
   report_clock(kLeader, -5s);
   EXPECT_TRUE(wall_clocks_.is_skewed(kLeader));
   EXPECT_EQ(wall_clocks_.get_status().peer_offsets[kLeader], -5s);
   report_clock(kLeader, {});
-  EXPECT_FALSE(wall_clocks_.is_skewed(kLeader));
+  for (const auto peer : protocol::kReplicaIds) EXPECT_FALSE(wall_clocks_.is_skewed(peer));
 }
 
 }  // namespace

@@ -115,15 +115,15 @@ TEST_P(RestartTest, BackupTakenDuringStartUpHasTheShutdownRecordsEpoch) {
   EXPECT_EQ(state.buffer_epoch, Epoch{1});
 }
 
-TEST_P(RestartTest, ShutdownRecordCarriesOnlyAConfirmedEpoch) {
+TEST_P(RestartTest, ShutdownRecordCarriesAnUnconfirmedEpoch) {
   write_state();
   replica.open_storage();
   replica.get_store().begin_epoch(Epoch{2}, false);
   replica.shut_down();
-  EXPECT_EQ(replica.open_storage().buffer_epoch, Epoch{2});
-  replica.crash();
-  fs::remove(replica.options.buffer_path);
-  EXPECT_EQ(replica.open_storage().buffer_epoch, Epoch{1});
+  EXPECT_FALSE(fs::exists(replica.options.buffer_path));
+  const StoredState& state = replica.open_storage();
+  EXPECT_EQ(state.damage, "");
+  EXPECT_EQ(state.buffer_epoch, Epoch{2});
 }
 
 TEST_P(RestartTest, WipedDiskWithASurvivingBufferIsDamage) {
