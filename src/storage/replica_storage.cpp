@@ -33,9 +33,10 @@ File claim_data_directory(const Options& options) {
 // Once a backfill has lowered the log's start, only this explains a log that is ahead of the
 // buffer.
 void record_installed_log(const Inspection& inspection) {
-  DoubleBuffered<BufferTail>& tail = inspection.buffer->get_memory().get_header().tail;
-  tail.set_value({tail.get_value().offset, std::max(tail.get_value().durable_batch_number,
-                                                    inspection.log_start.position.batch_number)});
+  BufferHeader& header = inspection.buffer->get_memory().get_header();
+  const BufferTail tail = header.tail.get_value();
+  header.set_tail({tail.offset, std::max(tail.durable_batch_number,
+                                         inspection.log_start.position.batch_number)});
 }
 
 // Its predecessor is closed and may be archived, so it must not grow.

@@ -22,7 +22,8 @@ void ReplicaStore::begin_epoch(protocol::Epoch epoch, bool is_recovering) {
     disk_state_ = {options_->owner, epoch, epochs.is_recovering != 0};
     write_disk_state(options_->data_directory, disk_state_);
   }
-  header_->epochs.set_value(epochs);
+  header_->set_epochs(epochs);
+  header_->enable_checksums();
   std::atomic_ref(header_->magic).store(kBufferMagic, std::memory_order_release);
   sync_buffer();
   remove_file_durably(get_shutdown_record_path(options_->data_directory));
@@ -31,13 +32,13 @@ void ReplicaStore::begin_epoch(protocol::Epoch epoch, bool is_recovering) {
 void ReplicaStore::confirm_epoch(protocol::Epoch epoch) {
   BufferEpochs epochs = header_->epochs.get_value();
   epochs.confirmed = epoch;
-  header_->epochs.set_value(epochs);
+  header_->set_epochs(epochs);
 }
 
 void ReplicaStore::finish_recovery() {
   BufferEpochs epochs = header_->epochs.get_value();
   epochs.is_recovering = 0;
-  header_->epochs.set_value(epochs);
+  header_->set_epochs(epochs);
   set_mark_obsolete();
 }
 
@@ -51,11 +52,11 @@ void ReplicaStore::remove_recovering_mark() {
 }
 
 void ReplicaStore::save_view_record(const protocol::ViewRecord& record) {
-  header_->view_record.set_value(record);
+  header_->set_view_record(record);
 }
 
 void ReplicaStore::save_vote_record(const protocol::VoteRecord& record) {
-  header_->vote_record.set_value(record);
+  header_->set_vote_record(record);
 }
 
 std::optional<protocol::BatchSpace> ReplicaStore::reserve_batch(std::size_t record_size,

@@ -25,11 +25,11 @@ DiskState mark_recovering(const Options& options, const std::optional<DiskState>
 void create_buffer(const Options& options, Inspection& inspection) {
   inspection.buffer = BufferFile::create_empty(options);
   BufferHeader& header = inspection.buffer->get_memory().get_header();
-  header.tail.set_value({0, inspection.durable_tip.position.batch_number});
+  header.set_tail({0, inspection.durable_tip.position.batch_number});
   if (const auto& record = inspection.shutdown_record) {
-    header.epochs.set_value({.current = record->epoch, .confirmed = record->epoch});
-    header.view_record.set_value(record->view_record);
-    header.vote_record.set_value(record->vote_record);
+    header.set_epochs({.current = record->epoch, .confirmed = record->epoch});
+    header.set_view_record(record->view_record);
+    header.set_vote_record(record->vote_record);
   }
 }
 
@@ -38,11 +38,11 @@ void clear_protocol_state(const Inspection& inspection) {
   BufferHeader& header = inspection.buffer->get_memory().get_header();
   BufferEpochs epochs = header.epochs.get_value();
   epochs.is_recovering = 1;
-  header.epochs.set_value(epochs);
-  header.view_record.set_value({});
-  header.vote_record.set_value({});
-  header.tail.set_value({inspection.pending_begin, inspection.durable_tip.position.batch_number});
-  header.head = inspection.pending_end;
+  header.set_epochs(epochs);
+  header.set_view_record({});
+  header.set_vote_record({});
+  header.set_tail({inspection.pending_begin, inspection.durable_tip.position.batch_number});
+  header.set_head(inspection.pending_end);
 }
 
 }  // namespace

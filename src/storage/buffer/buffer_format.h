@@ -6,6 +6,7 @@
 #include "protocol/store.h"
 #include "storage/buffer/lane_regions.h"
 #include "storage/format/aligned_buffer.h"
+#include "storage/format/checksum.h"
 #include "storage/format/options.h"
 
 // The memory layout of the write-ahead buffer: a header, a circular sequence of entries, and the
@@ -17,6 +18,9 @@ namespace slotlog::storage {
 inline constexpr std::size_t kBufferHeaderSize = 3 * kDirectIoAlignment;
 inline constexpr std::uint32_t kBufferMagic = 0x4257'4C53;  // SLWB
 
+// Of the two values of a DoubleBuffered, each with its version.
+using SlotChecksums = std::array<std::uint64_t, 2>;
+
 // A value that is replaced atomically under `kill -9`.
 template <class Value>
 class DoubleBuffered {
@@ -24,13 +28,22 @@ class DoubleBuffered {
   [[nodiscard]] const Value& get_value() const { return values_[version_ % 2]; }
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
 
-  void set_value(const Value& value) {
+  [[nodiscard]] bool matches_checksum(const SlotChecksums& checksums) const {
+    return checksums[version_ % 2] == compute_slot_checksum(version_);
+  }
+
+  void set_value(const Value& value, SlotChecksums& checksums) {
     values_[(version_ + 1) % 2] = value;
+    checksums[(version_ + 1) % 2] = compute_slot_checksum(version_ + 1);
     std::atomic_ref(version_).store(version_ + 1, std::memory_order_release);
     std::atomic_signal_fence(std::memory_order_seq_cst);
   }
 
  private:
+  [[nodiscard]] std::uint64_t compute_slot_checksum(std::uint64_t version) const {
+    return compute_checksum(std::as_bytes(std::span(&values_[version % 2], 1)), version);
+  }
+
   std::uint64_t version_ = 0;
   std::array<Value, 2> values_{};
 };
@@ -49,6 +62,17 @@ struct BufferTail {
   std::uint64_t durable_batch_number = 0;
 };
 
+struct HeaderChecksums {
+  SlotChecksums vote_record{};
+  // Copies of the head, stored before and after it.
+  std::array<std::uint64_t, 2> heads{};
+  // The checksums apply only in this epoch, because releases up to 0.3.0 do not update them.
+  protocol::Epoch epoch{};
+  SlotChecksums tail{};
+  SlotChecksums epochs{};
+  SlotChecksums view_record{};
+};
+
 // Only the thread of the WriteAheadBuffer accesses it.
 struct BufferHeader {
   // Zero until the buffer's first epoch begins. Until then a restart ignores the buffer.
@@ -64,6 +88,38 @@ struct BufferHeader {
   DoubleBuffered<protocol::VoteRecord> vote_record;
   // A buffer on disk, or of format 1, has no regions.
   alignas(kCacheLineSize) RegionLayout regions;
+  alignas(kCacheLineSize) HeaderChecksums checksums;
+
+  void set_epochs(const BufferEpochs& value) { epochs.set_value(value, checksums.epochs); }
+  void set_view_record(const protocol::ViewRecord& value) {
+    view_record.set_value(value, checksums.view_record);
+  }
+  void set_vote_record(const protocol::VoteRecord& value) {
+    vote_record.set_value(value, checksums.vote_record);
+  }
+  void set_tail(const BufferTail& value) { tail.set_value(value, checksums.tail); }
+  void set_head(std::uint64_t value) {
+    checksums.heads[0] = value;
+    std::atomic_ref(head).store(value, std::memory_order_release);
+    std::atomic_ref(checksums.heads[1]).store(value, std::memory_order_release);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+  }
+
+  // Makes the checksums apply in the epoch of the last set_epochs().
+  void enable_checksums() {
+    set_view_record(view_record.get_value());
+    set_vote_record(vote_record.get_value());
+    set_tail(tail.get_value());
+    set_head(head);
+    std::atomic_ref(checksums.epoch).store(epochs.get_value().current, std::memory_order_release);
+  }
+  [[nodiscard]] bool has_valid_checksums() const {
+    return checksums.epoch != epochs.get_value().current ||
+           (epochs.matches_checksum(checksums.epochs) && tail.matches_checksum(checksums.tail) &&
+            view_record.matches_checksum(checksums.view_record) &&
+            vote_record.matches_checksum(checksums.vote_record) &&
+            (head == checksums.heads[0] || head == checksums.heads[1]));
+  }
 };
 
 static_assert(sizeof(BufferHeader) <= kBufferHeaderSize);

@@ -95,10 +95,10 @@ bool BufferMirror::load_header() {
             .owner = root_.owner,
             .capacity = root_.capacity,
             .head = root_.head};
-  header.epochs.set_value(root_.epochs);
-  header.view_record.set_value(*view_record);
-  header.tail.set_value(root_.tail);
-  header.vote_record.set_value(root_.vote_record);
+  header.set_epochs(root_.epochs);
+  header.set_view_record(*view_record);
+  header.set_tail(root_.tail);
+  header.set_vote_record(root_.vote_record);
   return memory_.has_valid_header();
 }
 

@@ -118,9 +118,9 @@ std::optional<BatchHandle> WriteAheadBuffer::publish_cut(
 void WriteAheadBuffer::advance_tail() {
   const std::uint64_t tail =
       std::min(cursors_->durable_offset.load(std::memory_order_acquire), oldest_uncommitted_);
-  DoubleBuffered<BufferTail>& stored_tail = memory_.get_header().tail;
-  if (tail > stored_tail.get_value().offset) {
-    stored_tail.set_value({tail, cursors_->durable_batch_number.load(std::memory_order_relaxed)});
+  BufferHeader& header = memory_.get_header();
+  if (tail > header.tail.get_value().offset) {
+    header.set_tail({tail, cursors_->durable_batch_number.load(std::memory_order_relaxed)});
   }
 }
 
@@ -141,7 +141,7 @@ bool WriteAheadBuffer::extend_write_limit(std::uint64_t required_limit) {
 BatchHandle WriteAheadBuffer::publish_batch() {
   const BatchHandle handle{head_};
   head_ += reserved_size_;
-  std::atomic_ref(memory_.get_header().head).store(head_, std::memory_order_release);
+  memory_.get_header().set_head(head_);
   prefetcher_.prefetch_space(head_, write_limit_, [this](std::uint64_t offset) {
     return memory_.get_entry(offset).get_address();
   });

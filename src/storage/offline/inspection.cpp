@@ -157,6 +157,9 @@ void inspect_buffer(Inspection& inspection) {
   const BufferMemory memory = inspection.buffer->get_memory();
   const BufferHeader& header = memory.get_header();
   const BufferEpochs& epochs = header.epochs.get_value();
+  if (!header.has_valid_checksums()) {
+    add_damage(inspection, "the header of the write-ahead buffer is damaged");
+  }
   if (epochs.is_recovering != 0) add_damage(inspection, "it lost state and has not caught up");
   if (inspection.disk_state && inspection.disk_state->epoch < epochs.current) {
     add_damage(inspection,

@@ -147,11 +147,12 @@ TEST_P(KillTest, KillAtRandomPointsLosesNothing) {
 TEST(DoubleBufferedTest, WriterStoppedAtAnyInstructionLeavesAWholeValue) {
   using Value = std::array<std::uint64_t, 512>;
   using Shared = DoubleBuffered<Value>;
+  SlotChecksums checksums{};
   auto* shared = new (::mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE,
                              MAP_SHARED | MAP_ANONYMOUS, -1, 0)) Shared();
   const pid_t child = ::fork();
   if (child == 0) {
-    for (Value value{};; value.fill(value[0] + 1)) shared->set_value(value);
+    for (Value value{};; value.fill(value[0] + 1)) shared->set_value(value, checksums);
   }
   for (int count = 0; count < 200; ++count) {
     std::this_thread::sleep_for(std::chrono::microseconds(200));

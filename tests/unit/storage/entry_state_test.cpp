@@ -51,5 +51,56 @@ TEST_P(EntryStates, FlippedBitIsDamageOrChangesNothing) {
 
 INSTANTIATE_TEST_SUITE_P(, EntryStates, testing::Bool());
 
+class SharedMemoryHeader : public testing::Test {
+ protected:
+  SharedMemoryHeader() {
+    replica_.start();
+    replica_.commit_batches(1);
+    for (std::uint64_t batch_number = 2; batch_number <= 9; ++batch_number) {
+      replica_.publish_batch(log_.get_batch(batch_number));
+      voted_ = {View{3}, log_.get_batch(batch_number).record.header.position};
+      replica_.get_store().save_vote_record({voted_, voted_});
+      replica_.get_store().save_view_record({.seal = {View{3}}, .highest_signed = voted_});
+    }
+    replica_.crash();
+  }
+
+  void expect_unchanged(const StoredState& state) const {
+    EXPECT_EQ(state.uncommitted_batches.size(), 8U);
+    EXPECT_EQ(state.vote_record.voted, voted_);
+    EXPECT_EQ(state.vote_record.prepared, voted_);
+    EXPECT_EQ(state.view_record.highest_signed, voted_);
+    EXPECT_EQ(state.view_record.seal, SealCertificate{View{3}});
+    EXPECT_EQ(state.view_record.certificate, PositionCertificate{});
+  }
+
+  TestLog log_;
+  TestReplica replica_{log_, 0, kMemoryFileSystem};
+  RankedPosition voted_;
+};
+
+TEST_F(SharedMemoryHeader, FlippedBitIsDamageOrChangesNothing) {
+  replica_.save_files("whole");
+  for (std::size_t offset = offsetof(BufferHeader, capacity);
+       offset < sizeof(BufferHeader) && !HasFailure(); offset += sizeof(std::uint64_t)) {
+    SCOPED_TRACE(testing::Message() << "offset " << offset);
+    flip_bit(replica_.options.buffer_path, offset);
+    if (const StoredState& state = replica_.open_storage(); state.damage.empty()) {
+      expect_unchanged(state);
+    }
+    replica_.crash();
+    replica_.restore_files("whole");
+  }
+  EXPECT_EQ(replica_.start().damage, "");
+}
+
+TEST_F(SharedMemoryHeader, HeadAtAnEarlierEntryIsDamage) {
+  const DigestedBatch first = log_.get_batch(1);
+  const std::array head{get_entry_size(first.record.bytes.size(), first.order_digests.size())};
+  File(replica_.options.buffer_path, O_RDWR)
+      .write_at(offsetof(BufferHeader, head), std::as_bytes(std::span(head)));
+  EXPECT_NE(replica_.open_storage().damage, "");
+}
+
 }  // namespace
 }  // namespace slotlog::storage
