@@ -6,6 +6,6 @@
   not reproduced.
 - **Cause:** No node compared its replica keys with another's.
 - **Fix:** Memory nodes send their replica keys before each join answer, and a node ignores the answers of one that has
-  a key unknown to it. Every node reports its replica keys as a shared setting. A replica with the old file still counts
-  as faulty; it has no link to the new replica, which therefore does not finish recovering.
+  a key unknown to it. Every node reports its replica keys as a shared setting.
+  [Replicas](bug-replica-returns-to-former-keys.md) have another rule.
 - **Test:** `test_memory_node_does_not_rejoin_with_outdated_replica_keys` in `tests/cluster/test_health.py`.

@@ -55,7 +55,12 @@ bool reload_identities(ClusterConfig& config, std::uint64_t& file_generation) {
   try {
     ClusterConfig loaded = read_config_file(path);
     if (loaded.cluster_id == config.cluster_id) file_generation = loaded.generation;
-    if (loaded.get_cluster_id() == config.get_cluster_id()) {
+    const bool has_former_key =
+        std::ranges::any_of(config.former_replica_keys, [&](const FormerReplicaKey& former) {
+          return loaded.find_public_key({link::Role::kReplica, get_value(former.replica)}) ==
+                 former.key;
+        });
+    if (loaded.get_cluster_id() == config.get_cluster_id() && !has_former_key) {
       loaded.settings = config.settings;
       check_cluster_config(loaded);
       config = std::move(loaded);

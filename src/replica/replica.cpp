@@ -12,6 +12,7 @@
 #include "replica/ordering/ordering_stage.h"
 #include "replica/runtime/thread_set.h"
 #include "replica/services/delivery_stage.h"
+#include "replica/services/former_keys.h"
 #include "replica/services/link_stage.h"
 #include "replica/services/log_service_stage.h"
 #include "replica/services/operator_stage.h"
@@ -285,6 +286,7 @@ bool run_instance(config::ClusterConfig& config, ReplicaId id, const ThreadPlan&
 void run_replica(const config::ClusterConfig& config, ReplicaId id, const Extensions& extensions,
                  const std::optional<std::string>& pinned_cores) {
   ProcessState process;
+  refuse_former_keys(config, id);
   const ThreadPlan thread_plan = prepare_threads(config, id, pinned_cores);
   reserve_heap(kHeapBytesPerFirm * std::min<std::size_t>(config.get_firm_capacity(), 1024));
   run_unless_fenced(config, id, [&] {

@@ -82,6 +82,27 @@ def test_memory_node_does_not_rejoin_with_outdated_replica_keys(cluster: Cluster
 
 
 @on_shared_memory
+def test_replica_does_not_return_to_the_keys_before_a_replacement(cluster: Cluster) -> None:
+    cluster.start()
+    config_path = cluster.directory / "cluster.toml"
+    outdated_config = config_path.read_text()
+    cluster.stop_nodes("replica-1")
+    cluster.read_output("replace-node", "replica-1")
+    cluster.start_nodes("replica-1")
+    cluster.wait_for_full_view()
+    current_config = config_path.read_text()
+    cluster.stop_nodes("replica-0")
+    config_path.write_text(outdated_config)
+    cluster.start_nodes("replica-0")
+    replica = cluster.nodes.pop("replica-0")
+    assert replica.wait_for_exit() == 2
+    assert "replica-1 from before `replace-node`" in replica.read_stderr()
+    config_path.write_text(current_config)
+    cluster.start_nodes("replica-0")
+    cluster.wait_until_healthy()
+
+
+@on_shared_memory
 def test_local_setting_may_differ(cluster: Cluster) -> None:
     cluster.start()
     cluster.stop_nodes("replica-1")

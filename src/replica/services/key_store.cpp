@@ -2,6 +2,7 @@
 
 #include "config/key_owner.h"
 #include "config/link_setup.h"
+#include "replica/services/former_keys.h"
 
 namespace slotlog::replica {
 
@@ -43,7 +44,12 @@ bool KeyStore::verify_operator(std::uint32_t signer, ByteSpan statement,
 link::Credentials KeyStore::make_credentials(ReplicaId id) const {
   link::Credentials credentials =
       config::make_credentials(config_, {Role::kReplica, get_value(id)}, own_key_);
-  credentials.find_public_key = [this](const link::PeerIdentity& peer) {
+  credentials.find_public_key = [this, id](const link::PeerIdentity& peer) {
+    if (peer.role == Role::kReplica) {
+      const auto key = find_valid_key(peer);
+      const auto peer_id = static_cast<ReplicaId>(peer.id);
+      return key && record_former_keys(*config_->get_config(), id, peer_id) ? key : std::nullopt;
+    }
     // A subscriber needs only this replica, whose missing batches may replace its key.
     return peer.role == Role::kSubscriber && catch_up_->is_catching_up() ? std::nullopt
                                                                          : find_valid_key(peer);

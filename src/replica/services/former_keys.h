@@ -1,0 +1,17 @@
+#pragma once
+
+#include "config/cluster_config.h"
+
+// A replaced replica signs certificates only after it has linked with both peers. A peer that then
+// returned to the cluster.toml from before `replace-node` would take them for forgeries.
+namespace slotlog::replica {
+
+// Durably marks the former keys of `peer` in the data directory of replica `id`. Returns false if
+// that fails. It must precede each link to `peer`.
+[[nodiscard]] bool record_former_keys(const config::ClusterConfig& config, protocol::ReplicaId id,
+                                      protocol::ReplicaId peer);
+
+// Throws InputError if a replica's key in `config` has such a mark.
+void refuse_former_keys(const config::ClusterConfig& config, protocol::ReplicaId id);
+
+}  // namespace slotlog::replica
