@@ -28,14 +28,19 @@ struct JoinAnswer {
   NodeState state;
 };
 
-// Precedes each JoinAnswer. Release 0.3.0 ignores it.
-struct ReplicaKeys {
+// Set in the counter of a JoinRequest whose sender decodes a KeyedJoinAnswer. Release 0.3.0 does
+// not, and always sends a JoinAnswer.
+inline constexpr std::uint64_t kKeyedAnswerFlag = std::uint64_t{1} << 63;
+
+// One message, so that no loss separates the answer from the keys that verify its certificates.
+struct KeyedJoinAnswer {
   protocol::PerReplica<crypto::PublicKey> keys;
+  JoinAnswer answer;
 };
 
 // Messages between memory nodes. The link identifies the sender.
 using NodeMessage = std::variant<JoinRequest, JoinAnswer>;
-// Those, and the one that the server handles itself.
-using NodeLinkMessage = std::variant<JoinRequest, JoinAnswer, ReplicaKeys>;
+// Those, and the one that the server converts.
+using NodeLinkMessage = std::variant<JoinRequest, JoinAnswer, KeyedJoinAnswer>;
 
 }  // namespace slotlog::memnode

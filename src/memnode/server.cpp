@@ -206,16 +206,19 @@ std::size_t Server::read_node_link(MemnodeId node, const LinkPointer& link) {
   const auto message = link && link->has_input() ? link->receive(read_buffer_) : std::nullopt;
   if (!message) return 0;
   const auto decoded = decode_message<NodeLinkMessage>(*message);
-  if (const auto* keys = decoded ? std::get_if<ReplicaKeys>(&*decoded) : nullptr) {
-    check_replica_keys(node, *keys);
-  } else if (decoded && !(has_unknown_key_[node] && std::holds_alternative<JoinAnswer>(*decoded))) {
+  if (const auto* keyed = decoded ? std::get_if<KeyedJoinAnswer>(&*decoded) : nullptr) {
+    check_replica_keys(node, *keyed);
+    if (has_unknown_key_[node]) return 1;
+    ByteVector buffer;
+    node_.handle_node_message(node, encode_message<NodeMessage>(keyed->answer, buffer));
+  } else {
     node_.handle_node_message(node, *message);
   }
   return 1;
 }
 
 // A rejoin without a replica's key would discard the valid certificates that it has signed.
-void Server::check_replica_keys(MemnodeId node, const ReplicaKeys& message) {
+void Server::check_replica_keys(MemnodeId node, const KeyedJoinAnswer& message) {
   const auto config = live_config_->reload_config();
   const bool has_unknown_key = std::ranges::any_of(message.keys.values, [&](const auto& key) {
     return std::ranges::count(config->get_public_keys(Role::kReplica), key) == 0 &&
@@ -229,8 +232,8 @@ void Server::check_replica_keys(MemnodeId node, const ReplicaKeys& message) {
   }
 }
 
-void Server::send_replica_keys(link::Link& link) {
-  ReplicaKeys message;
+void Server::send_keyed_answer(link::Link& link, const JoinAnswer& answer) {
+  KeyedJoinAnswer message{.answer = answer};
   std::ranges::copy(live_config_->reload_config()->get_public_keys(Role::kReplica),
                     message.keys.values.begin());
   ByteVector buffer;
@@ -245,8 +248,13 @@ void Server::send_to_node(MemnodeId node, ByteSpan message) {
   const bool is_request = message.front() == kMessageType<NodeMessage, JoinRequest>;
   const LinkPointer& link = (is_request ? dialed_node_links_ : accepted_node_links_)[node];
   if (!link) return;
-  if (!is_request) send_replica_keys(*link);
-  link->send(message);
+  const auto decoded = decode_message<NodeMessage>(message);
+  const auto* answer = decoded ? std::get_if<JoinAnswer>(&*decoded) : nullptr;
+  if (answer != nullptr && (answer->id.counter & kKeyedAnswerFlag) != 0) {
+    send_keyed_answer(*link, *answer);
+  } else {
+    link->send(message);
+  }
   link->flush();
 }
 

@@ -34,8 +34,8 @@ class Server final : private Environment {
   void adopt_link(LinkPointer link, LinkPointer& slot);
   std::size_t read_replica_link(protocol::ReplicaId replica, MonotonicTime now);
   std::size_t read_node_link(protocol::MemnodeId node, const LinkPointer& link);
-  void check_replica_keys(protocol::MemnodeId node, const ReplicaKeys& message);
-  void send_replica_keys(link::Link& link);
+  void check_replica_keys(protocol::MemnodeId node, const KeyedJoinAnswer& message);
+  void send_keyed_answer(link::Link& link, const JoinAnswer& answer);
   std::size_t answer_operators();
   [[nodiscard]] std::string format_status() const;
 
