@@ -39,12 +39,6 @@ struct ProcessState {
   std::optional<Epoch> epoch;
 };
 
-storage::Options make_storage_options(const config::ClusterConfig& config, ReplicaId id) {
-  storage::Options options = config::make_storage_options(config, id);
-  options.report_event = [](std::string_view text) { spdlog::info("{}", text); };
-  return options;
-}
-
 std::uint16_t get_metrics_port(const config::Settings& settings, ReplicaId id) {
   const std::uint64_t base_port = settings.metrics_base_port;
   return static_cast<std::uint16_t>(base_port == 0 ? 0 : base_port + get_value(id));
@@ -60,6 +54,14 @@ void retry_restart_step(const std::function<void()>& step) {
       if (wait_for_shutdown(kRestartRetryInterval)) throw;
     }
   }
+}
+
+storage::Options make_storage_options(const config::ClusterConfig& config, ReplicaId id,
+                                      const ProcessState& process) {
+  storage::Options options = config::make_storage_options(config, id);
+  options.report_event = [](std::string_view text) { spdlog::info("{}", text); };
+  if (process.epoch) options.run_epoch_write = retry_restart_step;
+  return options;
 }
 
 // Members are in dependency order. In particular, a stage's links outlive it.
@@ -118,7 +120,7 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
                  const Extensions& extensions, const ProcessState& process)
     : id_(id),
       secret_key_(config::load_secret_key(config, {link::Role::kReplica, get_value(id)})),
-      storage_(replica::make_storage_options(config, id)),
+      storage_(replica::make_storage_options(config, id, process)),
       shared_status_(config.get_firm_capacity(), [this] { return storage_.is_disk_full(); }),
       threads_(config.settings.lane_count, thread_plan, config.settings.idle_mode),
       channels_(id, config.get_firm_capacity(), threads_.get_pollers()),

@@ -16,12 +16,12 @@ void ReplicaStore::begin_epoch(protocol::Epoch epoch, bool is_recovering) {
   BufferEpochs epochs = header_->epochs.get_value();
   epochs.current = epoch;
   if (is_recovering) epochs.is_recovering = 1;
-  {
+  options_->run_epoch_write([&] {
     const std::scoped_lock lock(disk_state_mutex_);
     is_mark_obsolete_ = false;
     disk_state_ = {options_->owner, epoch, epochs.is_recovering != 0};
     write_disk_state(options_->data_directory, disk_state_);
-  }
+  });
   header_->set_epochs(epochs);
   header_->enable_checksums();
   std::atomic_ref(header_->magic).store(kBufferMagic, std::memory_order_release);

@@ -12,7 +12,7 @@ import pytest
 
 from harness.adversary import move_leadership
 from harness.checker import Entry, find_violations
-from harness.cluster import NODES, REPLICA_IDS, REPLICAS, Cluster
+from harness.cluster import MEMNODES, NODES, REPLICA_IDS, REPLICAS, Cluster
 from harness.load import Load
 from harness.storage import flip_bit, list_segments, wait_until_durable, wait_until_verified
 from harness.waiting import wait_until
@@ -268,6 +268,28 @@ def test_damaged_state_does_not_fence_an_installing_replica(cluster: Cluster) ->
     replica.resume()
     wait_until(lambda: "installed a peer's checkpoint" in replica.read_stderr(),
                "the replica restarts its threads")
+    cluster.wait_for_full_view()
+
+
+@ONLY_SHM
+def test_failed_epoch_write_after_an_installation_is_retried(cluster: Cluster) -> None:
+    cluster.start(**RETENTION)
+    cluster.stop_nodes("replica-2")
+    block_path = cluster.directory.parent / "block"
+    cluster.start_preloaded_node("replica-2", "file_faults", SLOTLOG_FAILED_WRITES="*/state.tmp",
+                                 SLOTLOG_BLOCK_FILE=block_path)
+    cluster.wait_for_full_view()
+    replica = cluster.nodes["replica-2"]
+    replica.pause()
+    trim_past_stopped_replica(cluster)
+    cluster.stop_nodes(*MEMNODES)
+    replica.resume()
+    wait_until(lambda: replica.read_stderr().count("replica-2 started") >= 2,
+               "the replica has restarted its threads")
+    block_path.touch()
+    cluster.start_nodes(*MEMNODES)
+    wait_until(lambda: "Input/output error" in replica.read_stderr(), "the write fails")
+    block_path.unlink()
     cluster.wait_for_full_view()
 
 

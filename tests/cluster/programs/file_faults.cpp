@@ -5,6 +5,7 @@
 //   SLOTLOG_KILL_AT_WRITE     SIGKILL precedes pwrite.
 //   SLOTLOG_KILL_AT_SYNC      SIGKILL precedes a sync.
 //   SLOTLOG_BLOCKED_SYNCS     A sync blocks while SLOTLOG_BLOCK_FILE exists.
+//   SLOTLOG_FAILED_WRITES     pwrite fails with EIO while SLOTLOG_BLOCK_FILE exists.
 //   SLOTLOG_COPIED_SYNCS      A sync copies PATH to PATH.synced: what a power loss would leave.
 
 #include <fnmatch.h>
@@ -77,6 +78,12 @@ extern "C" ssize_t sendfile(int output, int input, off_t* offset, size_t size) {
 
 extern "C" ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
   if (matches_pattern(descriptor, "SLOTLOG_KILL_AT_WRITE")) std::raise(SIGKILL);
+  const char* block_path = secure_getenv("SLOTLOG_BLOCK_FILE");
+  if (block_path != nullptr && matches_pattern(descriptor, "SLOTLOG_FAILED_WRITES") &&
+      fs::exists(block_path)) {
+    errno = EIO;
+    return -1;
+  }
   return syscall(SYS_pwrite64, descriptor, buffer, size, offset);
 }
 
