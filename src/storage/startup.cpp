@@ -9,6 +9,7 @@
 #include "storage/format/order_digests.h"
 #include "storage/format/ownership.h"
 #include "storage/offline/generation.h"
+#include "storage/segments/changed_segments.h"
 #include "storage/segments/log_start.h"
 #include "storage/segments/segment_adoption.h"
 
@@ -79,6 +80,7 @@ void prepare_replica_files(const Options& options, Inspection& inspection) {
   inspection.buffered_suffix = ByteVector();
   if (is_damaged) clear_protocol_state(inspection);
   write_log_start(options.data_directory, inspection.log_start);
+  mark_segments_checked(options.data_directory);
 }
 
 void restore_uncommitted_batches(const ShutdownRecord& record, protocol::Store& store) {

@@ -9,6 +9,7 @@
 #include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/format/ownership.h"
+#include "storage/segments/changed_segments.h"
 #include "storage/segments/log_start.h"
 #include "storage/segments/segment_appender.h"
 #include "storage/segments/segment_chain.h"
@@ -199,6 +200,21 @@ void rename_files(const Options& options, std::span<const SegmentFile> files) {
   sync_path(get_segment_directory(options.data_directory));
 }
 
+// Whether the files that may have changed since the last start are of this cluster, and continue
+// the last unchanged one.
+bool are_changed_segments_linked(const Options& options,
+                                 std::span<const ArchivedSegment> segments) {
+  const std::size_t unchanged_count = count_unchanged_segments(options.data_directory, segments);
+  if (unchanged_count == 0) return false;
+  const std::vector<SegmentFile> files = read_segment_files(segments.subspan(unchanged_count - 1));
+  for (std::size_t index = 1; index < files.size(); ++index) {
+    const SegmentFile& file = files[index];
+    if (file.tip) check_cluster(file.cluster, options.owner.cluster, file.path.string());
+    if (!file.parent || file.parent != files[index - 1].tip) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 void adopt_archived_segments(const Options& options) {
@@ -206,11 +222,13 @@ void adopt_archived_segments(const Options& options) {
   if (!fs::exists(directory)) return;
   const bool has_start = fs::exists(get_log_start_path(options.data_directory)) &&
                          !is_log_start_damaged(options.data_directory);
-  const bool is_restored = !has_start || std::ranges::any_of(list_archived_segments(directory),
-                                                             &ArchivedSegment::has_unique_name);
+  const std::vector<ArchivedSegment> segments = list_archived_segments(directory);
+  const bool is_restored =
+      !has_start || std::ranges::any_of(segments, &ArchivedSegment::has_unique_name);
   std::vector<SegmentFile> files;
   try {
-    files = read_segment_files(directory);
+    if (!is_restored && are_changed_segments_linked(options, segments)) return;
+    files = read_segment_files(segments);
     for (const SegmentFile& file : files) {
       if (file.tip) check_cluster(file.cluster, options.owner.cluster, file.path.string());
     }

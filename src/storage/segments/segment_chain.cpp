@@ -159,10 +159,12 @@ std::optional<LogTip> read_segment_tip(const std::filesystem::path& path,
 }
 
 std::vector<SegmentFile> read_segment_files(const std::filesystem::path& directory) {
+  return read_segment_files(list_archived_segments(directory));
+}
+
+std::vector<SegmentFile> read_segment_files(std::span<const ArchivedSegment> segments) {
   std::vector<SegmentFile> files;
-  for (const ArchivedSegment& segment : list_archived_segments(directory)) {
-    files.push_back({segment});
-  }
+  for (const ArchivedSegment& segment : segments) files.push_back({segment});
   const std::size_t task_count = (files.size() + kFilesPerTask - 1) / kFilesPerTask;
   run_in_parallel(task_count, kReadThreadCount, [&](std::size_t task) {
     SegmentReader reader;

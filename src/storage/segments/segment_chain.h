@@ -47,6 +47,7 @@ std::optional<protocol::LogTip> read_segment_tip(const std::filesystem::path& pa
 
 // In the order of list_archived_segments(). Reads the first and the last frame of each file.
 std::vector<SegmentFile> read_segment_files(const std::filesystem::path& directory);
+std::vector<SegmentFile> read_segment_files(std::span<const ArchivedSegment> segments);
 
 // Follows the chain backwards from the highest tip that the newest generation does not contradict,
 // and does the same before each gap. No such tip is taken from a file with `has_void_tip`.
