@@ -55,7 +55,7 @@ mtype phase = STOPPED;
 byte answered_nodes, read_epoch, epoch;
 bit is_recovering, has_sent;
 
-hidden byte intact_state_is_current;
+hidden byte intact_state_is_current, swapped_epoch;
 
 #define HAS_ANSWERED(node) ((answered_nodes >> (node)) & 1)
 #define HAS_QUORUM (HAS_ANSWERED(0) + HAS_ANSWERED(1) + HAS_ANSWERED(2) >= 2)
@@ -81,9 +81,27 @@ inline remove_buffer() {
   buffer.version = LOST_VERSION
 }
 
+inline order_nodes(first, second) {
+  if
+  :: node_epochs[first] > node_epochs[second] ->
+    swapped_epoch = node_epochs[first];
+    node_epochs[first] = node_epochs[second];
+    node_epochs[second] = swapped_epoch
+  :: else
+  fi
+}
+
+/* Between two rounds of requests the nodes are symmetric, so sorting them merges equal states. */
+inline forget_answers() {
+  order_nodes(0, 1);
+  order_nodes(1, 2);
+  order_nodes(0, 1);
+  answered_nodes = 0
+}
+
 inline stop_process() {
   phase = STOPPED;
-  answered_nodes = 0;
+  forget_answers();
   read_epoch = 0;
   epoch = 0;
   is_recovering = false;
@@ -122,12 +140,24 @@ inline raise_node_epoch(node) {
    (buffer.is_complete -> buffer.epoch >= REQUIRED_EPOCH \
                         : (disk.has_record && RECORD_EPOCH >= REQUIRED_EPOCH)))
 
+/* The base that two nodes must hold before the next range begins. */
+#define STATE_EPOCH (buffer.is_complete -> buffer.epoch : disk.record_epoch)
+#define STORED_EPOCH (disk.epoch < STATE_EPOCH -> disk.epoch : STATE_EPOCH)
+#define PREVIOUS_BASE (MAX(read_epoch, STORED_EPOCH) / RANGE_SIZE * RANGE_SIZE)
+#define HAS_BASE(node) (node_epochs[node] >= PREVIOUS_BASE)
+#ifdef VARIANT_INCOMPLETE_PREVIOUS_RAISE
+#define IS_BASE_RAISED true
+#else
+#define IS_BASE_RAISED (HAS_BASE(0) + HAS_BASE(1) + HAS_BASE(2) >= 2)
+#endif
+#define NEEDS_BASE(node) (phase == READING_EPOCH && HAS_QUORUM && !HAS_BASE(node))
+
 inline classify_state() {
   is_recovering = !IS_INTACT;
   MARK_GOAL(INTACT_FROM_BUFFER + !buffer.is_complete, !is_recovering && sent_version > 1);
-  epoch = (MAX(read_epoch + 1, disk.epoch) + RANGE_SIZE - 1) / RANGE_SIZE * RANGE_SIZE;
+  epoch = (MAX(PREVIOUS_BASE + 1, disk.epoch) + RANGE_SIZE - 1) / RANGE_SIZE * RANGE_SIZE;
   read_epoch = 0;
-  answered_nodes = 0;
+  forget_answers();
   phase = (is_recovering -> MARKING : STORING_EPOCH)
 }
 
@@ -149,7 +179,7 @@ inline load_buffer() {
 /* Two nodes hold the base of the range. */
 inline choose_epoch() {
   epoch++;
-  answered_nodes = 0;
+  forget_answers();
   phase = STORING_EPOCH
 }
 
@@ -184,7 +214,10 @@ active proctype run_replica() {
   /* The link repeats node 0's answer to the first start, which showed epoch 0. */
   :: d_step { phase == READING_EPOCH && start_count > 1 -> answered_nodes = answered_nodes | 1 }
 #endif
-  :: d_step { phase == READING_EPOCH && HAS_QUORUM -> classify_state() }
+  :: d_step { NEEDS_BASE(0) -> node_epochs[0] = PREVIOUS_BASE }
+  :: d_step { NEEDS_BASE(1) -> node_epochs[1] = PREVIOUS_BASE }
+  :: d_step { NEEDS_BASE(2) -> node_epochs[2] = PREVIOUS_BASE }
+  :: d_step { phase == READING_EPOCH && HAS_QUORUM && IS_BASE_RAISED -> classify_state() }
   :: d_step { phase == MARKING -> disk.is_marked_recovering = true; phase = STORING_EPOCH }
   :: d_step {
       phase == STORING_EPOCH -> disk.is_present = true; disk.epoch = epoch; phase = LOADING_BUFFER
@@ -201,7 +234,7 @@ active proctype run_replica() {
   :: d_step { phase == RAISING_EPOCH -> raise_node_epoch(1) }
   :: d_step { phase == RAISING_EPOCH -> raise_node_epoch(2) }
   :: d_step { IS_RAISED && epoch % RANGE_SIZE == 0 -> choose_epoch() }
-  :: d_step { IS_RAISED && epoch % RANGE_SIZE != 0 -> answered_nodes = 0; phase = RUNNING }
+  :: d_step { IS_RAISED && epoch % RANGE_SIZE != 0 -> forget_answers(); phase = RUNNING }
   :: d_step { phase == RUNNING && !is_recovering && !has_sent -> send_message() }
   /* Rejoining through a full view supersedes everything that the replica sent before. */
   :: d_step {
