@@ -1,11 +1,11 @@
 #include "storage/segments/changed_segments.h"
 
+#include <fmt/format.h>
 #include <sys/stat.h>
 
 #include "base/errors.h"
 #include "base/file_io.h"
 #include "base/time.h"
-#include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
 
 namespace slotlog::storage {
@@ -20,37 +20,29 @@ Duration read_change_time(const fs::path& path) {
   return std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec);
 }
 
+// The name has the inode number and birth time of the segments' directory, which differ in a copy.
 fs::path get_mark_path(const fs::path& data_directory) {
-  return data_directory / "segments-checked";
-}
-
-// The inode number and birth time of the segments' directory, which differ in a copy of it.
-ByteVector read_directory_identity(const fs::path& data_directory) {
   const fs::path directory = get_segment_directory(data_directory);
   struct statx status {};
   if (::statx(AT_FDCWD, directory.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
     throw_system_error("statx " + directory.string());
   }
-  const std::array<std::uint64_t, 2> words{status.stx_ino, status.stx_btime.tv_nsec};
-  const ByteSpan bytes = std::as_bytes(std::span(words));
-  return {bytes.begin(), bytes.end()};
+  return data_directory / fmt::format("segments-checked.{}.{}", status.stx_ino, status.stx_btime.tv_nsec);
 }
 
 }  // namespace
 
 void mark_segments_checked(const fs::path& data_directory) try {
-  File(get_mark_path(data_directory), O_WRONLY | O_CREAT | O_NOFOLLOW, 0644)
-      .write_at(0, read_directory_identity(data_directory));
+  const File file(get_mark_path(data_directory), O_WRONLY | O_CREAT | O_NOFOLLOW, 0644);
+  ::futimens(file.get_descriptor(), nullptr);
 } catch (const std::system_error&) {
   // The next start checks more files.
 }
 
 std::size_t count_unchanged_segments(const fs::path& data_directory,
                                      std::span<const ArchivedSegment> segments) {
-  const fs::path mark_path = get_mark_path(data_directory);
-  if (read_checksummed_file(mark_path) != read_directory_identity(data_directory)) return 0;
   const std::vector<fs::path> tables = list_table_files(data_directory);
-  const Duration mark_time = read_change_time(mark_path);
+  const Duration mark_time = read_change_time(get_mark_path(data_directory));
   const Duration table_time = tables.empty() ? mark_time : read_change_time(tables.back());
   if (std::max(mark_time, table_time) > std::chrono::system_clock::now().time_since_epoch())
     return 0;

@@ -1,5 +1,9 @@
 // Undamaged data that is foreign or not understood stops a start, and payloads are never structure.
 
+#include <sys/inotify.h>
+
+#include <thread>
+
 #include <map>
 
 #include "base/errors.h"
@@ -191,6 +195,32 @@ TEST_F(RefusalTest, ForeignSegmentIsNotRepaired) {
   EXPECT_THAT([&] { replica.get_storage().poll_maintenance({}, [](auto...) {}); },
               ThrowsMessage<InputError>(HasSubstr("belongs to another cluster")));
   EXPECT_EQ(read_whole_file(path), read_whole_file(other.list_segment_paths()[0]));
+}
+
+// File times advance in ticks of up to 10 ms.
+void wait_for_later_file_time() { std::this_thread::sleep_for(std::chrono::milliseconds(25)); }
+
+TEST_F(RefusalTest, StartOpensOnlyTheOlderSegmentsThatChanged) {
+  write_foreign_files();
+  while (replica.list_segment_paths().size() < 6) replica.write_blocks(20);
+  wait_for_later_file_time();
+  replica.write_checkpoint();
+  replica.crash();
+  const fs::path path = replica.list_segment_paths()[1];
+  const FileDescriptor watcher(::inotify_init1(IN_NONBLOCK));
+  ASSERT_GE(::inotify_add_watch(watcher.get(), path.c_str(), IN_OPEN), 0);
+  EXPECT_EQ(replica.start().damage, "");
+  std::array<char, sizeof(inotify_event)> event{};
+  EXPECT_EQ(::read(watcher.get(), event.data(), event.size()), -1);
+
+  wait_for_later_file_time();
+  fs::copy_file(other.list_segment_paths()[0], replica.list_segment_paths()[0],
+                fs::copy_options::overwrite_existing);
+  wait_for_later_file_time();
+  replica.write_blocks(1);
+  replica.write_checkpoint();
+  replica.shut_down();
+  expect_refusal("belongs to another cluster");
 }
 
 TEST_F(RefusalTest, DirectoryOfAnotherReplicaEvenWithADamagedState) {
