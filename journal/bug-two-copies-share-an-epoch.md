@@ -7,7 +7,8 @@
   above it. So an interrupted raise leaves no node above a wiped successor, and simultaneous starts differ, except once in
   524,287. This replaced a second read and a timeout. A nonce in the register was rejected: it changes the memory nodes'
   files and messages, and would not work beside nodes of 0.3.0.
-- **Cost:** A start stores and raises its epoch twice, so the memory nodes' rate limit admits five starts per second.
+- **Cost:** A start stores and raises its epoch twice. The rate limit exempts the second raise, because it delayed a replica
+  that installed checkpoints in a row. A liar can therefore cause 120 verifications per second instead of 60.
 - **Test:** `test_replica_whose_disk_hung_in_its_start_is_fenced` in
   `tests/cluster/test_frozen_replica.py`, and `Restart.SimultaneousRaisesDoNotShareAnEpoch`.
   `test_one_of_two_simultaneous_starts_is_fenced` races two processes, but cannot force the failing interleaving.

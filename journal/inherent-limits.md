@@ -1,4 +1,4 @@
-# Four limits that no fix removes
+# Limits that no fix removes
 
 Each loses data or breaks a promise. A model checked the arguments on paper; none is machine-checked. Each holds
 only under the premise that it names.
@@ -33,6 +33,22 @@ so a round trip of 20 us reaches 2 km, with no time left for the protocol.
 The second site cannot tell a lost first site from a partition. It may safely take over only if the first stops by itself once it is
 cut off, which takes a lease. A lease from the second site makes the standby's failure stop the exchange, so it needs a third site.
 Fencing is therefore impossible only with two sites, and possible with a component that does not exist. The operator must stop the old nodes.
+
+## Timestamps cannot follow a step of all clocks at once
+
+Compare two runs in which all clocks read a day more from time T. In the first they were a day behind and are corrected. In the
+second they were right, and return after a second. Until then every replica sees the same in both, so an order gets the
+same timestamp, which is wrong by a day in one of them. A protocol can only choose the run, and how long to wait.
+Waiting is wrong for 60 s. Following is wrong for over a day, for the next reason.
+
+If the log is ahead by D when the clocks are corrected, a right timestamp would be lower than the last one, which a client has accepted
+and whose timers the engines have fired. Since timestamps never decrease, the error lasts at least D, and that only if log time
+stands still, so that [no order expires](log-time.md). If log time loses the fraction f of real time, the error lasts D / f, and
+every duration is wrong by f meanwhile. No f makes both errors small; the code has 1/64.
+
+The premises are that the hosts' clocks are the only source of time, and that timestamps never decrease. The two cases of
+`test_timestamps_follow_a_correction_of_all_clocks` therefore cannot pass together with
+`test_brief_jump_of_all_clocks_does_not_reach_the_log` and `test_log_that_is_ahead_of_all_clocks_keeps_advancing`.
 
 ## Retention leaves a gap in a replica that was away
 

@@ -211,8 +211,8 @@ active proctype run_replica() {
   :: d_step { phase == READING_EPOCH && !HAS_QUORUM -> read_node_epoch(1) }
   :: d_step { phase == READING_EPOCH && !HAS_QUORUM -> read_node_epoch(2) }
 #ifdef VARIANT_ACCEPT_OLD_ANSWER
-  /* The link repeats node 0's answer to the first start, which showed epoch 0. */
-  :: d_step { phase == READING_EPOCH && start_count > 1 -> answered_nodes = answered_nodes | 1 }
+  /* The link repeats node 2's answer to the first start, which showed epoch 0. */
+  :: d_step { phase == READING_EPOCH && start_count > 1 -> answered_nodes = answered_nodes | 4 }
 #endif
   :: d_step { NEEDS_BASE(0) -> node_epochs[0] = PREVIOUS_BASE }
   :: d_step { NEEDS_BASE(1) -> node_epochs[1] = PREVIOUS_BASE }

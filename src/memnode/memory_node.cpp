@@ -109,9 +109,14 @@ void MemoryNode::handle_request(ReplicaId source, const RegisterWrite& write, Mo
 
 void MemoryNode::raise_epoch(ReplicaId owner, Epoch epoch, MonotonicTime now) {
   ReplicaContext& context = replicas_[owner];
-  if (!context.raise_limiter.try_charge(now, kRaiseInterval, kRaiseBurst * kRaiseInterval)) return;
-  context.votes.clear_votes();
   Register& stored = state_.registers[owner];
+  // The raise to the base has paid for this one, so the limit counts starts.
+  const bool leaves_base = stored.epoch != Epoch{} && stored.epoch == get_range_base(epoch);
+  if (!leaves_base &&
+      !context.raise_limiter.try_charge(now, kRaiseInterval, kRaiseBurst * kRaiseInterval)) {
+    return;
+  }
+  context.votes.clear_votes();
   clear_invalid_fields(stored, *authenticator_);
   const Epoch known_epoch = std::max(stored.epoch, context.other_nodes_epoch);
   const Epoch next_base = get_next_range_base(stored.epoch);

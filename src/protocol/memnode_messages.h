@@ -22,9 +22,9 @@ constexpr Epoch get_next_range_base(Epoch epoch) {
   return Epoch{get_value(get_range_base(epoch)) + kEpochRangeSize};
 }
 
-// Bits of RequestId::counter, which a memory node of release 0.3.0 echoes unchanged. With the first,
-// the other bits are the age of the sender's process in microseconds. The node adds the second to
-// its answer if the sender's register has entered its range within that time.
+// Bits of RequestId::counter, which a memory node of release 0.3.0 echoes unchanged. With the
+// first, the other bits are the age of the sender's process in microseconds. The node adds the
+// second to its answer if the sender's register has entered its range within that time.
 inline constexpr std::uint64_t kProcessAgeFlag = std::uint64_t{1} << 63;
 inline constexpr std::uint64_t kRecentRangeFlag = std::uint64_t{1} << 62;
 

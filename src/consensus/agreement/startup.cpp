@@ -126,7 +126,8 @@ void Startup::complete_previous_raise(const Answers& answers, Epoch read_epoch) 
   if (previous > std::exchange(context_.epoch, previous)) last_request_time_ = {};
   if (!is_epoch_raised(answers)) return;
   const Epoch lowest = std::max({disk_epoch_, buffer_epoch_, get_next_range_base(previous)});
-  begin_epoch(answers, read_epoch, lowest == get_range_base(lowest) ? lowest : get_next_range_base(lowest));
+  begin_epoch(answers, read_epoch,
+              lowest == get_range_base(lowest) ? lowest : get_next_range_base(lowest));
 }
 
 void Startup::send_request() {

@@ -27,7 +27,8 @@ fs::path get_mark_path(const fs::path& data_directory) {
   if (::statx(AT_FDCWD, directory.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
     throw_system_error("statx " + directory.string());
   }
-  return data_directory / fmt::format("segments-checked.{}.{}", status.stx_ino, status.stx_btime.tv_nsec);
+  return data_directory /
+         fmt::format("segments-checked.{}.{}", status.stx_ino, status.stx_btime.tv_nsec);
 }
 
 }  // namespace

@@ -251,12 +251,10 @@ TEST_P(Restart, UnknownEpochOnOneOfTwoNodesNeedsTheThirdAnswer) {
     replica.kill_process();
     if (is_wiped) replica.stop_and_get_image() = {.disk = {}};
     get_network().set_filter([&](const Envelope& envelope) {
-      return envelope.source != replica.get_address() ||
-             replica.get_image().disk.epoch < base;
+      return envelope.source != replica.get_address() || replica.get_image().disk.epoch < base;
     });
     replica.start_process();
-    wait_until("the epoch is stored",
-               [&] { return replica.get_image().disk.epoch == base; });
+    wait_until("the epoch is stored", [&] { return replica.get_image().disk.epoch == base; });
     ByteVector buffer;
     const ByteSpan other_raise =
         encode_message<MemnodeRequest>(RegisterWrite{{}, {other_epoch}}, buffer);

@@ -72,6 +72,13 @@ TEST_F(LiveConfigTest, FormerKeyIsValidOnlyUpToItsReplacement) {
                                                old_replica.sign_view_request(View{1})));
 }
 
+TEST_F(LiveConfigTest, FileFromBeforeAReplacementIsIgnored) {
+  const crypto::PublicKey new_key = replace_key();
+  ASSERT_EQ(reload_config()->find_public_key(kIdentity), new_key);
+  config::save_cluster_config(config_);
+  EXPECT_EQ(reload_config()->find_public_key(kIdentity), new_key);
+}
+
 TEST_F(LiveConfigTest, NewKeyIsValidWithoutAHandshake) {
   const config::NodeKeyring keyring(crypto::SecretKey::generate_key(), live_);
   replace_key();
