@@ -5,8 +5,7 @@
   had committed just before its start. With 3 s, it sometimes reported "the log retains no entry".
 - **Cause:** After a trim, each retry skipped more of the retained entries, up to 63%. The false error compared the
   log's start with an outdated committed index.
-- **Fix:** `export` neither skips nor retries: it fails and advises `--since`. The committed index is read again before
-  the log is reported as empty.
-- **Cost:** Without `--since`, `export` fails if a trim occurs before it has read the oldest segment.
-- **Test:** `test_export_does_not_skip_ahead_while_the_log_is_trimmed` in `tests/cluster/test_slow_subscribers.py`.
-  No test covers the false error.
+- **Fix:** [Each attempt](bug-export-fails-while-log-is-trimmed.md) starts at the oldest retained entry. The committed
+  index is read again before the log is reported as empty.
+- **Test:** `test_export_does_not_skip_ahead_while_the_log_is_trimmed` in `tests/cluster/test_slow_subscribers.py`, and
+  `ExportTest.LogThatIsTrimmedBeyondTheFirstCommittedIndexIsNotEmpty`.

@@ -8,30 +8,41 @@
 #include "config/key_file.h"
 #include "config/layout.h"
 #include "config/storage_options.h"
+#include "protocol/service_messages.h"
 
 namespace slotlog::audit {
 namespace {
 
 using namespace protocol;
 
+// Without --since, each attempt starts at the oldest entry that is retained then.
+constexpr int kMaxAttempts = 4;
+
 // Returns a claim without its orders. The indexes include one entry on each side of the time range,
-// whose timestamps prove that the range is covered.
+// whose timestamps prove that the range is covered. The start is found last, because it may be
+// trimmed at any time.
 ExtractClaim find_range(LogHistory& history, const ExportOptions& options) {
-  const LogHistory::Start start = history.get_start();
   if (history.get_last_index() == 0) throw std::runtime_error("the log is empty");
+  const std::uint64_t until_ns = options.until_ns.value_or(UINT64_MAX);
+  std::uint64_t last_index = history.get_last_index();
+  if (until_ns != UINT64_MAX) last_index = std::min(history.find_index(until_ns + 1), last_index);
+  std::uint64_t last_timestamp_ns = history.read_timestamp(last_index);
+
+  if (!options.since_ns) history.update_start();
+  const LogHistory::Start start = history.get_start();
   const std::uint64_t since_ns =
       options.since_ns.value_or(start.index == 0 ? 0 : start.timestamp_ns + 1);
-  const std::uint64_t until_ns = options.until_ns.value_or(UINT64_MAX);
   history.check_retention(std::min(since_ns, until_ns));
-  const std::uint64_t after_index = history.find_index(since_ns) - 1;
-  std::uint64_t last_index = history.get_last_index();
-  if (until_ns != UINT64_MAX) {
-    last_index = std::clamp(history.find_index(until_ns + 1), after_index, last_index);
+  const std::uint64_t after_index =
+      options.since_ns ? history.find_index(since_ns) - 1 : start.index;
+  const std::uint64_t after_timestamp_ns = history.read_timestamp(after_index);
+  if (last_index < after_index) {
+    last_index = after_index;
+    last_timestamp_ns = after_timestamp_ns;
   }
-  const std::uint64_t last_timestamp_ns = history.read_timestamp(last_index);
   return {{FirmId{options.firm}, since_ns, std::min(until_ns, last_timestamp_ns),
            LogIndex{after_index}, LogIndex{last_index}},
-          history.read_timestamp(after_index),
+          after_timestamp_ns,
           last_timestamp_ns};
 }
 
@@ -95,14 +106,15 @@ void keep_earlier_signature(const config::ClusterConfig& config, const std::file
 
 ExtractProof attempt_export(const config::ClusterConfig& config, const ExportOptions& options) {
   ExtractWriter writer(options.output_path);
+  SignatureCollector collector(config, options.subscriber_id);
   const auto history = open_replica_history({.cluster_directory = config.directory,
                                              .subscriber_id = options.subscriber_id,
                                              .requires_two_replicas = true},
                                             options.timeout);
   ExtractClaim claim = find_range(*history, options);
-  ExtractProof proof =
-      collect_signatures(config, options.subscriber_id, claim.query, options.timeout);
+  const auto pending_proof = collector.start_collection(claim.query, options.timeout);
   write_orders(*history, claim, writer);
+  const ExtractProof& proof = pending_proof.get();
   if (claim != proof.claim) {
     throw std::runtime_error(
         "the entries that two replicas sent differ from those that two signed");
@@ -115,14 +127,19 @@ ExtractProof attempt_export(const config::ClusterConfig& config, const ExportOpt
 
 ExtractProof export_from_replicas(const config::ClusterConfig& config,
                                   const ExportOptions& options) {
-  try {
-    return attempt_export(config, options);
-  } catch (const IndexNotRetainedError& error) {
-    throw IndexNotRetainedError(
-        fmt::format("the log was trimmed during the export; pass a later start with --since, or "
-                    "read an archive with --archive: {}",
-                    error.what()),
-        error.get_first_index());
+  for (int attempt = 1;; ++attempt) {
+    try {
+      return attempt_export(config, options);
+    } catch (const IndexNotRetainedError& error) {
+      if (options.since_ns || attempt == kMaxAttempts) {
+        throw IndexNotRetainedError(
+            fmt::format("the log was trimmed during the export; pass a later start with --since, "
+                        "or read an archive with --archive: {}",
+                        error.what()),
+            error.get_first_index());
+      }
+    }
+    std::this_thread::sleep_for(kExtractQueryTimeout);
   }
 }
 

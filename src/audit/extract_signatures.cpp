@@ -17,6 +17,13 @@ using namespace protocol;
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kRequestInterval = std::chrono::milliseconds(20);
+// Progress that only one replica reports may be false. That replica gets this multiple of the
+// timeout and of the time for which two reported progress, and this long for each entry of the
+// range.
+constexpr int kMaxScanTimeRatio = 4;
+constexpr Duration kMaxScanTimePerEntry = std::chrono::microseconds(100);
+
+}  // namespace
 
 // Repeats the query to one replica until it has a valid signature.
 class SignatureSource {
@@ -94,6 +101,8 @@ class SignatureSource {
   std::optional<ExtractProof> proof_;
 };
 
+namespace {
+
 std::optional<ExtractProof> find_agreed_proof(const std::vector<SignatureSource>& sources) {
   for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
     std::optional<ExtractProof> proof = sources[replica].get_proof();
@@ -114,29 +123,61 @@ bool has_timed_out(const std::vector<SignatureSource>& sources, MonotonicTime de
          (times[1] == MonotonicTime::max() ? times[0] : times[1]) < deadline;
 }
 
+// Whether a correct replica has made progress since `time`. Of two that signed different claims,
+// one is the liar.
+bool has_verified_progress(const std::vector<SignatureSource>& sources, MonotonicTime time) {
+  const auto has_signed = [](const SignatureSource& source) {
+    return source.get_proof().has_value();
+  };
+  const auto is_scanning = [&](const SignatureSource& source) {
+    return !has_signed(source) && source.get_progress_time() >= time;
+  };
+  return std::ranges::count_if(sources, is_scanning) >= 2 ||
+         std::ranges::count_if(sources, has_signed) >= 2;
+}
+
 }  // namespace
 
-ExtractProof collect_signatures(const config::ClusterConfig& config, std::uint32_t subscriber_id,
-                                const ExtractQuery& query, Duration timeout) {
-  const config::ClusterConfig quorum_config = client::choose_quorum_transport(config);
+SignatureCollector::SignatureCollector(const config::ClusterConfig& config,
+                                       std::uint32_t subscriber_id)
+    : config_(client::choose_quorum_transport(config)) {
   const link::Credentials credentials =
       config::load_credentials(config, {link::Role::kSubscriber, subscriber_id});
-  link::Poller poller;
-  std::vector<SignatureSource> sources;
-  sources.reserve(kReplicaCount);
-  for (const ReplicaId id : kReplicaIds)
-    sources.emplace_back(quorum_config, credentials, id, poller);
+  sources_.reserve(kReplicaCount);
+  for (const ReplicaId id : kReplicaIds) sources_.emplace_back(config_, credentials, id, poller_);
+}
+
+SignatureCollector::~SignatureCollector() = default;
+
+std::shared_future<ExtractProof> SignatureCollector::start_collection(const ExtractQuery& query,
+                                                                      Duration timeout) {
+  std::packaged_task<ExtractProof(std::stop_token)> task(
+      std::bind_front(&SignatureCollector::collect_signatures, this, query, timeout));
+  std::shared_future<ExtractProof> proof = task.get_future();
+  thread_ = std::jthread(std::move(task));
+  return proof;
+}
+
+ExtractProof SignatureCollector::collect_signatures(const ExtractQuery& query, Duration timeout,
+                                                    const std::stop_token& stop_token) {
+  const auto entry_count =
+      static_cast<std::int64_t>(get_value(query.last_index) - get_value(query.after_index));
+  MonotonicTime now = Clock::now();
+  MonotonicTime deadline = now + kMaxScanTimeRatio * timeout + entry_count * kMaxScanTimePerEntry;
   while (true) {
-    poller.poll_network();
-    const MonotonicTime now = Clock::now();
-    for (SignatureSource& source : sources) source.poll_replica(query, now);
-    if (const auto proof = find_agreed_proof(sources)) return *proof;
+    poller_.poll_network();
+    const MonotonicTime previous_time = std::exchange(now, Clock::now());
+    for (SignatureSource& source : sources_) source.poll_replica(query, now);
+    if (const auto proof = find_agreed_proof(sources_)) return *proof;
+    if (has_verified_progress(sources_, now - timeout))
+      deadline += kMaxScanTimeRatio * (now - previous_time);
     std::array<std::uint64_t, kReplicaCount> first_indexes{};
-    std::ranges::transform(sources, first_indexes.begin(), &SignatureSource::get_first_index);
-    if (client::get_second_highest(first_indexes) != 0 || has_timed_out(sources, now - timeout)) {
+    std::ranges::transform(sources_, first_indexes.begin(), &SignatureSource::get_first_index);
+    if (client::get_second_highest(first_indexes) != 0 || has_timed_out(sources_, now - timeout) ||
+        now >= deadline || stop_token.stop_requested()) {
       const std::string message = fmt::format(
-          "no two replicas signed the same extract: {}; {}; {}", sources[0].describe_state(),
-          sources[1].describe_state(), sources[2].describe_state());
+          "no two replicas signed the same extract: {}; {}; {}", sources_[0].describe_state(),
+          sources_[1].describe_state(), sources_[2].describe_state());
       const std::uint64_t first_index = std::ranges::max(first_indexes);
       if (first_index != 0) throw IndexNotRetainedError(message, first_index);
       throw std::runtime_error(message);

@@ -18,7 +18,7 @@ constexpr Duration kWaitInterval = std::chrono::milliseconds(100);
 // The start of a log that is being trimmed may move between two subscriptions.
 constexpr int kMaxStartAttempts = 16;
 
-// Each read is a subscription of its own, for which a replica seeks.
+// Each read that does not continue the last one is a subscription, for which a replica seeks.
 class ReplicaHistory final : public LogHistory {
  public:
   ReplicaHistory(SubscriberOptions options, Duration timeout)
@@ -31,44 +31,35 @@ class ReplicaHistory final : public LogHistory {
   [[nodiscard]] Start get_start() const override { return start_; }
   [[nodiscard]] std::uint64_t get_last_index() const override { return last_index_; }
 
+  void update_start() override {
+    entries_ = {};
+    find_start();
+  }
+
   std::uint64_t read_timestamp(std::uint64_t index) override {
-    if (index == start_.index) return start_.timestamp_ns;
-    if (index < cache_index_ || index - cache_index_ >= cached_timestamps_.size()) {
-      cached_timestamps_.clear();
-      cache_index_ = index;
-      visit_entries(index, [this](std::span<const Entry> entries) {
-        for (const Entry& entry : entries) cached_timestamps_.push_back(entry.timestamp_ns);
-        return false;
-      });
-    }
-    return cached_timestamps_.at(index - cache_index_);
+    return index == start_.index ? start_.timestamp_ns : read_entries(index).front().timestamp_ns;
   }
 
   void visit_entries(std::uint64_t first_index, const EntryVisitor& visitor) override {
-    if (first_index > last_index_) return;
-    read_log(first_index, [&](const Subscriber& subscriber, std::span<const Entry> entries) {
-      if (entries.empty()) return true;
-      const std::size_t remaining_count = last_index_ - entries.front().index + 1;
-      return visitor(entries.first(std::min(entries.size(), remaining_count))) &&
-             subscriber.get_next_index() <= last_index_;
-    });
+    for (std::uint64_t index = first_index; index <= last_index_;) {
+      const std::span<const Entry> entries = read_entries(index);
+      if (!visitor(entries.first(std::min(entries.size(), last_index_ - index + 1)))) return;
+      index += entries.size();
+    }
   }
 
  private:
   std::uint64_t read_committed_index() {
-    std::uint64_t index = 0;
-    read_log(client::kUnreachedPosition, [&](const Subscriber& subscriber, auto /*entries*/) {
-      index = subscriber.get_committed_index().value_or(0);
-      return !subscriber.get_committed_index();
-    });
-    return index;
+    open_subscription(client::kUnreachedPosition);
+    wait_until([this] { return subscriber_->get_committed_index().has_value(); });
+    return subscriber_->get_committed_index().value_or(0);
   }
 
   void find_start() {
     std::uint64_t index = 1;
     for (int attempt = 1;; ++attempt) {
       try {
-        const std::uint64_t timestamp_ns = read_timestamp(index);
+        const std::uint64_t timestamp_ns = read_entries(index).front().timestamp_ns;
         if (index > 1) start_ = {index, timestamp_ns};
         return;
       } catch (const IndexNotRetainedError& error) {
@@ -83,18 +74,30 @@ class ReplicaHistory final : public LogHistory {
     }
   }
 
-  // Calls `handler` after each wait, while it returns true.
-  void read_log(std::uint64_t from_index,
-                const std::function<bool(const Subscriber&, std::span<const Entry>)>& handler) {
+  // Returns one or more entries from `index` on, which are valid until the next read.
+  std::span<const Entry> read_entries(std::uint64_t index) {
+    if (entries_.empty() || index < entries_.front().index || index > entries_.back().index + 1) {
+      open_subscription(index);
+    }
+    wait_until([&] { return !entries_.empty() && index <= entries_.back().index; });
+    return entries_.subspan(index - entries_.front().index);
+  }
+
+  void open_subscription(std::uint64_t from_index) {
     options_.from_index = from_index;
-    Subscriber subscriber(options_);
-    for (MonotonicTime progress_time = Clock::now();;) {
-      const std::span<const Entry> entries = subscriber.wait(kWaitInterval);
-      if (!handler(subscriber, entries)) return;
-      if (!entries.empty()) progress_time = Clock::now();
-      if (Clock::now() - progress_time >= timeout_) {
-        throw std::runtime_error(describe_timeout(subscriber, options_, timeout_));
+    entries_ = {};
+    subscriber_.reset();
+    subscriber_ = std::make_unique<Subscriber>(options_);
+  }
+
+  void wait_until(const std::function<bool()>& condition) {
+    const MonotonicTime deadline = Clock::now() + timeout_;
+    while (!condition()) {
+      if (Clock::now() >= deadline) {
+        throw std::runtime_error(describe_timeout(*subscriber_, options_, timeout_));
       }
+      entries_ = {};
+      entries_ = subscriber_->wait(kWaitInterval);
     }
   }
 
@@ -102,9 +105,9 @@ class ReplicaHistory final : public LogHistory {
   Duration timeout_;
   Start start_;
   std::uint64_t last_index_ = 0;
-  // Those of the latest read, from `cache_index_` on.
-  std::vector<std::uint64_t> cached_timestamps_;
-  std::uint64_t cache_index_ = 0;
+  std::unique_ptr<Subscriber> subscriber_;
+  // The result of its latest wait.
+  std::span<const Entry> entries_;
 };
 
 class ArchiveHistory final : public LogHistory {

@@ -25,6 +25,9 @@ class LogHistory {
   virtual ~LogHistory() = default;
 
   [[nodiscard]] virtual Start get_start() const = 0;
+  // Follows a start that has been trimmed, and begins to read the entries after it, which the next
+  // visit_entries() may continue.
+  virtual void update_start() {}
   [[nodiscard]] virtual std::uint64_t get_last_index() const = 0;
   // `index` is from the start to the last index.
   [[nodiscard]] virtual std::uint64_t read_timestamp(std::uint64_t index) = 0;

@@ -62,7 +62,10 @@ struct ProgressQuery {
   std::uint64_t time_ns = 0;
 };
 
-// A subscriber repeats an ExtractQuery until its ExtractAnswer is signed.
+// A subscriber repeats an ExtractQuery until its ExtractAnswer is signed. The replica abandons one
+// that is not repeated for this long, and only then accepts another from that subscriber.
+inline constexpr std::chrono::seconds kExtractQueryTimeout{3};
+
 using SubscriberRequest = std::variant<Subscribe, Credit, ExtractQuery, TimerDue, EngineReport,
                                        ProgressQuery, LegacyBoundary>;
 

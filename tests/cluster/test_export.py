@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -13,9 +14,10 @@ from harness.audit import (SMALL_SEGMENTS, assert_failure, commit_mixed_orders, 
                            format_time, link_replica_to_fork, parse_entries, read_entries,
                            select_entries, start_archiving_cluster, wait_until_trimmed)
 from harness.checker import Entry
-from harness.cluster import NODES, Cluster
+from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
 from harness.load import run_checked_load
 from harness.storage import list_segments
+from harness.waiting import wait_until
 
 ONLY_SHM = pytest.mark.parametrize("transport", ["shm"])
 
@@ -128,6 +130,42 @@ def test_concurrent_exports_under_load_need_two_replicas(cluster: Cluster, tmp_p
     assert_failure(cluster.run_command("export", "--firm", 5, "--output", tmp_path / "5",
                                        "--timeout", 1), 1, "a quorum has not sent")
     assert (tmp_path / "5").read_bytes() == extract and not list(tmp_path.glob("*.partial"))
+
+
+def count_scans(cluster: Cluster) -> int:
+    scan_count = 0
+    for replica in REPLICAS:
+        for task in Path(f"/proc/{cluster.nodes[replica].pid}/task").iterdir():
+            with suppress(FileNotFoundError, ProcessLookupError):
+                scan_count += (task / "comm").read_text() == "extract\n"
+    return scan_count
+
+
+@ONLY_SHM
+def test_an_interrupted_export_can_be_repeated(cluster: Cluster, tmp_path: Path) -> None:
+    """The abandoned scans run for longer than the timeout of the repetition."""
+    cluster.initialize(write_ahead_buffer_bytes=2 << 20, client_grace_period_us=60_000_000)
+    cluster.start_nodes(*MEMNODES)
+    for replica in REPLICAS:
+        cluster.start_preloaded_node(replica, "slow_reads", SLOTLOG_READ_DELAY_MS=120,
+                                     SLOTLOG_SLOW_READS_FILE=tmp_path / "slow")
+    cluster.wait_for_full_view()
+    cluster.commit_orders(8000, payload_size=4096)
+    (tmp_path / "slow").touch()
+    arguments = ["--firm", 0, "--output", tmp_path / "extract"]
+    export = cluster.start_command("export", *arguments)
+    wait_until(lambda: count_scans(cluster) == 3, "all replicas scan")
+    time.sleep(3)
+    export.kill()
+    wait_until(lambda: count_scans(cluster) == 0, "all replicas have abandoned their scans")
+    assert not (tmp_path / "extract").exists()
+
+    export = cluster.start_command("export", *arguments, "--timeout", 5)
+    wait_until(lambda: count_scans(cluster) == 3, "all replicas scan again")
+    time.sleep(6)
+    (tmp_path / "slow").unlink()
+    assert export.wait_for_exit() == 0, export.read_stderr()
+    assert json.loads(verify_extract(cluster, tmp_path / "extract").stdout)["order_count"] == 8000
 
 
 @ONLY_SHM

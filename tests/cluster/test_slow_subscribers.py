@@ -51,13 +51,7 @@ def test_export_does_not_skip_ahead_while_the_log_is_trimmed(cluster: Cluster,
             if not export.is_running():
                 break
             cluster.commit_orders(70, payload_size=4096)
-        exit_status = export.wait_for_exit()
-    if exit_status != 0:
-        assert exit_status == 1 and "--since" in export.read_stderr(), export.read_stderr()
-        assert not path.exists()
-        wait_until(
-            lambda: cluster.run_command("export", "--firm", 0, "--output", path).returncode == 0,
-            "export succeeds after trimming has ended")
+        assert export.wait_for_exit() == 0, export.read_stderr()
     cluster.read_output("verify-export", path)
     first_index = max(cluster.get_replica_status(replica_id)["first_index"]
                       for replica_id in REPLICA_IDS)

@@ -12,7 +12,6 @@ using namespace protocol;
 
 namespace {
 
-constexpr Duration kRequestTimeout = std::chrono::seconds(3);
 // While the next batch is not committed, or awaits its repair.
 constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
 constexpr int kNiceValue = 10;
@@ -26,7 +25,7 @@ ExtractAnswer ExtractSigner::answer_query(const link::PeerIdentity& requester,
   const bool has_ended =
       scan.result.valid() && scan.result.wait_for(Duration::zero()) == std::future_status::ready;
   if (scan.result.valid() && query == scan.query) {
-    scan.expiry_time = now + kRequestTimeout;
+    scan.expiry_time = now + kExtractQueryTimeout;
     if (!has_ended) return {ExtractState::kScanning, scan.next_index, {query}};
     const ExtractAnswer answer = scan.result.get();
     if (answer.state == ExtractState::kSigned) signed_answer = answer;
@@ -37,7 +36,7 @@ ExtractAnswer ExtractSigner::answer_query(const link::PeerIdentity& requester,
     return {ExtractState::kBusy, scan.next_index, {query}};
   }
   scan.query = query;
-  scan.expiry_time = now + kRequestTimeout;
+  scan.expiry_time = now + kExtractQueryTimeout;
   scan.next_index = std::max(query.after_index, LogIndex{1});
   try {
     scan.result =

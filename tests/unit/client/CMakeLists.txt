@@ -1,1 +1,1 @@
-slotlog_add_unit_test(client slotlog_client)
+slotlog_add_unit_test(client slotlog_audit slotlog_client)
