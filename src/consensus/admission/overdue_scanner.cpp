@@ -21,6 +21,8 @@ void OverdueScanner::scan_sessions(bool are_most_firms_late,
     SlotState& state = slots_[*slot];
     if (std::exchange(state.scan_number, scan_number_) != previous_number ||
         context_.table.get_cursor(*slot).is_resolved(state.session, state.sequence)) {
+      // The order was still overdue for a part of this interval, so the score does not fall in it.
+      if (std::exchange(state.is_overdue, false)) state.score_end_time += interval;
       note_newest_order(*slot);
     } else if (!state.is_reported && add_overdue_time(state, interval, are_most_firms_late)) {
       state.is_reported = true;
@@ -55,6 +57,7 @@ bool OverdueScanner::add_overdue_time(SlotState& state, Duration interval,
   const Duration limit = kLimitTimeoutCount * context_.failure_timeout;
   if (are_most_firms_late)
     return now >= context_.get_wait_deadline(state.start_time, kLimitTimeoutCount);
+  state.is_overdue = true;
   state.score_end_time =
       std::max(state.score_end_time, now - interval) + kScorePerOverdueTime * interval;
   return state.score_end_time - now >= limit;

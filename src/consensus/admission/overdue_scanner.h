@@ -25,6 +25,8 @@ class OverdueScanner {
     std::uint64_t sequence = 0;
     MonotonicTime start_time;
     bool is_reported = false;
+    // The order has raised the score.
+    bool is_overdue = false;
     // The latest scan that found the slot occupied.
     std::uint64_t scan_number = 0;
     // The score is the time until then, so it falls by a second per second.
