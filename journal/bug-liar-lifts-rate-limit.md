@@ -1,4 +1,4 @@
-# A lying replica lifted a firm's rate limit (partly fixed)
+# A lying replica lifted a firm's rate limit
 
 **Found by.** A review of the design, by a model.
 
@@ -11,8 +11,9 @@ Refusing by its own bucket would let a firm overdraw one replica, and have anoth
 liar's resends are therefore refused. A resend that arrives beyond the firm's limit is held, but not forwarded until the debt is
 repaid. In a full view, or a pair of correct replicas, the firm gains 3%.
 
-**Open.** While the liar is a member of a pair, the firm gets one limit through it and one through the non-member, which does not
-see the former. Charging commits there would also charge a catch-up, after which it would drop a correct firm's orders.
+A lying member of a pair still gave the firm a second limit, because the non-member does not see what it forwards. The correct
+member sees both, so it now defers the non-member's resends while the firm's bucket is overdrawn. That causes no view change: a
+non-member suspects nobody, and the deferral ends when it becomes a member.
 
-**Tests.** `OrdersThatALiarForwardsAreLimited`, `PrepaidOrdersCauseNoViewChange` and, expected to fail,
+**Tests.** `OrdersThatALiarForwardsAreLimited`, `PrepaidOrdersCauseNoViewChange` and
 `LyingMemberOfAPairAddsNothingToALimit` in `tests/simulation/scenarios/rate_limit_test.cpp`.

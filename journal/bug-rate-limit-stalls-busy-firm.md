@@ -13,4 +13,5 @@ move it. The burst is at least 24 entries, because eight correct sessions send t
 
 **Tests.** `BusyFirmContinuesAtItsNewLimit`, `NewLimitExemptsOnlyOneWindow` and `ClientKeepsItsLimitWhileItReconnects` in
 `tests/simulation/scenarios/rate_limit_test.cpp`. `ReplicasEnforceTheRateLimitWithoutAViewChange` now uses up the exempt
-window first, and keeps its bounds.
+window first, and keeps its bounds; its strict form [cannot hold](inherent-limits.md#a-new-rate-limit-does-not-bind-accepted-orders).
+`ReopenedSessionsGetNoExemptWindow` tries to get more than one window.

@@ -3,9 +3,6 @@
 - **Found by:** An independent test of suspected bugs, by a model.
 - **Symptom:** A polling client that was cut off from each replica in turn got a disconnect entry.
 - **Cause:** A derived disconnect and its echo outlasted the silence by seconds.
-- **Fix:** A heartbeat withdraws both. The withdrawal is an echo with a zero digest, which a leader of 0.3.0 ignores. A
-  follower still holds the entry, because a correct leader may have proposed it already, so a lying leader can use a
-  withdrawn echo until the entry expires.
+- **Fix:** A heartbeat withdraws both. The withdrawal is an echo with a zero digest, which a leader of 0.3.0 ignores.
+  A [lying leader](bug-liar-combines-silences.md) needed another fix.
 - **Test:** `Administration.SilencesThatDoNotOverlapCauseNoDisconnect` in the simulator.
-  `LeaderThatIgnoresWithdrawalsCombinesNoSilences` is expected to fail. Refusing such a block would let one firm cause
-  view changes by timing its heartbeats.

@@ -58,3 +58,39 @@ entries that the third never received, or refuse orders because of one fault. No
 The premise is that the replicas' disks are the only source; an archive can still hold the entries. What the code must
 ensure is that the gap is an error and never a skip (`test_subscriber_behind_the_log_gets_an_error`), and that
 [one liar cannot cause it](bug-one-offer-forces-installation.md).
+
+## A new rate limit does not bind accepted orders
+
+A session without a limit accepts 256 orders at once. Let a limit of 10 per second commit while they are in transit. If the replicas
+charge them, either the last one waits 23 s, or the firm may send nothing for that long. The first makes `submit` report accepted orders as
+unknown after 10 s, and the second stops a correct firm. If the replicas do not charge them, a modified client gets the same 256,
+because its messages equal those of a correct client that was paused or has not heard of the limit.
+
+The strict form of `Administration.ReplicasEnforceTheRateLimitWithoutAViewChange` was that run: a correct client whose
+notices are lost. The premise is that `submit()` accepts an order without asking a replica. The firm gains only what it could have sent just
+before the command.
+
+## Silence cannot cause refusals within 80 ms
+
+Take two runs in which a client hears nothing for 200 ms. In one, all replicas have lost power. In the other, one lost packet per link
+waits for TCP's retransmission timeout, or [overloaded replicas](stalls-and-retries.md#silence-is-not-evidence) report late. The client has the
+same inputs, so it refuses in both or in neither. Refusing breaks the promise that the cluster works with at most one faulty replica.
+Accepting leaves orders unknown, and never orders them differently. A view change is the same case: until it ends, no replica
+knows whether the memory nodes are slow or gone.
+
+So is a client's own pause. After it, two silent replicas may be dead, or may have been paused with the client's host. The third's
+outage reports do not decide it, because that replica may lie. Only time for which the client runs is evidence, and a client that
+polls rarely observes little of it. The bounds of 1 s and of 8 ms per pause are choices; the premise is that a correct replica's report can take over 80 ms.
+
+With evidence, the bound holds. `Restart.ClientsRefuseOrdersWhileTwoReplicasAreDown` requires one grace period with no closed link, at each
+phase of the reports. It had failed because the simulated replica, unlike the real one, reported the end of a view change only
+with its next periodic report. On an idle log the third replica needs 80 ms longer to find its peers silent.
+
+## An isolated wiped replica accepts a rotated operator key
+
+A wiped replica that reaches no peer knows only its `cluster.toml`. Its inputs are the same whether or not the log has
+rotated an operator key of that file. It must answer a valid key, or `status` could not report that two replicas are recovering,
+so it answers the rotated one. That key gets the status only: no entry, no registry and no command.
+
+The premise is that the host has the file from before the rotation. The argument does not cover a replica that reaches its peers
+and is still catching up. It could ask them about the key, which needs a message between replicas that was not built.

@@ -96,7 +96,23 @@ void Admission::withdraw_derived_entry(const Order& entry) {
   PendingOrder* version = find_version(entry);
   if (version == nullptr) return;
   version->echo_mask |= kWithdrawnBit;
+  withdrawal_times_[get_slot(entry.session)] = context_.get_time();
   if (echoes_.is_echoing()) echoes_.add_echo(*version);
+}
+
+// The allowance also covers the repetition of a lost withdrawal.
+bool Admission::has_withdrawn_entry(ByteSpan descriptors) const {
+  if (descriptors.empty() || withdrawal_times_.empty()) return false;
+  const Duration allowance = context_.failure_timeout + 2 * context_.settings.idle_ping_interval;
+  bool is_withdrawn = false;
+  visit_list<OrderDescriptor>(descriptors, [&](const OrderDescriptor& descriptor) {
+    const PendingOrder* version =
+        is_event(descriptor.sequence) ? pending_.find_held(descriptor) : nullptr;
+    is_withdrawn |=
+        version != nullptr && (version->echo_mask & kWithdrawnBit) != 0 &&
+        context_.get_time() > withdrawal_times_.at(get_slot(descriptor.session)) + allowance;
+  });
+  return is_withdrawn && context_.is_sealed_member();
 }
 
 void Admission::acknowledge_again(SessionId session, std::uint64_t sequence) {

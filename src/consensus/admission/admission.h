@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "consensus/admission/direct_firms.h"
 
 namespace slotlog::consensus {
@@ -19,7 +21,7 @@ class Admission {
   // close. A follower echoes it at each call, and so does the leader if it is a disconnect.
   void add_derived_entry(const Order& entry);
   // Keeps a correct leader from proposing `entry` until it is added again. It remains held, because
-  // a block may name it already.
+  // a block may name it already, but a member accepts that block only for a short time.
   void withdraw_derived_entry(const Order& entry);
   [[gnu::noinline]] void acknowledge_again(SessionId session, std::uint64_t sequence);
   // Speeds up held orders whose censorship timer runs, so that other clients' load or stuck orders
@@ -49,6 +51,9 @@ class Admission {
   OrderList take_named_orders(ByteSpan slots, ByteSpan descriptors);
   // The slot of the entry at which take_named_orders() last failed. It may be any value.
   [[nodiscard]] SessionSlot get_refused_slot() const { return refused_slot_; }
+  // Whether `descriptors` name an entry that this member withdrew so long ago that a leader which
+  // is not silent has learned of it.
+  [[nodiscard]] bool has_withdrawn_entry(ByteSpan descriptors) const;
   // Reverts the last take_ready_orders() or take_named_orders().
   void revert_block();
 
@@ -110,6 +115,8 @@ class Admission {
   SlotMap<SlotState> slots_;
   // Each slot that may have a ready order.
   SlotQueue ready_slots_;
+  // The latest withdrawal of each slot.
+  std::map<SessionSlot, MonotonicTime> withdrawal_times_;
   ReplicaMask member_echo_mask_ = 0;
   // The newest block, and the voted cursor that each of its orders replaced.
   std::array<const PendingOrder*, kMaxBlockOrderCount> block_{};

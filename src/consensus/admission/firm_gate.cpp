@@ -51,8 +51,8 @@ void FirmGate::apply_registry() {
     if (!restriction || restriction->record != record) {
       const std::unique_ptr<Restriction> previous =
           std::exchange(restriction, std::make_unique<Restriction>(Restriction{record}));
-      if (context_.phase != Phase::kStarting)
-        exempt_windows(firm, previous ? *previous : Restriction{});
+      restriction->precedes_start = context_.phase == Phase::kStarting;
+      exempt_windows(firm, previous ? *previous : Restriction{});
     }
   }
 }
@@ -85,15 +85,17 @@ void FirmGate::exempt_windows(FirmId firm, const Restriction& previous) {
 }
 
 std::uint64_t FirmGate::count_chargeable(const Restriction& restriction, const EntryRange& range,
-                                         bool includes_held) const {
+                                         Bucket bucket) const {
   const SessionSlot slot = get_slot(range.session);
   const EntryRange& exempt = restriction.exempt_ranges[get_session_number(slot)];
   const auto is_held = [](const PendingOrder& version) { return version.is_held; };
+  const bool includes_held = bucket == Bucket::kForwarding;
+  const bool has_exemption =
+      exempt.session == range.session && (!restriction.precedes_start || bucket == Bucket::kPeer);
   std::uint64_t count = 0;
   for (std::uint64_t offset = 0; offset < range.entry_count; ++offset) {
     const std::uint64_t sequence = range.first_sequence + offset;
-    const bool is_exempt =
-        exempt.session == range.session && sequence - exempt.first_sequence < exempt.entry_count;
+    const bool is_exempt = has_exemption && sequence - exempt.first_sequence < exempt.entry_count;
     count += !is_exempt && !context_.table.get_cursor(slot).is_resolved(range.session, sequence) &&
              (includes_held || pending_.get_versions(slot).find_version(range.session, sequence,
                                                                         is_held) == nullptr);
@@ -116,8 +118,9 @@ bool FirmGate::admit_resend(ReplicaId source, const SignedOrders& resend) {
   if (restriction == nullptr) return true;
   if (restriction->record.status != FirmStatus::kActive) return false;
   const std::uint32_t rate = restriction->record.rate_limit;
-  const std::uint64_t count = count_chargeable(*restriction, get_range(resend));
-  if (source == context_.get_id()) return count == 0 || !is_overdrawn(get_firm(resend.session));
+  const Bucket bucket = source == context_.get_id() ? Bucket::kOwn : Bucket::kPeer;
+  const std::uint64_t count = count_chargeable(*restriction, get_range(resend), bucket);
+  if (bucket == Bucket::kOwn) return count == 0 || !is_overdrawn(get_firm(resend.session));
   return charge_unless_overdrawn(restriction->peer_limiters[source], get_time(),
                                  get_cost(count, rate) * kPeerCostShare / 64, get_peer_burst(rate));
 }
@@ -140,7 +143,7 @@ bool FirmGate::admit_forwarding(const SignedOrders& resend) {
   if (restriction == nullptr) return true;
   const std::uint32_t rate = restriction->record.rate_limit;
   const std::uint64_t count =
-      count_chargeable(*restriction, get_range(resend), /*includes_held=*/true);
+      count_chargeable(*restriction, get_range(resend), Bucket::kForwarding);
   return charge_unless_overdrawn(restriction->forwarding_limiter, get_time(),
                                  get_cost(count, rate) * kForwardingCostShare / 64,
                                  get_burst(rate));

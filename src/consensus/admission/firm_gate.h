@@ -42,6 +42,7 @@ class FirmGate {
   [[nodiscard]] std::uint64_t get_order_interval_ns(SessionSlot slot) const;
 
  private:
+  enum class Bucket : std::uint8_t { kOwn, kForwarding, kPeer };
   struct EntryRange {
     SessionId session{};
     std::uint64_t first_sequence = 0;
@@ -55,6 +56,8 @@ class FirmGate {
     PerReplica<RateLimiter> peer_limiters;
     // The entries that each session may have accepted before it learned of the limit.
     std::array<EntryRange, kSessionsPerFirm> exempt_ranges;
+    // The ranges are then only upper bounds of the peers' ranges, and apply only to their resends.
+    bool precedes_start = false;
   };
 
   [[nodiscard]] static EntryRange get_range(const SignedOrders& resend) {
@@ -66,10 +69,10 @@ class FirmGate {
   // Null unless the firm has a rate limit.
   [[nodiscard]] Restriction* find_limit(FirmId firm) const;
   void exempt_windows(FirmId firm, const Restriction& previous);
-  // The entries of `range` that are unresolved, not exempt, and unless `includes_held`, not held.
+  // The entries of `range` that are unresolved, not exempt, and except for kForwarding, not held.
   [[nodiscard]] std::uint64_t count_chargeable(const Restriction& restriction,
                                                const EntryRange& range,
-                                               bool includes_held = false) const;
+                                               Bucket bucket = Bucket::kOwn) const;
   bool check_restriction(const Order& entry);
 
   const LaneContext& context_;

@@ -74,10 +74,21 @@ void SignedResends::add_resend(ReplicaId source, const SignedOrders& message) {
           Resend{ByteVector(message.orders.begin(), message.orders.end()), message});
       kept->message.orders = kept->orders;
     }
-    if (!kept->is_requested) verification_queues_[source].push_back(kept);
+    queue_verification(source, kept);
+  } else if (kept->is_deferred) {
+    queue_verification(source, kept);
   }
   // The peer's timer runs, and the leader may have missed an earlier echo.
   if (!is_from_client && kept->is_verified()) hold_orders(*kept);
+}
+
+// The non-member does not see what a lying member forwards, and suspects nobody of censorship. So
+// its resends wait for the firm's limit like the client's own. It repeats them.
+void SignedResends::queue_verification(ReplicaId source, const ResendPointer& resend) {
+  if (resend->is_requested) return;
+  resend->is_deferred = !is_member(context_.get_view(), source) &&
+                        !gate_.admit_resend(context_.get_id(), resend->message);
+  if (!resend->is_deferred) verification_queues_[source].push_back(resend);
 }
 
 // Serves the sources in turn, so that no source delays another by more than its share.

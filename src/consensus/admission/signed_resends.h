@@ -37,6 +37,8 @@ class SignedResends {
     // Empty until the signature is verified.
     std::vector<Digest> order_digests;
     bool is_requested = false;
+    // Its verification waits for the firm's rate limit.
+    bool is_deferred = false;
     // Its firm's bucket was overdrawn before it was charged.
     bool exceeds_limit = false;
 
@@ -60,6 +62,7 @@ class SignedResends {
   // Also true if the firm's key or status is not the one under which `message` was accepted,
   // and during a halt.
   [[nodiscard]] bool is_resolved(const SignedOrders& message) const;
+  void queue_verification(ReplicaId source, const ResendPointer& resend);
   void request_verifications();
   // Returns false, and drops the verified resend, if the firm's rate limit refuses it.
   bool charge_resend(const ResendPointer& resend);

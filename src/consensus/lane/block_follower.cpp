@@ -71,6 +71,10 @@ bool BlockFollower::can_build_block() {
 
 // After a retraction a liar may have made this replica's voted log differ from the leader's.
 bool BlockFollower::build_block(ByteSpan slots, ByteSpan descriptors, bool is_direct) {
+  if (admission_.has_withdrawn_entry(descriptors)) {
+    context_.raise_suspicion(get_leader(context_.get_view()), "it proposed a withdrawn disconnect");
+    return false;
+  }
   const Admission::OrderList orders = admission_.take_named_orders(slots, descriptors);
   if (orders.empty() && is_direct) {
     waiter_.wait_for_order(admission_.get_refused_slot(), slots);

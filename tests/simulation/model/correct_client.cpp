@@ -24,10 +24,6 @@ void CorrectClient::handle_replica_start(ReplicaId replica) {
   request_pass();
 }
 
-void CorrectClient::handle_closed_link(ReplicaId replica) {
-  if (is_running()) memory_->availability.record_closed_link(replica);
-}
-
 bool CorrectClient::is_finished() const {
   return is_running() && remaining_order_count_ == 0 && memory_->payloads.empty();
 }

@@ -16,7 +16,6 @@ class CorrectClient final : public Process, private client::SessionEnvironment {
   void set_remaining_orders(std::uint64_t order_count);
   void close_session();
   void handle_replica_start(protocol::ReplicaId replica);
-  void handle_closed_link(protocol::ReplicaId replica);
 
   // Whether it has submitted all orders, and knows the outcome of those of its current session.
   [[nodiscard]] bool is_finished() const;

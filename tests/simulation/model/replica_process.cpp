@@ -170,12 +170,12 @@ void ReplicaProcess::report_liveness() {
   const bool denies_liveness =
       is_byzantine_ && std::ranges::count(behaviors_, "withhold-acknowledgments") > 0;
   const bool is_live = memory_->core->is_live() && !denies_liveness;
-  if (is_live == memory_->is_live && get_time() < memory_->next_liveness_time) return;
-  memory_->is_live = is_live;
-  memory_->next_liveness_time = get_time() + world_.parameters.grace_period / 3;
   const Liveness liveness{
       .is_live = is_live,
-      .is_changing_view = get_status().value_or(consensus::Status{}).is_changing_view};
+      .is_changing_view = !is_live && get_status().value_or(consensus::Status{}).is_changing_view};
+  if (liveness == memory_->liveness && get_time() < memory_->next_liveness_time) return;
+  memory_->liveness = liveness;
+  memory_->next_liveness_time = get_time() + world_.parameters.grace_period / 3;
   for (std::uint32_t firm = 0; firm < world_.parameters.correct_client_count; ++firm) {
     send_message<ClientResponse>(make_address(FirmId{firm}), liveness);
   }

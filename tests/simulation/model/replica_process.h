@@ -72,7 +72,7 @@ class ReplicaProcess final : public Process,
     std::vector<protocol::ReplicaId> closed_links;
     std::optional<protocol::LogIndex> due_timer;
     std::vector<consensus::SignatureJob> finished_jobs;
-    bool is_live = false;
+    protocol::Liveness liveness;
     MonotonicTime next_liveness_time;
   };
 

@@ -1,6 +1,4 @@
 // Disconnect entries and operators' commands. The checker refuses any that lacks its cause.
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 
 #include "simulation/scenarios/scenario.h"
@@ -106,7 +104,6 @@ TEST_P(Administration, SilencesThatDoNotOverlapCauseNoDisconnect) {
   EXPECT_EQ(count_type(EntryType::kSessionDisconnect), 1U);
 }
 
-// Expected to fail: a follower cannot tell this leader from one that proposed before a withdrawal.
 TEST_P(Administration, LeaderThatIgnoresWithdrawalsCombinesNoSilences) {
   start_cluster();
   for (const ReplicaId reachable_replica : {kFollower, kOtherFollower}) {
@@ -121,7 +118,20 @@ TEST_P(Administration, LeaderThatIgnoresWithdrawalsCombinesNoSilences) {
     });
     cluster_->run_for(3 * kDisconnectTimeout / 2);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_type(EntryType::kSessionDisconnect), 0U), "");
+  EXPECT_EQ(count_type(EntryType::kSessionDisconnect), 0U);
+}
+
+TEST_P(Administration, HeartbeatThatCrossesADisconnectCausesNoViewChange) {
+  start_cluster();
+  const std::uint64_t view_change_count = cluster_->count_view_changes();
+  get_client().pause_process();
+  drop_messages<ProposeBlock>([this](const Envelope& sent, const ProposeBlock&) {
+    send_request(SessionQuery{});
+    deliver_later(sent, 200us);
+    return true;
+  });
+  wait_for_count(EntryType::kSessionDisconnect, 1);
+  EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
 }
 
 TEST_P(Administration, PauseOfAllReplicasDisconnectsNoSession) {

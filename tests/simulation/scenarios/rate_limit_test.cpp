@@ -29,6 +29,14 @@ class RateLimit : public Scenario {
     commit_command({AdminAction::kSetRateLimit, get_value(firm), rate});
   }
 
+  void restart_replica(ReplicaId id) {
+    wait_for_replication();
+    get_replica(id).kill_process();
+    get_replica(id).start_process();
+    cluster_->run_for(100ms);
+    wait_for_full_view();
+  }
+
   double count_commits(Duration duration) {
     const std::uint64_t initial_count = get_client().get_committed_count();
     cluster_->run_for(duration);
@@ -244,7 +252,6 @@ TEST_P(RateLimit, PrepaidOrdersCauseNoViewChange) {
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
 }
 
-// Expected to fail: the non-member does not charge the orders that only the members hold.
 TEST_P(RateLimit, LyingMemberOfAPairAddsNothingToALimit) {
   start_cluster(kOtherFollower, {});
   const std::array sessions{open_session(0), open_session(1)};
@@ -256,8 +263,67 @@ TEST_P(RateLimit, LyingMemberOfAPairAddsNothingToALimit) {
     forward_as_liar(make_next_orders(sessions[0], 32));
     cluster_->faulty_clients[0].send_signed_orders(kFollower, make_next_orders(sessions[1], 32));
   });
-  EXPECT_LT(rate, 215);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rate, 110), "rate");
+  EXPECT_NEAR(rate, 100, 10);
+
+  // The resend that waited for the limit starts a censorship timer in the full view.
+  get_network().heal_links();
+  wait_for_full_view();
+  const std::uint64_t view_change_count = cluster_->count_view_changes();
+  cluster_->run_for(1s);
+  EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
+}
+
+TEST_P(RateLimit, ReopenedSessionsGetNoExemptWindow) {
+  start_cluster();
+  FaultyClient& client = cluster_->faulty_clients[0];
+  SessionId session = open_session(0);
+  set_limit(kFaultyFirm, 100);
+  const auto& checker = cluster_->world.checker;
+  const double rate = measure_rate([&] {
+    const SessionSlot slot = get_slot(session);
+    const auto state = checker.get_slot_state(slot);
+    session = make_session_id(slot, state.generation);
+    const Order open{make_session_id(slot, state.generation + 1), 0, EntryType::kSessionOpen,
+                     kPayload};
+    const std::vector<Order> orders =
+        state.sequence == 0 ? make_next_orders(session, 32) : std::vector{open};
+    for (const ReplicaId id : kReplicaIds) client.send_signed_orders(id, orders);
+  });
+  EXPECT_NEAR(rate, 100, 8);
+}
+
+TEST_P(RateLimit, ExemptWindowsCauseNoViewChangeAfterARestart) {
+  start_cluster();
+  std::vector<std::vector<Order>> windows;
+  for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
+    windows.push_back(make_next_orders(open_session(number), kSessionWindow));
+  }
+  set_limit(kFaultyFirm, 100);
+  restart_replica(kOtherFollower);
+  const std::uint64_t view_change_count = cluster_->count_view_changes();
+  const std::size_t expected_count = count_entries() + windows.size() * kSessionWindow;
+  for (const std::vector<Order>& window : windows) {
+    cluster_->faulty_clients[0].send_signed_orders(kFollower, window);
+  }
+  EXPECT_TRUE(cluster_->run_until([&] { return count_entries() >= expected_count; }, 30s));
+  EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
+}
+
+// Expected to fail: exemptions are not stored, so the firm repays its window.
+TEST_P(RateLimit, ExemptWindowSurvivesARollingRestart) {
+  start_cluster();
+  drop_session_states();
+  commit_command({AdminAction::kBeginHalt});
+  commit_command({AdminAction::kHalt});
+  get_client().set_remaining_orders(UINT64_MAX);
+  cluster_->run_for(20ms);
+  get_network().heal_links();
+  set_limit(kCorrectFirm, 10);
+  for (const ReplicaId id : kReplicaIds) restart_replica(id);
+  commit_command({AdminAction::kResume});
+  EXPECT_GT(count_commits(1s), 100);
+  const double commit_count = count_commits(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(commit_count, 50, 2), "commit_count");
 }
 
 }  // namespace

@@ -163,23 +163,24 @@ TEST_P(Restart, StaleReplicaAndRecoveringReplicaWaitForTheOnlyCopy) {
   wait_for_replication();
 }
 
+// No client sees a link close. The offsets cover every phase of the third replica's reports.
 TEST_P(Restart, ClientsRefuseOrdersWhileTwoReplicasAreDown) {
-  start_cluster();
-  cluster_->set_remaining_orders(1000);
-  get_replica(kLeader).kill_process();
-  get_replica(kFollower).kill_process();
-  const std::size_t entry_count = count_entries();
-  // The first client sees its links close. The second depends on the third replica's reports.
-  cluster_->run_for(1ms);
-  for (const ReplicaId id : {kLeader, kFollower}) cluster_->clients[0].handle_closed_link(id);
-  cluster_->run_for(parameters_.grace_period);
-  EXPECT_FALSE(cluster_->clients[0].is_available());
-  cluster_->run_for(parameters_.grace_period / 2);
-  EXPECT_FALSE(cluster_->clients[1].is_available());
-  EXPECT_EQ(count_entries(), entry_count);
+  for (Duration offset{}; offset < parameters_.grace_period / 2; offset += 1ms) {
+    start_cluster();
+    cluster_->run_for(offset);
+    cluster_->set_remaining_orders(1000);
+    get_replica(kLeader).kill_process();
+    get_replica(kFollower).kill_process();
+    const std::size_t entry_count = count_entries();
+    cluster_->run_for(parameters_.grace_period + 1ms);
+    for (CorrectClient& client : cluster_->clients) {
+      EXPECT_FALSE(client.is_available()) << offset.count();
+    }
+    EXPECT_EQ(count_entries(), entry_count);
 
-  get_replica(kFollower).start_process();
-  commit_orders(5);
+    get_replica(kFollower).start_process();
+    commit_orders(5);
+  }
 }
 
 TEST_P(Restart, TwoRecoveringReplicasRefuseOrders) {
