@@ -560,7 +560,13 @@ TEST_P(LatencyBound, LiarHasAProbationOnAHostThatWithholdsCycles) {
   start_liar(kOtherFollower, "withhold-echoes");
   steal_cycles(10);
   cluster_->run_for(3s);
-  EXPECT_LE(measure_load(2s).view_change_count, 2U);
+  std::set<View> full_views;
+  drop_messages<SealCertificate>([&](const Envelope& /*envelope*/, const SealCertificate& seal) {
+    if (is_full_view(seal.view)) full_views.insert(seal.view);
+    return false;
+  });
+  cluster_->run_for(2s);
+  EXPECT_LE(full_views.size(), 1U);
 }
 
 // Expected to fail: the first long pause precedes the other replicas' own, and looks like a hang.
@@ -596,7 +602,7 @@ TEST_P(LatencyBound, TimeoutFallsAgainWhenThePausesEnd) {
     pause_replica(kFollower, 5ms);
     cluster_->run_for(10ms);
   }
-  EXPECT_GT(get_status(kFollower).timeout, 4 * kMinTimeout);
+  EXPECT_GT(get_status(kFollower).timeout, 6 * kMinTimeout);
   cluster_->run_for(1500ms);
   EXPECT_AT_MOST(get_status(kFollower).timeout, kMinTimeout * 13 / 10);
 }
