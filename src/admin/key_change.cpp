@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+#include <map>
+
 #include "base/errors.h"
 #include "base/file_owner.h"
 #include "base/shutdown_signal.h"
@@ -40,16 +43,24 @@ fs::path get_firm_marker_path(const config::ClusterConfig& config, std::uint32_t
   return key_path.parent_path() / "added-firms" / key_path.filename().replace_extension(extension);
 }
 
-fs::path get_former_key_path(const config::ClusterConfig& config,
-                             const link::PeerIdentity& identity, std::size_t index) {
-  return config::get_key_path(config.directory, identity) += fmt::format(".former-{}", index + 1);
+std::string get_former_key_prefix(const config::ClusterConfig& config,
+                                  const link::PeerIdentity& identity) {
+  return config::get_key_path(config.directory, identity).string() + ".former-";
 }
 
-std::size_t count_former_keys(const config::ClusterConfig& config,
-                              const link::PeerIdentity& identity) {
-  std::size_t count = 0;
-  while (fs::exists(get_former_key_path(config, identity, count))) ++count;
-  return count;
+// By their numbers, the latest first.
+auto list_former_key_files(const config::ClusterConfig& config,
+                           const link::PeerIdentity& identity) {
+  const std::string prefix = get_former_key_prefix(config, identity);
+  std::map<std::uint64_t, fs::path, std::greater<>> paths;
+  for (const auto& entry : fs::directory_iterator(fs::path(prefix).parent_path())) {
+    const std::string& text = entry.path().native();
+    if (!text.starts_with(prefix)) continue;
+    std::uint64_t number = 0;
+    std::from_chars(text.data() + prefix.size(), text.data() + text.size(), number);
+    if (text == prefix + std::to_string(number)) paths.emplace(number, entry.path());
+  }
+  return paths;
 }
 
 }  // namespace
@@ -63,24 +74,25 @@ std::vector<crypto::SecretKey> read_former_keys(const config::ClusterConfig& con
   // Each key costs a handshake with every replica.
   constexpr std::size_t kMaxKeyCount = 4;
   std::vector<crypto::SecretKey> keys;
-  for (std::size_t index = count_former_keys(config, identity);
-       index-- > 0 && keys.size() < kMaxKeyCount;) {
-    keys.push_back(config::read_key_file(get_former_key_path(config, identity, index)));
+  if (identity.role != link::Role::kOperator) return keys;
+  for (const auto& [number, path] : list_former_key_files(config, identity)) {
+    if (keys.size() < kMaxKeyCount) keys.push_back(config::read_key_file(path));
   }
   return keys;
 }
 
 void record_revocation(const config::ClusterConfig& config, std::uint32_t firm) {
-  const fs::path path = get_firm_marker_path(config, firm, ".added");
-  if (!fs::exists(path)) return;
-  fs::rename(path, get_firm_marker_path(config, firm, ".revoked"));
-  sync_path(path.parent_path());
+  const auto key = config.find_public_key({link::Role::kFirm, firm});
+  if (!key || !fs::exists(get_firm_marker_path(config, firm, ".added"))) return;
+  // A later firm may get the id of a void addition.
+  replace_file_durably(get_firm_marker_path(config, firm, ".revoked"), *key);
 }
 
 void invalidate_revoked_keys(config::ClusterConfig& config) {
   auto& keys = config.public_keys.at(static_cast<std::size_t>(link::Role::kFirm));
   for (std::uint32_t firm = 0; firm < keys.size(); ++firm) {
-    if (fs::exists(get_firm_marker_path(config, firm, ".revoked")))
+    const auto revoked_key = read_whole_file(get_firm_marker_path(config, firm, ".revoked"));
+    if (revoked_key && std::ranges::equal(*revoked_key, keys[firm]))
       keys[firm] = generate_unusable_key();
   }
 }
@@ -147,9 +159,10 @@ void KeyChange::save_files() const {
     const fs::path path = config::get_key_path(config_.directory, identity_);
     copy_owner_and_mode(path, File(get_pending_path(), O_RDONLY | O_NOFOLLOW).get_descriptor());
     if (identity_.role == link::Role::kOperator && fs::exists(path)) {
-      const fs::path former_path =
-          get_former_key_path(config_, identity_, count_former_keys(config_, identity_));
-      fs::create_hard_link(path, former_path);
+      const auto paths = list_former_key_files(config_, identity_);
+      const std::uint64_t number = paths.empty() ? 1 : paths.begin()->first + 1;
+      fs::create_hard_link(path,
+                           get_former_key_prefix(config_, identity_) + std::to_string(number));
     }
     fs::rename(get_pending_path(), path);
     sync_path(path.parent_path());

@@ -100,8 +100,11 @@ class ChangeFirmCommand final : public OperatorCommand {
   Json run_operation(admin::OperatorClient& client) override {
     const bool is_revocation = command_.action == AdminAction::kRevokeFirm;
     // After a void addition, the replicas would accept the firm once they get this cluster.toml.
-    if (!is_revocation || command_.subject >= client.get_config().get_firm_count()) {
-      client.query_known_owner({KeyRole::kFirm, command_.subject});
+    const protocol::KeyOwner owner{KeyRole::kFirm, command_.subject};
+    if (!is_revocation || owner.id >= client.get_config().get_firm_count()) {
+      client.query_known_owner(owner);
+    } else if (client.query_registry(owner).state.key == crypto::PublicKey{}) {
+      client.commit_command({AdminAction::kAddFirm, owner.id, 0, admin::generate_unusable_key()});
     }
     const protocol::LogIndex index = client.commit_command(command_);
     if (is_revocation) admin::record_revocation(client.get_config(), command_.subject);

@@ -190,6 +190,8 @@ def test_a_restored_replica_serves_no_void_entry(cluster: Cluster, tmp_path: Pat
                     if parse_first_index(path) < first_void_index][:-1]:
         segment.unlink()
     restore_archive(cluster, tmp_path / "archive")
+    assert json.loads(cluster.read_output("verify", "--json"))["replicas"][0][
+        "last_index"] == len(log)
     cluster.start_nodes("replica-0")
     assert cluster.read_log(0) == log
     assert list(cluster.get_data_directory("replica-0").glob("segments/*.void"))

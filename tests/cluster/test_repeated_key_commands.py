@@ -113,6 +113,10 @@ def test_void_addition_and_revocation_leave_no_valid_key(cluster: Cluster) -> No
         cluster.read_output("revoke-firm", "--firm", FIRM_COUNT)
     cluster.start_nodes(*NODES)
     assert key not in cluster.read_output("show-firm", "--firm", FIRM_COUNT)
+    cluster.stop_nodes(*reversed(NODES))
+    unrevoked_keys = cluster.read_config()["firm_keys"]
+    cluster.read_output("recover", "--confirm")
+    assert cluster.read_config()["firm_keys"] == unrevoked_keys
 
 
 class RevokedKeyAcceptedError(AssertionError):
@@ -139,6 +143,7 @@ def test_void_revocation_from_another_directory_is_repeated(cluster: Cluster,
         raise RevokedKeyAcceptedError(f"firm {FIRM_COUNT} is active")
     assert cluster.run_command(*revocation, directory=directory).returncode == 0
     assert "revoke_firm" in cluster.read_output("tail", "--quorum", "--json")
+    assert "revoked" in cluster.read_output("show-firm", "--firm", FIRM_COUNT)
 
 
 def test_void_second_rotation_of_the_operator_key_is_repeated(cluster: Cluster) -> None:
@@ -147,6 +152,7 @@ def test_void_second_rotation_of_the_operator_key_is_repeated(cluster: Cluster) 
     with make_commands_void(cluster):
         for _ in range(2):
             cluster.read_output("rotate-key", "operator-0")
+    (cluster.directory / "keys/operator-0.key.former-1").unlink()
     cluster.start_nodes(*NODES)
     cluster.read_output("rotate-key", "operator-0")
     cluster.read_output("halt")

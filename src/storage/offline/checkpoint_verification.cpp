@@ -59,7 +59,7 @@ LogIndex CheckpointVerifier::check_chain(const Checkpoints& checkpoints, const O
                                          const CheckpointFiles& files,
                                          ReplicaVerification& report) {
   const std::filesystem::path directory = get_segment_directory(options.data_directory);
-  TipReader reader(options.data_directory);
+  TipReader reader(options);
   LogIndex signed_index{};
   for (const auto& [batch_number, checkpoint] : checkpoints) {
     if (is_after_log(checkpoint.position, report)) {
@@ -90,7 +90,7 @@ void CheckpointVerifier::check_tables(const Checkpoints& checkpoints, const Opti
                                       const CheckpointFiles& files, ReplicaVerification& report) {
   // Damage in the chain would make its tables look wrong too.
   if (!report.damage.empty()) return;
-  TipReader reader(options.data_directory);
+  TipReader reader(options);
   for (const CheckpointFiles::Table& table : files.tables) {
     const std::uint64_t batch_number = table.tip.position.batch_number;
     const auto certified = checkpoints.find(batch_number);

@@ -9,9 +9,11 @@ namespace slotlog::storage {
 class TipReader {
  public:
   explicit TipReader(const std::filesystem::path& data_directory)
-      : catalog_(data_directory),
-        cursor_(catalog_, SegmentCursor::Validation::kChecksums),
-        linked_files_(link_restored_log(data_directory)) {}
+      : catalog_(data_directory), cursor_(catalog_, SegmentCursor::Validation::kChecksums) {}
+  // Also reads restored segments.
+  explicit TipReader(const Options& options) : TipReader(options.data_directory) {
+    linked_files_ = link_restored_log(options);
+  }
 
   // The lowest batch whose tip is known.
   [[nodiscard]] std::uint64_t get_start() const {

@@ -121,9 +121,10 @@ void check_small_files(const Options& options, ReplicaVerification& report) {
 }
 
 // With restored segments, these are the files that a start would select, and the unreadable ones.
-std::vector<SegmentTask> list_segment_tasks(const std::filesystem::path& data_directory) {
+std::vector<SegmentTask> list_segment_tasks(const Options& options) {
+  const std::filesystem::path& data_directory = options.data_directory;
   std::vector<SegmentTask> tasks;
-  const std::vector<SegmentFile> files = link_restored_log(data_directory);
+  const std::vector<SegmentFile> files = link_restored_log(options);
   if (files.empty()) {
     for (const SegmentId id : list_segments(data_directory)) {
       tasks.push_back({get_segment_path(data_directory, id), id});
@@ -143,7 +144,7 @@ Snapshot take_snapshot(const Options& options) {
   Snapshot snapshot{read_shutdown_record(options.data_directory),
                     read_log_start(options.data_directory)};
   const SegmentId first = make_segment_id(snapshot.start);
-  snapshot.segments = list_segment_tasks(options.data_directory);
+  snapshot.segments = list_segment_tasks(options);
   std::erase_if(snapshot.segments, [&](const SegmentTask& task) { return task.id < first; });
   if (!snapshot.segments.empty()) snapshot.segments.back().is_last = true;
   return snapshot;
@@ -197,8 +198,8 @@ void join_segments(const Options& options, Snapshot& snapshot, ReplicaVerificati
 // not.
 void compare_pair(const PerReplica<Options>& replicas, const std::array<ReplicaId, 2>& pair,
                   Verification& verification) {
-  TipReader first(replicas[pair[0]].data_directory);
-  TipReader second(replicas[pair[1]].data_directory);
+  TipReader first(replicas[pair[0]]);
+  TipReader second(replicas[pair[1]]);
   const auto compare_at = [&](std::uint64_t batch_number) {
     const auto first_tip = first.read_tip(batch_number);
     const auto second_tip = second.read_tip(batch_number);

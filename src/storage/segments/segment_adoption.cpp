@@ -233,11 +233,7 @@ void adopt_archived_segments(const Options& options) {
       if (file.tip) check_cluster(file.cluster, options.owner.cluster, file.path.string());
     }
     link_segment_files(files, [&](const SegmentFile& file) {
-      // A disputed entry of a restored file counts only if the chain of a kept one includes it.
-      const FirstVoidIndexes& indexes =
-          file.has_unique_name() ? options.first_disputed_indexes : options.first_void_indexes;
-      return is_restored &&
-             find_first_void_index(indexes, file.cluster.generation) < file.tip->next_index;
+      return is_restored && ends_with_void_entry(options, file);
     });
   } catch (const std::system_error&) {
     // An ordinary start does not need the segments before the newest table.

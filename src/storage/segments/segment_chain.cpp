@@ -184,12 +184,19 @@ void link_segment_files(std::span<SegmentFile> files, const SegmentPredicate& ha
   for (SegmentFile* file : readable) classify_file(file, selected);
 }
 
-std::vector<SegmentFile> link_restored_log(const std::filesystem::path& data_directory) {
+bool ends_with_void_entry(const Options& options, const SegmentFile& file) {
+  const FirstVoidIndexes& indexes =
+      file.has_unique_name() ? options.first_disputed_indexes : options.first_void_indexes;
+  return find_first_void_index(indexes, file.cluster.generation) < file.tip->next_index;
+}
+
+std::vector<SegmentFile> link_restored_log(const Options& options) {
+  const std::filesystem::path& data_directory = options.data_directory;
   if (std::ranges::none_of(list_segment_files(data_directory), &ArchivedSegment::has_unique_name)) {
     return {};
   }
   std::vector<SegmentFile> files = read_segment_files(get_segment_directory(data_directory));
-  link_segment_files(files);
+  link_segment_files(files, std::bind_front(ends_with_void_entry, std::cref(options)));
   return files;
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "storage/format/options.h"
 #include "storage/segments/archived_segments.h"
 
 // Decides which segment files of a directory form one log. They may overlap, and may hold entries
@@ -54,7 +55,10 @@ std::vector<SegmentFile> read_segment_files(std::span<const ArchivedSegment> seg
 using SegmentPredicate = std::function<bool(const SegmentFile&)>;
 void link_segment_files(std::span<SegmentFile> files, const SegmentPredicate& has_void_tip = {});
 
+// By the recoveries in `options`. A disputed entry of a restored file counts as void.
+bool ends_with_void_entry(const Options& options, const SegmentFile& file);
+
 // A replica's linked segment files if one of them still has its name from an archive; else nothing.
-std::vector<SegmentFile> link_restored_log(const std::filesystem::path& data_directory);
+std::vector<SegmentFile> link_restored_log(const Options& options);
 
 }  // namespace slotlog::storage
