@@ -23,6 +23,8 @@ By a model that wrote none of those changes.
 | The mutation of `kMinMeasurementsPerTrial` was removed | No. It is back, with `FetchSourceTest` |
 | `OrderingThreadContinuesWhileASyncHangs` blocked only the first of two `fdatasync` calls | No. It now blocks each |
 | `FirmLimitsTest` passes a commit count, not a cursor | No: no unit test covered a new generation. `CommitCountContinuesInTheNextGeneration` does |
+| `check_restored_archives` waited until peers had filled every replica's gaps | No: that hid an incomplete archive. Only a wiped replica may now fetch |
+| `ShutdownRecordCarriesOnlyAConfirmedEpoch` now expects the unconfirmed epoch | Yes, for a changed rule. `ShutdownRecordOfAnUnconfirmedEpochIsOlderThanAWipedSuccessor` tests the property that it protected |
 | `test_a_lost_spare_fires` and the health test replace the buffer instead of removing it | Yes: the same alerts. A removed buffer is now restored, which has its own test |
 | Two recovery tests of `OperatorTest` add a certificate and a view record | Yes: the same assertions. `UncertifiedTableStaysWithTheSource` and `ForgedVoteTest` cover unproven claims |
 | `test_void_addition_is_repeated_with_its_id` always passes the public key | Yes: reuse of the id without the key was a bug, which the test now excludes |

@@ -157,11 +157,13 @@ def test_replica_that_lost_its_disk_overwrites_no_archived_segment(cluster: Clus
         assert all(path.read_bytes() == contents for path, contents in archived.items())
         assert all(path.stat().st_size != 4096 for path in (tmp_path / "archive-2").iterdir())
     assert "installed a peer's checkpoint" in cluster.nodes["replica-2"].read_stderr()
-    check_restored_archives(cluster, tmp_path)
+    check_restored_archives(cluster, tmp_path, wiped_ids=(2,))
     wait_until_verified(cluster)
 
 
-def check_restored_archives(cluster: Cluster, tmp_path: Path) -> None:
+def check_restored_archives(cluster: Cluster, tmp_path: Path,
+                            wiped_ids: tuple[int, ...] = ()) -> None:
+    """Only the replicas in `wiped_ids` may need their peers to fill a gap in their archives."""
     cluster.stop_nodes(*reversed(NODES))
     config_path = cluster.directory / "cluster.toml"
     config_path.write_text(config_path.read_text().replace("retention_bytes =", "# "))
@@ -172,8 +174,10 @@ def check_restored_archives(cluster: Cluster, tmp_path: Path) -> None:
         (segment_directory / "start").unlink()
     cluster.start_nodes(*NODES)
     wait_until(lambda: all(cluster.get_replica_status(replica_id)["first_index"] == 1
-                           for replica_id in range(3)), "every replica has filled its gaps")
+                           for replica_id in wiped_ids), "each wiped replica has filled its gaps")
     cluster.check_promises()
+    for replica_id in set(REPLICA_IDS) - set(wiped_ids):
+        assert "fetched the older" not in cluster.nodes[REPLICAS[replica_id]].read_stderr()
 
 
 @ONLY_SHM
