@@ -1,5 +1,6 @@
 """Directories and files on other volumes, and `slotlog recover` after a failed export."""
 
+import errno
 import json
 import os
 import shutil
@@ -76,6 +77,29 @@ def test_recovery_keeps_the_target_of_a_linked_config(cluster: Cluster, tmp_path
     expected_text = target.read_text()
     cluster.read_output("recover", "--confirm")
     assert target.read_text() == expected_text and cluster.read_config()["generation"] == 2
+
+
+@pytest.mark.parametrize("variables", [{"SLOTLOG_UNREADABLE_OFFSET": 5000}, {}])
+def test_start_during_a_read_error_keeps_the_unread_entries(cluster: Cluster, tmp_path: Path,
+                                                            variables: dict[str, int]) -> None:
+    cluster.start()
+    for _ in range(3):
+        cluster.commit_orders(10)
+        wait_until_durable(cluster)
+    cluster.stop_nodes(*reversed(NODES))
+    for node in ("replica-1", "replica-2"):
+        shutil.rmtree(cluster.get_data_directory(node))
+    # The reads fail while the file has a second link.
+    path = list_segments(cluster, "replica-0")[0]
+    os.link(path, tmp_path / "link")
+    cluster.start_preloaded_node("replica-0", "file_faults", SLOTLOG_UNREADABLE_FILES=path,
+                                 SLOTLOG_READ_ERRNO=errno.EIO, **variables)
+    cluster.get_replica_status(0)
+    cluster.stop_nodes("replica-0")
+    cluster.read_output("recover", "--confirm")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    cluster.check_promises()
 
 
 class BlockedStatusError(AssertionError):

@@ -64,6 +64,8 @@ ClosedSegment RetentionPolicy::read_segment(SegmentId id, SegmentId next, Monoto
     reader.open_segment(path);
     const auto header = reader.find_last_header();
     segment.end = header ? std::max(id, make_segment_id(header->tip)) : id;
+    // The unread part may have entries that are not archived yet.
+    if (reader.has_read_error()) segment.end = next;
   }
   return segment;
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/segments/log_start.h"
@@ -42,23 +43,38 @@ void create_detached_directory(const Options& options, const Function& write_cop
       directory.string()));
 }
 
+// Links `path` into `directory`. If that is on another volume, it gets a copy, in which unreadable
+// pages are zeros. They may become readable again, so such an original stays, with `suffix`.
+void preserve_file(const fs::path& path, const fs::path& directory, const std::string& suffix) {
+  std::error_code error;
+  fs::create_hard_link(path, directory / path.filename(), error);
+  if (!error) return;
+  try {
+    replace_file_durably(directory / path.filename(), read_whole_file(path).value());
+  } catch (const std::system_error& copy_error) {
+    if (!is_media_error(copy_error)) throw;
+    copy_file_durably(path, directory / path.filename());
+    const fs::path original_path = fmt::format("{}.{}", path.string(), suffix);
+    if (!fs::exists(original_path)) fs::create_hard_link(path, original_path);
+  }
+}
+
 // Copies `copied_path` and moves `moved_paths`, which are in the same subdirectory of the data
 // directory.
 void detach_files(const Options& options, const fs::path& copied_path,
                   const std::vector<fs::path>& moved_paths) {
   const fs::path name = copied_path.parent_path().filename();
+  const fs::path temporary_path = copied_path.parent_path() / "continued.tmp";
   create_detached_directory(options, [&](const fs::path& directory) {
     const fs::path target = directory / name;
     create_directories_durably(target);
-    copy_file_durably(copied_path, target / copied_path.filename());
-    for (const fs::path& path : moved_paths) {
-      std::error_code error;
-      fs::create_hard_link(path, target / path.filename(), error);
-      // The segments may have a volume of their own.
-      if (error) copy_file_durably(path, target / path.filename());
-    }
+    if (fs::exists(copied_path)) preserve_file(copied_path, target, directory.filename());
+    for (const fs::path& path : moved_paths) preserve_file(path, target, directory.filename());
     sync_path(target);
+    // The log continues in this copy, because the original has a second name now.
+    copy_file_durably(copied_path, temporary_path);
   });
+  if (fs::exists(copied_path)) fs::rename(temporary_path, copied_path);
   for (const fs::path& path : moved_paths) fs::remove(path);
   sync_path(copied_path.parent_path());
 }
@@ -88,6 +104,7 @@ LogSuffix scan_log_suffix(const SegmentCatalog& catalog, const protocol::LogTip&
       }
     }
   }
+  suffix.has_blocks |= reader.has_read_error();
   return suffix;
 }
 

@@ -9,6 +9,7 @@ namespace slotlog::storage {
 
 // What segments hold beyond a valid prefix of the log.
 struct LogSuffix {
+  // An unreadable page counts as one.
   bool has_blocks = false;
   // The end of the log that was synced once, at least that of the prefix. It excludes the blocks
   // after a gap in the last flush, which a power loss leaves without any damage.

@@ -130,7 +130,10 @@ void SegmentReader::fill_cache(std::uint64_t offset, std::uint64_t size) {
   cache_ = {};
   if (!file_) return;
   if (memory_.size() < size) memory_.resize(size);
-  cache_ = file_->read_pages_at(offset, std::span(memory_).first(size));
+  const MutableByteSpan output = std::span(memory_).first(size);
+  const auto bytes = file_->try_read_at(offset, output);
+  has_read_error_ |= !bytes;
+  cache_ = bytes ? *bytes : file_->read_pages_at(offset, output);
 }
 
 std::optional<protocol::LogTip> read_segment_parent(const std::filesystem::path& path,

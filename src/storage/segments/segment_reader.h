@@ -35,6 +35,8 @@ class SegmentReader {
   std::optional<protocol::LogTip> find_tip();
   // The header of the last valid block, even if a damaged one precedes it.
   std::optional<BlockHeader> find_last_header();
+  // Whether a read of any segment has had a media error, which may be transient.
+  [[nodiscard]] bool has_read_error() const { return has_read_error_; }
 
  private:
   [[nodiscard]] std::uint64_t skip_damaged_header(std::uint64_t offset);
@@ -47,6 +49,7 @@ class SegmentReader {
   std::uint64_t cache_offset_ = 0;
   ByteSpan cache_;
   std::optional<SegmentSalt> salt_;
+  bool has_read_error_ = false;
 };
 
 // The log before the segment `id` at `path`. Nothing if its first header is missing or damaged.
