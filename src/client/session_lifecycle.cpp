@@ -162,9 +162,12 @@ void Session::handle_response(ReplicaId replica, const protocol::SessionState& s
   if (phase_ == Phase::kFetchingHistory && state.session == get_id()) {
     if (state.has_history) handle_history(replica, state.history);
   } else if (outstanding_count_ > 0) {
+    // A replica answers a query without an attachment, so the history is no evidence of one.
+    const auto unanswered_count = unanswered_counts_[replica];
     protocol::visit_list<Acknowledgment>(state.history, [&](const Acknowledgment& acknowledgment) {
       handle_response(replica, acknowledgment, now);
     });
+    unanswered_counts_[replica] = unanswered_count;
   }
   if (!has_ended()) handle_report(replica, state, now);
 

@@ -169,6 +169,24 @@ TEST_P(Admission, DetachedClientAttachesOnceItSeesAnUnacknowledgedCommit) {
   EXPECT_LE(client.get_signature_count(), signature_count + 2);
 }
 
+// Late reports of a suspension make the session query its history, which needs no attachment.
+TEST_P(Admission, HistoryDoesNotHideALostAttachment) {
+  parameters_.correct_client_count = 1;
+  start_cluster();
+  const Address client = cluster_->clients[0].get_address();
+  ByteVector bytes;
+  encode_message<ClientRequest>(Detach{SessionSlot{0}}, bytes);
+  for (const ReplicaId id : kReplicaIds)
+    get_network().deliver_message({client, make_address(id), bytes});
+  const std::size_t entry_count = count_entries();
+  cluster_->set_remaining_orders(1);
+  cluster_->run_for(2ms);
+  encode_message<ClientResponse>(SessionState{.firm_status = FirmStatus::kSuspended}, bytes);
+  for (const ReplicaId id : kReplicaIds)
+    get_network().deliver_message({make_address(id), client, bytes});
+  EXPECT_TRUE(cluster_->run_until([&] { return count_entries() > entry_count; }, 1s));
+}
+
 TEST_P(Admission, FirmThatOneReplicaCensorsStillCommits) {
   for (const ReplicaId censor : {kLeader, kFollower}) {
     start_cluster(censor, {"censor-firm"});
