@@ -34,6 +34,8 @@ class SignatureSource {
         replica_(replica),
         channel_(config, credentials, replica, client::LinkSharing::kNone, poller) {}
 
+  void start_timeout(MonotonicTime now) { progress_time_ = now; }
+
   void poll_replica(const ExtractQuery& query, MonotonicTime now) {
     // A replica that has restarted scans from the start.
     if (channel_.adopt_link()) next_index_ = {};
@@ -97,7 +99,7 @@ class SignatureSource {
   std::uint64_t first_index_ = 0;
   // Of the scan that this query waits for.
   LogIndex busy_index_{};
-  MonotonicTime progress_time_ = Clock::now();
+  MonotonicTime progress_time_;
   std::optional<ExtractProof> proof_;
 };
 
@@ -163,6 +165,7 @@ ExtractProof SignatureCollector::collect_signatures(const ExtractQuery& query, D
   const auto entry_count =
       static_cast<std::int64_t>(get_value(query.last_index) - get_value(query.after_index));
   MonotonicTime now = Clock::now();
+  for (SignatureSource& source : sources_) source.start_timeout(now);
   MonotonicTime deadline = now + kMaxScanTimeRatio * timeout + entry_count * kMaxScanTimePerEntry;
   while (true) {
     poller_.poll_network();

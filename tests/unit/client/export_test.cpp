@@ -116,16 +116,25 @@ TEST_F(ExportTest, TrimBeforeTheSignersScanMovesTheStart) {
   expect_export_of_retained_log();
 }
 
+TEST_F(ExportTest, SearchDoesNotCountTowardsTheSignersTimeout) {
+  on_subscription_ = [](std::uint64_t /*from_index*/) { std::this_thread::sleep_for(300ms); };
+  EXPECT_EQ(run_export(4s).order_count, last_index_ - first_index_);
+}
+
 // Replica 0 signs, and replica 1 cannot read its log.
 TEST_F(ExportTest, FalseProgressEndsInATimeout) {
+  constexpr std::uint64_t kMaxAnswerCount = 500;
   for (const ExtractState state : {ExtractState::kScanning, ExtractState::kBusy}) {
-    std::uint64_t false_index = 0;
+    std::uint64_t answer_count = 0;
     answer_query_ = [&](ReplicaId replica, const ExtractQuery& query) -> ExtractAnswer {
       if (replica == ReplicaId{0}) return sign_extract(replica, query);
       if (replica == ReplicaId{1}) return {ExtractState::kScanning, query.after_index, {query}};
-      return {state, LogIndex{++false_index}, {query}};
+      return {state, LogIndex{std::min(++answer_count, kMaxAnswerCount)}, {query}};
     };
-    EXPECT_THROW(run_export(200ms), std::runtime_error);
+    // On a slow host, an export can time out before it asks for signatures.
+    ASSERT_TRUE(run_until([&] { return answer_count > 0; },
+                          [&] { EXPECT_THROW(run_export(500ms), std::runtime_error); }));
+    EXPECT_LT(answer_count, kMaxAnswerCount);
   }
 }
 
