@@ -8,4 +8,4 @@
 
 **Fix.** It is exported.
 
-**Tests.** `test_cpp_library_exports_every_function_of_its_headers`.
+**Tests.** `test_every_public_function_links`.

@@ -1,10 +1,13 @@
 """Outside projects build the examples against each form of the package, and commit an order."""
 
+import json
 import os
 import re
 import shutil
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -93,21 +96,41 @@ def test_c_library_exports_exactly_its_header(prefix: Path) -> None:
     assert set(symbols) == {"SLOTLOG_1", *(f"{function}@@SLOTLOG_1" for function in functions)}
 
 
-def test_cpp_library_exports_every_function_of_its_headers(prefix: Path) -> None:
-    symbols = run_tool("nm", "--dynamic", "--defined-only", "--demangle", "--just-symbols",
-                       prefix / "lib" / "libslotlog.so")
-    declaration = r"(?:[\w\[][^\n;(){}=]* )?(~?\w+|operator=)\([^;]*?\)(?: const| noexcept)*;$"
-    functions = set()
-    for header in (prefix / "include" / "slotlog").glob("*.h"):
-        text = re.sub(r"//.*", "", header.read_text()).partition("namespace slotlog {")[2]
-        functions |= set(re.findall(f"^{declaration}", text, re.MULTILINE))
-        for name, body in re.findall(r"^(?:class|struct) (\w+)[^;]*?{$(.*?)^};", text,
-                                     re.MULTILINE | re.DOTALL):
-            functions |= {f"{name}::{match[1]}"
-                          for match in re.finditer(f"^  {declaration}", body, re.MULTILINE)
-                          if not re.search(r"{\s", match[0])}
-    assert {"get_operator_message", "Client::submit", "Engine::~Engine"} <= functions
-    assert functions <= set(re.findall(r"^slotlog::([\w:~=]+)[\[(]", symbols, re.MULTILINE))
+def list_functions(node: dict[str, Any]) -> Iterator[dict[str, Any]]:
+    """The function declarations of a node of Clang's syntax tree, except for templates."""
+    if "mangledName" in node and not node["kind"].endswith("VarDecl"):
+        yield node
+    elif "Template" not in node.get("kind", ""):
+        for child in node.get("inner", []):
+            yield from list_functions(child)
+
+
+def is_defined_in_header(function: dict[str, Any]) -> bool:
+    flags = {"isImplicit", "pure", "explicitlyDefaulted", "explicitlyDeleted"}
+    return bool(flags & function.keys()) or any(child["kind"] == "CompoundStmt"
+                                                for child in function.get("inner", []))
+
+
+def test_every_public_function_links(tmp_path: Path, prefix: Path) -> None:
+    source = tmp_path / "references.cpp"
+    source.write_text("".join(f"#include <slotlog/{header.name}>\n"
+                              for header in (prefix / "include" / "slotlog").iterdir()))
+    trees = run_tool("clang++", "-std=c++20", "-fsyntax-only", f"-I{prefix / 'include'}", source,
+                     "-Xclang", "-ast-dump=json", "-Xclang", "-ast-dump-filter=slotlog")
+    functions = [function for tree in re.findall(r"^{$.*?^}", trees, re.MULTILINE | re.DOTALL)
+                 for function in list_functions(json.loads(tree))
+                 if not is_defined_in_header(function)]
+    assert {"get_operator_message", "submit", "~Engine", "operator=", "slotlog_client_submit"} <= {
+        function["name"] for function in functions}
+
+    # C++ cannot take a constructor's address, so the program refers to each symbol by its name.
+    symbols = sorted({function["mangledName"] for function in functions})
+    source.write_text("".join(f'extern "C" void {symbol}();\nauto* use_{symbol} = &{symbol};\n'
+                              for symbol in symbols) + "int main() {}\n")
+    flags = run_tool("pkg-config", "--libs", "slotlog", "slotlog_c",
+                     PKG_CONFIG_PATH=prefix / "lib" / "pkgconfig")
+    run_tool("c++", source, *flags.split(), "-o", tmp_path / "references")
+    run_tool(tmp_path / "references", LD_LIBRARY_PATH=prefix / "lib", LD_BIND_NOW=1)
 
 
 def test_fetch_content(cluster: Cluster, tmp_path: Path) -> None:
