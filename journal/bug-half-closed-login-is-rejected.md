@@ -10,8 +10,8 @@ Release 0.3.0 submitted the orders.
 **Fix.** Such a login opens its session with `may_supersede = false`. The session attaches and opens only after two
 replicas report that the slot is free.
 
-**Open.** The login is still rejected while a dead gateway's session is open in the log. An abandoned login is accepted,
-with its orders, if the user's later session has already closed.
+A dead gateway's session stays open in the log, and at first blocked such a login. The query is now a probe: it is no
+heartbeat, and a replica answers whether the session has lost its link or is silent. That slot counts as free.
 
-**Tests.** `test_half_closed_login_submits_its_orders`, and `test_half_closed_login_replaces_the_session_of_a_dead_gateway`,
-which is expected to fail.
+**Tests.** `test_half_closed_login_submits_its_orders`, `test_half_closed_login_replaces_the_session_of_a_dead_gateway`
+and `test_half_closed_login_replaces_the_session_of_a_silent_gateway`.

@@ -154,6 +154,11 @@ class Client {
   // Once the trading day `day_number` has closed, the replicas refuse the session's orders as in a
   // halt that never ends. Does nothing unless the session is open.
   void set_last_day(SessionHandle session, std::uint32_t day_number);
+  // kHalted rests on the replicas' latest reports, which may precede a resume. This asks them
+  // again.
+  void query_halt(SessionHandle session);
+  // Whether two replicas have answered the latest query_halt() with a halt.
+  [[nodiscard]] bool is_halt_confirmed(SessionHandle session) const;
   // Frees an ended session's memory and its handle. Throws InputError if it has not ended.
   void release_session(SessionHandle session);
 

@@ -65,6 +65,14 @@ void Client::set_last_day(SessionHandle session, std::uint32_t day_number) {
   implementation_->get_linked_session(session).get_session().set_last_day(day_number);
 }
 
+void Client::query_halt(SessionHandle session) {
+  implementation_->get_linked_session(session).get_session().query_halt();
+}
+
+bool Client::is_halt_confirmed(SessionHandle session) const {
+  return implementation_->get_linked_session(session).get_session().is_halt_confirmed();
+}
+
 void Client::release_session(SessionHandle session) { implementation_->release_session(session); }
 
 SubmitStatus Client::submit(SessionHandle session, std::span<const std::byte> payload,

@@ -459,6 +459,8 @@ void LinkGroup::maintain_sessions(MonotonicTime now) {
     linked->publish_status();
     is_in_transition_ |= session.is_awaiting_response() && session.get_outstanding_count() == 0 &&
                          count_links() >= 2;
+    // Each pass must look for the resume, or submit() would refuse orders after it.
+    is_in_transition_ |= session.get_reports().is_halted() && !session.has_ended();
   }
 }
 

@@ -118,6 +118,8 @@ class Session {
   // Call before request_close(). A resend timeout during a halt then supersedes the session.
   void request_abort();
   void set_last_day(std::uint32_t day_number);
+  void query_halt();
+  [[nodiscard]] bool is_halt_confirmed() const;
   // Ends the session as kRejected.
   void reject_session();
 
@@ -188,6 +190,8 @@ class Session {
                                          const protocol::SessionState& state) const;
   void send_query(protocol::ReplicaId replica);
   void send_queries();
+  // Whether it is still asking if another client has the slot.
+  [[nodiscard]] bool is_probing() const { return !may_supersede_ && phase_ == Phase::kQuerying; }
   void schedule_probe(MonotonicTime now);
   void handle_probe_timeout(MonotonicTime now);
   void send_open(std::uint64_t generation);
@@ -241,6 +245,9 @@ class Session {
   MonotonicTime last_probe_time_{};
   // Sent with each query, and so on each new link.
   std::optional<protocol::SessionDay> last_day_;
+  std::uint64_t halt_query_id_ = 0;
+  // The replica has reported a halt in an answer with that id.
+  protocol::PerReplica<bool> has_confirmed_halt_;
   bool is_abort_requested_ = false;
   bool may_supersede_ = true;
   bool defers_next_attach_ = false;

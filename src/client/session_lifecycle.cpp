@@ -73,6 +73,7 @@ void Session::handle_disconnect(ReplicaId replica) {
   forget_prepared_orders(replica);
   next_generations_[replica] = 0;
   has_foreign_open_[replica] = false;
+  has_confirmed_halt_[replica] = false;
   history_digests_[replica].reset();
   is_history_pending_[replica] = false;
   delay_report_times_[replica] = {};
@@ -82,7 +83,7 @@ void Session::handle_disconnect(ReplicaId replica) {
 void Session::attach_replica(ReplicaId replica) {
   if (bindings_[replica] != Binding::kRejected) bindings_[replica] = Binding::kRequested;
   // An attachment takes the slot from its open session.
-  if (may_supersede_ || phase_ != Phase::kQuerying) environment_->send_attach(replica);
+  if (!is_probing()) environment_->send_attach(replica);
   send_query(replica);
   for (std::size_t offset = 0; offset < window_.get_size(); ++offset) {
     environment_->send_request(replica, window_.get_message(offset));
@@ -100,7 +101,9 @@ void Session::send_query(ReplicaId replica) {
   // A history has up to 14 KiB, so one per timeout would exceed the rate of a slow link.
   const bool includes_history = is_ending || (needs_history && !is_history_pending_[replica]);
   is_history_pending_[replica] |= includes_history;
-  send_message(*environment_, replica, protocol::SessionQuery{parameters_.slot, includes_history});
+  const protocol::SessionQueryOptions options{is_probing(), last_day_.has_value(), halt_query_id_};
+  send_message(*environment_, replica,
+               protocol::SessionQuery{parameters_.slot, includes_history, {options}});
 }
 
 void Session::send_queries() {
@@ -158,7 +161,10 @@ void Session::handle_response(ReplicaId replica, const protocol::SessionState& s
   is_history_pending_[replica] = false;
   next_generations_[replica] =
       std::max(next_generations_[replica], get_generation(state.session) + 1);
-  is_slot_open_[replica] = state.is_open;
+  is_slot_open_[replica] = state.is_open && !state.query_result.value.is_abandoned;
+  if (state.is_halted && state.query_result.value.request_id == halt_query_id_) {
+    has_confirmed_halt_[replica] = true;
+  }
   if (phase_ == Phase::kFetchingHistory && state.session == get_id()) {
     if (state.has_history) handle_history(replica, state.history);
   } else if (outstanding_count_ > 0) {
@@ -276,6 +282,14 @@ void Session::set_last_day(std::uint32_t day_number) {
   last_day_ = {get_id(), day_number};
   send_queries();
 }
+
+void Session::query_halt() {
+  ++halt_query_id_;
+  has_confirmed_halt_ = {};
+  send_queries();
+}
+
+bool Session::is_halt_confirmed() const { return get_quorum_value(has_confirmed_halt_); }
 
 void Session::send_close_if_requested() {
   if (!is_close_requested_ || phase_ != Phase::kOpen || !window_.has_capacity(0)) return;

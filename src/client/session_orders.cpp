@@ -236,9 +236,11 @@ void Session::restart_timers(MonotonicTime now) {
 
 void Session::handle_resend_timeout(MonotonicTime now) {
   // Two replicas report this generation, but neither acknowledgment arrived. No order was sent
-  // under it, so the next generation is safe whichever open won.
+  // under it, so the next generation is safe whichever open won. A session that may not supersede
+  // has to learn whether that open is its own.
   const std::uint64_t next_generation = get_quorum_value(next_generations_);
-  if (phase_ == Phase::kOpening && next_generation > get_generation(window_.get_session())) {
+  if (phase_ == Phase::kOpening && may_supersede_ &&
+      next_generation > get_generation(window_.get_session())) {
     send_open(next_generation);
     return;
   }
@@ -319,10 +321,12 @@ void Session::resend_signed() {
     digests.push_back(window_.get_pending(offset).digest);
     protocol::append_value(orders, window_.get_order(offset));
   }
+  const protocol::TrailingField<std::uint32_t> last_day{last_day_ ? last_day_->day_number : 0};
   const ByteSpan message = protocol::encode_message<protocol::ClientRequest>(
       protocol::SignedOrders{window_.get_session(), window_.get_first_sequence(),
                              static_cast<std::uint32_t>(digests.size()), orders,
-                             authenticator_->sign_orders(digests)},
+                             authenticator_->sign_orders(digests, last_day), protocol::LogIndex{},
+                             last_day},
       buffer);
   for (const ReplicaId replica : kReplicaIds) {
     if (bindings_[replica] != Binding::kDisconnected) environment_->send_request(replica, message);

@@ -50,7 +50,10 @@ InputConnection::Need InputConnection::run_step(MonotonicTime now) {
     needs_input = handle_packets();
   }
   // After a stall within this pass, the input may be much newer than `now`.
-  if (std::exchange(has_progressed_, false)) last_progress_time_ = MonotonicTime::clock::now();
+  if (std::exchange(has_progressed_, false)) {
+    last_progress_time_ = MonotonicTime::clock::now();
+    polling_time_ = {};
+  }
   if (!needs_input) return Need::kClientEvent;
   return reader_.is_readable() ? Need::kImmediateStep : Need::kSocketEvent;
 }
@@ -68,11 +71,25 @@ void InputConnection::handle_hang_up() {
   close_connection("the client closed the connection");
 }
 
-void InputConnection::advance_login() {
-  if (state_ <= State::kOpeningSession && reader_.has_peer_closed() &&
-      std::exchange(may_supersede_, false) && session_) {
+// A FIN does not show whether the client still reads. A half-closed socket acknowledges a packet,
+// and a closed one answers it with a reset.
+void InputConnection::handle_early_close() {
+  if (session_) {
     close_session();
     state_ = State::kAwaitingSlot;
+  }
+  // A client may close its socket behind a Logout Request.
+  if (reader_.has_logout_request()) return;
+  ByteVector probe;
+  append_debug_packet(probe, "the end of the input arrived before Login Accepted");
+  send_output(*peer_, probe);
+  if (!probe.empty()) close_connection("the client closed the connection");
+}
+
+void InputConnection::advance_login() {
+  if (state_ <= State::kOpeningSession && reader_.has_peer_closed() &&
+      std::exchange(may_supersede_, false)) {
+    handle_early_close();
   }
   if (state_ == State::kVerifyingPassword && login_check_->is_finished.load()) {
     handle_verified_password();
@@ -123,6 +140,7 @@ void InputConnection::handle_verified_password() {
 }
 
 void InputConnection::open_session() try {
+  if (!may_supersede_ && (is_hung_up_ || get_queued_bytes(*peer_) != 0)) return;
   if (!may_supersede_ && context_->sessions.has_live_session(*slot_, username_)) {
     return close_connection(kSessionInUseReason, RejectCode::kSessionNotAvailable);
   }
@@ -208,18 +226,32 @@ bool InputConnection::submit_order(ByteSpan payload) {
   const SubmitStatus status = context_->client.submit(*session_, payload);
   // The order timeout starts at an order's first attempt.
   has_progressed_ |= !is_back_pressured_;
-  is_back_pressured_ =
-      status == SubmitStatus::kBackPressure || status == SubmitStatus::kUnavailable;
   // A disconnection would cancel the resting orders, which a halt must keep.
-  const bool is_halted = status == SubmitStatus::kHalted;
+  const bool is_halted = status == SubmitStatus::kHalted && confirm_halt();
+  is_back_pressured_ = status == SubmitStatus::kBackPressure ||
+                       status == SubmitStatus::kUnavailable ||
+                       (status == SubmitStatus::kHalted && !is_halted);
+  if (is_back_pressured_) return false;
   if (!std::exchange(is_halted_, is_halted) && is_halted) {
     context_->output.send_notice(peer_, "trading is halted: orders are discarded until it resumes");
   }
-  if (status != SubmitStatus::kAccepted && !is_back_pressured_ && !is_halted) {
+  if (status != SubmitStatus::kAccepted && !is_halted) {
     close_connection(status == SubmitStatus::kSessionEnded ? explain_refusal()
                                                            : std::string(describe_status(status)));
   }
-  return !is_back_pressured_;
+  return true;
+}
+
+// The report of a resume may be unread or in transit, so only a halt that the replicas report after
+// an order's arrival discards it.
+bool InputConnection::confirm_halt() {
+  Client& client = context_->client;
+  if (reader_.get_consumed_bytes() >= halt_query_offset_) {
+    halt_query_offset_ = reader_.get_consumed_bytes() + reader_.count_unconsumed_bytes();
+    has_halt_query_expired_ = false;
+    client.query_halt(*session_);
+  }
+  return has_halt_query_expired_ || client.is_halt_confirmed(*session_);
 }
 
 std::string InputConnection::explain_refusal() const {
@@ -241,12 +273,15 @@ void InputConnection::handle_timer(MonotonicTime now) {
       context_->client.get_outstanding_count(*session_) > 0) {
     close_session();
   }
-  is_halted_ = is_halted_ && explain_refusal() == describe_status(SubmitStatus::kHalted);
+  const bool is_halt_reported = explain_refusal() == describe_status(SubmitStatus::kHalted);
+  is_halted_ &= is_halt_reported;
+  const Duration polling_time = std::exchange(polling_time_, polling_time_ + kTimerInterval);
   const Duration waiting_time = now - last_progress_time_;
   if (session_ && context_->client.get_status(*session_) != SessionStatus::kOpen) {
     close_connection(explain_refusal());
-  } else if (is_back_pressured_ && waiting_time > context_->options.order_timeout) {
-    close_connection("order timeout: " + explain_refusal());
+  } else if (is_back_pressured_ && polling_time >= context_->options.order_timeout) {
+    has_halt_query_expired_ = is_halt_reported;
+    if (!is_halt_reported) close_connection("order timeout: " + explain_refusal());
   } else if (!is_back_pressured_ && waiting_time > context_->options.idle_timeout) {
     close_connection("the client sent nothing for the idle timeout");
   }

@@ -78,6 +78,7 @@ class InputConnection {
   }
 
   void handle_hang_up();
+  void handle_early_close();
   void advance_login();
   void handle_verified_password();
   void open_session();
@@ -90,6 +91,8 @@ class InputConnection {
   bool handle_packet(const Packet& packet);
   void handle_login_request(ByteSpan payload);
   bool submit_order(ByteSpan payload);
+  // Returns whether the next order may be discarded.
+  bool confirm_halt();
   [[nodiscard]] std::string explain_refusal() const;
 
   InputContext* context_;
@@ -106,6 +109,9 @@ class InputConnection {
   bool is_back_pressured_ = false;
   // The present halt has refused an order.
   bool is_halted_ = false;
+  // The input up to this offset had arrived before the latest Client::query_halt().
+  std::uint64_t halt_query_offset_ = 0;
+  bool has_halt_query_expired_ = false;
   // Restarts the idle timeout or the order timeout at the end of the step.
   bool has_progressed_ = false;
   // For packets that carry no order.
@@ -113,6 +119,8 @@ class InputConnection {
   MonotonicTime step_time_;
   MonotonicTime login_deadline_;
   MonotonicTime last_progress_time_;
+  // The time since then, counted in timer intervals, so that it omits the gateway's own pauses.
+  Duration polling_time_{};
   std::shared_ptr<const LoginCheck> login_check_;
   std::uint64_t requested_sequence_ = 0;
   std::string requested_session_name_;

@@ -133,6 +133,7 @@ bool OutputConnection::append_message(const OutputMessage& message) {
 void OutputConnection::end_session() {
   spdlog::info("{}: the session of day {} has ended", peer_->name, day_number_);
   peer_->is_day_closed.store(true);
+  append_notice();
   append_packet(buffer_, PacketType::kEndOfSession);
   state_ = State::kEnded;
 }
@@ -177,8 +178,12 @@ void OutputConnection::handle_timer(MonotonicTime now) {
   }
 }
 
-void OutputConnection::append_control_packets(MonotonicTime now) {
+void OutputConnection::append_notice() {
   if (!notice_.empty()) append_debug_packet(buffer_, std::exchange(notice_, {}));
+}
+
+void OutputConnection::append_control_packets(MonotonicTime now) {
+  append_notice();
   if (std::exchange(is_stall_reported_, reader_->is_stalled()) != reader_->is_stalled()) {
     append_debug_packet(buffer_, describe_stall(*reader_));
   }
@@ -194,6 +199,7 @@ void OutputConnection::close_connection(std::string_view reason) {
   if (is_closed()) return;
   spdlog::info("{}: {}: {}", peer_->name, is_logging_in() ? "login rejected" : "disconnected",
                reason);
+  if (state_ == State::kActive) append_notice();
   disconnect_peer(*peer_, std::exchange(buffer_, {}), reason,
                   is_logging_in() ? std::optional(RejectCode::kSessionNotAvailable) : std::nullopt);
   state_ = State::kClosed;

@@ -69,6 +69,7 @@ class OutputConnection {
   void select_day(const OutputDay& current_day, std::uint64_t last_sequence);
   [[nodiscard]] std::string explain_login_delay() const;
   void append_control_packets(MonotonicTime now);
+  void append_notice();
   void end_session();
   void set_paused(bool is_paused);
 

@@ -27,7 +27,11 @@ class PacketReader {
   [[nodiscard]] auto peek_packet() const {
     return parse_packet({buffer_.get() + begin_, end_ - begin_});
   }
-  void consume_packet(const Packet& packet) { begin_ += kPacketHeaderSize + packet.payload.size(); }
+  void consume_packet(const Packet& packet) {
+    begin_ += kPacketHeaderSize + packet.payload.size();
+    consumed_bytes_ += kPacketHeaderSize + packet.payload.size();
+  }
+  [[nodiscard]] std::uint64_t get_consumed_bytes() const { return consumed_bytes_; }
 
  private:
   static constexpr std::size_t kCapacity = 64 * 1024;
@@ -39,6 +43,7 @@ class PacketReader {
   std::unique_ptr<std::byte[]> buffer_ = std::make_unique_for_overwrite<std::byte[]>(kCapacity);
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
+  std::uint64_t consumed_bytes_ = 0;
 };
 
 }  // namespace slotlog::gateway

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "crypto/signature.h"
+#include "protocol/codec.h"
 #include "protocol/order.h"
 #include "protocol/registry.h"
 
@@ -20,10 +21,29 @@ struct Detach {
   SessionSlot slot{};
 };
 
+struct SessionQueryOptions {
+  // The sender is not the session's client. The query is no heartbeat, and asks for `is_abandoned`.
+  bool is_probe = false;
+  // The answer has `is_halted` once the day of the session's SessionDay has closed.
+  bool has_last_day = false;
+  std::uint64_t request_id = 0;
+
+  bool operator==(const SessionQueryOptions&) const = default;
+};
+
+struct SessionQueryResult {
+  // The session has no link to this replica, or is silent beyond the disconnect timeout.
+  bool is_abandoned = false;
+  std::uint64_t request_id = 0;
+
+  bool operator==(const SessionQueryResult&) const = default;
+};
+
 // Asks for a SessionState. It is also the session's heartbeat.
 struct SessionQuery {
   SessionSlot slot{};
   bool includes_history = false;
+  TrailingField<SessionQueryOptions> options;
 };
 
 // A resend of all of a session's unacknowledged orders, which replicas forward to each other.
@@ -37,14 +57,16 @@ struct SignedOrders {
   crypto::Signature signature{};
   // The FirmRecord::revision under which a replica accepted the signature. Ignored from a client.
   LogIndex firm_revision{};
+  // Unless 0, every replica ignores the orders once this trading day has closed. It is signed.
+  TrailingField<std::uint32_t> last_day;
 };
 
 bool is_valid(const SignedOrders& message);
 // False if the valid `message` has only an open or a close.
 bool has_order_entry(const SignedOrders& message);
 
-// After the close of the trading day `day_number`, the replica drops the session's orders from the
-// link that carries this message, and then reports a halt to it.
+// After the close of the trading day `day_number`, the replica drops the session's pending orders
+// and refuses its unsigned ones.
 struct SessionDay {
   SessionId session{};
   std::uint32_t day_number = 0;
@@ -89,6 +111,7 @@ struct SessionState {
   bool is_halted = false;
   // The firm's orders keep waiting for another replica, so the client should sign them at once.
   bool is_delayed = false;
+  TrailingField<SessionQueryResult> query_result;
 };
 
 // Sent periodically on each firm link, and when `is_live` changes.

@@ -140,14 +140,41 @@ def submit_with_half_close(gateway: Gateway, request: bytes, token: int) -> str:
     return connection.read_disconnection()[0]
 
 
-@pytest.mark.xfail(reason="the session stays open in the log", raises=AssertionError, strict=True)
+def test_login_of_a_closed_socket_submits_no_order(cluster: Cluster) -> None:
+    paused, standby = start_gateway(cluster), create_gateway(cluster, "standby")
+    request = add_user(cluster, "ALICE", 0)
+    paused.process.pause()
+    paused.connect(request + format_packet(b"U", format_enter_order(1))).close()
+    log_in(standby, request).socket.sendall(format_packet(b"O"))
+    wait_until(lambda: count_entries(cluster, "session_close"), "the later session closes")
+    paused.process.resume()
+    enter_order(paused.log_in(firm=1), 1)
+    assert [entry["type"] for entry in cluster.read_log(0) if entry.get("firm") == 0] == [
+        "session_open", "session_close"]
+
+
 def test_half_closed_login_replaces_the_session_of_a_dead_gateway(cluster: Cluster) -> None:
     stopped, standby = start_gateway(cluster), create_gateway(cluster, "standby")
     request = add_user(cluster, "ALICE", 0)
     connection = log_in(stopped, request)
     cluster.kill_nodes("gateway")
     connection.close()
+    wait_until(lambda: all(replica.get("session_count") == 0
+                           for replica in cluster.get_status()["replicas"]), "its links close")
     assert submit_with_half_close(standby, request, 1) == ""
+
+
+def test_half_closed_login_replaces_the_session_of_a_silent_gateway(cluster: Cluster) -> None:
+    cluster.start(disconnect_timeout_us=2_000_000)
+    start_engines(cluster)
+    paused, standby = create_gateway(cluster), create_gateway(cluster, "standby")
+    request = add_user(cluster, "ALICE", 0)
+    connection = log_in(paused, request)
+    paused.process.pause()
+    wait_until(lambda: count_entries(cluster, "session_disconnect"), "the session is silent")
+    assert submit_with_half_close(standby, request, 1) == ""
+    paused.process.resume()
+    connection.read_disconnection()
 
 
 def test_half_closed_login_submits_its_orders(cluster: Cluster) -> None:
@@ -201,8 +228,24 @@ def test_paused_gateway_keeps_clients_that_sent_heartbeats(cluster: Cluster) -> 
         wait_for_packet(connection, b"+", b"logged out")
 
 
-def test_pause_before_a_read_is_not_idle_time(cluster: Cluster) -> None:
-    start_gateway(cluster)
+def test_pause_does_not_count_towards_the_order_timeout(cluster: Cluster) -> None:
+    gateway = start_gateway(cluster, order_timeout=6)
+    connection = gateway.log_in(firm=0)
+    # The paused replicas keep the session's window full until the gateway's timer has run.
+    for node in REPLICAS:
+        cluster.nodes[node].pause()
+    connection.send_orders(*[b"?"] * 300)
+    gateway.connect(format_packet(b"?")).read_disconnection()
+    gateway.process.pause()
+    time.sleep(6.5)
+    gateway.process.resume()
+    gateway.connect(format_packet(b"?")).read_disconnection()
+    for node in REPLICAS:
+        cluster.nodes[node].resume()
+    enter_order(connection, 1)
+
+
+def stop_gateway_before_read(cluster: Cluster) -> tuple[Gateway, Connection]:
     stop_path = cluster.directory / "stop"
     prefix = cluster.command_prefix
     cluster.command_prefix = [*prefix, "env", f"SLOTLOG_STOP_FILE={stop_path}",
@@ -213,6 +256,22 @@ def test_pause_before_a_read_is_not_idle_time(cluster: Cluster) -> None:
     stop_path.touch()
     connection.socket.sendall(format_packet(b"R"))
     wait_until(lambda: not stop_path.exists(), "the gateway stops before its read")
+    return gateway, connection
+
+
+def test_order_after_a_resume_is_not_discarded(cluster: Cluster) -> None:
+    start_gateway(cluster)
+    cluster.read_output("halt")
+    gateway, connection = stop_gateway_before_read(cluster)
+    cluster.read_output("resume")
+    connection.send_orders(format_enter_order(1))
+    gateway.process.resume()
+    wait_for_packet(connection, b"S")
+
+
+def test_pause_before_a_read_is_not_idle_time(cluster: Cluster) -> None:
+    start_gateway(cluster)
+    gateway, connection = stop_gateway_before_read(cluster)
     time.sleep(8.5)
     connection.socket.sendall(format_packet(b"R"))
     gateway.process.resume()

@@ -106,12 +106,6 @@ def send_orders_until(connection: Connection, stop_event: threading.Event) -> No
             connection.send_orders(*orders)
 
 
-class LateOrderError(AssertionError):
-    """An order committed after the close of its connection's trading day."""
-
-
-@pytest.mark.xfail(reason="replicas check a session's day on receipt of an order, not at commit",
-                   raises=LateOrderError, strict=False)
 @pytest.mark.parametrize("transport", ["shm"])
 def test_orders_in_flight_at_a_close_do_not_commit_in_the_next_day(cluster: Cluster) -> None:
     cluster.start()
@@ -131,5 +125,16 @@ def test_orders_in_flight_at_a_close_do_not_commit_in_the_next_day(cluster: Clus
             sender.join()
         connection.close()
         entries = read_entries(cluster, "--quorum", "--from", close_index, "--firm", firm)
-        if late_count := sum(entry["type"] == "order" for entry in entries):
-            raise LateOrderError(f"{late_count} orders committed after the close at {close_index}")
+        assert sum(entry["type"] == "order" for entry in entries) == 0
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+def test_halt_notice_precedes_a_logout(cluster: Cluster) -> None:
+    cluster.start()
+    start_engines(cluster)
+    gateway = create_gateway(cluster)
+    cluster.read_output("halt")
+    for _ in range(5):
+        connection = gateway.log_in(firm=0)
+        connection.socket.sendall(format_packet(b"U", b"?") + format_packet(b"O"))
+        wait_for_packet(connection, b"+", b"trading is halted")

@@ -39,7 +39,8 @@ bool charge_unless_overdrawn(RateLimiter& limiter, MonotonicTime now, Duration c
 
 void FirmGate::apply_registry() {
   is_halted_ = context_.table.get_registry().is_halted();
-  has_restrictions_ = is_halted_;
+  day_number_ = context_.table.get_registry().get_day().number;
+  has_restrictions_ = is_halted_ || lowest_last_day_ < day_number_;
   for (const auto& [firm, record] : context_.table.get_registry().get_firms()) {
     if (get_value(firm) >= restrictions_.size()) continue;
     std::unique_ptr<Restriction>& restriction = restrictions_[get_value(firm)];
@@ -55,6 +56,27 @@ void FirmGate::apply_registry() {
       exempt_windows(firm, previous ? *previous : Restriction{});
     }
   }
+}
+
+void FirmGate::set_last_day(const SessionDay& day) {
+  SessionDay& stored = last_days_[get_slot(day.session)];
+  if (get_generation(day.session) < get_generation(stored.session)) return;
+  stored = day;
+  lowest_last_day_ = std::min(lowest_last_day_, day.day_number);
+  has_restrictions_ |= lowest_last_day_ < day_number_;
+}
+
+bool FirmGate::is_halted(SessionId session) const {
+  if (is_halted_ || lowest_last_day_ >= day_number_) return is_halted_;
+  if (!last_days_.has_slot(get_slot(session)) || get_generation(session) == 0) return false;
+  const SessionDay& day = last_days_[get_slot(session)];
+  return day.session == session && day.day_number < day_number_;
+}
+
+bool FirmGate::has_just_expired(SessionSlot slot) const {
+  const SessionDay& day = last_days_[slot];
+  return day.day_number + std::uint64_t{1} == day_number_ &&
+         get_generation(day.session) >= context_.table.get_cursor(slot).generation;
 }
 
 FirmGate::Restriction* FirmGate::find_restriction(FirmId firm) const {

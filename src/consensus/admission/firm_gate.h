@@ -13,20 +13,31 @@ namespace slotlog::consensus {
 class FirmGate {
  public:
   FirmGate(const LaneContext& context, const PendingOrders& pending)
-      : context_(context), pending_(pending), restrictions_(context.table.get_firm_count()) {}
+      : context_(context),
+        pending_(pending),
+        restrictions_(context.table.get_firm_count()),
+        last_days_(context.table.get_firm_count()) {}
 
   // Call whenever the committed registry has changed.
   void apply_registry();
+  // Requires a slot of this lane.
+  void set_last_day(const SessionDay& day);
 
   // Whether to accept a client's entry. A halt refuses orders, but no open or close.
   [[nodiscard]] bool admit_entry(const Order& entry) {
-    return !has_restrictions_ ||
-           (!(is_halted_ && entry.type == EntryType::kOrder) && check_restriction(entry));
+    return !has_restrictions_ || (!(is_halted(entry.session) && entry.type == EntryType::kOrder) &&
+                                  check_restriction(entry));
   }
   [[nodiscard]] bool is_halted() const { return is_halted_; }
-  // Whether a halt refuses the resend. It then neither commits nor counts as censored.
+  // Also true once the session's last day has closed. Accepts any session id.
+  [[nodiscard]] bool is_halted(SessionId session) const;
+  // Whether the day that closed last was the last day of the slot's session.
+  [[nodiscard]] bool has_just_expired(SessionSlot slot) const;
+  // Whether a halt or the end of its last day refuses the resend. It then neither commits nor
+  // counts as censored. All replicas must agree on that, so it does not depend on set_last_day().
   [[nodiscard]] bool is_halted(const SignedOrders& resend) const {
-    return is_halted_ && has_order_entry(resend);
+    const std::uint32_t last_day = resend.last_day.value;
+    return (is_halted_ || (last_day != 0 && last_day < day_number_)) && has_order_entry(resend);
   }
   // Whether to verify a resend from `source`: a peer, or the client under this replica's own id.
   [[nodiscard]] bool admit_resend(ReplicaId source, const SignedOrders& resend);
@@ -81,6 +92,11 @@ class FirmGate {
   bool is_halted_ = false;
   // Indexed by firm; null for an active firm without a limit.
   std::vector<std::unique_ptr<Restriction>> restrictions_;
+  std::uint64_t day_number_ = 0;
+  // Of each slot's highest generation that has sent one.
+  SlotMap<SessionDay> last_days_;
+  // Of all SessionDays so far. Orders need no lookup until that day has closed.
+  std::uint32_t lowest_last_day_ = UINT32_MAX;
 };
 
 }  // namespace slotlog::consensus

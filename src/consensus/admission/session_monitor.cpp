@@ -29,6 +29,11 @@ void SessionMonitor::note_heartbeat(SessionSlot slot) {
   activity.reconnect_deadline = MonotonicTime::max();
 }
 
+bool SessionMonitor::is_abandoned(SessionSlot slot) const {
+  return activity_[slot].silent_scan_count > kScansPerTimeout ||
+         !context_.environment.has_link(slot);
+}
+
 void SessionMonitor::note_link_loss(std::span<const SessionSlot> slots, bool is_key_void) {
   std::vector<SessionId> sessions;
   for (const SessionSlot slot : slots) {

@@ -27,6 +27,8 @@ class SessionMonitor {
   void handle_echo(const Echo& echo);
   // Whether a client has queried the slot, and its link has not closed since.
   [[nodiscard]] bool has_client(SessionSlot slot) const { return activity_[slot].has_client; }
+  // See SessionState::is_abandoned.
+  [[nodiscard]] bool is_abandoned(SessionSlot slot) const;
   // Call whenever the committed registry has changed.
   void apply_registry() { may_have_void_sessions_ = true; }
   void advance_scans();

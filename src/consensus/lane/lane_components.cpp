@@ -140,6 +140,10 @@ void Lane::Components::remove_void_entries() {
       pending.remove_firm(FirmId{index});
     }
   }
+  if (registry.get_last_command().command.action != AdminAction::kCloseDay) return;
+  for (std::uint32_t index = 0; index < context.table.get_slot_count(); ++index) {
+    if (gate.has_just_expired(SessionSlot{index})) pending.remove_slot(SessionSlot{index});
+  }
 }
 
 void Lane::Components::add_client_resend(const SignedOrders& orders) {
@@ -150,7 +154,8 @@ void Lane::Components::add_client_resend(const SignedOrders& orders) {
 }
 
 void Lane::Components::answer_session_query(const SessionQuery& query) {
-  if (context.has_slot(query.slot)) sessions.note_heartbeat(query.slot);
+  if (context.has_slot(query.slot) && !query.options.value.is_probe)
+    sessions.note_heartbeat(query.slot);
   send_session_state(query);
 }
 
@@ -161,12 +166,18 @@ void Lane::Components::send_session_state(const SessionQuery& query, bool is_del
   const SessionCursor& cursor = table.get_cursor(query.slot);
   const ByteVector history =
       query.includes_history ? table.encode_history(query.slot) : ByteVector{};
+  const SessionId session = make_session_id(query.slot, cursor.generation);
+  const SessionQueryOptions& options = query.options.value;
+  const bool is_halted = table.get_registry().get_day().state != TradingState::kOpen ||
+                         (options.has_last_day && gate.is_halted(session));
+  const SessionQueryResult result{options.is_probe && sessions.is_abandoned(query.slot),
+                                  options.request_id};
   context.environment.send_session_state(
-      {make_session_id(query.slot, cursor.generation), cursor.next_sequence, cursor.is_open,
-       history, table.get_disconnect_index(query.slot),
+      {session, cursor.next_sequence, cursor.is_open, history,
+       table.get_disconnect_index(query.slot),
        table.get_registry().get_firm(get_firm(query.slot)).status,
-       gate.get_order_interval_ns(query.slot), query.includes_history,
-       table.get_registry().get_day().state != TradingState::kOpen, is_delayed});
+       gate.get_order_interval_ns(query.slot), query.includes_history, is_halted, is_delayed,
+       TrailingField<SessionQueryResult>{result}});
 }
 
 void Lane::Components::send_firm_states(FirmId firm) {

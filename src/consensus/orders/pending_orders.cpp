@@ -241,12 +241,15 @@ bool PendingOrders::remove_resolved(const SessionCursor& committed, SessionId se
 
 void PendingOrders::remove_firm(FirmId firm) {
   for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
-    const SessionSlot slot = make_session_slot(firm, number);
-    remove_from_table(slots_[slot], [](const PendingOrder& version) {
-      return !is_event(version.descriptor.sequence);
-    });
-    update_occupancy(slot, slots_[slot]);
+    remove_slot(make_session_slot(firm, number));
   }
+}
+
+void PendingOrders::remove_slot(SessionSlot slot) {
+  remove_from_table(slots_[slot], [](const PendingOrder& version) {
+    return !is_event(version.descriptor.sequence);
+  });
+  update_occupancy(slot, slots_[slot]);
 }
 
 bool PendingOrders::continue_expiry_scan(ExpiryMode mode) {

@@ -64,8 +64,9 @@ class PendingOrders {
   bool remove_resolved(const protocol::SessionCursor& committed, protocol::SessionId session,
                        std::uint64_t sequence);
 
-  // Removes the firm's versions, events aside. No block may name them afterwards.
+  // They remove all versions, events aside. No block may name them afterwards.
   void remove_firm(protocol::FirmId firm);
+  void remove_slot(protocol::SessionSlot slot);
 
   // Forgets every received echo, every expired version, and every event: one that still
   // applies is added again.

@@ -13,12 +13,6 @@ namespace slotlog::replica {
 
 // One firm link of a lane.
 struct Connection {
-  struct DayLimit {
-    protocol::SessionDay day;
-    // An entry of the session has arrived after that day.
-    bool has_expired = false;
-  };
-
   ConnectionId id;
   LinkLease link;
   // The firm whose key authenticated the link.
@@ -41,7 +35,6 @@ struct Connection {
   std::map<protocol::SessionSlot, bool> proved_slots;
   // The unflushed responses. Null on a shared-memory link of one session.
   std::unique_ptr<protocol::ClientMessageBundle> bundle;
-  std::map<protocol::SessionSlot, DayLimit> day_limits;
 };
 
 // The connections of one lane, and their outbound rings.

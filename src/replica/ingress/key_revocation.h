@@ -26,7 +26,6 @@ class KeyRevocation {
   void check_connection(Connection& connection) const;
   // A signature that was verified under a lower count may be of a void key.
   [[nodiscard]] std::uint64_t get_command_count() const { return registry_->get_command_count(); }
-  [[nodiscard]] std::uint64_t get_day_number() const { return registry_->get_day().number; }
 
  private:
   void apply_registry();

@@ -63,7 +63,6 @@ void RequestHandler::handle_request(Connection& connection, const Order& order) 
   const SessionSlot slot = get_slot(order.session);
   if (!check_attached(connection, slot)) return;
   if (!admit_orders(slot, 1)) return drop_record(connection, DropReason::kRateLimited);
-  if (!check_day(connection, order.session) && order.type == EntryType::kOrder) return;
   latency_sampler_->record_order(order, now_);
   lane_->handle_order(order, compute_order_digest(order));
 }
@@ -73,9 +72,7 @@ void RequestHandler::handle_request(Connection& connection, const SignedOrders& 
   // A delayed client signs each order once, which its commits pay for.
   if (check_attached(connection, slot) &&
       (admit_orders(slot, orders.order_count) || check_request_rate(connection, slot))) {
-    if (check_day(connection, orders.session) || !has_order_entry(orders)) {
-      lane_->handle_signed_orders(orders);
-    }
+    lane_->handle_signed_orders(orders);
   }
 }
 
@@ -95,23 +92,9 @@ void RequestHandler::handle_request(Connection& connection, const SessionDay& da
   if (!has_proved_key(connection, slot) || !slots_->has_slot(slot)) {
     return drop_record(connection, DropReason::kUnattached);
   }
-  Connection::DayLimit& limit = connection.day_limits[slot];
-  if (limit.day.session != day.session || limit.day.day_number != day.day_number) limit = {day};
-  lowest_day_number_ = std::min(lowest_day_number_, day.day_number);
+  lane_->handle_session_day(day);
   // It applies above the request rate too, because the orders behind it may be admitted.
   static_cast<void>(check_request_rate(connection, slot));
-}
-
-bool RequestHandler::check_day(Connection& connection, SessionId session) const {
-  const std::uint64_t day_number = revocation_.get_day_number();
-  if (day_number <= lowest_day_number_) [[likely]] {
-    return true;
-  }
-  const auto found = connection.day_limits.find(get_slot(session));
-  if (found == connection.day_limits.end() || found->second.day.session != session) return true;
-  Connection::DayLimit& limit = found->second;
-  limit.has_expired = day_number > limit.day.day_number;
-  return !limit.has_expired;
 }
 
 void RequestHandler::handle_request(Connection& connection, const Attach& attach) {

@@ -55,8 +55,6 @@ class RequestHandler {
   void refuse_attach(Connection& connection, protocol::AttachResult result, Duration work);
   void report_if_superseded(Connection& connection, protocol::SessionSlot slot, bool& is_attached);
   [[nodiscard]] bool check_attached(Connection& connection, protocol::SessionSlot slot);
-  // False if the session's last day has closed.
-  [[nodiscard]] bool check_day(Connection& connection, protocol::SessionId session) const;
   [[nodiscard]] bool admit_orders(protocol::SessionSlot slot, std::uint32_t order_count);
   [[nodiscard]] bool check_request_rate(Connection& connection, protocol::SessionSlot slot);
   void drop_record(Connection& connection, DropReason reason);
@@ -76,8 +74,6 @@ class RequestHandler {
   MonotonicTime now_{};
   std::size_t record_size_ = 0;
   std::size_t attach_check_count_ = 0;
-  // Of all SessionDays so far. Orders need no lookup until that day has closed.
-  std::uint32_t lowest_day_number_ = UINT32_MAX;
 };
 
 }  // namespace slotlog::replica

@@ -48,12 +48,7 @@ void LaneRouter::send_committed_through(SessionSlot slot, const CommittedThrough
 void LaneRouter::send_session_state(const SessionState& state) {
   Connection* requester = connections_->requester;
   Connection* connection = requester != nullptr ? requester : find_owner(get_slot(state.session));
-  if (connection == nullptr) return;
-  SessionState response = state;
-  const auto limit = connection->day_limits.find(get_slot(state.session));
-  response.is_halted |= limit != connection->day_limits.end() && limit->second.has_expired &&
-                        limit->second.day.session == state.session;
-  connections_->send_response(*connection, response);
+  if (connection != nullptr) connections_->send_response(*connection, state);
 }
 
 // With many links, most are quiet, and nearly every order would take a second packet.

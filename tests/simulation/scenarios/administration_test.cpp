@@ -12,12 +12,18 @@ constexpr Duration kDisconnectTimeout = 20ms;
 constexpr FirmId kFirm{0};
 
 // A resend under the firm's first key. The result points into `buffer`.
-SignedOrders sign_entry(const Order& entry, ByteVector& buffer) {
+SignedOrders sign_entry(const Order& entry, ByteVector& buffer,
+                        TrailingField<std::uint32_t> last_day = {}) {
   append_value(buffer, entry);
   const KeyedHashKeyring keyring(make_address(kFirm));
   const Digest digest = compute_order_digest(entry);
-  return {entry.session, entry.sequence, 1, buffer,
-          Authenticator(kClusterId, keyring).sign_orders({&digest, 1})};
+  return {entry.session,
+          entry.sequence,
+          1,
+          buffer,
+          Authenticator(kClusterId, keyring).sign_orders({&digest, 1}, last_day),
+          LogIndex{},
+          last_day};
 }
 
 class Administration : public Scenario {
@@ -46,6 +52,15 @@ class Administration : public Scenario {
     cluster_->world.checker.record_submission(entry);
     send_request(entry, replicas);
     return entry;
+  }
+  Order make_next_order() {
+    static constexpr std::array<std::byte, 1> kPayload{};
+    Checker& checker = cluster_->world.checker;
+    const SessionId session = get_client().get_session().get_id();
+    const Order order{session, checker.get_slot_state(get_slot(session)).sequence + 1,
+                      EntryType::kOrder, kPayload};
+    checker.record_submission(order);
+    return order;
   }
   // Gives the replicas what the firm's link could carry.
   void send_request(const ClientRequest& request,
@@ -234,6 +249,47 @@ TEST_P(Administration, HaltRefusesOrdersAndSignedResendsWithoutAViewChange) {
 
   commit_command({kResume});
   commit_orders(20);
+  EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
+}
+
+// Only two replicas get the order, so it stays pending for as long as the view is full.
+TEST_P(Administration, CloseDropsPendingOrdersOnlyOfSessionsThatEndWithTheDay) {
+  for (const std::uint32_t last_day : {1, 2}) {
+    start_cluster();
+    const Order order = make_next_order();
+    send_request(SessionDay{order.session, last_day});
+    send_request(order, std::array{kLeader, kFollower});
+    get_client().pause_process();
+    commit_command({kCloseDay});
+    const std::size_t order_count = count_type(EntryType::kOrder);
+    get_replica(kOtherFollower).kill_process();
+    cluster_->run_for(200ms);
+    EXPECT_EQ(count_type(EntryType::kOrder), order_count + last_day - 1);
+  }
+}
+
+TEST_P(Administration, SignedResendExpiresWithItsLastDay) {
+  start_cluster();
+  const std::uint64_t view_change_count = cluster_->count_view_changes();
+  commit_command({kCloseDay});
+  wait_for_replication();
+  get_client().pause_process();
+  const Order order = make_next_order();
+  const std::size_t order_count = count_type(EntryType::kOrder);
+  ByteVector buffer;
+  SignedOrders resend = sign_entry(order, buffer, {1});
+  // A liar that changes the day invalidates the signature.
+  for (const std::uint32_t last_day : {1, 0, 2}) {
+    resend.last_day = {last_day};
+    send_request(resend);
+    cluster_->run_for(500ms);
+    ASSERT_EQ(count_type(EntryType::kOrder), order_count) << last_day;
+  }
+  // A day that only one replica knows must not make it a censor.
+  send_request(SessionDay{order.session, 1}, std::array{kFollower});
+  buffer.clear();
+  send_request(sign_entry(order, buffer, {2}));
+  wait_for_count(EntryType::kOrder, order_count + 1);
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
 }
 

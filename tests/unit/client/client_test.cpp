@@ -84,6 +84,30 @@ TEST_P(ClientTest, ReusesTheHandleOfAReleasedSession) {
   }
 }
 
+TEST_P(ClientTest, OnePollReadsAResume) {
+  if (GetParam() != Transport::kSharedMemory) GTEST_SKIP() << "a network delays the report";
+  const SessionHandle session = open_session(0);
+  const auto report_halt = [&](bool is_halted) {
+    for (const ReplicaId replica : protocol::kReplicaIds) {
+      for (link::Link* link : cluster_.list_links(replica)) {
+        cluster_.send_message<protocol::ClientResponse>(
+            *link, protocol::SessionState{.is_halted = is_halted});
+      }
+    }
+  };
+  const auto is_halted = [&] { return client_.explain_refusal(session).starts_with("halted"); };
+  for (int round = 0; round < 5; ++round) {
+    report_halt(true);
+    ASSERT_TRUE(run_until(is_halted, [&] { poll_client(); }));
+    // The halt may arrive between two maintenance visits.
+    std::this_thread::sleep_for(12ms);
+    client_.poll();
+    report_halt(false);
+    client_.poll();
+    ASSERT_FALSE(is_halted());
+  }
+}
+
 TEST_P(ClientTest, WaitEndsWhileAWatchedDescriptorIsReadable) {
   const FileDescriptor event(::eventfd(1, EFD_CLOEXEC));
   client_.watch_descriptor(event.get());

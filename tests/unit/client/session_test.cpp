@@ -505,6 +505,20 @@ TEST_F(SessionTest, AnOpenThatCommitsFirstFromAnotherProcessIsSkipped) {
   EXPECT_EQ(process.false_counts, PerReplica<int>{});
 }
 
+TEST_F(SessionTest, OwnOpenDoesNotEndASessionThatMayNotSupersede) {
+  bool drops_acknowledgments = true;
+  filter_response_ = [&](ReplicaId /*replica*/, ClientResponse& response) {
+    return !drops_acknowledgments || !std::holds_alternative<Acknowledgment>(response);
+  };
+  Session& session = processes_.emplace_back(std::make_unique<Process>(0, false))->session;
+  session.forbid_superseding();
+  for (const ReplicaId replica : kReplicaIds) session.handle_connect(replica, now_);
+  run_for(500ms);
+  drops_acknowledgments = false;
+  run_for(5s);
+  EXPECT_EQ(session.get_status(), SessionStatus::kOpen);
+}
+
 TEST_F(SessionTest, OpenCompletesWhenOneReplicaLagsAndAnotherWithholdsItsAcknowledgment) {
   constexpr ReplicaId kSlowReplica{1};
   std::deque<std::pair<MonotonicTime, Acknowledgment>> delayed;
