@@ -12,7 +12,7 @@ The index was also 0 once 0.3.0 had deleted the snapshots of 0.2.0.
 logs it. `LegacySearch` obtains it before the first legacy entry is applied. Output files of format 1 count as
 evidence too. The value of a single peer is trusted only while the log has none and the other peer names none.
 
-**Open.** If 0.3.0 has also deleted all output of 0.2.0, no file has the index. It is then 0, as in a replay by 0.3.0.
+If 0.3.0 has also deleted all output of 0.2.0, no file has the index, and a replay [waits](bug-unknown-legacy-index-rewrites-output.md).
 
 **Cost.** An engine without the index reads the log up to that close twice. `close-day` first queries the status,
 which takes up to 2 s if a node hangs.

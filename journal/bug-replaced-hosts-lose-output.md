@@ -10,7 +10,9 @@
 `lagging` to its replica while that makes progress, so `wait-healthy` waits.
 
 **Open.** After two engines lose their files at once, one copy remains. Only a non-cryptographic checksum in the
-snapshot covers it, so accepting it would let one faulty engine falsify output.
+snapshot covers it, so accepting it would let one faulty engine falsify output. For the output that is already stored
+no fix exists: the log is trimmed, and nothing that two engines signed distinguishes a false copy. New output could
+carry two signatures on a digest of each segment. That is a new file format and protocol, and was not built.
 
 **Cost.** A wiped engine downloads up to `output_retention_bytes` from each peer.
 

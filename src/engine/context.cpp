@@ -66,6 +66,22 @@ void Context::publish_registry(const protocol::Registry& registry) {
   ++registry_version_;
 }
 
+ring::RefusalCounters& Context::get_refusal_counters(const link::PeerIdentity& source) const {
+  const std::lock_guard lock(mutex_);
+  return refusal_counters_[source];
+}
+
+std::map<link::PeerIdentity, ring::RefusalCounts> Context::list_refusals() const {
+  std::map<link::PeerIdentity, ring::RefusalCounts> refusals;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [source, counters] : refusal_counters_) {
+    if (const auto counts = counters.get_counts(); counts != ring::RefusalCounts{}) {
+      refusals.emplace(source, counts);
+    }
+  }
+  return refusals;
+}
+
 std::optional<crypto::PublicKey> Context::find_public_key(
     const link::PeerIdentity& identity) const {
   if (const std::optional<protocol::KeyOwner> owner = config::find_key_owner(identity)) {

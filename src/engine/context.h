@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string_view>
@@ -42,6 +43,10 @@ class Context {
   }
   [[nodiscard]] const link::Credentials& get_credentials() const { return credentials_; }
 
+  // They cover all of the source's links, and live as long as the context.
+  [[nodiscard]] ring::RefusalCounters& get_refusal_counters(const link::PeerIdentity& source) const;
+  [[nodiscard]] std::map<link::PeerIdentity, ring::RefusalCounts> list_refusals() const;
+
   const EngineOptions options;
   const config::ClusterConfig config;
   const protocol::ReplicaId replica;
@@ -53,11 +58,17 @@ class Context {
   std::atomic<bool> is_stalled = false;
   // The output of the entries up to this snapshot index is on disk.
   std::atomic<std::uint64_t> synced_output_index = 0;
+  // Of the oldest finished segment of output.
+  std::atomic<std::uint64_t> first_output_index = UINT64_MAX;
   // How many Restores the output service has applied to its files.
   std::atomic<std::uint64_t> output_restart_count = 0;
   // From the snapshot thread to the output service. They are on disk.
   Mailbox<OutputSegment> fetched_segments;
   std::atomic<bool> is_fetching_output = false;
+  // From any reader of the output files to the OutputRepairer.
+  mutable Mailbox<BlockLocation> damaged_blocks;
+  // Held to write or remove a finished segment's files, so that no repair restores a removed one.
+  mutable std::mutex output_file_mutex;
   Progress progress;
 
  private:
@@ -65,6 +76,7 @@ class Context {
   link::Credentials credentials_;
   mutable std::mutex mutex_;
   protocol::Registry registry_;
+  mutable std::map<link::PeerIdentity, ring::RefusalCounters> refusal_counters_;
   std::atomic<std::uint64_t> registry_version_ = 0;
   // The application's callback may block, for example on stderr.
   mutable link::LineQueue events_;

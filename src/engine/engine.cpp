@@ -84,6 +84,7 @@ class Engine::Implementation {
     restored_index_ = state_.get_index();
     context_.applied_index.store(restored_index_);
     last_legacy_index_ = context_.progress.get_last_legacy_index();
+    if (!last_legacy_index_ && restore.is_past_legacy_entries) last_legacy_index_.emplace();
     legacy_search_.reset();
     rewind_feed();
   }

@@ -56,21 +56,34 @@ std::size_t FirmLink::read_requests(MonotonicTime now, ring::ReadBuffer& read_bu
   for (; request_count < kRequestsPerPass && link_->has_input(); ++request_count) {
     if (!gate_->may_send_requests(owner_firm_, now)) break;
     const std::optional<ByteSpan> record = link_->receive(read_buffer);
-    if (link_->get_refusal_counters().get_counts().lost_slots != 0) is_broken_ = true;
+    check_lost_requests();
     if (!record || is_broken_) break;
     if (!dispatch_message<OutputRequest>(
             *record, [&](const auto& request) { this->handle_request(request, now); })) {
-      is_broken_ = true;
+      refuse_message();
     }
   }
   return request_count;
+}
+
+void FirmLink::check_lost_requests() {
+  const ring::RefusalCounts counts = link_->get_refusal_counters().get_counts();
+  if (counts.malformed != 0) refusals_->count_refusal(ring::Refusal::kMalformed);
+  if (counts.stale != 0) refusals_->count_refusal(ring::Refusal::kStale);
+  is_broken_ |= counts.lost_slots != 0 || counts.malformed != 0 || counts.stale != 0;
+}
+
+void FirmLink::refuse_message() {
+  refusals_->count_refusal(ring::Refusal::kMalformedMessage);
+  is_broken_ = true;
 }
 
 void FirmLink::handle_request(const OpenOutput& request, MonotonicTime now) {
   const auto position = std::ranges::lower_bound(streams_, request.stream_id, {}, &Stream::id);
   // A reader repeats the request for a refused stream.
   if (position != streams_.end() && position->id == request.stream_id) return;
-  if (streams_.size() >= kMaxOutputStreamsPerLink || request.from_sequence == 0) {
+  if (request.from_sequence == 0) return refuse_message();
+  if (streams_.size() >= kMaxOutputStreamsPerLink) {
     is_broken_ = true;
     return;
   }

@@ -14,10 +14,12 @@ namespace slotlog::engine {
 class FirmLink {
  public:
   // The references must outlive this object.
-  FirmLink(std::unique_ptr<link::Link> link, OutputHistory& history, StreamGate& gate)
+  FirmLink(std::unique_ptr<link::Link> link, OutputHistory& history, StreamGate& gate,
+           ring::RefusalCounters& refusals)
       : link_(std::move(link)),
         history_(&history),
         gate_(&gate),
+        refusals_(&refusals),
         owner_firm_(link_->get_peer().id),
         owner_key_(link_->get_peer_key()) {}
 
@@ -50,6 +52,8 @@ class FirmLink {
   };
 
   std::size_t read_requests(MonotonicTime now, ring::ReadBuffer& read_buffer);
+  void check_lost_requests();
+  void refuse_message();
   void handle_request(const protocol::OpenOutput& request, MonotonicTime now);
   void handle_request(const protocol::OutputCredit& credit, MonotonicTime now);
   void handle_request(const protocol::CloseOutput& request, MonotonicTime now);
@@ -65,6 +69,8 @@ class FirmLink {
   std::unique_ptr<link::Link> link_;
   OutputHistory* history_;
   StreamGate* gate_;
+  // The dialer's. The link has its own, to notice the loss of a request.
+  ring::RefusalCounters* refusals_;
   // The firm that is charged for the requests: the dialer, and after its key becomes void, the firm
   // of a stream.
   std::uint32_t owner_firm_;

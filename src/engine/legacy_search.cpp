@@ -3,18 +3,13 @@
 #include <fmt/format.h>
 
 namespace slotlog::engine {
-namespace {
 
 using namespace protocol;
-
-constexpr Duration kPeerTimeout = std::chrono::seconds(5);
-
-}  // namespace
 
 LegacySearch::LegacySearch(Context& context, LogFeed& feed)
     : context_(&context),
       feed_(&feed),
-      peer_deadline_(MonotonicTime::clock::now() + kPeerTimeout) {}
+      peer_deadline_(MonotonicTime::clock::now() + kPeerConnectTimeout) {}
 
 std::optional<LogIndex> LegacySearch::poll_search(Duration timeout) {
   const PeerBoundaries peers = context_->progress.get_peer_boundaries();
@@ -25,23 +20,40 @@ std::optional<LogIndex> LegacySearch::poll_search(Duration timeout) {
   if (!has_scanned_log() || (!peers.is_complete && MonotonicTime::clock::now() < peer_deadline_)) {
     return std::nullopt;
   }
-  // Nothing shows a replay by 0.3.0. This assumption is neither stored nor sent to other engines.
-  if (indexes.empty()) {
+  // A snapshot has two signatures, and so is safer than one peer's value or an assumption.
+  if (indexes.size() == 2 || get_value(peers.snapshot_index) > context_->applied_index.load()) {
+    report_wait(indexes.size() == 2
+                    ? "the peers' last legacy indexes differ; waiting for their snapshot"
+                    : "a peer has no last legacy index; waiting for its snapshot");
+    context_->is_stalled.store(true);
+  } else if (indexes.size() == 1) {
+    // This engine and one peer have lost their files, so the third is the only source.
+    if (peers.is_complete) return adopt_index(indexes[0], "one peer");
+    report_wait("only one peer reports a last legacy index; waiting for the other");
+  } else if (has_later_release_) {
+    report_wait(fmt::format(
+        "no peer or logged close has the last legacy index, and 0.3.0 may have replayed entries of "
+        "0.2.0; waiting. To continue, create the empty file {} (or, if 0.3.0 ran the engines, one "
+        "with the index of the last snapshot of 0.2.0 in 20 digits) and restart the engine",
+        (context_->directory / "snapshots" / fmt::format("{}.legacy", UINT64_MAX)).string()));
+  } else {
+    // Nothing shows that 0.3.0 ran. This assumption is neither stored nor sent to other engines.
     context_->report_event(
         "no peer or logged close has a last legacy index; all entries of 0.2.0 count as legacy");
     return LogIndex{UINT64_MAX};
   }
-  if (indexes.size() == 1) return adopt_index(indexes[0], "one peer");
-  if (!std::exchange(has_reported_conflict_, true)) {
-    context_->report_event("the peers' last legacy indexes differ; waiting for their snapshot");
-  }
-  context_->is_stalled.store(true);
   return std::nullopt;
+}
+
+void LegacySearch::report_wait(std::string reason) {
+  if (reason != reported_reason_) context_->report_event(reason);
+  reported_reason_ = std::move(reason);
 }
 
 std::optional<LogIndex> LegacySearch::scan_entries(Duration timeout) {
   for (const Entry& entry : feed_->wait_for_entries(timeout)) {
     scanned_index_ = entry.index;
+    has_later_release_ |= !entry.is_legacy;
     const std::optional<CommandRequest> request = decode_command_payload(entry.signed_command);
     if (!request) continue;
     if (const auto index = find_last_legacy_index(request->signed_command.command)) return index;

@@ -5,7 +5,8 @@
 namespace slotlog::engine {
 
 // Determines the LegacyBoundary of an engine whose files do not. It takes the value that both peers
-// report, or else the one in a later close of a day, or else that of one peer.
+// report, or else the one in a later close of a day, or else that of the only peer with files.
+// Without a source it waits, unless the log has only entries of 0.2.0.
 class LegacySearch {
  public:
   // It reads `feed` ahead of the applied index. The references must outlive this object.
@@ -17,13 +18,16 @@ class LegacySearch {
  private:
   [[nodiscard]] std::optional<protocol::LogIndex> scan_entries(Duration timeout);
   [[nodiscard]] bool has_scanned_log() const;
+  void report_wait(std::string reason);
   protocol::LogIndex adopt_index(protocol::LogIndex index, std::string_view source);
 
   Context* context_;
   LogFeed* feed_;
   MonotonicTime peer_deadline_;
   std::uint64_t scanned_index_ = 0;
-  bool has_reported_conflict_ = false;
+  // A release after 0.2.0 has logged an entry.
+  bool has_later_release_ = false;
+  std::string reported_reason_;
 };
 
 }  // namespace slotlog::engine

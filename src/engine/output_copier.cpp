@@ -1,5 +1,7 @@
 #include "engine/output_copier.h"
 
+#include <algorithm>
+
 #include "protocol/codec.h"
 
 namespace slotlog::engine {
@@ -15,7 +17,41 @@ OutputSegment find_newest_segment(const Context& context, std::uint64_t max_inde
   return {};
 }
 
+void append_records(const OutputBlock& block, const protocol::OutputRangeRead& request,
+                    ByteVector& records) {
+  std::uint64_t sequence = block.first_sequence;
+  protocol::visit_list<protocol::OutputRecord>(block.records, [&](const auto& record) {
+    if (request.first_sequence <= sequence && sequence < request.end_sequence) {
+      protocol::append_value(records, record);
+    }
+    ++sequence;
+  });
+}
+
 }  // namespace
+
+ByteVector OutputCopier::copy_range(const protocol::OutputRangeRead& request) const try {
+  const std::vector<std::uint64_t> indexes = list_output_segments(*context_);
+  auto index = std::ranges::upper_bound(indexes, get_value(request.first_index));
+  if (index != indexes.begin()) --index;
+  ByteVector records;
+  for (; index != indexes.end() && *index <= get_value(request.last_index); ++index) {
+    const OutputSegment segment = load_output_segment(*context_, *index).value_or(OutputSegment{});
+    for (const BlockLocation& location : segment.blocks) {
+      if (location.firm != get_value(request.firm) ||
+          location.end_sequence <= request.first_sequence ||
+          location.first_sequence >= request.end_sequence) {
+        continue;
+      }
+      if (const auto block = load_block(*context_, location))
+        append_records(*block, request, records);
+      if (records.size() > kMaxBlockBytes) return {};
+    }
+  }
+  return records;
+} catch (const std::system_error&) {
+  return {};
+}
 
 ByteVector OutputCopier::copy_block(const protocol::OutputBlockRead& request) try {
   if (request.block_number == 0 || request.max_index != max_index_) {

@@ -23,6 +23,8 @@ class OutputCopier {
 
   // Returns OutputBlockCopy::bytes. It blocks.
   [[nodiscard]] ByteVector copy_block(const protocol::OutputBlockRead& request);
+  // Returns OutputRangeCopy::records, of at most one block's size. It blocks.
+  [[nodiscard]] ByteVector copy_range(const protocol::OutputRangeRead& request) const;
 
  private:
   [[nodiscard]] ByteVector copy_slice_block(const protocol::OutputBlockRead& request);

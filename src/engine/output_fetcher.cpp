@@ -30,29 +30,27 @@ std::optional<CopiedBlock> merge_copies(CopiedBlock first, CopiedBlock second) {
 
 }  // namespace
 
-void OutputFetcher::restart_fetch(std::uint64_t restored_index, std::uint64_t restore_count) {
+void OutputFetcher::restart_fetch(std::uint64_t restored_index) {
   restored_index_ = restored_index;
-  restore_count_ = restore_count;
   gaps_.clear();
   discard_segment();
   attempt_time_ = {};
   attempt_interval_.reset_delay();
-  activity_deadline_ = MonotonicTime::max();
+  is_incomplete_ = true;
   context_->is_fetching_output.store(true);
 }
 
 void OutputFetcher::poll_fetch(MonotonicTime now) {
-  if (context_->output_restart_count.load() != restore_count_) return;
-  activity_deadline_ = std::min(activity_deadline_, now + kResponseTimeout);
   try {
     advance_attempt(now);
+    if (gaps_.empty()) is_incomplete_ = false;
   } catch (const std::system_error& error) {
     context_->report_event(fmt::format("cannot fetch output: {}", error.what()));
     gaps_.clear();
     discard_segment();
   }
-  if (gaps_.empty()) activity_deadline_ = {};
-  context_->is_fetching_output.store(now < activity_deadline_);
+  context_->is_fetching_output.store(is_incomplete_ && peers_[0].get_output_offer(now) &&
+                                     peers_[1].get_output_offer(now));
 }
 
 void OutputFetcher::advance_attempt(MonotonicTime now) {
@@ -65,8 +63,6 @@ void OutputFetcher::advance_attempt(MonotonicTime now) {
   }
   while (!gaps_.empty() && take_copies()) {
     resend_time_ = MonotonicTime::clock::now() + kResponseTimeout;
-    // A later attempt counts as activity only once it stores a block.
-    if (now < activity_deadline_ || file_ || fetched_bytes_ != 0) activity_deadline_ = resend_time_;
   }
   if (!gaps_.empty()) request_blocks(now);
 }
@@ -93,7 +89,11 @@ OutputBlockRead OutputFetcher::make_request(std::uint64_t block_number) const {
 }
 
 void OutputFetcher::request_blocks(MonotonicTime now) {
-  if (!peers_[0].is_reachable(now) || !peers_[1].is_reachable(now)) return;
+  // A peer that is behind would answer that it lacks the output.
+  for (const SnapshotPeer& peer : peers_) {
+    const std::optional<OutputOffer> offer = peer.get_output_offer(now);
+    if (!offer || get_value(offer->last_index) < gaps_.front().last_index) return;
+  }
   const std::uint64_t stored_count = segment_.blocks.size();
   if (now >= resend_time_) {
     resend_time_ = now + kResponseTimeout;
@@ -153,6 +153,7 @@ void OutputFetcher::start_slice(std::uint64_t first_index, std::uint64_t last_in
 }
 
 void OutputFetcher::store_block(const CopiedBlock& block) {
+  is_incomplete_ = true;
   if (!file_) {
     file_.emplace(blocks_path_, O_WRONLY | O_CREAT | O_TRUNC);
     segment_ = {block.location.segment, block.segment_last_index, {}};

@@ -14,9 +14,9 @@ class OutputFetcher {
   OutputFetcher(Context& context, std::span<SnapshotPeer> peers)
       : context_(&context), peers_(peers), blocks_path_(context.directory / "incomplete-output") {}
 
-  // Precedes the Restore with the number `restore_count`.
-  void restart_fetch(std::uint64_t restored_index, std::uint64_t restore_count);
-  // It blocks on the disk.
+  // Precedes the Restore.
+  void restart_fetch(std::uint64_t restored_index);
+  // Requires that the output service has applied that Restore. It blocks on the disk.
   void poll_fetch(MonotonicTime now);
 
  private:
@@ -43,11 +43,10 @@ class OutputFetcher {
   std::span<SnapshotPeer> peers_;
   std::filesystem::path blocks_path_;
   std::uint64_t restored_index_ = 0;
-  std::uint64_t restore_count_ = 0;
   MonotonicTime attempt_time_ = MonotonicTime::max();
   Backoff attempt_interval_{std::chrono::seconds(1), std::chrono::minutes(10)};
-  // Context::is_fetching_output is set until this time.
-  MonotonicTime activity_deadline_{};
+  // From a restore or a stored block until an attempt ends without an error.
+  bool is_incomplete_ = false;
 
   // Of the current attempt, newest first.
   std::deque<Gap> gaps_;

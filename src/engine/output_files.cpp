@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "base/whole_file.h"
@@ -18,6 +19,9 @@ namespace {
 constexpr std::string_view kDirectoryName = "output";
 constexpr std::string_view kBlocksExtension = ".output";
 constexpr std::string_view kIndexExtension = ".index";
+// A second file with the same bytes. Without an index, all of a segment's blocks would be lost.
+constexpr std::string_view kIndexCopyExtension = ".index-copy";
+constexpr std::size_t kMaxDamagedBlockCount = 64;
 constexpr std::size_t kWriteSize = 1024 * 1024;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kErrorReportInterval = std::chrono::seconds(1);
@@ -34,21 +38,45 @@ bool is_resource_error(const std::error_code& code) {
          code == std::errc::too_many_files_open_in_system || code == std::errc::not_enough_memory;
 }
 
-void remove_files(const std::filesystem::path& directory, std::uint64_t first_index) {
+void remove_files(const Context& context, const std::filesystem::path& directory,
+                  std::uint64_t first_index) {
+  const std::lock_guard lock(context.output_file_mutex);
+  std::filesystem::remove(make_indexed_path(directory, first_index, kIndexCopyExtension));
   remove_file_durably(make_indexed_path(directory, first_index, kIndexExtension));
   std::filesystem::remove(make_indexed_path(directory, first_index, kBlocksExtension));
 }
 
+// Empty if the file is missing or damaged.
+ByteVector read_index_file(const std::filesystem::path& directory, std::uint64_t first_index,
+                           std::string_view extension) {
+  ByteVector bytes = read_checksummed_file(make_indexed_path(directory, first_index, extension))
+                         .value_or(ByteVector());
+  if (!storage::decode_envelope<IndexFile>(storage::EnvelopeType::kOutputIndex, bytes))
+    bytes.clear();
+  return bytes;
+}
+
+ByteVector read_index(const std::filesystem::path& directory, std::uint64_t first_index) {
+  ByteVector bytes = read_index_file(directory, first_index, kIndexExtension);
+  if (bytes.empty()) bytes = read_index_file(directory, first_index, kIndexCopyExtension);
+  return bytes;
+}
+
+void write_index_files(const std::filesystem::path& directory, std::uint64_t first_index,
+                       ByteSpan bytes) {
+  for (const std::string_view extension : {kIndexCopyExtension, kIndexExtension}) {
+    replace_file_durably(make_indexed_path(directory, first_index, extension), bytes);
+  }
+}
+
 // The blocks have their index beside them after a crash at any step.
-void move_files(const std::filesystem::path& source, const std::filesystem::path& target,
-                std::uint64_t first_index) {
-  replace_file_durably(make_indexed_path(target, first_index, kIndexExtension),
-                       read_whole_file(make_indexed_path(source, first_index, kIndexExtension))
-                           .value_or(ByteVector()));
+void move_files(const Context& context, const std::filesystem::path& source,
+                const std::filesystem::path& target, std::uint64_t first_index) {
+  write_index_files(target, first_index, read_index(source, first_index));
   std::filesystem::rename(make_indexed_path(source, first_index, kBlocksExtension),
                           make_indexed_path(target, first_index, kBlocksExtension));
   sync_path(target);
-  remove_files(source, first_index);
+  remove_files(context, source, first_index);
 }
 
 void write_index(const Context& context, const OutputSegment& segment) {
@@ -56,8 +84,9 @@ void write_index(const Context& context, const OutputSegment& segment) {
       make_indexed_path(context.directory / kDirectoryName, segment.first_index, kBlocksExtension));
   ByteVector blocks;
   for (const BlockLocation& location : segment.blocks) protocol::append_value(blocks, location);
-  replace_file_durably(
-      make_indexed_path(context.directory / kDirectoryName, segment.first_index, kIndexExtension),
+  const std::lock_guard lock(context.output_file_mutex);
+  write_index_files(
+      context.directory / kDirectoryName, segment.first_index,
       storage::encode_envelope(storage::EnvelopeType::kOutputIndex,
                                IndexFile{context.config.cluster_id, segment.last_index, blocks}));
 }
@@ -66,10 +95,8 @@ std::optional<OutputSegment> load_index(const Context& context,
                                         const std::filesystem::path& directory,
                                         std::uint64_t first_index) {
   const auto path = make_indexed_path(directory, first_index, kIndexExtension);
-  const auto bytes = read_whole_file(path);
-  if (!bytes) return std::nullopt;
-  const auto file =
-      storage::decode_envelope<IndexFile>(storage::EnvelopeType::kOutputIndex, *bytes);
+  const ByteVector bytes = read_index(directory, first_index);
+  const auto file = storage::decode_envelope<IndexFile>(storage::EnvelopeType::kOutputIndex, bytes);
   if (!file) return std::nullopt;
   storage::check_cluster_name(file->cluster_id, context.config.cluster_id, path.string());
   OutputSegment segment{first_index, file->last_index, {}};
@@ -81,7 +108,17 @@ std::optional<OutputSegment> load_index(const Context& context,
 }  // namespace
 
 std::vector<std::uint64_t> list_output_segments(const Context& context) {
-  return list_file_indexes(context.directory / kDirectoryName, kIndexExtension);
+  std::set<std::uint64_t> indexes;
+  for (const std::string_view extension : {kIndexExtension, kIndexCopyExtension}) {
+    const auto listed = list_file_indexes(context.directory / kDirectoryName, extension);
+    indexes.insert(listed.begin(), listed.end());
+  }
+  return {indexes.begin(), indexes.end()};
+}
+
+bool has_output_segment(const Context& context, std::uint64_t first_index) {
+  return std::filesystem::exists(
+      make_indexed_path(context.directory / kDirectoryName, first_index, kIndexExtension));
 }
 
 std::optional<OutputSegment> load_output_segment(const Context& context,
@@ -110,8 +147,45 @@ std::shared_ptr<const OutputBlock> load_block(const Context& context,
   context.report_event(fmt::format("cannot read messages {} to {} of firm {} from {}: {}",
                                    location.first_sequence, location.end_sequence - 1,
                                    location.firm, path.string(), problem));
+  if (context.damaged_blocks.get_size() < kMaxDamagedBlockCount) {
+    context.damaged_blocks.push_value(location);
+  }
   return std::make_shared<OutputBlock>(
       OutputBlock{location.end_sequence, location.end_sequence, {}});
+}
+
+void repair_index_files(const Context& context, std::uint64_t first_index) {
+  const std::filesystem::path directory = context.directory / kDirectoryName;
+  const auto are_equal = [&] {
+    return read_index_file(directory, first_index, kIndexExtension) ==
+           read_index_file(directory, first_index, kIndexCopyExtension);
+  };
+  if (are_equal()) return;
+  const std::lock_guard lock(context.output_file_mutex);
+  if (are_equal()) return;
+  write_index_files(directory, first_index, read_index(directory, first_index));
+  context.report_event(fmt::format("repaired the index of the output from index {}", first_index));
+}
+
+bool rewrite_block(const Context& context, const BlockLocation& location, ByteSpan records) {
+  const std::lock_guard lock(context.output_file_mutex);
+  const std::optional<OutputSegment> segment = load_output_segment(context, location.segment);
+  if (!segment || std::ranges::count(segment->blocks, location) == 0) return false;
+  const File file(
+      make_indexed_path(context.directory / kDirectoryName, location.segment, kBlocksExtension),
+      O_RDWR | O_CREAT);
+  // A write to part of a page would fail at a bad sector.
+  const std::uint64_t first_offset = storage::align_down(location.offset, kDirectIoAlignment);
+  ByteVector pages(storage::align_up(location.offset + location.size, kDirectIoAlignment) -
+                   first_offset);
+  for (const std::size_t offset : {std::size_t{0}, pages.size() - kDirectIoAlignment}) {
+    static_cast<void>(file.try_read_at(first_offset + offset,
+                                       std::span(pages).subspan(offset, kDirectIoAlignment)));
+  }
+  copy_bytes(records, pages.data() + (location.offset - first_offset));
+  file.write_at(first_offset, pages);
+  file.sync_data();
+  return true;
 }
 
 void install_output_segment(const Context& context, const OutputSegment& segment,
@@ -141,9 +215,7 @@ std::optional<std::uint64_t> find_last_legacy_output_index(const Context& contex
   if (!std::filesystem::exists(directory)) return std::nullopt;
   std::uint64_t last_index = 0;
   for (const std::uint64_t first_index : list_output_segments(context)) {
-    const ByteVector bytes =
-        read_whole_file(make_indexed_path(directory, first_index, kIndexExtension))
-            .value_or(ByteVector());
+    const ByteVector bytes = read_index(directory, first_index);
     const auto file =
         storage::decode_envelope<IndexFile>(storage::EnvelopeType::kOutputIndex, bytes);
     if (file && storage::get_envelope_version(bytes) == 1) last_index = file->last_index;
@@ -177,15 +249,21 @@ std::vector<OutputSegment> OutputFiles::recover_segments(std::uint64_t restored_
 
   create_directories_durably(pending_directory_);
   for (const std::uint64_t first_index : list_file_indexes(pending_directory_, kBlocksExtension)) {
-    move_files(pending_directory_, directory_, first_index);
+    move_files(*context_, pending_directory_, directory_, first_index);
+  }
+  for (const std::uint64_t first_index : list_output_segments(*context_)) {
+    // Its index would hide the gap from the OutputFetcher.
+    if (!std::filesystem::exists(make_indexed_path(directory_, first_index, kBlocksExtension))) {
+      remove_files(*context_, directory_, first_index);
+    }
   }
   std::vector<OutputSegment> segments;
   for (const std::uint64_t first_index : list_file_indexes(directory_, kBlocksExtension)) {
     std::optional<OutputSegment> segment = load_index(*context_, directory_, first_index);
     if (!segment || segment->last_index > valid_index) {
-      remove_files(directory_, first_index);
+      remove_files(*context_, directory_, first_index);
     } else if (segment->last_index > restored_index) {
-      move_files(directory_, pending_directory_, first_index);
+      move_files(*context_, directory_, pending_directory_, first_index);
     } else {
       segments.push_back(std::move(*segment));
     }
@@ -207,7 +285,7 @@ void OutputFiles::finish_segment(const OutputSegment& segment) {
 }
 
 void OutputFiles::remove_segment(std::uint64_t first_index) {
-  post_write([this, first_index] { remove_files(directory_, first_index); });
+  post_write([this, first_index] { remove_files(*context_, directory_, first_index); });
 }
 
 std::shared_ptr<BlockRead> OutputFiles::read_block(const BlockLocation& location) {
@@ -274,7 +352,7 @@ void OutputFiles::write_buffer() {
 void OutputFiles::remove_pending_segments(std::uint64_t replayed_index) const {
   if (!std::filesystem::exists(pending_directory_)) return;
   for (const std::uint64_t first_index : list_file_indexes(pending_directory_, kBlocksExtension)) {
-    if (first_index <= replayed_index) remove_files(pending_directory_, first_index);
+    if (first_index <= replayed_index) remove_files(*context_, pending_directory_, first_index);
   }
 }
 

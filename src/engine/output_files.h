@@ -29,12 +29,17 @@ struct BlockRead {
 
 // The first indexes of the finished segments that are not pending, in ascending order.
 [[nodiscard]] std::vector<std::uint64_t> list_output_segments(const Context& context);
-// Nothing if its index file is missing or damaged.
+[[nodiscard]] bool has_output_segment(const Context& context, std::uint64_t first_index);
+// Nothing if both of its index files are missing or damaged.
 [[nodiscard]] std::optional<OutputSegment> load_output_segment(const Context& context,
                                                                std::uint64_t first_index);
-// The result is as in BlockRead.
+// The result is as in BlockRead. It adds a damaged block to Context::damaged_blocks.
 [[nodiscard]] std::shared_ptr<const OutputBlock> load_block(const Context& context,
                                                             const BlockLocation& location);
+// Replaces a missing or damaged index file of a segment by the other one.
+void repair_index_files(const Context& context, std::uint64_t first_index);
+// `records` has the size and the checksum of `location`. Returns false if no index has that block.
+bool rewrite_block(const Context& context, const BlockLocation& location, ByteSpan records);
 // Renames the file at `blocks_path` to that of `segment`, and writes its index file.
 void install_output_segment(const Context& context, const OutputSegment& segment,
                             const std::filesystem::path& blocks_path);

@@ -36,12 +36,13 @@ void OutputHistory::restart_history(std::uint64_t index, std::uint64_t valid_ind
   }
   open_segment_ = {.first_index = index + 1};
   segments_.clear();
-  stored_bytes_ = 0;
+  cache_.clear();
+  stored_bytes_ = cached_bytes_ = cached_capacity_ = 0;
   for (const OutputSegment& segment : files_.recover_segments(index, valid_index)) {
     for (const BlockLocation& location : segment.blocks) {
       // Only the output of a log that operator recovery replaced can exceed the snapshot's.
       if (location.end_sequence > get_last_sequence(location.firm) + 1) continue;
-      get_firm(location.firm).sealed_blocks.push_back({location, {}});
+      get_firm(location.firm).sealed_blocks.push_back(location);
     }
     add_segment(segment);
   }
@@ -75,22 +76,22 @@ void OutputHistory::insert_segment(const OutputSegment& segment) {
       std::ranges::find(segments_, segment.first_index, &StoredSegment::first_index);
   if (replaced != segments_.end()) {
     for (Firm& firm : firms_) {
-      std::erase_if(firm.sealed_blocks, [&](const SealedBlock& block) {
-        return block.location.segment == segment.first_index;
-      });
+      BlockList& blocks = firm.sealed_blocks;
+      blocks.erase(
+          std::ranges::lower_bound(blocks, segment.first_index, {}, &BlockLocation::segment),
+          std::ranges::upper_bound(blocks, segment.first_index, {}, &BlockLocation::segment));
     }
     stored_bytes_ -= replaced->size;
     segments_.erase(replaced);
   }
-  std::map<std::uint32_t, std::vector<SealedBlock>> firm_blocks;
+  std::map<std::uint32_t, std::vector<BlockLocation>> firm_blocks;
   for (const BlockLocation& location : segment.blocks) {
-    firm_blocks[location.firm].push_back({location, {}});
+    firm_blocks[location.firm].push_back(location);
   }
   for (const auto& [firm, blocks] : firm_blocks) {
-    std::deque<SealedBlock>& stored = get_firm(firm).sealed_blocks;
+    BlockList& stored = get_firm(firm).sealed_blocks;
     const auto position =
-        std::ranges::upper_bound(stored, segment.first_index, {},
-                                 [](const SealedBlock& block) { return block.location.segment; });
+        std::ranges::upper_bound(stored, segment.first_index, {}, &BlockLocation::segment);
     stored.insert(position, blocks.begin(), blocks.end());
   }
   add_segment(segment);
@@ -138,13 +139,21 @@ void OutputHistory::seal_block(std::uint32_t firm) {
                                .offset = open_segment_.get_size(),
                                .checksum = storage::compute_checksum(block->records)};
   open_segment_.blocks.push_back(location);
-  output.sealed_blocks.push_back({location, block});
+  output.sealed_blocks.push_back(location);
   files_.append_block(location, block);
 
-  cache_.push_back(block);
-  for (cached_bytes_ += block->records.capacity(); cached_bytes_ > kCacheBytes;
-       cache_.pop_front()) {
-    cached_bytes_ -= cache_.front()->records.capacity();
+  cache_.push_back({location, block});
+  cached_bytes_ += location.size;
+  cached_capacity_ += block->records.capacity();
+  trim_cache();
+}
+
+void OutputHistory::trim_cache() {
+  while (cached_capacity_ > kCacheBytes &&
+         cached_bytes_ - cache_.front().location.size >= files_.get_backlog_bytes()) {
+    cached_bytes_ -= cache_.front().location.size;
+    cached_capacity_ -= cache_.front().block->records.capacity();
+    cache_.pop_front();
   }
 }
 
@@ -160,8 +169,8 @@ void OutputHistory::apply_retention() {
   for (; stored_bytes_ > retention_bytes_ && segments_.size() > 1; segments_.pop_front()) {
     const StoredSegment& oldest = segments_.front();
     for (Firm& firm : firms_) {
-      std::deque<SealedBlock>& blocks = firm.sealed_blocks;
-      while (!blocks.empty() && blocks.front().location.segment == oldest.first_index) {
+      BlockList& blocks = firm.sealed_blocks;
+      while (!blocks.empty() && blocks.front().segment == oldest.first_index) {
         blocks.pop_front();
       }
     }
@@ -187,16 +196,19 @@ std::shared_ptr<const OutputBlock> OutputHistory::find_block(OutputCursor& curso
     return std::exchange(cursor.pending_read, nullptr)->block;
   }
   const Firm& firm = firms_[cursor.firm];
-  const auto sealed = std::ranges::upper_bound(
-      firm.sealed_blocks, cursor.next_sequence, {},
-      [](const SealedBlock& candidate) { return candidate.location.end_sequence; });
+  const auto sealed = std::ranges::upper_bound(firm.sealed_blocks, cursor.next_sequence, {},
+                                               &BlockLocation::end_sequence);
   const bool is_open = sealed == firm.sealed_blocks.end();
-  cursor.has_skipped_gap |= cursor.next_sequence < (is_open ? firm.open_block->first_sequence
-                                                            : sealed->location.first_sequence);
+  cursor.has_skipped_gap |=
+      cursor.next_sequence < (is_open ? firm.open_block->first_sequence : sealed->first_sequence);
   if (is_open) return firm.open_block;
-  std::shared_ptr<const OutputBlock> block = sealed->cached.lock();
-  if (!block) cursor.pending_read = files_.read_block(sealed->location);
-  return block;
+  const auto cached = std::ranges::lower_bound(
+      cache_, std::pair(sealed->segment, sealed->offset), {}, [](const CachedBlock& entry) {
+        return std::pair(entry.location.segment, entry.location.offset);
+      });
+  if (cached != cache_.end() && cached->location == *sealed) return cached->block;
+  cursor.pending_read = files_.read_block(*sealed);
+  return nullptr;
 }
 
 }  // namespace slotlog::engine

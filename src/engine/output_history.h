@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/deque.hpp>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -42,6 +43,10 @@ class OutputHistory {
   // No block may hold records of two days.
   void set_days(const DayHistory& days) { days_ = days; }
   [[nodiscard]] const DayHistory& get_days() const { return days_; }
+  // Of the oldest finished segment; UINT64_MAX without one.
+  [[nodiscard]] std::uint64_t get_first_index() const {
+    return segments_.empty() ? UINT64_MAX : segments_.front().first_index;
+  }
   // False while the disk is too far behind.
   [[nodiscard]] bool has_room() const;
 
@@ -53,13 +58,18 @@ class OutputHistory {
   protocol::OutputChunk read_chunk(OutputCursor& cursor);
 
  private:
-  struct SealedBlock {
+  struct CachedBlock {
     BlockLocation location;
-    std::weak_ptr<const OutputBlock> cached;
+    std::shared_ptr<const OutputBlock> block;
   };
+  // malloc() serves small requests from the chunks that this thread has freed, which are the
+  // applying thread's. Keeping those for as long as the output would fragment that thread's heap.
+  using BlockList =
+      boost::container::deque<BlockLocation, void,
+                              boost::container::deque_options_t<boost::container::block_size<64>>>;
   struct Firm {
     std::shared_ptr<OutputBlock> open_block = std::make_shared<OutputBlock>();
-    std::deque<SealedBlock> sealed_blocks;
+    BlockList sealed_blocks;
   };
   struct StoredSegment {
     std::uint64_t first_index = 0;
@@ -68,6 +78,7 @@ class OutputHistory {
 
   Firm& get_firm(std::uint32_t firm);
   void seal_block(std::uint32_t firm);
+  void trim_cache();
   void add_segment(const OutputSegment& segment);
   void apply_retention();
   bool locate_block(OutputCursor& cursor);
@@ -82,8 +93,10 @@ class OutputHistory {
   OutputSegment open_segment_;
   std::deque<StoredSegment> segments_;
   std::uint64_t stored_bytes_ = 0;
-  std::deque<std::shared_ptr<const OutputBlock>> cache_;
+  // In file order. It includes every block that has not been written.
+  std::deque<CachedBlock> cache_;
   std::uint64_t cached_bytes_ = 0;
+  std::uint64_t cached_capacity_ = 0;
 };
 
 }  // namespace slotlog::engine

@@ -66,12 +66,18 @@ std::size_t OutputService::run_pass(MonotonicTime now) {
     std::visit([this](const auto& held) { handle_command(held); }, *command);
   }
   insert_fetched_segments();
+  publish_first_index();
   // It precedes the check of the keys, so that they are at least as recent.
   const MonotonicTime key_time = context_->progress.get_caught_up_time();
   work_count += update_links();
   const protocol::EngineState state = context_->progress.get_state(now);
   for (FirmLink& link : links_) work_count += link.run_pass(now, key_time, state, read_buffer_);
   return work_count;
+}
+
+void OutputService::publish_first_index() {
+  const std::uint64_t index = history_.get_first_index();
+  if (context_->first_output_index.load() != index) context_->first_output_index.store(index);
 }
 
 void OutputService::insert_fetched_segments() {
@@ -95,7 +101,8 @@ std::size_t OutputService::update_links() {
     on_peer_link_(std::move(link));
   } else if (has_history_) {
     poller_.add_link(*link);
-    links_.emplace_back(std::move(link), history_, gate_);
+    ring::RefusalCounters& refusals = context_->get_refusal_counters(link->get_peer());
+    links_.emplace_back(std::move(link), history_, gate_, refusals);
   }
   return 1;
 }
@@ -113,6 +120,7 @@ void OutputService::handle_command(const OutputRestart& restart) {
   insert_fetched_segments();
   history_.restart_history(restart.index, restart.valid_index, restart.message_counts);
   history_.set_days(restart.days);
+  publish_first_index();
   ++context_->output_restart_count;
   has_history_ = true;
 }

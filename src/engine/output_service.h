@@ -54,6 +54,7 @@ class OutputService {
 
  private:
   std::size_t run_pass(MonotonicTime now);
+  void publish_first_index();
   void insert_fetched_segments();
   std::size_t update_links();
   void handle_command(const OutputBatch& batch);

@@ -10,11 +10,16 @@
 
 namespace slotlog::engine {
 
+// How long a starting engine waits for a peer before it decides without it.
+inline constexpr Duration kPeerConnectTimeout = std::chrono::seconds(5);
+
 // What the peers have reported about their LegacyBoundary.
 struct PeerBoundaries {
   // Whether both are reachable, so that a missing value is one that the peer does not know.
   bool is_complete = false;
   std::vector<protocol::LogIndex> last_indexes;
+  // The newest accepted snapshot of a reachable peer that reports none.
+  protocol::LogIndex snapshot_index{};
 };
 
 // What an engine's threads know about whether it works. Thread-safe.

@@ -34,6 +34,12 @@ SnapshotVote make_vote(const Context& context, const SnapshotDescriptor& snapsho
                         make_snapshot_statement(context.config.get_cluster_id(), snapshot))};
 }
 
+// Snapshots of different state versions always differ, so only their output is compared.
+bool differs_only_in_version(const SnapshotSummary& own, const SnapshotSummary& accepted) {
+  return own.state_version != accepted.state_version && own.index == accepted.index &&
+         own.output_checksum == accepted.output_checksum;
+}
+
 bool may_start_download(const SnapshotPeer& peer, const SnapshotPeer& other_peer,
                         MonotonicTime now) {
   return peer.may_download(now) && !peer.is_downloading() && !other_peer.is_downloading();
@@ -56,7 +62,7 @@ EngineStatus SnapshotManager::get_status() const {
 
 std::size_t SnapshotManager::run_pass(MonotonicTime now) try {
   const std::size_t work_count = poll_links(now);
-  output_fetcher_.poll_fetch(now);
+  maintain_output(now);
   if (now < tick_time_) return work_count;
   tick_time_ = now + kTickInterval;
   run_tick(now);
@@ -65,6 +71,19 @@ std::size_t SnapshotManager::run_pass(MonotonicTime now) try {
   context_->report_event(fmt::format("cannot maintain snapshots: {}", error.what()));
   tick_time_ = now + kDiskRetryDelay;
   return 0;
+}
+
+bool SnapshotManager::is_output_restored() const {
+  return restore_count_ != 0 && context_->output_restart_count.load() == restore_count_;
+}
+
+void SnapshotManager::maintain_output(MonotonicTime now) {
+  if (!is_output_restored()) return;
+  if (is_deleting_output_) store_.clear_divergence_index();
+  is_deleting_output_ = false;
+  output_fetcher_.poll_fetch(now);
+  output_repairer_.poll_repair(now);
+  if (now >= tick_time_) output_scrubber_.poll_scrub(now);
 }
 
 std::size_t SnapshotManager::poll_links(MonotonicTime now) {
@@ -85,6 +104,9 @@ void SnapshotManager::run_tick(MonotonicTime now) {
   sign_saved_state();
   // It precedes the steps that write, so that the peers get the votes even if this disk is full.
   publish_status(now);
+  if (peers_[0].get_output_offer(now) && peers_[1].get_output_offer(now)) {
+    peer_deadline_ = now + kPeerConnectTimeout;
+  }
   update_legacy_boundaries(now);
   accept_votes();
   compare_with_peers(now);
@@ -92,7 +114,7 @@ void SnapshotManager::run_tick(MonotonicTime now) {
   follow_peer(peers_[1], peers_[0], now);
   fetch_missing_snapshots(peers_[0], peers_[1], now);
   fetch_missing_snapshots(peers_[1], peers_[0], now);
-  if (should_restore(get_accepted_index())) restore_newest();
+  if (should_restore(get_accepted_index(), now)) restore_newest();
   store_.apply_retention();
   scrub_snapshots(now);
   check_keys(now);
@@ -122,7 +144,9 @@ void SnapshotManager::restore_at_start_up() {
     if (restore_newest()) return;
   }
   ++restore_count_;
-  restores_.push_value({.valid_output_index = store_.get_verified_output_index()});
+  restores_.push_value({.valid_output_index = store_.get_divergence_index().value_or(
+                            store_.get_verified_output_index())});
+  is_deleting_output_ = true;
 }
 
 void SnapshotManager::sign_saved_state() {
@@ -134,6 +158,7 @@ void SnapshotManager::sign_saved_state() {
   passed_index_ = state.index;
   const SnapshotDescriptor snapshot{LogIndex{state.index}, state.bytes.size(),
                                     crypto::compute_digest({state.bytes})};
+  if (snapshot == store_.get_newest().snapshot) store_.clear_divergence_index();
   candidates_.push_back({make_vote(*context_, snapshot), std::move(state.bytes)});
   if (candidates_.size() > kMaxCandidateCount || state.index <= get_accepted_index()) {
     drop_oldest_candidate();
@@ -143,7 +168,7 @@ void SnapshotManager::sign_saved_state() {
 void SnapshotManager::accept_votes() {
   for (auto candidate = candidates_.rbegin(); candidate != candidates_.rend(); ++candidate) {
     if (const auto certificate = certify_vote(candidate->vote)) {
-      return store_snapshot(*certificate, candidate->bytes);
+      return accept_candidate(*certificate, *candidate);
     }
   }
 }
@@ -200,10 +225,14 @@ void SnapshotManager::follow_peer(SnapshotPeer& peer, const SnapshotPeer& other_
         !store_.get_missing_snapshots().contains(fetched_index)) {
       return;
     }
+    // A later start would take all output up to the stored snapshot for verified.
+    if (should_discard_output(*download, now))
+      store_.store_divergence_index(store_.get_verified_output_index());
     store_snapshot(download->certificate, download->bytes);
     ++fetched_count_;
   }
-  const std::optional<SnapshotCertificate> certificate = peer.get_certificate(other_peer);
+  std::optional<SnapshotCertificate> certificate = peer.get_certificate(other_peer);
+  if (!certificate) certificate = find_surviving_snapshot(peer, other_peer, now);
   const std::uint64_t index = certificate ? get_value(certificate->snapshot.index) : 0;
   if (index <= get_accepted_index()) return;
 
@@ -211,9 +240,9 @@ void SnapshotManager::follow_peer(SnapshotPeer& peer, const SnapshotPeer& other_
     return candidate.vote.snapshot.index;
   });
   if (own != candidates_.end() && own->vote.snapshot == certificate->snapshot) {
-    return store_snapshot(*certificate, own->bytes);
+    return accept_candidate(*certificate, *own);
   }
-  if ((index > passed_index_ && !should_restore(index)) ||
+  if ((index > passed_index_ && !should_restore(index, now)) ||
       !may_start_download(peer, other_peer, now)) {
     return;
   }
@@ -221,6 +250,45 @@ void SnapshotManager::follow_peer(SnapshotPeer& peer, const SnapshotPeer& other_
     divergence_ = {get_accepted_index(), read_snapshot_summary(own->bytes)};
   }
   peer.start_download(*certificate, now);
+}
+
+// A recovery from one host leaves one engine with snapshots, whose second signatures are void if
+// the other two have new keys. Only that host's word can then restore the state, as it did the log.
+std::optional<SnapshotCertificate> SnapshotManager::find_surviving_snapshot(
+    const SnapshotPeer& peer, const SnapshotPeer& other_peer, MonotonicTime now) const {
+  const SnapshotCertificate& certificate = peer.get_reported_certificate();
+  const bool is_only_source = context_->is_stalled.load() &&
+                              store_.get_verified_output_index() == 0 &&
+                              other_peer.is_reachable(now) &&
+                              other_peer.get_reported_certificate().snapshot.index == LogIndex{};
+  if (!is_only_source || certificate.cluster_generation == 0 ||
+      certificate.cluster_generation >= context_->config.generation ||
+      !is_kept_by_recovery(*context_, certificate) || !peer.find_vote(certificate.snapshot)) {
+    return std::nullopt;
+  }
+  return certificate;
+}
+
+// Of the output that no accepted snapshot of this engine has verified. If nothing shows that it is
+// wrong, it is discarded only when both peers can replace it.
+bool SnapshotManager::should_discard_output(const AcceptedSnapshot& download,
+                                            MonotonicTime now) const {
+  const std::uint64_t index = get_value(download.certificate.snapshot.index);
+  if (index <= get_accepted_index()) return false;
+  if (divergence_) {
+    return !differs_only_in_version(divergence_->own_snapshot,
+                                    read_snapshot_summary(download.bytes));
+  }
+  return context_->progress.get_state(now) == EngineState::kDiverged ||
+         (index > passed_index_ &&
+          can_fetch_output(store_.get_verified_output_index(), index, now));
+}
+
+// Its digest covers a checksum of all output, so no stored output differs.
+void SnapshotManager::accept_candidate(const SnapshotCertificate& certificate,
+                                       const Candidate& candidate) {
+  store_.clear_divergence_index();
+  store_snapshot(certificate, candidate.bytes);
 }
 
 // Those above the accepted index are left to follow_peer(), which compares them with the state.
@@ -259,12 +327,25 @@ void SnapshotManager::offer_buffer(ByteVector buffer, std::size_t snapshot_size)
 }
 
 // Whether an accepted snapshot at `index` should replace the state.
-bool SnapshotManager::should_restore(std::uint64_t index) const {
+bool SnapshotManager::should_restore(std::uint64_t index, MonotonicTime now) const {
   if (divergence_) return index >= divergence_->own_snapshot.index;
   const std::uint64_t applied_index = std::max(passed_index_, context_->applied_index.load());
   if (index <= applied_index) return false;
-  return context_->is_stalled.load() ||
-         (index - applied_index) / context_->options.snapshot_interval >= kMaxReplayedIntervals;
+  if (context_->is_stalled.load()) return true;
+  // A firm needs two copies, so only a replay keeps the output that one of the peers lacks.
+  return (index - applied_index) / context_->options.snapshot_interval >= kMaxReplayedIntervals &&
+         (now >= peer_deadline_ || can_fetch_output(applied_index, index, now));
+}
+
+// Whether both peers have the same part of the output above `previous_index`, up to `last_index`.
+bool SnapshotManager::can_fetch_output(std::uint64_t previous_index, std::uint64_t last_index,
+                                       MonotonicTime now) const {
+  const std::optional<OutputOffer> first = peers_[0].get_output_offer(now);
+  const std::optional<OutputOffer> second = peers_[1].get_output_offer(now);
+  const LogIndex next_index{previous_index + 1};
+  return first && second &&
+         std::max(first->first_index, next_index) == std::max(second->first_index, next_index) &&
+         std::min(first->last_index, second->last_index) >= LogIndex{last_index};
 }
 
 // Returns false if the snapshot was damaged.
@@ -275,21 +356,25 @@ bool SnapshotManager::restore_newest() {
   const std::uint64_t valid_output_index =
       divergence_ ? report_divergence(*divergence_, read_snapshot_summary(*bytes))
                   : std::max(index, store_.get_verified_output_index());
-  output_fetcher_.restart_fetch(index, ++restore_count_);
-  restores_.push_value({std::move(*bytes), valid_output_index});
-  passed_index_ = index;
+  const std::optional<std::uint64_t> divergence_index = store_.get_divergence_index();
+  Restore restore{std::move(*bytes),
+                  std::min(valid_output_index, divergence_index.value_or(UINT64_MAX)),
+                  store_.is_past_legacy_entries(index)};
+  output_fetcher_.restart_fetch(index);
+  ++restore_count_;
+  restores_.push_value(std::move(restore));
+  is_deleting_output_ = divergence_index.has_value();
+  passed_index_ = restored_index_ = index;
   divergence_.reset();
   candidates_.clear();
   return true;
 }
 
-// Returns the index up to which the output is valid. Snapshots of different state versions always
-// differ, so only their output is compared.
+// Returns the index up to which the output is valid.
 std::uint64_t SnapshotManager::report_divergence(const Divergence& divergence,
                                                  const SnapshotSummary& accepted) {
   const SnapshotSummary& own = divergence.own_snapshot;
-  if (own.state_version != accepted.state_version && own.index == accepted.index &&
-      own.output_checksum == accepted.output_checksum) {
+  if (differs_only_in_version(own, accepted)) {
     context_->report_event(fmt::format("the accepted snapshot {} has state version {}, not {}",
                                        own.index, accepted.state_version, own.state_version));
     return own.index;
@@ -311,7 +396,11 @@ void SnapshotManager::update_legacy_boundaries(MonotonicTime now) {
   PeerBoundaries boundaries{.is_complete = true};
   for (const SnapshotPeer& peer : peers_) {
     if (!peer.is_reachable(now)) boundaries.is_complete = false;
-    if (const auto index = peer.get_last_legacy_index()) boundaries.last_indexes.push_back(*index);
+    if (const auto index = peer.get_last_legacy_index()) {
+      boundaries.last_indexes.push_back(*index);
+    } else if (peer.is_reachable(now)) {
+      boundaries.snapshot_index = std::max(boundaries.snapshot_index, peer.get_certified_index());
+    }
   }
   const std::vector<LogIndex>& indexes = boundaries.last_indexes;
   if (!context_->progress.get_last_legacy_index() && indexes.size() == 2 &&
@@ -336,6 +425,13 @@ void SnapshotManager::update_accepted_votes() {
   }
 }
 
+OutputOffer SnapshotManager::make_offer() const {
+  if (!is_output_restored()) return {};
+  const std::uint64_t last_index = std::max(restored_index_, context_->synced_output_index.load());
+  return {LogIndex{context_->first_output_index.load()},
+          LogIndex{store_.get_divergence_index().value_or(last_index)}};
+}
+
 void SnapshotManager::publish_status(MonotonicTime now) {
   const SnapshotCertificate accepted = store_.get_newest();
   update_accepted_votes();
@@ -346,7 +442,7 @@ void SnapshotManager::publish_status(MonotonicTime now) {
   for (const OutputMark& mark : context_->progress.get_marks()) append_value(marks, mark);
   ByteVector status;
   encode_message<SnapshotResponse>(SnapshotStatus{accepted, votes, marks}, status);
-  for (auto& [peer, server] : servers_) server.publish_status(status, now);
+  for (auto& [peer, server] : servers_) server.publish_status(status, make_offer(), now);
 
   const std::lock_guard lock(status_mutex_);
   status_ = {.accepted_snapshot_index = get_value(accepted.snapshot.index),

@@ -5,6 +5,8 @@
 
 #include "engine/mailbox.h"
 #include "engine/output_fetcher.h"
+#include "engine/output_repairer.h"
+#include "engine/output_scrubber.h"
 #include "engine/polling_thread.h"
 #include "engine/replicated_state.h"
 #include "engine/snapshot_peer.h"
@@ -26,6 +28,8 @@ struct Restore {
   ByteVector snapshot;
   // Stored output above this index may be wrong.
   std::uint64_t valid_output_index = 0;
+  // The last legacy index, even if it is unknown, is not above the snapshot.
+  bool is_past_legacy_entries = false;
 };
 
 // The thread that hashes and signs this engine's snapshots, stores those that a peer signed too,
@@ -81,11 +85,23 @@ class SnapshotManager {
   void store_snapshot(const protocol::SnapshotCertificate& certificate, ByteSpan bytes);
   void drop_oldest_candidate();
   void offer_buffer(ByteVector buffer, std::size_t snapshot_size);
-  [[nodiscard]] bool should_restore(std::uint64_t index) const;
+  [[nodiscard]] bool should_restore(std::uint64_t index, MonotonicTime now) const;
+  [[nodiscard]] bool can_fetch_output(std::uint64_t previous_index, std::uint64_t last_index,
+                                      MonotonicTime now) const;
+  [[nodiscard]] std::optional<protocol::SnapshotCertificate> find_surviving_snapshot(
+      const SnapshotPeer& peer, const SnapshotPeer& other_peer, MonotonicTime now) const;
+  [[nodiscard]] bool should_discard_output(const AcceptedSnapshot& download,
+                                           MonotonicTime now) const;
+  // Whether the output service has applied the latest Restore to its files.
+  [[nodiscard]] bool is_output_restored() const;
+  void maintain_output(MonotonicTime now);
+  void accept_candidate(const protocol::SnapshotCertificate& certificate,
+                        const Candidate& candidate);
   bool restore_newest();
   std::uint64_t report_divergence(const Divergence& divergence, const SnapshotSummary& accepted);
   void scrub_snapshots(MonotonicTime now);
   void check_keys(MonotonicTime now);
+  [[nodiscard]] protocol::OutputOffer make_offer() const;
   void publish_status(MonotonicTime now);
   [[nodiscard]] std::uint64_t get_accepted_index() const;
 
@@ -101,6 +117,8 @@ class SnapshotManager {
   link::Poller poller_;
   std::vector<SnapshotPeer> peers_;
   OutputFetcher output_fetcher_{*context_, peers_};
+  OutputScrubber output_scrubber_{*context_};
+  OutputRepairer output_repairer_{*context_, peers_};
   std::map<std::uint32_t, SnapshotServer> servers_;
   // For the stored snapshots.
   std::vector<protocol::SnapshotVote> accepted_votes_;
@@ -111,10 +129,15 @@ class SnapshotManager {
   // The index of the latest candidate or Restore. This engine produces no snapshot up to it again.
   std::uint64_t passed_index_ = 0;
   std::uint64_t restore_count_ = 0;
+  std::uint64_t restored_index_ = 0;
+  // The latest Restore deletes the output above the stored divergence index.
+  bool is_deleting_output_ = false;
   // Set until the next Restore.
   std::optional<Divergence> divergence_;
   std::uint64_t divergence_count_ = 0;
   std::uint64_t fetched_count_ = 0;
+  // Until then, an unreachable peer may only be slow to connect.
+  MonotonicTime peer_deadline_ = MonotonicTime::clock::now() + kPeerConnectTimeout;
   MonotonicTime tick_time_{};
   MonotonicTime scrub_time_{};
   MonotonicTime key_check_time_{};

@@ -32,7 +32,13 @@ SnapshotPeer::SnapshotPeer(const Context& context, ReplicaId peer, link::Poller&
                poller) {}
 
 std::size_t SnapshotPeer::poll_peer(MonotonicTime now, ring::ReadBuffer& read_buffer) {
-  channel_.adopt_link();
+  if (channel_.adopt_link()) {
+    channel_.get_link()->set_refusal_counters(
+        context_->get_refusal_counters({link::Role::kEngine, get_value(peer_)}));
+    // The new process may have lost its files.
+    status_time_ = MonotonicTime::min();
+    output_offer_.reset();
+  }
   link::Link* link = channel_.get_link();
   if (link != nullptr && link->is_closed()) channel_.drop_link();
   if (channel_.get_link() == nullptr) {
@@ -43,8 +49,9 @@ std::size_t SnapshotPeer::poll_peer(MonotonicTime now, ring::ReadBuffer& read_bu
   for (; message_count < kMessagesPerPass; ++message_count) {
     const std::optional<ByteSpan> record = link->receive(read_buffer);
     if (!record) break;
-    static_cast<void>(dispatch_message<SnapshotResponse>(
-        *record, [&](const auto& message) { this->handle_message(message, now); }));
+    const bool is_decoded = dispatch_message<SnapshotResponse>(
+        *record, [&](const auto& message) { this->handle_message(message, now); });
+    if (!is_decoded) link->count_malformed_message();
   }
   if (download_ && now >= download_deadline_) {
     time_per_chunk_.double_delay();
@@ -61,8 +68,8 @@ void SnapshotPeer::check_key() {
 
 const std::optional<SnapshotCertificate>& SnapshotPeer::get_certificate(
     const SnapshotPeer& other_peer) {
-  if (!unverified_certificate_) return certificate_;
-  certificate_ = std::exchange(unverified_certificate_, std::nullopt);
+  if (!std::exchange(needs_verification_, false)) return certificate_;
+  certificate_ = reported_certificate_;
   if (!verify_certificate(*context_, *certificate_)) {
     certificate_ = combine_votes(certificate_->snapshot.index, other_peer);
   }
@@ -124,7 +131,25 @@ std::optional<AcceptedSnapshot> SnapshotPeer::take_download(MonotonicTime now) {
                           std::exchange(download_, std::nullopt)->take_bytes()};
 }
 
-void SnapshotPeer::request_output_block(const OutputBlockRead& request) {
+void SnapshotPeer::request_output_range(const OutputRangeRead& request) {
+  range_request_ = request;
+  send_request(request);
+}
+
+ByteVector SnapshotPeer::take_output_range() {
+  range_request_.reset();
+  return std::exchange(range_records_, {});
+}
+
+void SnapshotPeer::handle_message(const OutputRangeCopy& copy, MonotonicTime /*now*/) {
+  if (copy.request != range_request_) return;
+  range_request_.reset();
+  range_records_.assign(copy.records.begin(), copy.records.end());
+}
+
+void SnapshotPeer::request_output_block(const OutputBlockRead& request) { send_request(request); }
+
+void SnapshotPeer::send_request(const SnapshotRequest& request) {
   link::Link& link = *channel_.get_link();
   link.send(encode_message<SnapshotRequest>(request, send_buffer_));
   link.flush();
@@ -152,7 +177,8 @@ void SnapshotPeer::handle_message(const SnapshotStatus& status, MonotonicTime no
   status_time_ = now;
   marks_.clear();
   visit_list<OutputMark>(status.marks, [this](const OutputMark& mark) { marks_.push_back(mark); });
-  unverified_certificate_ = status.accepted;
+  reported_certificate_ = status.accepted;
+  needs_verification_ = true;
   votes_.clear();
   visit_list<SnapshotVote>(status.votes,
                            [this](const SnapshotVote& vote) { votes_.push_back(vote); });

@@ -34,6 +34,14 @@ class SnapshotPeer {
   // replaced, the votes of this peer and of `other_peer` make a new one.
   [[nodiscard]] const std::optional<protocol::SnapshotCertificate>& get_certificate(
       const SnapshotPeer& other_peer);
+  // Of the latest result of get_certificate(); 0 without one.
+  [[nodiscard]] protocol::LogIndex get_certified_index() const {
+    return certificate_ ? certificate_->snapshot.index : protocol::LogIndex{};
+  }
+  // It is not verified. Its index is 0 if the peer has no snapshot.
+  [[nodiscard]] const protocol::SnapshotCertificate& get_reported_certificate() const {
+    return reported_certificate_;
+  }
   // A certificate from the votes of this peer and of `other_peer` for the snapshot at `index`.
   [[nodiscard]] std::optional<protocol::SnapshotCertificate> combine_votes(
       protocol::LogIndex index, const SnapshotPeer& other_peer) const;
@@ -59,6 +67,15 @@ class SnapshotPeer {
   // Returns a complete download that has the certified digest.
   [[nodiscard]] std::optional<AcceptedSnapshot> take_download(MonotonicTime now);
 
+  // Nothing unless the peer is reachable and serves its output.
+  [[nodiscard]] std::optional<protocol::OutputOffer> get_output_offer(MonotonicTime now) const {
+    return is_reachable(now) ? output_offer_ : std::nullopt;
+  }
+  // Requires is_reachable().
+  void request_output_range(const protocol::OutputRangeRead& request);
+  [[nodiscard]] bool is_range_pending() const { return range_request_.has_value(); }
+  // Ends the request. The result is empty without an answer.
+  [[nodiscard]] ByteVector take_output_range();
   // Requires is_reachable().
   void request_output_block(const protocol::OutputBlockRead& request);
   // Drops the answers before that to `request`, and returns whether that one has arrived.
@@ -67,6 +84,11 @@ class SnapshotPeer {
   [[nodiscard]] ByteVector take_output_copy();
 
  private:
+  void send_request(const protocol::SnapshotRequest& request);
+  void handle_message(const protocol::OutputRangeCopy& copy, MonotonicTime now);
+  void handle_message(const protocol::OutputOffer& offer, MonotonicTime /*now*/) {
+    output_offer_ = offer;
+  }
   void handle_message(const protocol::OutputBlockCopy& copy, MonotonicTime now);
   void handle_message(const protocol::SnapshotStatus& status, MonotonicTime now);
   void handle_message(const protocol::SnapshotChunk& chunk, MonotonicTime now);
@@ -79,7 +101,8 @@ class SnapshotPeer {
   const Context* context_;
   protocol::ReplicaId peer_;
   client::ReplicaChannel channel_;
-  std::optional<protocol::SnapshotCertificate> unverified_certificate_;
+  protocol::SnapshotCertificate reported_certificate_;
+  bool needs_verification_ = false;
   std::optional<protocol::SnapshotCertificate> certificate_;
   std::vector<protocol::SnapshotVote> votes_;
   std::vector<protocol::OutputMark> marks_;
@@ -97,6 +120,9 @@ class SnapshotPeer {
   Backoff time_per_chunk_{std::chrono::milliseconds(125), std::chrono::seconds(4)};
   MonotonicTime retry_time_{};
   std::deque<std::pair<protocol::OutputBlockRead, ByteVector>> output_copies_;
+  std::optional<protocol::OutputOffer> output_offer_;
+  std::optional<protocol::OutputRangeRead> range_request_;
+  ByteVector range_records_;
   ByteVector send_buffer_;
 };
 

@@ -14,11 +14,14 @@ constexpr std::size_t kRequestsPerPass = 8;
 
 }  // namespace
 
-void SnapshotServer::publish_status(const ByteVector& status, MonotonicTime now) {
-  if (status == sent_status_ && now < repeat_time_) return;
+void SnapshotServer::publish_status(const ByteVector& status, const OutputOffer& offer,
+                                    MonotonicTime now) {
+  if (status == sent_status_ && offer == sent_offer_ && now < repeat_time_) return;
   sent_status_ = status;
+  sent_offer_ = offer;
   repeat_time_ = now + kStatusRepeatInterval;
-  // It precedes the status, so a peer that has a status without it knows that there is none.
+  // These precede the status, so a peer that has a status without one knows that there is none.
+  link_->send(encode_message<SnapshotResponse>(offer, send_buffer_));
   if (const std::optional<LogIndex> index = store_->get_last_legacy_index()) {
     link_->send(encode_message<SnapshotResponse>(LegacyBoundary{*index}, send_buffer_));
   }
@@ -31,8 +34,9 @@ std::size_t SnapshotServer::serve_requests(MonotonicTime now, ring::ReadBuffer& 
   for (; request_count < kRequestsPerPass && !copy_limiter_.is_overdrawn(now); ++request_count) {
     const std::optional<ByteSpan> record = link_->receive(read_buffer);
     if (!record) break;
-    static_cast<void>(dispatch_message<SnapshotRequest>(
-        *record, [&](const auto& request) { this->serve_read(request, now); }));
+    const bool is_decoded = dispatch_message<SnapshotRequest>(
+        *record, [&](const auto& request) { this->serve_read(request, now); });
+    if (!is_decoded) link_->count_malformed_message();
   }
   link_->flush();
   if (now >= release_time_) {
@@ -61,9 +65,20 @@ void SnapshotServer::serve_read(const SnapshotRead& request, MonotonicTime now) 
 void SnapshotServer::serve_read(const OutputBlockRead& request, MonotonicTime /*now*/) {
   const MonotonicTime start_time = MonotonicTime::clock::now();
   const ByteVector bytes = output_copier_.copy_block(request);
+  charge_copy(start_time);
+  link_->send(encode_message<SnapshotResponse>(OutputBlockCopy{request, bytes}, send_buffer_));
+}
+
+void SnapshotServer::serve_read(const OutputRangeRead& request, MonotonicTime /*now*/) {
+  const MonotonicTime start_time = MonotonicTime::clock::now();
+  const ByteVector records = output_copier_.copy_range(request);
+  charge_copy(start_time);
+  link_->send(encode_message<SnapshotResponse>(OutputRangeCopy{request, records}, send_buffer_));
+}
+
+void SnapshotServer::charge_copy(MonotonicTime start_time) {
   copy_limiter_.force_charge(start_time, 2 * (MonotonicTime::clock::now() - start_time),
                              kStatusRepeatInterval);
-  link_->send(encode_message<SnapshotResponse>(OutputBlockCopy{request, bytes}, send_buffer_));
 }
 
 }  // namespace slotlog::engine

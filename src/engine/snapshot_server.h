@@ -16,10 +16,13 @@ class SnapshotServer {
  public:
   // The references must outlive the server.
   SnapshotServer(std::unique_ptr<link::Link> link, const Context& context, SnapshotStore& store)
-      : link_(std::move(link)), store_(&store), output_copier_(context) {}
+      : link_(std::move(link)), store_(&store), output_copier_(context) {
+    link_->set_refusal_counters(context.get_refusal_counters(link_->get_peer()));
+  }
 
-  // Sends an encoded SnapshotStatus if it has changed or is due again.
-  void publish_status(const ByteVector& status, MonotonicTime now);
+  // Sends an encoded SnapshotStatus and `offer` if either has changed or they are due again.
+  void publish_status(const ByteVector& status, const protocol::OutputOffer& offer,
+                      MonotonicTime now);
   // Returns a work count.
   std::size_t serve_requests(MonotonicTime now, ring::ReadBuffer& read_buffer);
   [[nodiscard]] const link::Link& get_link() const { return *link_; }
@@ -28,6 +31,8 @@ class SnapshotServer {
  private:
   void serve_read(const protocol::SnapshotRead& request, MonotonicTime now);
   void serve_read(const protocol::OutputBlockRead& request, MonotonicTime now);
+  void serve_read(const protocol::OutputRangeRead& request, MonotonicTime now);
+  void charge_copy(MonotonicTime start_time);
 
   std::unique_ptr<link::Link> link_;
   SnapshotStore* store_;
@@ -35,6 +40,7 @@ class SnapshotServer {
   // One request may scan a whole segment, so copying gets at most half of the thread's time.
   RateLimiter copy_limiter_;
   ByteVector sent_status_;
+  protocol::OutputOffer sent_offer_;
   MonotonicTime repeat_time_{};
   // The verified snapshot that the peer is reading. It may have left the store meanwhile.
   protocol::LogIndex served_index_{};

@@ -25,6 +25,11 @@ constexpr std::string_view kExtension = ".snapshot";
 constexpr std::string_view kLegacyExtension = ".legacy";
 // An empty file. This release created the directory, so its snapshot 0 is not that of 0.3.0.
 constexpr std::string_view kUnknownLegacyName = "unknown.legacy";
+// An empty file. Release 0.3.0 has applied the entries above the index in its name by its own
+// rules.
+constexpr std::string_view kReplayedExtension = ".replayed";
+// An empty file. The stored output above the index in its name may be wrong.
+constexpr std::string_view kDivergedExtension = ".diverged";
 // A copy of the header of the highest snapshot that was ever stored.
 constexpr std::string_view kLatestCertificateName = "latest-certificate";
 constexpr std::size_t kKeptSnapshotCount = 2;
@@ -47,10 +52,6 @@ std::uint64_t find_last_kept_index(const Context& context, const SnapshotCertifi
   const auto index =
       config::find_first_reassigned_index(context.config, certificate.cluster_generation);
   return std::min(get_value(get_index(certificate)), index ? *index - 1 : UINT64_MAX);
-}
-
-bool is_kept_by_recovery(const Context& context, const SnapshotCertificate& certificate) {
-  return find_last_kept_index(context, certificate) == get_value(get_index(certificate));
 }
 
 // Returns nothing if the file is missing, unreadable or too short.
@@ -93,6 +94,10 @@ ByteVector encode_header(const Context& context, const SnapshotCertificate& cert
 
 }  // namespace
 
+bool is_kept_by_recovery(const Context& context, const SnapshotCertificate& certificate) {
+  return find_last_kept_index(context, certificate) == get_value(get_index(certificate));
+}
+
 bool verify_vote(const Context& context, std::uint64_t cluster_generation,
                  const SnapshotDescriptor& snapshot, const SnapshotSignature& signature) {
   const auto key = context.find_public_key({link::Role::kEngine, get_value(signature.signer)});
@@ -122,6 +127,9 @@ SnapshotStore::SnapshotStore(const Context& context)
     verified_output_index_ = find_last_kept_index(context, *latest);
   }
   load_last_legacy_index(is_directory_new);
+  if (const auto indexes = list_file_indexes(directory_, kDivergedExtension); !indexes.empty()) {
+    divergence_index_ = indexes.front();
+  }
   write_format_marker();
   storage::record_directory_owner(context.directory, context.get_directory_owner());
   for (const std::uint64_t number : list_file_indexes(directory_, kExtension)) {
@@ -150,7 +158,29 @@ void SnapshotStore::load_last_legacy_index(bool is_directory_new) {
   if (const auto index = is_directory_new ? std::nullopt : infer_last_legacy_index()) {
     return store_last_legacy_index(*index);
   }
+  // Its snapshot 0 is that of 0.3.0, which continued from its oldest snapshot.
+  if (const auto indexes = list_file_indexes(directory_, kExtension);
+      indexes.size() > 1 && indexes[0] == 0) {
+    replace_file_durably(make_indexed_path(directory_, indexes[1], kReplayedExtension), {});
+  }
   replace_file_durably(directory_ / kUnknownLegacyName, {});
+}
+
+bool SnapshotStore::is_past_legacy_entries(std::uint64_t index) const {
+  const std::vector<std::uint64_t> bounds = list_file_indexes(directory_, kReplayedExtension);
+  return !bounds.empty() && index >= bounds.front();
+}
+
+void SnapshotStore::store_divergence_index(std::uint64_t index) {
+  if (divergence_index_) return;
+  replace_file_durably(make_indexed_path(directory_, index, kDivergedExtension), {});
+  divergence_index_ = index;
+}
+
+void SnapshotStore::clear_divergence_index() {
+  if (!divergence_index_) return;
+  remove_file_durably(make_indexed_path(directory_, *divergence_index_, kDivergedExtension));
+  divergence_index_.reset();
 }
 
 // Release 0.2.0 wrote no snapshot 0. Release 0.3.0 replayed the entries after its newest snapshot

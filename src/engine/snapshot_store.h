@@ -13,6 +13,8 @@ namespace slotlog::engine {
 // recovery has kept the entries of its snapshot.
 [[nodiscard]] bool verify_certificate(const Context& context,
                                       const protocol::SnapshotCertificate& certificate);
+[[nodiscard]] bool is_kept_by_recovery(const Context& context,
+                                       const protocol::SnapshotCertificate& certificate);
 [[nodiscard]] bool verify_vote(const Context& context, std::uint64_t cluster_generation,
                                const protocol::SnapshotDescriptor& snapshot,
                                const protocol::SnapshotSignature& signature);
@@ -56,6 +58,16 @@ class SnapshotStore {
   }
   // Has no effect if an index is stored.
   void store_last_legacy_index(protocol::LogIndex index);
+  // Whether the files show that no entry above `index` counts as legacy.
+  [[nodiscard]] bool is_past_legacy_entries(std::uint64_t index) const;
+
+  // The stored output above this index may be wrong, although later snapshots may be stored.
+  [[nodiscard]] std::optional<std::uint64_t> get_divergence_index() const {
+    return divergence_index_;
+  }
+  // Has no effect if an index is stored.
+  void store_divergence_index(std::uint64_t index);
+  void clear_divergence_index();
 
  private:
   [[nodiscard]] std::filesystem::path get_path(protocol::LogIndex index) const;
@@ -79,6 +91,7 @@ class SnapshotStore {
   MissingSnapshots missing_snapshots_;
   std::uint64_t damaged_count_ = 0;
   std::uint64_t verified_output_index_ = 0;
+  std::optional<std::uint64_t> divergence_index_;
   std::optional<protocol::LogIndex> last_legacy_index_;
   // The retain-from-index of the previous process. It applies until the replica reports.
   protocol::LogIndex initial_durable_index_{};

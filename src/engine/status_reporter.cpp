@@ -8,6 +8,8 @@ namespace {
 using namespace protocol;
 
 constexpr Duration kReportInterval = std::chrono::milliseconds(50);
+// More could overrun the ring to the replica.
+constexpr std::size_t kSourcesPerReport = 8;
 
 }  // namespace
 
@@ -26,6 +28,8 @@ void StatusReporter::report_progress(MonotonicTime now) {
     target_time_ = std::max(target_time_, feed_->get_data_time());
   }
   EngineState state = progress.get_state(now);
+  // It precedes `is_fetching_output`, which the snapshot thread sets first.
+  const std::uint8_t peer_count = progress.get_peer_count();
   // An operator must not replace another host before this engine has the stored output.
   if (state == EngineState::kRunning && context_->is_fetching_output.load()) {
     state = EngineState::kLagging;
@@ -36,7 +40,8 @@ void StatusReporter::report_progress(MonotonicTime now) {
   }
   if (const auto index = progress.get_last_legacy_index())
     feed_->send_request(LegacyBoundary{*index});
-  send_report(state, {});
+  send_refusals();
+  send_report(state, peer_count, {});
   feed_->send_request(ProgressQuery{static_cast<std::uint64_t>(now.time_since_epoch().count())});
 }
 
@@ -51,16 +56,31 @@ void StatusReporter::track_replica_progress() {
 }
 
 void StatusReporter::report_failure(std::string_view error) {
-  send_report(EngineState::kFailed, error.substr(0, EngineReport::kMaxErrorSize));
+  send_report(EngineState::kFailed, context_->progress.get_peer_count(),
+              error.substr(0, EngineReport::kMaxErrorSize));
 }
 
-void StatusReporter::send_report(EngineState state, std::string_view error) {
+void StatusReporter::send_refusals() {
+  const auto refusals = context_->list_refusals();
+  auto entry = refusals.lower_bound(next_source_);
+  for (std::size_t count = 0; entry != refusals.end() && count < kSourcesPerReport; ++entry) {
+    const auto& [source, counts] = *entry;
+    if (counts.malformed_messages == 0 && counts.malformed == 0 && counts.stale == 0) continue;
+    feed_->send_request(EngineRefusals{source.role == link::Role::kEngine, source.id,
+                                       counts.malformed_messages, counts.malformed, counts.stale});
+    ++count;
+  }
+  next_source_ = entry == refusals.end() ? link::PeerIdentity{} : entry->first;
+}
+
+void StatusReporter::send_report(EngineState state, std::uint8_t peer_count,
+                                 std::string_view error) {
   const EngineStatus status = snapshots_->get_status();
   feed_->send_request(EngineReport{.state = state,
                                    .applied_index = LogIndex{state_->get_index()},
                                    .snapshot_index = LogIndex{status.accepted_snapshot_index},
                                    .state_version = state_->get_state_machine().get_state_version(),
-                                   .peer_count = context_->progress.get_peer_count(),
+                                   .peer_count = peer_count,
                                    .divergence_count = status.divergence_count,
                                    .error = std::as_bytes(std::span(error))});
 }

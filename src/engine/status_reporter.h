@@ -21,7 +21,8 @@ class StatusReporter {
 
  private:
   void track_replica_progress();
-  void send_report(protocol::EngineState state, std::string_view error);
+  void send_report(protocol::EngineState state, std::uint8_t peer_count, std::string_view error);
+  void send_refusals();
 
   Context* context_;
   const ReplicatedState* state_;
@@ -33,6 +34,8 @@ class StatusReporter {
   MonotonicTime target_time_ = MonotonicTime::min();
   // The answer whose committed index the state has yet to reach.
   protocol::ProgressAnswer target_progress_;
+  // The first source of the next send_refusals().
+  link::PeerIdentity next_source_;
   protocol::EngineState reported_state_ = protocol::EngineState::kLagging;
 };
 

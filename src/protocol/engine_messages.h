@@ -156,9 +156,36 @@ struct OutputBlockCopy {
   ByteSpan bytes;
 };
 
-using SnapshotRequest = std::variant<SnapshotRead, OutputBlockRead>;
-using SnapshotResponse =
-    std::variant<SnapshotStatus, SnapshotChunk, LegacyBoundary, OutputBlockCopy>;
+// Asks for a firm's messages below `end_sequence`, which the entries in the index range produced.
+struct OutputRangeRead {
+  FirmId firm{};
+  std::uint64_t first_sequence = 0;
+  std::uint64_t end_sequence = 0;
+  LogIndex first_index{};
+  LogIndex last_index{};
+
+  bool operator==(const OutputRangeRead&) const = default;
+};
+
+// Those OutputRecords of `request` that the sender has.
+struct OutputRangeCopy {
+  OutputRangeRead request;
+  ByteSpan records;
+};
+
+// The range of entries whose output the sender has stored. Release 0.3.0 serves no output to its
+// peers, and does not send this.
+struct OutputOffer {
+  // The highest index if it has no output file.
+  LogIndex first_index{};
+  LogIndex last_index{};
+
+  bool operator==(const OutputOffer&) const = default;
+};
+
+using SnapshotRequest = std::variant<SnapshotRead, OutputBlockRead, OutputRangeRead>;
+using SnapshotResponse = std::variant<SnapshotStatus, SnapshotChunk, LegacyBoundary,
+                                      OutputBlockCopy, OutputRangeCopy, OutputOffer>;
 
 ByteVector make_output_statement(FirmId firm, ByteSpan channel_binding);
 ByteVector make_snapshot_statement(const ClusterId& cluster, const SnapshotDescriptor& snapshot);

@@ -62,12 +62,26 @@ struct ProgressQuery {
   std::uint64_t time_ns = 0;
 };
 
+// What an engine has refused from one source since its start, each of which proves a fault.
+struct EngineRefusals {
+  // Otherwise the source is a firm.
+  bool is_from_engine = false;
+  std::uint32_t source_id = 0;
+  std::uint64_t malformed_message_count = 0;
+  std::uint64_t malformed_slot_count = 0;
+  std::uint64_t stale_slot_count = 0;
+};
+
+constexpr bool is_valid(const EngineRefusals& refusals) {
+  return refusals.source_id < (refusals.is_from_engine ? kReplicaCount : kMaxFirmCount);
+}
+
 // A subscriber repeats an ExtractQuery until its ExtractAnswer is signed. The replica abandons one
 // that is not repeated for this long, and only then accepts another from that subscriber.
 inline constexpr std::chrono::seconds kExtractQueryTimeout{3};
 
 using SubscriberRequest = std::variant<Subscribe, Credit, ExtractQuery, TimerDue, EngineReport,
-                                       ProgressQuery, LegacyBoundary>;
+                                       ProgressQuery, LegacyBoundary, EngineRefusals>;
 
 // Whole batch records, at most kMaxBatchRecordSize bytes. Sent without records at the start of a
 // stream and periodically while it is idle.

@@ -212,8 +212,7 @@ def test_engines_continue_after_two_replicas_trimmed_without_them(cluster: Clust
 
 @pytest.mark.parametrize("transport, host_groups, damages_index_file", [
     ("shm", [(0,), (1,), (2,)], False), ("network", [(0,), (1,), (2,)], False),
-    pytest.param("shm", [(1,), (0,)], True, marks=pytest.mark.xfail(
-        reason="output files are not scrubbed", raises=AssertionError, strict=True)),
+    ("shm", [(1,), (0,)], True),
     pytest.param("shm", [(0, 1)], False, marks=pytest.mark.xfail(
         reason="one copy of the output cannot be verified", raises=AssertionError, strict=True))])
 def test_output_survives_the_loss_of_engine_files(cluster: Cluster,
@@ -268,6 +267,30 @@ def test_recovery_that_keeps_the_trimmed_log_keeps_its_snapshots(cluster: Cluste
     exchange.start_engines(*REPLICA_IDS)
     with exchange.run_checked_trading():
         assert exchange.read_report(0)["fetched_snapshots"] > 0
+
+
+@ONLY_SHM
+def test_engines_with_new_keys_restore_the_snapshot_of_the_recovered_host(cluster: Cluster) -> None:
+    exchange = Exchange(cluster, "--snapshot-interval", 100)
+    start_exchange(exchange, **RETENTION)
+
+    def is_trimmed() -> bool:
+        cluster.commit_orders(50, payload_size=1000)
+        return bool(cluster.get_replica_status(1)["first_index"] > 1)
+
+    wait_until(is_trimmed, "replica 1 has trimmed index 1")
+    wait_until_durable(cluster)
+    for host_id in (0, 2):
+        exchange.wipe_host(host_id)
+    exchange.stop_engines(1)
+    cluster.stop_nodes(*sorted(cluster.nodes, reverse=True))
+    cluster.read_output("recover", "--confirm")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    for host_id in (0, 2):
+        cluster.read_output("rotate-key", f"engine-{host_id}")
+    exchange.start_engines(*REPLICA_IDS)
+    assert exchange.wait_for_equal_states(*REPLICA_IDS)["fetched_snapshots"] > 0
 
 
 @ONLY_SHM

@@ -9,6 +9,7 @@ from harness.cluster import NODES, REPLICA_IDS, Cluster
 from harness.exchange import Exchange
 from harness.released_data import extract_fixture
 from harness.standby import start_standby, wait_until_copied
+from harness.waiting import wait_until
 
 VERSIONS = ["0.2.0", "0.3.0", "0.3.0-after-snapshot"]
 
@@ -53,19 +54,71 @@ def test_wiped_engines_keep_delivered_output(cluster: Cluster, version: str) -> 
     assert read_firm_output(exchange) == delivered
 
 
-@pytest.mark.parametrize("transport", ["shm"])
-def test_engines_without_early_output_do_not_outvote_the_third(cluster: Cluster) -> None:
-    delivered = start_upgraded_cluster(cluster, "0.3.0-after-snapshot")
-    exchange = Exchange(cluster)
-    for engine_id in (0, 1):
+def delete_output(exchange: Exchange, *engine_ids: int) -> None:
+    for engine_id in engine_ids:
         for path in (exchange.get_directory(engine_id) / "output").iterdir():
             path.unlink()
+
+
+def store_legacy_index(exchange: Exchange, engine_id: int, index: int) -> None:
+    (exchange.get_directory(engine_id) / "snapshots" / f"{index:020}.legacy").touch()
+
+
+def wait_for_legacy_event(exchange: Exchange, engine_id: int) -> str:
+    read_stderr = exchange.engines[engine_id].read_stderr
+    wait_until(lambda: "last legacy index" in read_stderr(), f"engine {engine_id} has searched")
+    return read_stderr()
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+def test_replay_waits_for_a_legacy_index_that_no_file_has(cluster: Cluster) -> None:
+    delivered = start_upgraded_cluster(cluster, "0.3.0-after-snapshot")
+    exchange = Exchange(cluster)
+    delete_output(exchange, *REPLICA_IDS)
+    close_day_and_wipe_engines(exchange)
     exchange.start_engines(*REPLICA_IDS)
-    cluster.wait_until_healthy()
-    cluster.read_output("close-day")
+    for engine_id in REPLICA_IDS:
+        assert "create the empty file" in wait_for_legacy_event(exchange, engine_id)
+        assert exchange.read_report(engine_id)["applied_index"] == 0
+    exchange.stop_engines(*REPLICA_IDS)
+    for engine_id in REPLICA_IDS:
+        store_legacy_index(exchange, engine_id, 20)
+    assert read_firm_output(exchange) == delivered
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+def test_wiped_engine_ignores_a_legacy_index_while_a_peer_is_down(cluster: Cluster) -> None:
+    start_upgraded_cluster(cluster, "0.2.0")
+    exchange = Exchange(cluster)
+    store_legacy_index(exchange, 0, 0)
+    shutil.rmtree(exchange.get_directory(1))
+    exchange.start_engines(0)
+    exchange.wait_for_equal_states(0)
+    exchange.start_engines(1)
+    assert "waiting for the other" in wait_for_legacy_event(exchange, 1)
+    assert exchange.read_report(1)["applied_index"] == 0
+
+
+def close_day_and_wipe_engines(exchange: Exchange) -> None:
+    exchange.start_engines(*REPLICA_IDS)
+    exchange.cluster.wait_until_healthy()
+    exchange.cluster.read_output("close-day")
     exchange.stop_engines(*REPLICA_IDS)
     for engine_id in REPLICA_IDS:
         shutil.rmtree(exchange.get_directory(engine_id))
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+@pytest.mark.parametrize("is_third_lying", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="only the liar's files determine the index", raises=AssertionError, strict=True))])
+def test_engines_without_early_output_do_not_outvote_the_third(cluster: Cluster,
+                                                               is_third_lying: bool) -> None:
+    delivered = start_upgraded_cluster(cluster, "0.3.0-after-snapshot")
+    exchange = Exchange(cluster)
+    delete_output(exchange, 0, 1)
+    if is_third_lying:
+        store_legacy_index(exchange, 2, 0)
+    close_day_and_wipe_engines(exchange)
     assert read_firm_output(exchange) == delivered
 
 

@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 
 from harness.cluster import REPLICAS, Cluster
-from harness.engines import start_engines
+from harness.engines import start_engine, start_engines
 from harness.process import Process
 from harness.waiting import wait_until
 
@@ -40,15 +40,12 @@ def test_malformed_message_is_counted_for_every_role(cluster: Cluster) -> None:
     wait_until(are_all_counted, "each sender has a count of malformed messages")
 
 
-class UncountedMessageError(AssertionError):
-    """A node refused a malformed message, but reports no count for its source."""
-
-
-@pytest.mark.xfail(reason="an engine keeps no count of malformed messages per source",
-                   raises=UncountedMessageError, strict=True)
 def test_engine_counts_a_malformed_message(cluster: Cluster) -> None:
     cluster.start()
     start_engines(cluster)
+    # A starting engine closes a firm's link unread.
+    wait_until(lambda: any(engine["id"] == 0 and engine["state"] == "running"
+                           for engine in cluster.get_status()["engines"]), "engine-0 runs")
     sender = start_sender(cluster, "firm-0", "engine-0", b"\xff")
     # The sender exits when the engine closes the link.
     assert sender.wait_for_exit() == 0, sender.read_stderr()
@@ -61,8 +58,17 @@ def test_engine_counts_a_malformed_message(cluster: Cluster) -> None:
         return bool(engine_status.get("applied_index", 0) >= index)
 
     wait_until(has_later_report, f"engine-0 reports index {index}")
-    if not engine_status.get("refused_messages", {}).get("firm-0", {}).get("malformed"):
-        raise UncountedMessageError(f"no count for firm-0 in {engine_status}")
+    # The sender repeats the record on each link that it gets.
+    assert engine_status["refused_messages"].keys() == {"firm-0"}
+    assert engine_status["refused_messages"]["firm-0"]["malformed"] >= 1
+
+
+def test_engine_counts_a_malformed_message_of_a_peer(cluster: Cluster) -> None:
+    cluster.start()
+    start_engine(cluster, 0)
+    start_sender(cluster, "engine-1", "engine-0", b"\xff")
+    wait_until(lambda: any(engine.get("refused_messages", {}).get("engine-1", {}).get("malformed")
+                           for engine in cluster.get_status()["engines"]), "engine-1 has a count")
 
 
 def test_endless_extract_delays_only_its_subscriber(cluster: Cluster, tmp_path: Path) -> None:

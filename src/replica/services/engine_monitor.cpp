@@ -25,6 +25,20 @@ void EngineMonitor::handle_request(const link::PeerIdentity& peer, const LegacyB
   summary_.last_legacy_index = boundary.last_index;
 }
 
+void EngineMonitor::handle_request(const link::PeerIdentity& peer, const EngineRefusals& refusals) {
+  if (peer != engine_) return;
+  const link::PeerIdentity source{refusals.is_from_engine ? link::Role::kEngine : link::Role::kFirm,
+                                  refusals.source_id};
+  const std::lock_guard lock(mutex_);
+  if (refusals.malformed_message_count != 0) {
+    summary_.refused_messages[source] = {{"malformed", refusals.malformed_message_count}};
+  }
+  if (refusals.malformed_slot_count != 0 || refusals.stale_slot_count != 0) {
+    summary_.refused_slots[source] = {{"malformed", refusals.malformed_slot_count},
+                                      {"stale", refusals.stale_slot_count}};
+  }
+}
+
 void EngineMonitor::handle_closed_link(const link::PeerIdentity& peer) {
   if (peer != engine_) return;
   const std::lock_guard lock(mutex_);

@@ -9,6 +9,7 @@
 #include "protocol/service_messages.h"
 #include "replica/runtime/channels.h"
 #include "replica/status/shared_status.h"
+#include "replica/status/source_counts.h"
 
 namespace slotlog::replica {
 
@@ -17,6 +18,8 @@ struct EngineSummary {
   protocol::EngineReport report;
   std::string error;
   std::optional<protocol::LogIndex> last_legacy_index;
+  SourceCounts refused_slots;
+  SourceCounts refused_messages;
 };
 
 // Handles what the replica's own engine sends besides its subscription.
@@ -33,6 +36,7 @@ class EngineMonitor {
   void handle_request(const link::PeerIdentity& peer, const protocol::TimerDue& request);
   void handle_request(const link::PeerIdentity& peer, const protocol::EngineReport& report);
   void handle_request(const link::PeerIdentity& peer, const protocol::LegacyBoundary& boundary);
+  void handle_request(const link::PeerIdentity& peer, const protocol::EngineRefusals& refusals);
   void handle_closed_link(const link::PeerIdentity& peer);
 
   // Any thread.

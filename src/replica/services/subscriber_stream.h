@@ -61,6 +61,9 @@ class SubscriberStream {
   void handle_request(const protocol::LegacyBoundary& boundary) {
     engine_->handle_request(get_peer(), boundary);
   }
+  void handle_request(const protocol::EngineRefusals& refusals) {
+    engine_->handle_request(get_peer(), refusals);
+  }
   [[nodiscard]] ByteSpan read_records(Cursor& cursor, MonotonicTime now);
   // Returns whether a committed command has made the link's key void.
   bool close_void_link();

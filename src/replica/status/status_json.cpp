@@ -38,6 +38,21 @@ Json make_source_json(const SourceCounts& table, std::size_t max_source_count) {
   return json;
 }
 
+template <class Report>
+std::size_t count_sources(const Report& report) {
+  return report.refused_slots.size() + report.refused_messages.size();
+}
+
+// Returns how many sources it has omitted.
+template <class Report>
+std::size_t add_refusals(const Report& report, std::size_t max_source_count, Json& json) {
+  const Json slots = make_source_json(report.refused_slots, max_source_count);
+  const Json messages = make_source_json(report.refused_messages, max_source_count);
+  json["refused_slots"] = slots;
+  json["refused_messages"] = messages;
+  return count_sources(report) - slots.size() - messages.size();
+}
+
 // Empty while the clocks and the log agree.
 std::string describe_clock_problems(const consensus::ClockStatus& clock) {
   std::vector<std::string> problems;
@@ -142,17 +157,16 @@ Json make_health_json(const StatusReport& report) {
 }  // namespace
 
 std::string format_status_json(const StatusReport& report, std::size_t max_size) {
-  const std::size_t source_count = report.refused_slots.size() + report.refused_messages.size();
+  const std::size_t source_count =
+      count_sources(report) + (report.engine ? count_sources(*report.engine) : 0);
   Json json = make_summary_json(report);
   json.update(make_health_json(report));
   json.update(make_day_json(report));
   if (report.engine) json["engine"] = make_engine_json(*report.engine);
   for (std::size_t limit = source_count;; limit /= 2) {
-    const Json slots = make_source_json(report.refused_slots, limit);
-    const Json messages = make_source_json(report.refused_messages, limit);
-    json["refused_slots"] = slots;
-    json["refused_messages"] = messages;
-    json["omitted_source_count"] = source_count - slots.size() - messages.size();
+    std::size_t omitted_count = add_refusals(report, limit, json);
+    if (report.engine) omitted_count += add_refusals(*report.engine, limit, json["engine"]);
+    json["omitted_source_count"] = omitted_count;
     std::string text = json.dump(-1, ' ', false, Json::error_handler_t::replace);
     if (text.size() <= max_size || (limit == 0 && json.erase("session_bitmaps") == 0)) return text;
   }

@@ -237,6 +237,13 @@ std::string format_metrics(const StatusReport& report) {
                       report.refused_slots);
   metrics.add_sources("refused_messages_total", "Valid records whose message was refused.",
                       report.refused_messages);
+  if (report.engine) {
+    metrics.add_sources("engine_refused_slots_total", "Ring records that the engine found invalid.",
+                        report.engine->refused_slots);
+    metrics.add_sources("engine_refused_messages_total",
+                        "Valid records whose message the engine refused.",
+                        report.engine->refused_messages);
+  }
   return metrics.get_text();
 }
 

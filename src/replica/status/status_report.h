@@ -11,9 +11,6 @@
 
 namespace slotlog::replica {
 
-// Named counts, such as {"torn": 3, "stale": 0}, for each source with a non-zero one.
-using SourceCounts = std::map<link::PeerIdentity, std::map<std::string_view, std::uint64_t>>;
-
 // Everything that a replica tells an operator.
 struct StatusReport {
   protocol::ReplicaId id{};

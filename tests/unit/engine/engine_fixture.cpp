@@ -104,6 +104,10 @@ void EngineTest::handle_request(link::Link& link, ByteSpan bytes) {
   } else if (const auto* query = std::get_if<ProgressQuery>(&request)) {
     const auto cursor = cursors_.find(link.get_channel_binding());
     if (cursor != cursors_.end()) cursor->second.pending_query = *query;
+  } else if (const auto* report = std::get_if<EngineReport>(&request)) {
+    Host& host = hosts_.at(link.get_peer().id);
+    host.report = *report;
+    host.report.error = {};
   }
 }
 

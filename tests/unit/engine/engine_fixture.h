@@ -49,6 +49,8 @@ class EngineTest : public testing::Test {
     std::uint64_t max_durable_index = UINT64_MAX;
     // The replica reports the entries above this as committed, but does not send them yet.
     std::uint64_t max_sent_index = UINT64_MAX;
+    // The latest one, without its error.
+    protocol::EngineReport report;
   };
 
   EngineTest();

@@ -32,6 +32,11 @@ class SnapshotTest : public EngineTest {
     return list_file_indexes(get_engine_directory(replica) / "output", ".index");
   }
 
+  std::filesystem::path get_output_path(std::uint32_t replica, std::uint64_t first_index,
+                                        std::string_view extension = ".output") const {
+    return make_indexed_path(get_engine_directory(replica) / "output", first_index, extension);
+  }
+
   // The replica then has the log only after `snapshot_index`.
   void wipe_host(std::uint32_t replica, std::uint64_t snapshot_index) {
     hosts_.at(replica).engine.reset();
@@ -195,6 +200,131 @@ TEST_F(SnapshotTest, SegmentsWithDifferentBoundariesAreFetched) {
     EXPECT_THAT(list_output_indexes(replica), ElementsAre(1, 101, 151, 201));
   }
   for (const std::uint32_t firm : {0, 1}) read_to_end(reader_->open_stream({.firm = firm}));
+}
+
+TEST_F(SnapshotTest, ScrubRepairsOutputFromAPeerWithOtherBoundaries) {
+  start_engines();
+  options_.snapshot_interval = 150;
+  start_engine(0);
+  last_index_ = 350;
+  commit_up_to(350);
+  hosts_[0].engine.reset();
+  hosts_[1].engine.reset();
+  std::map<std::filesystem::path, std::optional<ByteVector>> expected_files;
+  for (const auto& path :
+       {get_output_path(0, 1), get_output_path(0, 151), get_output_path(0, 1, ".index"),
+        get_output_path(0, 151, ".index-copy")}) {
+    expected_files[path] = read_whole_file(path);
+    std::filesystem::resize_file(path, 50);
+  }
+  start_engine(0);
+  run_until([&] {
+    return std::ranges::all_of(expected_files, [](const auto& file) {
+      // The padding behind the last block is arbitrary.
+      const ByteVector actual = read_whole_file(file.first).value();
+      const std::size_t size = file.second->size();
+      return actual.size() == size && std::memcmp(actual.data(), file.second->data(),
+                                                  std::min<std::size_t>(size, 150'000)) == 0;
+    });
+  });
+  for (const std::uint32_t firm : {0, 1}) read_to_end(reader_->open_stream({.firm = firm}));
+}
+
+TEST_F(SnapshotTest, AnEngineLagsUntilASlowPeerHasSuppliedItsOutput) {
+  hosts_[2].max_sent_index = 150;
+  start_engine(0);
+  start_engine(1);
+  commit_up_to(350);
+  start_engine(2);
+  run_until([&] { return get_status(2).applied_index == 150; });
+  wipe_host(1, 300);
+  for (const std::uint32_t replica : {0, 1}) hosts_.at(replica).first_index = 301;
+  start_engine(1);
+  const auto is_healthy = [&] {
+    return hosts_[1].report.state == EngineState::kRunning && hosts_[1].report.peer_count == 2;
+  };
+  last_index_ = 360;
+  run_until([&] { return hosts_[1].report.applied_index == LogIndex{360}; });
+  const MonotonicTime end_time = MonotonicTime::clock::now() + kEngineStallTimeout * 3 / 2;
+  run_until([&] { return is_healthy() || MonotonicTime::clock::now() > end_time; });
+  ASSERT_FALSE(is_healthy());
+  hosts_[2].max_sent_index = last_index_;
+  run_until(is_healthy);
+  EXPECT_THAT(list_output_indexes(1), ElementsAre(1, 101, 201));
+}
+
+TEST_F(SnapshotTest, TwoWipedEnginesReplayALogThatIsNotTrimmed) {
+  start_engines();
+  for (std::uint64_t index = 100; index <= 600; index += 100) commit_up_to(index);
+  for (const std::uint32_t replica : {1, 2}) {
+    wipe_host(replica, 0);
+    hosts_.at(replica).max_sent_index = 150;
+  }
+  for (const std::uint32_t replica : {1, 2}) start_engine(replica);
+  const MonotonicTime end_time = MonotonicTime::clock::now() + std::chrono::milliseconds(500);
+  run_until([&] { return MonotonicTime::clock::now() > end_time; });
+  for (Host& host : hosts_) host.max_sent_index = last_index_;
+  commit_up_to(600);
+  read_to_end(reader_->open_stream({.firm = 0}));
+}
+
+TEST_F(SnapshotTest, DivergentOutputIsDeletedAfterAFailedRestore) {
+  start_engines();
+  commit_up_to(100);
+  hosts_[2].machine.false_output_index = 150;
+  for (const std::uint32_t replica : {0, 1}) {
+    hosts_.at(replica).machine.state_version = 1;
+    start_engine(replica);
+  }
+  last_index_ = 250;
+  ASSERT_THROW(run_until([] { return false; }), InputError);
+  hosts_[2].machine.state_version = 1;
+  start_engine(2);
+  commit_up_to(250);
+  const auto read_index = [&](std::uint32_t replica) {
+    return read_whole_file(get_output_path(replica, 101, ".index"));
+  };
+  ASSERT_NO_FATAL_FAILURE(run_until([&] { return read_index(2) == read_index(1); }));
+  hosts_[0].engine.reset();
+  read_to_end(reader_->open_stream({.firm = 0}));
+}
+
+TEST_F(SnapshotTest, UnverifiedOutputIsReplacedWhenALaggingEngineRestores) {
+  start_engine(0);
+  start_engine(1);
+  commit_up_to(400);
+  hosts_[2].machine.false_output_index = 50;
+  hosts_[2].max_sent_index = 150;
+  // It stays less than four intervals behind until it has stored its first segment.
+  for (const std::uint32_t replica : {0, 1}) hosts_.at(replica).engine.reset();
+  start_engine(2);
+  run_until([&] { return list_output_indexes(2).size() == 1; });
+  start_engine(0);
+  start_engine(1);
+  last_index_ = 600;
+  commit_up_to(600);
+  run_until([&] {
+    return read_whole_file(get_output_path(2, 1, ".index")) ==
+           read_whole_file(get_output_path(1, 1, ".index"));
+  });
+}
+
+// Such a directory results if an engine of 0.3.0 fetches a snapshot.
+TEST_F(SnapshotTest, ASnapshotOfRelease03BoundsAnUnknownLegacyIndex) {
+  start_engines();
+  for (const std::uint64_t index : {100, 200}) commit_up_to(index);
+  for (Host& host : hosts_) host.engine.reset();
+  std::filesystem::remove_all(get_engine_directory(0) / "output");
+  std::filesystem::create_directory(get_engine_directory(0) / "output");
+  ASSERT_TRUE(std::filesystem::remove(get_engine_directory(0) / "snapshots" / "unknown.legacy"));
+  options_.replica = 0;
+  const Context context(options_);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    const SnapshotStore store(context);
+    EXPECT_FALSE(store.get_last_legacy_index());
+    EXPECT_FALSE(store.is_past_legacy_entries(99));
+    EXPECT_TRUE(store.is_past_legacy_entries(100));
+  }
 }
 
 // The mock replicas refuse the new keys, so only its lag makes the wiped engine fetch a snapshot.
