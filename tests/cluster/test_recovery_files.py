@@ -5,13 +5,16 @@ import json
 import os
 import shutil
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from harness.administration import copy_credentials
 from harness.cluster import NODES, Cluster
+from harness.standby import read_report, start_standby, wait_until_copied
 from harness.storage import flip_bit, hash_stored_files, list_segments, wait_until_durable
+from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
@@ -79,10 +82,22 @@ def test_recovery_keeps_the_target_of_a_linked_config(cluster: Cluster, tmp_path
     assert target.read_text() == expected_text and cluster.read_config()["generation"] == 2
 
 
+@pytest.fixture
+def other_volume() -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        yield Path(directory)
+
+
+@pytest.mark.parametrize("has_own_volume", [False, True])
 @pytest.mark.parametrize("variables", [{"SLOTLOG_UNREADABLE_OFFSET": 5000}, {}])
-def test_start_during_a_read_error_keeps_the_unread_entries(cluster: Cluster, tmp_path: Path,
-                                                            variables: dict[str, int]) -> None:
-    cluster.start()
+def test_start_during_a_read_error_keeps_the_unread_entries(
+        other_volume: Path, cluster: Cluster, variables: dict[str, int],
+        has_own_volume: bool) -> None:
+    cluster.initialize()
+    if has_own_volume:
+        (cluster.get_data_directory("replica-0") / "segments").symlink_to(other_volume)
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
     for _ in range(3):
         cluster.commit_orders(10)
         wait_until_durable(cluster)
@@ -90,8 +105,8 @@ def test_start_during_a_read_error_keeps_the_unread_entries(cluster: Cluster, tm
     for node in ("replica-1", "replica-2"):
         shutil.rmtree(cluster.get_data_directory(node))
     # The reads fail while the file has a second link.
-    path = list_segments(cluster, "replica-0")[0]
-    os.link(path, tmp_path / "link")
+    path = list_segments(cluster, "replica-0")[0].resolve()
+    os.link(path, path.with_name("link"))
     cluster.start_preloaded_node("replica-0", "file_faults", SLOTLOG_UNREADABLE_FILES=path,
                                  SLOTLOG_READ_ERRNO=errno.EIO, **variables)
     cluster.get_replica_status(0)
@@ -100,6 +115,29 @@ def test_start_during_a_read_error_keeps_the_unread_entries(cluster: Cluster, tm
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
     cluster.check_promises()
+
+
+def test_standby_start_during_a_read_error_keeps_the_unread_entries(cluster: Cluster,
+                                                                    tmp_path: Path) -> None:
+    cluster.start()
+    copy_directory = tmp_path / "copy"
+    standby = start_standby(cluster, copy_directory)
+    for _ in range(3):
+        cluster.commit_orders(10)
+        wait_until_durable(cluster)
+        wait_until_copied(cluster, standby)
+    assert standby.terminate() == 0
+    cluster.stop_nodes(*reversed(NODES))
+    expected_entries = cluster.read_output("tail", "--archive", copy_directory)
+    path = next(copy_directory.glob("segments/*.segment"))
+    os.link(path, tmp_path / "link")
+    cluster.command_prefix = ["env", f"LD_PRELOAD={cluster.bin_directory}/file_faults.so",
+                              "SLOTLOG_UNREADABLE_FILES=*.segment",
+                              f"SLOTLOG_READ_ERRNO={errno.EIO}", "SLOTLOG_UNREADABLE_OFFSET=5000"]
+    standby = start_standby(cluster, copy_directory)
+    wait_until(lambda: read_report(standby), "the standby has started")
+    assert standby.terminate() == 0
+    assert cluster.read_output("tail", "--archive", copy_directory) == expected_entries
 
 
 class BlockedStatusError(AssertionError):

@@ -67,12 +67,17 @@ std::vector<SegmentFile> list_last_segments(const std::filesystem::path& directo
 // Keeps all of `file` under a unique name, and only its first `valid_size` bytes under its own.
 void preserve_damaged_segment(const SegmentFile& file, std::uint64_t valid_size) {
   const auto path = file.path.parent_path() / make_unique_segment_name(file.path, file.id);
-  if (valid_size == 0) {
-    std::filesystem::rename(file.path, path);
-    return sync_path(path.parent_path());
+  const auto prefix_path = path.parent_path() / "continued.tmp";
+  if (valid_size > 0) {
+    copy_file_durably(file.path, prefix_path);
+    resize_file(prefix_path, valid_size);
+    sync_path(prefix_path);
   }
-  copy_file_durably(file.path, path);
-  resize_file(file.path, valid_size);
+  if (exists(path)) exclude_segment_file(path, "damaged");
+  // The original is the one that is kept, because a read error may be transient.
+  std::filesystem::rename(file.path, path);
+  if (valid_size > 0) std::filesystem::rename(prefix_path, file.path);
+  sync_path(path.parent_path());
 }
 
 }  // namespace

@@ -43,8 +43,8 @@ void create_detached_directory(const Options& options, const Function& write_cop
       directory.string()));
 }
 
-// Links `path` into `directory`. If that is on another volume, it gets a copy, in which unreadable
-// pages are zeros. They may become readable again, so such an original stays, with `suffix`.
+// Links `path` into `directory`. If that is on another volume, it gets a copy. Unreadable pages
+// may become readable again, so such a file stays, with `suffix`, and gets a symbolic link.
 void preserve_file(const fs::path& path, const fs::path& directory, const std::string& suffix) {
   std::error_code error;
   fs::create_hard_link(path, directory / path.filename(), error);
@@ -53,9 +53,11 @@ void preserve_file(const fs::path& path, const fs::path& directory, const std::s
     replace_file_durably(directory / path.filename(), read_whole_file(path).value());
   } catch (const std::system_error& copy_error) {
     if (!is_media_error(copy_error)) throw;
-    copy_file_durably(path, directory / path.filename());
-    const fs::path original_path = fmt::format("{}.{}", path.string(), suffix);
-    if (!fs::exists(original_path)) fs::create_hard_link(path, original_path);
+    fs::path original_path = path;
+    while (fs::exists(original_path)) original_path += "." + suffix;
+    fs::create_hard_link(path, original_path);
+    sync_path(path.parent_path());
+    fs::create_symlink(original_path.lexically_relative(directory), directory / path.filename());
   }
 }
 
