@@ -7,11 +7,11 @@
 **Cause.** Nothing read old output, and a segment's blocks were useless without its one index file.
 
 **Fix.** Each index has a copy. `OutputScrubber` reads both and every block in a cycle. `OutputRepairer` asks the peers
-for a damaged block's messages by sequence, so their segment boundaries do not matter, and writes the copy that has the
-stored checksum.
+for a damaged block's messages by sequence, so their segment boundaries do not matter, and writes them if both copies are equal
+and have the stored checksum.
 
 **Cost.** Two more syncs per segment, and one block read per 10 ms: 16 GiB take at least 90 minutes. The checksum is not
-cryptographic, so a liar could falsify a damaged block if the third engine supplies no copy.
+cryptographic, so a block that is damaged while a peer lacks its copy is not repaired.
 
-**Tests.** `SnapshotTest.ScrubRepairsOutputFromAPeerWithOtherBoundaries` and
+**Tests.** `SnapshotTest.ScrubRepairsOutputFromTwoPeersWithOtherBoundaries` and
 `test_output_survives_the_loss_of_engine_files`.

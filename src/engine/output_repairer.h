@@ -5,7 +5,7 @@
 
 namespace slotlog::engine {
 
-// Replaces each of Context::damaged_blocks by a peer's copy that has the stored checksum.
+// Replaces each of Context::damaged_blocks by the copy that both peers send.
 class OutputRepairer {
  public:
   // `context` and the two `peers` must outlive this object.
@@ -16,7 +16,7 @@ class OutputRepairer {
   void poll_repair(MonotonicTime now);
 
  private:
-  void start_repair(const BlockLocation& location, MonotonicTime now);
+  void start_repair(const BlockLocation& location);
   void finish_repair(const BlockLocation& location);
 
   const Context* context_;

@@ -202,7 +202,7 @@ TEST_F(SnapshotTest, SegmentsWithDifferentBoundariesAreFetched) {
   for (const std::uint32_t firm : {0, 1}) read_to_end(reader_->open_stream({.firm = firm}));
 }
 
-TEST_F(SnapshotTest, ScrubRepairsOutputFromAPeerWithOtherBoundaries) {
+TEST_F(SnapshotTest, ScrubRepairsOutputFromTwoPeersWithOtherBoundaries) {
   start_engines();
   options_.snapshot_interval = 150;
   start_engine(0);
@@ -218,6 +218,11 @@ TEST_F(SnapshotTest, ScrubRepairsOutputFromAPeerWithOtherBoundaries) {
     std::filesystem::resize_file(path, 50);
   }
   start_engine(0);
+  // The only running peer may lie.
+  const MonotonicTime end_time = MonotonicTime::clock::now() + std::chrono::seconds(1);
+  run_until([&] { return MonotonicTime::clock::now() > end_time; });
+  EXPECT_EQ(file_size(get_output_path(0, 1)), 50U);
+  start_engine(1);
   run_until([&] {
     return std::ranges::all_of(expected_files, [](const auto& file) {
       // The padding behind the last block is arbitrary.
