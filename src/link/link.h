@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "link/connection.h"
+#include "link/delivery_status.h"
 #include "link/identity.h"
 #include "link/input_budget.h"
 #include "link/ring_sizes.h"
@@ -63,6 +64,12 @@ class alignas(ring::kLineSize) Link {
 
   // Whether each flush costs microseconds, as it does on the network.
   [[nodiscard]] bool has_costly_flush() const { return needs_socket_polling(); }
+
+  // Whether flushed output still waits for its first transmission. May cost a system call.
+  [[nodiscard]] virtual bool has_send_backlog() const { return false; }
+  // Call every few milliseconds. `delay` omits the path's lowest round trip. On the network it
+  // costs a system call.
+  [[nodiscard]] virtual DeliveryStatus measure_delivery(MonotonicTime /*now*/) { return {}; }
 
   // One load from the ring. If false, receive() would return nothing.
   [[nodiscard]] bool has_input() const { return reader_.has_data(); }

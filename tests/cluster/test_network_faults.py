@@ -1,6 +1,7 @@
 """Partitions and packet loss between hosts in network namespaces."""
 
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -103,3 +104,20 @@ def test_udp_blocked_under_load(cluster: Cluster, network: Network) -> None:
         for host in ALL_HOSTS:
             network.drop_packets(host, "ip protocol udp")
         cluster.commit_orders(2000)
+
+
+def test_saturated_client_link_carries_few_resends(cluster: Cluster, network: Network) -> None:
+    order_count, payload_size = 64, 4096
+    start_cluster(cluster, network)
+    network.limit_bandwidth(CLIENT_HOST, megabits_per_second=8)
+    submitters = [cluster.start_submitter(firm) for firm in range(4)]
+    with ThreadPoolExecutor(len(submitters)) as executor:
+        for submitter in submitters:
+            executor.submit(submitter.send_orders, order_count, payload_size)
+    for submitter in submitters:
+        assert submitter.finish() == 0
+        assert submitter.count_outcomes("committed") == order_count
+    payload_bytes = len(NODE_HOSTS) * len(submitters) * order_count * payload_size
+    # An order may leave as a datagram, in the stream, and signed when one link is behind.
+    assert network.count_sent_bytes(CLIENT_HOST) / payload_bytes < 6
+    cluster.check_promises()

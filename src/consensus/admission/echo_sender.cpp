@@ -52,7 +52,8 @@ void EchoSender::repeat_echoes(bool is_busy) {
   const Duration interval =
       is_busy ? context_.timeout : std::max(context_.timeout, context_.settings.idle_ping_interval);
   if (is_echoing() && pending_.get_version_count() > 0 &&
-      context_.clock.fire_timer(last_repeat_time_, interval)) {
+      context_.clock.fire_timer(last_repeat_time_, interval) &&
+      !context_.environment.has_send_backlog(get_leader(context_.get_view()))) {
     repeat_stalled_echoes();
     send_echoes({});
   }

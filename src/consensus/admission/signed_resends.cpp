@@ -226,8 +226,13 @@ void SignedResends::rotate_timed_resends() {
 void SignedResends::advance_timed_resend(TimedResend& timed) {
   const SignedOrders& message = timed.resend->message;
   context_.status.has_inherited_resend |= timed.start_time == view_start_time_;
+  const bool is_first = timed.forward_time == MonotonicTime{};
   if (context_.clock.fire_timer(timed.forward_time, 2 * context_.timeout)) {
-    context_.send_to_peers(message);
+    for (const ReplicaId peer : context_.peers) {
+      if (is_first || !context_.environment.has_send_backlog(peer)) {
+        context_.send_message(peer, message);
+      }
+    }
     hold_orders(*timed.resend);
   }
   const int timeout_count =

@@ -263,7 +263,10 @@ void Voting::resend_proposals(ReplicaId peer_id) {
     peer.stall_time = context_.get_time();
     return;
   }
-  if (!context_.clock.fire_timer(peer.stall_time, context_.timeout / 3)) return;
+  if (!context_.clock.fire_timer(peer.stall_time, context_.timeout / 3) ||
+      context_.environment.has_send_backlog(peer_id)) {
+    return;
+  }
   const std::uint64_t first =
       std::max({voted_end, start_.batch_number + 1, ledger_.get_committed().batch_number + 1});
   // The follower drops every cut after a gap, so it gets back in step only if these reach the tip.

@@ -79,6 +79,15 @@ void BlockProposer::repeat_stalled_blocks() {
     last_repeat_time_ = context_.get_time();
   }
   if (!context_.clock.fire_timer(last_repeat_time_, context_.timeout / 3)) return;
+  for (const ReplicaId peer : context_.peers) {
+    if (is_member(context_.get_view(), peer) && !context_.environment.has_send_backlog(peer)) {
+      repeat_blocks(peer);
+    }
+  }
+}
+
+void BlockProposer::repeat_blocks(ReplicaId peer) {
+  const std::deque<LaneLog::Block>& blocks = log_.get_blocks();
   std::size_t offset = 0;
   for (std::size_t index = 0;
        index < std::min(blocks.size(), kMaxRepeatedBlocks) && offset < kMaxRepeatedOrders;
@@ -88,7 +97,7 @@ void BlockProposer::repeat_stalled_blocks() {
     for (const std::size_t end = offset + blocks[index].order_count; offset < end; ++offset) {
       add_described_entry(log_.get_entries()[offset].descriptor);
     }
-    context_.send_to_members(make_block(log_.get_first_number() + index));
+    context_.send_message(peer, make_block(log_.get_first_number() + index));
   }
 }
 

@@ -17,6 +17,7 @@ class BlockProposer {
 
  private:
   bool propose_block();
+  void repeat_blocks(ReplicaId peer);
   void add_described_entry(const OrderDescriptor& descriptor);
   [[nodiscard]] ProposeBlock make_block(std::uint64_t number) const;
 

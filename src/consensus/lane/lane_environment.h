@@ -17,6 +17,10 @@ class LaneEnvironment {
 
   // `message` is an encoded PeerMessage for the same lane of `replica`.
   virtual void send_to_replica(protocol::ReplicaId replica, ByteSpan message) = 0;
+  // Whether earlier messages to `replica` still wait for room in the network.
+  [[nodiscard]] virtual bool has_send_backlog(protocol::ReplicaId /*replica*/) const {
+    return false;
+  }
   // `report` is an encoded LaneReport.
   virtual void send_to_core(ByteSpan report) = 0;
 

@@ -117,12 +117,18 @@ std::optional<std::uint64_t> FailureDetector::start_ping() {
   return ping_times_.back();
 }
 
+// A liar must not shorten its round trip with a guessed time. It gains nothing from a time before
+// the remembered ones, and after a sudden rise of the round trip every pong has such a time.
+bool FailureDetector::is_own_ping(std::uint64_t ping_time_ns) const {
+  if (ping_times_.full() && ping_time_ns < ping_times_.front()) {
+    return std::cmp_less(ping_times_.back() - ping_time_ns, context_.settings.max_timeout.count());
+  }
+  return std::ranges::binary_search(ping_times_, ping_time_ns);
+}
+
 void FailureDetector::handle_pong(ReplicaId source, const Heartbeat& state) {
   Peer& peer = peers_[source];
-  if (state.ping_time_ns <= peer.state.ping_time_ns ||
-      !std::ranges::binary_search(ping_times_, state.ping_time_ns)) {
-    return;
-  }
+  if (state.ping_time_ns <= peer.state.ping_time_ns || !is_own_ping(state.ping_time_ns)) return;
   const MonotonicTime now = context_.get_time();
   const MonotonicTime ping_time{Duration(state.ping_time_ns - ping_offset_)};
   peer.latest_round_trip = now - ping_time;

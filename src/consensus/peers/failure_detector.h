@@ -92,6 +92,7 @@ class FailureDetector {
     bool is_disconnected = false;
   };
 
+  [[nodiscard]] bool is_own_ping(std::uint64_t ping_time_ns) const;
   [[nodiscard]] bool is_storage_blocked() const;
 
   Context& context_;

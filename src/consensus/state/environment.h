@@ -18,6 +18,10 @@ class Environment {
 
   // `message` is an encoded PeerMessage.
   virtual void send_to_replica(protocol::ReplicaId replica, ByteSpan message) = 0;
+  // Whether earlier messages to `replica` still wait for room in the network.
+  [[nodiscard]] virtual bool has_send_backlog(protocol::ReplicaId /*replica*/) const {
+    return false;
+  }
   // `message` is an encoded MemnodeRequest.
   virtual void send_to_memnode(protocol::MemnodeId node, ByteSpan message) = 0;
 

@@ -40,7 +40,7 @@ std::uint16_t choose_receive_window(const UdpSocket& socket, const InboundRing& 
 // order, so it waits for the commit or the next order. A lost order is noticed at the firm's next
 // order or resend, and a lost response delays nothing, because two of three suffice.
 DatagramTimers choose_datagram_timers(bool has_small_rings) {
-  return has_small_rings ? DatagramTimers{15ms, 10ms, 8ms, 20ms}
+  return has_small_rings ? DatagramTimers{15ms, 10ms, 8ms, 20ms, 256ms}
                          : DatagramTimers{500us, 500us, 250us, 1ms};
 }
 
@@ -52,6 +52,7 @@ DatagramPath::DatagramPath(DatagramDestination destination, const Options& optio
       request_{.window_slots = choose_receive_window(*destination.socket, inbound)},
       max_backlog_slots_(outbound_ring.size() / ring::kLineSize / 2),
       probe_interval_(kMinProbeInterval),
+      stall_detector_(options.timers.max_probe_delay),
       writer_(std::move(destination), options.send_secret, outbound_ring),
       sender_(options.sender) {
   if (sender_) sender_->add_writer(writer_);
@@ -75,7 +76,7 @@ bool DatagramPath::send_slots(ring::Position end, MonotonicTime now, bool has_st
                         backlog_slots <= kMaxQuietSlots;
   const bool prefers_stream =
       (is_quiet || has_stream_backlog || flush_slots > kMaxWindowSlots) && now >= bypass_end_;
-  if (!is_usable_ && (!prefers_stream || !can_bypass_stream_)) probe_path(now);
+  if (!can_bypass_stream_ || (!is_usable_ && !prefers_stream)) probe_path(now);
   if (!is_usable_ || prefers_stream || backlog_slots > max_backlog_slots_) return false;
   flushed_end_ = end;
   if (extend_request(now)) post_request(now);
@@ -161,8 +162,10 @@ void DatagramPath::handle_acknowledgment(ring::Position position, MonotonicTime 
 // The token is the time of the probe.
 void DatagramPath::handle_probe_reply(std::uint64_t token, MonotonicTime now) {
   const Duration round_trip(now.time_since_epoch().count() - token);
-  if (round_trip < 0ns || round_trip > std::max(timers_.max_round_trip, kOverloadTimeout)) return;
-  can_bypass_stream_ = true;
+  if (round_trip < 0ns) return;
+  can_bypass_stream_ = round_trip <= std::max(timers_.max_round_trip, kOverloadTimeout);
+  // The stream is slow because the path is, and frequent full-size probes would saturate it.
+  if (!can_bypass_stream_) return stall_detector_.stop_watching();
   if (stall_detector_.check_reply(acknowledged_end_, now - round_trip, now)) bypass_stream(now);
   if (round_trip > timers_.max_round_trip && now >= delivery_time_ + kDeliveryLifetime) return;
   is_usable_ = true;

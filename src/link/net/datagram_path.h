@@ -19,6 +19,8 @@ struct DatagramTimers {
   Duration acknowledgment_delay{};
   // Above the peer's acknowledgment delay plus a round trip.
   Duration repair_timeout{};
+  // See StreamStallDetector. Hundreds of single firms' links may share one path.
+  Duration max_probe_delay{};
 };
 
 // `has_small_rings` is for the link of a single firm, where orders are far apart.
@@ -60,6 +62,7 @@ class DatagramPath {
   }
   // Slots before this position were acknowledged or given to the stream.
   [[nodiscard]] ring::Position get_confirmed_position() const { return request_.begin; }
+  [[nodiscard]] ring::Position get_acknowledged_end() const { return acknowledged_end_; }
   // Whether datagrams were lost, and the stream must repeat them.
   [[nodiscard]] bool needs_repair() const { return needs_repair_; }
   // Whether finish_input() will answer a probe.
@@ -103,7 +106,7 @@ class DatagramPath {
   MonotonicTime delivery_time_;
 
   bool is_usable_ = false;
-  // Whether any probe was answered soon enough for datagrams to replace a stalled stream.
+  // Whether the latest reply to a probe came soon enough for datagrams to replace a stalled stream.
   bool can_bypass_stream_ = false;
   bool has_new_probe_reply_ = false;
   bool needs_repair_ = false;

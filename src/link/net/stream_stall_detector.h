@@ -12,21 +12,30 @@ namespace slotlog::link {
 // 6.15.
 class StreamStallDetector {
  public:
+  // The delay before a watch's first probe doubles up to `max_probe_delay` while probes keep
+  // showing that the stream delivers.
+  explicit StreamStallDetector(Duration max_probe_delay)
+      : max_probe_delay_(std::max(max_probe_delay, kMinProbeDelay)) {}
+
   // The stream may be unable to deliver the slots before `end`.
   void watch_position(ring::Position end, MonotonicTime now) {
     latest_end_ = end;
     if (!is_watching()) start_watching(now);
   }
 
+  void stop_watching() { probe_time_ = MonotonicTime::max(); }
+
   [[nodiscard]] MonotonicTime get_probe_time() const { return probe_time_; }
   // The intervals grow with the outage, which they therefore extend by a quarter at most.
   void note_probe(MonotonicTime now) {
+    last_probe_time_ = now;
     const Duration age = now - start_time_;
     probe_time_ = age > kMaxAge ? MonotonicTime::max() : now + std::max(kMinInterval, age / 4);
   }
 
   void note_acknowledgment(ring::Position position, MonotonicTime now) {
     if (!is_watching() || position < watched_end_) return;
+    if (last_probe_time_ > start_time_) probe_delay_ = std::min(2 * probe_delay_, max_probe_delay_);
     probe_time_ = MonotonicTime::max();
     if (position < latest_end_) start_watching(now);
   }
@@ -48,6 +57,7 @@ class StreamStallDetector {
 
  private:
   static constexpr Duration kMinInterval = std::chrono::milliseconds(1);
+  static constexpr Duration kMinProbeDelay = 2 * kMinInterval;
   // By then TCP has retransmitted.
   static constexpr Duration kMaxAge = std::chrono::seconds(1);
 
@@ -55,10 +65,14 @@ class StreamStallDetector {
   void start_watching(MonotonicTime now) {
     watched_end_ = latest_end_;
     start_time_ = now;
-    probe_time_ = now + 2 * kMinInterval;
+    if (now - last_probe_time_ > kMaxAge) probe_delay_ = kMinProbeDelay;
+    probe_time_ = now + probe_delay_;
     reply_time_ = MonotonicTime::max();
   }
 
+  Duration max_probe_delay_;
+  Duration probe_delay_ = kMinProbeDelay;
+  MonotonicTime last_probe_time_;
   ring::Position watched_end_ = 0;
   ring::Position latest_end_ = 0;
   MonotonicTime start_time_;

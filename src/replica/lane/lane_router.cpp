@@ -19,6 +19,10 @@ void LaneRouter::send_to_replica(ReplicaId replica, ByteSpan message) {
   send_record(peer_links_->replicas[replica], message);
 }
 
+bool LaneRouter::has_send_backlog(ReplicaId replica) const {
+  return peer_links_->has_send_backlog(replica);
+}
+
 void LaneRouter::send_acknowledgment(const Acknowledgment& acknowledgment) {
   Connection* connection = find_owner(get_slot(acknowledgment.session));
   if (connection == nullptr) return;

@@ -18,6 +18,7 @@ class LaneRouter final : public consensus::LaneEnvironment {
   void set_time(MonotonicTime now) { now_ = now; }
 
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
+  [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const override;
   void send_to_core(ByteSpan report) override { reports_.send_message(report); }
   void send_acknowledgment(const protocol::Acknowledgment& acknowledgment) override;
   void send_prepared_acknowledgment(

@@ -18,6 +18,10 @@ void OutputRouter::send_to_replica(ReplicaId replica, ByteSpan message) {
   send_record(links_->replicas[replica], message);
 }
 
+bool OutputRouter::has_send_backlog(ReplicaId replica) const {
+  return links_->has_send_backlog(replica);
+}
+
 void OutputRouter::send_to_memnode(MemnodeId node, ByteSpan message) {
   has_unflushed_records_ = true;
   send_record(links_->memnodes[node], message);

@@ -15,6 +15,7 @@ class OutputRouter final : public consensus::Environment {
   OutputRouter(Channels& channels, NodeLinks& links);
 
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
+  [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const override;
   void send_to_memnode(protocol::MemnodeId node, ByteSpan message) override;
   void flush_messages() override;
   void send_to_lane(protocol::LaneId lane, ByteSpan message) override;

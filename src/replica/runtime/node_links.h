@@ -13,6 +13,9 @@ struct NodeLinks {
   // Returns the number of new links.
   std::size_t update_links(LinkInbox& inbox);
   void flush_links();
+  [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const {
+    return replicas[replica] && replicas[replica]->has_send_backlog();
+  }
 
   protocol::PerReplica<LinkLease> replicas;
   // Only in the ordering stage, and on the network. When one closes, so does that in `replicas`.

@@ -1,5 +1,6 @@
 """Hosts in private network namespaces, joined by a bridge with an MTU of 1500."""
 
+import json
 import os
 import subprocess
 
@@ -59,6 +60,16 @@ class Network:
     def drop_packets(self, host: int, match: str) -> None:
         """Silently drops the packets that arrive at `host` and satisfy an nftables expression."""
         self._run_nft(host, f"add rule ip faults input iifname eth0 {match} drop")
+
+    def limit_bandwidth(self, host: int, megabits_per_second: int) -> None:
+        """Limits both directions of the host's link, each with a queue of 100 ms."""
+        for name, device in ((host, "eth0"), ("switch", f"port{host}")):
+            run_ip(f"netns exec {self._get_namespace(name)} tc qdisc add dev {device} root tbf "
+                   f"rate {megabits_per_second}mbit burst 16k latency 100ms")
+
+    def count_sent_bytes(self, host: int) -> int:
+        command = ["ip", "-n", self._get_namespace(host), "-json", "-stats", "link", "show", "eth0"]
+        return int(json.loads(subprocess.check_output(command))[0]["stats64"]["tx"]["bytes"])
 
     def block_direction(self, source: int, destination: int) -> None:
         self.drop_packets(destination, f"ip saddr {get_address(source)}")

@@ -111,6 +111,10 @@ void ReplicaProcess::LaneThread::send_to_replica(ReplicaId replica, ByteSpan mes
   process_.send_bytes(make_address(replica), message, id_);
 }
 
+bool ReplicaProcess::LaneThread::has_send_backlog(ReplicaId replica) const {
+  return process_.has_send_backlog(replica);
+}
+
 void ReplicaProcess::LaneThread::send_to_core(ByteSpan report) {
   process_.memory_->lane_reports.emplace_back(id_, ByteVector(report.begin(), report.end()));
   process_.request_pass();

@@ -44,6 +44,7 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
   void send_if_attached(protocol::SessionSlot slot, const Response& response);
 
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
+  [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const override;
   void send_to_core(ByteSpan report) override;
   void send_acknowledgment(const protocol::Acknowledgment& acknowledgment) override;
   void send_prepared_acknowledgment(

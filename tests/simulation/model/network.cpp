@@ -25,8 +25,8 @@ void Network::transmit_message(Envelope envelope) {
     return;
   }
   const MonotonicTime now = scheduler_->get_time();
-  const Duration delay =
-      link.extra_delay + random_->draw_duration(conditions_.min_delay, conditions_.max_delay);
+  const Duration delay = queue_message(envelope, link) + link.extra_delay +
+                         random_->draw_duration(conditions_.min_delay, conditions_.max_delay);
   const auto draw_reorder_delay = [&] {
     return delay + random_->draw_duration({}, conditions_.max_reorder_delay);
   };
@@ -39,6 +39,17 @@ void Network::transmit_message(Envelope envelope) {
     link.last_arrival_time = std::max(link.last_arrival_time, now + delay);
     schedule_delivery(link.last_arrival_time - now, std::move(envelope));
   }
+}
+
+Duration Network::queue_message(const Envelope& envelope, Link& link) {
+  if (byte_time_ == Duration{} || !envelope.source.is_replica() ||
+      !envelope.destination.is_replica()) {
+    return {};
+  }
+  MonotonicTime& end_time = queue_end_times_[envelope.source];
+  end_time = std::max(end_time, scheduler_->get_time()) + byte_time_ * std::ssize(envelope.bytes);
+  link.last_departure_time = end_time;
+  return end_time - scheduler_->get_time();
 }
 
 void Network::schedule_delivery(Duration delay, Envelope envelope) {

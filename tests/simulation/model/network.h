@@ -54,6 +54,11 @@ class Network {
   void block_link(Address source, Address destination) { ++get_link(source, destination).blocks; }
   void unblock_link(Address source, Address destination);
   void set_extra_delay(Address source, Address destination, Duration delay);
+  // Queues what each replica sends to its peers, and transmits one byte per `byte_time`.
+  void limit_replica_bandwidth(Duration byte_time) { byte_time_ = byte_time; }
+  [[nodiscard]] bool has_send_backlog(Address source, Address destination) {
+    return get_link(source, destination).last_departure_time > scheduler_->get_time();
+  }
   void set_filter(Filter filter) { filter_ = std::move(filter); }
   // Removes every block, extra delay and filter.
   void heal_links();
@@ -62,11 +67,14 @@ class Network {
   struct Link {
     int blocks = 0;
     Duration extra_delay{};
+    MonotonicTime last_departure_time;
     MonotonicTime last_arrival_time;
   };
 
   Link& get_link(Address source, Address destination) { return links_[{source, destination}]; }
   void transmit_message(Envelope envelope);
+  // Returns how long the message waits for the limited bandwidth.
+  Duration queue_message(const Envelope& envelope, Link& link);
   void schedule_delivery(Duration delay, Envelope envelope);
   void trace_message(const Envelope& envelope, std::string_view arrow) const;
 
@@ -77,6 +85,8 @@ class Network {
   std::map<Address, Receiver> receivers_;
   std::map<std::pair<Address, Address>, Link> links_;
   Filter filter_;
+  Duration byte_time_{};
+  std::map<Address, MonotonicTime> queue_end_times_;
 };
 
 }  // namespace slotlog::simulation

@@ -235,6 +235,10 @@ void ReplicaProcess::send_to_replica(ReplicaId replica, ByteSpan message) {
   send_bytes(make_address(replica), message);
 }
 
+bool ReplicaProcess::has_send_backlog(ReplicaId replica) const {
+  return world_.network.has_send_backlog(address_, make_address(replica));
+}
+
 void ReplicaProcess::send_to_memnode(MemnodeId node, ByteSpan message) {
   if (is_correct_) check_memnode_output(get_sender(), message);
   send_bytes(make_address(node), message);

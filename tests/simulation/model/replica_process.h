@@ -90,6 +90,7 @@ class ReplicaProcess final : public Process,
   [[nodiscard]] Sender get_sender() const;
 
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
+  [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const override;
   void send_to_memnode(protocol::MemnodeId node, ByteSpan message) override;
   void send_to_lane(protocol::LaneId lane, ByteSpan message) override;
   [[nodiscard]] bool has_lane_backlog() const override;

@@ -248,6 +248,34 @@ class SingleFirmPathTest : public DatagramPathTest {
   SingleFirmPathTest() : DatagramPathTest(/*has_small_rings=*/true) {}
 };
 
+TEST_F(SingleFirmPathTest, LateProbeReplyEndsTheWatchOfTheStream) {
+  enable_datagrams();
+  now += 20ms;
+  exchange_datagrams();
+  ASSERT_FALSE(send_record());
+  sender.path.watch_stream(now);
+  now += 2ms;
+  sender.path.handle_timers(now);
+  now += 50ms;
+  exchange_datagrams();
+  sender.path.watch_stream(now);
+  EXPECT_EQ(sender.path.get_next_deadline(), MonotonicTime::max());
+}
+
+TEST_F(SingleFirmPathTest, ProbesOfAStreamThatDeliversBackOff) {
+  enable_datagrams();
+  now += 20ms;
+  exchange_datagrams();
+  const std::size_t initial_count = receiver.packet_count;
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_FALSE(send_record());
+    sender.path.watch_stream(now);
+    deliver_stream();
+    for (const MonotonicTime end = now + 20ms; now < end; now += 1ms) exchange_datagrams();
+  }
+  EXPECT_LT(receiver.packet_count - initial_count, 20U);
+}
+
 TEST_F(SingleFirmPathTest, AnOrderAndItsResponseAreOnePacketEach) {
   enable_datagrams();
   const auto wait_for = [&](Duration duration) {

@@ -48,6 +48,9 @@ class InterceptedEnvironment : public consensus::Environment, private Outputs {
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override {
     interceptor_.send_to_replica(replica, message);
   }
+  [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const override {
+    return target_.has_send_backlog(replica);
+  }
   void send_to_memnode(protocol::MemnodeId node, ByteSpan message) override {
     interceptor_.send_to_memnode(node, message);
   }
@@ -89,6 +92,9 @@ class InterceptedLaneEnvironment : public consensus::LaneEnvironment, private Ou
 
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override {
     interceptor_.send_to_replica(replica, message);
+  }
+  [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const override {
+    return target_.has_send_backlog(replica);
   }
   void send_to_core(ByteSpan report) override {
     if (interceptor_.filter_lane_report(report)) target_.send_to_core(report);

@@ -1,0 +1,17 @@
+# Attempts to reproduce earlier stalls
+
+One attempt each, on eight cores of a shared virtual machine, with default settings. Unless stated, `record_load` offers 200,000 orders/s from 100 firms over
+shared memory. That is far below the rates of the original runs, so a stall that did not show is not ruled out.
+
+| Earlier observation | Attempt | Result |
+|---|---|---|
+| A paused replica needed up to 2 s to return | Pauses of a follower for 30, 60, 100 and 200 ms | A full view after 20 to 70 ms |
+| `sign-everything` as a follower raised the p50, and delayed the last orders by 1.8 s | 4 s of it | p50 42 us with and without; longest wait 4.8 ms |
+| The signed pair path refused orders | Replica 0 killed, then 4 s | None of 866,190 refused; longest wait 5.3 ms |
+| Orders waited 300 ms after a 60 ms pause of a pair's leader | Ten such pauses | Longest wait 67 ms |
+| A run after an overload had a p50 of up to 150 ms | 2 s, after 1.5 s at the generator's limit of about 1M orders/s | p50 36 us. The first run did not overload the replicas |
+| A cluster with waiting clients took 10 to 16 s to a full view | Three starts on loopback, with 600 separate clients | 1.2 to 2.0 s |
+| A cluster over soft-RoCE beside busy loops formed no view | Not attempted: the host has no RDMA device, and there was no time for the emulated guest | |
+| 2,000 network clients with full windows and a third of a core per replica caused view changes and refusals | The same, with the three replicas on one core | **Shows, and is open.** About 4,000 commits in 10 s, then view changes that did not finish within 1 s, and refusals. The fixes for saturated links do not change that |
+
+The last case has no test of its own. `SaturatedNetwork.LongQueueCausesNoRefusal` shows only the refusal after 1 s without a report.

@@ -1,0 +1,90 @@
+// Queues in the network between correct replicas. These use the production timeouts.
+#include <gtest/gtest-spi.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace slotlog::simulation {
+namespace {
+
+class SaturatedNetwork : public Scenario {
+ protected:
+  SaturatedNetwork() {
+    parameters_.settings = {.pair_path = GetParam()};
+    parameters_.correct_client_count = 8;
+    parameters_.max_outstanding_orders = 64;
+    parameters_.burst_percent = 100;
+    parameters_.buffer_bytes = 64 << 20;
+    parameters_.checkpoint_interval_bytes = 8 << 20;
+    parameters_.inbox_capacity = 8192;
+    parameters_.resend_timeout = 10ms;
+    parameters_.grace_period = 80ms;
+  }
+};
+
+SLOTLOG_INSTANTIATE_SCENARIOS(SaturatedNetwork);
+
+TEST_P(SaturatedNetwork, RepeatsDoNotStopCommits) {
+  start_cluster();
+  get_network().limit_replica_bandwidth(200ns);
+  const MonotonicTime start_time = cluster_->world.scheduler.get_time();
+  commit_orders(200);
+  EXPECT_LT((cluster_->world.scheduler.get_time() - start_time) / 1ms, 1000);
+}
+
+// Expected to fail: a delay in the network counts against a member.
+TEST_P(SaturatedNetwork, SaturationKeepsTheView) {
+  start_cluster();
+  const std::uint64_t view_change_count = cluster_->count_view_changes();
+  get_network().limit_replica_bandwidth(700ns);
+  cluster_->set_remaining_orders(1000);
+  const bool has_view_changed =
+      cluster_->run_until([&] { return cluster_->count_view_changes() != view_change_count; }, 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_view_changed), "has_view_changed");
+}
+
+// Expected to fail: pings and the messages of a view change alone fill 2 Mbit/s.
+TEST_P(SaturatedNetwork, VerySlowLinksKeepCommitting) {
+  start_cluster();
+  get_network().limit_replica_bandwidth(4us);
+  const std::size_t expected_count = count_entries() + 1600;
+  cluster_->set_remaining_orders(200);
+  cluster_->run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(count_entries(), expected_count), "expected_count");
+}
+
+// Expected to fail: a client takes 1 s without a report for an outage.
+TEST_P(SaturatedNetwork, LongQueueCausesNoRefusal) {
+  start_cluster();
+  const CorrectClient& client = cluster_->clients[0];
+  for (const ReplicaId id : kReplicaIds) {
+    get_network().set_extra_delay(make_address(id), client.get_address(), 1200ms);
+  }
+  const bool has_refused = cluster_->run_until([&] { return !client.is_available(); }, 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_refused), "has_refused");
+}
+
+TEST_P(SaturatedNetwork, TimeoutsFollowASuddenRiseOfTheRoundTrip) {
+  // New orders keep arriving, so the pings stay frequent.
+  parameters_.burst_percent = 0;
+  parameters_.order_interval = 50ms;
+  parameters_.grace_period = 10s;
+  start_cluster();
+  for (const ReplicaId source : kReplicaIds) {
+    for (const ReplicaId destination : list_peers(source)) {
+      get_network().set_extra_delay(make_address(source), make_address(destination), 100ms);
+    }
+  }
+  cluster_->set_remaining_orders(UINT64_MAX);
+  cluster_->run_for(1500ms);
+  std::size_t ping_count = 0;
+  drop_messages<Ping>([&](const Envelope&, const Ping&) {
+    ++ping_count;
+    return false;
+  });
+  cluster_->run_for(100ms);
+  // The ping interval is a quarter of the retry timeout, which on the fast network gives 1,700.
+  EXPECT_LT(ping_count, 800U);
+}
+
+}  // namespace
+}  // namespace slotlog::simulation
