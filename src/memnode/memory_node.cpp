@@ -97,7 +97,7 @@ void MemoryNode::handle_request(ReplicaId source, const RegisterWrite& write, Mo
   ++replicas_[source].counters.register_requests;
   Register& stored = state_.registers[source];
   const Register previous = stored;
-  if (write.value.epoch > stored.epoch) raise_epoch(source, write.value.epoch, now);
+  if (write.value.epoch > stored.epoch) raise_epoch(source, write, now);
   if (write.value.epoch == stored.epoch) {
     merge_register(stored, write.value);
   } else {
@@ -107,9 +107,12 @@ void MemoryNode::handle_request(ReplicaId source, const RegisterWrite& write, Mo
   queue_register_answer(source, write.id);
 }
 
-void MemoryNode::raise_epoch(ReplicaId owner, Epoch epoch, MonotonicTime now) {
+void MemoryNode::raise_epoch(ReplicaId owner, const RegisterWrite& write, MonotonicTime now) {
   ReplicaContext& context = replicas_[owner];
   Register& stored = state_.registers[owner];
+  const Epoch epoch = write.value.epoch;
+  const std::optional<std::uint64_t> distance = write.id.get_raise_distance();
+  if (distance && get_value(epoch) - get_value(stored.epoch) < *distance) return;
   // The raise to the base has paid for this one, so the limit counts starts.
   const bool leaves_base = stored.epoch != Epoch{} && stored.epoch == get_range_base(epoch);
   if (!leaves_base &&
@@ -121,6 +124,8 @@ void MemoryNode::raise_epoch(ReplicaId owner, Epoch epoch, MonotonicTime now) {
   const Epoch known_epoch = std::max(stored.epoch, context.other_nodes_epoch);
   const Epoch next_base = get_next_range_base(stored.epoch);
   stored.epoch = std::min(epoch, Epoch{get_value(known_epoch) + kMaxEpochRaise});
+  // Above a base, a partial raise would look like another process's epoch.
+  if (distance && stored.epoch < epoch) stored.epoch = get_range_base(stored.epoch);
   if (stored.epoch >= next_base) context.range_time = now;
   if (stored.epoch < epoch) query_other_nodes();
 }

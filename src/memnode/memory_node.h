@@ -84,7 +84,8 @@ class MemoryNode {
                       MonotonicTime now);
   void handle_request(protocol::ReplicaId source, const protocol::RegisterWrite& write,
                       MonotonicTime now);
-  void raise_epoch(protocol::ReplicaId owner, protocol::Epoch epoch, MonotonicTime now);
+  void raise_epoch(protocol::ReplicaId owner, const protocol::RegisterWrite& write,
+                   MonotonicTime now);
   void query_other_nodes();
   void queue_register_answer(protocol::ReplicaId replica, const protocol::RequestId& id);
   void handle_join_message(protocol::MemnodeId source, const JoinRequest& request);

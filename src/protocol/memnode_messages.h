@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <variant>
 
 #include "protocol/certificates.h"
@@ -22,11 +23,23 @@ constexpr Epoch get_next_range_base(Epoch epoch) {
   return Epoch{get_value(get_range_base(epoch)) + kEpochRangeSize};
 }
 
+// An intact buffer keeps its epoch while only the next base is stored, because the raise to that
+// base may replace no higher epoch, also after a restart.
+constexpr Epoch select_buffer_epoch(Epoch buffer_epoch, Epoch begun_epoch, bool is_recovering) {
+  return !is_recovering && begun_epoch == get_next_range_base(buffer_epoch) ? buffer_epoch
+                                                                            : begun_epoch;
+}
+
 // Bits of RequestId::counter, which a memory node of release 0.3.0 echoes unchanged. With the
 // first, the other bits are the age of the sender's process in microseconds. The node adds the
 // second to its answer if the sender's register has entered its range within that time.
 inline constexpr std::uint64_t kProcessAgeFlag = std::uint64_t{1} << 63;
 inline constexpr std::uint64_t kRecentRangeFlag = std::uint64_t{1} << 62;
+
+// With this bit, a RegisterWrite is conditional, and the 20 bits below it hold the difference
+// between its epoch and the highest that it may replace.
+inline constexpr std::uint64_t kConditionalRaiseFlag = std::uint64_t{1} << 61;
+inline constexpr unsigned kRaiseDistanceShift = 41;
 
 using StartNonce = std::array<std::byte, 16>;
 
@@ -35,7 +48,12 @@ struct RequestId {
   std::uint64_t counter = 0;
 
   [[nodiscard]] std::uint64_t get_sequence_number() const {
+    if (get_raise_distance()) return counter % (std::uint64_t{1} << kRaiseDistanceShift);
     return counter & ~(kProcessAgeFlag | kRecentRangeFlag);
+  }
+  [[nodiscard]] std::optional<std::uint64_t> get_raise_distance() const {
+    if ((counter & kConditionalRaiseFlag) == 0) return std::nullopt;
+    return (counter % kConditionalRaiseFlag) >> kRaiseDistanceShift;
   }
   bool operator==(const RequestId&) const = default;
 };
@@ -48,7 +66,7 @@ struct RegisterRead {
 // Answered by a RegisterAnswer, also when refused. An epoch below the stored one is refused. An
 // epoch above it is a raise: the node clears stored fields that fail verification and stores the
 // lower of `value.epoch` and the bound of kMaxEpochRaise. If the epochs then are equal, it keeps
-// the higher-ranked value of each field.
+// the higher-ranked value of each field. See also kConditionalRaiseFlag.
 struct RegisterWrite {
   RequestId id;
   Register value;

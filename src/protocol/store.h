@@ -84,8 +84,8 @@ class Store {
   virtual ~Store() = default;
 
   // Precedes every other write. In order and durably: sets the recovering mark if `is_recovering`,
-  // stores `epoch` on the disk and in the buffer, moves a shutdown record into the buffer and
-  // removes it. May be called again with no lower epoch before confirm_epoch().
+  // stores `epoch` on the disk and select_buffer_epoch() in the buffer, moves a shutdown record
+  // into the buffer and removes it. May be called again with no lower epoch before confirm_epoch().
   virtual void begin_epoch(Epoch epoch, bool is_recovering) = 0;
   // Two memory nodes hold `epoch`.
   virtual void confirm_epoch(Epoch epoch) = 0;

@@ -1,5 +1,7 @@
 #include "storage/replica_store.h"
 
+#include "protocol/memnode_messages.h"
+
 namespace slotlog::storage {
 
 using protocol::BatchHandle;
@@ -14,7 +16,7 @@ ReplicaStore::ReplicaStore(const Options& options, const DiskState& disk_state, 
 void ReplicaStore::begin_epoch(protocol::Epoch epoch, bool is_recovering) {
   begun_epoch_ = epoch;
   BufferEpochs epochs = header_->epochs.get_value();
-  epochs.current = epoch;
+  epochs.current = protocol::select_buffer_epoch(epochs.current, epoch, is_recovering);
   if (is_recovering) epochs.is_recovering = 1;
   options_->run_epoch_write([&] {
     const std::scoped_lock lock(disk_state_mutex_);

@@ -42,13 +42,18 @@ void Startup::add_seal(const SealCertificate& seal) {
   last_request_time_ = {};
 }
 
-bool Startup::advance_startup() {
+Startup::Answers Startup::collect_answers() const {
   Answers answers;
-  Epoch read_epoch{};
   for (const MemnodeId node : kMemnodeIds) {
-    const RegisterAnswer* answer = registers_.find_answer(node);
-    if (answer == nullptr) continue;
-    answers.push_back(answer);
+    if (const RegisterAnswer* answer = registers_.find_answer(node)) answers.push_back(answer);
+  }
+  return answers;
+}
+
+bool Startup::advance_startup() {
+  const Answers answers = collect_answers();
+  Epoch read_epoch{};
+  for (const RegisterAnswer* answer : answers) {
     read_epoch = std::max(read_epoch, answer->registers[context_.get_id()].epoch);
   }
   if (!known_epoch_ && answers.size() >= 2) known_epoch_ = compute_known_epoch(answers);
@@ -63,11 +68,13 @@ bool Startup::advance_startup() {
       finish_startup(answers);
       return true;
     }
-    // Two nodes hold the base, so every later start takes a higher range.
+    // Two nodes hold the base, so a later start with other files takes a higher range.
     begin_epoch(answers, read_epoch, choose_epoch(context_.epoch, context_.settings.start_nonce));
   } else if (step_ == Step::kReading && answers.size() >= 2) {
     complete_previous_raise(answers, read_epoch);
   }
+  if (step_ != Step::kChecking) handle_conflicts(collect_answers());
+  if (is_superseded()) return false;
   if (context_.clock.fire_timer(last_request_time_, context_.timeout / 4)) send_request();
   return false;
 }
@@ -76,6 +83,54 @@ bool Startup::is_epoch_raised(const Answers& answers) const {
   return std::ranges::count_if(answers, [&](const RegisterAnswer* answer) {
            return answer->registers[context_.get_id()].epoch >= context_.epoch;
          }) >= 2;
+}
+
+Epoch Startup::get_stored_epoch() const {
+  const Epoch next_base = get_next_range_base(buffer_epoch_);
+  return get_range_base(disk_epoch_) == next_base ? next_base
+                                                  : std::min(disk_epoch_, buffer_epoch_);
+}
+
+std::ptrdiff_t Startup::count_conflicts(const Answers& answers) const {
+  return std::ranges::count_if(answers, [&](const RegisterAnswer* answer) {
+    const Epoch epoch = answer->registers[context_.get_id()].epoch;
+    return expected_epoch_ < epoch && epoch < context_.epoch;
+  });
+}
+
+// After one conflict, the third node decides. A recovering replica may take the next range instead.
+void Startup::handle_conflicts(const Answers& answers) {
+  const std::ptrdiff_t conflict_count = count_conflicts(answers);
+  const bool could_write = std::exchange(can_write_, std::ssize(answers) - conflict_count >= 2);
+  if (can_write_ && !could_write) last_request_time_ = {};
+  if (can_write_ || conflict_count == 0) return;
+  if (conflict_count >= 2) {
+    damage_ = fmt::format("another process raised its register before it confirmed epoch {}",
+                          get_value(context_.epoch));
+    context_.is_recovering = true;
+    context_.store.begin_epoch(std::max(disk_epoch_, buffer_epoch_), /*is_recovering=*/true);
+    const bool is_own_raise = step_ == Step::kRaising || context_.settings.process_epoch;
+    step_ = is_own_raise ? Step::kSuperseded : Step::kReading;
+  } else if (context_.is_recovering && has_disagreement_timed_out()) {
+    step_ = Step::kReading;
+  }
+}
+
+bool Startup::has_disagreement_timed_out() {
+  const MonotonicTime now = context_.get_time();
+  disagreement_time_ = disagreement_time_.value_or(now);
+  return now - *disagreement_time_ > kDisagreementTimeout;
+}
+
+void Startup::set_target_epoch(Epoch epoch) {
+  if (epoch > std::exchange(context_.epoch, epoch)) last_request_time_ = {};
+  const Epoch base = get_range_base(epoch);
+  if (epoch == base) {
+    expected_epoch_ = damage_.empty() ? buffer_epoch_ : epoch;
+  } else {
+    // The first range holds the consecutive epochs of releases up to 0.3.0.
+    expected_epoch_ = base == Epoch{} ? epoch : base;
+  }
 }
 
 // A predecessor's writes may still arrive. None exceeds the base that follows the highest range in
@@ -107,11 +162,9 @@ void Startup::handle_unknown_epoch(const Answers& answers, Epoch read_epoch) {
   const auto node_count = std::ranges::count_if(answers, [&](const RegisterAnswer* answer) {
     return answer->registers[context_.get_id()].epoch > known_epoch_;
   });
-  if (node_count < 2 && std::ssize(answers) - node_count < 2) {
-    if (answers.size() < 2 || !context_.is_recovering) return;
-    const MonotonicTime now = context_.get_time();
-    disagreement_time_ = disagreement_time_.value_or(now);
-    if (now - *disagreement_time_ <= kDisagreementTimeout) return;
+  if (node_count < 2 && std::ssize(answers) - node_count < 2 &&
+      (answers.size() < 2 || !context_.is_recovering || !has_disagreement_timed_out())) {
+    return;
   }
   step_ = node_count >= 2 ? Step::kSuperseded : Step::kReading;
   known_epoch_ = std::max(unknown_epoch_, read_epoch);
@@ -121,9 +174,18 @@ void Startup::handle_unknown_epoch(const Answers& answers, Epoch read_epoch) {
 // leave an epoch on one node that exceeds the one a successor without their disk chooses, and that
 // node would refuse the successor forever.
 void Startup::complete_previous_raise(const Answers& answers, Epoch read_epoch) {
+  damage_ = find_damage(answers, std::max(read_epoch, unknown_epoch_));
+  if (damage_.empty()) {
+    set_target_epoch(get_stored_epoch());
+    if (!is_epoch_raised(answers)) return;
+    const Epoch base = get_next_range_base(buffer_epoch_);
+    const Epoch epoch =
+        context_.epoch < base ? base : choose_epoch(base, context_.settings.start_nonce);
+    return begin_epoch(answers, read_epoch, std::max(disk_epoch_, epoch));
+  }
   const Epoch previous =
       get_range_base(std::max({read_epoch, unknown_epoch_, std::min(disk_epoch_, buffer_epoch_)}));
-  if (previous > std::exchange(context_.epoch, previous)) last_request_time_ = {};
+  set_target_epoch(previous);
   if (!is_epoch_raised(answers)) return;
   const Epoch lowest = std::max({disk_epoch_, buffer_epoch_, get_next_range_base(previous)});
   begin_epoch(answers, read_epoch,
@@ -133,18 +195,23 @@ void Startup::complete_previous_raise(const Answers& answers, Epoch read_epoch) 
 void Startup::send_request() {
   if (const auto start_time = context_.settings.process_start_time; start_time && !known_epoch_) {
     registers_.send_first_read(std::max(context_.clock.get_real_time() - *start_time, Duration{}));
-  } else if (context_.epoch == Epoch{} || step_ == Step::kChecking) {
+  } else if (!can_write_ || step_ == Step::kChecking) {
     registers_.send_read();
   } else {
-    registers_.send_write();
+    registers_.send_conditional_write(expected_epoch_);
   }
 }
 
 std::string Startup::find_damage(const Answers& answers, Epoch read_epoch) {
   if (!damage_.empty()) return damage_;
-  if (std::min(disk_epoch_, buffer_epoch_) < read_epoch) {
+  if (disk_epoch_ < buffer_epoch_ ||
+      get_range_base(disk_epoch_) > get_next_range_base(buffer_epoch_)) {
+    return fmt::format("its state is of epoch {}, and its buffer is of epoch {}",
+                       get_value(disk_epoch_), get_value(buffer_epoch_));
+  }
+  if (get_stored_epoch() < read_epoch) {
     return fmt::format("its state is of epoch {}, and its register is of epoch {}",
-                       get_value(std::min(disk_epoch_, buffer_epoch_)), get_value(read_epoch));
+                       get_value(get_stored_epoch()), get_value(read_epoch));
   }
   for (const RegisterAnswer* answer : answers) {
     for (const ReplicaId owner : kReplicaIds) {
@@ -165,8 +232,13 @@ void Startup::begin_epoch(const Answers& answers, Epoch read_epoch, Epoch epoch)
   damage_ = find_damage(answers, read_epoch);
   context_.is_recovering = !damage_.empty();
   context_.store.begin_epoch(epoch, context_.is_recovering);
-  known_epoch_ = disk_epoch_ = buffer_epoch_ = context_.epoch = epoch;
+  known_epoch_ = disk_epoch_ = epoch;
+  buffer_epoch_ = select_buffer_epoch(buffer_epoch_, epoch, context_.is_recovering);
+  set_target_epoch(epoch);
   step_ = Step::kRaising;
+  disagreement_time_.reset();
+  // The store may have blocked for any time.
+  registers_.reset_view();
   last_request_time_ = {};
 }
 

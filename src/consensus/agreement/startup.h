@@ -6,6 +6,10 @@
 namespace slotlog::consensus {
 
 // Decides whether a starting replica is intact or recovering, and raises its epoch.
+//
+// An intact replica moves from its last epoch to the next base, and from there to a random epoch.
+// Each step begins only when two nodes hold the previous one, and replaces no epoch between the
+// two. So it fails if another process has confirmed an epoch, whenever its writes arrive.
 class Startup {
  public:
   // Keeps all of `stored` but its table.
@@ -22,9 +26,17 @@ class Startup {
   using Answers = std::vector<const RegisterAnswer*>;
   enum class Step : std::uint8_t { kReading, kRaising, kChecking, kSuperseded };
 
+  [[nodiscard]] Answers collect_answers() const;
   std::string find_damage(const Answers& answers, Epoch read_epoch);
   // Whether two nodes hold at least the epoch in the context.
   [[nodiscard]] bool is_epoch_raised(const Answers& answers) const;
+  // The last epoch that a process with this intact state can have sent.
+  [[nodiscard]] Epoch get_stored_epoch() const;
+  // The answers with an epoch between `expected_epoch_` and the one in the context.
+  [[nodiscard]] std::ptrdiff_t count_conflicts(const Answers& answers) const;
+  void handle_conflicts(const Answers& answers);
+  bool has_disagreement_timed_out();
+  void set_target_epoch(Epoch epoch);
   [[nodiscard]] Epoch compute_known_epoch(const Answers& answers) const;
   void begin_epoch_check(Epoch unknown_epoch);
   void handle_unknown_epoch(const Answers& answers, Epoch read_epoch);
@@ -41,6 +53,11 @@ class Startup {
   Epoch buffer_epoch_;
   std::vector<BatchHandle> uncommitted_batches_;
   Step step_ = Step::kReading;
+  // The highest epoch that the current raise may replace.
+  Epoch expected_epoch_{};
+  // Two answers since the last write to the store show no conflict. Nodes of release 0.3.0 ignore
+  // the condition of a write, so only this read protects their epoch.
+  bool can_write_ = false;
   // Neither this process nor a correct one that ended before its start has written a higher epoch.
   std::optional<Epoch> known_epoch_;
   // The last epoch above `known_epoch_` that an answer held.

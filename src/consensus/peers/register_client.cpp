@@ -8,6 +8,8 @@ constexpr Duration kEpochCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kCommittingCheckInterval = std::chrono::seconds(5);
 constexpr Duration kAnswerTimeout = 3 * kEpochCheckInterval;
 constexpr Duration kMinSealCheckInterval = std::chrono::milliseconds(50);
+// Leaves room for the sequence numbers of conditional writes.
+constexpr std::uint64_t kMaxAgeMicroseconds = std::uint64_t{1} << (kRaiseDistanceShift - 1);
 
 }  // namespace
 
@@ -51,14 +53,21 @@ void RegisterClient::send_read() {
 
 void RegisterClient::send_first_read(Duration process_age) {
   const auto microseconds = static_cast<std::uint64_t>(process_age / std::chrono::microseconds(1));
-  request_counter_ = std::max(request_counter_ + 1, microseconds);
+  request_counter_ = std::max(request_counter_ + 1, std::min(microseconds, kMaxAgeMicroseconds));
   send_request(RegisterRead{{context_.settings.start_nonce, request_counter_ | kProcessAgeFlag}});
   start_register_request();
 }
 
-void RegisterClient::send_write() {
+void RegisterClient::send_conditional_write(Epoch expected_epoch) {
+  const std::uint64_t distance = get_value(context_.epoch) - get_value(expected_epoch);
+  send_write_with_flags(kConditionalRaiseFlag | (distance << kRaiseDistanceShift));
+}
+
+void RegisterClient::send_write_with_flags(std::uint64_t counter_flags) {
+  RequestId id = make_request_id();
+  id.counter |= counter_flags;
   const ViewRecord& record = context_.view_record;
-  send_request(RegisterWrite{make_request_id(), {context_.epoch, record.seal, record.certificate}});
+  send_request(RegisterWrite{id, {context_.epoch, record.seal, record.certificate}});
   start_register_request();
   needs_write_ = false;
 }
@@ -129,7 +138,7 @@ void RegisterClient::handle_answer(MemnodeId node, const MatchAnswer& answer) {
 }
 
 void RegisterClient::advance_seal_check(MemnodeId node, const RequestId& id) {
-  if (!seal_check_ || id.counter < seal_check_->first_counter) return;
+  if (!seal_check_ || id.get_sequence_number() < seal_check_->first_counter) return;
   SealCheck& check = *seal_check_;
   check.node_epochs[node] = node_epochs_[node];
   const auto has_answered = [&](MemnodeId other) {

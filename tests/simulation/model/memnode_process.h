@@ -16,6 +16,7 @@ class MemnodeProcess final : public Process, private memnode::Environment {
   void erase_state();
 
   [[nodiscard]] bool is_blank() const { return !live_state_ && !shutdown_record_; }
+  [[nodiscard]] const memnode::NodeState& get_live_state() const { return live_state_.value(); }
 
  private:
   void create_state() override;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/memnode_messages.h"
 #include "simulation/model/message_format.h"
 #include "simulation/model/simulated_checkpoints.h"
 #include "simulation/model/violation.h"
@@ -108,7 +109,7 @@ void SimulatedStore::begin_epoch(Epoch epoch, bool is_recovering) {
   } else if (!image_->buffer) {
     image_->buffer = disk.shutdown_record;
   }
-  find_buffer()->epoch = epoch;
+  find_buffer()->epoch = select_buffer_epoch(find_buffer()->epoch, epoch, is_recovering);
   find_buffer()->is_recovering = is_recovering_;
   observer_->prepare_write();
   disk.shutdown_record.reset();

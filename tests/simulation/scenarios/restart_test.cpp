@@ -303,7 +303,7 @@ TEST_P(Restart, SimultaneousRaisesDoNotShareAnEpoch) {
     cluster_->run_for(1s);
     EXPECT_EQ(get_range_base(replica.get_image().disk.epoch), base);
     EXPECT_NE(replica.get_image().disk.epoch, other_epoch);
-    EXPECT_EQ(get_status(kFollower).is_superseded, other_offset > 1);
+    EXPECT_TRUE(get_status(kFollower).is_superseded);
   }
 }
 
