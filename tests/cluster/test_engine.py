@@ -327,6 +327,9 @@ def test_snapshot_that_a_replaced_key_signed_is_fetched(cluster: Cluster,
         exchange.wait_for_value("snapshot_index", 4 * get_snapshot_interval(cluster), 0, 1)
     exchange.start_engines(2)
     exchange.wait_for_equal_states(*REPLICA_IDS)
+    # If engine 2 had only part of the output, engine 1 would wait for its replica's log.
+    wait_until((exchange.get_directory(2) / "output" / f"{1:020}.index").exists,
+               "engine 2 has the output from index 1")
 
     exchange.kill_engines(0, 1)
     cluster.kill_nodes("replica-1")
