@@ -16,8 +16,10 @@ std::uint64_t get_last_sequence(const SignedOrders& message) {
   return message.first_sequence + message.order_count - 1;
 }
 
+// Covers every field: is_valid() derives the others from `orders`.
 bool is_same_resend(const SignedOrders& first, const SignedOrders& second) {
   return first.signature == second.signature && first.firm_revision == second.firm_revision &&
+         first.last_day.value == second.last_day.value &&
          std::ranges::equal(first.orders, second.orders);
 }
 
@@ -125,6 +127,10 @@ void SignedResends::handle_verification(VerificationId id, std::span<const Diges
   }
   if (!charge_resend(resend)) return;
   resend->order_digests.assign(order_digests.begin(), order_digests.end());
+  // The close must drop these orders even if the client's SessionDay has not reached this replica.
+  if (resend->message.last_day.is_present()) {
+    gate_.set_last_day({resend->message.session, resend->message.last_day.value});
+  }
   hold_orders(*resend);
   schedule_slot(get_slot(resend->message.session));
 }

@@ -1,5 +1,6 @@
 // Disconnect entries and operators' commands. The checker refuses any that lacks its cause.
 #include <algorithm>
+#include <set>
 
 #include "simulation/scenarios/scenario.h"
 
@@ -265,6 +266,48 @@ TEST_P(Administration, CloseDropsPendingOrdersOnlyOfSessionsThatEndWithTheDay) {
     get_replica(kOtherFollower).kill_process();
     cluster_->run_for(200ms);
     EXPECT_EQ(count_type(EntryType::kOrder), order_count + last_day - 1);
+  }
+}
+
+// Only the resend names the day, as at a replica that has no link to the client.
+TEST_P(Administration, CloseDropsPendingOrdersOfAnExpiredResend) {
+  for (const std::uint32_t last_day : {1, 2}) {
+    start_cluster();
+    const Order order = make_next_order();
+    const std::size_t order_count = count_type(EntryType::kOrder);
+    std::set<Address> forwarders;
+    drop_messages<SignedOrders>([&](const Envelope& envelope, const SignedOrders&) {
+      forwarders.insert(envelope.source);
+      return true;
+    });
+    ByteVector buffer;
+    send_request(sign_entry(order, buffer, {last_day}), std::array{kLeader, kFollower});
+    get_client().pause_process();
+    wait_until("both have verified the resend", [&] { return forwarders.size() == 2; });
+    commit_command({kCloseDay});
+    ASSERT_EQ(count_type(EntryType::kOrder), order_count);
+    get_replica(kOtherFollower).kill_process();
+    cluster_->run_for(200ms);
+    EXPECT_EQ(count_type(EntryType::kOrder), order_count + last_day - 1);
+  }
+}
+
+TEST_P(Administration, FirmCannotFrameAReplicaWithAnotherLastDay) {
+  start_cluster();
+  get_client().pause_process();
+  const std::uint64_t view_change_count = cluster_->count_view_changes();
+  // The valid copy has to arrive while the invalid one awaits its verification.
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    ByteVector buffer;
+    SignedOrders resend = sign_entry(make_next_order(), buffer);
+    resend.firm_revision = get_registry().get_firm(kFirm).revision;
+    resend.last_day = {1000};
+    send_request(resend, std::array{kLeader});
+    cluster_->run_for(attempt * 10us);
+    resend.last_day = {};
+    send_as(kFollower, kLeader, resend);
+    cluster_->run_for(250ms);
+    ASSERT_EQ(cluster_->count_view_changes(), view_change_count);
   }
 }
 
