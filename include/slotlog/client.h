@@ -155,8 +155,8 @@ class Client {
   // halt that never ends. Does nothing unless the session is open.
   void set_last_day(SessionHandle session, std::uint32_t day_number);
   // kHalted rests on the replicas' latest reports, which may precede a resume. This asks them
-  // again.
-  void query_halt(SessionHandle session);
+  // again. Beyond 100 queries per second, it does nothing and returns false.
+  [[nodiscard]] bool query_halt(SessionHandle session);
   // Whether two replicas have answered the latest query_halt() with a halt.
   [[nodiscard]] bool is_halt_confirmed(SessionHandle session) const;
   // Frees an ended session's memory and its handle. Throws InputError if it has not ended.

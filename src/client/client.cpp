@@ -65,8 +65,9 @@ void Client::set_last_day(SessionHandle session, std::uint32_t day_number) {
   implementation_->get_linked_session(session).get_session().set_last_day(day_number);
 }
 
-void Client::query_halt(SessionHandle session) {
-  implementation_->get_linked_session(session).get_session().query_halt();
+bool Client::query_halt(SessionHandle session) {
+  const MonotonicTime now = MonotonicTime::clock::now();
+  return implementation_->get_linked_session(session).get_session().query_halt(now);
 }
 
 bool Client::is_halt_confirmed(SessionHandle session) const {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/rate_limiter.h"
 #include "client/order_pacer.h"
 #include "client/order_window.h"
 #include "client/resend_policy.h"
@@ -122,7 +123,7 @@ class Session {
   // Call before request_close(). A resend timeout during a halt then supersedes the session.
   void request_abort();
   void set_last_day(std::uint32_t day_number);
-  void query_halt();
+  [[nodiscard]] bool query_halt(MonotonicTime now);
   [[nodiscard]] bool is_halt_confirmed() const;
   // Ends the session as kRejected.
   void reject_session();
@@ -192,8 +193,8 @@ class Session {
   void attach_replica(protocol::ReplicaId replica);
   [[nodiscard]] bool has_lost_attachment(protocol::ReplicaId replica,
                                          const protocol::SessionState& state) const;
-  void send_query(protocol::ReplicaId replica);
-  void send_queries();
+  void send_query(protocol::ReplicaId replica, bool includes_last_day = true);
+  void send_queries(bool includes_last_day = true);
   // Whether it is still asking if another client has the slot.
   [[nodiscard]] bool is_probing() const { return !may_supersede_ && phase_ == Phase::kQuerying; }
   void schedule_probe(MonotonicTime now);
@@ -211,6 +212,7 @@ class Session {
   void handle_report(protocol::ReplicaId replica, const protocol::SessionState& state,
                      MonotonicTime now);
   void schedule_first_heartbeat(MonotonicTime now);
+  void schedule_next_heartbeat(MonotonicTime now);
   void handle_liveness_timers(MonotonicTime now);
   [[nodiscard]] bool is_close_digest(const protocol::Acknowledgment& acknowledgment) const;
 
@@ -247,8 +249,10 @@ class Session {
   std::uint64_t opened_generation_ = 0;
   unsigned probe_count_ = 0;
   MonotonicTime last_probe_time_{};
-  // Sent with each query, and so on each new link.
+  // Sent with each query except that of query_halt(), and so on each new link.
   std::optional<protocol::SessionDay> last_day_;
+  RateLimiter halt_query_limiter_;
+  MonotonicTime halt_query_time_{};
   std::uint64_t halt_query_id_ = 0;
   // The replica has reported a halt in an answer with that id.
   protocol::PerReplica<bool> has_confirmed_halt_;

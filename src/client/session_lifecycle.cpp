@@ -18,6 +18,9 @@ using protocol::ReplicaId;
 // The probe backoff is forgotten after this long without a probe. Until then, two processes that
 // keep taking the slot from each other do so ever less often, and one completes its open.
 constexpr Duration kProbeBackoffLifetime = 4 * ResendPolicy::kMaxTimeout;
+// A replica drops a slot's requests beyond 200 per second.
+constexpr Duration kHaltQueryCost = std::chrono::milliseconds(10);
+constexpr Duration kHaltQueryBurst = 8 * kHaltQueryCost;
 
 template <class Message>
 void send_message(SessionEnvironment& environment, ReplicaId replica, const Message& message) {
@@ -90,8 +93,8 @@ void Session::attach_replica(ReplicaId replica) {
   }
 }
 
-void Session::send_query(ReplicaId replica) {
-  if (last_day_) send_message(*environment_, replica, *last_day_);
+void Session::send_query(ReplicaId replica, bool includes_last_day) {
+  if (includes_last_day && last_day_) send_message(*environment_, replica, *last_day_);
   // A successor takes the acknowledgments along with the slot, and an inactive or halted firm's
   // resends get none. The history replaces them.
   const bool is_ending =
@@ -106,9 +109,9 @@ void Session::send_query(ReplicaId replica) {
                protocol::SessionQuery{parameters_.slot, includes_history, {options}});
 }
 
-void Session::send_queries() {
+void Session::send_queries(bool includes_last_day) {
   for (const ReplicaId replica : kReplicaIds) {
-    if (bindings_[replica] != Binding::kDisconnected) send_query(replica);
+    if (bindings_[replica] != Binding::kDisconnected) send_query(replica, includes_last_day);
   }
 }
 
@@ -283,10 +286,14 @@ void Session::set_last_day(std::uint32_t day_number) {
   send_queries();
 }
 
-void Session::query_halt() {
+bool Session::query_halt(MonotonicTime now) {
+  if (!halt_query_limiter_.try_charge(now, kHaltQueryCost, kHaltQueryBurst)) return false;
   ++halt_query_id_;
+  halt_query_time_ = now;
   has_confirmed_halt_ = {};
-  send_queries();
+  send_queries(/*includes_last_day=*/false);
+  if (heartbeat_deadline_ != MonotonicTime::max()) schedule_next_heartbeat(now);
+  return true;
 }
 
 bool Session::is_halt_confirmed() const { return get_quorum_value(has_confirmed_halt_); }

@@ -35,9 +35,19 @@ void Session::schedule_first_heartbeat(MonotonicTime now) {
       now + parameters_.heartbeat_interval * std::to_integer<int>(parameters_.nonce[0]) / 256;
 }
 
+// A heartbeat repeats an unanswered query_halt(), so it then follows an exponential backoff.
+void Session::schedule_next_heartbeat(MonotonicTime now) {
+  constexpr Duration kMinBackoff = std::chrono::milliseconds(50);
+  Duration interval = parameters_.heartbeat_interval;
+  if (is_halted_ && halt_query_id_ != 0 && !is_halt_confirmed()) {
+    interval = std::min(interval, std::max(kMinBackoff, now - halt_query_time_));
+  }
+  heartbeat_deadline_ = now + interval;
+}
+
 void Session::handle_liveness_timers(MonotonicTime now) {
   if (now >= heartbeat_deadline_) {
-    heartbeat_deadline_ = now + parameters_.heartbeat_interval;
+    schedule_next_heartbeat(now);
     send_queries();
   }
   if (now >= pacer_.get_deadline()) {

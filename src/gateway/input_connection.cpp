@@ -247,9 +247,10 @@ bool InputConnection::submit_order(ByteSpan payload) {
 bool InputConnection::confirm_halt() {
   Client& client = context_->client;
   if (reader_.get_consumed_bytes() >= halt_query_offset_) {
-    halt_query_offset_ = reader_.get_consumed_bytes() + reader_.count_unconsumed_bytes();
+    const std::uint64_t offset = reader_.get_consumed_bytes() + reader_.count_unconsumed_bytes();
+    if (!client.query_halt(*session_)) return false;
+    halt_query_offset_ = offset;
     has_halt_query_expired_ = false;
-    client.query_halt(*session_);
   }
   return has_halt_query_expired_ || client.is_halt_confirmed(*session_);
 }

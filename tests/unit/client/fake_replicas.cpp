@@ -62,7 +62,8 @@ void FakeReplicas::handle_message(ReplicaId replica, LinkId link, const SessionQ
                        .next_sequence = cursor.next_sequence,
                        .is_open = cursor.is_open,
                        .history = history,
-                       .has_history = query.includes_history});
+                       .has_history = query.includes_history,
+                       .query_result = {{.request_id = query.options.value.request_id}}});
 }
 
 bool FakeReplicas::commit_next_candidate() {

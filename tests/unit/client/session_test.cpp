@@ -6,6 +6,7 @@
 #include <memory>
 #include <random>
 
+#include "replica/ingress/firm_limits.h"
 #include "unit/client/fake_replicas.h"
 
 namespace slotlog::client {
@@ -33,9 +34,10 @@ struct Message {
 
 // One client process, whose links are queues.
 struct Process final : SessionEnvironment {
-  Process(std::uint8_t nonce, bool fetches_history)
+  Process(std::uint8_t nonce, bool fetches_history, Duration heartbeat_interval = {})
       : policy(kResendTimeout, nonce + 1U),
-        session({kSlot, {std::byte{nonce}}, fetches_history}, authenticator, policy, *this) {}
+        session({kSlot, {std::byte{nonce}}, fetches_history, heartbeat_interval}, authenticator,
+                policy, *this) {}
 
   void send_request(ReplicaId replica, ByteSpan request) override {
     requests.push_back({replica, {request.begin(), request.end()}});
@@ -74,8 +76,8 @@ struct Process final : SessionEnvironment {
 class SessionTest : public testing::Test {
  protected:
   Process& start_process(bool fetches_history = false) {
-    processes_.push_back(
-        std::make_unique<Process>(static_cast<std::uint8_t>(processes_.size()), fetches_history));
+    processes_.push_back(std::make_unique<Process>(static_cast<std::uint8_t>(processes_.size()),
+                                                   fetches_history, heartbeat_interval_));
     for (const ReplicaId replica : kReplicaIds) {
       processes_.back()->session.handle_connect(replica, now_);
     }
@@ -148,7 +150,49 @@ class SessionTest : public testing::Test {
   FakeReplicas replicas_{1, std::bind_front(&SessionTest::queue_response, this)};
   std::vector<std::unique_ptr<Process>> processes_;
   MonotonicTime now_{1h};
+  Duration heartbeat_interval_{};
 };
+
+class HaltedSessionTest : public SessionTest {
+ protected:
+  HaltedSessionTest() {
+    heartbeat_interval_ = 1s;
+    filter_response_ = [](ReplicaId, ClientResponse& response) {
+      if (auto* state = std::get_if<SessionState>(&response)) state->is_halted = true;
+      return true;
+    };
+  }
+};
+
+TEST_F(HaltedSessionTest, HaltQueriesStayWithinTheRequestRate) {
+  Session& session = open_process().session;
+  session.set_last_day(1);
+  replica::FirmLimits limits(1);
+  int dropped_count = 0;
+  filter_request_ = [&](const Message& message) {
+    dropped_count += message.replica == ReplicaId{0} && !limits.admit_request(kSlot, now_);
+    return true;
+  };
+  int query_count = 0;
+  for (int step = 0; step < 2000; ++step) {
+    query_count += session.query_halt(now_);
+    run_for(1ms);
+    ASSERT_TRUE(session.is_halt_confirmed());
+  }
+  EXPECT_GE(query_count, 200);
+  EXPECT_EQ(dropped_count, 0);
+}
+
+TEST_F(HaltedSessionTest, LostHaltQueryIsRepeatedBeforeTheHeartbeatInterval) {
+  Session& session = open_process().session;
+  filter_request_ = [](const Message&) { return false; };
+  ASSERT_TRUE(session.query_halt(now_));
+  run_for(60ms);
+  EXPECT_FALSE(session.is_halt_confirmed());
+  filter_request_ = [](const Message&) { return true; };
+  run_for(50ms);
+  EXPECT_TRUE(session.is_halt_confirmed());
+}
 
 TEST_F(SessionTest, HistoryIsNotRequestedAgainBeforeAResponse) {
   int history_count = 0;
