@@ -13,11 +13,33 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Since the Unix epoch. Duration::max() if it is unknown.
-Duration read_change_time(const fs::path& path) {
+// Since the Unix epoch. Duration::max() if they are unknown.
+struct FileTimes {
+  Duration access_time = Duration::max();
+  Duration modification_time = Duration::max();
+  Duration change_time = Duration::max();
+};
+
+FileTimes read_file_times(const fs::path& path) {
   struct stat status {};
-  if (::lstat(path.c_str(), &status) != 0) return Duration::max();
-  return std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec);
+  if (::lstat(path.c_str(), &status) != 0) return {};
+  const auto convert_time = [](const timespec& time) {
+    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  };
+  return {convert_time(status.st_atim), convert_time(status.st_mtim), convert_time(status.st_ctim)};
+}
+
+// Duration::max() if another program, such as chown, touch or cp, has changed the mark.
+Duration read_mark_time(const fs::path& path) {
+  const FileTimes times = read_file_times(path);
+  const bool is_unchanged =
+      times.access_time == times.change_time && times.modification_time == Duration{};
+  return is_unchanged ? times.change_time : Duration::max();
+}
+
+Duration read_write_time(const fs::path& path) {
+  const FileTimes times = read_file_times(path);
+  return std::min(times.modification_time, times.change_time);
 }
 
 // The name has the inode number and birth time of the segments' directory, which differ in a copy.
@@ -35,7 +57,8 @@ fs::path get_mark_path(const fs::path& data_directory) {
 
 void mark_segments_checked(const fs::path& data_directory) try {
   const File file(get_mark_path(data_directory), O_WRONLY | O_CREAT | O_NOFOLLOW, 0644);
-  ::futimens(file.get_descriptor(), nullptr);
+  const std::array<timespec, 2> times{timespec{.tv_nsec = UTIME_NOW}, timespec{}};
+  ::futimens(file.get_descriptor(), times.data());
 } catch (const std::system_error&) {
   // The next start checks more files.
 }
@@ -43,14 +66,14 @@ void mark_segments_checked(const fs::path& data_directory) try {
 std::size_t count_unchanged_segments(const fs::path& data_directory,
                                      std::span<const ArchivedSegment> segments) {
   const std::vector<fs::path> tables = list_table_files(data_directory);
-  const Duration mark_time = read_change_time(get_mark_path(data_directory));
-  const Duration table_time = tables.empty() ? mark_time : read_change_time(tables.back());
+  const Duration mark_time = read_mark_time(get_mark_path(data_directory));
+  const Duration table_time = tables.empty() ? mark_time : read_write_time(tables.back());
   if (std::max(mark_time, table_time) > std::chrono::system_clock::now().time_since_epoch())
     return 0;
   std::size_t unchanged_count = segments.size();
   Duration next_time = Duration::max();
   for (std::size_t index = segments.size(); index-- > 0;) {
-    const Duration time = read_change_time(segments[index].path);
+    const Duration time = read_file_times(segments[index].path).change_time;
     if (time >= mark_time && (time >= table_time || time > next_time)) unchanged_count = index;
     next_time = time;
   }

@@ -223,6 +223,24 @@ TEST_F(RefusalTest, StartOpensOnlyTheOlderSegmentsThatChanged) {
   expect_refusal("belongs to another cluster");
 }
 
+TEST_F(RefusalTest, ChownDoesNotHideAForeignSegment) {
+  write_foreign_files();
+  while (replica.list_segment_paths().size() < 6) replica.write_blocks(20);
+  replica.write_checkpoint();
+  replica.shut_down();
+  wait_for_later_file_time();
+  fs::copy_file(other.list_segment_paths()[0], replica.list_segment_paths()[0],
+                fs::copy_options::overwrite_existing);
+  for (const std::string_view pattern : {"/segments/", "/checkpoints/", "/segments-checked."}) {
+    wait_for_later_file_time();
+    for (const auto& [path, contents] : read_files(replica.options.data_directory)) {
+      if (path.string().find(pattern) == std::string::npos) continue;
+      ASSERT_EQ(::chown(path.c_str(), ::getuid(), ::getgid()), 0);
+    }
+    expect_refusal("belongs to another cluster");
+  }
+}
+
 TEST_F(RefusalTest, DirectoryOfAnotherReplicaEvenWithADamagedState) {
   replica.shut_down();
   replica.options.owner.replica = ReplicaId{1};
