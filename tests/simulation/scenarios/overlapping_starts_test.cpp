@@ -1,4 +1,6 @@
 // A start hangs at each of its requests, while another process of that replica confirms an epoch.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace slotlog::simulation {
@@ -86,6 +88,19 @@ TEST_P(OverlappingStarts, StartIsNotIntactAfterAnotherProcessConfirmedAnEpoch) {
       EXPECT_GT(request_count, 6U);
     }
   }
+}
+
+// Expected to fail: a base does not show which epoch it has replaced.
+TEST_P(OverlappingStarts, BaseOfAThirdProcessHidesAnEpochOfTheEarlierRelease) {
+  ASSERT_TRUE(start_until_request(3));
+  const Epoch epoch = get_node_epoch(0);
+  raise_epoch({0, 1}, Epoch{get_value(epoch) + 1});
+  raise_epoch({0, 1}, get_next_range_base(epoch));
+  resume_start(Interruption::kNone);
+  wait_until("the start has a result", [&] {
+    return get_status(kFollower).is_superseded || !get_status(kFollower).is_starting;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_status(kFollower).is_superseded), "is_superseded");
 }
 
 TEST_P(OverlappingStarts, InterruptedStartAloneStaysIntact) {
