@@ -48,13 +48,15 @@ ClusterConfig load_cluster_config(const std::filesystem::path& directory) {
   }
 }
 
-bool reload_identities(ClusterConfig& config, std::uint64_t& file_generation) {
+bool reload_identities(ClusterConfig& config, FileSummary& file_summary) {
   const std::filesystem::path path = get_config_path(config.directory);
   const auto version = read_file_version(path);
   if (!config.file_version || !version || version == config.file_version) return false;
   try {
     ClusterConfig loaded = read_config_file(path);
-    if (loaded.cluster_id == config.cluster_id) file_generation = loaded.generation;
+    if (loaded.cluster_id == config.cluster_id) {
+      file_summary = {loaded.generation, loaded.get_public_keys(link::Role::kReplica)};
+    }
     const bool has_former_key =
         std::ranges::any_of(config.former_replica_keys, [&](const FormerReplicaKey& former) {
           return loaded.find_public_key({link::Role::kReplica, get_value(former.replica)}) ==

@@ -13,10 +13,16 @@ inline constexpr std::int64_t kConfigFormatVersion = 1;
 // Reads and validates `directory`/cluster.toml. Throws InputError naming the file, key and line.
 [[nodiscard]] ClusterConfig load_cluster_config(const std::filesystem::path& directory);
 
+// What a process would take from cluster.toml at its next start.
+struct FileSummary {
+  std::uint64_t generation = 0;
+  std::vector<crypto::PublicKey> replica_keys;
+};
+
 // If cluster.toml has changed since `config` was loaded, takes its keys and addresses and returns
 // true. It takes nothing from a file that is invalid, or is of another cluster or generation.
-// `file_generation` receives the generation of a changed, valid file of the same cluster.
-bool reload_identities(ClusterConfig& config, std::uint64_t& file_generation);
+// `file_summary` is updated from each changed, valid file of the same cluster.
+bool reload_identities(ClusterConfig& config, FileSummary& file_summary);
 
 // Atomically and durably replaces cluster.toml in `config.directory`.
 void save_cluster_config(const ClusterConfig& config);

@@ -3,7 +3,8 @@
 #include <memory>
 #include <mutex>
 
-#include "config/cluster_config.h"
+#include "config/config_file.h"
+#include "config/shared_settings.h"
 
 namespace slotlog::config {
 
@@ -23,13 +24,15 @@ class LiveConfig {
   std::shared_ptr<const ClusterConfig> reload_config();
   // The file's generation at the latest reload_config(), if that is above the initial one.
   [[nodiscard]] std::optional<std::uint64_t> find_later_generation();
+  // Checks the file first. The replicas' keys are the file's, even if this process ignores them.
+  [[nodiscard]] SettingTexts reload_shared_settings();
 
  private:
   const ClusterConfig initial_;
   // Held during file access, which get_config() must not wait for.
   std::mutex reload_mutex_;
   ClusterConfig reloaded_;
-  std::uint64_t file_generation_ = 0;
+  FileSummary file_summary_{initial_.generation, initial_.get_public_keys(link::Role::kReplica)};
   mutable std::mutex snapshot_mutex_;
   std::shared_ptr<const ClusterConfig> snapshot_;
 };

@@ -40,14 +40,15 @@ constexpr auto kLocalKeys = std::to_array<std::string_view>({
 
 }  // namespace
 
-SettingTexts list_shared_settings(const ClusterConfig& config) {
+SettingTexts list_shared_settings(const ClusterConfig& config,
+                                  std::span<const crypto::PublicKey> replica_keys) {
   SettingTexts texts;
   visit_settings(config.settings, [&texts](const SettingSpec& spec, const auto& value) {
     if (std::ranges::find(kLocalKeys, spec.key) != kLocalKeys.end()) return;
     texts.emplace(spec.key, format_setting_value(value));
   });
   std::vector<std::string> key_prefixes;
-  for (const crypto::PublicKey& key : config.get_public_keys(link::Role::kReplica)) {
+  for (const crypto::PublicKey& key : replica_keys) {
     key_prefixes.push_back(encode_hex(ByteSpan(key).first(4)));
   }
   texts.emplace("replica_keys", fmt::to_string(fmt::join(key_prefixes, "/")));

@@ -286,7 +286,7 @@ std::string Server::format_status() const {
                               {"ready", node_.is_ready()},
                               {"node_epoch", get_value(node_.get_state().node_epochs[id_])}};
   if (!node_.is_ready()) json["reason"] = "no state: waiting for both other memory nodes";
-  json["settings"] = config::list_shared_settings(*live_config_->reload_config());
+  json["settings"] = live_config_->reload_shared_settings();
   json["lost_paths"] = files_.list_lost_paths();
   json["awaited_memnodes"] = nlohmann::ordered_json::array();
   for (const MemnodeId node : kMemnodeIds) {

@@ -102,6 +102,27 @@ def test_replica_does_not_return_to_the_keys_before_a_replacement(cluster: Clust
     cluster.wait_until_healthy()
 
 
+@pytest.mark.parametrize("transport", ["network"])
+@pytest.mark.parametrize("node", ["replica-0", "memnode-0"])
+def test_running_node_with_a_file_of_former_keys_is_named(cluster: Cluster, node: str) -> None:
+    cluster.initialize()
+    directory = shutil.copytree(cluster.directory, cluster.directory.with_name("outdated"))
+    config_path = directory / "cluster.toml"
+    outdated_config = config_path.read_text()
+    cluster.start_nodes(*(name for name in NODES if name != node))
+    cluster.start_nodes(node, directory=directory)
+    cluster.wait_for_full_view()
+    cluster.stop_nodes("replica-1")
+    cluster.read_output("replace-node", "replica-1")
+    shutil.copy(cluster.directory / "cluster.toml", config_path)
+    cluster.start_nodes("replica-1")
+    cluster.wait_until_healthy()
+    config_path.write_text(outdated_config)
+    wait_for_problem(cluster, "settings", f"on {node}")
+    shutil.copy(cluster.directory / "cluster.toml", config_path)
+    cluster.wait_until_healthy()
+
+
 @on_shared_memory
 def test_local_setting_may_differ(cluster: Cluster) -> None:
     cluster.start()
