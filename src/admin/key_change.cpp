@@ -63,6 +63,17 @@ auto list_former_key_files(const config::ClusterConfig& config,
   return paths;
 }
 
+// Atomic and durable. The copy is never more readable than `source`.
+void copy_key_file(const fs::path& source, const fs::path& target) {
+  const fs::path temporary_path = target.string() + ".tmp";
+  fs::remove(temporary_path);
+  config::write_key_file(temporary_path, config::read_key_file(source));
+  copy_owner_and_mode(source, File(temporary_path, O_RDONLY | O_NOFOLLOW).get_descriptor());
+  sync_path(temporary_path);
+  fs::rename(temporary_path, target);
+  sync_path(target.parent_path());
+}
+
 }  // namespace
 
 crypto::PublicKey generate_unusable_key() {
@@ -161,8 +172,8 @@ void KeyChange::save_files() const {
     if (identity_.role == link::Role::kOperator && fs::exists(path)) {
       const auto paths = list_former_key_files(config_, identity_);
       const std::uint64_t number = paths.empty() ? 1 : paths.begin()->first + 1;
-      fs::create_hard_link(path,
-                           get_former_key_prefix(config_, identity_) + std::to_string(number));
+      const std::string prefix = get_former_key_prefix(config_, identity_);
+      copy_key_file(path, prefix + std::to_string(number));
     }
     fs::rename(get_pending_path(), path);
     sync_path(path.parent_path());

@@ -1,6 +1,8 @@
 """Only the chain decides which files of an archive, a copy or a restored replica form the log."""
 
+import errno
 import json
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -126,7 +128,8 @@ def test_a_destroyed_first_or_last_file_is_an_error(cluster: Cluster, tmp_path: 
             assert_failure(cluster.run_command(command, "--archive", archive), 1, path.name)
 
 
-def archive_void_orders(cluster: Cluster, archive: Path) -> list[Entry]:
+def archive_void_orders(cluster: Cluster, archive: Path,
+                        checkpoint_copy: Path | None = None) -> list[Entry]:
     """Archives replica 0's log, recovers from a shorter one and returns the void entries."""
     cluster.start(**SMALL_SEGMENTS)
     commit_mixed_orders(cluster, 3)
@@ -137,6 +140,8 @@ def archive_void_orders(cluster: Cluster, archive: Path) -> list[Entry]:
     void_entries = cluster.read_log(0)[valid_count:]
     cluster.stop_nodes(*reversed(list(cluster.nodes)))
     copy_with_unique_names(list_segments(cluster, "replica-0"), archive)
+    if checkpoint_copy:
+        shutil.copytree(cluster.get_data_directory("replica-0") / "checkpoints", checkpoint_copy)
     for node in ("replica-0", "replica-1"):
         shutil.rmtree(cluster.get_data_directory(node))
     # The segments of generation 2 then start within those of generation 1.
@@ -195,6 +200,64 @@ def test_a_restored_replica_serves_no_void_entry(cluster: Cluster, tmp_path: Pat
     cluster.start_nodes("replica-0")
     assert cluster.read_log(0) == log
     assert list(cluster.get_data_directory("replica-0").glob("segments/*.void"))
+
+
+def test_a_read_error_does_not_damage_a_segment_with_void_entries(cluster: Cluster,
+                                                                  tmp_path: Path) -> None:
+    cluster.start(segment_bytes=64 << 20)
+    # The unreadable page is several frames before the first void entry.
+    cluster.commit_orders(1000, payload_size=4000)
+    wait_until_durable(cluster)
+    cluster.stop_nodes("replica-2")
+    cluster.commit_orders(10, firm=3)
+    cluster.wait_for_entry(cluster.get_last_acknowledged_index())
+    cluster.stop_nodes(*reversed(list(cluster.nodes)))
+    contents = list_segments(cluster, "replica-0")[0].read_bytes()
+    for node in ("replica-0", "replica-1"):
+        shutil.rmtree(cluster.get_data_directory(node))
+    cluster.read_output("recover", "--confirm")
+    # Generation 2 then starts a segment of its own.
+    cluster.set_setting("segment_bytes", 1 << 20)
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    cluster.commit_orders(10, firm=1)
+    wait_until_durable(cluster)
+    log = cluster.read_log(0)
+    cluster.stop_nodes(*reversed(NODES))
+    path = list_segments(cluster, "replica-0")[0]
+    path.write_bytes(contents)
+    path.with_name("start").unlink(missing_ok=True)
+    os.link(path, tmp_path / "link")
+    cluster.start_preloaded_node("replica-0", "file_faults", SLOTLOG_UNREADABLE_FILES=path,
+                                 SLOTLOG_READ_ERRNO=errno.EIO, SLOTLOG_UNREADABLE_OFFSET=5000)
+    replica = cluster.nodes.pop("replica-0")
+    wait_until(lambda: not replica.is_running() or "kept the batches" in replica.read_stderr(),
+               "the start has read the file")
+    replica.terminate()
+    assert path.read_bytes()[:8192] == contents[:8192]
+    cluster.start_nodes("replica-0")
+    assert cluster.read_log(0) == log
+
+
+class VoidTableError(AssertionError):
+    """A standby exited because of a table that a recovery made void."""
+
+
+@pytest.mark.xfail(reason="a standby loads its newest table even if that is void",
+                   raises=VoidTableError, strict=True)
+def test_a_standby_ignores_void_checkpoints(cluster: Cluster, tmp_path: Path) -> None:
+    archive_void_orders(cluster, tmp_path / "archive", tmp_path / "copy/checkpoints")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    cluster.commit_orders(2000)
+    standby = start_standby(cluster, tmp_path / "copy")
+    index = cluster.get_last_acknowledged_index()
+    wait_until(lambda: not standby.is_running() or any(
+        json.loads(line)["durable_index"] >= index
+        for line in standby.read_stdout().split("\n")[:-1]), "the standby has the log or exits")
+    if "does not continue the log" in standby.read_stderr():
+        raise VoidTableError(standby.read_stderr())
+    assert read_report(standby)["restorable"]
 
 
 @pytest.mark.parametrize("removes_start", [False, True])

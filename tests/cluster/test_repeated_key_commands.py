@@ -158,6 +158,20 @@ def test_void_second_rotation_of_the_operator_key_is_repeated(cluster: Cluster) 
     cluster.read_output("halt")
 
 
+def test_operator_key_is_rotated_without_hard_links(cluster: Cluster) -> None:
+    cluster.start()
+    path = cluster.directory / "keys/operator-0.key"
+    path.chmod(0o640)
+    former_key = path.read_text()
+    cluster.command_prefix = ["env", f"LD_PRELOAD={cluster.bin_directory}/file_faults.so",
+                              "SLOTLOG_FAILED_LINKS=*"]
+    assert cluster.start_command("rotate-key", "operator-0").wait_for_exit() == 0
+    former_path = path.with_suffix(".key.former-1")
+    assert former_path.read_text() == former_key != path.read_text()
+    assert former_path.stat().st_mode & 0o777 == 0o640
+    cluster.read_output("halt")
+
+
 def test_rotation_does_not_restore_the_key_of_an_interrupted_run(cluster: Cluster) -> None:
     cluster.start()
     kill_after_config_replacement(cluster, "rotate-key", "firm-1")

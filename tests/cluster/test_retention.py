@@ -1,5 +1,6 @@
 """Trimmed logs, checkpoint installation and filling disks on a running cluster."""
 
+import errno
 import json
 import os
 import shutil
@@ -159,6 +160,32 @@ def test_replica_that_lost_its_disk_overwrites_no_archived_segment(cluster: Clus
     assert "installed a peer's checkpoint" in cluster.nodes["replica-2"].read_stderr()
     check_restored_archives(cluster, tmp_path, wiped_ids=(2,))
     wait_until_verified(cluster)
+
+
+@ONLY_SHM
+def test_unreadable_segment_from_before_an_installation_is_archived(cluster: Cluster,
+                                                                    tmp_path: Path) -> None:
+    for replica_id in (0, 1):
+        (tmp_path / f"archive-{replica_id}").mkdir()
+    cluster.start(archive_command=f'cp "$1" {tmp_path}/archive-$2/', **RETENTION)
+    cluster.commit_orders(10)
+    wait_until_durable(cluster)
+    cluster.stop_nodes("replica-2")
+    trim_past_stopped_replica(cluster)
+    path = list_segments(cluster, "replica-2")[0]
+    cluster.start_nodes("replica-2")
+    cluster.wait_for_full_view()
+    assert get_first_index(cluster, 2) > 1
+    cluster.stop_nodes("replica-2")
+    # The replica's reads fail while the file has a second link. Those of `cp` succeed.
+    os.link(path, tmp_path / "link")
+    (tmp_path / "archive-2").mkdir()
+    cluster.start_preloaded_node("replica-2", "file_faults", SLOTLOG_UNREADABLE_FILES=path,
+                                 SLOTLOG_READ_ERRNO=errno.EIO)
+    cluster.wait_for_full_view()
+    commit_until_trimmed(cluster, cluster.get_last_acknowledged_index(), (2,))
+    wait_until(lambda: not path.exists(), "replica-2 has deleted the segment")
+    assert (tmp_path / "link").read_bytes() in map(Path.read_bytes, tmp_path.glob("archive-2/*"))
 
 
 def check_restored_archives(cluster: Cluster, tmp_path: Path,

@@ -33,8 +33,13 @@ Checkpointer::Checkpointer(ReplicaId id, std::uint64_t interval_bytes,
   const auto count_to_table = [&](const auto& entries) -> std::uint64_t {
     return std::distance(entries.begin(), entries.upper_bound(table_batch_number));
   };
-  if (count_to_table(certificates_) + count_to_table(uncertified_) <
-      table_.get_log_size() / interval_bytes_ + get_day().number - 1) {
+  // The count alone misses a loss if `interval_bytes` was raised.
+  const bool lacks_table_checkpoint = table_batch_number != 0 &&
+                                      !certificates_.contains(table_batch_number) &&
+                                      !uncertified_.contains(table_batch_number);
+  if (lacks_table_checkpoint ||
+      count_to_table(certificates_) + count_to_table(uncertified_) <
+          table_.get_log_size() / interval_bytes_ + get_day().number - 1) {
     repair_end_ = table_batch_number;
     stored_checkpoint_ = {table_.get_tip().position,
                           crypto::compute_digest({table_.encode_table()})};

@@ -91,6 +91,7 @@ void LogBackfiller::poll_backfill(MonotonicTime now, const Send& send) {
   if (now < retry_time_) return;
   try {
     if (unanswered_count_ == kMaxUnansweredCount) return handle_unanswered_request(send);
+    if (rewrite_ && is_local_only()) return copy_local_records(send);
     attempt_start_time_ ? send_request(send) : start_attempt(send);
   } catch (const std::system_error& error) {
     abandon_attempt(error.what());
@@ -98,8 +99,10 @@ void LogBackfiller::poll_backfill(MonotonicTime now, const Send& send) {
 }
 
 void LogBackfiller::start_attempt(const Send& send) {
-  is_pending_ = std::ranges::count(lacks_older_batches_.values, true) < 2 &&
-                trimmer_->needs_older_segments(now_);
+  const auto local_begin = is_local_only()
+                               ? find_range_begin(local_catalog_, log_start_.position.batch_number)
+                               : std::nullopt;
+  is_pending_ = (!is_local_only() || local_begin) && trimmer_->needs_older_segments(now_);
   if (!is_pending_) return;
   // After the correction in append_records(), a repair must first rewrite the header.
   const SegmentId first = make_segment_id(log_start_);
@@ -108,7 +111,20 @@ void LogBackfiller::start_attempt(const Send& send) {
     return catalog_->mark_damaged(first);
   }
   attempt_start_time_ = now_;
-  send_request(send);
+  local_begin ? start_rewrite(*local_begin, send) : send_request(send);
+}
+
+bool LogBackfiller::is_local_only() const {
+  return std::ranges::count(lacks_older_batches_.values, true) == 2;
+}
+
+// kFrameSize bounds the time of one call.
+void LogBackfiller::copy_local_records(const Send& send) {
+  const std::uint64_t end_byte_count = received_byte_count_ + kFrameSize;
+  for (const LogTip start = log_start_;
+       rewrite_ && log_start_ == start && received_byte_count_ < end_byte_count;) {
+    append_records({}, send);
+  }
 }
 
 // A peer names no range if that part of its segment is damaged.
@@ -120,6 +136,7 @@ void LogBackfiller::handle_unanswered_request(const Send& send) {
 }
 
 void LogBackfiller::send_request(const Send& send) {
+  if (is_local_only()) return;
   ++unanswered_count_;
   retry_time_ = now_ + retry_interval_.get_delay();
   const RepairRequest request{rewrite_ ? rewrite_->get_next_batch_number() : kRangeQuery,
@@ -138,7 +155,8 @@ bool LogBackfiller::handle_message(ReplicaId source, const PeerMessage& message,
   }
   const auto* response = std::get_if<RepairResponse>(&message);
   if (response == nullptr || !catalog_->is_trimmed({response->first_batch_number})) return false;
-  if (attempt_start_time_ && source == peer_ && catalog_->get_log_start() == log_start_) {
+  if (attempt_start_time_ && !is_local_only() && source == peer_ &&
+      catalog_->get_log_start() == log_start_) {
     handle_response(*response, send);
   }
   return true;
@@ -227,7 +245,7 @@ void LogBackfiller::add_segment() {
   set_log_start(begin);
   options_->report_event(fmt::format("fetched the older indexes {} to {} from replica {}",
                                      get_value(begin.next_index), get_value(get_last_index(end)),
-                                     get_value(peer_)));
+                                     get_value(is_local_only() ? options_->owner.replica : peer_)));
 }
 
 void LogBackfiller::set_log_start(const LogTip& start) {
@@ -245,6 +263,12 @@ void LogBackfiller::end_attempt() {
 }
 
 void LogBackfiller::abandon_attempt(std::string_view reason) {
+  if (is_local_only()) {
+    options_->report_event(
+        fmt::format("stopped reusing this replica's older segments: {}", reason));
+    is_pending_ = false;
+    return end_attempt();
+  }
   if (std::exchange(reported_failures_[peer_], reason) != reason) {
     options_->report_event(fmt::format(
         "fetching older segments from replica {} will be retried: {}", get_value(peer_), reason));

@@ -29,13 +29,16 @@ class LogBackfiller {
   bool handle_message(protocol::ReplicaId source, const protocol::PeerMessage& message,
                       const Send& send);
 
-  // True until retention needs no older entry, or both peers have none. Thread-safe.
+  // True until retention needs no older entry, or no replica has one. Thread-safe.
   [[nodiscard]] bool is_pending() const { return is_pending_; }
   // Whether it is pending and has advanced recently.
   [[nodiscard]] bool is_advancing(MonotonicTime now) const;
 
  private:
   void restart_for_new_limit(MonotonicTime now);
+  // Both peers have nothing older, so only `local_catalog_` can extend the log.
+  [[nodiscard]] bool is_local_only() const;
+  void copy_local_records(const Send& send);
   void start_attempt(const Send& send);
   void handle_response(const protocol::RepairResponse& response, const Send& send);
   void handle_range(ByteSpan encoded_begin, const Send& send);

@@ -51,7 +51,8 @@ void remove_void_batches(const Options& options, const SegmentFile& file) {
     throw InputError(fmt::format("{} is damaged at batch {} and has void entries; remove it",
                                  file.path.string(), *file.last_batch_number));
   }
-  copy_file_durably(file.path, temporary_path);
+  // A read error throws. It may be transient, and this file may be the batches' only copy.
+  replace_file_durably(temporary_path, read_whole_file(file.path).value());
   fs::permissions(temporary_path, fs::perms::owner_write, fs::perm_options::add);
   SegmentAppender appender(block->header.cluster);
   appender.continue_segment(temporary_path, block->header.offset, block->header.parent);

@@ -6,8 +6,10 @@
 //   SLOTLOG_KILL_AT_SYNC      SIGKILL precedes a sync.
 //   SLOTLOG_BLOCKED_SYNCS     A sync blocks while SLOTLOG_BLOCK_FILE exists.
 //   SLOTLOG_FAILED_WRITES     pwrite fails with EIO while SLOTLOG_BLOCK_FILE exists.
+//   SLOTLOG_FAILED_LINKS      link fails with EPERM, as on a file system without hard links.
 //   SLOTLOG_COPIED_SYNCS      A sync copies PATH to PATH.synced: what a power loss would leave.
 
+#include <fcntl.h>
 #include <fnmatch.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -85,6 +87,15 @@ extern "C" ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t
     return -1;
   }
   return syscall(SYS_pwrite64, descriptor, buffer, size, offset);
+}
+
+extern "C" int link(const char* source, const char* target) noexcept {
+  const char* pattern = secure_getenv("SLOTLOG_FAILED_LINKS");
+  if (pattern != nullptr && fnmatch(pattern, source, 0) == 0) {
+    errno = EPERM;
+    return -1;
+  }
+  return linkat(AT_FDCWD, source, AT_FDCWD, target, 0);
 }
 
 extern "C" int fsync(int descriptor) {

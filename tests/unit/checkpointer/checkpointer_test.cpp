@@ -56,10 +56,10 @@ class CheckpointerTest : public testing::Test {
     }
   }
 
-  void start_node(std::size_t id) {
+  void start_node(std::size_t id, std::uint64_t interval_bytes = kIntervalBytes) {
     Node& node = nodes[id];
     node.checkpointer = std::make_unique<Checkpointer>(
-        kReplicaIds[id], kIntervalBytes, node.authenticator, node, node.stored,
+        kReplicaIds[id], interval_bytes, node.authenticator, node, node.stored,
         [this, id](ReplicaId target, ByteSpan message) {
           messages.emplace_back(id, get_value(target), ByteVector(message.begin(), message.end()));
         });
@@ -136,6 +136,16 @@ TEST_F(CheckpointerTest, LostCertificatesAreRefetchedAndForgedOnesRefused) {
   EXPECT_EQ(nodes[0].stored.certificates.size(), checkpoint_count);
   nodes[0].checkpointer->run_timers(now);
   EXPECT_TRUE(messages.empty());
+}
+
+TEST_F(CheckpointerTest, LostCertificatesAreRefetchedAfterTheIntervalWasRaised) {
+  apply_log(0, log);
+  apply_log(1, log);
+  run_network(10);
+  nodes[0].stored = {nodes[0].stored.table};
+  start_node(0, 1000 * kIntervalBytes);
+  run_network(200);
+  EXPECT_EQ(nodes[0].stored.certificates.size(), checkpoint_count);
 }
 
 TEST_F(CheckpointerTest, FalseCertificateOfAFormerKeyDoesNotReplaceALostOne) {

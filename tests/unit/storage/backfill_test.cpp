@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 #include <thread>
 
@@ -121,6 +123,52 @@ TEST_F(Backfill, EndsOnceBothPeersHaveTrimmed) {
   };
   run_backfill();
   EXPECT_FALSE(get_storage().is_backfilling());
+}
+
+TEST_F(Backfill, UsesItsOwnSegmentsOnceBothPeersHaveNothingOlder) {
+  // Its own segments then reach the installed checkpoint, except for one batch.
+  run_backfill();
+  replicas[1].write_blocks(1, 1);
+  get_storage().get_transfer_store().request_installation(
+      make_certified_table(log, kBatchCount + 1));
+  get_storage().install_requested_checkpoint();
+  replicas[0].start();
+  filter_response = [&](std::size_t source, std::uint64_t batch_number, ByteVector& records) {
+    if (batch_number > kBatchCount) return true;
+    records.clear();
+    if (source == 1 &&
+        read_log_start(replicas[0].options.data_directory) == log.get_tip(kBatchCount + 1)) {
+      append_value(records, log.get_tip(kBatchCount));
+    }
+    return true;
+  };
+  run_backfill();
+  expect_whole_log();
+}
+
+// Expected to fail: a trim ends the backfill, although the archive lacks older entries.
+TEST_F(Backfill, ArchiveIsCompletedAfterATrim) {
+  replicas[0].options.retention.bytes = 30 * 1024;
+  replicas[0].options.retention.archive_command = "true";
+  replicas[0].start();
+  for (int count = 0; count < 3; ++count) {
+    replicas[0].write_blocks(10);
+    replicas[0].write_certified_checkpoint();
+  }
+  int range_count = 3;
+  // The peers are silent until the backfill's hold has expired and the log's start has risen.
+  LogIndex lowest_index = get_storage().get_status().first_index;
+  filter_response = [&](std::size_t, std::uint64_t batch_number, ByteVector&) {
+    lowest_index = std::min(lowest_index, get_storage().get_status().first_index);
+    return batch_number != 0 || --range_count >= 0;
+  };
+  run_backfill();
+  replicas[0].run_retention_until(
+      [&] { return get_storage().get_status().first_index > lowest_index; });
+  range_count = 1000;
+  replicas[0].start();
+  run_backfill();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lowest_index, log.get_tip(20).next_index), "lowest_index");
 }
 
 TEST_F(Backfill, ContinuesAfterARestartWithOnePeerDown) {

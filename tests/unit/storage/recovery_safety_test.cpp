@@ -1,10 +1,14 @@
 // Operator recovery with a lying replica, with damage and with interruptions.
 
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
+#include "protocol/view.h"
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/offline/log_recovery.h"
 #include "storage/segments/segment_format.h"
+#include "unit/checkpointer/replaced_keyring.h"
 #include "unit/storage/test_replica.h"
 
 namespace slotlog::storage {
@@ -127,6 +131,29 @@ TEST_F(RecoverySafetyTest, ForgedCommitDoesNotRefutePreparedBatches) {
   EXPECT_FALSE(plan.is_lossless);
   EXPECT_TRUE(plan.has_conflicting_votes());
   check_interruptions(ReplicaId{0}, 33);
+}
+
+// Expected to fail: a former key counts as a signer of a position.
+TEST_F(RecoverySafetyTest, CertificateOfAFormerKeyDoesNotRefutePreparedBatches) {
+  start_replicas({10, 10, 10}, log);
+  prepare_batches(replicas[0], log, View{0}, 33);
+  prepare_batches(replicas[1], log, View{0}, 33);
+  View pair_view{};
+  while (is_member(pair_view, ReplicaId{0})) pair_view = View{get_value(pair_view) + 1};
+  prepare_batches(replicas[2], fork, pair_view, 40);
+  const consensus::ReplacedKeyring keyring(2);
+  const consensus::ReplacedKeyring stolen_keyring(consensus::ReplacedKeyring::kFormerKeySeed + 1);
+  const Authenticator authenticator({}, keyring);
+  ViewRecord record;
+  auto& [subject, signatures] = record.certificate;
+  record.highest_signed = subject = {pair_view, log.get_tip(30).position};
+  signatures[ReplicaId{1}] = Authenticator({}, stolen_keyring).sign_position(subject);
+  signatures[ReplicaId{2}] = authenticator.sign_position(subject);
+  replicas[2].get_store().save_view_record(record);
+  crash_replicas();
+  const RecoveryPlan plan = LogRecovery(options, std::nullopt, {&authenticator}).get_plan();
+  const bool hides_loss = plan.is_lossless && plan.kept != log.get_tip(33);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hides_loss), "hides_loss");
 }
 
 TEST_F(RecoverySafetyTest, UncertifiedTableStaysWithTheSource) {
