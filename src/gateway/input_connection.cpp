@@ -12,6 +12,8 @@ namespace {
 // send 100 per second, and one more per order.
 constexpr Duration kPacketCost = std::chrono::milliseconds(10);
 constexpr Duration kPacketBurst = 1000 * kPacketCost;
+// Well below the receive window, which must be full to delay a FIN.
+constexpr std::size_t kMinProbedBacklogBytes = 32 * 1024;
 constexpr const char* kSessionInUseReason =
     "the client closed the connection before Login Accepted, and the user has an open session";
 
@@ -79,11 +81,26 @@ void InputConnection::handle_early_close() {
     state_ = State::kAwaitingSlot;
   }
   // A client may close its socket behind a Logout Request.
-  if (reader_.has_logout_request()) return;
+  if (!reader_.has_logout_request()) {
+    send_probe("the end of the input arrived before Login Accepted");
+  }
+}
+
+void InputConnection::send_probe(std::string_view text) {
   ByteVector probe;
-  append_debug_packet(probe, "the end of the input arrived before Login Accepted");
+  append_debug_packet(probe, text);
   send_output(*peer_, probe);
   if (!probe.empty()) close_connection("the client closed the connection");
+}
+
+// A FIN can wait in the client's kernel, behind input that exceeds the receive buffer.
+bool InputConnection::confirm_open_socket() {
+  if (!has_probed_backlog_) {
+    if (!may_supersede_ || reader_.count_unconsumed_bytes() < kMinProbedBacklogBytes) return true;
+    has_probed_backlog_ = true;
+    send_probe("a backlog of input arrived before Login Accepted");
+  }
+  return !is_closed() && !is_hung_up_ && get_queued_bytes(*peer_) == 0;
 }
 
 void InputConnection::advance_login() {
@@ -91,7 +108,8 @@ void InputConnection::advance_login() {
       std::exchange(may_supersede_, false)) {
     handle_early_close();
   }
-  if (state_ == State::kVerifyingPassword && login_check_->is_finished.load()) {
+  if (state_ == State::kVerifyingPassword && login_check_->is_finished.load() &&
+      confirm_open_socket()) {
     handle_verified_password();
   }
   if (state_ == State::kAwaitingSlot) open_session();

@@ -79,6 +79,9 @@ class InputConnection {
 
   void handle_hang_up();
   void handle_early_close();
+  void send_probe(std::string_view text);
+  // Returns whether the login may continue.
+  bool confirm_open_socket();
   void advance_login();
   void handle_verified_password();
   void open_session();
@@ -103,6 +106,7 @@ class InputConnection {
   // False if the client's FIN preceded the session's opening. The client may be waiting for the
   // answer, or may have logged in elsewhere since.
   bool may_supersede_ = true;
+  bool has_probed_backlog_ = false;
   bool is_hung_up_ = false;
   // The connection has hung up behind a Logout Request that has yet to be handled.
   bool is_logging_out_ = false;

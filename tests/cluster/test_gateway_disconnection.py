@@ -131,6 +131,32 @@ def test_abandoned_login_leaves_a_later_connection_open(cluster: Cluster) -> Non
     enter_order(connection, 1)
 
 
+@pytest.mark.parametrize("is_socket_closed", [True, False])
+def test_login_with_a_backlog_supersedes_only_from_an_open_socket(
+        cluster: Cluster, is_socket_closed: bool) -> None:
+    paused, standby = start_gateway(cluster), create_gateway(cluster, "standby")
+    request = add_user(cluster, "ALICE", 0)
+    paused.process.pause()
+    earlier = paused.connect(request)
+    # A FIN waits behind the orders that exceed the gateway's receive buffer.
+    earlier.socket.setblocking(False)
+    backlog = memoryview(format_packet(b"U", b"?" * 4000) * 4000)
+    with suppress(BlockingIOError):
+        while backlog:
+            backlog = backlog[earlier.socket.send(backlog):]
+    earlier.socket.settimeout(TIMEOUT_SECONDS)
+    if is_socket_closed:
+        earlier.close()
+    later = log_in(standby, request)
+    paused.process.resume()
+    if is_socket_closed:
+        enter_order(paused.log_in(firm=1), 1)
+        enter_order(later, 1)
+    else:
+        wait_for_packet(earlier, b"A")
+        later.read_disconnection()
+
+
 def submit_with_half_close(gateway: Gateway, request: bytes, token: int) -> str:
     """Returns the reject code, if any."""
     gateway.process.pause()

@@ -1,4 +1,6 @@
 // Disconnect entries and operators' commands. The checker refuses any that lacks its cause.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <set>
 
@@ -309,6 +311,21 @@ TEST_P(Administration, FirmCannotFrameAReplicaWithAnotherLastDay) {
     cluster_->run_for(250ms);
     ASSERT_EQ(cluster_->count_view_changes(), view_change_count);
   }
+}
+
+// Expected to fail: a replica does not know its peers' releases, and 0.3.0 refuses `last_day`.
+TEST_P(Administration, PeerOfUnknownReleaseGetsNoLastDay) {
+  start_cluster();
+  get_client().pause_process();
+  bool has_forwarded_last_day = false;
+  drop_messages<SignedOrders>([&](const Envelope&, const SignedOrders& resend) {
+    has_forwarded_last_day |= resend.last_day.is_present();
+    return false;
+  });
+  ByteVector buffer;
+  send_request(sign_entry(make_next_order(), buffer, {1}), std::array{kFollower});
+  cluster_->run_for(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_forwarded_last_day), "has_forwarded_last_day");
 }
 
 TEST_P(Administration, SignedResendExpiresWithItsLastDay) {
