@@ -8,10 +8,8 @@ snapshot.
 **Cause.** Each surviving certificate had one signature of a retired key, and its renewal needed a second engine with
 the snapshot.
 
-**Fix.** One current signature suffices if the snapshot precedes a recovery, this engine has never had one and cannot
-read the log, and the third engine is reachable and has none. No second source exists then. Accepting the retired key
-would prove nothing, because it may be stolen.
+**Open.** Accepting one signature in that state [let a liar choose the state](bug-snapshot-of-one-signer.md), and was
+undone. The retired key may be stolen, and a wiped engine does not know it. An operator who trusts the surviving host
+can copy its snapshot file.
 
-**Cost.** In that state the surviving engine is trusted.
-
-**Tests.** `test_engines_with_new_keys_restore_the_snapshot_of_the_recovered_host`.
+**Tests.** `test_engines_with_new_keys_restore_the_snapshot_of_the_recovered_host` is expected to fail without the copy.

@@ -58,7 +58,7 @@ class Context {
   std::atomic<bool> is_stalled = false;
   // The output of the entries up to this snapshot index is on disk.
   std::atomic<std::uint64_t> synced_output_index = 0;
-  // Of the oldest finished segment of output.
+  // See OutputHistory::get_first_index().
   std::atomic<std::uint64_t> first_output_index = UINT64_MAX;
   // How many Restores the output service has applied to its files.
   std::atomic<std::uint64_t> output_restart_count = 0;
@@ -67,6 +67,7 @@ class Context {
   std::atomic<bool> is_fetching_output = false;
   // From any reader of the output files to the OutputRepairer.
   mutable Mailbox<BlockLocation> damaged_blocks;
+  std::atomic<std::uint64_t> repaired_block_count = 0;
   // Held to write or remove a finished segment's files, so that no repair restores a removed one.
   mutable std::mutex output_file_mutex;
   Progress progress;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/whole_file.h"
+
 namespace slotlog::engine {
 
 using namespace protocol;
@@ -9,6 +11,7 @@ using namespace protocol;
 LegacySearch::LegacySearch(Context& context, LogFeed& feed)
     : context_(&context),
       feed_(&feed),
+      assumption_path_(context.directory / "snapshots" / "assumed.legacy"),
       peer_deadline_(MonotonicTime::clock::now() + kPeerConnectTimeout) {}
 
 std::optional<LogIndex> LegacySearch::poll_search(Duration timeout) {
@@ -30,14 +33,16 @@ std::optional<LogIndex> LegacySearch::poll_search(Duration timeout) {
     // This engine and one peer have lost their files, so the third is the only source.
     if (peers.is_complete) return adopt_index(indexes[0], "one peer");
     report_wait("only one peer reports a last legacy index; waiting for the other");
-  } else if (has_later_release_) {
+  } else if (has_later_release_ && !std::filesystem::exists(assumption_path_)) {
     report_wait(fmt::format(
         "no peer or logged close has the last legacy index, and 0.3.0 may have replayed entries of "
         "0.2.0; waiting. To continue, create the empty file {} (or, if 0.3.0 ran the engines, one "
         "with the index of the last snapshot of 0.2.0 in 20 digits) and restart the engine",
         (context_->directory / "snapshots" / fmt::format("{}.legacy", UINT64_MAX)).string()));
   } else {
-    // Nothing shows that 0.3.0 ran. This assumption is neither stored nor sent to other engines.
+    // Nothing shows that 0.3.0 ran. This assumption is not sent to other engines, and after a
+    // restart any source overrides it.
+    replace_file_durably(assumption_path_, {});
     context_->report_event(
         "no peer or logged close has a last legacy index; all entries of 0.2.0 count as legacy");
     return LogIndex{UINT64_MAX};

@@ -46,6 +46,7 @@ void OutputHistory::restart_history(std::uint64_t index, std::uint64_t valid_ind
     }
     add_segment(segment);
   }
+  segment_before_gap_ = find_segment_before_gap();
   apply_retention();
 }
 
@@ -95,7 +96,28 @@ void OutputHistory::insert_segment(const OutputSegment& segment) {
     stored.insert(position, blocks.begin(), blocks.end());
   }
   add_segment(segment);
+  segment_before_gap_ = find_segment_before_gap();
   apply_retention();
+}
+
+// Indexes do not show a gap, because a range of entries without output has no segment.
+std::uint64_t OutputHistory::find_segment_before_gap() const {
+  std::uint64_t segment = 0;
+  for (const Firm& firm : firms_) {
+    std::uint64_t next_sequence = firm.open_block->first_sequence;
+    auto block = firm.sealed_blocks.rbegin();
+    for (; block != firm.sealed_blocks.rend() && block->end_sequence == next_sequence; ++block) {
+      next_sequence = block->first_sequence;
+    }
+    if (block != firm.sealed_blocks.rend()) segment = std::max(segment, block->segment);
+  }
+  return segment;
+}
+
+std::uint64_t OutputHistory::get_first_index() const {
+  const auto segment =
+      std::ranges::upper_bound(segments_, segment_before_gap_, {}, &StoredSegment::first_index);
+  return segment == segments_.end() ? UINT64_MAX : segment->first_index;
 }
 
 bool OutputHistory::has_room() const { return files_.get_backlog_bytes() < kMaxBacklogBytes; }
@@ -193,6 +215,7 @@ bool OutputHistory::locate_block(OutputCursor& cursor) {
 std::shared_ptr<const OutputBlock> OutputHistory::find_block(OutputCursor& cursor) {
   if (cursor.pending_read) {
     if (!cursor.pending_read->is_done.load()) return nullptr;
+    cursor.has_skipped_gap |= cursor.has_read_damaged_block();
     return std::exchange(cursor.pending_read, nullptr)->block;
   }
   const Firm& firm = firms_[cursor.firm];

@@ -19,8 +19,13 @@ struct OutputCursor {
   std::shared_ptr<const OutputBlock> block;
   std::size_t offset = 0;
   std::shared_ptr<BlockRead> pending_read;
-  // It has passed, or is about to pass, messages that no stored segment had.
+  // It has passed, or is about to pass, messages that no intact block had.
   bool has_skipped_gap = false;
+
+  [[nodiscard]] bool has_read_damaged_block() const {
+    return pending_read && pending_read->is_done.load() && pending_read->block &&
+           pending_read->block->records.empty();
+  }
 };
 
 // Every firm's output by sequence. The newest blocks are in memory and the others on disk. No
@@ -43,10 +48,8 @@ class OutputHistory {
   // No block may hold records of two days.
   void set_days(const DayHistory& days) { days_ = days; }
   [[nodiscard]] const DayHistory& get_days() const { return days_; }
-  // Of the oldest finished segment; UINT64_MAX without one.
-  [[nodiscard]] std::uint64_t get_first_index() const {
-    return segments_.empty() ? UINT64_MAX : segments_.front().first_index;
-  }
+  // Of the oldest finished segment that no gap follows; UINT64_MAX without one.
+  [[nodiscard]] std::uint64_t get_first_index() const;
   // False while the disk is too far behind.
   [[nodiscard]] bool has_room() const;
 
@@ -81,6 +84,7 @@ class OutputHistory {
   void trim_cache();
   void add_segment(const OutputSegment& segment);
   void apply_retention();
+  [[nodiscard]] std::uint64_t find_segment_before_gap() const;
   bool locate_block(OutputCursor& cursor);
   std::shared_ptr<const OutputBlock> find_block(OutputCursor& cursor);
 
@@ -92,6 +96,8 @@ class OutputHistory {
   DayHistory days_;
   OutputSegment open_segment_;
   std::deque<StoredSegment> segments_;
+  // The first index of the newest segment after which a firm's sequences have a gap, or 0.
+  std::uint64_t segment_before_gap_ = 0;
   std::uint64_t stored_bytes_ = 0;
   // In file order. It includes every block that has not been written.
   std::deque<CachedBlock> cache_;

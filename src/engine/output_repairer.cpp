@@ -51,6 +51,7 @@ void OutputRepairer::finish_repair(const BlockLocation& location) {
   }
   if (copies.size() < peers_.size() || copies.front() != copies.back()) return;
   if (!rewrite_block(*context_, location, copies.front())) return;
+  ++context_->repaired_block_count;
   context_->report_event(fmt::format("repaired messages {} to {} of firm {}",
                                      location.first_sequence, location.end_sequence - 1,
                                      location.firm));

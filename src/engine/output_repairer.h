@@ -9,7 +9,7 @@ namespace slotlog::engine {
 class OutputRepairer {
  public:
   // `context` and the two `peers` must outlive this object.
-  OutputRepairer(const Context& context, std::span<SnapshotPeer> peers)
+  OutputRepairer(Context& context, std::span<SnapshotPeer> peers)
       : context_(&context), peers_(peers) {}
 
   // It blocks on the disk. A failed repair is repeated when the block is read again.
@@ -19,7 +19,7 @@ class OutputRepairer {
   void start_repair(const BlockLocation& location);
   void finish_repair(const BlockLocation& location);
 
-  const Context* context_;
+  Context* context_;
   std::span<SnapshotPeer> peers_;
   // The block that the peers have been asked for.
   std::optional<BlockLocation> location_;

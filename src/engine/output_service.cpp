@@ -66,6 +66,10 @@ std::size_t OutputService::run_pass(MonotonicTime now) {
     std::visit([this](const auto& held) { handle_command(held); }, *command);
   }
   insert_fetched_segments();
+  const std::uint64_t repaired_count = context_->repaired_block_count.load();
+  if (std::exchange(repaired_block_count_, repaired_count) != repaired_count) {
+    close_links_with_gaps();
+  }
   publish_first_index();
   // It precedes the check of the keys, so that they are at least as recent.
   const MonotonicTime key_time = context_->progress.get_caught_up_time();
@@ -83,9 +87,13 @@ void OutputService::publish_first_index() {
 void OutputService::insert_fetched_segments() {
   while (const std::optional<OutputSegment> segment = context_->fetched_segments.pop_value()) {
     history_.insert_segment(*segment);
-    // A stream cannot rewind. Its reader redials and reopens it at the next undelivered message.
-    std::erase_if(links_, std::mem_fn(&FirmLink::has_skipped_gap));
+    close_links_with_gaps();
   }
+}
+
+// A stream cannot rewind. Its reader redials and reopens it at the next undelivered message.
+void OutputService::close_links_with_gaps() {
+  std::erase_if(links_, std::mem_fn(&FirmLink::has_skipped_gap));
 }
 
 // It follows the commands, so a revoked key reads no output of entries after its revocation.

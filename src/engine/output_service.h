@@ -56,6 +56,7 @@ class OutputService {
   std::size_t run_pass(MonotonicTime now);
   void publish_first_index();
   void insert_fetched_segments();
+  void close_links_with_gaps();
   std::size_t update_links();
   void handle_command(const OutputBatch& batch);
   void handle_command(const SegmentEnd& end);
@@ -72,6 +73,7 @@ class OutputService {
   std::vector<FirmLink> links_;
   bool has_history_ = false;
   std::uint64_t registry_version_ = 0;
+  std::uint64_t repaired_block_count_ = 0;
   ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
   PollingThread thread_;
 };

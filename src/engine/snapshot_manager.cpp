@@ -231,8 +231,7 @@ void SnapshotManager::follow_peer(SnapshotPeer& peer, const SnapshotPeer& other_
     store_snapshot(download->certificate, download->bytes);
     ++fetched_count_;
   }
-  std::optional<SnapshotCertificate> certificate = peer.get_certificate(other_peer);
-  if (!certificate) certificate = find_surviving_snapshot(peer, other_peer, now);
+  const std::optional<SnapshotCertificate> certificate = peer.get_certificate(other_peer);
   const std::uint64_t index = certificate ? get_value(certificate->snapshot.index) : 0;
   if (index <= get_accepted_index()) return;
 
@@ -250,23 +249,6 @@ void SnapshotManager::follow_peer(SnapshotPeer& peer, const SnapshotPeer& other_
     divergence_ = {get_accepted_index(), read_snapshot_summary(own->bytes)};
   }
   peer.start_download(*certificate, now);
-}
-
-// A recovery from one host leaves one engine with snapshots, whose second signatures are void if
-// the other two have new keys. Only that host's word can then restore the state, as it did the log.
-std::optional<SnapshotCertificate> SnapshotManager::find_surviving_snapshot(
-    const SnapshotPeer& peer, const SnapshotPeer& other_peer, MonotonicTime now) const {
-  const SnapshotCertificate& certificate = peer.get_reported_certificate();
-  const bool is_only_source = context_->is_stalled.load() &&
-                              store_.get_verified_output_index() == 0 &&
-                              other_peer.is_reachable(now) &&
-                              other_peer.get_reported_certificate().snapshot.index == LogIndex{};
-  if (!is_only_source || certificate.cluster_generation == 0 ||
-      certificate.cluster_generation >= context_->config.generation ||
-      !is_kept_by_recovery(*context_, certificate) || !peer.find_vote(certificate.snapshot)) {
-    return std::nullopt;
-  }
-  return certificate;
 }
 
 // Of the output that no accepted snapshot of this engine has verified. If nothing shows that it is

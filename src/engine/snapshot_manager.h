@@ -88,8 +88,6 @@ class SnapshotManager {
   [[nodiscard]] bool should_restore(std::uint64_t index, MonotonicTime now) const;
   [[nodiscard]] bool can_fetch_output(std::uint64_t previous_index, std::uint64_t last_index,
                                       MonotonicTime now) const;
-  [[nodiscard]] std::optional<protocol::SnapshotCertificate> find_surviving_snapshot(
-      const SnapshotPeer& peer, const SnapshotPeer& other_peer, MonotonicTime now) const;
   [[nodiscard]] bool should_discard_output(const AcceptedSnapshot& download,
                                            MonotonicTime now) const;
   // Whether the output service has applied the latest Restore to its files.

@@ -38,10 +38,6 @@ class SnapshotPeer {
   [[nodiscard]] protocol::LogIndex get_certified_index() const {
     return certificate_ ? certificate_->snapshot.index : protocol::LogIndex{};
   }
-  // It is not verified. Its index is 0 if the peer has no snapshot.
-  [[nodiscard]] const protocol::SnapshotCertificate& get_reported_certificate() const {
-    return reported_certificate_;
-  }
   // A certificate from the votes of this peer and of `other_peer` for the snapshot at `index`.
   [[nodiscard]] std::optional<protocol::SnapshotCertificate> combine_votes(
       protocol::LogIndex index, const SnapshotPeer& other_peer) const;

@@ -54,6 +54,10 @@ std::uint64_t find_last_kept_index(const Context& context, const SnapshotCertifi
   return std::min(get_value(get_index(certificate)), index ? *index - 1 : UINT64_MAX);
 }
 
+bool is_kept_by_recovery(const Context& context, const SnapshotCertificate& certificate) {
+  return find_last_kept_index(context, certificate) == get_value(get_index(certificate));
+}
+
 // Returns nothing if the file is missing, unreadable or too short.
 std::optional<ByteVector> read_range(const std::filesystem::path& path, std::uint64_t offset,
                                      std::uint64_t size) try {
@@ -93,10 +97,6 @@ ByteVector encode_header(const Context& context, const SnapshotCertificate& cert
 }
 
 }  // namespace
-
-bool is_kept_by_recovery(const Context& context, const SnapshotCertificate& certificate) {
-  return find_last_kept_index(context, certificate) == get_value(get_index(certificate));
-}
 
 bool verify_vote(const Context& context, std::uint64_t cluster_generation,
                  const SnapshotDescriptor& snapshot, const SnapshotSignature& signature) {

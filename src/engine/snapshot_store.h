@@ -13,8 +13,6 @@ namespace slotlog::engine {
 // recovery has kept the entries of its snapshot.
 [[nodiscard]] bool verify_certificate(const Context& context,
                                       const protocol::SnapshotCertificate& certificate);
-[[nodiscard]] bool is_kept_by_recovery(const Context& context,
-                                       const protocol::SnapshotCertificate& certificate);
 [[nodiscard]] bool verify_vote(const Context& context, std::uint64_t cluster_generation,
                                const protocol::SnapshotDescriptor& snapshot,
                                const protocol::SnapshotSignature& signature);

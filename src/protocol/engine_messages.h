@@ -176,7 +176,7 @@ struct OutputRangeCopy {
 // The range of entries whose output the sender has stored. Release 0.3.0 serves no output to its
 // peers, and does not send this.
 struct OutputOffer {
-  // The highest index if it has no output file.
+  // Of its oldest output file that no gap follows, or the highest index without one.
   LogIndex first_index{};
   LogIndex last_index{};
 

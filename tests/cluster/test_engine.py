@@ -270,7 +270,10 @@ def test_recovery_that_keeps_the_trimmed_log_keeps_its_snapshots(cluster: Cluste
 
 
 @ONLY_SHM
-def test_engines_with_new_keys_restore_the_snapshot_of_the_recovered_host(cluster: Cluster) -> None:
+@pytest.mark.parametrize("copies_snapshot", [True, pytest.param(False, marks=pytest.mark.xfail(
+    reason="one signature does not prove a snapshot", raises=TimeoutError, strict=True))])
+def test_engines_with_new_keys_restore_the_snapshot_of_the_recovered_host(
+        cluster: Cluster, copies_snapshot: bool) -> None:
     exchange = Exchange(cluster, "--snapshot-interval", 100)
     start_exchange(exchange, **RETENTION)
 
@@ -289,8 +292,42 @@ def test_engines_with_new_keys_restore_the_snapshot_of_the_recovered_host(cluste
     cluster.wait_for_full_view()
     for host_id in (0, 2):
         cluster.read_output("rotate-key", f"engine-{host_id}")
+        if copies_snapshot:
+            snapshot_directory = exchange.get_directory(host_id) / "snapshots"
+            snapshot_directory.mkdir(parents=True)
+            shutil.copy(max(exchange.get_directory(1).glob("snapshots/*.snapshot")),
+                        snapshot_directory)
     exchange.start_engines(*REPLICA_IDS)
-    assert exchange.wait_for_equal_states(*REPLICA_IDS)["fetched_snapshots"] > 0
+    report = exchange.wait_for_equal_states(*REPLICA_IDS)
+    assert report["restored_index" if copies_snapshot else "fetched_snapshots"] > 0
+
+
+@ONLY_SHM
+def test_snapshot_with_one_valid_signature_is_refused_after_a_recovery(cluster: Cluster) -> None:
+    cluster.start(**RETENTION)
+    exchange = Exchange(cluster, "--snapshot-interval", 20)
+    exchange.start_engines(0, 2)
+    exchange.wait_for_equal_states(0, 2)
+    cluster.commit_orders(20)
+    exchange.wait_for_value("snapshot_index", 20, 0, 2)
+    exchange.stop_engines(0, 2)
+    shutil.rmtree(exchange.get_directory(2))
+    cluster.read_output("rotate-key", "engine-2")
+    cluster.stop_nodes(*sorted(cluster.nodes, reverse=True))
+    cluster.read_output("recover", "--confirm")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    exchange = Exchange(cluster)
+    exchange.start_engines(0, 2)
+    exchange.wait_for_equal_states(0, 2)
+
+    def is_trimmed() -> bool:
+        cluster.commit_orders(50, payload_size=1000)
+        return bool(cluster.get_replica_status(1)["first_index"] > 1)
+
+    wait_until(is_trimmed, "replica 1 has trimmed index 1")
+    exchange.start_engines(1)
+    assert exchange.wait_for_equal_states(1, 0, 2)["restored_index"] == 0
 
 
 @ONLY_SHM

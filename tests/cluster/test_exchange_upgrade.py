@@ -99,6 +99,17 @@ def test_wiped_engine_ignores_a_legacy_index_while_a_peer_is_down(cluster: Clust
     assert exchange.read_report(1)["applied_index"] == 0
 
 
+@pytest.mark.parametrize("transport", ["shm"])
+def test_restarted_engines_keep_an_assumed_legacy_index(cluster: Cluster) -> None:
+    start_upgraded_cluster(cluster, "0.2.0")
+    exchange = Exchange(cluster)
+    for engine_id in REPLICA_IDS:
+        shutil.rmtree(exchange.get_directory(engine_id))
+    delivered = read_firm_output(exchange)
+    cluster.read_output("halt")
+    assert read_firm_output(exchange) == delivered
+
+
 def close_day_and_wipe_engines(exchange: Exchange) -> None:
     exchange.start_engines(*REPLICA_IDS)
     exchange.cluster.wait_until_healthy()

@@ -273,6 +273,42 @@ TEST_F(SnapshotTest, TwoWipedEnginesReplayALogThatIsNotTrimmed) {
   read_to_end(reader_->open_stream({.firm = 0}));
 }
 
+TEST_F(SnapshotTest, AWipedEngineReplaysTheGapInAPeersOutput) {
+  start_engines();
+  commit_up_to(100);
+  hosts_[1].engine.reset();
+  for (std::uint64_t index = 200; index <= 600; index += 100) commit_up_to(index);
+  wipe_host(2, 0);
+  hosts_[1].max_sent_index = 100;
+  start_engine(1);
+  commit_up_to(600);
+  hosts_[2].max_sent_index = 150;
+  start_engine(2);
+  const MonotonicTime end_time = MonotonicTime::clock::now() + std::chrono::milliseconds(500);
+  run_until([&] { return MonotonicTime::clock::now() > end_time; });
+  for (Host& host : hosts_) host.max_sent_index = last_index_;
+  commit_up_to(600);
+  ASSERT_EQ(get_status(2).restored_snapshot_index, 0U);
+  read_to_end(reader_->open_stream({.firm = 0}));
+}
+
+TEST_F(SnapshotTest, AnOpenStreamGetsARepairedBlock) {
+  start_engines();
+  commit_up_to(350);
+  for (const std::uint32_t replica : {1, 2}) hosts_.at(replica).engine.reset();
+  flip_bit(get_output_path(1, 101), 100);
+  start_engine(1);
+  commit_up_to(350);
+  const std::array streams{reader_->open_stream({.firm = 0}), reader_->open_stream({.firm = 1})};
+  run_until([&] { return message_counts_[streams[0]] != 0 && message_counts_[streams[1]] != 0; });
+  const MonotonicTime end_time = MonotonicTime::clock::now() + std::chrono::milliseconds(200);
+  run_until([&] { return MonotonicTime::clock::now() > end_time; });
+  // Engine 2 does not catch up, so it serves its peers but no firm.
+  hosts_[2].max_sent_index = 300;
+  start_engine(2);
+  for (const OutputStreamHandle stream : streams) read_to_end(stream);
+}
+
 TEST_F(SnapshotTest, DivergentOutputIsDeletedAfterAFailedRestore) {
   start_engines();
   commit_up_to(100);
