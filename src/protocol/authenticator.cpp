@@ -126,6 +126,14 @@ bool Authenticator::verify_with_current_keys(const CheckpointCertificate& certif
          keyring_->verify_replica(signers[1], statement, signatures[1]);
 }
 
+bool Authenticator::verify_with_current_keys(const PositionCertificate& certificate) const {
+  const ByteVector statement = encode_statement(Domain::kCertify, cluster_, certificate.subject);
+  return std::ranges::all_of(kReplicaIds, [&](ReplicaId replica) {
+    return !is_member(certificate.subject.view, replica) ||
+           keyring_->verify_replica(replica, statement, certificate.signatures[replica]);
+  });
+}
+
 Signature Authenticator::sign_orders(std::span<const Digest> order_digests,
                                      TrailingField<std::uint32_t> last_day) const {
   return keyring_->sign_statement(encode_orders_statement(cluster_, order_digests, last_day));

@@ -85,6 +85,7 @@ class Authenticator {
   [[nodiscard]] bool verify_certificate(const CheckpointCertificate& certificate) const;
   // Refuses former keys. Such a key may be stolen, so its signature and one more prove nothing.
   [[nodiscard]] bool verify_with_current_keys(const CheckpointCertificate& certificate) const;
+  [[nodiscard]] bool verify_with_current_keys(const PositionCertificate& certificate) const;
 
   // Signs consecutive orders of one session, given their digests in sequence order.
   [[nodiscard]] Signature sign_orders(std::span<const Digest> order_digests,

@@ -15,8 +15,15 @@ using namespace protocol;
 
 void RecoveryEvidence::add_replica(const Options& options, const StoppedReplica& replica) {
   data_directories_.push_back(options.data_directory);
-  const PositionCertificate& certificate = replica.get_view_record().certificate;
-  if (is_valid(certificate)) positions_.push_back(certificate.subject);
+  add_position(replica.get_view_record().certificate);
+}
+
+void RecoveryEvidence::add_position(const PositionCertificate& certificate) {
+  if (!is_valid(certificate)) return;
+  positions_.push_back(certificate.subject);
+  if (authenticator_ == nullptr || authenticator_->verify_with_current_keys(certificate)) {
+    proved_positions_.push_back(certificate.subject);
+  }
 }
 
 void RecoveryEvidence::add_checkpoints(const PerReplica<Options>& replicas) {
@@ -39,8 +46,7 @@ void RecoveryEvidence::add_checkpoints(const PerReplica<Options>& replicas) {
 void RecoveryEvidence::add_registers(const PerReplica<Register>& registers) {
   for (const ReplicaId id : kReplicaIds) {
     register_epochs_[id] = std::max(register_epochs_[id], registers[id].epoch);
-    if (is_valid(registers[id].certificate))
-      positions_.push_back(registers[id].certificate.subject);
+    add_position(registers[id].certificate);
   }
 }
 

@@ -25,8 +25,9 @@ class RecoveryEvidence {
   // Whether `replica` can show that all members requested the view of its binding claim.
   [[nodiscard]] bool has_sealed_claim(const StoppedReplica& replica) const;
 
+  // Only those that current keys signed, because a former key may be stolen.
   [[nodiscard]] const std::vector<protocol::RankedPosition>& get_certified_positions() const {
-    return positions_;
+    return proved_positions_;
   }
   // By batch number.
   [[nodiscard]] const std::map<std::uint64_t, protocol::Checkpoint>& get_checkpoints() const {
@@ -39,6 +40,7 @@ class RecoveryEvidence {
                                   const protocol::LogTip& tip) const;
 
  private:
+  void add_position(const protocol::PositionCertificate& certificate);
   template <class Certificate>
   [[nodiscard]] bool is_valid(const Certificate& certificate) const {
     return authenticator_ == nullptr || authenticator_->verify_certificate(certificate);
@@ -49,6 +51,7 @@ class RecoveryEvidence {
   const protocol::Authenticator* authenticator_;
   protocol::PerReplica<protocol::Epoch> register_epochs_;
   std::vector<protocol::RankedPosition> positions_;
+  std::vector<protocol::RankedPosition> proved_positions_;
   std::map<std::uint64_t, protocol::Checkpoint> checkpoints_;
   std::vector<std::filesystem::path> data_directories_;
 };

@@ -1,7 +1,5 @@
 // Operator recovery with a lying replica, with damage and with interruptions.
 
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 
 #include "protocol/view.h"
@@ -133,7 +131,6 @@ TEST_F(RecoverySafetyTest, ForgedCommitDoesNotRefutePreparedBatches) {
   check_interruptions(ReplicaId{0}, 33);
 }
 
-// Expected to fail: a former key counts as a signer of a position.
 TEST_F(RecoverySafetyTest, CertificateOfAFormerKeyDoesNotRefutePreparedBatches) {
   start_replicas({10, 10, 10}, log);
   prepare_batches(replicas[0], log, View{0}, 33);
@@ -153,7 +150,7 @@ TEST_F(RecoverySafetyTest, CertificateOfAFormerKeyDoesNotRefutePreparedBatches) 
   crash_replicas();
   const RecoveryPlan plan = LogRecovery(options, std::nullopt, {&authenticator}).get_plan();
   const bool hides_loss = plan.is_lossless && plan.kept != log.get_tip(33);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hides_loss), "hides_loss");
+  EXPECT_FALSE(hides_loss);
 }
 
 TEST_F(RecoverySafetyTest, UncertifiedTableStaysWithTheSource) {
