@@ -331,6 +331,20 @@ def test_snapshot_with_one_valid_signature_is_refused_after_a_recovery(cluster: 
 
 
 @ONLY_SHM
+@pytest.mark.xfail(reason="the scrubber lists only files", raises=TimeoutError, strict=True)
+def test_running_engine_fetches_a_deleted_output_segment(cluster: Cluster) -> None:
+    exchange = Exchange(cluster, "--snapshot-interval", 20)
+    start_exchange(exchange)
+    exchange.wait_for_equal_states(*REPLICA_IDS)
+    cluster.commit_orders(20)
+    exchange.wait_for_value("snapshot_index", 20, *REPLICA_IDS)
+    path = exchange.get_directory(1) / "output" / f"{1:020}.output"
+    for suffix in (".index-copy", ".index", ".output"):
+        path.with_suffix(suffix).unlink()
+    wait_until(path.exists, "engine 1 has fetched the segment")
+
+
+@ONLY_SHM
 def test_engines_keep_running_through_a_new_subscriber_key(cluster: Cluster,
                                                            exchange: Exchange) -> None:
     start_exchange(exchange)
