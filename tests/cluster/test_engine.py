@@ -332,16 +332,16 @@ def test_snapshot_with_one_valid_signature_is_refused_after_a_recovery(cluster: 
 
 @ONLY_SHM
 @pytest.mark.xfail(reason="the scrubber lists only files", raises=TimeoutError, strict=True)
-def test_running_engine_fetches_a_deleted_output_segment(cluster: Cluster) -> None:
-    exchange = Exchange(cluster, "--snapshot-interval", 20)
+def test_running_engine_fetches_a_deleted_output_segment(exchange: Exchange) -> None:
     start_exchange(exchange)
-    exchange.wait_for_equal_states(*REPLICA_IDS)
-    cluster.commit_orders(20)
-    exchange.wait_for_value("snapshot_index", 20, *REPLICA_IDS)
-    path = exchange.get_directory(1) / "output" / f"{1:020}.output"
+    with exchange.run_checked_trading():
+        exchange.wait_for_snapshot(*REPLICA_IDS)
+    # An engine that has restored a snapshot does look for gaps below it.
+    engine_id = min(REPLICA_IDS, key=lambda host: exchange.read_report(host)["restored_index"])
+    path = max(exchange.get_directory(engine_id).glob("output/*.index"))
     for suffix in (".index-copy", ".index", ".output"):
         path.with_suffix(suffix).unlink()
-    wait_until(path.exists, "engine 1 has fetched the segment")
+    wait_until(path.exists, f"engine {engine_id} has fetched the segment")
 
 
 @ONLY_SHM
