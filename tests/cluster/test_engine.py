@@ -337,7 +337,7 @@ def test_running_engine_fetches_a_deleted_output_segment(exchange: Exchange) -> 
     with exchange.run_checked_trading():
         exchange.wait_for_snapshot(*REPLICA_IDS)
     # An engine that has restored a snapshot does look for gaps below it.
-    engine_id = min(REPLICA_IDS, key=lambda host: exchange.read_report(host)["restored_index"])
+    _, engine_id = min((exchange.read_report(host)["restored_index"], host) for host in REPLICA_IDS)
     path = max(exchange.get_directory(engine_id).glob("output/*.index"))
     for suffix in (".index-copy", ".index", ".output"):
         path.with_suffix(suffix).unlink()
