@@ -148,7 +148,7 @@ std::string Client::explain_refusal(SessionHandle session) const {
     return fmt::format("back pressure: the session's window is full with {} outstanding orders",
                        state.get_outstanding_count());
   }
-  if (implementation_->is_backlogged(linked))
+  if (implementation_->is_backlogged(state))
     return "back pressure: the client is at its backlog limit";
   return linked.get_group().has_capacity(1) ? "" : "back pressure: the link's ring is full";
 }

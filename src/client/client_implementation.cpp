@@ -150,7 +150,7 @@ SubmitStatus Client::Implementation::submit_order(SessionHandle handle, ByteSpan
   const SubmitStatus status = session.check_order(payload.size());
   if (status != SubmitStatus::kAccepted && status != SubmitStatus::kBackPressure) return status;
   if (is_refusing_) return SubmitStatus::kUnavailable;
-  if (status == SubmitStatus::kBackPressure || is_backlogged(linked) ||
+  if (status == SubmitStatus::kBackPressure || is_backlogged(session) ||
       !linked.get_group().reserve_capacity(payload.size())) {
     return SubmitStatus::kBackPressure;
   }

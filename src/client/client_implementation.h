@@ -34,9 +34,8 @@ class Client::Implementation {
   [[nodiscard]] bool is_available() const { return is_available_; }
   [[nodiscard]] bool is_refusing() const { return is_refusing_; }
   // A session's first order is exempt, so that busy sessions cannot shut out a quiet one.
-  [[nodiscard]] bool is_backlogged(const client::LinkedSession& linked) const {
-    return (backlog_limit_.is_reached() || linked.get_group().is_congested()) &&
-           linked.get_session().get_outstanding_count() > 0;
+  [[nodiscard]] bool is_backlogged(const client::Session& session) const {
+    return backlog_limit_.is_reached() && session.get_outstanding_count() > 0;
   }
   [[nodiscard]] ClientStatistics get_statistics() const;
 

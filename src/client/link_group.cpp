@@ -134,7 +134,6 @@ bool LinkGroup::reserve_capacity(std::size_t payload_size) {
 void LinkGroup::release_capacity(std::size_t payload_size) {
   --outstanding_count_;
   outstanding_ring_bytes_ -= get_order_footprint(payload_size);
-  congestion_window_.release_bytes(get_order_footprint(payload_size));
 }
 
 void LinkGroup::send_request(ReplicaId replica, ByteSpan request) {
@@ -325,7 +324,6 @@ std::size_t LinkGroup::maintain_group(MonotonicTime now) {
   broadcaster_.broadcast_messages(now);
   work_count += attach_sessions(now);
   detect_rejection(now);
-  measure_delivery(now);
   maintain_sessions(now);
   flush_links();
   if (!is_shared() && sessions_.front()->get_session().has_ended()) {
@@ -355,20 +353,6 @@ std::size_t LinkGroup::maintain_connection(ReplicaId replica, MonotonicTime now)
   connection.next_adoption_time =
       now + kMinAdoptionInterval + kAdoptionIntervalPerSession * static_cast<int>(sessions_.size());
   return 1;
-}
-
-// Both values need two links, so a faulty replica can neither throttle the client nor stop resends.
-void LinkGroup::measure_delivery(MonotonicTime now) {
-  protocol::PerReplica<MonotonicTime> delivered_times;
-  protocol::PerReplica<Duration> delays;
-  for (const ReplicaId replica : kReplicaIds) {
-    link::Link* link = is_busy() ? get_channel(replica).get_link() : nullptr;
-    const auto status = link != nullptr ? link->measure_delivery(now) : link::DeliveryStatus{};
-    delivered_times[replica] = status.delivered_time;
-    delays[replica] = status.delay;
-  }
-  delivered_time_ = get_quorum_value(delivered_times);
-  congestion_window_.update_limit(get_quorum_value(delays), outstanding_ring_bytes_, now);
 }
 
 void LinkGroup::drop_link(ReplicaId replica) {

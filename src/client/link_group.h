@@ -7,7 +7,6 @@
 
 #include "client/client_context.h"
 #include "client/commit_broadcaster.h"
-#include "client/congestion_window.h"
 #include "client/replica_channel.h"
 #include "protocol/client_messages.h"
 #include "protocol/message_bundle.h"
@@ -41,11 +40,6 @@ class LinkGroup {
   [[nodiscard]] bool reserve_capacity(std::size_t payload_size);
   [[nodiscard]] bool has_capacity(std::size_t payload_size) const;
   void release_capacity(std::size_t payload_size);
-  [[nodiscard]] bool is_congested() const {
-    return congestion_window_.is_full(outstanding_ring_bytes_);
-  }
-  // Two links have delivered the requests from before this time.
-  [[nodiscard]] MonotonicTime get_delivered_time() const { return delivered_time_; }
 
   // The link to `replica` must be connected.
   void send_request(protocol::ReplicaId replica, ByteSpan request);
@@ -123,7 +117,6 @@ class LinkGroup {
   [[nodiscard]] LinkedSession* find_session(protocol::SessionSlot slot) const;
 
   std::size_t maintain_connection(protocol::ReplicaId replica, MonotonicTime now);
-  void measure_delivery(MonotonicTime now);
   std::size_t attach_sessions(MonotonicTime now);
   [[nodiscard]] std::size_t count_links() const;
   void detect_rejection(MonotonicTime now);
@@ -137,7 +130,6 @@ class LinkGroup {
   std::uint32_t outstanding_ring_bytes_ = 0;
   std::uint32_t max_outstanding_count_ = 0;
   std::uint32_t max_outstanding_ring_bytes_ = 0;
-  CongestionWindow congestion_window_;
   bool is_polled_ = false;
   bool is_in_transition_ = false;
   bool needs_flush_ = false;
@@ -157,7 +149,6 @@ class LinkGroup {
   std::vector<LinkedSession*> sessions_by_slot_;
   // The latest report on each open link.
   protocol::PerReplica<protocol::LogIndex> durable_indexes_;
-  MonotonicTime delivered_time_ = MonotonicTime::max();
   MonotonicTime next_rejection_check_time_{};
   // The key that the links authenticate with, except at a replica that has no quota for it.
   crypto::PublicKey link_key_;

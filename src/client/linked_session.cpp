@@ -80,10 +80,6 @@ void LinkedSession::send_order(protocol::PerReplica<bool> recipients, ByteSpan r
   group_->send_order(recipients, request);
 }
 
-bool LinkedSession::has_undelivered_requests(MonotonicTime time) const {
-  return group_->get_delivered_time() < time;
-}
-
 void LinkedSession::send_attach(protocol::ReplicaId replica) {
   protocol::Attach attach{slot_};
   if (get_value(get_firm(slot_)) != group_->get_channel(replica).get_dialer_id()) {

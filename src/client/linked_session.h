@@ -53,7 +53,6 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
 
   void send_request(protocol::ReplicaId replica, ByteSpan request) override;
   void send_order(protocol::PerReplica<bool> recipients, ByteSpan request) override;
-  [[nodiscard]] bool has_undelivered_requests(MonotonicTime time) const override;
   void send_attach(protocol::ReplicaId replica) override;
   void report_result(const OrderResult& result) override;
   void count_false_acknowledgment(protocol::ReplicaId replica) override;

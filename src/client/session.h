@@ -36,10 +36,6 @@ class SessionEnvironment {
       if (recipients[replica]) send_request(replica, request);
     }
   }
-  // Whether the network still queues, on the links to two replicas, requests from before `time`.
-  [[nodiscard]] virtual bool has_undelivered_requests(MonotonicTime /*time*/) const {
-    return false;
-  }
   // Sends an Attach for the session's slot, signed if the link requires it.
   virtual void send_attach(protocol::ReplicaId replica) = 0;
   // Called once per accepted order, in sequence order.

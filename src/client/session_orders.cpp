@@ -249,12 +249,6 @@ void Session::handle_resend_timeout(MonotonicTime now) {
     start_generation(opened_generation_ + 1);
     return;
   }
-  // A resend would only queue behind the previous transmission.
-  if (!window_.is_empty() && environment_->has_undelivered_requests(
-                                 std::max(window_.get_pending(0).send_time, last_resend_time_))) {
-    resend_deadline_ = now + policy_->get_timeout();
-    return;
-  }
   if (!window_.is_empty() && !acquire_signature(now)) {
     resend_deadline_ = *signing_time_;
     return;

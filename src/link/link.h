@@ -8,7 +8,6 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "link/connection.h"
-#include "link/delivery_status.h"
 #include "link/identity.h"
 #include "link/input_budget.h"
 #include "link/ring_sizes.h"
@@ -67,9 +66,6 @@ class alignas(ring::kLineSize) Link {
 
   // Whether flushed output still waits for its first transmission. May cost a system call.
   [[nodiscard]] virtual bool has_send_backlog() const { return false; }
-  // Call every few milliseconds. `delay` omits the path's lowest round trip. On the network it
-  // costs a system call.
-  [[nodiscard]] virtual DeliveryStatus measure_delivery(MonotonicTime /*now*/) { return {}; }
 
   // One load from the ring. If false, receive() would return nothing.
   [[nodiscard]] bool has_input() const { return reader_.has_data(); }

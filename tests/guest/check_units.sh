@@ -55,7 +55,8 @@ commit_order a
 (($(count_queue_pairs) > 0))
 log_step "the units commit over RDMA"
 
-systemctl kill --signal=KILL slotlog-replica@0
+# The replica is the only process. systemd can fail to list the control group while it dies.
+systemctl kill --kill-whom=main --signal=KILL slotlog-replica@0
 commit_order b
 wait_until has_restarted slotlog-replica@0
 wait_until has_orders 0 ab

@@ -75,19 +75,6 @@ bool NetworkLink::has_send_backlog() const {
   return has_stream_backlog_ || has_unsent_bytes(get_connection().get_socket());
 }
 
-// Datagrams need no tracking: the stream repeats those that are not acknowledged promptly.
-DeliveryStatus NetworkLink::measure_delivery(MonotonicTime now) {
-  const int socket = get_connection().get_socket();
-  const std::uint64_t sent_bytes = stream_.get_sent_bytes();
-  const std::uint64_t queued_bytes = std::min(get_unacknowledged_bytes(socket), sent_bytes);
-  const std::uint64_t backlog_bytes =
-      has_stream_backlog_ ? (get_writer().get_position() - stream_position_) * ring::kLineSize : 0;
-  DeliveryStatus status =
-      delivery_.add_sample(sent_bytes + backlog_bytes, sent_bytes - queued_bytes, now);
-  if (status.delay > Duration{}) status.delay -= std::min(status.delay, get_min_round_trip(socket));
-  return status;
-}
-
 // A relay would add two wake-ups to each record of another link.
 void NetworkLink::enable_exit_notification() {
   if (get_link_index() != kExitLinkIndex) return;

@@ -8,7 +8,6 @@
 #include "link/net/announcement.h"
 #include "link/net/datagram_path.h"
 #include "link/net/datagram_socket.h"
-#include "link/net/delivery_tracker.h"
 #include "link/net/packet_inbox.h"
 #include "link/net/tls_stream.h"
 #include "link/network_options.h"
@@ -26,7 +25,6 @@ class NetworkLink final : public Link, private PacketReceiver {
   ~NetworkLink() override { leave_poller(); }
 
   [[nodiscard]] bool has_send_backlog() const override;
-  DeliveryStatus measure_delivery(MonotonicTime now) override;
   void enable_exit_notification() override;
   void flush_raw_slots(ring::Position position, std::size_t slot_count) override;
 
@@ -73,7 +71,6 @@ class NetworkLink final : public Link, private PacketReceiver {
   std::size_t outbound_slot_count_;
   ring::Position stream_position_ = 0;
   bool has_stream_backlog_ = false;
-  DeliveryTracker delivery_;
 
   MonotonicTime heartbeat_time_;
   // The writer's position at the previous heartbeat time.

@@ -106,8 +106,7 @@ bool TlsStream::send_ciphertext() {
     char* data = nullptr;
     const int size = BIO_nread0(ciphertext_.get(), &data);
     const ssize_t sent_size = ::send(socket_, data, size, MSG_DONTWAIT | MSG_NOSIGNAL);
-    if (sent_size > 0)
-      sent_bytes_ += BIO_nread(ciphertext_.get(), &data, static_cast<int>(sent_size));
+    if (sent_size > 0) BIO_nread(ciphertext_.get(), &data, static_cast<int>(sent_size));
     if (sent_size < size) return false;
   }
   return true;

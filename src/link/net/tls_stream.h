@@ -39,8 +39,6 @@ class TlsStream {
   // Sends the output buffer. Returns false if some remains. If the socket has failed, receiving
   // reports that after the input that has already arrived.
   [[nodiscard]] bool send_ciphertext();
-  // The total that the socket has accepted.
-  [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
 
   // One receive call into the input buffer. kPending means that nothing was added.
   [[nodiscard]] Status receive_ciphertext();
@@ -61,7 +59,6 @@ class TlsStream {
   OpenSslPointer<BIO, BIO_free> ciphertext_;
   std::size_t buffer_bytes_ = 0;
   std::uint64_t record_count_ = 0;
-  std::uint64_t sent_bytes_ = 0;
 };
 
 }  // namespace slotlog::link

@@ -4,8 +4,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/sockios.h>
-#include <linux/tcp.h>
 #include <netdb.h>
+#include <netinet/tcp.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
@@ -206,18 +206,6 @@ FileDescriptor connect_unix_socket(const UnixEndpoint& endpoint) {
 bool has_unsent_bytes(int tcp_socket) {
   int byte_count = 0;
   return ::ioctl(tcp_socket, SIOCOUTQNSD, &byte_count) == 0 && byte_count > 0;
-}
-
-std::uint64_t get_unacknowledged_bytes(int tcp_socket) {
-  int byte_count = 0;
-  return ::ioctl(tcp_socket, SIOCOUTQ, &byte_count) == 0 ? byte_count : 0;
-}
-
-std::chrono::nanoseconds get_min_round_trip(int tcp_socket) {
-  tcp_info info{};
-  socklen_t length = sizeof(info);
-  ::getsockopt(tcp_socket, IPPROTO_TCP, TCP_INFO, &info, &length);
-  return std::chrono::microseconds(info.tcpi_min_rtt);
 }
 
 uid_t get_peer_user_id(int unix_socket) {

@@ -2,7 +2,6 @@
 
 #include <sys/socket.h>
 #include <sys/types.h>
-#include <chrono>
 
 #include <string>
 #include <vector>
@@ -38,10 +37,6 @@ struct SocketAddress {
 
 // Whether TCP holds bytes that it has not transmitted even once.
 [[nodiscard]] bool has_unsent_bytes(int tcp_socket);
-// Includes the unsent bytes. 0 on failure.
-[[nodiscard]] std::uint64_t get_unacknowledged_bytes(int tcp_socket);
-// The lowest of the last few minutes. 0 on failure.
-[[nodiscard]] std::chrono::nanoseconds get_min_round_trip(int tcp_socket);
 
 [[nodiscard]] uid_t get_peer_user_id(int unix_socket);
 

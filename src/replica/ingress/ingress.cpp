@@ -198,11 +198,6 @@ void Ingress::visit_connection(std::size_t position) {
     return;
   }
   handler_.review_slots(connection);
-  // On a congested path, the reports of many links would displace the acknowledgments.
-  if (reported_liveness_.is_live) {
-    const link::DeliveryStatus delivery = connection.link->measure_delivery(now_);
-    if (delivery.delivered_time < now_ && delivery.delay > link::kMaxUncongestedDelay) return;
-  }
   connections_->send_response(connection, reported_liveness_);
 }
 

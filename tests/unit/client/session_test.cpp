@@ -47,9 +47,6 @@ struct Process final : SessionEnvironment {
     send_request(replica, encode_message<ClientRequest>(Attach{kSlot}, buffer));
     ++attach_count;
   }
-  [[nodiscard]] bool has_undelivered_requests(MonotonicTime time) const override {
-    return delivered_time < time;
-  }
   void report_result(const OrderResult& result) override { results.push_back(result); }
   void count_false_acknowledgment(ReplicaId replica) override { ++false_counts[replica]; }
 
@@ -70,7 +67,6 @@ struct Process final : SessionEnvironment {
   PerReplica<int> false_counts;
   int attach_count = 0;
   bool is_paused = false;
-  MonotonicTime delivered_time = MonotonicTime::max();
 };
 
 class SessionTest : public testing::Test {
@@ -475,18 +471,6 @@ TEST_F(SessionTest, CensoredOrdersCommitAfterOneSignedResend) {
   EXPECT_TRUE(process.results.empty());
   run_for(2ms);
   EXPECT_EQ(process.results.size(), 100U);
-  EXPECT_EQ(process.policy.get_signature_count(), 1U);
-}
-
-TEST_F(SessionTest, ResendWaitsUntilThePreviousTransmissionIsDelivered) {
-  Process& process = open_process();
-  filter_request_ = [](const Message&) { return false; };
-  process.delivered_time = now_ - 1ms;
-  process.submit_order();
-  run_for(2s);
-  EXPECT_EQ(process.policy.get_signature_count(), 0U);
-  process.delivered_time = now_ - 1ms;
-  run_for(2s);
   EXPECT_EQ(process.policy.get_signature_count(), 1U);
 }
 
