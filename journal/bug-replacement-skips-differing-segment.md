@@ -11,7 +11,7 @@ turn ended streams as `kNotRetained`.
 damaged block confirms the other's records by the checksum in its index file. That checksum is not cryptographic, but a
 false block needs a wiped engine, a damaged one and a lying one at once. Differing copies are logged.
 
-**Open.** Output is not scrubbed. A segment is still skipped, and `wait-healthy` passes, if a peer's index file is damaged,
+**Open.** Until the [scrubber](bug-output-is-not-scrubbed.md) repairs it, a segment is still skipped if both copies of a peer's index are damaged,
 or if a block is damaged where the boundaries differ too.
 
 **Cost.** A peer reads its whole segment for each slice. Copying gets at most half of the snapshot thread's time.
