@@ -125,7 +125,7 @@ void MemoryNode::raise_epoch(ReplicaId owner, const RegisterWrite& write, Monoto
   const Epoch next_base = get_next_range_base(stored.epoch);
   stored.epoch = std::min(epoch, Epoch{get_value(known_epoch) + kMaxEpochRaise});
   // Above a base, a partial raise would look like another process's epoch.
-  if (distance && stored.epoch < epoch) stored.epoch = get_range_base(stored.epoch);
+  if (stored.epoch < epoch) stored.epoch = get_range_base(stored.epoch);
   if (stored.epoch >= next_base) context.range_time = now;
   if (stored.epoch < epoch) query_other_nodes();
 }

@@ -23,3 +23,4 @@ foreach(range RANGE 3)
 endforeach()
 # A killed start's writes reach two memory nodes after its successor's first read.
 add_test(NAME simulation.seed_96169 COMMAND slotlog-simulator --seed 96169)
+add_test(NAME simulation.seed_96933 COMMAND slotlog-simulator --seed 96933)

@@ -116,6 +116,12 @@ TEST(Registers, RaiseIsBounded) {
             Register{Epoch{kMaxEpochRaise}});
 }
 
+TEST(Registers, PartialRaiseEndsAtABase) {
+  TestNode node;
+  node.write_register(kLeader, {Epoch{7}});
+  EXPECT_EQ(node.write_register(kLeader, {Epoch{UINT64_MAX}}).epoch, Epoch{kMaxEpochRaise});
+}
+
 TEST(Registers, RaiseClearsOnlyInvalidFields) {
   TestNode node;
   const PositionCertificate valid = make_certificate(make_subject(7));
