@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <cerrno>
+#include <cstdio>
 
 #include "base/errors.h"
 
@@ -17,12 +18,17 @@ bool change_owner(int descriptor, const struct stat& model) {
   return ::fchown(descriptor, model.st_uid, model.st_gid) == 0 || errno == EPERM || errno == EINVAL;
 }
 
+// A sticky directory is shared by several users.
+bool has_inheritable_owner(const struct stat& directory) {
+  return directory.st_uid != 0 && (directory.st_mode & S_ISVTX) == 0;
+}
+
 // The directory's owner can replace its entries, so this takes descriptors and resolves no path
-// twice. A sticky directory is shared by several users.
+// twice.
 bool inherit_owner(const FileDescriptor& directory, const FileDescriptor& entry) {
   struct stat status {};
   if (::fstat(directory.get(), &status) != 0) return false;
-  return status.st_uid == 0 || (status.st_mode & S_ISVTX) != 0 || change_owner(entry.get(), status);
+  return !has_inheritable_owner(status) || change_owner(entry.get(), status);
 }
 
 FileDescriptor open_parent_directory(const std::filesystem::path& path) {
@@ -48,15 +54,29 @@ FileDescriptor open_with_inherited_owner(const std::filesystem::path& path, int 
 }
 
 bool create_directory_with_inherited_owner(const std::filesystem::path& path) {
-  if (!std::filesystem::create_directory(path)) return false;
-  if (!is_root()) return true;
   const FileDescriptor parent = open_parent_directory(path);
-  const FileDescriptor directory(::openat(parent.get(), path.filename().c_str(),
-                                          O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-  if (!directory.is_open() || !inherit_owner(parent, directory)) {
+  struct stat status {};
+  if (!is_root() || ::fstat(parent.get(), &status) != 0 || !has_inheritable_owner(status) ||
+      exists(path)) {
+    return create_directory(path);
+  }
+  // It gets its name after its owner, which another process's new entries inherit.
+  const std::string name = "directory-" + std::to_string(::gettid()) + ".tmp";
+  if (::mkdirat(parent.get(), name.c_str(), ACCESSPERMS) != 0 && errno != EEXIST) {
+    throw_system_error("creating " + path.string());
+  }
+  const FileDescriptor directory(
+      ::openat(parent.get(), name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  if (!directory.is_open() || !change_owner(directory.get(), status)) {
     throw_system_error("setting the owner of " + path.string());
   }
-  return true;
+  if (::renameat2(parent.get(), name.c_str(), parent.get(), path.filename().c_str(),
+                  RENAME_NOREPLACE) == 0) {
+    return true;
+  }
+  if (errno != EEXIST) throw_system_error("creating " + path.string());
+  ::unlinkat(parent.get(), name.c_str(), AT_REMOVEDIR);
+  return create_directory(path);
 }
 
 void copy_owner_and_mode(const std::filesystem::path& replaced_path, int descriptor) {

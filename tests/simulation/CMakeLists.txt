@@ -23,4 +23,5 @@ foreach(range RANGE 3)
 endforeach()
 # A killed start's writes reach two memory nodes after its successor's first read.
 add_test(NAME simulation.seed_96169 COMMAND slotlog-simulator --seed 96169)
+# A killed replica leaves a partial raise on a lagging memory node.
 add_test(NAME simulation.seed_96933 COMMAND slotlog-simulator --seed 96933)
