@@ -18,12 +18,13 @@ from slotlog.errors import InputError
 Result = TypeVar("Result")
 Method = TypeVar("Method", bound=Callable[..., Any])
 
-_objects: "weakref.WeakSet[NativeObject[Any]]" = weakref.WeakSet()
+# By id, because a subclass may not be hashable.
+_objects: "weakref.WeakValueDictionary[int, NativeObject[Any]]" = weakref.WeakValueDictionary()
 
 
 def _reset_locks() -> None:
     """A forked child lacks the threads that hold the locks of the objects that it inherits."""
-    for native_object in _objects:
+    for native_object in _objects.values():
         native_object._create_locks()
 
 
@@ -73,7 +74,7 @@ class NativeObject(abc.ABC, Generic[Result]):
         # Incremented whenever the elements of `_output` are stored or discarded.
         self._output_version = 0
         self._create_locks()
-        _objects.add(self)
+        _objects[id(self)] = self
         # Null after close(), which the C functions report as an error.
         self._handle = ctypes.c_void_p()
         if result := create(*arguments, ctypes.byref(self._handle)):

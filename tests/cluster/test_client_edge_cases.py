@@ -192,6 +192,11 @@ os._exit(os.wait()[1] != 0)
         assert process.wait() == 0
 
 
+def test_unhashable_subclass_opens_a_session(cluster: Cluster, slotlog: ModuleType) -> None:
+    with type("Subclass", (slotlog.Client,), {"__hash__": None})(cluster.directory) as client:
+        wait_for_status(client, client.open_session(0), slotlog.SessionStatus.OPEN)
+
+
 def test_forked_child_does_not_delay_the_disconnect(cluster: Cluster, slotlog: ModuleType) -> None:
     with start_program(cluster, """
 is_opened(client, session, 60)

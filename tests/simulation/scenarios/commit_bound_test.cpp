@@ -1,5 +1,7 @@
 // The bounds from which a replica concludes that its log is current. One liar can neither falsify
 // nor withhold them.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace slotlog::simulation {
@@ -81,6 +83,26 @@ TEST_P(CommitBounds, LiarDoesNotConfirmTheLogOfALaggingNonMember) {
   exclude_other_follower();
   deceive_other_follower(/*reaches_memnodes=*/true);
   EXPECT_FALSE(becomes_current(kOtherFollower, 2s));
+}
+
+// Expected to fail without signatures: the non-member needs a match in its view.
+TEST_P(CommitBounds, NonMemberOfALiarsIdlePairBecomesCurrent) {
+  start_cluster();
+  cluster_->run_for(2s);
+  get_network().set_filter([](const Envelope& sent) {
+    if (sent.source != make_address(kLeader)) return true;
+    if (sent.destination.is_replica()) return sent.destination != make_address(kOtherFollower);
+    return sent.bytes[0] != kMessageType<MemnodeRequest, MatchVote>;
+  });
+  pause_replica(kOtherFollower, 1s);
+  cluster_->run_for(2s);
+  ASSERT_EQ(get_status(kOtherFollower).membership, consensus::Membership::kNonMember);
+  const bool is_current = becomes_current(kOtherFollower, 2s);
+  if (GetParam() == consensus::PairPath::kSigned) {
+    EXPECT_TRUE(is_current);
+  } else {
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_current), "is_current");
+  }
 }
 
 TEST_P(CommitBounds, PongsOfBothPeersConfirmTheLog) {
