@@ -10,10 +10,6 @@
   A start also reads again after each write to its disk, for memory nodes of 0.3.0.
 - **Cost:** Two more round trips per start. With one conflicting answer and one failed node, an intact replica waits for that node.
   The loser of two simultaneous starts can leave a higher epoch on one node, which refuses the winner until it restarts.
-- **Open:** A process that hung in its start can still be intact after its replacement has voted, in four cases:
-  1. Both drew the same epoch, once in 524,287 simultaneous starts.
-  2. It hung between its last read and the arrival of its write, and a memory node runs 0.3.0.
-  3. The replacement ran 0.3.0, and a third process has since raised the same base, but no epoch above it.
-  4. Its random epoch reached a node that the replacement's never reached, and another node then lost its state and copied the higher epoch.
+- **Related:** [Four cases](bug-erased-epoch-hides-replacement.md) in which the condition is not enough.
 - **Test:** `OverlappingStarts.*` in `tests/simulation/scenarios/overlapping_starts_test.cpp` delays a start at each request, with and
   without a kill or a shutdown there.

@@ -10,10 +10,13 @@ namespace {
 // Within this time, a running replacement writes its epoch to a node that lacks it.
 constexpr Duration kDisagreementTimeout = std::chrono::seconds(1);
 
-Epoch choose_epoch(Epoch range_base, const StartNonce& nonce) {
+// An intact replica and its replacement draw from different halves of the range.
+Epoch choose_epoch(Epoch range_base, const Context& context) {
+  constexpr std::uint64_t kHalfSize = kEpochRangeSize / 2;
   std::uint64_t random_bits = 0;
-  std::memcpy(&random_bits, nonce.data(), sizeof(random_bits));
-  return Epoch{get_value(range_base) + 1 + random_bits % (kEpochRangeSize - 1)};
+  std::memcpy(&random_bits, context.settings.start_nonce.data(), sizeof(random_bits));
+  const std::uint64_t half_base = get_value(range_base) + (context.is_recovering ? kHalfSize : 0);
+  return Epoch{half_base + 1 + random_bits % (kHalfSize - 1)};
 }
 
 }  // namespace
@@ -32,6 +35,7 @@ Startup::Startup(Context& context, Ledger& ledger, RegisterClient& registers,
     return;
   }
   uncommitted_batches_ = stored.uncommitted_batches;
+  stored_seal_ = stored.view_record.seal;
   context_.view_record = stored.view_record;
   context_.vote_record = stored.vote_record;
 }
@@ -64,12 +68,16 @@ bool Startup::advance_startup() {
   }
   if (is_superseded()) return false;
   if (step_ == Step::kRaising && is_epoch_raised(answers)) {
-    if (context_.epoch != get_range_base(context_.epoch)) {
+    if (context_.epoch == get_range_base(context_.epoch)) {
+      // Two nodes hold the base, so a later start with other files takes a higher range.
+      begin_epoch(answers, read_epoch, choose_epoch(context_.epoch, context_));
+    } else if (damage_.empty() && !find_damage(answers, read_epoch).empty()) {
+      // Stores the recovering mark.
+      begin_epoch(answers, read_epoch, context_.epoch);
+    } else {
       finish_startup(answers);
       return true;
     }
-    // Two nodes hold the base, so a later start with other files takes a higher range.
-    begin_epoch(answers, read_epoch, choose_epoch(context_.epoch, context_.settings.start_nonce));
   } else if (step_ == Step::kReading && answers.size() >= 2) {
     complete_previous_raise(answers, read_epoch);
   }
@@ -81,7 +89,9 @@ bool Startup::advance_startup() {
 
 bool Startup::is_epoch_raised(const Answers& answers) const {
   return std::ranges::count_if(answers, [&](const RegisterAnswer* answer) {
-           return answer->registers[context_.get_id()].epoch >= context_.epoch;
+           const Register& own = answer->registers[context_.get_id()];
+           return own.epoch >= context_.epoch &&
+                  (own.seal.view >= stored_seal_.view || !damage_.empty());
          }) >= 2;
 }
 
@@ -179,8 +189,7 @@ void Startup::complete_previous_raise(const Answers& answers, Epoch read_epoch) 
     set_target_epoch(get_stored_epoch());
     if (!is_epoch_raised(answers)) return;
     const Epoch base = get_next_range_base(buffer_epoch_);
-    const Epoch epoch =
-        context_.epoch < base ? base : choose_epoch(base, context_.settings.start_nonce);
+    const Epoch epoch = context_.epoch < base ? base : choose_epoch(base, context_);
     return begin_epoch(answers, read_epoch, std::max(disk_epoch_, epoch));
   }
   const Epoch previous =
@@ -198,7 +207,7 @@ void Startup::send_request() {
   } else if (!can_write_ || step_ == Step::kChecking) {
     registers_.send_read();
   } else {
-    registers_.send_conditional_write(expected_epoch_);
+    registers_.send_conditional_write(expected_epoch_, stored_seal_);
   }
 }
 
@@ -214,6 +223,11 @@ std::string Startup::find_damage(const Answers& answers, Epoch read_epoch) {
                        get_value(get_stored_epoch()), get_value(read_epoch));
   }
   for (const RegisterAnswer* answer : answers) {
+    if (const View view = answer->registers[context_.get_id()].seal.view;
+        view > stored_seal_.view) {
+      return fmt::format("its state is of view {}, and its register is of view {}",
+                         get_value(stored_seal_.view), get_value(view));
+    }
     for (const ReplicaId owner : kReplicaIds) {
       const PositionCertificate& certificate = answer->registers[owner].certificate;
       if (is_member(certificate.subject.view, context_.get_id()) &&

@@ -10,6 +10,11 @@ namespace slotlog::consensus {
 // An intact replica moves from its last epoch to the next base, and from there to a random epoch.
 // Each step begins only when two nodes hold the previous one, and replaces no epoch between the
 // two. So it fails if another process has confirmed an epoch, whenever its writes arrive.
+//
+// A node can still lose that epoch to a higher one, but it keeps the seal. So an intact replica
+// first writes its stored seal to two nodes. A replacement then votes only in a higher view, whose
+// seal it writes to the same register, and the answers that confirm the last raise must not show
+// one.
 class Startup {
  public:
   // Keeps all of `stored` but its table.
@@ -28,7 +33,7 @@ class Startup {
 
   [[nodiscard]] Answers collect_answers() const;
   std::string find_damage(const Answers& answers, Epoch read_epoch);
-  // Whether two nodes hold at least the epoch in the context.
+  // Whether two nodes hold at least the epoch in the context and, if intact, the stored seal.
   [[nodiscard]] bool is_epoch_raised(const Answers& answers) const;
   // The last epoch that a process with this intact state can have sent.
   [[nodiscard]] Epoch get_stored_epoch() const;
@@ -51,6 +56,7 @@ class Startup {
   std::string damage_;
   Epoch disk_epoch_;
   Epoch buffer_epoch_;
+  SealCertificate stored_seal_;
   std::vector<BatchHandle> uncommitted_batches_;
   Step step_ = Step::kReading;
   // The highest epoch that the current raise may replace.

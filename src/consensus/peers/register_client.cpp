@@ -58,16 +58,16 @@ void RegisterClient::send_first_read(Duration process_age) {
   start_register_request();
 }
 
-void RegisterClient::send_conditional_write(Epoch expected_epoch) {
+void RegisterClient::send_conditional_write(Epoch expected_epoch, const SealCertificate& seal) {
   const std::uint64_t distance = get_value(context_.epoch) - get_value(expected_epoch);
-  send_write_with_flags(kConditionalRaiseFlag | (distance << kRaiseDistanceShift));
+  send_write_with_flags(kConditionalRaiseFlag | (distance << kRaiseDistanceShift), seal);
 }
 
-void RegisterClient::send_write_with_flags(std::uint64_t counter_flags) {
+void RegisterClient::send_write_with_flags(std::uint64_t counter_flags,
+                                           const SealCertificate& seal) {
   RequestId id = make_request_id();
   id.counter |= counter_flags;
-  const ViewRecord& record = context_.view_record;
-  send_request(RegisterWrite{id, {context_.epoch, record.seal, record.certificate}});
+  send_request(RegisterWrite{id, {context_.epoch, seal, context_.view_record.certificate}});
   start_register_request();
   needs_write_ = false;
 }

@@ -16,10 +16,10 @@ class RegisterClient {
   // A read with kProcessAgeFlag.
   void send_first_read(Duration process_age);
   // Writes the epoch, seal certificate and position certificate in the context.
-  void send_write() { send_write_with_flags(0); }
-  // As send_write(), but replaces no epoch above `expected_epoch`, which is at most one range
-  // lower.
-  void send_conditional_write(Epoch expected_epoch);
+  void send_write() { send_write_with_flags(0, context_.view_record.seal); }
+  // As send_write(), but writes `seal`, and replaces no epoch above `expected_epoch`, which is at
+  // most one range lower.
+  void send_conditional_write(Epoch expected_epoch, const SealCertificate& seal);
   void send_vote(const RankedPosition& subject);
   // Sends the write that an answer showed to be necessary, and the periodic reads for
   // is_superseded() and is_answering().
@@ -71,7 +71,7 @@ class RegisterClient {
 
   template <class Request>
   void send_request(const Request& request);
-  void send_write_with_flags(std::uint64_t counter_flags);
+  void send_write_with_flags(std::uint64_t counter_flags, const SealCertificate& seal);
   RequestId make_request_id();
   void start_register_request();
   bool accept_answer(MemnodeId node, const RequestId& id, const PerMemnode<Epoch>& node_epochs);

@@ -125,8 +125,8 @@ void check_message(const Sender& sender, const Committed& report) {
   }
 }
 void check_message(const Sender& sender, const RegisterWrite& write) {
-  // A starting replica writes back the seal that it read.
-  if (!sender.store.has_confirmed_epoch()) return;
+  // A wiped replica has no buffer at its first write.
+  if (write.value == Register{write.value.epoch}) return;
   const ViewRecord& record = sender.store.get_buffer().view_record;
   if (write.value.seal.view > record.seal.view ||
       get_rank(write.value.certificate.subject) > get_rank(record.certificate.subject)) {

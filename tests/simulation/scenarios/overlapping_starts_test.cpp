@@ -1,6 +1,5 @@
 // A start hangs at each of its requests, while another process of that replica confirms an epoch.
-#include <gtest/gtest-spi.h>
-
+#include "simulation/model/keyed_hash_keyring.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace slotlog::simulation {
@@ -38,14 +37,59 @@ class OverlappingStarts : public Scenario {
     return cluster_->memnodes[node].get_live_state().registers[kFollower].epoch;
   }
 
-  void raise_epoch(const std::array<std::size_t, 2>& nodes, Epoch epoch) {
+  void raise_epoch(const std::array<std::size_t, 2>& nodes, Epoch epoch,
+                   const SealCertificate& seal = {}) {
     ByteVector buffer;
-    const ByteSpan write = encode_message<MemnodeRequest>(RegisterWrite{{}, {epoch}}, buffer);
+    const ByteSpan write = encode_message<MemnodeRequest>(RegisterWrite{{}, {epoch, seal}}, buffer);
     for (const std::size_t node : nodes) {
       get_network().deliver_message({make_address(kFollower),
                                      cluster_->memnodes[node].get_address(),
                                      {write.begin(), write.end()}});
       wait_until("the node holds the epoch", [&] { return get_node_epoch(node) == epoch; });
+    }
+  }
+
+  static SealCertificate make_full_seal(View floor) {
+    SealCertificate seal{find_next_full_view(floor, kLeader)};
+    for (const ReplicaId signer : kReplicaIds) {
+      const KeyedHashKeyring keyring(make_address(signer));
+      seal.signatures[signer] = Authenticator(kClusterId, keyring).sign_view_request(seal.view);
+    }
+    return seal;
+  }
+
+  // The writes to nodes 1 and 2 that precede a replacement's first vote.
+  void admit_replacement(Epoch epoch) {
+    View read_view{};
+    for (const std::size_t node : {1U, 2U}) {
+      for (const Register& stored : cluster_->memnodes[node].get_live_state().registers.values) {
+        read_view = std::max(read_view, stored.seal.view);
+      }
+    }
+    raise_epoch({1, 2}, epoch, make_full_seal(read_view));
+  }
+
+  // Waits for the result of the start.
+  bool starts_intact() {
+    const auto is_intact = [&] {
+      const consensus::Status status = get_status(kFollower);
+      return !status.is_superseded && status.membership != consensus::Membership::kRecovering;
+    };
+    wait_until("the start has a result",
+               [&] { return !is_intact() || !get_status(kFollower).is_starting; });
+    return is_intact();
+  }
+
+  // A memory node of release 0.3.0 ignores them.
+  void remove_write_conditions() {
+    for (Envelope& request : delayed_requests_) {
+      auto decoded = decode_message<MemnodeRequest>(request.bytes);
+      if (auto* write = std::get_if<RegisterWrite>(&decoded.value())) {
+        write->id.counter = write->id.get_sequence_number();
+        ByteVector buffer;
+        const ByteSpan bytes = encode_message<MemnodeRequest>(*write, buffer);
+        request.bytes.assign(bytes.begin(), bytes.end());
+      }
     }
   }
 
@@ -75,32 +119,82 @@ TEST_P(OverlappingStarts, StartIsNotIntactAfterAnotherProcessConfirmedAnEpoch) {
         const Epoch read_epoch = std::max(get_node_epoch(nodes[0]), get_node_epoch(nodes[1]));
         raise_epoch(nodes, Epoch{get_value(read_epoch) + 1});
         resume_start(interruption);
-        const auto is_intact = [&] {
-          const consensus::Status status = get_status(kFollower);
-          return !status.is_superseded && status.membership != consensus::Membership::kRecovering;
-        };
-        wait_until("the start has a result",
-                   [&] { return !is_intact() || !get_status(kFollower).is_starting; });
-        EXPECT_FALSE(is_intact()) << "request_count " << request_count << ", first node "
-                                  << nodes[0] << ", interruption "
-                                  << static_cast<int>(interruption);
+        EXPECT_FALSE(starts_intact())
+            << "request_count " << request_count << ", first node " << nodes[0] << ", interruption "
+            << static_cast<int>(interruption);
       }
       EXPECT_GT(request_count, 6U);
     }
   }
 }
 
-// Expected to fail: a base does not show which epoch it has replaced.
-TEST_P(OverlappingStarts, BaseOfAThirdProcessHidesAnEpochOfTheEarlierRelease) {
+TEST_P(OverlappingStarts, BaseOfAThirdProcessDoesNotHideAReplacement) {
   ASSERT_TRUE(start_until_request(3));
   const Epoch epoch = get_node_epoch(0);
-  raise_epoch({0, 1}, Epoch{get_value(epoch) + 1});
-  raise_epoch({0, 1}, get_next_range_base(epoch));
+  admit_replacement(Epoch{get_value(epoch) + 1});
+  raise_epoch({1, 2}, get_next_range_base(epoch));
   resume_start(Interruption::kNone);
-  wait_until("the start has a result", [&] {
-    return get_status(kFollower).is_superseded || !get_status(kFollower).is_starting;
+  EXPECT_FALSE(starts_intact());
+}
+
+TEST_P(OverlappingStarts, UnwrittenSealDoesNotHideAReplacement) {
+  start_cluster();
+  ReplicaProcess& replica = get_replica(kFollower);
+  replica.stop_and_get_image().buffer.value().view_record.seal = make_full_seal(View{90});
+  const Epoch epoch = get_node_epoch(0);
+  const Epoch base = get_next_range_base(epoch);
+  get_network().set_filter([&](const Envelope& envelope) {
+    return envelope.source != replica.get_address() || replica.get_image().disk.epoch < base;
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_status(kFollower).is_superseded), "is_superseded");
+  replica.start_process();
+  wait_until("the base is stored", [&] { return replica.get_image().disk.epoch == base; });
+  admit_replacement(Epoch{get_value(epoch) + 1});
+  raise_epoch({1, 2}, base);
+  resume_start(Interruption::kNone);
+  EXPECT_FALSE(starts_intact());
+}
+
+TEST_P(OverlappingStarts, UnconditionalWriteDoesNotHideAReplacement) {
+  for (const Interruption interruption :
+       {Interruption::kNone, Interruption::kKill, Interruption::kShutdown}) {
+    std::size_t request_count = 0;
+    for (; start_until_request(request_count); ++request_count) {
+      admit_replacement(Epoch{get_value(std::max(get_node_epoch(1), get_node_epoch(2))) + 1});
+      remove_write_conditions();
+      resume_start(interruption);
+      EXPECT_FALSE(starts_intact()) << request_count << ", " << static_cast<int>(interruption);
+    }
+    EXPECT_GT(request_count, 6U);
+  }
+}
+
+TEST_P(OverlappingStarts, EpochThatANodeCopiedDoesNotHideAReplacement) {
+  for (std::size_t request_count = 0;; ++request_count) {
+    ASSERT_TRUE(start_until_request(request_count));
+    const Epoch base = get_node_epoch(1);
+    if (get_node_epoch(0) > base && get_range_base(get_node_epoch(0)) == base) break;
+  }
+  admit_replacement(Epoch{get_value(get_node_epoch(1)) + 1});
+  cluster_->memnodes[1].erase_state();
+  cluster_->memnodes[1].start_process();
+  wait_until("the node has rejoined", [&] { return !cluster_->memnodes[1].is_blank(); });
+  cluster_->memnodes[2].kill_process();
+  resume_start(Interruption::kNone);
+  EXPECT_FALSE(starts_intact());
+}
+
+TEST_P(OverlappingStarts, IntactAndWipedStartsDrawFromDifferentHalves) {
+  start_cluster();
+  ReplicaProcess& replica = get_replica(kFollower);
+  for (int start_index = 0; start_index < 16; ++start_index) {
+    const bool is_wiped = start_index >= 8;
+    MachineImage& image = replica.stop_and_get_image();
+    if (is_wiped) image = {.disk = {}};
+    replica.start_process();
+    wait_until("the start completes", [&] { return !get_status(kFollower).is_starting; });
+    const std::uint64_t offset = get_value(replica.get_image().disk.epoch) % kEpochRangeSize;
+    EXPECT_EQ(offset > kEpochRangeSize / 2, is_wiped) << start_index;
+  }
 }
 
 TEST_P(OverlappingStarts, InterruptedStartAloneStaysIntact) {
@@ -112,6 +206,21 @@ TEST_P(OverlappingStarts, InterruptedStartAloneStaysIntact) {
       EXPECT_NE(get_status(kFollower).membership, consensus::Membership::kRecovering)
           << request_count;
     }
+  }
+}
+
+TEST_P(OverlappingStarts, StartThatAdoptedASealStaysIntactAfterAKill) {
+  for (std::size_t request_count = 0; start_until_request(0) && request_count < 24;
+       ++request_count) {
+    ReplicaProcess& replica = get_replica(kFollower);
+    commit_orders(1);
+    ASSERT_FALSE(is_full_view(get_status(kLeader).view));
+    get_network().set_filter([&, sent_count = std::size_t{0}](const Envelope& envelope) mutable {
+      return envelope.source != replica.get_address() || sent_count++ < request_count;
+    });
+    cluster_->run_for(20ms);
+    resume_start(Interruption::kKill);
+    EXPECT_TRUE(starts_intact()) << request_count;
   }
 }
 
