@@ -1,4 +1,6 @@
 // A start hangs at each of its requests, while another process of that replica confirms an epoch.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/model/keyed_hash_keyring.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -222,6 +224,51 @@ TEST_P(OverlappingStarts, StartThatAdoptedASealStaysIntactAfterAKill) {
     resume_start(Interruption::kKill);
     EXPECT_TRUE(starts_intact()) << request_count;
   }
+}
+
+// Expected to fail: a register does not show which process raised it.
+TEST_P(OverlappingStarts, StartThatDrawsAnotherProcessesEpochIsSuperseded) {
+  Epoch drawn_epoch{};
+  for (std::size_t request_count = 0;
+       drawn_epoch == get_range_base(drawn_epoch) || drawn_epoch <= get_node_epoch(0);
+       ++request_count) {
+    ASSERT_TRUE(start_until_request(request_count));
+    drawn_epoch = get_replica(kFollower).get_image().disk.epoch;
+  }
+  raise_epoch({1, 2}, drawn_epoch);
+  resume_start(Interruption::kNone);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(starts_intact()), "starts_intact");
+}
+
+// Expected to fail: a running replica does not raise its epoch.
+TEST_P(OverlappingStarts, NodeThatTheLoserRaisedAnswersTheSurvivor) {
+  start_cluster();
+  raise_epoch({0, 0}, Epoch{get_value(get_node_epoch(0)) + 1});
+  cluster_->run_for(8s);
+  const consensus::Status status = get_status(kFollower);
+  ASSERT_TRUE(status.is_memnode_answering[MemnodeId{1}]);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.is_memnode_answering[MemnodeId{0}]),
+                          "is_memnode_answering");
+}
+
+// Expected to fail: release 0.3.0 ends a partial raise above a base, like another process's epoch.
+TEST_P(OverlappingStarts, StartCompletesAfterAPartialRaiseOfTheEarlierRelease) {
+  start_cluster();
+  ReplicaProcess& replica = get_replica(kFollower);
+  cluster_->memnodes[0].kill_process();
+  replica.kill_process();
+  replica.start_process();
+  ASSERT_TRUE(starts_intact());
+  replica.kill_process();
+  cluster_->run_for(1ms);
+  cluster_->memnodes[0].start_process();
+  raise_epoch({0, 0}, Epoch{get_value(get_range_base(get_node_epoch(1))) + 1});
+  cluster_->memnodes[2].kill_process();
+  replica.start_process();
+  cluster_->run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_status(kFollower).is_starting), "is_starting");
+  cluster_->memnodes[2].start_process();
+  EXPECT_TRUE(starts_intact());
 }
 
 }  // namespace
