@@ -60,7 +60,7 @@ class Engine::Implementation {
     EngineStatus status = snapshots_.get_status();
     status.applied_index = state_.get_index();
     status.applied_timestamp_ns = applied_timestamp_ns_;
-    status.committed_index = feed_.get_committed_index();
+    status.committed_index = feed_.get_highest_reported_index();
     status.restored_snapshot_index = restored_index_;
     status.max_snapshot_pause = max_snapshot_pause_;
     return status;

@@ -71,7 +71,7 @@ bool LegacySearch::has_scanned_log() const {
     return progress->caught_up_time_ns != 0 &&
            scanned_index_ >= get_value(progress->committed_index);
   }
-  const std::uint64_t committed_index = feed_->get_committed_index();
+  const std::uint64_t committed_index = feed_->get_committed_index().value_or(0);
   return committed_index != 0 && scanned_index_ >= committed_index;
 }
 

@@ -13,13 +13,13 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
 
 void LogFeed::seek_past_index(std::uint64_t index) {
   next_index_ = index + 1;
-  subscription_.reset();
+  end_subscription();
   retry_time_ = {};
   context_->is_stalled.store(false);
 }
 
 std::span<const Entry> LogFeed::wait_for_entries(Duration timeout) {
-  if (reads_peers_ && next_index_ >= first_local_index_) subscription_.reset();
+  if (reads_peers_ && next_index_ >= first_local_index_) end_subscription();
   if (!subscription_ && !try_subscribe()) {
     std::this_thread::sleep_for(timeout);
     return {};
@@ -40,8 +40,18 @@ std::span<const Entry> LogFeed::wait_for_entries(Duration timeout) {
   return {};
 }
 
-std::uint64_t LogFeed::get_committed_index() const {
-  return subscription_ ? subscription_->get_follower().get_committed_index().value_or(0) : 0;
+std::optional<std::uint64_t> LogFeed::get_committed_index() const {
+  return subscription_ ? subscription_->get_follower().get_committed_index() : std::nullopt;
+}
+
+std::uint64_t LogFeed::get_highest_reported_index() const {
+  return std::max({highest_reported_index_, get_committed_index().value_or(0),
+                   get_value(get_progress().value_or(protocol::ProgressAnswer{}).committed_index)});
+}
+
+void LogFeed::end_subscription() {
+  highest_reported_index_ = get_highest_reported_index();
+  subscription_.reset();
 }
 
 MonotonicTime LogFeed::get_data_time() const {
@@ -95,7 +105,7 @@ void LogFeed::handle_error(const std::exception& error, std::string_view awaited
   if (!reads_peers_ && std::exchange(reported_error_, error.what()) != error.what()) {
     context_->report_event(fmt::format("{}; waiting for {}", error.what(), awaited_input));
   }
-  subscription_.reset();
+  end_subscription();
   retry_time_ = MonotonicTime::clock::now() + kRetryDelay;
 }
 

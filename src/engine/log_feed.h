@@ -19,7 +19,10 @@ class LogFeed {
   void seek_past_index(std::uint64_t index);
   // The result is valid until the next call. Throws SubscriptionError after operator recovery.
   [[nodiscard]] std::span<const Entry> wait_for_entries(Duration timeout);
-  [[nodiscard]] std::uint64_t get_committed_index() const;
+  // Of the present subscription; nothing while it is unknown.
+  [[nodiscard]] std::optional<std::uint64_t> get_committed_index() const;
+  // The highest index that any subscription has shown to be committed.
+  [[nodiscard]] std::uint64_t get_highest_reported_index() const;
   // When a replica last sent entries or a heartbeat.
   [[nodiscard]] MonotonicTime get_data_time() const;
   // The latest answer of the engine's replica. A replica of 0.3.0 sends none.
@@ -31,12 +34,15 @@ class LogFeed {
   // Requires a subscription.
   [[nodiscard]] const client::LogSource& get_local_source() const;
   bool try_subscribe();
+  void end_subscription();
   void handle_error(const std::exception& error, std::string_view awaited_input);
 
   Context* context_;
   std::uint64_t next_index_ = 1;
   // The replica has trimmed the entries below this, so they are read from two replicas.
   std::uint64_t first_local_index_ = 1;
+  // That of the subscriptions that have ended.
+  std::uint64_t highest_reported_index_ = 0;
   bool reads_peers_ = false;
   std::unique_ptr<client::Subscription> subscription_;
   ByteVector send_buffer_;

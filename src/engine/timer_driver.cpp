@@ -20,7 +20,7 @@ Duration get_bounded_delay(std::uint64_t time_ns, std::uint64_t timer_ns) {
 Duration TimerDriver::check_timer() {
   const std::optional<std::uint64_t> timer_ns = state_->get_state_machine().get_timer_ns();
   if (!timer_ns || *timer_ns <= state_->get_timestamp_ns() ||
-      state_->get_index() < feed_->get_committed_index()) {
+      state_->get_index() < feed_->get_committed_index().value_or(UINT64_MAX)) {
     return Duration::max();
   }
   const std::uint64_t wall_time_ns =

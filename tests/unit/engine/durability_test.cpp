@@ -125,5 +125,42 @@ TEST_F(DurabilityTest, ReplayingEnginesServeNoStream) {
   read_to_end(stream);
 }
 
+TEST_F(DurabilityTest, AnEngineWithoutACommittedIndexLags) {
+  hosts_[0].first_index = 50;
+  hosts_[0].reports_first_index = true;
+  hosts_[0].answers_progress_queries = false;
+  hosts_[2].is_replica_silent = true;
+  last_index_ = 80;
+  start_engine(0);
+  for (int count = 0; count < 20; ++count) {
+    wait_for_reports(0, 1);
+    ASSERT_EQ(hosts_[0].report.state, protocol::EngineState::kLagging);
+  }
+  EXPECT_EQ(get_status(0).applied_index, 0U);
+}
+
+TEST_F(DurabilityTest, AnEngineWithoutACommittedIndexRequestsNoTick) {
+  hosts_[0].machine.timer_ns = 1'000'000;
+  hosts_[0].is_replica_silent = true;
+  last_index_ = 80;
+  start_engine(0);
+  wait_for_reports(0, 5);
+  EXPECT_EQ(hosts_[0].tick_request_count, 0U);
+  hosts_[0].is_replica_silent = false;
+  run_until([&] { return hosts_[0].tick_request_count != 0; });
+}
+
+TEST_F(DurabilityTest, AStalledEngineKeepsTheReportedCommittedIndex) {
+  hosts_[0].max_sent_index = 40;
+  last_index_ = 80;
+  start_engine(0);
+  run_until([&] { return get_status(0).applied_index == 40; });
+  hosts_[0].first_index = 50;
+  for (int count = 0; count < 100; ++count) {
+    run_step();
+    ASSERT_EQ(get_status(0).committed_index, 80U);
+  }
+}
+
 }  // namespace
 }  // namespace slotlog::engine

@@ -3,6 +3,7 @@
 #include "base/whole_file.h"
 #include "config/config_file.h"
 #include "config/layout.h"
+#include "engine/indexed_files.h"
 
 namespace slotlog::engine {
 
@@ -14,7 +15,8 @@ constexpr std::size_t kStatePaddingBytes = 300'000;
 
 void SumMachine::apply_entry(const Entry& entry, OutputWriter& output) {
   sum += entry.index;
-  ByteVector message(message_size);
+  ByteVector message(message_size / 2);
+  message.resize(message_size, fill_byte);
   write_value(message.data(), entry.index == false_output_index ? 0 : sum);
   output.send_message(entry.session.firm, message);
 }
@@ -54,6 +56,25 @@ void EngineTest::start_engines() {
 
 std::filesystem::path EngineTest::get_engine_directory(std::uint32_t replica) const {
   return config::get_engine_directory(config_, static_cast<ReplicaId>(replica));
+}
+
+std::vector<std::uint64_t> EngineTest::list_output_indexes(std::uint32_t replica) const {
+  return list_file_indexes(get_engine_directory(replica) / "output", ".index");
+}
+
+std::filesystem::path EngineTest::get_output_path(std::uint32_t replica, std::uint64_t first_index, std::string_view extension) const {
+  return make_indexed_path(get_engine_directory(replica) / "output", first_index, extension);
+}
+
+void EngineTest::wipe_host(std::uint32_t replica, std::uint64_t snapshot_index) {
+  hosts_.at(replica).engine.reset();
+  hosts_.at(replica).first_index = snapshot_index + 1;
+  std::filesystem::remove_all(get_engine_directory(replica));
+}
+
+void EngineTest::wait_for_reports(std::uint32_t replica, std::uint64_t report_count) {
+  const std::uint64_t end_count = hosts_.at(replica).report_count + report_count;
+  run_until([&] { return hosts_.at(replica).report_count >= end_count; });
 }
 
 void EngineTest::run_step() {
@@ -108,6 +129,9 @@ void EngineTest::handle_request(link::Link& link, ByteSpan bytes) {
     Host& host = hosts_.at(link.get_peer().id);
     host.report = *report;
     host.report.error = {};
+    ++host.report_count;
+  } else if (std::holds_alternative<TimerDue>(request)) {
+    ++hosts_.at(link.get_peer().id).tick_request_count;
   }
 }
 
@@ -123,7 +147,7 @@ void EngineTest::serve_log(link::Link& link, const Host& host) {
         ProgressAnswer{query->time_ns, LogIndex{last_index_}, LogIndex{host.max_durable_index}});
   }
   if (get_value(request.from_index) < host.first_index) {
-    cluster_.send_message<SubscriberResponse>(link, LogError{request.stream_id});
+    cluster_.send_message<SubscriberResponse>(link, LogError{request.stream_id, LogIndex{host.reports_first_index ? host.first_index : 0}});
     cursors_.erase(cursor);
     return;
   }

@@ -22,6 +22,7 @@ class SumMachine final : public StateMachine {
   void save_state(ByteVector& bytes) const override;
   void restore_state(ByteSpan bytes) override;
   [[nodiscard]] std::uint32_t get_state_version() const override { return state_version; }
+  [[nodiscard]] std::optional<std::uint64_t> get_timer_ns() const override { return timer_ns; }
   bool upgrade_state(std::uint32_t /*version*/, ByteSpan bytes) override {
     restore_state(bytes);
     return true;
@@ -29,7 +30,10 @@ class SumMachine final : public StateMachine {
 
   std::uint32_t state_version = 0;
   std::uint64_t sum = 0;
+  std::optional<std::uint64_t> timer_ns;
   std::size_t message_size = 1000;
+  // The value of the second half of each message.
+  std::byte fill_byte{};
   // At this index it sends a false message, with no effect on the state.
   std::uint64_t false_output_index = 0;
 };
@@ -42,6 +46,8 @@ class EngineTest : public testing::Test {
     std::optional<Engine> engine;
     // The replica has trimmed the entries below this.
     std::uint64_t first_index = 1;
+    // Without this, its engine does not read the trimmed entries from the other replicas.
+    bool reports_first_index = false;
     bool is_replica_silent = false;
     // False for a replica of 0.3.0.
     bool answers_progress_queries = true;
@@ -51,6 +57,8 @@ class EngineTest : public testing::Test {
     std::uint64_t max_sent_index = UINT64_MAX;
     // The latest one, without its error.
     protocol::EngineReport report;
+    std::uint64_t report_count = 0;
+    std::uint64_t tick_request_count = 0;
   };
 
   EngineTest();
@@ -62,12 +70,19 @@ class EngineTest : public testing::Test {
     return hosts_.at(replica).engine.value().get_status();
   }
 
+  [[nodiscard]] std::vector<std::uint64_t> list_output_indexes(std::uint32_t replica) const;
+  [[nodiscard]] std::filesystem::path get_output_path(std::uint32_t replica, std::uint64_t first_index,
+                                        std::string_view extension = ".output") const;
+  // The replica then has the log only after `snapshot_index`.
+  void wipe_host(std::uint32_t replica, std::uint64_t snapshot_index);
+
   // One turn of every part. Checks each message that the reader accepts.
   void run_step();
   template <class Condition>
   void run_until(const Condition& condition) {
     ASSERT_TRUE(client::run_until(condition, [this] { run_step(); }));
   }
+  void wait_for_reports(std::uint32_t replica, std::uint64_t report_count);
   // Extends the log, and waits until every running engine has applied it and accepted its snapshot.
   void commit_up_to(std::uint64_t index);
   // Waits until the stream has delivered its firm's messages up to the end of the log.

@@ -27,22 +27,6 @@ class SnapshotTest : public EngineTest {
     std::ifstream(config::get_retain_from_path(config_, ReplicaId{replica})) >> index;
     return index;
   }
-
-  std::vector<std::uint64_t> list_output_indexes(std::uint32_t replica) const {
-    return list_file_indexes(get_engine_directory(replica) / "output", ".index");
-  }
-
-  std::filesystem::path get_output_path(std::uint32_t replica, std::uint64_t first_index,
-                                        std::string_view extension = ".output") const {
-    return make_indexed_path(get_engine_directory(replica) / "output", first_index, extension);
-  }
-
-  // The replica then has the log only after `snapshot_index`.
-  void wipe_host(std::uint32_t replica, std::uint64_t snapshot_index) {
-    hosts_.at(replica).engine.reset();
-    hosts_.at(replica).first_index = snapshot_index + 1;
-    std::filesystem::remove_all(get_engine_directory(replica));
-  }
 };
 
 TEST_F(SnapshotTest, IsAcceptedOnlyWithASecondMatchingDigest) {
