@@ -8,8 +8,7 @@ turn ended streams as `kNotRetained`.
 **Cause.** `OutputFetcher` silently skipped a segment unless both peers had the same boundaries and intact blocks.
 
 **Fix.** Where the copies differ, it fetches their intersection, which each peer encodes as an `OutputSlice`. A peer with a
-damaged block confirms the other's records by the checksum in its index file. That checksum is not cryptographic, but a
-false block needs a wiped engine, a damaged one and a lying one at once. Differing copies are logged.
+damaged block confirms the other's records by its [stored digest](bug-damaged-peer-confirms-forged-block.md). Differing copies are logged.
 
 **Open.** Until the [scrubber](bug-output-is-not-scrubbed.md) repairs it, a segment is still skipped if both copies of a peer's index are damaged,
 or if a block is damaged where the boundaries differ too.

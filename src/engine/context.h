@@ -67,9 +67,13 @@ class Context {
   std::atomic<bool> is_fetching_output = false;
   // From any reader of the output files to the OutputRepairer.
   mutable Mailbox<BlockLocation> damaged_blocks;
+  std::atomic<bool> is_repairing_output = false;
   std::atomic<std::uint64_t> repaired_block_count = 0;
   // Held to write or remove a finished segment's files, so that no repair restores a removed one.
   mutable std::mutex output_file_mutex;
+  // The last index of each finished segment that should be on disk, by its first index. Requires
+  // `output_file_mutex`.
+  mutable std::map<std::uint64_t, std::uint64_t> expected_segments;
   Progress progress;
 
  private:

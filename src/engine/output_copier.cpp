@@ -62,9 +62,12 @@ ByteVector OutputCopier::copy_block(const protocol::OutputBlockRead& request) tr
   if (request.block_number >= segment_.blocks.size()) return {};
   const BlockLocation& location = segment_.blocks[request.block_number];
   const std::shared_ptr<const OutputBlock> block = load_block(*context_, location);
+  CopiedBlock copy{segment_.last_index, segment_.get_size(), location,
+                   block ? ByteSpan(block->records) : ByteSpan()};
+  if (copy.records.empty())
+    copy.digest = find_block_digest(*context_, location).value_or(crypto::Digest{});
   ByteVector bytes;
-  protocol::append_value(bytes, CopiedBlock{segment_.last_index, segment_.get_size(), location,
-                                            block ? ByteSpan(block->records) : ByteSpan()});
+  protocol::append_value(bytes, copy);
   return bytes;
 } catch (const std::system_error&) {
   return {};  // The peer asks again later.

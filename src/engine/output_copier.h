@@ -13,6 +13,8 @@ struct CopiedBlock {
   BlockLocation location;
   // Empty if the sender's block is damaged.
   ByteSpan records;
+  // Of the damaged block when it was stored. Zero if the block is intact or has no stored digest.
+  crypto::Digest digest{};
 };
 
 // Reads the stored output that one peer asks for.

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "protocol/codec.h"
-#include "storage/format/checksum.h"
 
 namespace slotlog::engine {
 namespace {
@@ -16,14 +15,14 @@ constexpr Duration kResponseTimeout = kEngineStallTimeout;
 // One sync of a whole segment would make the peers count this engine as unreachable.
 constexpr std::size_t kBlocksPerSync = 1024;
 
-// A peer whose block is damaged confirms the other peer's records by the checksum in its index.
+// A peer whose block is damaged confirms the other peer's records by its stored digest.
 std::optional<CopiedBlock> merge_copies(CopiedBlock first, CopiedBlock second) {
   if (first.records.empty()) std::swap(first, second);
   const bool is_confirmed =
       first.segment_last_index == second.segment_last_index &&
       first.segment_size == second.segment_size && first.location == second.location &&
       first.records.size() == first.location.size &&
-      (second.records.empty() ? storage::compute_checksum(first.records) == second.location.checksum
+      (second.records.empty() ? crypto::compute_digest({first.records}) == second.digest
                               : std::ranges::equal(first.records, second.records));
   return is_confirmed ? std::optional(first) : std::nullopt;
 }
@@ -38,6 +37,10 @@ void OutputFetcher::restart_fetch(std::uint64_t restored_index) {
   attempt_interval_.reset_delay();
   is_incomplete_ = true;
   context_->is_fetching_output.store(true);
+}
+
+void OutputFetcher::fetch_lost_segment(std::uint64_t last_index) {
+  restart_fetch(std::max(restored_index_, last_index));
 }
 
 void OutputFetcher::poll_fetch(MonotonicTime now) {
@@ -160,10 +163,11 @@ void OutputFetcher::store_block(const CopiedBlock& block) {
   }
   file_->write_at(block.location.offset, block.records);
   segment_.blocks.push_back(block.location);
+  block_digests_.push_back(compute_block_digest(block.location, block.records));
   if (segment_.blocks.size() % kBlocksPerSync == 0) file_->sync_data();
   if (segment_.get_size() < block.segment_size) return;
 
-  install_output_segment(*context_, segment_, blocks_path_);
+  install_output_segment(*context_, segment_, block_digests_, blocks_path_);
   context_->fetched_segments.push_value(segment_);
   context_->report_event(fmt::format("fetched the output of indexes {} to {}", segment_.first_index,
                                      segment_.last_index));
@@ -184,6 +188,7 @@ void OutputFetcher::shorten_gap(std::uint64_t end_index) {
 void OutputFetcher::discard_segment() {
   file_.reset();
   segment_ = {};
+  block_digests_.clear();
   requested_count_ = slice_first_index_ = 0;
   std::error_code ignored_error;
   std::filesystem::remove(blocks_path_, ignored_error);

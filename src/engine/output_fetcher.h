@@ -16,6 +16,8 @@ class OutputFetcher {
 
   // Precedes the Restore.
   void restart_fetch(std::uint64_t restored_index);
+  // Starts an attempt that also covers the gaps up to `last_index`.
+  void fetch_lost_segment(std::uint64_t last_index);
   // Requires that the output service has applied that Restore. It blocks on the disk.
   void poll_fetch(MonotonicTime now);
 
@@ -42,6 +44,7 @@ class OutputFetcher {
   Context* context_;
   std::span<SnapshotPeer> peers_;
   std::filesystem::path blocks_path_;
+  // Or the last index of a later segment that was lost.
   std::uint64_t restored_index_ = 0;
   MonotonicTime attempt_time_ = MonotonicTime::max();
   Backoff attempt_interval_{std::chrono::seconds(1), std::chrono::minutes(10)};
@@ -55,6 +58,7 @@ class OutputFetcher {
   std::uint64_t slice_first_index_ = 0;
   // The blocks that `file_` has so far.
   OutputSegment segment_;
+  std::vector<BlockDigest> block_digests_;
   std::optional<File> file_;
   std::uint64_t requested_count_ = 0;
   MonotonicTime resend_time_{};

@@ -21,6 +21,8 @@ constexpr std::string_view kBlocksExtension = ".output";
 constexpr std::string_view kIndexExtension = ".index";
 // A second file with the same bytes. Without an index, all of a segment's blocks would be lost.
 constexpr std::string_view kIndexCopyExtension = ".index-copy";
+// A list of BlockDigests. It is not synced, because the OutputScrubber restores it.
+constexpr std::string_view kDigestsExtension = ".digests";
 constexpr std::size_t kMaxDamagedBlockCount = 64;
 constexpr std::size_t kWriteSize = 1024 * 1024;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
@@ -41,6 +43,8 @@ bool is_resource_error(const std::error_code& code) {
 void remove_files(const Context& context, const std::filesystem::path& directory,
                   std::uint64_t first_index) {
   const std::lock_guard lock(context.output_file_mutex);
+  if (directory.filename() == kDirectoryName) context.expected_segments.erase(first_index);
+  std::filesystem::remove(make_indexed_path(directory, first_index, kDigestsExtension));
   std::filesystem::remove(make_indexed_path(directory, first_index, kIndexCopyExtension));
   remove_file_durably(make_indexed_path(directory, first_index, kIndexExtension));
   std::filesystem::remove(make_indexed_path(directory, first_index, kBlocksExtension));
@@ -79,16 +83,40 @@ void move_files(const Context& context, const std::filesystem::path& source,
   remove_files(context, source, first_index);
 }
 
-void write_index(const Context& context, const OutputSegment& segment) {
+std::filesystem::path get_digests_path(const Context& context, std::uint64_t first_index) {
+  return make_indexed_path(context.directory / kDirectoryName, first_index, kDigestsExtension);
+}
+
+// Requires Context::output_file_mutex.
+void write_digests(const Context& context, std::uint64_t first_index,
+                   std::span<const BlockDigest> digests) {
+  ByteVector bytes;
+  for (const BlockDigest& digest : digests) protocol::append_value(bytes, digest);
+  const std::filesystem::path path = get_digests_path(context, first_index);
+  if (read_checksummed_file(path) != bytes)
+    File(path, O_WRONLY | O_CREAT | O_TRUNC).write_at(0, bytes);
+}
+
+// Returns whether the bytes that it has read into `records` have the checksum of `location`.
+bool read_records(const std::filesystem::path& path, const BlockLocation& location,
+                  ByteVector& records) {
+  return storage::compute_checksum(File(path, O_RDONLY).read_at(location.offset, records)) ==
+         location.checksum;
+}
+
+void write_index(const Context& context, const OutputSegment& segment,
+                 std::span<const BlockDigest> digests) {
   sync_path(
       make_indexed_path(context.directory / kDirectoryName, segment.first_index, kBlocksExtension));
   ByteVector blocks;
   for (const BlockLocation& location : segment.blocks) protocol::append_value(blocks, location);
   const std::lock_guard lock(context.output_file_mutex);
+  write_digests(context, segment.first_index, digests);
   write_index_files(
       context.directory / kDirectoryName, segment.first_index,
       storage::encode_envelope(storage::EnvelopeType::kOutputIndex,
                                IndexFile{context.config.cluster_id, segment.last_index, blocks}));
+  context.expected_segments[segment.first_index] = segment.last_index;
 }
 
 std::optional<OutputSegment> load_index(const Context& context,
@@ -116,6 +144,14 @@ std::vector<std::uint64_t> list_output_segments(const Context& context) {
   return {indexes.begin(), indexes.end()};
 }
 
+std::vector<std::uint64_t> list_expected_segments(const Context& context) {
+  std::vector<std::uint64_t> indexes;
+  const std::lock_guard lock(context.output_file_mutex);
+  indexes.reserve(context.expected_segments.size());
+  for (const auto& segment : context.expected_segments) indexes.push_back(segment.first);
+  return indexes;
+}
+
 bool has_output_segment(const Context& context, std::uint64_t first_index) {
   return std::filesystem::exists(
       make_indexed_path(context.directory / kDirectoryName, first_index, kIndexExtension));
@@ -134,8 +170,7 @@ std::shared_ptr<const OutputBlock> load_block(const Context& context,
       OutputBlock{location.first_sequence, location.end_sequence, ByteVector(location.size)});
   std::string problem = "wrong checksum";
   try {
-    const ByteSpan bytes = File(path, O_RDONLY).read_at(location.offset, block->records);
-    if (storage::compute_checksum(bytes) == location.checksum) return block;
+    if (read_records(path, location, block->records)) return block;
   } catch (const std::system_error& error) {
     problem = error.code().message();
     if (is_resource_error(error.code())) {
@@ -152,6 +187,46 @@ std::shared_ptr<const OutputBlock> load_block(const Context& context,
   }
   return std::make_shared<OutputBlock>(
       OutputBlock{location.end_sequence, location.end_sequence, {}});
+}
+
+bool is_block_intact(const Context& context, const BlockLocation& location) try {
+  ByteVector records(location.size);
+  return read_records(
+      make_indexed_path(context.directory / kDirectoryName, location.segment, kBlocksExtension),
+      location, records);
+} catch (const std::system_error&) {
+  return false;
+}
+
+std::optional<crypto::Digest> find_block_digest(const Context& context,
+                                                const BlockLocation& location) {
+  const ByteVector bytes =
+      read_checksummed_file(get_digests_path(context, location.segment)).value_or(ByteVector());
+  std::optional<crypto::Digest> digest;
+  protocol::visit_list<BlockDigest>(bytes, [&](const BlockDigest& stored) {
+    if (stored.offset == location.offset && stored.checksum == location.checksum)
+      digest = stored.digest;
+  });
+  return digest;
+}
+
+void repair_block_digests(const Context& context, const OutputSegment& segment,
+                          std::span<const BlockDigest> digests) {
+  const std::lock_guard lock(context.output_file_mutex);
+  const std::optional<OutputSegment> stored = load_output_segment(context, segment.first_index);
+  if (stored && stored->blocks == segment.blocks)
+    write_digests(context, segment.first_index, digests);
+}
+
+std::optional<std::uint64_t> take_lost_segment(const Context& context, std::uint64_t first_index) {
+  const auto has_index = [&] {
+    return !read_index(context.directory / kDirectoryName, first_index).empty();
+  };
+  if (has_index()) return std::nullopt;
+  const std::lock_guard lock(context.output_file_mutex);
+  if (has_index()) return std::nullopt;
+  const auto segment = context.expected_segments.extract(first_index);
+  return segment ? std::optional(segment.mapped()) : std::nullopt;
 }
 
 void repair_index_files(const Context& context, std::uint64_t first_index) {
@@ -189,10 +264,11 @@ bool rewrite_block(const Context& context, const BlockLocation& location, ByteSp
 }
 
 void install_output_segment(const Context& context, const OutputSegment& segment,
+                            std::span<const BlockDigest> digests,
                             const std::filesystem::path& blocks_path) {
   std::filesystem::rename(blocks_path, make_indexed_path(context.directory / kDirectoryName,
                                                          segment.first_index, kBlocksExtension));
-  write_index(context, segment);
+  write_index(context, segment, digests);
 }
 
 bool has_output_from_start(const Context& context, std::span<const std::uint64_t> message_counts) {
@@ -268,6 +344,10 @@ std::vector<OutputSegment> OutputFiles::recover_segments(std::uint64_t restored_
       segments.push_back(std::move(*segment));
     }
   }
+  const std::lock_guard lock(context_->output_file_mutex);
+  context_->expected_segments.clear();
+  for (const OutputSegment& segment : segments)
+    context_->expected_segments[segment.first_index] = segment.last_index;
   return segments;
 }
 
@@ -279,7 +359,8 @@ void OutputFiles::append_block(const BlockLocation& location,
 
 void OutputFiles::finish_segment(const OutputSegment& segment) {
   post_write([this] { write_buffer(); });
-  if (!segment.blocks.empty()) post_write([this, segment] { write_index(*context_, segment); });
+  if (!segment.blocks.empty())
+    post_write([this, segment] { write_index(*context_, segment, block_digests_); });
   post_write([this, index = segment.last_index] { remove_pending_segments(index); });
   post_write([this, index = segment.last_index] { context_->synced_output_index.store(index); });
 }
@@ -324,7 +405,9 @@ void OutputFiles::buffer_block(const BlockLocation& location,
   if (location.offset == 0) {
     buffer_segment_ = location.segment;
     buffer_offset_ = buffer_size_ = 0;
+    block_digests_.clear();
   }
+  block_digests_.push_back(compute_block_digest(location, block->records));
   copy_bytes(block->records, buffer_.data() + buffer_size_);
   buffer_size_ += location.size;
   buffered_blocks_.push_back(std::move(block));

@@ -29,6 +29,8 @@ struct BlockRead {
 
 // The first indexes of the finished segments that are not pending, in ascending order.
 [[nodiscard]] std::vector<std::uint64_t> list_output_segments(const Context& context);
+// Those of Context::expected_segments.
+[[nodiscard]] std::vector<std::uint64_t> list_expected_segments(const Context& context);
 [[nodiscard]] bool has_output_segment(const Context& context, std::uint64_t first_index);
 // Nothing if both of its index files are missing or damaged.
 [[nodiscard]] std::optional<OutputSegment> load_output_segment(const Context& context,
@@ -36,12 +38,24 @@ struct BlockRead {
 // The result is as in BlockRead. It adds a damaged block to Context::damaged_blocks.
 [[nodiscard]] std::shared_ptr<const OutputBlock> load_block(const Context& context,
                                                             const BlockLocation& location);
+[[nodiscard]] bool is_block_intact(const Context& context, const BlockLocation& location);
+// Nothing if the segment's file of digests lacks the block, as in the files of 0.3.0.
+[[nodiscard]] std::optional<crypto::Digest> find_block_digest(const Context& context,
+                                                              const BlockLocation& location);
+// Has no effect unless `segment` is stored and its file of digests differs.
+void repair_block_digests(const Context& context, const OutputSegment& segment,
+                          std::span<const BlockDigest> digests);
 // Replaces a missing or damaged index file of a segment by the other one.
 void repair_index_files(const Context& context, std::uint64_t first_index);
+// If an expected segment has no valid index file, it is no longer expected, and the result is its
+// last index.
+[[nodiscard]] std::optional<std::uint64_t> take_lost_segment(const Context& context,
+                                                             std::uint64_t first_index);
 // `records` has the size and the checksum of `location`. Returns false if no index has that block.
 bool rewrite_block(const Context& context, const BlockLocation& location, ByteSpan records);
 // Renames the file at `blocks_path` to that of `segment`, and writes its index file.
 void install_output_segment(const Context& context, const OutputSegment& segment,
+                            std::span<const BlockDigest> digests,
                             const std::filesystem::path& blocks_path);
 // Whether the first `message_counts[N]` messages of each firm N are stored.
 [[nodiscard]] bool has_output_from_start(const Context& context,
@@ -96,6 +110,8 @@ class OutputFiles {
   std::size_t buffer_size_ = 0;
   storage::AlignedBuffer buffer_;
   std::vector<std::shared_ptr<const OutputBlock>> buffered_blocks_;
+  // Of all blocks of that segment.
+  std::vector<BlockDigest> block_digests_;
   // Later jobs are then skipped, so that no index file or snapshot covers unwritten blocks.
   bool has_abandoned_write_ = false;
   MonotonicTime next_report_time_{};

@@ -72,19 +72,18 @@ void OutputHistory::finish_segment(std::uint64_t index) {
 }
 
 void OutputHistory::insert_segment(const OutputSegment& segment) {
-  // A stored segment is fetched too if its index file has been damaged.
-  const auto replaced =
-      std::ranges::find(segments_, segment.first_index, &StoredSegment::first_index);
-  if (replaced != segments_.end()) {
+  // It replaces the segments whose files were lost. Their boundaries may differ from the peers'.
+  std::erase_if(segments_, [&](const StoredSegment& lost) {
+    if (lost.last_index < segment.first_index || lost.first_index > segment.last_index)
+      return false;
     for (Firm& firm : firms_) {
       BlockList& blocks = firm.sealed_blocks;
-      blocks.erase(
-          std::ranges::lower_bound(blocks, segment.first_index, {}, &BlockLocation::segment),
-          std::ranges::upper_bound(blocks, segment.first_index, {}, &BlockLocation::segment));
+      blocks.erase(std::ranges::lower_bound(blocks, lost.first_index, {}, &BlockLocation::segment),
+                   std::ranges::upper_bound(blocks, lost.first_index, {}, &BlockLocation::segment));
     }
-    stored_bytes_ -= replaced->size;
-    segments_.erase(replaced);
-  }
+    stored_bytes_ -= lost.size;
+    return true;
+  });
   std::map<std::uint32_t, std::vector<BlockLocation>> firm_blocks;
   for (const BlockLocation& location : segment.blocks) {
     firm_blocks[location.firm].push_back(location);
@@ -183,7 +182,7 @@ void OutputHistory::add_segment(const OutputSegment& segment) {
   if (segment.blocks.empty()) return;
   segments_.insert(
       std::ranges::upper_bound(segments_, segment.first_index, {}, &StoredSegment::first_index),
-      {segment.first_index, segment.get_size()});
+      {segment.first_index, segment.last_index, segment.get_size()});
   stored_bytes_ += segment.get_size();
 }
 

@@ -76,6 +76,7 @@ class OutputHistory {
   };
   struct StoredSegment {
     std::uint64_t first_index = 0;
+    std::uint64_t last_index = 0;
     std::uint64_t size = 0;
   };
 

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "crypto/digest.h"
+
 namespace slotlog::engine {
 
 // A block is sent as one chunk.
@@ -20,6 +22,18 @@ struct BlockLocation {
 
   bool operator==(const BlockLocation&) const = default;
 };
+
+// The SHA-256 of the block with this offset and checksum. Unlike the checksum, it verifies a copy
+// from a peer. It needs no checksum of its own, because a damaged digest matches no block.
+struct BlockDigest {
+  std::uint64_t offset = 0;
+  std::uint64_t checksum = 0;
+  crypto::Digest digest{};
+};
+
+inline BlockDigest compute_block_digest(const BlockLocation& location, ByteSpan records) {
+  return {location.offset, location.checksum, crypto::compute_digest({records})};
+}
 
 // The output of the entries between two snapshots.
 struct OutputSegment {

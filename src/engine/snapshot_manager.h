@@ -115,7 +115,7 @@ class SnapshotManager {
   link::Poller poller_;
   std::vector<SnapshotPeer> peers_;
   OutputFetcher output_fetcher_{*context_, peers_};
-  OutputScrubber output_scrubber_{*context_};
+  OutputScrubber output_scrubber_{*context_, output_fetcher_};
   OutputRepairer output_repairer_{*context_, peers_};
   std::map<std::uint32_t, SnapshotServer> servers_;
   // For the stored snapshots.

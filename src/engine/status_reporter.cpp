@@ -25,15 +25,16 @@ void StatusReporter::report_progress(MonotonicTime now) {
       progress.set_caught_up_time(std::max(target_time_, progress.get_caught_up_time()));
     }
     if (const std::optional<std::uint64_t> committed_index = feed_->get_committed_index()) {
-    target_index_ = *committed_index;
-    target_time_ = std::max(target_time_, feed_->get_data_time());
+      target_index_ = *committed_index;
+      target_time_ = std::max(target_time_, feed_->get_data_time());
     }
   }
   EngineState state = progress.get_state(now);
   // It precedes `is_fetching_output`, which the snapshot thread sets first.
   const std::uint8_t peer_count = progress.get_peer_count();
   // An operator must not replace another host before this engine has the stored output.
-  if (state == EngineState::kRunning && (context_->is_fetching_output.load() || context_->is_repairing_output.load())) {
+  if (state == EngineState::kRunning &&
+      (context_->is_fetching_output.load() || context_->is_repairing_output.load())) {
     state = EngineState::kLagging;
   }
   if (std::exchange(reported_state_, state) != state) {

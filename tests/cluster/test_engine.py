@@ -331,7 +331,6 @@ def test_snapshot_with_one_valid_signature_is_refused_after_a_recovery(cluster: 
 
 
 @ONLY_SHM
-@pytest.mark.xfail(reason="the scrubber lists only files", raises=TimeoutError, strict=True)
 def test_running_engine_fetches_a_deleted_output_segment(exchange: Exchange) -> None:
     start_exchange(exchange)
     with exchange.run_checked_trading():

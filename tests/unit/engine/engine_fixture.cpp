@@ -62,7 +62,8 @@ std::vector<std::uint64_t> EngineTest::list_output_indexes(std::uint32_t replica
   return list_file_indexes(get_engine_directory(replica) / "output", ".index");
 }
 
-std::filesystem::path EngineTest::get_output_path(std::uint32_t replica, std::uint64_t first_index, std::string_view extension) const {
+std::filesystem::path EngineTest::get_output_path(std::uint32_t replica, std::uint64_t first_index,
+                                                  std::string_view extension) const {
   return make_indexed_path(get_engine_directory(replica) / "output", first_index, extension);
 }
 
@@ -147,7 +148,9 @@ void EngineTest::serve_log(link::Link& link, const Host& host) {
         ProgressAnswer{query->time_ns, LogIndex{last_index_}, LogIndex{host.max_durable_index}});
   }
   if (get_value(request.from_index) < host.first_index) {
-    cluster_.send_message<SubscriberResponse>(link, LogError{request.stream_id, LogIndex{host.reports_first_index ? host.first_index : 0}});
+    cluster_.send_message<SubscriberResponse>(
+        link,
+        LogError{request.stream_id, LogIndex{host.reports_first_index ? host.first_index : 0}});
     cursors_.erase(cursor);
     return;
   }

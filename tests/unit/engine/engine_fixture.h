@@ -71,8 +71,9 @@ class EngineTest : public testing::Test {
   }
 
   [[nodiscard]] std::vector<std::uint64_t> list_output_indexes(std::uint32_t replica) const;
-  [[nodiscard]] std::filesystem::path get_output_path(std::uint32_t replica, std::uint64_t first_index,
-                                        std::string_view extension = ".output") const;
+  [[nodiscard]] std::filesystem::path get_output_path(std::uint32_t replica,
+                                                      std::uint64_t first_index,
+                                                      std::string_view extension = ".output") const;
   // The replica then has the log only after `snapshot_index`.
   void wipe_host(std::uint32_t replica, std::uint64_t snapshot_index);
 

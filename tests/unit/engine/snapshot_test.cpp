@@ -201,8 +201,10 @@ TEST_F(SnapshotTest, ScrubRepairsOutputFromTwoPeersWithOtherBoundaries) {
     expected_files[path] = read_whole_file(path);
     std::filesystem::resize_file(path, 50);
   }
+  for (const std::uint64_t index : {1, 151})
+    std::filesystem::remove(get_output_path(0, index, ".digests"));
   start_engine(0);
-  // The only running peer may lie.
+  // The only running peer may lie, and no stored digest verifies its copy.
   const MonotonicTime end_time = MonotonicTime::clock::now() + std::chrono::seconds(1);
   run_until([&] { return MonotonicTime::clock::now() > end_time; });
   EXPECT_EQ(file_size(get_output_path(0, 1)), 50U);

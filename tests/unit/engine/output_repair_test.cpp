@@ -1,0 +1,142 @@
+#define XXH_STATIC_LINKING_ONLY
+#include <xxhash.h>
+
+#include "base/whole_file.h"
+#include "unit/engine/engine_fixture.h"
+
+namespace slotlog::engine {
+namespace {
+
+using protocol::EngineState;
+
+// Changes two words of the first block without changing its XXH3 checksum. The words are
+// complements in one lane, so swapping their values after the XOR with the secret keeps both sums.
+void forge_first_block(const std::filesystem::path& path) {
+  constexpr std::size_t kStripeBytes = 64;
+  constexpr std::array<std::size_t, 2> kStripes{1, 10};
+  std::array<std::uint64_t, XXH3_SECRET_DEFAULT_SIZE / sizeof(std::uint64_t)> secret{};
+  XXH3_generateSecret_fromSeed(secret.data(), 0);
+  const std::uint64_t mask = secret[kStripes[0]] ^ secret[kStripes[1]];
+  ByteVector bytes = read_whole_file(path).value();
+  const std::uint64_t checksum = XXH3_64bits(bytes.data(), bytes.size());
+  protocol::write_value(&bytes.at(kStripes[0] * kStripeBytes), ~mask);
+  protocol::write_value(&bytes.at(kStripes[1] * kStripeBytes), mask);
+  ASSERT_EQ(XXH3_64bits(bytes.data(), bytes.size()), checksum);
+  replace_file_durably(path, bytes);
+}
+
+// The engines are stopped, have three segments each, and cannot replay them.
+class OutputRepairTest : public EngineTest {
+ protected:
+  OutputRepairTest() {
+    for (Host& host : hosts_) host.machine.fill_byte = std::byte{0xFF};
+    start_engines();
+    commit_up_to(350);
+    for (Host& host : hosts_) {
+      host.engine.reset();
+      host.first_index = 301;
+    }
+    expected_records_ = read_first_records(0);
+  }
+
+  // The start of the first block; empty without its file.
+  ByteVector read_first_records(std::uint32_t replica) const {
+    ByteVector bytes = read_whole_file(get_output_path(replica, 1)).value_or(ByteVector());
+    bytes.resize(std::min<std::size_t>(bytes.size(), 1000));
+    return bytes;
+  }
+
+  void wait_until_healthy(std::uint32_t replica) {
+    wait_for_reports(replica, 3);
+    const protocol::EngineReport& report = hosts_.at(replica).report;
+    run_until([&] { return report.state == EngineState::kRunning && report.peer_count == 2; });
+  }
+
+  ByteVector expected_records_;
+};
+
+TEST_F(OutputRepairTest, ADamagedPeerConfirmsNoForgedBlock) {
+  forge_first_block(get_output_path(0, 1));
+  flip_bit(get_output_path(1, 1), 100);
+  wipe_host(2, 300);
+  start_engines();
+  commit_up_to(350);
+  wait_until_healthy(2);
+  EXPECT_THAT(list_output_indexes(2), testing::ElementsAre(101, 201));
+  const OutputStreamHandle stream = reader_->open_stream({.firm = 1});
+  run_until([&] {
+    return reader_->get_status(stream) == OutputStreamStatus::kNotRetained ||
+           message_counts_[stream] != 0;
+  });
+  EXPECT_EQ(message_counts_[stream], 0U);
+}
+
+TEST_F(OutputRepairTest, ABlockIsRepairedBesideAForgedCopy) {
+  forge_first_block(get_output_path(0, 1));
+  flip_bit(get_output_path(1, 1), 100);
+  start_engine(0);
+  start_engine(1);
+  wait_for_reports(1, 20);
+  start_engine(2);
+  run_until([&] { return read_first_records(1) == expected_records_; });
+}
+
+TEST_F(OutputRepairTest, ABlockIsRepairedFromTheOnlyRunningPeer) {
+  flip_bit(get_output_path(1, 1), 100);
+  start_engine(0);
+  start_engine(1);
+  run_until([&] { return read_first_records(1) == expected_records_; });
+}
+
+TEST_F(OutputRepairTest, AnEngineLagsWhileABlockIsDamaged) {
+  for (const std::uint32_t replica : {0, 1, 2}) flip_bit(get_output_path(replica, 1), 100);
+  start_engines();
+  commit_up_to(350);
+  const OutputStreamHandle stream = reader_->open_stream({.firm = 1});
+  run_until([&] { return reader_->get_status(stream) == OutputStreamStatus::kNotRetained; });
+  std::uint64_t last_running_count = hosts_[0].report_count;
+  ASSERT_NO_FATAL_FAILURE(run_until([&] {
+    if (hosts_[0].report.state == EngineState::kRunning)
+      last_running_count = hosts_[0].report_count;
+    return hosts_[0].report_count > last_running_count + 20;
+  }));
+  flip_bit(get_output_path(2, 1), 100);
+  for (const std::uint32_t replica : {0, 1, 2}) wait_until_healthy(replica);
+  EXPECT_EQ(read_first_records(0), expected_records_);
+}
+
+TEST_F(OutputRepairTest, ScrubbingPassesADamagedBlockWithoutAPeer) {
+  flip_bit(get_output_path(0, 101), 100);
+  for (const std::uint64_t index : {1, 201})
+    std::filesystem::remove(get_output_path(0, index, ".index"));
+  start_engine(0);
+  run_until([&] { return list_output_indexes(0).size() == 3; });
+}
+
+TEST_F(OutputRepairTest, ScrubbingRestoresTheDigestsOfIntactBlocks) {
+  const std::filesystem::path path = get_output_path(0, 1, ".digests");
+  const ByteVector expected_bytes = read_whole_file(path).value();
+  std::filesystem::remove(path);
+  start_engine(0);
+  run_until([&] { return read_whole_file(path) == expected_bytes; });
+}
+
+TEST_F(OutputRepairTest, ADeletedSegmentIsFetchedFromPeersWithOtherBoundaries) {
+  start_engines();
+  options_.snapshot_interval = 300;
+  start_engine(0);
+  last_index_ = 650;
+  commit_up_to(650);
+  for (const std::string_view extension : {".index-copy", ".index", ".output", ".digests"}) {
+    std::filesystem::remove(get_output_path(0, 301, extension));
+  }
+  ASSERT_NO_FATAL_FAILURE(run_until([&] { return exists(get_output_path(0, 301)); }));
+  wait_until_healthy(0);
+  hosts_[1].engine.reset();
+  read_to_end(reader_->open_stream({.firm = 0}));
+  start_engine(0);
+  read_to_end(reader_->open_stream({.firm = 1}));
+}
+
+}  // namespace
+}  // namespace slotlog::engine
