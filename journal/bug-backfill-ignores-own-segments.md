@@ -5,5 +5,4 @@
   also installed a checkpoint and the other lied.
 - **Cause:** The backfill ended once both peers had answered that they have nothing older.
 - **Fix:** It then takes the ranges from its own files, and verifies their chain as it does a peer's. Damage ends it.
-  The other replica fetches these entries only after its next restart.
 - **Test:** `Backfill.UsesItsOwnSegmentsOnceBothPeersHaveNothingOlder`. It was not run on real processes.

@@ -3,6 +3,7 @@
 - **Found by:** a review of the code, by a model.
 - **Symptom:** The replica never fetched its lost certificates.
 - **Cause:** It detected a loss only by comparing their count with the log's size divided by the current interval.
-- **Fix:** The repair also starts if the journal lacks the newest table's checkpoint. A raised interval can still hide the
-  loss of older entries alone.
-- **Test:** `CheckpointerTest.LostCertificatesAreRefetchedAfterTheIntervalWasRaised`.
+- **Fix:** The comparison is gone. After each start a replica reads its peers' certificates of the retained log, at most
+  1,280 per second from each, and verifies only those that it lacks.
+- **Test:** `CheckpointerTest.LostCertificatesAreRefetchedAfterTheIntervalWasRaised` and
+  `CheckpointerTest.LostOlderCertificatesAreRefetchedAfterTheIntervalWasRaised`.

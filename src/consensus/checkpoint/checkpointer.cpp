@@ -29,18 +29,7 @@ Checkpointer::Checkpointer(ReplicaId id, std::uint64_t interval_bytes,
     const std::uint64_t batch_number = checkpoint.position.batch_number;
     if (!certificates_.contains(batch_number)) uncertified_.emplace(batch_number, checkpoint);
   }
-  const std::uint64_t table_batch_number = table_.get_tip().position.batch_number;
-  const auto count_to_table = [&](const auto& entries) -> std::uint64_t {
-    return std::distance(entries.begin(), entries.upper_bound(table_batch_number));
-  };
-  // The count alone misses a loss if `interval_bytes` was raised.
-  const bool lacks_table_checkpoint = table_batch_number != 0 &&
-                                      !certificates_.contains(table_batch_number) &&
-                                      !uncertified_.contains(table_batch_number);
-  if (lacks_table_checkpoint ||
-      count_to_table(certificates_) + count_to_table(uncertified_) <
-          table_.get_log_size() / interval_bytes_ + get_day().number - 1) {
-    repair_end_ = table_batch_number;
+  if (repair_end_ != 0 && !certificates_.contains(repair_end_)) {
     stored_checkpoint_ = {table_.get_tip().position,
                           crypto::compute_digest({table_.encode_table()})};
   }
@@ -178,6 +167,11 @@ void Checkpointer::forget_trimmed_checkpoints(std::uint64_t first_batch_number) 
          certificates_.begin()->first <= last_trimmed) {
     certificates_.erase(certificates_.begin());
   }
+  if (first_batch_number < first_batch_number_) {
+    repair_end_ = std::max(repair_end_, first_batch_number_ - 1);
+    repair_cursors_ = {};
+  }
+  first_batch_number_ = first_batch_number;
   for (std::uint64_t& cursor : repair_cursors_.values) cursor = std::max(cursor, last_trimmed);
 }
 

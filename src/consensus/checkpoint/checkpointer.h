@@ -44,7 +44,8 @@ class Checkpointer {
   // Call at least every kResendInterval.
   void run_timers(MonotonicTime now);
 
-  // The log now starts at `first_batch_number`.
+  // The log now starts at `first_batch_number`. If that has fallen, the older certificates are
+  // fetched.
   void forget_trimmed_checkpoints(std::uint64_t first_batch_number);
 
   // The batch number of the highest certificate; 0 if there is none.
@@ -74,12 +75,14 @@ class Checkpointer {
   // Both are keyed by batch number. Each checkpoint is in exactly one.
   std::map<std::uint64_t, protocol::Checkpoint> uncertified_;
   std::map<std::uint64_t, protocol::CheckpointCertificate> certificates_;
-  // If the store lost checkpoints up to `repair_end_`, each peer's certificates are read in order.
-  std::uint64_t repair_end_ = 0;
-  // That of the table at `repair_end_`. It is true, so a former key's certificate of it is
-  // accepted.
+  // Each peer's certificates up to `repair_end_` are read in order. No count shows whether the
+  // store has lost one, because `interval_bytes_` may have changed.
+  std::uint64_t repair_end_ = table_.get_tip().position.batch_number;
+  // That of the stored table. It is true, so a former key's certificate of it is accepted.
   protocol::Checkpoint stored_checkpoint_;
   protocol::PerReplica<std::uint64_t> repair_cursors_;
+  // Of the latest forget_trimmed_checkpoints().
+  std::uint64_t first_batch_number_ = 0;
   MonotonicTime next_resend_time_{};
   std::uint64_t last_resent_batch_number_ = 0;
   protocol::PerReplica<std::uint32_t> message_counts_;

@@ -29,6 +29,7 @@ enum class EnvelopeType : std::uint32_t {
   kSnapshotHeader = 0x4E53'4C53,       // SLSN
   kArchiveCursor = 0x4341'4C53,        // SLAC
   kArchiveRecord = 0x5241'4C53,        // SLAR
+  kArchiveGaps = 0x4741'4C53,          // SLAG
 };
 
 // Writes the header of `envelope`, whose body is in place.

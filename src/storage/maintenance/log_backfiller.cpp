@@ -19,6 +19,7 @@ constexpr std::uint64_t kRangeQuery = 0;
 constexpr std::uint64_t kMaxRangeBytes = 320 * kFrameSize;
 constexpr std::uint32_t kMaxUnansweredCount = 4;
 constexpr Duration kProgressTimeout = std::chrono::seconds(30);
+constexpr Duration kProbeInterval = std::chrono::seconds(5);
 
 // The log before the segment that holds `batch_number`, or before a frame of it if the range would
 // exceed kMaxRangeBytes. Nothing if the batch is damaged or not written yet.
@@ -63,26 +64,69 @@ LogBackfiller::LogBackfiller(const Options& options, SegmentCatalog& catalog, Lo
 }
 
 bool LogBackfiller::is_advancing(MonotonicTime now) const {
-  return is_pending_ && now < progress_time_ + kProgressTimeout;
+  return is_pending_ && is_extending_log() && now < progress_time_ + kProgressTimeout;
 }
 
 // An engine that starts after its replica may need entries that the replica has trimmed.
 void LogBackfiller::restart_for_new_limit(MonotonicTime now) {
   const LogIndex limit = trimmer_->get_limit();
-  if (std::exchange(limit_, limit) == limit) return;
-  log_start_ = catalog_->get_log_start();
+  const LogTip start = catalog_->get_log_start();
+  if (std::exchange(limit_, limit) == limit || get_last_index(start) <= limit) return;
+  log_start_ = start;
+  if (!is_pending_) resume_backfill(now);
+  if (is_extending_log()) return;
+  end_attempt();
+  lacks_older_batches_ = {};
+  range_end_ = start;
+}
+
+void LogBackfiller::resume_backfill(MonotonicTime now) {
   lacks_older_batches_ = {};
   progress_time_ = now;
-  is_pending_ = get_last_index(log_start_) > limit;
+  is_probe_outstanding_ = false;
+  is_pending_ = true;
+}
+
+void LogBackfiller::suspend_backfill() {
+  is_pending_ = false;
+  probe_time_ = now_;
+  end_attempt();
+}
+
+std::optional<LogTip> LogBackfiller::find_range_end() {
+  const bool extends_log =
+      catalog_->get_log_start() == log_start_ && trimmer_->needs_older_segments(now_);
+  return extends_log ? log_start_ : find_archive_gap_end();
+}
+
+std::optional<LogTip> LogBackfiller::find_archive_gap_end() const {
+  return trimmer_->get_archive_gaps().find_last_end(catalog_->get_log_start());
+}
+
+// A peer may return, or get older entries through its own backfill, a restore or an upgrade.
+void LogBackfiller::probe_peers(const Send& send) try {
+  if (now_ < probe_time_ + kProbeInterval) return;
+  probe_time_ = now_;
+  const auto end = find_range_end();
+  is_probe_outstanding_ = end.has_value();
+  if (!end) return;
+  range_end_ = *end;
+  const RepairRequest request{kRangeQuery, range_end_.position.batch_number};
+  for (const ReplicaId peer : list_peers(options_->owner.replica)) {
+    send(peer, encode_message<PeerMessage>(request, message_buffer_));
+  }
+} catch (const std::system_error&) {
+  // The next probe reads the disk again.
 }
 
 void LogBackfiller::poll_backfill(MonotonicTime now, const Send& send) {
-  if (!is_pending_) restart_for_new_limit(now);
-  if (!is_pending_) return;
   now_ = now;
-  if (catalog_->get_log_start() != log_start_) {
-    is_pending_ = false;
-    return end_attempt();
+  restart_for_new_limit(now);
+  if (!is_pending_) return probe_peers(send);
+  // A gap in the archive may be permanent, so a silent peer must not keep it pending.
+  if (!is_extending_log() &&
+      (range_end_ != find_archive_gap_end() || now >= progress_time_ + kProgressTimeout)) {
+    return suspend_backfill();
   }
   if (attempt_start_time_ && now > *attempt_start_time_ + attempt_timeout_.get_delay()) {
     attempt_timeout_.double_delay();
@@ -99,16 +143,25 @@ void LogBackfiller::poll_backfill(MonotonicTime now, const Send& send) {
 }
 
 void LogBackfiller::start_attempt(const Send& send) {
+  const auto end = find_range_end();
+  if (!end) return suspend_backfill();
+  range_end_ = *end;
   const auto local_begin = is_local_only()
-                               ? find_range_begin(local_catalog_, log_start_.position.batch_number)
+                               ? find_range_begin(local_catalog_, range_end_.position.batch_number)
                                : std::nullopt;
-  is_pending_ = (!is_local_only() || local_begin) && trimmer_->needs_older_segments(now_);
-  if (!is_pending_) return;
-  // After the correction in append_records(), a repair must first rewrite the header.
-  const SegmentId first = make_segment_id(log_start_);
-  if (read_segment_parent(catalog_->get_path(first), first).value_or(log_start_) != log_start_) {
+  if (is_local_only() && !local_begin) return suspend_backfill();
+  if (is_extending_log()) {
+    // After the correction in append_records(), a repair must first rewrite the header.
+    const SegmentId first = make_segment_id(range_end_);
+    if (read_segment_parent(catalog_->get_path(first), first).value_or(range_end_) != range_end_) {
+      retry_time_ = now_ + retry_interval_.get_delay();
+      return catalog_->mark_damaged(first);
+    }
+  } else if (trimmer_->exceeds_hold_limit(now_)) {
+    // archive_command takes the oldest segment first, so more would keep it from the log's own.
     retry_time_ = now_ + retry_interval_.get_delay();
-    return catalog_->mark_damaged(first);
+    progress_time_ = now_;
+    return;
   }
   attempt_start_time_ = now_;
   local_begin ? start_rewrite(*local_begin, send) : send_request(send);
@@ -121,8 +174,8 @@ bool LogBackfiller::is_local_only() const {
 // kFrameSize bounds the time of one call.
 void LogBackfiller::copy_local_records(const Send& send) {
   const std::uint64_t end_byte_count = received_byte_count_ + kFrameSize;
-  for (const LogTip start = log_start_;
-       rewrite_ && log_start_ == start && received_byte_count_ < end_byte_count;) {
+  for (const LogTip end = range_end_;
+       rewrite_ && range_end_ == end && received_byte_count_ < end_byte_count;) {
     append_records({}, send);
   }
 }
@@ -140,7 +193,7 @@ void LogBackfiller::send_request(const Send& send) {
   ++unanswered_count_;
   retry_time_ = now_ + retry_interval_.get_delay();
   const RepairRequest request{rewrite_ ? rewrite_->get_next_batch_number() : kRangeQuery,
-                              log_start_.position.batch_number};
+                              range_end_.position.batch_number};
   send(peer_, encode_message<PeerMessage>(request, message_buffer_));
 }
 
@@ -155,9 +208,12 @@ bool LogBackfiller::handle_message(ReplicaId source, const PeerMessage& message,
   }
   const auto* response = std::get_if<RepairResponse>(&message);
   if (response == nullptr || !catalog_->is_trimmed({response->first_batch_number})) return false;
-  if (attempt_start_time_ && !is_local_only() && source == peer_ &&
-      catalog_->get_log_start() == log_start_) {
+  if (attempt_start_time_ && !is_local_only() && source == peer_) {
     handle_response(*response, send);
+  } else if (is_probe_outstanding_ && response->first_batch_number == kRangeQuery &&
+             decode_range_begin(response->records)) {
+    resume_backfill(now_);
+    peer_ = source;
   }
   return true;
 }
@@ -180,17 +236,21 @@ void LogBackfiller::handle_range(ByteSpan encoded_begin, const Send& send) {
     end_attempt();
     return start_attempt(send);
   }
-  // A late answer about the previous range names the log's start.
+  if (const auto begin = decode_range_begin(encoded_begin)) start_rewrite(*begin, send);
+}
+
+// A late answer about the previous range names `range_end_`.
+std::optional<LogTip> LogBackfiller::decode_range_begin(ByteSpan encoded_begin) const {
   const auto begin = decode_value<LogTip>(encoded_begin);
-  if (!begin || begin->position.batch_number >= log_start_.position.batch_number ||
+  if (!begin || begin->position.batch_number >= range_end_.position.batch_number ||
       (begin->position.batch_number == 0 && *begin != LogTip{})) {
-    return;
+    return std::nullopt;
   }
-  start_rewrite(*begin, send);
+  return begin;
 }
 
 void LogBackfiller::start_rewrite(const LogTip& begin, const Send& send) {
-  rewrite_.emplace(options_->owner.cluster, *catalog_, RepairRange{begin, log_start_},
+  rewrite_.emplace(options_->owner.cluster, *catalog_, RepairRange{begin, range_end_},
                    "backfill.tmp");
   unanswered_count_ = 0;
   send_request(send);
@@ -211,7 +271,7 @@ void LogBackfiller::append_records(ByteSpan records, const Send& send) {
     // The chain after a start proves all of it but the timestamp, which a faulty peer can falsify.
     const auto start = rewrite_->get_corrected_end();
     if (!start) return abandon_attempt("the batches do not end at the log's start");
-    set_log_start(*start);
+    set_range_end(*start);
     // This peer's range is proved, so it keeps its turn. The other could falsify the start again.
     const ReplicaId peer = peer_;
     end_attempt();
@@ -242,16 +302,19 @@ void LogBackfiller::add_segment() {
       remove_file_durably(catalog_->get_path(id));
     }
   }
-  set_log_start(begin);
+  set_range_end(begin);
   options_->report_event(fmt::format("fetched the older indexes {} to {} from replica {}",
                                      get_value(begin.next_index), get_value(get_last_index(end)),
                                      get_value(is_local_only() ? options_->owner.replica : peer_)));
 }
 
-void LogBackfiller::set_log_start(const LogTip& start) {
-  write_log_start(options_->data_directory, start);
-  catalog_->set_log_start(start);
-  log_start_ = start;
+void LogBackfiller::set_range_end(const LogTip& end) {
+  if (!is_extending_log()) {
+    return trimmer_->get_archive_gaps().replace_end(std::exchange(range_end_, end), end);
+  }
+  write_log_start(options_->data_directory, end);
+  catalog_->set_log_start(end);
+  log_start_ = range_end_ = end;
 }
 
 void LogBackfiller::end_attempt() {
@@ -266,8 +329,7 @@ void LogBackfiller::abandon_attempt(std::string_view reason) {
   if (is_local_only()) {
     options_->report_event(
         fmt::format("stopped reusing this replica's older segments: {}", reason));
-    is_pending_ = false;
-    return end_attempt();
+    return suspend_backfill();
   }
   if (std::exchange(reported_failures_[peer_], reason) != reason) {
     options_->report_event(fmt::format(

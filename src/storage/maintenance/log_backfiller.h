@@ -14,6 +14,9 @@ namespace slotlog::storage {
 // installation. A peer names the start of a range that ends at the log's start, and sends its
 // batches. They count only once their chain has reached that trusted position.
 //
+// If the log was trimmed after a gap in the archive, the ranges end at that gap instead. Their
+// segments stay before the log's start, where the trimmer archives and removes them.
+//
 // The peers take turns, one attempt each, and an attempt has a timeout and a size limit. So a
 // faulty peer only delays the backfill.
 class LogBackfiller {
@@ -29,13 +32,23 @@ class LogBackfiller {
   bool handle_message(protocol::ReplicaId source, const protocol::PeerMessage& message,
                       const Send& send);
 
-  // True until retention needs no older entry, or no replica has one. Thread-safe.
+  // True until retention needs no older entry, or no replica has one. True again once a peer offers
+  // a needed entry. Thread-safe.
   [[nodiscard]] bool is_pending() const { return is_pending_; }
-  // Whether it is pending and has advanced recently.
+  // Whether it is extending the log's start and has advanced recently.
   [[nodiscard]] bool is_advancing(MonotonicTime now) const;
 
  private:
   void restart_for_new_limit(MonotonicTime now);
+  void resume_backfill(MonotonicTime now);
+  void suspend_backfill();
+  // Nothing if no older entry is needed.
+  std::optional<protocol::LogTip> find_range_end();
+  [[nodiscard]] std::optional<protocol::LogTip> find_archive_gap_end() const;
+  [[nodiscard]] bool is_extending_log() const { return range_end_ == catalog_->get_log_start(); }
+  void probe_peers(const Send& send);
+  // Nothing unless it can start a range that ends at `range_end_`.
+  [[nodiscard]] std::optional<protocol::LogTip> decode_range_begin(ByteSpan encoded_begin) const;
   // Both peers have nothing older, so only `local_catalog_` can extend the log.
   [[nodiscard]] bool is_local_only() const;
   void copy_local_records(const Send& send);
@@ -46,7 +59,8 @@ class LogBackfiller {
   void start_rewrite(const protocol::LogTip& begin, const Send& send);
   void append_records(ByteSpan records, const Send& send);
   void add_segment();
-  void set_log_start(const protocol::LogTip& start);
+  // Durably moves the log's start, or the end of the archive's gap.
+  void set_range_end(const protocol::LogTip& end);
   void end_attempt();
   void abandon_attempt(std::string_view reason);
   void send_request(const Send& send);
@@ -59,8 +73,10 @@ class LogBackfiller {
   // supply the batches that a peer lacks, and are verified like a peer's.
   SegmentCatalog local_catalog_;
   SegmentCursor local_cursor_{local_catalog_, SegmentCursor::Validation::kChainByCaller};
-  // Trimming beyond it ends the backfill.
+  // After trimming beyond it, only the archive's gaps are fetched.
   protocol::LogTip log_start_;
+  // The trusted end of the latest attempt or probe.
+  protocol::LogTip range_end_ = log_start_;
   std::atomic<bool> is_pending_ = log_start_ != protocol::LogTip{};
   // The trimmer's limit at the latest restart_for_new_limit().
   protocol::LogIndex limit_ = trimmer_->get_limit();
@@ -81,6 +97,8 @@ class LogBackfiller {
   MonotonicTime now_ = std::chrono::steady_clock::now();
   MonotonicTime progress_time_ = now_;
   MonotonicTime retry_time_{};
+  MonotonicTime probe_time_ = now_;
+  bool is_probe_outstanding_ = false;
   ByteVector message_buffer_;
 };
 

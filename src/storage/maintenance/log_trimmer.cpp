@@ -27,6 +27,7 @@ LogTrimmer::LogTrimmer(const Options& options, SegmentCatalog& catalog, TableInd
       disk_(&disk),
       policy_(options, catalog),
       record_(options, catalog.get_log_start().next_index),
+      gaps_(options, record_),
       archiver_(options, catalog, record_) {
   if (!options.retention.archive_command.empty()) status_.archived_range.emplace();
   update_limit();
@@ -80,10 +81,21 @@ bool LogTrimmer::needs_older_segments(MonotonicTime now) {
   if (index == protocol::LogIndex{}) return false;
   if (index > get_limit()) return true;
   policy_.update_segments(now);
-  // A replica with its original log has trimmed every earlier entry itself.
-  return !policy_.has_log_start_expired(now) ||
-         (!options_->retention.archive_command.empty() && !record_.contains_range({index, index}) &&
-          !fs::exists(get_original_log_marker_path(options_->data_directory)));
+  return !policy_.has_log_start_expired(now) || has_archive_gap_at_start();
+}
+
+// A replica with its original log has trimmed every earlier entry itself.
+bool LogTrimmer::has_archive_gap_at_start() const {
+  const protocol::LogIndex index = get_last_index(catalog_->get_log_start());
+  return !options_->retention.archive_command.empty() && index != protocol::LogIndex{} &&
+         !record_.contains_range({index, index}) &&
+         !fs::exists(get_original_log_marker_path(options_->data_directory));
+}
+
+bool LogTrimmer::exceeds_hold_limit(MonotonicTime now) {
+  policy_.update_segments(now);
+  return policy_.exceeds_hold_limit(tables_->get_last_trimmable_index(),
+                                    disk_->get_space().headroom_bytes, now);
 }
 
 void LogTrimmer::publish_status() {
@@ -140,6 +152,10 @@ bool LogTrimmer::start_archiving(const std::optional<Removal>& removal) {
 
 // Readers and a restart learn the new start before any file is missing.
 void LogTrimmer::remove_segments(const Removal& removal) {
+  if (const protocol::LogTip start = catalog_->get_log_start();
+      removal.start != start && has_archive_gap_at_start()) {
+    gaps_.add_end(start);
+  }
   write_log_start(options_->data_directory, removal.start);
   catalog_->set_log_start(removal.start);
   for (std::size_t index = 0; index < removal.segment_count; ++index) {

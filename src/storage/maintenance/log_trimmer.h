@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "storage/checkpoints/table_index.h"
+#include "storage/maintenance/archive_gaps.h"
 #include "storage/maintenance/segment_archiver.h"
 #include "storage/segments/disk_monitor.h"
 
@@ -44,6 +45,9 @@ class LogTrimmer {
   // Whether the entry before the log's start is within the retention limits, may be needed by the
   // engine, or may be missing from this replica's archive. Blocks on the disk.
   bool needs_older_segments(MonotonicTime now);
+  // Whether the expired segments take more space than holds may keep. Blocks on the disk.
+  bool exceeds_hold_limit(MonotonicTime now);
+  ArchiveGaps& get_archive_gaps() { return gaps_; }
   // RetentionStatus::limit, for the thread that calls poll_retention().
   [[nodiscard]] protocol::LogIndex get_limit() const { return status_.limit; }
   RetentionPolicy& get_policy() { return policy_; }
@@ -58,6 +62,8 @@ class LogTrimmer {
   };
 
   void update_limit();
+  // Whether the archive may lack the entry before the log's start.
+  [[nodiscard]] bool has_archive_gap_at_start() const;
   std::optional<Removal> plan_removal(MonotonicTime now);
   // Starts archiving the oldest segment that `removal` needs, or without one, that a closed day
   // needs. Returns false if there is none.
@@ -73,6 +79,7 @@ class LogTrimmer {
   const DiskMonitor* disk_;
   RetentionPolicy policy_;
   ArchiveRecord record_;
+  ArchiveGaps gaps_;
   SegmentArchiver archiver_;
   MonotonicTime due_time_{};
 

@@ -135,9 +135,8 @@ std::uint64_t RetentionPolicy::get_first_held_batch_number(MonotonicTime now) {
   return has_backfill_hold_ ? catalog_->get_first_segment().first_batch_number : batch_number;
 }
 
-std::size_t RetentionPolicy::count_expired_segments(protocol::LogIndex last_index,
-                                                    std::uint64_t headroom_bytes,
-                                                    MonotonicTime now) {
+RetentionPolicy::ExpiredSegments RetentionPolicy::find_expired_segments(
+    protocol::LogIndex last_index, std::uint64_t headroom_bytes, MonotonicTime now) {
   const RetentionOptions& limits = options_->retention;
   const std::uint64_t first_held = get_first_held_batch_number(now);
   std::size_t expired_count = 0;
@@ -153,9 +152,21 @@ std::size_t RetentionPolicy::count_expired_segments(protocol::LogIndex last_inde
     if (segment.next.first_batch_number <= first_held) ++unheld_count;
   }
   // Holds take at most half of the space that is left.
-  const bool exceeds_hold_limit = expired_bytes > std::min(kMaxHeldBytes, headroom_bytes);
-  return exceeds_hold_limit ? std::max(unheld_count, std::min<std::size_t>(expired_count, 1))
-                            : unheld_count;
+  return {expired_count, unheld_count, expired_bytes > std::min(kMaxHeldBytes, headroom_bytes)};
+}
+
+std::size_t RetentionPolicy::count_expired_segments(protocol::LogIndex last_index,
+                                                    std::uint64_t headroom_bytes,
+                                                    MonotonicTime now) {
+  const ExpiredSegments expired = find_expired_segments(last_index, headroom_bytes, now);
+  return expired.exceeds_hold_limit
+             ? std::max(expired.unheld_count, std::min<std::size_t>(expired.count, 1))
+             : expired.unheld_count;
+}
+
+bool RetentionPolicy::exceeds_hold_limit(protocol::LogIndex last_index,
+                                         std::uint64_t headroom_bytes, MonotonicTime now) {
+  return find_expired_segments(last_index, headroom_bytes, now).exceeds_hold_limit;
 }
 
 }  // namespace slotlog::storage

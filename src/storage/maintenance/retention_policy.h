@@ -50,6 +50,9 @@ class RetentionPolicy {
   // `last_index`. While `headroom_bytes` allows, it omits those that are held or await repair.
   std::size_t count_expired_segments(protocol::LogIndex last_index, std::uint64_t headroom_bytes,
                                      MonotonicTime now);
+  // Whether those segments, with the held ones, take more space than holds may keep.
+  bool exceeds_hold_limit(protocol::LogIndex last_index, std::uint64_t headroom_bytes,
+                          MonotonicTime now);
   // Whether a segment that ends at the log's start would exceed a limit. Blocks on the disk.
   [[nodiscard]] bool has_log_start_expired(MonotonicTime now) const;
 
@@ -59,6 +62,14 @@ class RetentionPolicy {
     MonotonicTime end_time;
   };
 
+  struct ExpiredSegments {
+    std::size_t count = 0;
+    std::size_t unheld_count = 0;
+    bool exceeds_hold_limit = false;
+  };
+
+  ExpiredSegments find_expired_segments(protocol::LogIndex last_index, std::uint64_t headroom_bytes,
+                                        MonotonicTime now);
   void list_all_segments(MonotonicTime now);
   ClosedSegment read_segment(SegmentId id, SegmentId next, MonotonicTime now);
   [[nodiscard]] std::optional<WallTime> read_close_time(const ClosedSegment& segment) const;

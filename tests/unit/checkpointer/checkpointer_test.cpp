@@ -148,6 +148,31 @@ TEST_F(CheckpointerTest, LostCertificatesAreRefetchedAfterTheIntervalWasRaised) 
   EXPECT_EQ(nodes[0].stored.certificates.size(), checkpoint_count);
 }
 
+TEST_F(CheckpointerTest, LostOlderCertificatesAreRefetchedAfterTheIntervalWasRaised) {
+  apply_log(0, log);
+  apply_log(1, log);
+  run_network(10);
+  nodes[0].stored = {nodes[0].stored.table, {}, {nodes[0].stored.certificates.back()}};
+  start_node(0, 1000 * kIntervalBytes);
+  run_network(200);
+  EXPECT_EQ(nodes[0].stored.certificates.size(), checkpoint_count);
+}
+
+TEST_F(CheckpointerTest, CertificatesAreFetchedOnceABackfillLowersTheLogStart) {
+  apply_log(0, log);
+  apply_log(1, log);
+  run_network(10);
+  nodes[0].stored = {nodes[0].stored.table, {}, {nodes[0].stored.certificates.back()}};
+  start_node(0);
+  Checkpointer& checkpointer = *nodes[0].checkpointer;
+  checkpointer.forget_trimmed_checkpoints(checkpointer.get_next_batch_number());
+  run_network(10);
+  EXPECT_EQ(nodes[0].stored.certificates.size(), 1U);
+  checkpointer.forget_trimmed_checkpoints(1);
+  run_network(200);
+  EXPECT_EQ(nodes[0].stored.certificates.size(), checkpoint_count);
+}
+
 TEST_F(CheckpointerTest, FalseCertificateOfAFormerKeyDoesNotReplaceALostOne) {
   apply_log(0, log);
   apply_log(1, log);

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 #include <thread>
 
@@ -51,17 +49,73 @@ class Backfill : public testing::Test {
     };
   }
 
-  void run_backfill() {
-    for (int step = 0; step < 2000 && get_storage().is_backfilling(); ++step) {
-      now += std::chrono::milliseconds(50);
-      get_storage().poll_maintenance(now, make_sender(0));
-      replicas[0].flush();
-      for (; !messages.empty(); messages.pop_front()) {
-        const auto& [source, target, message] = messages.front();
-        get_storage(target).handle_repair_message(static_cast<ReplicaId>(source), message,
-                                                  make_sender(target));
-      }
+  void run_step() {
+    now += std::chrono::milliseconds(50);
+    get_storage().poll_maintenance(now, make_sender(0));
+    replicas[0].flush();
+    for (; !messages.empty(); messages.pop_front()) {
+      const auto& [source, target, message] = messages.front();
+      get_storage(target).handle_repair_message(static_cast<ReplicaId>(source), message,
+                                                make_sender(target));
     }
+  }
+
+  void run_backfill() {
+    for (int step = 0; step < 2000 && get_storage().is_backfilling(); ++step) run_step();
+  }
+
+  // Sleeps, so that archive_command does not time out in the simulated time.
+  void run_until(const std::function<bool()>& condition) {
+    const MonotonicTime deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);
+    while (!condition()) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+      run_step();
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+  }
+
+  // The peers name three ranges, and are then silent until the log's start has risen.
+  void trim_during_stall() {
+    std::filesystem::create_directory(get_archive_path());
+    replicas[0].options.retention.bytes = 30 * 1024;
+    replicas[0].options.retention.archive_command = "cp \"$1\" " + get_archive_path().string();
+    replicas[0].start();
+    for (int count = 0; count < 6; ++count) {
+      replicas[0].write_blocks(10);
+      replicas[0].write_certified_checkpoint();
+    }
+    filter_response = [range_count = 3](std::size_t, std::uint64_t batch_number,
+                                        ByteVector&) mutable {
+      return batch_number != 0 || --range_count >= 0;
+    };
+    run_until([&] {
+      return get_storage().get_status().first_index > log.get_tip(kBatchCount).next_index;
+    });
+    EXPECT_GT(get_archived_range().first, log.get_tip(20).next_index);
+  }
+
+  std::filesystem::path get_archive_path() {
+    return replicas[0].options.data_directory / "archive";
+  }
+
+  ArchivedRange get_archived_range() {
+    return get_storage().get_status().retention.archived_range.value();
+  }
+
+  void expect_whole_archive() {
+    run_until([&] {
+      const ArchivedRange range = get_archived_range();
+      return range.first == LogIndex{1} && range.last >= log.get_tip(kBatchCount).next_index &&
+             !get_storage().is_backfilling();
+    });
+    std::uint64_t batch_count = 0;
+    Archive(get_archive_path()).visit_batches(LogIndex{1}, [&](const DigestedBatch& batch) {
+      EXPECT_EQ(get_tip(batch.record.header), log.get_tip(++batch_count));
+      return batch_count <= kBatchCount;
+    });
+    EXPECT_EQ(batch_count, kBatchCount + 1);
+    EXPECT_EQ(replicas[0].start().damage, "");
+    replicas[0].expect_log();
   }
 
   void expect_whole_log() {
@@ -146,29 +200,65 @@ TEST_F(Backfill, UsesItsOwnSegmentsOnceBothPeersHaveNothingOlder) {
   expect_whole_log();
 }
 
-// Expected to fail: a trim ends the backfill, although the archive lacks older entries.
-TEST_F(Backfill, ArchiveIsCompletedAfterATrim) {
-  replicas[0].options.retention.bytes = 30 * 1024;
-  replicas[0].options.retention.archive_command = "true";
-  replicas[0].start();
-  for (int count = 0; count < 3; ++count) {
-    replicas[0].write_blocks(10);
-    replicas[0].write_certified_checkpoint();
-  }
-  int range_count = 3;
-  // The peers are silent until the backfill's hold has expired and the log's start has risen.
-  LogIndex lowest_index = get_storage().get_status().first_index;
-  filter_response = [&](std::size_t, std::uint64_t batch_number, ByteVector&) {
-    lowest_index = std::min(lowest_index, get_storage().get_status().first_index);
-    return batch_number != 0 || --range_count >= 0;
+TEST_F(Backfill, ResumesOnceAPeerHasOlderSegments) {
+  bool has_older_segments = false;
+  filter_response = [&](std::size_t source, std::uint64_t, ByteVector& records) {
+    if (source == 1 || !has_older_segments) records.clear();
+    return true;
   };
   run_backfill();
-  replicas[0].run_retention_until(
-      [&] { return get_storage().get_status().first_index > lowest_index; });
-  range_count = 1000;
+  ASSERT_FALSE(get_storage().is_backfilling());
+  has_older_segments = true;
+  run_until([&] { return get_storage().is_backfilling(); });
+  run_backfill();
+  expect_whole_log();
+}
+
+TEST_F(Backfill, ArchiveIsCompletedAfterATrim) {
+  trim_during_stall();
+  filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return true; };
+  expect_whole_archive();
+}
+
+TEST_F(Backfill, ArchiveIsCompletedAfterATrimAndRestarts) {
+  trim_during_stall();
+  for (int range_count : {0, 1, 2}) {
+    EXPECT_EQ(replicas[0].start().damage, "");
+    now = std::chrono::steady_clock::now();
+    filter_response = [&](std::size_t, std::uint64_t batch_number, ByteVector&) {
+      return batch_number != 0 || --range_count >= 0;
+    };
+    run_until([&] { return range_count < 0; });
+  }
+  EXPECT_EQ(replicas[0].start().damage, "");
+  filter_response = [](std::size_t source, std::uint64_t, ByteVector&) { return source == 2; };
+  expect_whole_archive();
+}
+
+TEST_F(Backfill, ArchiveIsCompletedDespiteFalseBatchesAndTimestamps) {
+  trim_during_stall();
+  int response_count = 0;
+  filter_response = [&](std::size_t source, std::uint64_t batch_number, ByteVector& records) {
+    if (source != 1) return true;
+    if (batch_number == 0) std::fill_n(records.rbegin(), 8, std::byte{0});
+    if (batch_number != 0 && ++response_count % 2 == 0) records.back() ^= std::byte{1};
+    return true;
+  };
+  expect_whole_archive();
+}
+
+TEST_F(Backfill, PermanentArchiveGapIsNotPendingBesideASilentPeer) {
+  trim_during_stall();
+  filter_response = [](std::size_t source, std::uint64_t, ByteVector& records) {
+    records.clear();
+    return source == 1;
+  };
   replicas[0].start();
   run_backfill();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lowest_index, log.get_tip(20).next_index), "lowest_index");
+  for (int step = 0; step < 500; ++step) {
+    ASSERT_FALSE(get_storage().is_backfilling());
+    run_step();
+  }
 }
 
 TEST_F(Backfill, ContinuesAfterARestartWithOnePeerDown) {
