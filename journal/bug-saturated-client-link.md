@@ -1,29 +1,30 @@
-# A client host's saturated link causes long waits and refusals (open)
+# A client host's saturated link caused long waits and refusals
 
-**Found by.** The campaign on separate machines. It repeats with four network namespaces on eight cores, and `tc tbf` in both directions of the client host's link.
+**Found by.** The campaign on separate machines. It repeats with four network namespaces, and `tc tbf` in both directions of the client host's link.
 
-**Symptom.** `record_load` offers 50,000 orders/s, with a `Client` per firm and default settings. Single runs:
+**Symptom.** `record_load` offers 50,000 orders/s from 100 firms with a `Client` each, through 50 Mbit/s with a queue of 100 ms.
+That is about six times the link's capacity. Single runs with the default timeouts, on a busy machine:
 
-| Firms | Link, queue | Code | Run | p50 | Longest wait | Refused | Rise of the view number |
-|---|---|---|---|---|---|---|---|
-| 100 | 50 Mbit/s, 100 ms | Before | 20 s | 4.1 s | Over 29 s | 112,258 | 201 |
-| 100 | 50 Mbit/s, 100 ms | Attempt | 20 s | 56 ms | 0.55 s | 0 | 0 |
-| 600 | 200 Mbit/s, 100 ms | Before | 8 s | 295 ms | 11.6 s | 1 | 0 |
-| 600 | 200 Mbit/s, 100 ms | Attempt | 8 s | 94 ms | 0.51 s | 0 | 0 |
+| Code | Run | Committed | p50 | Longest wait | Refused | Rise of the view number |
+|---|---|---|---|---|---|---|
+| Before | 12 s | 28,319 | 4.8 s | Over 21 s; 19,451 were unresolved 12 s after the run | 4,627 | 385 |
+| After | 12 s | 103,041 | 2.5 s | 14.7 s | 0 | 63 |
+| After | 25 s | 196,701 | 2.5 s | 14.8 s | 0 | 168 |
 
 **Cause.** Delay increased the traffic. A session kept 64 KiB queued, and resent all of it at least once a second, behind the copy that had not left.
-Each link took its slow stream for stalled, and sent a full-size probe every few milliseconds; datagrams were 60% of the bytes towards the clients. Liveness reports kept their rate.
+Each link took its slow stream for stalled, and sent a full-size probe every few milliseconds.
 
-**Attempt.** In `7f06a6d`, a link measured how long its output waited for TCP's acknowledgment. If two links were slow, the client
-limited its outstanding bytes and deferred resends, and replicas skipped liveness reports. That was undone, because an independent test
-of the fixes, by a model, found faults on links that were not saturated:
+**Fix.** At a resend timeout, the session notes the end of each link's output. It resends once two links have transmitted up to there, and omits
+the third until that has too. So one liar defers nothing, and neither does the later output of other sessions. First sends and reports are not limited.
+The probes back off on a slow path, so a single firm's link that was congested in the last second bypasses a stalled stream up to 256 ms later.
 
-- After packet loss, skipped reports made a client refuse orders on a healthy cluster.
-- With a round trip of 70 to 80 ms, or after a cut of 0.3 s, a session got as little as one order per round trip, for 5 s or more.
+**Open.** The full windows still queue in the sockets: 100 firms have about 25 MB, which takes 4 s at that rate. If a member's link is behind the
+other two, an order waits for up to about three such queues, and the member can be replaced for its missing echoes.
 
-Another attempt needs a floor for the limit, at most one reduction per round trip, a threshold that scales with the round trip, and a bound on skipped reports.
+**Failed attempt.** `7f06a6d` limited the outstanding bytes while TCP's acknowledgments were 50 ms late, and skipped liveness reports. The longest wait was
+0.55 s, with the excess waiting in the application. An independent test of the fixes, by a model, found faults on links that were not saturated: refusals after
+packet loss, and one order per round trip after a cut of 0.3 s or with a round trip of 70 ms. A limit on first sends needs a floor, at most one reduction
+per round trip, and a threshold that scales with the round trip.
 
-**Fix.** Only the probes back off on a slow path. A single firm's link that was congested in the last second therefore bypasses a stalled stream up to 256 ms later.
-
-**Tests.** The two probe tests of `SingleFirmPathTest`. `test_saturated_client_link_carries_few_resends` and
-`SaturatedNetwork.LongQueueCausesNoRefusal` are expected to fail.
+**Tests.** `test_saturated_client_link_carries_few_resends` (6.4 to 7.5 bytes per byte of payload and replica before, 2.5 to 3.0 after), `SendBacklogTest`, and the two probe tests of
+`SingleFirmPathTest`.

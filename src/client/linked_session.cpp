@@ -80,6 +80,10 @@ void LinkedSession::send_order(protocol::PerReplica<bool> recipients, ByteSpan r
   group_->send_order(recipients, request);
 }
 
+link::SendProgress LinkedSession::get_send_progress(protocol::ReplicaId replica) const {
+  return group_->get_channel(replica).get_link()->get_send_progress();
+}
+
 void LinkedSession::send_attach(protocol::ReplicaId replica) {
   protocol::Attach attach{slot_};
   if (get_value(get_firm(slot_)) != group_->get_channel(replica).get_dialer_id()) {

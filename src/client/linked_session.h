@@ -53,6 +53,7 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
 
   void send_request(protocol::ReplicaId replica, ByteSpan request) override;
   void send_order(protocol::PerReplica<bool> recipients, ByteSpan request) override;
+  [[nodiscard]] link::SendProgress get_send_progress(protocol::ReplicaId replica) const override;
   void send_attach(protocol::ReplicaId replica) override;
   void report_result(const OrderResult& result) override;
   void count_false_acknowledgment(protocol::ReplicaId replica) override;

@@ -8,6 +8,7 @@
 #include "client/order_window.h"
 #include "client/resend_policy.h"
 #include "client/session_reports.h"
+#include "link/send_progress.h"
 #include "protocol/authenticator.h"
 #include "protocol/client_messages.h"
 #include "slotlog/client.h"
@@ -35,6 +36,11 @@ class SessionEnvironment {
     for (const protocol::ReplicaId replica : protocol::kReplicaIds) {
       if (recipients[replica]) send_request(replica, request);
     }
+  }
+  // Of the link to `replica`, which is connected.
+  [[nodiscard]] virtual link::SendProgress get_send_progress(
+      protocol::ReplicaId /*replica*/) const {
+    return {};
   }
   // Sends an Attach for the session's slot, signed if the link requires it.
   virtual void send_attach(protocol::ReplicaId replica) = 0;
@@ -183,7 +189,9 @@ class Session {
   // False if the session has to wait until `signing_time_`.
   [[nodiscard]] bool acquire_signature(MonotonicTime now);
   void sign_delayed_orders(MonotonicTime now);
-  void resend_signed();
+  // The links that have not yet transmitted what they held when the oldest entry's resend fell due.
+  [[nodiscard]] protocol::PerReplica<bool> find_backlogged_links();
+  void resend_signed(protocol::PerReplica<bool> is_skipped = {});
 
   // session_lifecycle.cpp
   void attach_replica(protocol::ReplicaId replica);
@@ -271,6 +279,9 @@ class Session {
   std::optional<MonotonicTime> signing_time_;
   // The end of the sequences in the latest signed resend.
   std::uint64_t signed_end_ = 0;
+  // For each link that a resend of `deferred_sequence_` waits for, the position that it awaits.
+  protocol::PerReplica<std::optional<std::uint64_t>> backlog_ends_;
+  std::uint64_t deferred_sequence_ = 0;
   // Each replica's latest report of a delay, and the signatures since the latest of two.
   protocol::PerReplica<MonotonicTime> delay_report_times_;
   std::uint32_t delayed_signature_count_ = 0;

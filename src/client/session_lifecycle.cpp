@@ -80,6 +80,7 @@ void Session::handle_disconnect(ReplicaId replica) {
   history_digests_[replica].reset();
   is_history_pending_[replica] = false;
   delay_report_times_[replica] = {};
+  backlog_ends_[replica].reset();
   reports_.forget_replica(replica);
 }
 

@@ -249,6 +249,13 @@ void Session::handle_resend_timeout(MonotonicTime now) {
     start_generation(opened_generation_ + 1);
     return;
   }
+  // A resend would only lengthen the queue that delays the original. One link is no reason to wait,
+  // because a faulty replica can stop reading.
+  const protocol::PerReplica<bool> is_backlogged = find_backlogged_links();
+  if (get_quorum_value(is_backlogged)) {
+    resend_deadline_ = now + policy_->get_timeout() / 2;
+    return;
+  }
   if (!window_.is_empty() && !acquire_signature(now)) {
     resend_deadline_ = *signing_time_;
     return;
@@ -261,8 +268,24 @@ void Session::handle_resend_timeout(MonotonicTime now) {
   last_resend_time_ = now;
   resend_deadline_ = now + policy_->draw_backoff(++resend_count_);
   attach_silent_replicas();
-  if (!window_.is_empty()) resend_signed();
+  if (!window_.is_empty()) resend_signed(is_backlogged);
   if (phase_ < Phase::kOpen || resend_count_ > 1) send_queries();
+}
+
+// Later output does not count, so other sessions on a shared link cannot defer a resend forever.
+protocol::PerReplica<bool> Session::find_backlogged_links() {
+  protocol::PerReplica<bool> is_backlogged;
+  if (window_.is_empty()) return is_backlogged;
+  const std::uint64_t sequence = window_.get_first_sequence();
+  if (std::exchange(deferred_sequence_, sequence) != sequence) backlog_ends_ = {};
+  for (const ReplicaId replica : kReplicaIds) {
+    if (bindings_[replica] == Binding::kDisconnected) continue;
+    const link::SendProgress progress = environment_->get_send_progress(replica);
+    const std::uint64_t backlog_end = backlog_ends_[replica].value_or(progress.written_end);
+    backlog_ends_[replica] = backlog_end;
+    is_backlogged[replica] = progress.transmitted_end < backlog_end;
+  }
+  return is_backlogged;
 }
 
 bool Session::acquire_signature(MonotonicTime now) {
@@ -309,7 +332,7 @@ void Session::attach_silent_replicas() {
   }
 }
 
-void Session::resend_signed() {
+void Session::resend_signed(protocol::PerReplica<bool> is_skipped) {
   // Reused, so that resends allocate only until the buffers have grown.
   thread_local std::vector<protocol::Digest> digests;
   thread_local ByteVector orders;
@@ -329,7 +352,9 @@ void Session::resend_signed() {
                              last_day},
       buffer);
   for (const ReplicaId replica : kReplicaIds) {
-    if (bindings_[replica] != Binding::kDisconnected) environment_->send_request(replica, message);
+    if (bindings_[replica] == Binding::kDisconnected || is_skipped[replica]) continue;
+    backlog_ends_[replica].reset();
+    environment_->send_request(replica, message);
   }
 }
 

@@ -11,6 +11,7 @@
 #include "link/identity.h"
 #include "link/input_budget.h"
 #include "link/ring_sizes.h"
+#include "link/send_progress.h"
 #include "ring/ring_reader.h"
 #include "ring/ring_writer.h"
 
@@ -64,8 +65,13 @@ class alignas(ring::kLineSize) Link {
   // Whether each flush costs microseconds, as it does on the network.
   [[nodiscard]] bool has_costly_flush() const { return needs_socket_polling(); }
 
-  // Whether flushed output still waits for its first transmission. May cost a system call.
-  [[nodiscard]] virtual bool has_send_backlog() const { return false; }
+  // May cost a system call. Both positions are 0 on a transport without a send queue.
+  [[nodiscard]] virtual SendProgress get_send_progress() const { return {}; }
+  // Whether flushed output still waits for its first transmission.
+  [[nodiscard]] bool has_send_backlog() const {
+    const SendProgress progress = get_send_progress();
+    return progress.transmitted_end < progress.written_end;
+  }
 
   // One load from the ring. If false, receive() would return nothing.
   [[nodiscard]] bool has_input() const { return reader_.has_data(); }

@@ -106,8 +106,6 @@ def test_udp_blocked_under_load(cluster: Cluster, network: Network) -> None:
         cluster.commit_orders(2000)
 
 
-@pytest.mark.xfail(reason="a client resends orders that its link has not yet delivered",
-                   raises=AssertionError)
 def test_saturated_client_link_carries_few_resends(cluster: Cluster, network: Network) -> None:
     order_count, payload_size = 64, 4096
     start_cluster(cluster, network)

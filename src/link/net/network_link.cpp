@@ -69,10 +69,17 @@ NetworkLink::NetworkLink(Connection::Handle connection, const LinkParameters& pa
   store_buffered_input();
 }
 
-bool NetworkLink::has_send_backlog() const {
-  if (datagrams_ && datagrams_->get_acknowledged_end() >= stream_position_ && !has_stream_backlog_)
-    return false;
-  return has_stream_backlog_ || has_unsent_bytes(get_connection().get_socket());
+// TLS framing counts as slots, so `transmitted_end` is too low by under half of the backlog.
+SendProgress NetworkLink::get_send_progress() const {
+  const ring::Position end = get_writer().get_position();
+  const ring::Position acknowledged_end = datagrams_ ? datagrams_->get_acknowledged_end() : 0;
+  if (acknowledged_end >= stream_position_ && !has_stream_backlog_) return {end, end};
+  const std::size_t unsent_bytes =
+      stream_.get_buffered_output_bytes() + count_unsent_bytes(get_connection().get_socket());
+  if (unsent_bytes == 0 && !has_stream_backlog_) return {end, end};
+  const std::uint64_t unsent_slots = (unsent_bytes + ring::kLineSize - 1) / ring::kLineSize;
+  return {std::max(acknowledged_end, stream_position_ - std::min(stream_position_, unsent_slots)),
+          end};
 }
 
 // A relay would add two wake-ups to each record of another link.
@@ -163,7 +170,7 @@ void NetworkLink::transmit_output() {
   if (uses_datagrams) add_input_credit(kAcknowledgmentCredit);
   if (!uses_datagrams || (is_client_ && datagrams_->can_stream_send_sooner(now))) {
     send_over_stream();
-    if (has_unsent_bytes(get_connection().get_socket())) datagrams_->watch_stream(now);
+    if (count_unsent_bytes(get_connection().get_socket()) > 0) datagrams_->watch_stream(now);
   }
   update_timer();
 }

@@ -24,7 +24,7 @@ class NetworkLink final : public Link, private PacketReceiver {
               const NetworkOptions& options);
   ~NetworkLink() override { leave_poller(); }
 
-  [[nodiscard]] bool has_send_backlog() const override;
+  [[nodiscard]] SendProgress get_send_progress() const override;
   void enable_exit_notification() override;
   void flush_raw_slots(ring::Position position, std::size_t slot_count) override;
 

@@ -85,8 +85,7 @@ std::optional<crypto::PublicKey> TlsStream::get_acceptor_key() const {
 }
 
 bool TlsStream::has_write_capacity() const {
-  return BIO_ctrl_pending(ciphertext_.get()) + kMaxWriteBytes + kRecordOverheadBytes <=
-         buffer_bytes_;
+  return get_buffered_output_bytes() + kMaxWriteBytes + kRecordOverheadBytes <= buffer_bytes_;
 }
 
 bool TlsStream::write_record(ByteSpan plaintext) {
@@ -102,7 +101,7 @@ bool TlsStream::write_record(ByteSpan plaintext) {
 }
 
 bool TlsStream::send_ciphertext() {
-  while (BIO_ctrl_pending(ciphertext_.get()) > 0) {
+  while (get_buffered_output_bytes() > 0) {
     char* data = nullptr;
     const int size = BIO_nread0(ciphertext_.get(), &data);
     const ssize_t sent_size = ::send(socket_, data, size, MSG_DONTWAIT | MSG_NOSIGNAL);

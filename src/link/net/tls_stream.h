@@ -39,6 +39,9 @@ class TlsStream {
   // Sends the output buffer. Returns false if some remains. If the socket has failed, receiving
   // reports that after the input that has already arrived.
   [[nodiscard]] bool send_ciphertext();
+  [[nodiscard]] std::size_t get_buffered_output_bytes() const {
+    return BIO_ctrl_pending(ciphertext_.get());
+  }
 
   // One receive call into the input buffer. kPending means that nothing was added.
   [[nodiscard]] Status receive_ciphertext();

@@ -203,9 +203,9 @@ FileDescriptor connect_unix_socket(const UnixEndpoint& endpoint) {
   return socket;
 }
 
-bool has_unsent_bytes(int tcp_socket) {
+std::size_t count_unsent_bytes(int tcp_socket) {
   int byte_count = 0;
-  return ::ioctl(tcp_socket, SIOCOUTQNSD, &byte_count) == 0 && byte_count > 0;
+  return ::ioctl(tcp_socket, SIOCOUTQNSD, &byte_count) == 0 ? byte_count : 0;
 }
 
 uid_t get_peer_user_id(int unix_socket) {

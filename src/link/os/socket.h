@@ -35,8 +35,8 @@ struct SocketAddress {
 [[nodiscard]] FileDescriptor start_tcp_connect(const SocketAddress& address);
 [[nodiscard]] FileDescriptor connect_unix_socket(const UnixEndpoint& endpoint);
 
-// Whether TCP holds bytes that it has not transmitted even once.
-[[nodiscard]] bool has_unsent_bytes(int tcp_socket);
+// The bytes that TCP holds and has not transmitted even once. 0 on failure.
+[[nodiscard]] std::size_t count_unsent_bytes(int tcp_socket);
 
 [[nodiscard]] uid_t get_peer_user_id(int unix_socket);
 

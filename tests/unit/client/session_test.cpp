@@ -47,6 +47,9 @@ struct Process final : SessionEnvironment {
     send_request(replica, encode_message<ClientRequest>(Attach{kSlot}, buffer));
     ++attach_count;
   }
+  [[nodiscard]] link::SendProgress get_send_progress(ReplicaId replica) const override {
+    return send_progress[replica];
+  }
   void report_result(const OrderResult& result) override { results.push_back(result); }
   void count_false_acknowledgment(ReplicaId replica) override { ++false_counts[replica]; }
 
@@ -65,6 +68,7 @@ struct Process final : SessionEnvironment {
   std::deque<Message> responses;
   std::vector<OrderResult> results;
   PerReplica<int> false_counts;
+  PerReplica<link::SendProgress> send_progress;
   int attach_count = 0;
   bool is_paused = false;
 };
@@ -472,6 +476,51 @@ TEST_F(SessionTest, CensoredOrdersCommitAfterOneSignedResend) {
   run_for(2ms);
   EXPECT_EQ(process.results.size(), 100U);
   EXPECT_EQ(process.policy.get_signature_count(), 1U);
+}
+
+// No request arrives, so the session's order keeps timing out.
+class SendBacklogTest : public SessionTest {
+ protected:
+  SendBacklogTest() {
+    filter_request_ = [this](const Message& message) {
+      resend_counts_[message.replica] +=
+          message.bytes[0] == kMessageType<ClientRequest, SignedOrders>;
+      return false;
+    };
+    process_.submit_order();
+  }
+
+  Process& process_ = open_process();
+  PerReplica<int> resend_counts_;
+};
+
+TEST_F(SendBacklogTest, ResendWaitsForEarlierOutputButNotForLaterOutput) {
+  process_.send_progress.values.fill({.transmitted_end = 9, .written_end = 10});
+  run_for(2s);
+  EXPECT_EQ(process_.policy.get_signature_count(), 0U);
+  process_.send_progress.values.fill({.transmitted_end = 10, .written_end = 20});
+  run_for(kResendTimeout);
+  EXPECT_EQ(resend_counts_.values, (std::array{1, 1, 1}));
+  run_for(2s);
+  EXPECT_EQ(resend_counts_.values, (std::array{1, 1, 1}));
+}
+
+TEST_F(SendBacklogTest, OneStalledLinkLosesOnlyItsOwnResends) {
+  process_.send_progress[kFaultyReplica] = {.transmitted_end = 0, .written_end = 10};
+  run_for(kResendTimeout + 1ms);
+  EXPECT_EQ(resend_counts_.values, (std::array{1, 1, 0}));
+  process_.send_progress[kFaultyReplica] = {.transmitted_end = 10, .written_end = 20};
+  run_for(3 * kResendTimeout);
+  EXPECT_EQ(resend_counts_.values, (std::array{2, 2, 1}));
+}
+
+TEST_F(SendBacklogTest, NewLinkDoesNotWaitForThePositionOfTheOldOne) {
+  process_.send_progress.values.fill({.transmitted_end = 9, .written_end = 10});
+  run_for(1s);
+  process_.send_progress = {};
+  for (const ReplicaId replica : kReplicaIds) process_.session.handle_connect(replica, now_);
+  run_for(kResendTimeout);
+  EXPECT_EQ(resend_counts_.values, (std::array{1, 1, 1}));
 }
 
 class DelayReportTest : public SessionTest {
