@@ -158,11 +158,27 @@ void SnapshotManager::sign_saved_state() {
   passed_index_ = state.index;
   const SnapshotDescriptor snapshot{LogIndex{state.index}, state.bytes.size(),
                                     crypto::compute_digest({state.bytes})};
+  const SnapshotSummary summary = read_snapshot_summary(state.bytes);
+  uncompared_snapshots_[snapshot.index] = {
+      snapshot, {summary.index, summary.output_checksum, summary.state_version, {}}};
+  compare_with_accepted(store_.get_newest().snapshot);
   if (snapshot == store_.get_newest().snapshot) store_.clear_divergence_index();
   candidates_.push_back({make_vote(*context_, snapshot), std::move(state.bytes)});
   if (candidates_.size() > kMaxCandidateCount || state.index <= get_accepted_index()) {
     drop_oldest_candidate();
   }
+}
+
+// A digest covers a checksum of all output, so it also decides for the earlier snapshots.
+void SnapshotManager::compare_with_accepted(const SnapshotDescriptor& accepted) {
+  const auto own = uncompared_snapshots_.find(accepted.index);
+  if (own == uncompared_snapshots_.end()) return;
+  if (own->second.descriptor == accepted) {
+    correct_index_ = get_value(accepted.index);
+  } else if (!divergence_) {
+    divergence_ = {correct_index_, own->second.summary};
+  }
+  uncompared_snapshots_.erase(uncompared_snapshots_.begin(), std::next(own));
 }
 
 void SnapshotManager::accept_votes() {
@@ -225,9 +241,12 @@ void SnapshotManager::follow_peer(SnapshotPeer& peer, const SnapshotPeer& other_
         !store_.get_missing_snapshots().contains(fetched_index)) {
       return;
     }
+    compare_with_accepted(download->certificate.snapshot);
     // A later start would take all output up to the stored snapshot for verified.
-    if (should_discard_output(*download, now))
-      store_.store_divergence_index(store_.get_verified_output_index());
+    if (should_discard_output(*download, now)) {
+      store_.store_divergence_index(divergence_ ? divergence_->correct_index
+                                                : store_.get_verified_output_index());
+    }
     store_snapshot(download->certificate, download->bytes);
     ++fetched_count_;
   }
@@ -244,9 +263,6 @@ void SnapshotManager::follow_peer(SnapshotPeer& peer, const SnapshotPeer& other_
   if ((index > passed_index_ && !should_restore(index, now)) ||
       !may_start_download(peer, other_peer, now)) {
     return;
-  }
-  if (own != candidates_.end() && !divergence_) {
-    divergence_ = {get_accepted_index(), read_snapshot_summary(own->bytes)};
   }
   peer.start_download(*certificate, now);
 }
@@ -269,6 +285,7 @@ bool SnapshotManager::should_discard_output(const AcceptedSnapshot& download,
 // Its digest covers a checksum of all output, so no stored output differs.
 void SnapshotManager::accept_candidate(const SnapshotCertificate& certificate,
                                        const Candidate& candidate) {
+  compare_with_accepted(certificate.snapshot);
   store_.clear_divergence_index();
   store_snapshot(certificate, candidate.bytes);
 }
@@ -346,7 +363,8 @@ bool SnapshotManager::restore_newest() {
   ++restore_count_;
   restores_.push_value(std::move(restore));
   is_deleting_output_ = divergence_index.has_value();
-  passed_index_ = restored_index_ = index;
+  passed_index_ = restored_index_ = correct_index_ = index;
+  uncompared_snapshots_.clear();
   divergence_.reset();
   candidates_.clear();
   return true;

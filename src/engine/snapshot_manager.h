@@ -61,6 +61,13 @@ class SnapshotManager {
     ByteVector bytes;
   };
 
+  // What a comparison with an accepted snapshot needs of a Candidate.
+  struct OwnSnapshot {
+    protocol::SnapshotDescriptor descriptor;
+    // Without the message counts.
+    SnapshotSummary summary;
+  };
+
   // `own_snapshot` differs from the accepted one, and the snapshot at `correct_index` did not.
   struct Divergence {
     std::uint64_t correct_index = 0;
@@ -72,6 +79,7 @@ class SnapshotManager {
   void run_tick(MonotonicTime now);
   void restore_at_start_up();
   void sign_saved_state();
+  void compare_with_accepted(const protocol::SnapshotDescriptor& accepted);
   void accept_votes();
   [[nodiscard]] std::optional<protocol::SnapshotCertificate> certify_vote(
       const protocol::SnapshotVote& own_vote) const;
@@ -124,6 +132,10 @@ class SnapshotManager {
   std::optional<SavedState> unsigned_state_;
   // Oldest first, and all above the accepted index.
   std::deque<Candidate> candidates_;
+  // Also of the candidates that were dropped without a comparison.
+  std::map<protocol::LogIndex, OwnSnapshot> uncompared_snapshots_;
+  // The index of the latest Restore, or of a later own snapshot that equaled an accepted one.
+  std::uint64_t correct_index_ = 0;
   // The index of the latest candidate or Restore. This engine produces no snapshot up to it again.
   std::uint64_t passed_index_ = 0;
   std::uint64_t restore_count_ = 0;

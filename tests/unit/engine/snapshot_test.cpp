@@ -336,6 +336,23 @@ TEST_F(SnapshotTest, UnverifiedOutputIsReplacedWhenALaggingEngineRestores) {
   });
 }
 
+TEST_F(SnapshotTest, ALeadingEngineDetectsADivergenceAtADroppedCandidate) {
+  hosts_[2].machine.false_output_index = 50;
+  last_index_ = 800;
+  start_engine(2);
+  run_until([&] { return get_status(2).applied_index == 800; });
+  for (Host& host : hosts_) host.max_sent_index = 150;
+  start_engine(0);
+  start_engine(1);
+  ASSERT_NO_FATAL_FAILURE(run_until([&] { return get_status(2).divergence_count == 1; }));
+  for (Host& host : hosts_) host.max_sent_index = last_index_;
+  commit_up_to(800);
+  run_until([&] {
+    const auto expected_bytes = read_whole_file(get_output_path(1, 1, ".index"));
+    return read_whole_file(get_output_path(2, 1, ".index")) == expected_bytes;
+  });
+}
+
 // Such a directory results if an engine of 0.3.0 fetches a snapshot.
 TEST_F(SnapshotTest, ASnapshotOfRelease03BoundsAnUnknownLegacyIndex) {
   start_engines();
