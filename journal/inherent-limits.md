@@ -94,3 +94,11 @@ so it answers the rotated one. That key gets the status only: no entry, no regis
 
 The premise is that the host has the file from before the rotation. The argument does not cover a replica that reaches its peers
 and is still catching up. It could ask them about the key, which needs a message between replicas that was not built.
+
+## A half-closed login behind a backlog supersedes a later one
+
+A client sends a login and more orders than the gateway's socket holds. In one run it then half-closes its socket, and in the other
+it does not. TCP sends the FIN after the data, so the gateway receives the same segments in both until it reads the backlog. The
+second login must end the user's session at another gateway, so the first does too. That client is still connected, and gets Login Accepted.
+
+The premise is that a connection's input buffer is bounded. `test_half_closed_login_with_a_backlog_does_not_supersede` is expected to fail.

@@ -36,8 +36,8 @@ void check_generation(const Client& client) try {
 
 Gateway::Gateway(const GatewayOptions& options)
     : context_(options), listener_(options.endpoint, link::TcpTimers::kSystemDefault) {
-  context_.disconnect_slot = [this](const SessionSlot& slot, const std::string& username) {
-    disconnect_slot(slot, username);
+  context_.find_connections = [this](const SessionSlot& slot, const std::string& username) {
+    return find_connections(slot, username);
   };
   // Accepted sockets inherit these.
   const int socket = listener_.get_descriptor();
@@ -132,14 +132,16 @@ bool Gateway::evict_connection() {
   return true;
 }
 
-void Gateway::disconnect_slot(const SessionSlot& slot, const std::string& username) {
+std::vector<InputConnection*> Gateway::find_connections(const SessionSlot& slot,
+                                                        const std::string& username) {
+  std::vector<InputConnection*> connections;
   for (auto& [connection, is_scheduled] : entries_) {
-    // The new login waits for the slot.
-    if (connection.get_slot() == slot && connection.has_pending_logout()) continue;
+    if (connection.is_closed()) continue;
     if (connection.get_slot() == slot || connection.get_username() == username) {
-      connection.close_connection("replaced by a new login");
+      connections.push_back(&connection);
     }
   }
+  return connections;
 }
 
 void Gateway::handle_timers(MonotonicTime now) {

@@ -34,7 +34,8 @@ class Gateway {
   void accept_connection(MonotonicTime now);
   // Returns false if every connection has authenticated.
   bool evict_connection();
-  void disconnect_slot(const SessionSlot& slot, const std::string& username);
+  std::vector<InputConnection*> find_connections(const SessionSlot& slot,
+                                                 const std::string& username);
   void handle_timers(MonotonicTime now);
   void remove_closed_connections();
   void close_sessions();

@@ -45,7 +45,7 @@ void InputConnection::handle_events(std::uint32_t epoll_events) {
 InputConnection::Need InputConnection::run_step(MonotonicTime now) {
   step_time_ = now;
   if (!is_reading()) advance_login();
-  if (is_hung_up_ && !is_logging_out_) handle_hang_up();
+  if (is_hung_up_) handle_hang_up();
   bool needs_input = handle_packets();
   if (needs_input && reader_.is_readable()) {
     if (!reader_.receive_input()) close_connection("the client closed the connection");
@@ -63,9 +63,8 @@ InputConnection::Need InputConnection::run_step(MonotonicTime now) {
 // A client that closes its socket behind a Logout Request answers the next output with a reset. Any
 // other client may have died, and its unread orders would delay the session's close.
 void InputConnection::handle_hang_up() {
+  if (!peer_->is_rejected.load() && reader_.has_final_packet()) return;
   if (state_ == State::kActive) {
-    is_logging_out_ = reader_.has_logout_request();
-    if (is_logging_out_) return;
     if (const std::size_t size = reader_.count_unconsumed_bytes(); size != 0) {
       spdlog::warn("{}: dropping {} bytes of input without a Logout Request", peer_->name, size);
     }
@@ -81,7 +80,7 @@ void InputConnection::handle_early_close() {
     state_ = State::kAwaitingSlot;
   }
   // A client may close its socket behind a Logout Request.
-  if (!reader_.has_logout_request()) {
+  if (!reader_.has_final_packet()) {
     send_probe("the end of the input arrived before Login Accepted");
   }
 }
@@ -95,6 +94,7 @@ void InputConnection::send_probe(std::string_view text) {
 
 // A FIN can wait in the client's kernel, behind input that exceeds the receive buffer.
 bool InputConnection::confirm_open_socket() {
+  if (reader_.has_final_packet()) return true;
   if (!has_probed_backlog_) {
     if (!may_supersede_ || reader_.count_unconsumed_bytes() < kMinProbedBacklogBytes) return true;
     has_probed_backlog_ = true;
@@ -149,7 +149,8 @@ void InputConnection::handle_verified_password() {
         RejectCode::kSessionNotAvailable);
   }
   const std::string username = convert_to_upper_case(request.username);
-  if (may_supersede_) context_->disconnect_slot(*check->slot, username);
+  replace_earlier_connections(*check->slot, username);
+  login_number_ = ++context_->login_count;
   username_ = username;
   slot_ = check->slot;
   requested_sequence_ = request.sequence;
@@ -157,8 +158,26 @@ void InputConnection::handle_verified_password() {
   state_ = State::kAwaitingSlot;
 }
 
+// A connection whose final packet has arrived continues, even if it is still logging in.
+void InputConnection::replace_earlier_connections(const SessionSlot& slot,
+                                                  const std::string& username) {
+  std::vector<InputConnection*> connections = context_->find_connections(slot, username);
+  std::ranges::sort(connections, {}, &InputConnection::login_number_);
+  for (InputConnection* connection : connections) {
+    if (connection->reader_.has_final_packet()) {
+      predecessor_ = connection->peer_;
+    } else if (may_supersede_) {
+      connection->close_connection("replaced by a new login");
+    }
+  }
+}
+
 void InputConnection::open_session() try {
-  if (!may_supersede_ && (is_hung_up_ || get_queued_bytes(*peer_) != 0)) return;
+  if (!predecessor_.expired()) return;
+  if (!may_supersede_ && (is_hung_up_ || get_queued_bytes(*peer_) != 0) &&
+      !reader_.has_final_packet()) {
+    return;
+  }
   if (!may_supersede_ && context_->sessions.has_live_session(*slot_, username_)) {
     return close_connection(kSessionInUseReason, RejectCode::kSessionNotAvailable);
   }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "base/rate_limiter.h"
 #include "gateway/login_verifier.h"
@@ -10,6 +11,8 @@
 #include "gateway/session_pool.h"
 
 namespace slotlog::gateway {
+
+class InputConnection;
 
 // What the connections of the input thread share.
 struct InputContext {
@@ -21,8 +24,10 @@ struct InputContext {
   SessionPool sessions{client};
   LoginVerifier verifier;
   OutputStage output;
-  // Closes the connections that have authenticated for a slot or as a user.
-  std::function<void(const SessionSlot&, const std::string& username)> disconnect_slot;
+  // The open connections that have authenticated for a slot or as a user.
+  std::function<std::vector<InputConnection*>(const SessionSlot&, const std::string& username)>
+      find_connections;
+  std::uint64_t login_count = 0;
   // A connection has closed whose session the replicas had rejected.
   bool has_rejected_session = false;
 };
@@ -55,10 +60,6 @@ class InputConnection {
   [[nodiscard]] const std::optional<SessionSlot>& get_slot() const { return slot_; }
   // In upper case. Empty until the password has been verified.
   [[nodiscard]] const std::string& get_username() const { return username_; }
-  // Whether it will end by itself, after the orders that precede a Logout Request.
-  [[nodiscard]] bool has_pending_logout() const {
-    return state_ == State::kActive && reader_.has_logout_request();
-  }
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
 
  private:
@@ -84,6 +85,7 @@ class InputConnection {
   bool confirm_open_socket();
   void advance_login();
   void handle_verified_password();
+  void replace_earlier_connections(const SessionSlot& slot, const std::string& username);
   void open_session();
   void start_output();
   // Requires a session. The connection stays open.
@@ -108,8 +110,6 @@ class InputConnection {
   bool may_supersede_ = true;
   bool has_probed_backlog_ = false;
   bool is_hung_up_ = false;
-  // The connection has hung up behind a Logout Request that has yet to be handled.
-  bool is_logging_out_ = false;
   bool is_back_pressured_ = false;
   // The present halt has refused an order.
   bool is_halted_ = false;
@@ -130,6 +130,10 @@ class InputConnection {
   std::string requested_session_name_;
   std::optional<SessionSlot> slot_;
   std::string username_;
+  // Numbers the authenticated logins.
+  std::uint64_t login_number_ = 0;
+  // The user's latest earlier connection that will end by itself. The login waits for that.
+  std::weak_ptr<const Peer> predecessor_;
   std::optional<SessionHandle> session_;
 };
 

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <utility>
 
@@ -20,18 +21,29 @@ std::size_t PacketReader::count_unconsumed_bytes() const {
   return end_ - begin_ + (::ioctl(socket_, FIONREAD, &size) == 0 ? size : 0);
 }
 
-bool PacketReader::has_logout_request() const {
+bool PacketReader::has_final_packet() {
+  if (has_final_packet_) return true;
+  const std::size_t size = count_unconsumed_bytes();
+  if (searched_bytes_ == consumed_bytes_ + size) return false;
+  searched_bytes_ = consumed_bytes_ + size;
+  has_final_packet_ = find_final_packet(size);
+  return has_final_packet_;
+}
+
+bool PacketReader::find_final_packet(std::size_t unconsumed_bytes) const {
+  constexpr std::array kContinuingTypes{PacketType::kLoginRequest, PacketType::kUnsequencedData,
+                                        PacketType::kClientHeartbeat, PacketType::kDebug};
   ByteVector input(buffer_.get() + begin_, buffer_.get() + end_);
   const std::size_t buffered_size = input.size();
-  input.resize(count_unconsumed_bytes());
+  input.resize(unconsumed_bytes);
   const ssize_t size =
       ::recv(socket_, input.data() + buffered_size, input.size() - buffered_size, MSG_PEEK);
   input.resize(buffered_size + std::max<ssize_t>(size, 0));
   for (ByteSpan rest = input;;) {
     const auto result = parse_packet(rest);
     const auto* packet = std::get_if<Packet>(&result);
-    if (packet == nullptr) return false;
-    if (packet->type == PacketType::kLogoutRequest) return true;
+    if (packet == nullptr) return std::holds_alternative<InvalidPacketLength>(result);
+    if (std::ranges::count(kContinuingTypes, packet->type) == 0) return true;
     rest = rest.subspan(kPacketHeaderSize + packet->payload.size());
   }
 }

@@ -17,8 +17,9 @@ class PacketReader {
   [[nodiscard]] bool is_readable() const { return is_readable_; }
   // Whether the end of the input has arrived, possibly behind unread packets.
   [[nodiscard]] bool has_peer_closed() const { return has_peer_closed_; }
-  // Whether a Logout Request is among the unconsumed packets, including those in the socket.
-  [[nodiscard]] bool has_logout_request() const;
+  // Whether a packet that ends the connection has arrived, possibly only in the socket: a Logout
+  // Request, or one with an invalid length or a type that clients do not send.
+  [[nodiscard]] bool has_final_packet();
   [[nodiscard]] std::size_t count_unconsumed_bytes() const;
   // One read. Call it only if peek_packet() is incomplete. Returns false at the end of the input.
   [[nodiscard]] bool receive_input();
@@ -36,9 +37,14 @@ class PacketReader {
  private:
   static constexpr std::size_t kCapacity = 64 * 1024;
 
+  [[nodiscard]] bool find_final_packet(std::size_t unconsumed_bytes) const;
+
   int socket_;
   bool is_readable_ = false;
   bool has_peer_closed_ = false;
+  bool has_final_packet_ = false;
+  // The end of the input at the last search for that packet.
+  std::uint64_t searched_bytes_ = 0;
   // Uninitialized, so that a connection occupies only the pages that its input has reached.
   std::unique_ptr<std::byte[]> buffer_ = std::make_unique_for_overwrite<std::byte[]>(kCapacity);
   std::size_t begin_ = 0;

@@ -20,8 +20,9 @@ std::size_t get_queued_bytes(const Peer& peer) {
   return ::ioctl(peer.socket.get(), SIOCOUTQ, &size) == 0 ? size : 0;
 }
 
-void disconnect_peer(const Peer& peer, ByteVector output, std::string_view reason,
+void disconnect_peer(Peer& peer, ByteVector output, std::string_view reason,
                      std::optional<RejectCode> reject_code) {
+  peer.is_rejected.store(reject_code.has_value());
   append_debug_packet(output, reason);
   if (reject_code) append_login_rejected(output, *reject_code);
   send_output(peer, output);

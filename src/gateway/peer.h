@@ -19,6 +19,8 @@ struct Peer {
   std::uint32_t day_number = 0;
   std::atomic<bool> is_accepted = false;
   std::atomic<bool> is_day_closed = false;
+  // Set by disconnect_peer(), before the hang-up.
+  std::atomic<bool> is_rejected = false;
 };
 
 // Writes without blocking and removes the written bytes from `output`. Returns their number, or
@@ -30,7 +32,7 @@ std::optional<std::size_t> send_output(const Peer& peer, ByteVector& output);
 
 // Sends as much of `output`, of `reason` as a Debug packet, and of the rejection as the socket
 // takes now. Then shuts the socket down, which the input thread sees as a hang-up.
-void disconnect_peer(const Peer& peer, ByteVector output, std::string_view reason,
+void disconnect_peer(Peer& peer, ByteVector output, std::string_view reason,
                      std::optional<RejectCode> reject_code);
 
 }  // namespace slotlog::gateway

@@ -10,11 +10,12 @@ from contextlib import suppress
 
 import pytest
 
+from harness.administration import copy_credentials
 from harness.cluster import FIRM_COUNT, REPLICAS, Cluster
 from harness.engines import start_engines
-from harness.gateway import Connection, Gateway, format_packet
-from harness.gateway_steps import (add_user, count_entries, create_gateway, enter_order, log_in,
-                                   wait_for_packet)
+from harness.gateway import Connection, Gateway, format_login, format_packet
+from harness.gateway_steps import (MissingPacketError, add_user, count_entries, create_gateway,
+                                   enter_order, log_in, wait_for_packet)
 from harness.ouch import format_enter_order
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
@@ -37,6 +38,21 @@ def start_gateway(cluster: Cluster, **timeouts: float) -> Gateway:
     cluster.start(disconnect_timeout_us=60_000_000, client_grace_period_us=60_000_000)
     start_engines(cluster)
     return create_gateway(cluster, "gateway", **timeouts)
+
+
+def wait_for_delivery(connection: Connection) -> None:
+    wait_until(lambda: fcntl.ioctl(connection.socket, termios.TIOCOUTQ, bytes(4)) == bytes(4),
+               "the gateway's socket has the packets")
+
+
+def fill_send_buffer(connection: Connection) -> None:
+    """A later FIN waits behind the orders that exceed the gateway's receive buffer."""
+    connection.socket.setblocking(False)
+    backlog = memoryview(format_packet(b"U", b"?" * 4000) * 4000)
+    with suppress(BlockingIOError):
+        while backlog:
+            backlog = backlog[connection.socket.send(backlog):]
+    connection.socket.settimeout(TIMEOUT_SECONDS)
 
 
 def produce_output(gateway: Gateway, order_count: int) -> None:
@@ -72,8 +88,7 @@ def test_reset_behind_a_logout_drops_no_order(cluster: Cluster) -> None:
     # This exceeds the gateway's input buffer, so the Logout Request stays in its socket.
     connection.send_orders(*map(format_enter_order, range(1500)))
     connection.socket.sendall(format_packet(b"O"))
-    wait_until(lambda: fcntl.ioctl(connection.socket, termios.TIOCOUTQ, bytes(4)) == bytes(4),
-               "the gateway's socket has the packets")
+    wait_for_delivery(connection)
     connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     connection.close()
     gateway.process.resume()
@@ -89,6 +104,48 @@ def test_login_behind_a_logout_drops_no_order(cluster: Cluster) -> None:
     gateway.log_in(firm=0)
     wait_until(lambda: count_entries(cluster, "session_close"), "the first session closes")
     assert count_entries(cluster, "order") == 1500
+
+
+@pytest.mark.parametrize("socket_state", ["open", "half_closed", "closed", "reset"])
+def test_pipelined_connections_drop_no_order(cluster: Cluster, socket_state: str) -> None:
+    gateway = start_gateway(cluster)
+    request = add_user(cluster, "ALICE", 0)
+    # A Logout Request, an unknown type and an invalid length.
+    final_packets = [format_packet(b"O")] * 4 + [format_packet(b"?"), b"\xff\xffU"]
+    expected_payloads = []
+    connections = []
+    gateway.process.pause()
+    for index, final_packet in enumerate(final_packets * 2):
+        # Every second connection has a backlog of over 32 KiB.
+        payloads = [b"?%999d" % index] * (40 if index % 2 else 1)
+        expected_payloads += payloads
+        connection = gateway.connect(
+            request + b"".join(format_packet(b"U", payload) for payload in payloads) + final_packet)
+        connections.append(connection)
+        wait_for_delivery(connection)
+        if socket_state == "half_closed":
+            connection.socket.shutdown(socket.SHUT_WR)
+        elif socket_state != "open":
+            connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER,
+                                         struct.pack("ii", socket_state == "reset", 0))
+            connection.close()
+    gateway.process.resume()
+    wait_until(lambda: count_entries(cluster, "order") >= len(expected_payloads),
+               "the orders of all connections commit")
+    assert [bytes.fromhex(entry["payload_hex"]) for entry in cluster.read_log(0)
+            if entry["type"] == "order"] == expected_payloads
+
+
+def test_rejected_login_with_a_logout_releases_its_session(cluster: Cluster) -> None:
+    gateway = start_gateway(cluster)
+    connection = gateway.request_login(firm=0)
+    name = connection.read_acceptance()[0]
+    # Only the output thread knows that this day does not exist.
+    request = format_login(*gateway.get_credentials(0), session=f"{name[:4]}0005{name[8:]}")
+    rejected = gateway.connect(request + format_packet(b"U", b"?") + format_packet(b"O"))
+    assert rejected.read_disconnection() == ("S", f"the current session is {name}")
+    gateway.log_in(firm=0)
+    assert count_entries(cluster, "order") == 0
 
 
 def test_closed_day_discards_orders_of_a_lagging_reader(cluster: Cluster) -> None:
@@ -138,13 +195,7 @@ def test_login_with_a_backlog_supersedes_only_from_an_open_socket(
     request = add_user(cluster, "ALICE", 0)
     paused.process.pause()
     earlier = paused.connect(request)
-    # A FIN waits behind the orders that exceed the gateway's receive buffer.
-    earlier.socket.setblocking(False)
-    backlog = memoryview(format_packet(b"U", b"?" * 4000) * 4000)
-    with suppress(BlockingIOError):
-        while backlog:
-            backlog = backlog[earlier.socket.send(backlog):]
-    earlier.socket.settimeout(TIMEOUT_SECONDS)
+    fill_send_buffer(earlier)
     if is_socket_closed:
         earlier.close()
     later = log_in(standby, request)
@@ -155,6 +206,22 @@ def test_login_with_a_backlog_supersedes_only_from_an_open_socket(
     else:
         wait_for_packet(earlier, b"A")
         later.read_disconnection()
+
+
+@pytest.mark.xfail(reason="a half-closed socket looks open until its FIN arrives",
+                   raises=MissingPacketError, strict=True)
+def test_half_closed_login_with_a_backlog_does_not_supersede(cluster: Cluster) -> None:
+    paused, standby = start_gateway(cluster), create_gateway(cluster, "standby")
+    request = add_user(cluster, "ALICE", 0)
+    paused.process.pause()
+    earlier = paused.connect(request)
+    fill_send_buffer(earlier)
+    earlier.socket.shutdown(socket.SHUT_WR)
+    later = log_in(standby, request)
+    paused.process.resume()
+    while (packet := earlier.read_packet()) and packet[0] not in b"AJ":
+        pass
+    enter_order(later, 1)
 
 
 def submit_with_half_close(gateway: Gateway, request: bytes, token: int) -> str:
@@ -359,6 +426,17 @@ def test_each_halt_reports_its_first_discarded_order(cluster: Cluster) -> None:
         cluster.read_output("resume")
         enter_order(gateway.log_in(firm=2 + token), token)
         time.sleep(1)
+
+
+def test_gateway_survives_a_read_error_of_its_configuration(cluster: Cluster) -> None:
+    cluster.start()
+    directory = copy_credentials(cluster)
+    gateway = create_gateway(cluster, "gateway", directory)
+    # Opening it fails with ELOOP, also for root.
+    (directory / "link").symlink_to("cluster.toml")
+    (directory / "link").rename(directory / "cluster.toml")
+    wait_until(lambda: "cluster.toml" in gateway.process.read_stderr(), "the read fails")
+    assert "unexpected packet" in gateway.connect(format_packet(b"?")).read_disconnection()[1]
 
 
 def test_gateway_without_users_exits_after_a_recovery(cluster: Cluster) -> None:
