@@ -90,7 +90,7 @@ with its next periodic report. On an idle log the third replica needs 80 ms long
 
 A wiped replica that reaches no peer knows only its `cluster.toml`. Its inputs are the same whether or not the log has
 rotated an operator key of that file. It must answer a valid key, or `status` could not report that two replicas are recovering,
-so it answers the rotated one. That key gets the status only: no entry, no registry and no command.
+so it answers the rotated one. That key gets the status and the registry from before its rotation, but no entry and no command.
 
 The premise is that the host has the file from before the rotation. The argument does not cover a replica that reaches its peers
 and is still catching up. It could ask them about the key, which needs a message between replicas that was not built.

@@ -14,13 +14,17 @@ using namespace protocol;
 
 constexpr Duration kRepeatInterval = std::chrono::milliseconds(20);
 
-// Replicas may have different capacities. The result has the lower of the two that agree.
+// A liar can repeat an unconfirmed answer, so that needs all three replicas. Replicas may have
+// different capacities. The result has the lower of two that agree.
 template <class Answers>
 std::optional<RegistryAnswer> find_agreement(const Answers& answers) {
   for (std::size_t index = 0; index < kReplicaCount; ++index) {
     const auto& first = answers.values[index];
     const auto& second = answers.values[(index + 1) % kReplicaCount];
-    if (first && second && first->state == second->state) {
+    const auto& third = answers.values[(index + 2) % kReplicaCount];
+    if (!first || !second || first->state != second->state) continue;
+    if (((first->request_id | second->request_id) & kUnconfirmedAnswerFlag) == 0 ||
+        (third && third->state == first->state)) {
       return std::ranges::min(*first, *second, {}, &RegistryAnswer::firm_capacity);
     }
   }
@@ -100,7 +104,9 @@ std::size_t OperatorLinks::poll_channel(Channel& channel, Answers& answers) {
   if (!record) return 0;
   const auto response = decode_message<OperatorResponse>(*record);
   const auto* answer = response ? std::get_if<RegistryAnswer>(&*response) : nullptr;
-  if (answer != nullptr && answer->request_id == request_id_) answers[channel.replica] = *answer;
+  if (answer != nullptr && (answer->request_id & ~kUnconfirmedAnswerFlag) == request_id_) {
+    answers[channel.replica] = *answer;
+  }
   return 1;
 }
 

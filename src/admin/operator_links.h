@@ -9,7 +9,8 @@
 
 namespace slotlog::admin {
 
-// An operator's links to the three replicas. It believes only what two of them answer.
+// An operator's links to the three replicas. It believes only what two current ones, or all three,
+// answer.
 class OperatorLinks {
  public:
   // Connects with each of `keys`. An operator that rotates its own key needs the old and the new.
@@ -42,7 +43,7 @@ class OperatorLinks {
   link::Poller poller_;
   std::deque<Channel> channels_;
   ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
-  std::uint64_t request_id_ = 0;
+  std::uint64_t request_id_ = protocol::kConfirmingQueryFlag;
 };
 
 }  // namespace slotlog::admin

@@ -20,6 +20,7 @@ BatchQuorum::BatchQuorum(const config::ClusterConfig& config, std::uint32_t subs
   for (const ReplicaId id : kReplicaIds) {
     sources_.emplace_back(quorum_config, credentials, id, next_index, poller,
                           /*has_large_window=*/true);
+    sources_.back().enable_progress_queries();
   }
 }
 
@@ -35,7 +36,10 @@ bool BatchQuorum::poll_records(MonotonicTime now, ByteVector& records) {
     client::skip_if_behind(source, next_index_);
   }
   for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
-    if (sources_[replica].discard_if_disconnected(next_index_)) unmatched_[replica] = {};
+    if (sources_[replica].discard_if_disconnected(next_index_) ||
+        client::rewind_if_unmatchable(sources_, replica, next_index_, now)) {
+      unmatched_[replica] = {};
+    }
   }
   while (const BatchRecord* batch = find_agreed_batch()) {
     records.insert(records.end(), batch->bytes.begin(), batch->bytes.end());
@@ -66,6 +70,19 @@ CommitReports BatchQuorum::list_reports() const {
     const auto send_time = send_times_[replica].get_send_time();
     const auto index = sources_[replica].get_stream().get_committed_index();
     if (send_time && index) reports[replica] = {*send_time, *index};
+  }
+  return reports;
+}
+
+CommitReports BatchQuorum::list_confirmed_reports() const {
+  CommitReports reports = list_reports();
+  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
+    const std::optional<ProgressAnswer>& answer = sources_[replica].get_progress();
+    if (!reports[replica] || !answer) continue;
+    reports[replica].reset();
+    if (answer->caught_up_time_ns == 0) continue;
+    reports[replica] = {MonotonicTime(Duration(answer->caught_up_time_ns)),
+                        get_value(answer->committed_index)};
   }
   return reports;
 }

@@ -22,6 +22,8 @@ class BatchQuorum {
   // The second highest that the replicas have reported.
   [[nodiscard]] std::optional<std::uint64_t> get_committed_index() const;
   [[nodiscard]] CommitReports list_reports() const;
+  // What each replica can show of the cluster's commits. One of 0.3.0 only has its own report.
+  [[nodiscard]] CommitReports list_confirmed_reports() const;
   [[nodiscard]] std::size_t count_connected_replicas() const;
 
  private:

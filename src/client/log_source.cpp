@@ -16,6 +16,7 @@ constexpr Duration kSilenceTimeout = std::chrono::seconds(1);
 // Bounds the rate of subscriptions to a replica that keeps sending invalid data.
 constexpr Duration kMinRestartInterval = std::chrono::milliseconds(10);
 constexpr Duration kConnectPollInterval = std::chrono::milliseconds(2);
+constexpr Duration kProgressQueryInterval = std::chrono::milliseconds(50);
 constexpr std::size_t kMaxReadsPerPoll = 64;
 constexpr std::size_t kBytesPerPoll = 64 * 1024;
 
@@ -55,6 +56,19 @@ void LogSource::send_request(link::Link& link, const Request& request) {
   link.flush();
 }
 
+void LogSource::enable_progress_queries() {
+  stream_.request_progress();
+  next_progress_query_time_ = {};
+}
+
+// A replica of 0.3.0 would count the query as malformed.
+void LogSource::query_progress(link::Link& link, MonotonicTime now) {
+  if (!has_link_answered_ || first_index_ || now < next_progress_query_time_) return;
+  next_progress_query_time_ = now + kProgressQueryInterval;
+  send_request(link,
+               protocol::ProgressQuery{static_cast<std::uint64_t>(now.time_since_epoch().count())});
+}
+
 std::span<const Entry> LogSource::poll_entries(MonotonicTime now) {
   entries_.clear();
   stream_.clear_batches();
@@ -68,6 +82,7 @@ std::span<const Entry> LogSource::poll_entries(MonotonicTime now) {
   if (link == nullptr) return {};
   const bool is_closed = link->is_closed();
   has_unread_input_ = !first_index_ && read_messages(*link, now);
+  if (!is_closed) query_progress(*link, now);
   if (is_closed && !has_unread_input_) {
     channel_.drop_link();
   } else if (first_index_) {
@@ -145,6 +160,14 @@ void LogSource::handle_message(const protocol::LogData& data, MonotonicTime now)
     stream_.restart_stream();
     restart_time_ = subscription_time_ + kMinRestartInterval;
   }
+}
+
+// A liar's time in the future would outlast its replacement.
+void LogSource::handle_message(const protocol::ProgressAnswer& answer, MonotonicTime now) {
+  progress_ = answer;
+  progress_->caught_up_time_ns =
+      std::min<std::uint64_t>(answer.caught_up_time_ns, now.time_since_epoch().count());
+  has_link_answered_ = true;
 }
 
 void LogSource::handle_message(const protocol::LogError& error, MonotonicTime /*now*/) {

@@ -27,6 +27,8 @@ class LogSource {
             protocol::ReplicaId replica, std::uint64_t from_index, link::Poller& poller,
             bool has_large_window = false);
 
+  // Before the first poll. The polls then keep get_progress() recent.
+  void enable_progress_queries();
   // The result is valid until the next call.
   std::span<const Entry> poll_entries(MonotonicTime now);
   // Continues at `index` with a new stream.
@@ -53,10 +55,8 @@ class LogSource {
   void handle_message(const protocol::LogData& data, MonotonicTime now);
   void handle_message(const protocol::LogError& error, MonotonicTime now);
   void handle_message(const protocol::ExtractAnswer& /*answer*/, MonotonicTime /*now*/) {}
-  void handle_message(const protocol::ProgressAnswer& answer, MonotonicTime /*now*/) {
-    progress_ = answer;
-    has_link_answered_ = true;
-  }
+  void handle_message(const protocol::ProgressAnswer& answer, MonotonicTime now);
+  void query_progress(link::Link& link, MonotonicTime now);
   template <class Request>
   void send_request(link::Link& link, const Request& request);
 
@@ -66,6 +66,7 @@ class LogSource {
   std::optional<protocol::ProgressAnswer> progress_;
   // Whether `progress_` came over the present link. A replica of 0.3.0 sends data without it.
   bool has_link_answered_ = false;
+  MonotonicTime next_progress_query_time_ = MonotonicTime::max();
   MonotonicTime subscription_time_{};
   MonotonicTime data_time_{};
   // When to subscribe again, unless valid data arrives first.

@@ -42,6 +42,7 @@ class LogStream {
     next_index_ = index;
     restart_stream();
   }
+  void request_progress() { stream_id_ |= protocol::kProgressStreamFlag; }
   void clear_committed_index() {
     committed_index_ = first_report_ = confirmed_index_ = std::nullopt;
   }

@@ -11,6 +11,7 @@ using protocol::kReplicaCount;
 
 // A replica that is further behind is asked to skip ahead, so that it can replace a failed one.
 constexpr std::uint64_t kMaxLagEntries = 1'000'000;
+constexpr Duration kRewindInterval = std::chrono::seconds(1);
 
 bool are_equal(const Entry& left, const Entry& right) {
   return left.timestamp_ns == right.timestamp_ns && left.session == right.session &&
@@ -25,7 +26,10 @@ std::span<const Entry> QuorumFollower::poll_entries(MonotonicTime now) {
   entries_.clear();
   for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
     if (unmatched_[replica].empty()) read_source(replica, now);
-    if (sources_[replica].discard_if_disconnected(next_index_)) unmatched_[replica] = {};
+    if (sources_[replica].discard_if_disconnected(next_index_) ||
+        rewind_if_unmatchable(sources_, replica, next_index_, now)) {
+      unmatched_[replica] = {};
+    }
   }
   while (const Entry* entry = find_agreed_entry()) accept_entry(*entry);
   update_committed_index();
@@ -109,6 +113,23 @@ void skip_if_behind(LogSource& source, std::uint64_t next_index) {
       (next_index - source_index > kMaxLagEntries || source.get_failure())) {
     source.skip_to_index(next_index);
   }
+}
+
+bool rewind_if_unmatchable(std::span<LogSource> sources, std::size_t replica,
+                           std::uint64_t next_index, MonotonicTime now) {
+  LogSource& source = sources[replica];
+  const auto has_trimmed = [&](const LogSource& other) {
+    return other.is_connected() && other.get_stream().get_next_index() == next_index &&
+           other.get_failure();
+  };
+  if (source.get_stream().get_next_index() <= next_index ||
+      now < source.get_data_time() + kRewindInterval ||
+      std::ranges::all_of(sources, &LogSource::is_connected) ||
+      std::ranges::none_of(sources, has_trimmed)) {
+    return false;
+  }
+  source.skip_to_index(next_index);
+  return true;
 }
 
 void check_quorum_failures(std::span<const LogSource> sources, std::uint64_t next_index) {

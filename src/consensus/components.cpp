@@ -24,7 +24,9 @@ Core::Components::Components(const Settings& settings, const Authenticator& auth
                              Environment& environment)
     : context(settings, authenticator, store, environment),
       ledger(context, lanes, stored_state.table),
-      startup(context, ledger, registers, stored_state) {}
+      startup(context, ledger, registers, stored_state),
+      inherited_vote_number_(
+          stored_state.damage.empty() ? stored_state.vote_record.voted.position.batch_number : 0) {}
 
 void Core::Components::finish_pass() {
   if (context.phase == Phase::kStarting) {
@@ -51,8 +53,7 @@ void Core::Components::supervise_view() {
   detector.update_timeouts();
   send_core_state();
   const bool is_committing = context.phase == Phase::kActive && detector.has_recent_commit();
-  // Only the memory nodes can refute a peer's claim of a later view.
-  registers.repair_registers(is_committing && !detector.has_peer_in_later_view());
+  registers.repair_registers(is_committing && !commit_bounds.needs_memnode_bound());
   commit_bounds.update_memnode_bound();
   if (const auto ping_time_ns = detector.start_ping()) {
     detector.set_memnode_round_trip(registers.get_round_trip());
@@ -277,6 +278,7 @@ Status Core::Components::get_status() const {
   status.timer_time = context.get_time();
   status.lag_batch_count = ledger.count_missing_batches();
   status.fetch = catch_up.get_progress();
+  status.has_inherited_vote = inherited_vote_number_ > ledger.get_committed().batch_number;
   status.commit_bounds = commit_bounds.list_bounds();
   for (const MemnodeId node : kMemnodeIds) {
     status.is_memnode_answering[node] = registers.is_answering(node);

@@ -15,6 +15,13 @@ inline constexpr std::uint64_t kConfirmingStreamFlag = std::uint64_t{1} << 63;
 // In LogData::committed_index: the replica cannot show that it has all that the cluster had
 // committed when the link opened.
 inline constexpr std::uint64_t kUnconfirmedIndexFlag = std::uint64_t{1} << 63;
+// In a `stream_id`: asks for a ProgressAnswer before the stream, as an engine gets.
+inline constexpr std::uint64_t kProgressStreamFlag = std::uint64_t{1} << 62;
+// In a query's `request_id`: the operator understands kUnconfirmedAnswerFlag. Version 0.3.0 only
+// copies the id to its answer.
+inline constexpr std::uint64_t kConfirmingQueryFlag = std::uint64_t{1} << 63;
+// In RegistryAnswer::request_id: means the same as kUnconfirmedIndexFlag.
+inline constexpr std::uint64_t kUnconfirmedAnswerFlag = std::uint64_t{1} << 62;
 
 // Starts a stream at the batch that holds `from_index`, and ends the link's previous stream. A
 // subscriber that lost a message subscribes again with a new `stream_id`. With the id of the
@@ -56,7 +63,7 @@ constexpr bool is_valid(const EngineReport& report) {
   return report.error.size() <= EngineReport::kMaxErrorSize;
 }
 
-// An engine sends it periodically, and gets a ProgressAnswer.
+// An engine or a standby sends it periodically, and gets a ProgressAnswer.
 struct ProgressQuery {
   // The engine's monotonic clock.
   std::uint64_t time_ns = 0;
@@ -130,8 +137,8 @@ struct StatusRequest {
   std::uint64_t request_id = 0;
 };
 
-// Asks a replica for a RegistryAnswer about `owner`. It answers this and a RetiredKeyQuery only
-// once it has all that the cluster had committed when the link opened.
+// Asks a replica for a RegistryAnswer about `owner`. Without kConfirmingQueryFlag, it answers this
+// and a RetiredKeyQuery only once it has all that the cluster had committed when the link opened.
 struct RegistryQuery {
   std::uint64_t request_id = 0;
   KeyOwner owner;

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -9,7 +10,8 @@ from pathlib import Path
 import pytest
 
 from harness.audit import assert_failure, link_replica_to_fork, parse_entries, start_fork
-from harness.cluster import NODES, Cluster
+from harness.cluster import NODES, REPLICAS, Cluster
+from harness.standby import read_report, start_standby, wait_for_reports, wait_until_copied
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
@@ -64,3 +66,38 @@ def test_liar_and_lagging_replica_give_no_outdated_answer(
     assert json.loads(outputs["export"])["order_count"] == 20
     assert json.loads(outputs["show-firm"])["status"] == "suspended"
     assert json.loads(outputs["close-day"])["day"] == 2
+
+
+def test_liar_and_lagging_replica_do_not_hide_the_lag_of_a_standby(
+        cluster: Cluster, deceived_directory: Path, tmp_path: Path) -> None:
+    standby = start_standby(cluster, tmp_path / "copy", directory=deceived_directory)
+    wait_until(lambda: read_report(standby).get("connected_replicas") == 3
+               and read_report(standby)["durable_index"] > 10, "the standby has the first day")
+    start_time = time.monotonic()
+    wait_for_reports(standby, 15)
+    elapsed_seconds = time.monotonic() - start_time
+    wait_for_reports(standby, 2)
+    assert read_report(standby)["durable_index"] < cluster.get_last_acknowledged_index()
+    assert read_report(standby)["lag_seconds"] >= elapsed_seconds
+    assert standby.terminate() == 0
+
+    # Two running replicas are enough.
+    standby = start_standby(cluster, tmp_path / "copy")
+    wait_until_copied(cluster, standby)
+    wait_until(lambda: read_report(standby)["lag_seconds"] < 1, "the lag ends")
+
+
+@pytest.mark.parametrize("has_lost_power", [False, True])
+def test_three_equal_answers_need_no_view(cluster: Cluster, has_lost_power: bool) -> None:
+    cluster.start()
+    cluster.read_output("suspend-firm", "--firm", 0)
+    index = json.loads(cluster.read_output("halt"))["index"]
+    wait_until(lambda: all(replica.get("durable_index", 0) >= index
+                           for replica in cluster.get_status()["replicas"]), "the halt is durable")
+    if has_lost_power:
+        cluster.cut_power(*NODES)
+    else:
+        cluster.stop_nodes(*reversed(NODES))
+    cluster.start_nodes(*(NODES if has_lost_power else REPLICAS))
+    assert json.loads(cluster.read_output("show-firm", "--firm", 0))["status"] == "suspended"
+    assert not cluster.get_status()["available"]

@@ -9,17 +9,11 @@ import pytest
 
 from harness.audit import assert_failure
 from harness.cluster import NODES, REPLICAS, Cluster
-from harness.process import Process
-from harness.standby import read_report, start_standby, wait_until_copied
+from harness.standby import read_report, start_standby, wait_for_reports, wait_until_copied
 from harness.storage import wait_until_durable
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["network"])
-
-
-def wait_for_reports(standby: Process, report_count: int) -> None:
-    line_count = standby.read_stdout().count("\n") + report_count
-    wait_until(lambda: standby.read_stdout().count("\n") >= line_count, "the standby reports")
 
 
 def test_the_lag_covers_a_silence_and_a_restart(cluster: Cluster, tmp_path: Path) -> None:

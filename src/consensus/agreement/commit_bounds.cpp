@@ -1,6 +1,12 @@
 #include "consensus/agreement/commit_bounds.h"
 
 namespace slotlog::consensus {
+namespace {
+
+// Far below kEngineStallTimeout, because a confirmation can be twice as old as its bound.
+constexpr Duration kMaxPeerBoundAge = std::chrono::milliseconds(250);
+
+}  // namespace
 
 // An active member has voted for every commit, unless a later view exists. A correct member of that
 // view has stored its seal certificate on two memory nodes.
@@ -10,11 +16,38 @@ void CommitBounds::update_memnode_bound() {
   seal_check_time_ = time;
   if (context_.phase == Phase::kActive) {
     memnode_bound_ = CommitBound{voting_.get_voted().batch_number, time};
+    store_start_certificate();
   } else if (context_.phase == Phase::kNonMember) {
     if (const auto number = find_registered_batch_number()) {
       memnode_bound_ = CommitBound{*number, time};
     }
   }
+}
+
+// The non-member's bound needs a position of this view, and a lying partner can withhold the match
+// of an idle pair's start.
+void CommitBounds::store_start_certificate() {
+  const View view = context_.get_view();
+  if (is_full_view(view) || context_.is_signed_pair() ||
+      voting_.get_voted() != voting_.get_start()) {
+    return;
+  }
+  const auto has_position = [&](MemnodeId node) {
+    const RegisterAnswer* answer = registers_.find_answer(node);
+    return answer != nullptr &&
+           (answer->matched.view == view ||
+            answer->registers[context_.get_id()].certificate.subject.view == view);
+  };
+  if (std::ranges::count_if(kMemnodeIds, has_position) < 2) registers_.send_write();
+}
+
+// A committing pair gets the memory nodes' answers in any case.
+bool CommitBounds::needs_memnode_bound() const {
+  const auto is_pong_late = [this](ReplicaId peer) {
+    return context_.get_time() - detector_.get_ping_time(peer) > kMaxPeerBoundAge;
+  };
+  return detector_.has_peer_in_later_view() ||
+         (is_full_view(context_.get_view()) && std::ranges::any_of(context_.peers, is_pong_late));
 }
 
 std::optional<std::uint64_t> CommitBounds::find_registered_batch_number() const {

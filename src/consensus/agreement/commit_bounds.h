@@ -9,21 +9,24 @@ namespace slotlog::consensus {
 // may lie while it commits with the other.
 class CommitBounds {
  public:
-  CommitBounds(const Context& context, const FailureDetector& detector,
-               const RegisterClient& registers, const Voting& voting)
+  CommitBounds(const Context& context, const FailureDetector& detector, RegisterClient& registers,
+               const Voting& voting)
       : context_(context), detector_(detector), registers_(registers), voting_(voting) {}
 
   void update_memnode_bound();
+  // Whether a peer withholds the peers' bound, with a late pong or a claim of a later view.
+  [[nodiscard]] bool needs_memnode_bound() const;
   [[nodiscard]] CommitBoundList list_bounds() const { return {find_peer_bound(), memnode_bound_}; }
 
  private:
+  void store_start_certificate();
   [[nodiscard]] std::optional<CommitBound> find_peer_bound() const;
   // The highest position of the current view that a memory node shows matched or certified.
   [[nodiscard]] std::optional<std::uint64_t> find_registered_batch_number() const;
 
   const Context& context_;
   const FailureDetector& detector_;
-  const RegisterClient& registers_;
+  RegisterClient& registers_;
   const Voting& voting_;
   MonotonicTime seal_check_time_;
   std::optional<CommitBound> memnode_bound_;

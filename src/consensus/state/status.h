@@ -66,6 +66,8 @@ struct Status {
   // How far the highest position that a peer reports committed is ahead.
   std::uint64_t lag_batch_count = 0;
   FetchProgress fetch;
+  // A vote from before this start is above `committed`.
+  bool has_inherited_vote = false;
   CommitBoundList commit_bounds;
   // The present time of the TimerClock, which is the base of their times.
   MonotonicTime timer_time{};

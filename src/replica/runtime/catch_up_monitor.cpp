@@ -32,6 +32,7 @@ void CatchUpMonitor::apply_status(const consensus::Status& status, MonotonicTime
     }
   }
   if (get_caught_up_time() != MonotonicTime::min()) return;
+  has_inherited_vote_.store(status.has_inherited_vote);
   may_lack_batches_.store(now < *start_time_ + kFirstReportTimeout || status.lag_batch_count != 0 ||
                           status.membership == consensus::Membership::kRecovering);
 }

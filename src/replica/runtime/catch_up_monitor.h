@@ -23,6 +23,12 @@ class CatchUpMonitor {
   [[nodiscard]] bool is_catching_up() const {
     return get_caught_up_time() == MonotonicTime::min() && may_lack_batches_.load();
   }
+  // Any thread. A power loss can erase a commit that an operator has seen, but not the vote for it.
+  // So this is true from the start until the stored votes have committed or the replica has caught
+  // up.
+  [[nodiscard]] bool may_have_lost_commits() const {
+    return get_caught_up_time() == MonotonicTime::min() && has_inherited_vote_.load();
+  }
 
  private:
   // One instant on both clocks. The TimerClock omits pauses, so converting a later timer time with
@@ -39,6 +45,7 @@ class CatchUpMonitor {
   std::atomic<MonotonicTime> caught_up_time_ = MonotonicTime::min();
   std::atomic<protocol::LogIndex> committed_index_{};
   std::atomic<bool> may_lack_batches_ = true;
+  std::atomic<bool> has_inherited_vote_ = true;
 };
 
 }  // namespace slotlog::replica

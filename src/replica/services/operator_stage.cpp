@@ -37,8 +37,17 @@ std::size_t OperatorStage::answer_request(const Connection& connection) {
   if (!record) return 0;
   const bool is_current = catch_up_->get_caught_up_time() >= connection.open_time;
   const bool is_decoded =
-      dispatch_message<OperatorRequest>(*record, [&]<class Request>(const Request& request) {
-        if (is_current || !kReadsLatestState<Request>) this->handle_request(link, request);
+      dispatch_message<OperatorRequest>(*record, [&]<class Request>(Request request) {
+        if constexpr (kReadsLatestState<Request>) {
+          if (!is_current) {
+            if ((request.request_id & kConfirmingQueryFlag) == 0 ||
+                catch_up_->may_have_lost_commits()) {
+              return;
+            }
+            request.request_id |= kUnconfirmedAnswerFlag;
+          }
+        }
+        this->handle_request(link, request);
       });
   if (!is_decoded) link.count_malformed_message();
   link.flush();

@@ -62,7 +62,9 @@ void SubscriberStream::handle_request(const Subscribe& request) {
   cursor_ = Cursor{.stream_id = request.stream_id,
                    .next_index = std::max(request.from_index, LogIndex{1}),
                    .byte_limit = request.byte_limit};
-  if (get_peer().role == link::Role::kEngine) handle_request(ProgressQuery{});
+  if (get_peer().role == link::Role::kEngine || (request.stream_id & kProgressStreamFlag) != 0) {
+    handle_request(ProgressQuery{});
+  }
 }
 
 void SubscriberStream::handle_request(const Credit& credit) {

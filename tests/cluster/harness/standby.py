@@ -22,6 +22,11 @@ def read_report(standby: Process) -> dict[str, Any]:
     return report
 
 
+def wait_for_reports(standby: Process, report_count: int) -> None:
+    line_count = standby.read_stdout().count("\n") + report_count
+    wait_until(lambda: standby.read_stdout().count("\n") >= line_count, "the standby reports")
+
+
 def wait_until_copied(cluster: Cluster, standby: Process) -> None:
     index = cluster.get_replica_status(1)["committed_index"]
     wait_until(lambda: read_report(standby).get("durable_index", 0) >= index,

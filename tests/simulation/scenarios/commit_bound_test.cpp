@@ -1,7 +1,5 @@
 // The bounds from which a replica concludes that its log is current. One liar can neither falsify
 // nor withhold them.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 
 namespace slotlog::simulation {
@@ -85,7 +83,6 @@ TEST_P(CommitBounds, LiarDoesNotConfirmTheLogOfALaggingNonMember) {
   EXPECT_FALSE(becomes_current(kOtherFollower, 2s));
 }
 
-// Expected to fail without signatures: the non-member needs a match in its view.
 TEST_P(CommitBounds, NonMemberOfALiarsIdlePairBecomesCurrent) {
   start_cluster();
   cluster_->run_for(2s);
@@ -97,12 +94,56 @@ TEST_P(CommitBounds, NonMemberOfALiarsIdlePairBecomesCurrent) {
   pause_replica(kOtherFollower, 1s);
   cluster_->run_for(2s);
   ASSERT_EQ(get_status(kOtherFollower).membership, consensus::Membership::kNonMember);
-  const bool is_current = becomes_current(kOtherFollower, 2s);
-  if (GetParam() == consensus::PairPath::kSigned) {
-    EXPECT_TRUE(is_current);
-  } else {
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_current), "is_current");
+  EXPECT_TRUE(becomes_current(kOtherFollower, 600ms));
+}
+
+TEST_P(CommitBounds, LatePongsOfAVotingMemberOnlyDelayTheConfirmation) {
+  parameters_.settings.min_timeout = 200ms;
+  start_cluster();
+  const std::uint64_t view_change_count = cluster_->count_view_changes();
+  const MonotonicTime start_time = get_status(kFollower).timer_time;
+  // The delay grows gradually, so the pongs have no gap.
+  drop_messages<Pong>([&](const Envelope& sent, const Pong&) {
+    if (sent.source != make_address(kLeader)) return false;
+    const Duration elapsed = get_status(kFollower).timer_time - start_time;
+    deliver_later(sent, std::min<Duration>(elapsed / 2, 900ms));
+    return true;
+  });
+  const auto commit_orders_for = [this](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
+      commit_orders(1);
+      cluster_->run_for(20ms);
+    }
+  };
+  commit_orders_for(2s);
+  for (int check_count = 0; check_count < 3; ++check_count) {
+    const MonotonicTime check_time = get_status(kFollower).timer_time;
+    commit_orders_for(600ms);
+    EXPECT_TRUE(is_current_since(kFollower, check_time));
   }
+  EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
+}
+
+TEST_P(CommitBounds, InheritedVoteCoversAnUnstoredCommit) {
+  parameters_.is_buffer_on_disk = true;
+  start_cluster();
+  wait_for_replication();
+  const LogTip previous_tip = get_status(kFollower).committed;
+  get_network().set_filter([](const Envelope& sent) {
+    return sent.destination != make_address(kFollower) || !sent.source.is_replica() ||
+           sent.bytes[0] != kMessageType<PeerMessage, Prepared>;
+  });
+  cluster_->set_remaining_orders(1);
+  wait_until("the commit", [&] { return get_status(kLeader).committed != previous_tip; });
+  get_network().set_filter([](const Envelope&) { return false; });
+  get_replica(kFollower).cut_power();
+  get_replica(kFollower).start_process();
+  cluster_->run_for(100ms);
+  ASSERT_EQ(get_status(kFollower).committed, previous_tip);
+  EXPECT_TRUE(get_status(kFollower).has_inherited_vote);
+  get_network().heal_links();
+  wait_for_replication();
+  EXPECT_FALSE(get_status(kFollower).has_inherited_vote);
 }
 
 TEST_P(CommitBounds, PongsOfBothPeersConfirmTheLog) {

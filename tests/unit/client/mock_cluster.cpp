@@ -92,12 +92,18 @@ void MockCluster::close_links(ReplicaId replica) {
   for (auto& link : links_[replica]) link.reset();
 }
 
+void MockCluster::stop_replica(ReplicaId replica) {
+  listeners_[replica].reset();
+  close_links(replica);
+}
+
 void MockCluster::poll_cluster() {
   const MonotonicTime now = std::chrono::steady_clock::now();
   const bool sends_heartbeat = now >= next_heartbeat_time_;
   if (sends_heartbeat) next_heartbeat_time_ = now + std::chrono::milliseconds(5);
   poller_.poll_network();
   for (const ReplicaId replica : kReplicaIds) {
+    if (!listeners_[replica]) continue;
     while (auto link = listeners_[replica]->take_link()) {
       poller_.add_link(*link);
       links_[replica].push_back(std::move(link));

@@ -30,6 +30,8 @@ class MockCluster {
   // Accepts links, handles requests and sends heartbeats.
   void poll_cluster();
   void close_links(protocol::ReplicaId replica);
+  // Closes its links and its listener.
+  void stop_replica(protocol::ReplicaId replica);
   // Restarts the listeners with another cluster generation.
   void set_generation(std::uint64_t generation);
 

@@ -192,6 +192,31 @@ TEST_F(QuorumSubscriberTest, AReplicaWithATrimmedLogReplacesOneThatStops) {
   EXPECT_GE(answer_counts_[0], 1);
 }
 
+// Replica 2 is down, and replica 1 has sent entries that replica 0 then trims unsent.
+class OvertakenSubscriberTest : public QuorumSubscriberTest {
+ protected:
+  OvertakenSubscriberTest() {
+    cluster_.stop_replica(ReplicaId{2});
+    logs_[0].last_index = 30;
+    read_until([&] { return last_index_ == 30; });
+    logs_[0] = {.first_index = 60};
+  }
+};
+
+TEST_F(OvertakenSubscriberTest, TrimmingByBothRunningReplicasIsAnError) {
+  logs_[1].first_index = 60;
+  EXPECT_THROW(read_whole_log(), IndexNotRetainedError);
+  EXPECT_EQ(last_index_, 30U);
+}
+
+TEST_F(OvertakenSubscriberTest, TrimmingByOneRunningReplicaIsNoError) {
+  answer_counts_ = {};
+  read_until([&] { return answer_counts_[0] > 0 && answer_counts_[1] > 0; });
+  logs_[0] = {};
+  cluster_.close_links(ReplicaId{0});
+  read_whole_log();
+}
+
 TEST_F(QuorumSubscriberTest, TwoTrimmedLogsAreAnError) {
   logs_[0].first_index = logs_[2].first_index = 40;
   EXPECT_THROW(read_whole_log(), IndexNotRetainedError);
