@@ -1,5 +1,7 @@
 #include "admin/bundles.h"
 
+#include "base/file_owner.h"
+#include "base/whole_file.h"
 #include "config/layout.h"
 
 namespace slotlog::admin {
@@ -10,8 +12,11 @@ namespace fs = std::filesystem;
 void copy_into_bundle(const config::ClusterConfig& config, const fs::path& source,
                       const fs::path& bundle) {
   const fs::path target = bundle / source.lexically_relative(config.directory);
-  fs::create_directories(target.parent_path());
-  fs::copy(source, target, fs::copy_options::recursive | fs::copy_options::skip_existing);
+  fs::path directory = config.directory;
+  for (const fs::path& name : target.parent_path().lexically_relative(config.directory)) {
+    create_directory_with_inherited_owner(directory /= name);
+  }
+  copy_missing_files(source, target);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
+#include "base/file_owner.h"
 #include "base/shutdown_signal.h"
 
 namespace slotlog::admin {
@@ -64,7 +65,7 @@ ChildProcess::ChildProcess(const std::filesystem::path& program,
   if (::access(program.c_str(), X_OK) != 0) throw_system_error("executing " + program.string());
   FileDescriptor log;
   if (!log_path.empty()) {
-    log = FileDescriptor(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+    log = open_with_inherited_owner(log_path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
     if (!log.is_open()) throw_system_error("opening " + log_path.string());
   }
   std::vector<std::string> command{program.string()};

@@ -10,6 +10,7 @@
 #include "admin/status_query.h"
 #include "admin/status_table.h"
 #include "base/errors.h"
+#include "base/file_io.h"
 #include "base/shutdown_signal.h"
 #include "config/layout.h"
 
@@ -59,7 +60,7 @@ class AvailabilityCheck {
 
 LocalCluster::LocalCluster(config::ClusterConfig config, const LaunchOptions& options)
     : config_(std::move(config)), log_directory_(options.log_directory) {
-  if (!log_directory_.empty()) std::filesystem::create_directories(log_directory_);
+  if (!log_directory_.empty()) create_directories_durably(log_directory_);
   for (const link::PeerIdentity& node : list_local_nodes(config_)) {
     const std::vector<std::string> arguments{std::string(link::get_role_name(node.role)),
                                              config_.directory, "--id", std::to_string(node.id)};

@@ -43,8 +43,10 @@ std::uint64_t choose_unique_generation(std::uint64_t predecessor) {
 void copy_client_keys(const ClusterConfig& predecessor, const ClusterConfig& config) {
   const fs::path source = config::get_key_path(predecessor.directory, {}).parent_path();
   if (!fs::exists(source)) return;
-  fs::copy(source, config::get_key_path(config.directory, {}).parent_path(),
-           fs::copy_options::recursive | fs::copy_options::skip_existing);
+  const fs::path target = config::get_key_path(config.directory, {}).parent_path();
+  copy_missing_files(source, target);
+  for (const fs::path& path : fs::recursive_directory_iterator(target)) sync_path(path);
+  sync_path(target);
 }
 
 // Gives replica 0 the archive's log. Returns the registry at the end of that log.
@@ -54,6 +56,7 @@ protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive
   const fs::path archive_root = archive.get_directory().parent_path();
   if (archive.may_grow() && fs::exists(storage::get_checkpoint_directory(archive_root))) {
     storage::copy_checkpoints(archive_root, options.data_directory);
+    storage::exclude_void_tables(options, options.first_void_indexes);
   }
   const protocol::LogTip start = archive.get_start();
   const protocol::LogIndex table_end = storage::load_newest_table(options).get_tip().next_index;
@@ -71,6 +74,10 @@ protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive
     return true;
   });
   copy.flush_batches();
+  if (!copy.is_restorable()) {
+    throw InputError(fmt::format("a recovery made void the session tables in {}",
+                                 storage::get_checkpoint_directory(archive_root).string()));
+  }
   storage::write_log_start(options.data_directory, start);
   return copy.get_registry();
 }

@@ -34,7 +34,7 @@ ExtractClaim find_range(LogHistory& history, const ExportOptions& options) {
       options.since_ns.value_or(start.index == 0 ? 0 : start.timestamp_ns + 1);
   history.check_retention(std::min(since_ns, until_ns));
   const std::uint64_t after_index =
-      options.since_ns ? history.find_index(since_ns) - 1 : start.index;
+      options.since_ns ? history.find_first_index(since_ns) - 1 : start.index;
   const std::uint64_t after_timestamp_ns = history.read_timestamp(after_index);
   if (last_index < after_index) {
     last_index = after_index;

@@ -139,6 +139,19 @@ class ArchiveHistory final : public LogHistory {
   }
 
  private:
+  // Void entries can have the indexes of a gap, and their timestamps are too low.
+  // The entries of a batch share a timestamp, so in one history `index` starts a batch.
+  void check_predecessor(std::uint64_t index) override {
+    std::uint64_t first_index = 0;
+    archive_->visit_batches(protocol::LogIndex{index - 1}, [&](const protocol::DigestedBatch& batch) {
+      first_index = get_value(batch.record.header.first_index);
+      return first_index < index;
+    });
+    if (first_index == index) return;
+    throw std::runtime_error(fmt::format("{}: index {} does not continue the entries before it",
+                                         archive_->get_directory().string(), index));
+  }
+
   storage::Archive* archive_;
   Start start_;
 };
@@ -157,6 +170,14 @@ std::uint64_t LogHistory::find_index(std::uint64_t timestamp_ns) {
     }
   }
   return low;
+}
+
+std::uint64_t LogHistory::find_first_index(std::uint64_t since_ns, std::uint64_t from_index) {
+  const std::uint64_t index = find_index(since_ns);
+  if (index > std::max(from_index, get_start().index + 1) && index <= get_last_index()) {
+    check_predecessor(index);
+  }
+  return std::max(index, from_index);
 }
 
 void LogHistory::check_retention(std::uint64_t timestamp_ns) const {

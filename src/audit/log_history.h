@@ -37,8 +37,16 @@ class LogHistory {
   // The first index after the start whose timestamp is at least `timestamp_ns`, or else the last
   // index plus one. A binary search.
   [[nodiscard]] std::uint64_t find_index(std::uint64_t timestamp_ns);
+  // The higher of find_index(since_ns) and `from_index`. Throws unless the entry that shows that
+  // the skipped ones are older belongs to the same history.
+  [[nodiscard]] std::uint64_t find_first_index(std::uint64_t since_ns,
+                                               std::uint64_t from_index = 1);
   // Throws unless every entry from `timestamp_ns` on follows the start.
   void check_retention(std::uint64_t timestamp_ns) const;
+
+ private:
+  // Throws unless `index`, a result of find_index(), continues the valid entry before it.
+  virtual void check_predecessor(std::uint64_t /*index*/) {}
 };
 
 // Reads the replica, or the two replicas, of `options`, whose `from_index` is ignored.

@@ -4,7 +4,9 @@
 #include <sys/stat.h>
 
 #include <cerrno>
+#include <chrono>
 #include <cstdio>
+#include <thread>
 
 #include "base/errors.h"
 
@@ -36,6 +38,26 @@ FileDescriptor open_parent_directory(const std::filesystem::path& path) {
       ::open(get_parent_directory(path).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
 }
 
+// As a process leaves it that is killed before inherit_owner().
+bool is_empty_file_of_root(const FileDescriptor& file) {
+  struct stat status {};
+  return ::fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) && status.st_uid == 0 &&
+         status.st_size == 0 && status.st_nlink == 1;
+}
+
+// Only one process at a time may rename it, because rename(2) replaces an empty directory, and NFS
+// has no RENAME_NOREPLACE. A directory that stays for kClaimTimeout is a killed process's.
+bool claim_temporary_directory(const FileDescriptor& parent, const std::string& name) {
+  constexpr std::chrono::seconds kClaimTimeout{2};
+  const auto deadline = std::chrono::steady_clock::now() + kClaimTimeout;
+  while (::mkdirat(parent.get(), name.c_str(), ACCESSPERMS) != 0) {
+    if (errno != EEXIST) return false;
+    if (std::chrono::steady_clock::now() >= deadline) break;
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  return true;
+}
+
 }  // namespace
 
 std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
@@ -49,6 +71,12 @@ FileDescriptor open_with_inherited_owner(const std::filesystem::path& path, int 
     // O_EXCL proves that the file is new, and is not the target of a symbolic link.
     FileDescriptor file(::openat(directory.get(), path.filename().c_str(), flags | O_EXCL, mode));
     if (file.is_open()) return inherit_owner(directory, file) ? std::move(file) : FileDescriptor();
+    file = FileDescriptor(
+        ::openat(directory.get(), path.filename().c_str(), flags | O_NOFOLLOW, mode));
+    if (file.is_open()) {
+      return !is_empty_file_of_root(file) || inherit_owner(directory, file) ? std::move(file)
+                                                                            : FileDescriptor();
+    }
   }
   return FileDescriptor(::open(path.c_str(), flags, mode));
 }
@@ -61,22 +89,18 @@ bool create_directory_with_inherited_owner(const std::filesystem::path& path) {
     return create_directory(path);
   }
   // It gets its name after its owner, which another process's new entries inherit.
-  const std::string name = "directory-" + std::to_string(::gettid()) + ".tmp";
-  if (::mkdirat(parent.get(), name.c_str(), ACCESSPERMS) != 0 && errno != EEXIST) {
-    throw_system_error("creating " + path.string());
-  }
+  const std::string name = "." + path.filename().string() + ".tmp";
+  if (!claim_temporary_directory(parent, name)) throw_system_error("creating " + path.string());
   const FileDescriptor directory(
       ::openat(parent.get(), name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-  if (!directory.is_open() || !change_owner(directory.get(), status)) {
-    throw_system_error("setting the owner of " + path.string());
-  }
-  if (::renameat2(parent.get(), name.c_str(), parent.get(), path.filename().c_str(),
-                  RENAME_NOREPLACE) == 0) {
+  if (directory.is_open() && change_owner(directory.get(), status) && !exists(path) &&
+      ::renameat(parent.get(), name.c_str(), parent.get(), path.filename().c_str()) == 0) {
     return true;
   }
-  if (errno != EEXIST) throw_system_error("creating " + path.string());
+  const int error = errno;
   ::unlinkat(parent.get(), name.c_str(), AT_REMOVEDIR);
-  return create_directory(path);
+  if (exists(path)) return create_directory(path);
+  throw std::system_error(error, std::generic_category(), "creating " + path.string());
 }
 
 void copy_owner_and_mode(const std::filesystem::path& replaced_path, int descriptor) {

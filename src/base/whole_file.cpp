@@ -66,6 +66,26 @@ void copy_file_durably(const std::filesystem::path& source, const std::filesyste
   sync_path(target.parent_path());
 }
 
+void copy_missing_files(const std::filesystem::path& source, const std::filesystem::path& target) {
+  namespace fs = std::filesystem;
+  if (fs::is_directory(source)) {
+    create_directory_with_inherited_owner(target);
+    for (const fs::path& path : fs::directory_iterator(source)) {
+      copy_missing_files(path, target / path.filename());
+    }
+    return;
+  }
+  if (fs::exists(target)) return;
+  const File source_file(source, O_RDONLY);
+  const File target_file(target, O_WRONLY | O_CREAT | O_EXCL,
+                         static_cast<mode_t>(fs::status(source).permissions() & fs::perms::all));
+  const std::uint64_t size = source_file.get_size();
+  ByteVector buffer(std::min(size, kCopyBufferSize));
+  for (std::uint64_t offset = 0; offset < size; offset += buffer.size()) {
+    target_file.write_at(offset, source_file.read_at(offset, buffer));
+  }
+}
+
 void sync_path(const std::filesystem::path& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open() || ::fsync(file.get()) != 0) throw_system_error("fsync of " + path.string());

@@ -23,6 +23,10 @@ void replace_file_durably(const std::filesystem::path& path, ByteSpan contents);
 // media error is copied as zeros.
 void copy_file_durably(const std::filesystem::path& source, const std::filesystem::path& target);
 
+// Copies a file, or a directory recursively, and skips the files that exist. Unlike
+// std::filesystem::copy, it sets the owners as base/file_owner.h describes. Not durable.
+void copy_missing_files(const std::filesystem::path& source, const std::filesystem::path& target);
+
 // Calls fsync on a file, or on a directory to make its entries durable.
 void sync_path(const std::filesystem::path& path);
 

@@ -107,7 +107,7 @@ class TailCommand final : public Command {
   [[nodiscard]] std::uint64_t find_first_index(audit::LogHistory& history) const {
     if (!range_.since_ns) return from_index_.value_or(history.get_start().index + 1);
     if (from_index_ <= history.get_start().index) history.check_retention(*range_.since_ns);
-    return std::max(from_index_.value_or(1), history.find_index(*range_.since_ns));
+    return history.find_first_index(*range_.since_ns, from_index_.value_or(1));
   }
 
   void print_archive() {

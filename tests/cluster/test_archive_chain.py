@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness.audit import (SMALL_SEGMENTS, assert_failure, commit_mixed_orders, format_range,
-                           parse_entries, read_entries, start_archiving_cluster,
+                           format_time, parse_entries, read_entries, start_archiving_cluster,
                            wait_until_trimmed)
 from harness.checker import Entry
 from harness.cluster import NODES, Cluster
@@ -150,6 +150,35 @@ def archive_void_orders(cluster: Cluster, archive: Path,
     return void_entries
 
 
+def mark_recovery_disputed(cluster: Cluster, first_void_index: int) -> None:
+    """`recover` writes this if a lost replica had a log that diverged from the kept one."""
+    path = cluster.directory / "cluster.toml"
+    path.write_text(path.read_text().replace(f"indexes = [{first_void_index}]",
+                                             "indexes = [2]\ndisputed_generations = [2]"))
+
+
+def test_void_entries_do_not_hide_a_gap_from_a_search(cluster: Cluster, tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    first_void_index = archive_void_orders(cluster, archive)[0]["index"]
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    commit_mixed_orders(cluster, 12)
+    log = cluster.read_log(0)
+    segments = [path for path in list_segments(cluster, "replica-0")
+                if parse_first_index(path) > first_void_index + 10]
+    copy_with_unique_names(segments, archive, salt=1)
+    since = ["--archive", archive,
+             "--since", format_time(log[first_void_index - 1]["timestamp_ns"])]
+    assert_failure(cluster.run_command("tail", *since), 1, str(archive))
+    assert_failure(cluster.run_command("export", *since, "--firm", 0, "--output",
+                                       tmp_path / "extract.jsonl"), 1, str(archive))
+    result = subprocess.run([cluster.bin_directory / "slotlog", "tail", *map(str, since)],
+                            capture_output=True, text=True, check=False)
+    assert_failure(result, 1, str(archive))
+    index = parse_first_index(segments[0])
+    assert read_entries(cluster, *since, "--from", index)[0] == log[index - 1]
+
+
 @pytest.mark.parametrize("round_count", [2, 12])
 def test_an_archive_yields_no_void_entry(cluster: Cluster, tmp_path: Path,
                                          round_count: int) -> None:
@@ -180,10 +209,7 @@ def test_a_restored_replica_serves_no_void_entry(cluster: Cluster, tmp_path: Pat
                                                  round_count: int, is_disputed: bool) -> None:
     first_void_index = archive_void_orders(cluster, tmp_path / "archive")[0]["index"]
     if is_disputed:
-        # `recover` writes this if a lost replica had a log that diverged from the kept one.
-        path = cluster.directory / "cluster.toml"
-        path.write_text(path.read_text().replace(f"indexes = [{first_void_index}]",
-                                                 "indexes = [2]\ndisputed_generations = [2]"))
+        mark_recovery_disputed(cluster, first_void_index)
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
     if round_count > 0:
@@ -239,25 +265,23 @@ def test_a_read_error_does_not_damage_a_segment_with_void_entries(cluster: Clust
     assert cluster.read_log(0) == log
 
 
-class VoidTableError(AssertionError):
-    """A standby exited because of a table that a recovery made void."""
-
-
-@pytest.mark.xfail(reason="a standby loads its newest table even if that is void",
-                   raises=VoidTableError, strict=True)
-def test_a_standby_ignores_void_checkpoints(cluster: Cluster, tmp_path: Path) -> None:
-    archive_void_orders(cluster, tmp_path / "archive", tmp_path / "copy/checkpoints")
+@pytest.mark.parametrize("is_disputed", [False, True])
+def test_a_standby_ignores_void_checkpoints(cluster: Cluster, tmp_path: Path,
+                                            is_disputed: bool) -> None:
+    copy = tmp_path / "copy"
+    void_entries = archive_void_orders(cluster, tmp_path / "archive", copy / "checkpoints")
+    if is_disputed:
+        mark_recovery_disputed(cluster, void_entries[0]["index"])
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
     cluster.commit_orders(2000)
-    standby = start_standby(cluster, tmp_path / "copy")
-    index = cluster.get_last_acknowledged_index()
-    wait_until(lambda: not standby.is_running() or any(
-        json.loads(line)["durable_index"] >= index
-        for line in standby.read_stdout().split("\n")[:-1]), "the standby has the log or exits")
-    if "does not continue the log" in standby.read_stderr():
-        raise VoidTableError(standby.read_stderr())
-    assert read_report(standby)["restorable"]
+    wait_until_durable(cluster)
+    standby = start_standby(cluster, copy)
+    wait_until_copied(cluster, standby)
+    assert read_report(standby)["restorable"] and standby.terminate() == 0
+    assert list(copy.glob("checkpoints/*.void"))
+    assert_successor_ends_at(cluster, copy, len(read_entries(cluster, "--archive", copy)))
+    assert cluster.run_command("verify", directory=tmp_path / "successor").returncode == 0
 
 
 @pytest.mark.parametrize("removes_start", [False, True])

@@ -100,3 +100,27 @@ def test_start_leaves_the_archiving_directory_to_the_service(cluster: Cluster) -
     cluster.commit_orders(1)
     cluster.stop_nodes(*reversed(NODES))
     check_owners(cluster)
+
+
+def test_successor_leaves_its_keys_and_bundles_to_the_service(cluster: Cluster) -> None:
+    cluster.start()
+    cluster.commit_orders(1)
+    wait_until_durable(cluster)
+    cluster.stop_nodes(*reversed(NODES))
+    predecessor = cluster.directory.rename(cluster.directory.with_name("predecessor"))
+    cluster.directory.mkdir()
+    give_to_service([cluster.directory])
+    cluster.read_output("init", "--from-cluster", predecessor, "--from-archive",
+                        predecessor / "replica-0", "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3",
+                        "--memnode-hosts", "127.0.0.4,127.0.0.5,127.0.0.6")
+    check_owners(cluster)
+    assert {path.stat().st_mode & 0o777 for path in cluster.directory.rglob("*.key")} == {0o600}
+
+
+def test_new_directories_need_no_flags_of_renameat2(cluster: Cluster) -> None:
+    cluster.directory.mkdir()
+    give_to_service([cluster.directory])
+    cluster.command_prefix = ["env", f"LD_PRELOAD={cluster.bin_directory}/file_faults.so",
+                              "SLOTLOG_NO_RENAME_FLAGS=1"]
+    cluster.initialize()
+    check_owners(cluster)

@@ -9,6 +9,7 @@
 #include "base/whole_file.h"
 #include "storage/archive/archive.h"
 #include "storage/checkpoints/checkpoint_files.h"
+#include "storage/segments/log_start.h"
 #include "storage/segments/segment_verification.h"
 
 namespace slotlog::storage {
@@ -88,8 +89,12 @@ LogCopy::LogCopy(Options options, std::uint64_t checkpoint_interval_bytes)
       appender_(options_.owner.cluster) {
   // The log may add any number of firms after cluster.toml was read.
   options_.firm_count = kMaxFirmCount;
+  exclude_void_tables(options_, options_.first_void_indexes);
   continue_last_segment();
-  if (!has_segment_) return;
+  if (has_segment_) restore_table();
+}
+
+void LogCopy::restore_table() {
   Archive archive(options_.data_directory);
   LogIndex first_index = archive.get_start().next_index;
   const SegmentFile* previous = nullptr;
@@ -103,12 +108,25 @@ LogCopy::LogCopy(Options options, std::uint64_t checkpoint_interval_bytes)
     previous = &file;
   }
   load_table(first_index);
-  if (!table_ || table_->get_tip().next_index >= get_tip()->next_index) return;
-  archive.visit_batches(table_->get_tip().next_index, [this](const DigestedBatch& batch) {
-    check_successor(batch, table_->get_tip(), options_);
-    apply_to_table(batch);
-    return table_->get_tip() != appender_.get_tip();
-  });
+  if (!table_ || table_->get_tip().next_index > get_tip()->next_index) return;
+  if (table_->get_tip().next_index < get_tip()->next_index) {
+    archive.visit_batches(table_->get_tip().next_index, [this](const DigestedBatch& batch) {
+      if (!verify_digested_batch(batch, table_->get_tip())) return false;
+      apply_to_table(batch);
+      return table_->get_tip() != appender_.get_tip();
+    });
+  }
+  if (!is_same_prefix(table_->get_tip(), appender_.get_tip())) replace_contradicted_table();
+}
+
+void LogCopy::replace_contradicted_table() {
+  if (!exclude_void_tables(options_, options_.first_disputed_indexes)) {
+    throw std::runtime_error(fmt::format(
+        "the batch at index {} does not continue the log of the newest session table in {}",
+        get_value(table_->get_tip().next_index), options_.data_directory.string()));
+  }
+  flush_batches();
+  restore_table();
 }
 
 void LogCopy::continue_last_segment() {
@@ -193,9 +211,9 @@ void LogCopy::stage_batch(const DigestedBatch& batch) {
     flush_batches();
   }
   appender_.stage_record(batch.record);
-  if (!table_ || table_->get_tip().next_index > parent.next_index) return;
-  if (table_->get_tip() != parent) check_successor(batch, table_->get_tip(), options_);
-  apply_to_table(batch);
+  if (!table_ || table_->get_tip().next_index > appender_.get_tip().next_index) return;
+  if (is_same_prefix(table_->get_tip(), parent)) apply_to_table(batch);
+  if (table_->get_tip() != appender_.get_tip()) replace_contradicted_table();
 }
 
 void LogCopy::append_records(ByteSpan records) {

@@ -38,6 +38,11 @@ class LogCopy {
   void continue_last_segment();
   void exclude_replaced_segments();
   void create_segment(const protocol::LogTip& parent);
+  // Loads the newest table, and applies the copy's later batches to it.
+  void restore_table();
+  // Call it if the table's log differs from the copy's. Throws unless a disputed recovery, after
+  // which only the chain shows what is void, explains that.
+  void replace_contradicted_table();
   // Ignores a table that ends before `first_index`.
   void load_table(protocol::LogIndex first_index);
   void apply_to_table(const protocol::DigestedBatch& batch);

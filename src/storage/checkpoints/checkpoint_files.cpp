@@ -197,6 +197,30 @@ std::vector<protocol::LogTip> remove_unusable_checkpoints(const Options& options
   return tips;
 }
 
+bool exclude_void_tables(const Options& options, const FirstVoidIndexes& indexes) {
+  std::vector<std::filesystem::path> void_paths;
+  std::uint64_t last_batch_number = 0;
+  for (const std::filesystem::path& path : list_table_files(options.data_directory)) {
+    const ByteVector bytes = read_checksummed_file(path).value_or(ByteVector{});
+    const auto file = decode_envelope<TableFile>(EnvelopeType::kTable, bytes);
+    if (!file) continue;
+    const protocol::LogTip tip = decode_table_file(bytes, options).value().get_tip();
+    if (find_first_void_index(indexes, file->cluster.generation) < tip.next_index) {
+      void_paths.push_back(path);
+    } else {
+      last_batch_number = tip.position.batch_number;
+    }
+  }
+  if (void_paths.empty()) return false;
+  truncate_checkpoint_journal(options.data_directory, last_batch_number);
+  for (const std::filesystem::path& path : void_paths) {
+    std::filesystem::rename(path, path.string() + ".void");
+    options.report_event(fmt::format("ignoring {}, which a recovery made void", path.string()));
+  }
+  sync_path(get_checkpoint_directory(options.data_directory));
+  return true;
+}
+
 void copy_checkpoints(const std::filesystem::path& source_data_directory,
                       const std::filesystem::path& target_data_directory) {
   const std::filesystem::path directory = get_checkpoint_directory(target_data_directory);

@@ -66,6 +66,9 @@ void truncate_checkpoint_journal(const std::filesystem::path& data_directory,
 // Returns the tips of the remaining tables.
 std::vector<protocol::LogTip> remove_unusable_checkpoints(const Options& options,
                                                           const protocol::LogTip& log_start);
+// Durably renames to *.void the tables that cover an entry which is void by `indexes`, and removes
+// the journal entries after the remaining tables. Returns false if there is no such table.
+bool exclude_void_tables(const Options& options, const FirstVoidIndexes& indexes);
 // Durable.
 void copy_checkpoints(const std::filesystem::path& source_data_directory,
                       const std::filesystem::path& target_data_directory);

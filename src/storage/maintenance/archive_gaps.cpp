@@ -25,9 +25,11 @@ ArchiveGaps::ArchiveGaps(const Options& options, const ArchiveRecord& record)
   if (options.retention.archive_command.empty()) return;
   const ByteVector bytes = read_checksummed_file(get_gap_path(options)).value_or(ByteVector{});
   const auto file = decode_envelope<GapFile>(EnvelopeType::kArchiveGaps, bytes);
-  if (!file || file->cluster != options.owner.cluster) return;
-  protocol::visit_list<LogTip>(file->ends,
-                               [&](const LogTip& end) { ends_[end.position.batch_number] = end; });
+  if (!file) return;
+  const protocol::LogIndex void_index = find_first_replaced_index(options, file->cluster);
+  protocol::visit_list<LogTip>(file->ends, [&](const LogTip& end) {
+    if (end.next_index <= void_index) ends_[end.position.batch_number] = end;
+  });
 }
 
 std::optional<LogTip> ArchiveGaps::find_last_end(const LogTip& log_start) const {

@@ -8,8 +8,7 @@
 namespace slotlog::storage {
 
 // The file `archive-gaps`: the trusted tips at which ranges end that the archive lacks. A backfill
-// verifies a peer's batches against them once the log no longer starts there. Like the
-// ArchiveRecord, it is valid for one generation.
+// verifies a peer's batches against them once the log no longer starts there.
 class ArchiveGaps {
  public:
   // The references must outlive this object.

@@ -38,13 +38,27 @@ ArchivedRange make_range(const Interval& interval) {
 
 }  // namespace
 
+LogIndex find_first_replaced_index(const Options& options, const protocol::ClusterId& writer) {
+  const protocol::ClusterId& cluster = options.owner.cluster;
+  if (writer.name != cluster.name || writer.generation > cluster.generation) return LogIndex{1};
+  return find_first_void_index(options.first_disputed_indexes, writer.generation);
+}
+
 ArchiveRecord::ArchiveRecord(const Options& options, LogIndex first_index) : options_(&options) {
   const ByteVector bytes = read_checksummed_file(get_record_path(options)).value_or(ByteVector{});
   const auto record = decode_envelope<RecordFile>(EnvelopeType::kArchiveRecord, bytes);
-  if (record && record->cluster == options.owner.cluster) {
-    closed_day_ = record->closed_day;
+  if (record) {
     protocol::visit_list<ArchivedRange>(
         record->ranges, [&](const ArchivedRange& range) { indexes_.add(make_interval(range)); });
+    const LogIndex void_index = find_first_replaced_index(options, record->cluster);
+    for (const LogIndex index :
+         {LogIndex{get_value(record->closed_day.first) - 1}, record->closed_day.last}) {
+      if (index < void_index) add_close_index(index);
+    }
+    // A retained entry may be archived only in a file that also has void ones.
+    if (record->cluster != options.owner.cluster) {
+      indexes_ &= Interval::right_open(0, get_value(std::min(void_index, first_index)));
+    }
   }
   // A cursor passed over gaps, so it proves nothing about the entries before the retained log.
   const auto cursor = decode_envelope<CursorFile>(EnvelopeType::kArchiveCursor, bytes);

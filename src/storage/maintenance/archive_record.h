@@ -12,8 +12,13 @@ struct ArchivedRange {
   protocol::LogIndex last{};
 };
 
+// The first index at which the log of `writer` may differ from the current one.
+protocol::LogIndex find_first_replaced_index(const Options& options,
+                                             const protocol::ClusterId& writer);
+
 // The file `archived`: the entries that archive_command has stored undamaged, and the bounds of the
-// latest closed trading day. Recovery can change the entries, so it is valid for one generation.
+// latest closed trading day. After a recovery it keeps only the valid entries before the retained
+// log.
 class ArchiveRecord {
  public:
   // `first_index` is that of the retained log. `options` must outlive this object.

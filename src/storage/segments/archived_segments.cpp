@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstring>
 
 #include "base/whole_file.h"
 #include "storage/segments/segment_reader.h"
@@ -23,8 +24,11 @@ std::string make_unique_segment_name(const fs::path& path, SegmentId id) {
   SegmentReader reader;
   reader.open_segment(path);
   const protocol::LogTip tip = reader.find_last_header().value_or(BlockHeader{}).tip;
+  // A file from a backup keeps its salt, and may reach the same index with other entries.
+  std::uint32_t digest_prefix = 0;
+  std::memcpy(&digest_prefix, tip.position.digest.data(), sizeof(digest_prefix));
   return fmt::format("{}-{:020}-{:08x}{}", format_name_prefix(id), get_value(get_last_index(tip)),
-                     static_cast<std::uint32_t>(reader.find_salt()), kExtension);
+                     static_cast<std::uint32_t>(reader.find_salt()) ^ digest_prefix, kExtension);
 }
 
 std::vector<ArchivedSegment> list_archived_segments(const fs::path& directory) {

@@ -5,7 +5,7 @@
 // A replica that has lost state writes some batches again, in segments with other boundaries. Under
 // their own names these would replace longer ones in the archive, and a restored file would replace
 // a replica's segment. So each is archived under a unique name:
-// <first batch>-<first index>-<last index>-<part of the salt>.segment.
+// <first batch>-<first index>-<last index>-<suffix>.segment.
 namespace slotlog::storage {
 
 struct ArchivedSegment {

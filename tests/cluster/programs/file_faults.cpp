@@ -7,6 +7,7 @@
 //   SLOTLOG_BLOCKED_SYNCS     A sync blocks while SLOTLOG_BLOCK_FILE exists.
 //   SLOTLOG_FAILED_WRITES     pwrite fails with EIO while SLOTLOG_BLOCK_FILE exists.
 //   SLOTLOG_FAILED_LINKS      link fails with EPERM, as on a file system without hard links.
+//   SLOTLOG_NO_RENAME_FLAGS   If set, renameat2 with a flag fails with EINVAL, as on NFS.
 //   SLOTLOG_COPIED_SYNCS      A sync copies PATH to PATH.synced: what a power loss would leave.
 
 #include <fcntl.h>
@@ -96,6 +97,16 @@ extern "C" int link(const char* source, const char* target) noexcept {
     return -1;
   }
   return linkat(AT_FDCWD, source, AT_FDCWD, target, 0);
+}
+
+extern "C" int renameat2(int source_directory, const char* source, int target_directory,
+                         const char* target, unsigned flags) noexcept {
+  if (flags != 0 && secure_getenv("SLOTLOG_NO_RENAME_FLAGS") != nullptr) {
+    errno = EINVAL;
+    return -1;
+  }
+  return static_cast<int>(
+      syscall(SYS_renameat2, source_directory, source, target_directory, target, flags));
 }
 
 extern "C" int fsync(int descriptor) {

@@ -88,6 +88,40 @@ TEST_F(Archiving, DamagedSegmentDoesNotReplaceItsValidCopy) {
   EXPECT_TRUE(read_whole_file(path) == expected_bytes);
 }
 
+TEST_F(Archiving, RestoredSegmentWithOtherEntriesGetsAnotherName) {
+  replica.start();
+  replica.write_blocks(1);
+  const fs::path path = replica.list_segment_paths().front();
+  const SegmentId id = make_segment_id(LogTip{});
+  const std::string name = make_unique_segment_name(path, id);
+  // The same file, continued to the same index by another history.
+  SegmentReader reader;
+  reader.open_segment(path);
+  BlockHeader header = reader.find_last_header().value();
+  header.tip.position.digest = log.get_tip(2).position.digest;
+  ByteVector bytes = read_whole_file(path).value();
+  finish_block(header, reader.find_salt(), std::span(bytes).subspan(header.offset));
+  replace_file_durably(path, bytes);
+  const std::string other_name = make_unique_segment_name(path, id);
+  EXPECT_NE(other_name, name);
+  EXPECT_TRUE(other_name.starts_with(name.substr(0, name.rfind('-'))));
+}
+
+TEST_F(Archiving, RecoveryKeepsTheRecordOfValidTrimmedEntries) {
+  Options options = replica.options;
+  ArchiveRecord original(options, LogIndex{1});
+  original.add_close_index(LogIndex{20});
+  original.add_close_index(LogIndex{100});
+  original.add_range({LogIndex{5}, LogIndex{100}});
+  options.first_disputed_indexes[options.owner.cluster.generation++] = LogIndex{60};
+  for (const auto& [first_index, last_index] : {std::pair(40U, 39U), std::pair(80U, 59U)}) {
+    const ArchiveRecord record(options, LogIndex{first_index});
+    EXPECT_EQ(record.find_last_range(LogIndex{200}).first, LogIndex{5});
+    EXPECT_EQ(record.find_last_range(LogIndex{200}).last, LogIndex{last_index});
+    EXPECT_EQ(record.get_close_index(), LogIndex{20});
+  }
+}
+
 TEST_F(Archiving, CursorOfAnEarlierReleaseIsContinued) {
   struct Cursor {
     ClusterId cluster;
