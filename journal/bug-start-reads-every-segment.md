@@ -5,7 +5,7 @@
 - **Cause:** The check for [foreign](bug-foreign-segments-are-served.md) and void segments could not tell which files an operator had copied.
 - **Fix:** A start skips the leading segments whose inodes last changed before the previous start, or in log order before the
   newest table. It checks all files if the others do not continue them, and in a copy of the directory.
-- **Limit:** A file with an ordinary name goes unchecked if the wall clock was set back for its copying.
+- **Limit:** A file with an ordinary name can go unchecked if the [wall clock was set back](bug-backdated-segment-is-not-checked.md).
   Listing and `lstat` still take one step per file.
 - **Test:** `RefusalTest.StartOpensOnlyTheOlderSegmentsThatChanged`.
 

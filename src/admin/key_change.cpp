@@ -87,7 +87,8 @@ std::vector<crypto::SecretKey> read_former_keys(const config::ClusterConfig& con
   std::vector<crypto::SecretKey> keys;
   if (identity.role != link::Role::kOperator) return keys;
   for (const auto& [number, path] : list_former_key_files(config, identity)) {
-    if (keys.size() < kMaxKeyCount) keys.push_back(config::read_key_file(path));
+    if (keys.size() == kMaxKeyCount) break;
+    if (const auto key = config::try_read_key_file(path)) keys.push_back(*key);
   }
   return keys;
 }
@@ -117,10 +118,9 @@ std::optional<fs::path> find_key_file(const config::ClusterConfig& config,
                                       const link::PeerIdentity& identity) {
   for (const fs::path& path :
        {get_pending_key_path(config, identity), config::get_key_path(config.directory, identity)}) {
-    if (fs::exists(path) && !fs::is_empty(path) &&
-        config::read_key_file(path).get_public_key() == config.find_public_key(identity)) {
-      return path;
-    }
+    const auto key =
+        fs::exists(path) && !fs::is_empty(path) ? config::try_read_key_file(path) : std::nullopt;
+    if (key && key->get_public_key() == config.find_public_key(identity)) return path;
   }
   return std::nullopt;
 }
@@ -169,7 +169,8 @@ void KeyChange::save_files() const {
   if (generated_key_) {
     const fs::path path = config::get_key_path(config_.directory, identity_);
     copy_owner_and_mode(path, File(get_pending_path(), O_RDONLY | O_NOFOLLOW).get_descriptor());
-    if (identity_.role == link::Role::kOperator && fs::exists(path)) {
+    if (identity_.role == link::Role::kOperator && fs::exists(path) &&
+        config::try_read_key_file(path)) {
       const auto paths = list_former_key_files(config_, identity_);
       const std::uint64_t number = paths.empty() ? 1 : paths.begin()->first + 1;
       const std::string prefix = get_former_key_prefix(config_, identity_);

@@ -93,8 +93,8 @@ void apply_logged_keys(const protocol::Registry& registry, ClusterConfig& config
       while (id >= keys.size()) keys.push_back(generate_unusable_key());
       keys[id] = *key;
       const fs::path path = config::get_key_path(config.directory, {role, id});
-      if (fs::exists(path) && config::read_key_file(path).get_public_key() != *key)
-        fs::remove(path);
+      const auto secret_key = fs::exists(path) ? config::try_read_key_file(path) : std::nullopt;
+      if (!secret_key || secret_key->get_public_key() != *key) fs::remove(path);
       for (const crypto::SecretKey& former_key : read_former_keys(config, {role, id})) {
         if (former_key.get_public_key() == *key && !fs::exists(path)) {
           config::write_key_file(path, former_key);

@@ -143,10 +143,11 @@ class ArchiveHistory final : public LogHistory {
   // The entries of a batch share a timestamp, so in one history `index` starts a batch.
   void check_predecessor(std::uint64_t index) override {
     std::uint64_t first_index = 0;
-    archive_->visit_batches(protocol::LogIndex{index - 1}, [&](const protocol::DigestedBatch& batch) {
-      first_index = get_value(batch.record.header.first_index);
-      return first_index < index;
-    });
+    archive_->visit_batches(protocol::LogIndex{index - 1},
+                            [&](const protocol::DigestedBatch& batch) {
+                              first_index = get_value(batch.record.header.first_index);
+                              return first_index < index;
+                            });
     if (first_index == index) return;
     throw std::runtime_error(fmt::format("{}: index {} does not continue the entries before it",
                                          archive_->get_directory().string(), index));

@@ -23,7 +23,7 @@ void write_key_file(const std::filesystem::path& path, const crypto::SecretKey& 
   File(path, O_WRONLY | O_CREAT | O_EXCL, 0600).write_at(0, std::as_bytes(std::span(text)));
 }
 
-crypto::SecretKey read_key_file(const std::filesystem::path& path) {
+std::optional<crypto::SecretKey> try_read_key_file(const std::filesystem::path& path) {
   std::ifstream file(path);
   if (!file) {
     throw InputError(
@@ -33,11 +33,14 @@ crypto::SecretKey read_key_file(const std::filesystem::path& path) {
   std::string seed_text;
   crypto::KeySeed seed;
   file >> format_name >> seed_text;
-  if (format_name != kKeyFormat || !decode_hex(seed_text, seed)) {
-    throw InputError(fmt::format("{} is not a key file: expected \"{}\" and {} hexadecimal digits",
-                                 path.string(), kKeyFormat, 2 * seed.size()));
-  }
+  if (format_name != kKeyFormat || !decode_hex(seed_text, seed)) return std::nullopt;
   return crypto::SecretKey(seed);
+}
+
+crypto::SecretKey read_key_file(const std::filesystem::path& path) {
+  if (auto key = try_read_key_file(path)) return *key;
+  throw InputError(fmt::format("{} is not a key file: expected \"{}\" and {} hexadecimal digits",
+                               path.string(), kKeyFormat, 2 * sizeof(crypto::KeySeed)));
 }
 
 crypto::SecretKey load_secret_key(const ClusterConfig& config, const link::PeerIdentity& identity) {

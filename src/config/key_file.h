@@ -13,6 +13,8 @@ void write_key_file(const std::filesystem::path& path, const crypto::SecretKey& 
 
 // Throws InputError for a missing or malformed file.
 [[nodiscard]] crypto::SecretKey read_key_file(const std::filesystem::path& path);
+// Nothing for a malformed file. Throws InputError if it cannot be opened.
+[[nodiscard]] std::optional<crypto::SecretKey> try_read_key_file(const std::filesystem::path& path);
 
 // Reads the key of `identity` from the cluster directory. Throws InputError for an unknown identity
 // or a key that differs from the one in cluster.toml.

@@ -93,7 +93,8 @@ class ReplicaStorage::Components {
   }
 
   void load_checkpoints() {
-    for (const protocol::LogTip& tip : remove_unusable_checkpoints(options, files.log_start)) {
+    for (const protocol::LogTip& tip :
+         remove_unusable_checkpoints(options, files.log_start, files.checkpoint_table)) {
       tables.add_table(tip.position.batch_number, get_last_index(tip));
     }
     journal = load_checkpoint_journal(options);

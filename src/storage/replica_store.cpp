@@ -28,7 +28,8 @@ void ReplicaStore::begin_epoch(protocol::Epoch epoch, bool is_recovering) {
   header_->enable_checksums();
   std::atomic_ref(header_->magic).store(kBufferMagic, std::memory_order_release);
   sync_buffer();
-  remove_file_durably(get_shutdown_record_path(options_->data_directory));
+  options_->run_epoch_write(
+      [&] { remove_file_durably(get_shutdown_record_path(options_->data_directory)); });
 }
 
 void ReplicaStore::confirm_epoch(protocol::Epoch epoch) {

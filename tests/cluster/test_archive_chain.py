@@ -306,6 +306,37 @@ def test_a_replica_refuses_the_archive_of_another_cluster(cluster: Cluster, tmp_
     assert hash_stored_files(cluster) == hashes
 
 
+class UncheckedSegmentError(AssertionError):
+    """A replica started with a segment of another cluster."""
+
+
+@pytest.mark.parametrize("has_original_time", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="only its change time shows that a file was copied", raises=UncheckedSegmentError,
+    strict=True))])
+def test_a_start_checks_a_segment_that_was_copied_with_the_clock_set_back(
+        cluster: Cluster, has_original_time: bool) -> None:
+    def write_first_segment() -> Path:
+        cluster.start(**SMALL_SEGMENTS)
+        for _ in range(2):
+            commit_mixed_orders(cluster, 6)
+        cluster.stop_nodes(*reversed(NODES))
+        return list_segments(cluster, "replica-0")[0]
+
+    foreign_contents = write_first_segment().read_bytes()
+    shutil.rmtree(cluster.directory)
+    path = write_first_segment()
+    change_time_ns = path.stat().st_ctime_ns - (0 if has_original_time else 3600 * 10**9)
+    path.write_bytes(foreign_contents)
+    cluster.start_preloaded_node("replica-0", "file_faults", SLOTLOG_BACKDATED_FILES=path,
+                                 SLOTLOG_CHANGE_TIME_NS=change_time_ns)
+    replica = cluster.nodes.pop("replica-0")
+    wait_until(lambda: not replica.is_running() or "replica-0 started" in replica.read_stderr(),
+               "the replica starts or exits")
+    if "replica-0 started" in replica.read_stderr():
+        raise UncheckedSegmentError(path)
+    assert replica.wait_for_exit() == 2 and "another cluster" in replica.read_stderr()
+
+
 @pytest.mark.parametrize("missing_position", [0, 1])
 def test_a_restored_log_starts_after_the_last_missing_segment(cluster: Cluster, tmp_path: Path,
                                                               missing_position: int) -> None:
@@ -321,6 +352,23 @@ def test_a_restored_log_starts_after_the_last_missing_segment(cluster: Cluster, 
     first_index = parse_first_index(segments[missing_position + 1])
     assert cluster.get_replica_status(0)["first_index"] == first_index
     assert cluster.read_log(0)[0]["index"] == first_index
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("cut_size", [0, 4096, 100_000])
+def test_a_cut_file_does_not_hide_a_missing_segment(cluster: Cluster, tmp_path: Path,
+                                                    cut_size: int) -> None:
+    start_archiving_cluster(cluster, tmp_path / "archive")
+    wait_until_trimmed(cluster, 1500)
+    cluster.stop_nodes("replica-0")
+    archive = tmp_path / "archive" / "replica-0"
+    segments = sorted(archive.iterdir())
+    os.truncate(segments[0], cut_size)
+    segments[1].unlink()
+    restore_archive(cluster, archive)
+    cluster.set_setting("retention_bytes", 0)
+    cluster.start_nodes("replica-0")
+    assert cluster.get_replica_status(0)["first_index"] == parse_first_index(segments[2])
     cluster.wait_until_healthy()
 
 

@@ -1,6 +1,7 @@
 """Key commands that are repeated after an interruption or a recovery, or that reuse a key."""
 
 import json
+import re
 import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -196,3 +197,19 @@ def test_offline_commands_accept_more_firms_than_the_config_has(cluster: Cluster
     cluster.read_output("recover", "--export", directory)
     assert cluster.run_command("recover", "--confirm", directory=directory).returncode == 0
     cluster.read_output("recover", "--import", directory)
+
+
+@pytest.mark.parametrize("contents", ["", "damaged"])
+def test_damaged_operator_key_file_is_rotated(cluster: Cluster, contents: str) -> None:
+    cluster.initialize()
+    key_path = cluster.directory / "keys/operator-0.key"
+    output = cluster.run_command("generate-key", directory=key_path.with_stem("operator-1")).stdout
+    old_key = cluster.read_config()["operator_keys"][0]
+    new_key = re.findall("[0-9a-f]{64}", output)[0]
+    path = cluster.directory / "cluster.toml"
+    path.write_text(re.sub(f".{old_key}.", f'"{old_key}", "{new_key}"', path.read_text()))
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    key_path.write_text(contents)
+    cluster.read_output("rotate-key", "operator-0", "--operator", 1)
+    cluster.read_output("halt")

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness.adversary import move_leadership
+from harness.audit import start_archiving_cluster, wait_until_trimmed
 from harness.checker import Entry, find_violations
 from harness.cluster import MEMNODES, NODES, REPLICA_IDS, REPLICAS, Cluster
 from harness.load import Load
@@ -322,6 +323,27 @@ def test_failed_epoch_write_after_an_installation_is_retried(cluster: Cluster) -
     wait_until(lambda: "Input/output error" in replica.read_stderr(), "the write fails")
     block_path.unlink()
     cluster.wait_for_full_view()
+
+
+@ONLY_SHM
+@pytest.mark.parametrize("valid_read_count", [1, 2])
+def test_tables_that_become_unreadable_during_a_start_keep_the_log(cluster: Cluster, tmp_path: Path,
+                                                                   valid_read_count: int) -> None:
+    start_archiving_cluster(cluster, tmp_path / "archive")
+    wait_until_trimmed(cluster, 1500)
+    cluster.stop_nodes("replica-0")
+    for path in cluster.get_data_directory("replica-0").glob("checkpoints/*.table"):
+        (tmp_path / path.name).hardlink_to(path)
+    cluster.start_preloaded_node("replica-0", "file_faults", SLOTLOG_UNREADABLE_FILES="*.table",
+                                 SLOTLOG_READ_ERRNO=errno.EIO,
+                                 SLOTLOG_VALID_READ_COUNT=valid_read_count)
+    replica = cluster.nodes.pop("replica-0")
+    wait_until(lambda: not replica.is_running() or "replica-0 started" in replica.read_stderr(),
+               "the replica starts or exits")
+    replica.terminate()
+    cluster.start_nodes("replica-0")
+    cluster.wait_for_full_view()
+    assert "recovering, because" not in cluster.nodes["replica-0"].read_stderr()
 
 
 @pytest.fixture

@@ -177,12 +177,17 @@ void truncate_checkpoint_journal(const std::filesystem::path& data_directory,
 }
 
 std::vector<protocol::LogTip> remove_unusable_checkpoints(const Options& options,
-                                                          const protocol::LogTip& log_start) {
+                                                          const protocol::LogTip& log_start,
+                                                          const SessionTable& loaded_table) {
   std::vector<protocol::LogTip> tips;
   for (const std::filesystem::path& path : list_table_files(options.data_directory)) {
     const auto table = read_table_file(path, options);
     if (table && table->get_tip().next_index >= log_start.next_index) {
       tips.push_back(table->get_tip());
+    } else if (path == get_table_path(options.data_directory,
+                                      loaded_table.get_tip().position.batch_number)) {
+      write_table_file(options, path, loaded_table.encode_table());
+      tips.push_back(loaded_table.get_tip());
     } else {
       remove_file_durably(path);
     }

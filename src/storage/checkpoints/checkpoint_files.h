@@ -63,9 +63,11 @@ void truncate_checkpoint_journal(const std::filesystem::path& data_directory,
                                  std::uint64_t last_batch_number);
 
 // Durably removes damaged journal entries, and tables that are damaged or precede `log_start`.
-// Returns the tips of the remaining tables.
-std::vector<protocol::LogTip> remove_unusable_checkpoints(const Options& options,
-                                                          const protocol::LogTip& log_start);
+// `loaded_table` is written again instead, because it may be the only valid one. Returns the tips
+// of the remaining tables.
+std::vector<protocol::LogTip> remove_unusable_checkpoints(
+    const Options& options, const protocol::LogTip& log_start,
+    const protocol::SessionTable& loaded_table);
 // Durably renames to *.void the tables that cover an entry which is void by `indexes`, and removes
 // the journal entries after the remaining tables. Returns false if there is no such table.
 bool exclude_void_tables(const Options& options, const FirstVoidIndexes& indexes);

@@ -75,7 +75,7 @@ struct Options {
 
   // Receives text for the operator's log, on any thread.
   std::function<void(std::string_view)> report_event = [](std::string_view) {};
-  // Runs the write of a new epoch to the state file, and may repeat it after a std::system_error.
+  // Runs each change of a file that begins an epoch, and may repeat it after a std::system_error.
   std::function<void(const std::function<void()>&)> run_epoch_write = [](const auto& write) {
     write();
   };

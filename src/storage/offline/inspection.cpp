@@ -234,6 +234,11 @@ bool can_replay_log(const Options& options, std::uint64_t last_table_batch_numbe
 Inspection inspect_replica(const Options& options, const SegmentCatalog& catalog,
                            std::uint64_t last_table_batch_number) {
   const SessionTable checkpoint_table = load_newest_table(options, last_table_batch_number);
+  if (checkpoint_table.get_tip().next_index < catalog.get_log_start().next_index) {
+    throw std::system_error(std::make_error_code(std::errc::io_error),
+                            "reading again the session tables in " +
+                                get_checkpoint_directory(options.data_directory).string());
+  }
   Inspection inspection{.log_start = catalog.get_log_start(),
                         .checkpoint_table = checkpoint_table,
                         .table = checkpoint_table};

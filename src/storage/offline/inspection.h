@@ -42,7 +42,8 @@ struct Inspection {
                                   std::uint64_t last_table_batch_number = UINT64_MAX);
 
 // Requires can_replay_log(). Changes no file. The work is bounded by the log after the newest
-// table. Throws InputError for undamaged data that is foreign, newer or not understood.
+// table. Throws InputError for undamaged data that is foreign, newer or not understood, and
+// std::system_error if the tables have become unreadable.
 Inspection inspect_replica(const Options& options, const SegmentCatalog& catalog,
                            std::uint64_t last_table_batch_number = UINT64_MAX);
 

@@ -3,9 +3,12 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <set>
+
 #include "base/errors.h"
 #include "base/file_io.h"
 #include "base/time.h"
+#include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
 
 namespace slotlog::storage {
@@ -53,9 +56,28 @@ fs::path get_mark_path(const fs::path& data_directory) {
          fmt::format("segments-checked.{}.{}", status.stx_ino, status.stx_btime.tv_nsec);
 }
 
+// A read of the mark itself would change its access time.
+fs::path get_times_path(const fs::path& data_directory) { return data_directory / "segment-times"; }
+
+// A torn or damaged file only causes more checks.
+std::set<Duration> read_checked_times(const fs::path& data_directory) {
+  const ByteVector bytes =
+      read_checksummed_file(get_times_path(data_directory)).value_or(ByteVector{});
+  std::vector<Duration> times(bytes.size() / sizeof(Duration));
+  const auto time_bytes = std::as_writable_bytes(std::span(times));
+  std::copy_n(bytes.begin(), time_bytes.size(), time_bytes.begin());
+  return {times.begin(), times.end()};
+}
+
 }  // namespace
 
 void mark_segments_checked(const fs::path& data_directory) try {
+  std::vector<Duration> change_times;
+  for (const ArchivedSegment& segment : list_segment_files(data_directory)) {
+    change_times.push_back(read_file_times(segment.path).change_time);
+  }
+  File(get_times_path(data_directory), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, 0644)
+      .write_at(0, std::as_bytes(std::span(change_times)));
   const File file(get_mark_path(data_directory), O_WRONLY | O_CREAT | O_NOFOLLOW, 0644);
   const std::array<timespec, 2> times{timespec{.tv_nsec = UTIME_NOW}, timespec{}};
   ::futimens(file.get_descriptor(), times.data());
@@ -70,11 +92,14 @@ std::size_t count_unchanged_segments(const fs::path& data_directory,
   const Duration table_time = tables.empty() ? mark_time : read_write_time(tables.back());
   if (std::max(mark_time, table_time) > std::chrono::system_clock::now().time_since_epoch())
     return 0;
+  const std::set<Duration> checked_times = read_checked_times(data_directory);
   std::size_t unchanged_count = segments.size();
   Duration next_time = Duration::max();
   for (std::size_t index = segments.size(); index-- > 0;) {
     const Duration time = read_file_times(segments[index].path).change_time;
-    if (time >= mark_time && (time >= table_time || time > next_time)) unchanged_count = index;
+    const bool is_unchanged =
+        time < mark_time ? checked_times.contains(time) : time < table_time && time <= next_time;
+    if (!is_unchanged) unchanged_count = index;
     next_time = time;
   }
   return unchanged_count;

@@ -9,8 +9,9 @@ namespace slotlog::storage {
 // Records that a start has checked the present segment files. A failure is ignored.
 void mark_segments_checked(const std::filesystem::path& data_directory);
 
-// How many leading `segments` are older than that mark, or were written in order and before the
-// newest table. 0 without a mark, in a copy of the directory, and after a backward clock step.
+// How many leading `segments` have their change times of that mark, or were written in order
+// between it and the newest table. 0 without a mark, in a copy of the directory, and after a
+// backward clock step.
 std::size_t count_unchanged_segments(const std::filesystem::path& data_directory,
                                      std::span<const ArchivedSegment> segments);
 

@@ -168,15 +168,24 @@ LogTip find_log_start(const fs::path& data_directory, std::span<const SegmentFil
                                     get_table_path(data_directory, tip.position.batch_number));
   };
   std::optional<LogTip> start;
-  bool follows_gap = false;
+  bool is_linked = true;
+  // The last index of the damaged files since the latest selected one, which is included.
+  std::uint64_t damaged_index = 0;
+  const auto add_damaged_file = [&](const SegmentFile& file) {
+    const std::uint64_t index = get_value(file.named_last_index);
+    damaged_index = std::max(damaged_index, index == 0 ? UINT64_MAX : index);
+  };
   for (const SegmentFile& file : files) {
-    if (needs_repair(file, files)) follows_gap = false;
+    if (needs_repair(file, files)) add_damaged_file(file);
     if (!file.is_selected) continue;
+    const bool follows_gap = !is_linked && damaged_index < get_value(file.id.first_index) - 1;
     if (file.parent && find_table(*file.parent) != tables.end() &&
         (!start || (follows_gap && find_table(*file.parent) == find_table(*start)))) {
       start = file.parent;
     }
-    follows_gap = !file.is_linked && !file.damage_offset;
+    is_linked = file.is_linked;
+    damaged_index = 0;
+    if (file.damage_offset) add_damaged_file(file);
   }
   return start.value_or(LogTip{});
 }

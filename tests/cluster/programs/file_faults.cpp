@@ -2,12 +2,14 @@
 //   SLOTLOG_UNREADABLE_FILES  A read fails with SLOTLOG_READ_ERRNO if the file has a second link.
 //                             A file that replaces it is therefore readable.
 //   SLOTLOG_UNREADABLE_OFFSET If set, only a pread that covers this byte fails.
+//   SLOTLOG_VALID_READ_COUNT  If set, this many of those reads succeed first.
 //   SLOTLOG_KILL_AT_WRITE     SIGKILL precedes pwrite.
 //   SLOTLOG_KILL_AT_SYNC      SIGKILL precedes a sync.
 //   SLOTLOG_BLOCKED_SYNCS     A sync blocks while SLOTLOG_BLOCK_FILE exists.
 //   SLOTLOG_FAILED_WRITES     pwrite fails with EIO while SLOTLOG_BLOCK_FILE exists.
 //   SLOTLOG_FAILED_LINKS      link fails with EPERM, as on a file system without hard links.
 //   SLOTLOG_NO_RENAME_FLAGS   If set, renameat2 with a flag fails with EINVAL, as on NFS.
+//   SLOTLOG_BACKDATED_FILES   lstat reports the change time SLOTLOG_CHANGE_TIME_NS.
 //   SLOTLOG_COPIED_SYNCS      A sync copies PATH to PATH.synced: what a power loss would leave.
 
 #include <fcntl.h>
@@ -16,6 +18,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <chrono>
 #include <csignal>
@@ -58,6 +61,9 @@ bool inject_read_fault(int descriptor) {
   const char* error_number = secure_getenv("SLOTLOG_READ_ERRNO");
   if (error_number != nullptr && matches_pattern(descriptor, "SLOTLOG_UNREADABLE_FILES") &&
       fstat(descriptor, &status) == 0 && status.st_nlink > 1) {
+    static std::atomic<int> read_count = 0;
+    const char* valid_count = secure_getenv("SLOTLOG_VALID_READ_COUNT");
+    if (valid_count != nullptr && read_count++ < std::stoi(valid_count)) return false;
     errno = std::stoi(error_number);
     return true;
   }
@@ -107,6 +113,17 @@ extern "C" int renameat2(int source_directory, const char* source, int target_di
   }
   return static_cast<int>(
       syscall(SYS_renameat2, source_directory, source, target_directory, target, flags));
+}
+
+extern "C" int lstat(const char* path, struct stat* status) noexcept {
+  const int result = fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
+  const char* pattern = secure_getenv("SLOTLOG_BACKDATED_FILES");
+  const char* time_ns = secure_getenv("SLOTLOG_CHANGE_TIME_NS");
+  if (pattern != nullptr && time_ns != nullptr && fnmatch(pattern, path, 0) == 0) {
+    const auto time = std::ldiv(std::stol(time_ns), std::nano::den);
+    status->st_ctim = {time.quot, time.rem};
+  }
+  return result;
 }
 
 extern "C" int fsync(int descriptor) {

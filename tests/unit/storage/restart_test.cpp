@@ -258,5 +258,23 @@ TEST_P(RestartTest, LogOfAnEarlierGenerationIsMovedAside) {
   EXPECT_TRUE(fs::exists(replica.options.data_directory / "superseded-1/segments"));
 }
 
+TEST(EpochWrite, FailedRemovalOfTheShutdownRecordIsRetried) {
+  TestLog log;
+  TestReplica replica(log, 0, kMemoryFileSystem);
+  const fs::path path = get_shutdown_record_path(replica.options.data_directory);
+  replica.options.run_epoch_write = [&](const std::function<void()>& write) {
+    try {
+      write();
+    } catch (const std::system_error&) {
+      fs::remove(path / "entry");
+      write();
+    }
+  };
+  replica.start();
+  fs::create_directories(path / "entry");
+  replica.get_store().begin_epoch(Epoch{100}, false);
+  EXPECT_FALSE(fs::exists(path));
+}
+
 }  // namespace
 }  // namespace slotlog::storage

@@ -1,0 +1,11 @@
+# A segment that was copied with the clock set back was not checked
+
+- **Found by:** a review of the code, by a model.
+- **Symptom:** A replica started with another cluster's segment. A restore by the runbook, which deletes
+  `segments/start`, was always checked.
+- **Cause:** Any change time before the last start counted as checked.
+- **Fix:** A start records the change times that it has checked. Still open: a clock that is set back into the replica's
+  last run, to a time that fits the order of its segments. Ruling that out needs either a record of every close, link
+  and repair, or a read of every segment at each start.
+- **Test:** `test_a_start_checks_a_segment_that_was_copied_with_the_clock_set_back` in
+  `tests/cluster/test_archive_chain.py`, whose open case is expected to fail.
