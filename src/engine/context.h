@@ -71,8 +71,9 @@ class Context {
   std::atomic<std::uint64_t> repaired_block_count = 0;
   // Held to write or remove a finished segment's files, so that no repair restores a removed one.
   mutable std::mutex output_file_mutex;
-  // The last index of each finished segment that should be on disk, by its first index. Requires
-  // `output_file_mutex`.
+  // It is never held during a disk operation, and is locked after `output_file_mutex`.
+  mutable std::mutex expected_segments_mutex;
+  // The last index of each finished segment that should be on disk, by its first index.
   mutable std::map<std::uint64_t, std::uint64_t> expected_segments;
   Progress progress;
 

@@ -66,6 +66,9 @@ ByteVector OutputCopier::copy_block(const protocol::OutputBlockRead& request) tr
                    block ? ByteSpan(block->records) : ByteSpan()};
   if (copy.records.empty())
     copy.digest = find_block_digest(*context_, location).value_or(crypto::Digest{});
+  const ByteVector votes =
+      request.block_number == 0 ? read_output_votes(*context_, segment_.first_index) : ByteVector();
+  copy.votes = votes;
   ByteVector bytes;
   protocol::append_value(bytes, copy);
   return bytes;

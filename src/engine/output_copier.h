@@ -15,6 +15,8 @@ struct CopiedBlock {
   ByteSpan records;
   // Of the damaged block when it was stored. Zero if the block is intact or has no stored digest.
   crypto::Digest digest{};
+  // With block 0 of a whole segment, the OutputVotes that the sender has stored for it.
+  ByteSpan votes;
 };
 
 // Reads the stored output that one peer asks for.

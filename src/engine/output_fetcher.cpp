@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "engine/output_votes.h"
 #include "protocol/codec.h"
 
 namespace slotlog::engine {
@@ -12,6 +13,9 @@ namespace {
 using namespace protocol;
 
 constexpr Duration kResponseTimeout = kEngineStallTimeout;
+// A pass must store this many blocks per timeout on average.
+constexpr int kMinBlocksPerTimeout = 64;
+constexpr Duration kDelayAfterTimeout = std::chrono::milliseconds(500);
 // One sync of a whole segment would make the peers count this engine as unreachable.
 constexpr std::size_t kBlocksPerSync = 1024;
 
@@ -31,6 +35,8 @@ std::optional<CopiedBlock> merge_copies(CopiedBlock first, CopiedBlock second) {
 
 void OutputFetcher::restart_fetch(std::uint64_t restored_index) {
   restored_index_ = restored_index;
+  later_sources_.clear();
+  pass_timeout_.reset_delay();
   gaps_.clear();
   discard_segment();
   attempt_time_ = {};
@@ -46,9 +52,9 @@ void OutputFetcher::fetch_lost_segment(std::uint64_t last_index) {
 void OutputFetcher::poll_fetch(MonotonicTime now) {
   try {
     advance_attempt(now);
-    if (gaps_.empty()) is_incomplete_ = false;
   } catch (const std::system_error& error) {
     context_->report_event(fmt::format("cannot fetch output: {}", error.what()));
+    later_sources_.clear();
     gaps_.clear();
     discard_segment();
   }
@@ -57,17 +63,57 @@ void OutputFetcher::poll_fetch(MonotonicTime now) {
 }
 
 void OutputFetcher::advance_attempt(MonotonicTime now) {
-  if (gaps_.empty() && now < attempt_time_) return;
-  if (gaps_.empty()) attempt_interval_.double_delay();
-  attempt_time_ = now + attempt_interval_.get_delay();
-  if (gaps_.empty()) {
-    gaps_ = list_gaps();
-    fetched_bytes_ = 0;
+  if (gaps_.empty() && later_sources_.empty()) {
+    if (now < attempt_time_) return;
+    attempt_interval_.double_delay();
+    later_sources_ = {peers_, peers_.first(1), peers_.last(1)};
+    has_attempt_timed_out_ = false;
   }
+  attempt_time_ = now + attempt_interval_.get_delay();
+  if (gaps_.empty()) start_pass();
+  const MonotonicTime start_time = MonotonicTime::clock::now();
   while (!gaps_.empty() && take_copies()) {
+    has_pass_response_ = true;
     resend_time_ = MonotonicTime::clock::now() + kResponseTimeout;
   }
-  if (!gaps_.empty()) request_blocks(now);
+  // The time of this engine's disk does not count.
+  pass_deadline_ = std::min(pass_deadline_, start_time + pass_timeout_.get_delay()) +
+                   (MonotonicTime::clock::now() - start_time);
+  if (!gaps_.empty()) {
+    const bool can_request = have_sources_reached_gap(now);
+    if (now >= pass_deadline_ || (!can_request && sources_.size() == 1)) {
+      // The next attempt starts at the beginning of the segment.
+      if (has_pass_response_) pass_timeout_.double_delay();
+      has_attempt_timed_out_ = true;
+      gaps_.clear();
+      discard_segment();
+    } else if (can_request) {
+      request_blocks(now);
+    }
+  }
+  if (gaps_.empty() && later_sources_.empty()) end_attempt(now);
+}
+
+void OutputFetcher::start_pass() {
+  sources_ = later_sources_.front();
+  later_sources_.pop_front();
+  gaps_ = list_gaps();
+  if (gaps_.empty()) {
+    later_sources_.clear();
+    has_attempt_timed_out_ = false;
+  }
+  fetched_bytes_ = 0;
+  pass_deadline_ = MonotonicTime::clock::now() + pass_timeout_.get_delay();
+  has_pass_response_ = false;
+}
+
+void OutputFetcher::end_attempt(MonotonicTime now) {
+  if (has_attempt_timed_out_) {
+    attempt_interval_.reset_delay();
+    attempt_time_ = now + kDelayAfterTimeout;
+  } else {
+    is_incomplete_ = false;
+  }
 }
 
 // A range of entries without output is a gap too.
@@ -91,12 +137,15 @@ OutputBlockRead OutputFetcher::make_request(std::uint64_t block_number) const {
   return {LogIndex{gaps_.front().last_index}, block_number, LogIndex{slice_first_index_}};
 }
 
-void OutputFetcher::request_blocks(MonotonicTime now) {
-  // A peer that is behind would answer that it lacks the output.
-  for (const SnapshotPeer& peer : peers_) {
+// A peer that is behind would answer that it lacks the output.
+bool OutputFetcher::have_sources_reached_gap(MonotonicTime now) const {
+  return std::ranges::all_of(sources_, [&](const SnapshotPeer& peer) {
     const std::optional<OutputOffer> offer = peer.get_output_offer(now);
-    if (!offer || get_value(offer->last_index) < gaps_.front().last_index) return;
-  }
+    return offer && get_value(offer->last_index) >= gaps_.front().last_index;
+  });
+}
+
+void OutputFetcher::request_blocks(MonotonicTime now) {
   const std::uint64_t stored_count = segment_.blocks.size();
   if (now >= resend_time_) {
     resend_time_ = now + kResponseTimeout;
@@ -104,17 +153,21 @@ void OutputFetcher::request_blocks(MonotonicTime now) {
   }
   const std::uint64_t end_number = stored_count == 0 ? 1 : stored_count + kOutputWindowBlockCount;
   for (; requested_count_ < end_number; ++requested_count_) {
-    for (SnapshotPeer& peer : peers_) peer.request_output_block(make_request(requested_count_));
+    for (SnapshotPeer& peer : sources_) peer.request_output_block(make_request(requested_count_));
   }
 }
 
-// Returns false unless both peers have answered the request for the next block.
+// Returns false unless all sources have answered the request for the next block.
 bool OutputFetcher::take_copies() {
   const OutputBlockRead request = make_request(segment_.blocks.size());
-  const bool has_first = peers_[0].seek_output_copy(request);
-  const bool has_second = peers_[1].seek_output_copy(request);
-  if (!has_first || !has_second) return false;
-  compare_copies(peers_[0].take_output_copy(), peers_[1].take_output_copy());
+  bool has_copies = true;
+  for (SnapshotPeer& peer : sources_) has_copies &= peer.seek_output_copy(request);
+  if (!has_copies) return false;
+  if (sources_.size() == 1) {
+    check_single_copy(sources_[0].take_output_copy());
+  } else {
+    compare_copies(sources_[0].take_output_copy(), sources_[1].take_output_copy());
+  }
   return true;
 }
 
@@ -140,11 +193,25 @@ void OutputFetcher::compare_copies(ByteSpan first_bytes, ByteSpan second_bytes) 
                     first_index, last_index));
     return shorten_gap(slice_first_index_);
   }
-  // Retention keeps the newest segment, whatever its size.
-  const std::uint64_t newer_bytes = gap.newer_bytes + fetched_bytes_;
-  if (newer_bytes != 0 &&
-      newer_bytes + block->segment_size > context_->options.output_retention_bytes) {
-    return shorten_gap(0);
+  store_block(*block);
+}
+
+// It only bounds the segment. store_block() compares it with `signed_segment_` at its end.
+void OutputFetcher::check_single_copy(ByteSpan bytes) {
+  const auto block = decode_value<CopiedBlock>(bytes);
+  if (!block) return shorten_gap(0);
+  const BlockLocation& location = block->location;
+  if (!signed_segment_) {
+    const auto vote = find_second_vote(*context_, block->votes, sources_.front().get_id());
+    if (!vote) return shorten_gap(location.segment);
+    signed_segment_ = vote->segment;
+  }
+  const Gap& gap = gaps_.front();
+  if (location.segment < gap.first_index || block->segment_last_index > gap.last_index ||
+      block->segment_size != signed_segment_->size ||
+      segment_.blocks.size() >= signed_segment_->block_count ||
+      location.offset != segment_.get_size() || location.size != block->records.size()) {
+    return shorten_gap(get_value(signed_segment_->first_index));
   }
   store_block(*block);
 }
@@ -156,6 +223,13 @@ void OutputFetcher::start_slice(std::uint64_t first_index, std::uint64_t last_in
 }
 
 void OutputFetcher::store_block(const CopiedBlock& block) {
+  // Retention keeps the newest segment, whatever its size.
+  const std::uint64_t newer_bytes = gaps_.front().newer_bytes + fetched_bytes_;
+  if (newer_bytes != 0 &&
+      newer_bytes + block.segment_size > context_->options.output_retention_bytes) {
+    return shorten_gap(0);
+  }
+  pass_deadline_ += pass_timeout_.get_delay() / kMinBlocksPerTimeout;
   is_incomplete_ = true;
   if (!file_) {
     file_.emplace(blocks_path_, O_WRONLY | O_CREAT | O_TRUNC);
@@ -167,6 +241,13 @@ void OutputFetcher::store_block(const CopiedBlock& block) {
   if (segment_.blocks.size() % kBlocksPerSync == 0) file_->sync_data();
   if (segment_.get_size() < block.segment_size) return;
 
+  if (signed_segment_ && describe_segment(segment_, block_digests_) != signed_segment_) {
+    context_->report_event(fmt::format(
+        "cannot fetch the output of indexes {} to {} from engine-{}: it does not have the signed "
+        "digest",
+        segment_.first_index, segment_.last_index, get_value(sources_.front().get_id())));
+    return shorten_gap(get_value(signed_segment_->first_index));
+  }
   install_output_segment(*context_, segment_, block_digests_, blocks_path_);
   context_->fetched_segments.push_value(segment_);
   context_->report_event(fmt::format("fetched the output of indexes {} to {}", segment_.first_index,
@@ -188,6 +269,7 @@ void OutputFetcher::shorten_gap(std::uint64_t end_index) {
 void OutputFetcher::discard_segment() {
   file_.reset();
   segment_ = {};
+  signed_segment_.reset();
   block_digests_.clear();
   requested_count_ = slice_first_index_ = 0;
   std::error_code ignored_error;

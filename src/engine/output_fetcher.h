@@ -6,8 +6,9 @@
 
 namespace slotlog::engine {
 
-// Fills the gaps in the stored output below a restored snapshot, newest first. It stores only
-// blocks that both peers confirm. An attempt visits each gap once.
+// Fills the gaps in the stored output below a restored snapshot, newest first. An attempt has three
+// passes over the gaps. The first stores the blocks that both peers confirm. Each other one stores
+// those segments of one peer that another engine has signed.
 class OutputFetcher {
  public:
   // `context` and the two `peers` must outlive this object.
@@ -30,11 +31,15 @@ class OutputFetcher {
   };
 
   void advance_attempt(MonotonicTime now);
+  void start_pass();
+  void end_attempt(MonotonicTime now);
+  [[nodiscard]] bool have_sources_reached_gap(MonotonicTime now) const;
   [[nodiscard]] std::deque<Gap> list_gaps() const;
   [[nodiscard]] protocol::OutputBlockRead make_request(std::uint64_t block_number) const;
   void request_blocks(MonotonicTime now);
   bool take_copies();
   void compare_copies(ByteSpan first_bytes, ByteSpan second_bytes);
+  void check_single_copy(ByteSpan bytes);
   void start_slice(std::uint64_t first_index, std::uint64_t last_index);
   void store_block(const CopiedBlock& block);
   // Ends the current segment, and continues with the part of its gap below `end_index`.
@@ -48,14 +53,24 @@ class OutputFetcher {
   std::uint64_t restored_index_ = 0;
   MonotonicTime attempt_time_ = MonotonicTime::max();
   Backoff attempt_interval_{std::chrono::seconds(1), std::chrono::minutes(10)};
-  // From a restore or a stored block until an attempt ends without an error.
+  // From a restore or a stored block until an attempt ends without an error or a timeout.
   bool is_incomplete_ = false;
 
-  // Of the current attempt, newest first.
+  // The sources of the current pass, and of the attempt's later ones.
+  std::span<SnapshotPeer> sources_;
+  std::deque<std::span<SnapshotPeer>> later_sources_;
+  // Each stored block extends it, so that a faulty peer cannot prevent the later passes.
+  MonotonicTime pass_deadline_{};
+  Backoff pass_timeout_{kPeerConnectTimeout, std::chrono::minutes(10)};
+  bool has_pass_response_ = false;
+  bool has_attempt_timed_out_ = false;
+  // Of the current pass, newest first.
   std::deque<Gap> gaps_;
   std::uint64_t fetched_bytes_ = 0;
   // Unless 0, the current segment is the OutputSlice from this index to the end of the gap.
   std::uint64_t slice_first_index_ = 0;
+  // In a pass with one source, what the second engine has signed for the current segment.
+  std::optional<protocol::OutputDescriptor> signed_segment_;
   // The blocks that `file_` has so far.
   OutputSegment segment_;
   std::vector<BlockDigest> block_digests_;

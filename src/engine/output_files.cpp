@@ -23,6 +23,8 @@ constexpr std::string_view kIndexExtension = ".index";
 constexpr std::string_view kIndexCopyExtension = ".index-copy";
 // A list of BlockDigests. It is not synced, because the OutputScrubber restores it.
 constexpr std::string_view kDigestsExtension = ".digests";
+// It is not synced either, because each start requests the votes again.
+constexpr std::string_view kVotesExtension = ".votes";
 constexpr std::size_t kMaxDamagedBlockCount = 64;
 constexpr std::size_t kWriteSize = 1024 * 1024;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
@@ -43,9 +45,14 @@ bool is_resource_error(const std::error_code& code) {
 void remove_files(const Context& context, const std::filesystem::path& directory,
                   std::uint64_t first_index) {
   const std::lock_guard lock(context.output_file_mutex);
-  if (directory.filename() == kDirectoryName) context.expected_segments.erase(first_index);
-  std::filesystem::remove(make_indexed_path(directory, first_index, kDigestsExtension));
-  std::filesystem::remove(make_indexed_path(directory, first_index, kIndexCopyExtension));
+  if (directory.filename() == kDirectoryName) {
+    const std::lock_guard set_lock(context.expected_segments_mutex);
+    context.expected_segments.erase(first_index);
+  }
+  for (const std::string_view extension :
+       {kVotesExtension, kDigestsExtension, kIndexCopyExtension}) {
+    std::filesystem::remove(make_indexed_path(directory, first_index, extension));
+  }
   remove_file_durably(make_indexed_path(directory, first_index, kIndexExtension));
   std::filesystem::remove(make_indexed_path(directory, first_index, kBlocksExtension));
 }
@@ -87,6 +94,10 @@ std::filesystem::path get_digests_path(const Context& context, std::uint64_t fir
   return make_indexed_path(context.directory / kDirectoryName, first_index, kDigestsExtension);
 }
 
+std::filesystem::path get_votes_path(const Context& context, std::uint64_t first_index) {
+  return make_indexed_path(context.directory / kDirectoryName, first_index, kVotesExtension);
+}
+
 // Requires Context::output_file_mutex.
 void write_digests(const Context& context, std::uint64_t first_index,
                    std::span<const BlockDigest> digests) {
@@ -116,6 +127,7 @@ void write_index(const Context& context, const OutputSegment& segment,
       context.directory / kDirectoryName, segment.first_index,
       storage::encode_envelope(storage::EnvelopeType::kOutputIndex,
                                IndexFile{context.config.cluster_id, segment.last_index, blocks}));
+  const std::lock_guard set_lock(context.expected_segments_mutex);
   context.expected_segments[segment.first_index] = segment.last_index;
 }
 
@@ -146,7 +158,7 @@ std::vector<std::uint64_t> list_output_segments(const Context& context) {
 
 std::vector<std::uint64_t> list_expected_segments(const Context& context) {
   std::vector<std::uint64_t> indexes;
-  const std::lock_guard lock(context.output_file_mutex);
+  const std::lock_guard lock(context.expected_segments_mutex);
   indexes.reserve(context.expected_segments.size());
   for (const auto& segment : context.expected_segments) indexes.push_back(segment.first);
   return indexes;
@@ -198,16 +210,41 @@ bool is_block_intact(const Context& context, const BlockLocation& location) try 
   return false;
 }
 
+ByteVector read_output_votes(const Context& context, std::uint64_t first_index) {
+  ByteVector votes =
+      read_checksummed_file(get_votes_path(context, first_index)).value_or(ByteVector());
+  votes.resize(protocol::kReplicaCount * protocol::get_encoded_size(protocol::OutputVote{}));
+  return votes;
+}
+
+// It takes no Context::output_file_mutex, so that it does not wait for the writer's syncs.
+void write_output_vote(const Context& context, const protocol::OutputVote& vote) {
+  const std::uint64_t first_index = get_value(vote.segment.first_index);
+  const std::filesystem::path path = get_votes_path(context, first_index);
+  ByteVector bytes;
+  protocol::append_value(bytes, vote);
+  File(path, O_WRONLY | O_CREAT).write_at(get_value(vote.signer) * bytes.size(), bytes);
+  std::unique_lock lock(context.expected_segments_mutex);
+  if (context.expected_segments.contains(first_index)) return;
+  lock.unlock();
+  std::filesystem::remove(path);
+}
+
+std::vector<BlockDigest> load_block_digests(const Context& context, std::uint64_t first_index) {
+  const ByteVector bytes =
+      read_checksummed_file(get_digests_path(context, first_index)).value_or(ByteVector());
+  std::vector<BlockDigest> digests;
+  protocol::visit_list<BlockDigest>(bytes,
+                                    [&](const BlockDigest& digest) { digests.push_back(digest); });
+  return digests;
+}
+
 std::optional<crypto::Digest> find_block_digest(const Context& context,
                                                 const BlockLocation& location) {
-  const ByteVector bytes =
-      read_checksummed_file(get_digests_path(context, location.segment)).value_or(ByteVector());
-  std::optional<crypto::Digest> digest;
-  protocol::visit_list<BlockDigest>(bytes, [&](const BlockDigest& stored) {
-    if (stored.offset == location.offset && stored.checksum == location.checksum)
-      digest = stored.digest;
-  });
-  return digest;
+  for (const BlockDigest& stored : load_block_digests(context, location.segment)) {
+    if (stored.matches_location(location)) return stored.digest;
+  }
+  return std::nullopt;
 }
 
 void repair_block_digests(const Context& context, const OutputSegment& segment,
@@ -225,6 +262,7 @@ std::optional<std::uint64_t> take_lost_segment(const Context& context, std::uint
   if (has_index()) return std::nullopt;
   const std::lock_guard lock(context.output_file_mutex);
   if (has_index()) return std::nullopt;
+  const std::lock_guard set_lock(context.expected_segments_mutex);
   const auto segment = context.expected_segments.extract(first_index);
   return segment ? std::optional(segment.mapped()) : std::nullopt;
 }
@@ -344,7 +382,7 @@ std::vector<OutputSegment> OutputFiles::recover_segments(std::uint64_t restored_
       segments.push_back(std::move(*segment));
     }
   }
-  const std::lock_guard lock(context_->output_file_mutex);
+  const std::lock_guard lock(context_->expected_segments_mutex);
   context_->expected_segments.clear();
   for (const OutputSegment& segment : segments)
     context_->expected_segments[segment.first_index] = segment.last_index;

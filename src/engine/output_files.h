@@ -39,6 +39,12 @@ struct BlockRead {
 [[nodiscard]] std::shared_ptr<const OutputBlock> load_block(const Context& context,
                                                             const BlockLocation& location);
 [[nodiscard]] bool is_block_intact(const Context& context, const BlockLocation& location);
+// A list of OutputVotes, indexed by signer. A missing one is all zeros.
+[[nodiscard]] ByteVector read_output_votes(const Context& context, std::uint64_t first_index);
+// Has no effect unless its segment is stored.
+void write_output_vote(const Context& context, const protocol::OutputVote& vote);
+[[nodiscard]] std::vector<BlockDigest> load_block_digests(const Context& context,
+                                                          std::uint64_t first_index);
 // Nothing if the segment's file of digests lacks the block, as in the files of 0.3.0.
 [[nodiscard]] std::optional<crypto::Digest> find_block_digest(const Context& context,
                                                               const BlockLocation& location);

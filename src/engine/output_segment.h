@@ -29,6 +29,10 @@ struct BlockDigest {
   std::uint64_t offset = 0;
   std::uint64_t checksum = 0;
   crypto::Digest digest{};
+
+  [[nodiscard]] bool matches_location(const BlockLocation& location) const {
+    return offset == location.offset && checksum == location.checksum;
+  }
 };
 
 inline BlockDigest compute_block_digest(const BlockLocation& location, ByteSpan records) {

@@ -83,7 +83,9 @@ void SnapshotManager::maintain_output(MonotonicTime now) {
   is_deleting_output_ = false;
   output_fetcher_.poll_fetch(now);
   output_repairer_.poll_repair(now);
-  if (now >= tick_time_) output_scrubber_.poll_scrub(now);
+  if (now < tick_time_) return;
+  output_scrubber_.poll_scrub(now);
+  for (OutputVoteCollector& collector : vote_collectors_) collector.poll_votes(now);
 }
 
 std::size_t SnapshotManager::poll_links(MonotonicTime now) {
@@ -94,7 +96,10 @@ std::size_t SnapshotManager::poll_links(MonotonicTime now) {
     servers_.insert_or_assign(peer, SnapshotServer(std::move(*link), *context_, store_));
   }
   std::size_t work_count = 0;
-  for (auto& [peer, server] : servers_) work_count += server.serve_requests(now, read_buffer_);
+  const std::uint64_t verified_index = is_output_restored() ? correct_index_ : 0;
+  for (auto& [peer, server] : servers_) {
+    work_count += server.serve_requests(now, verified_index, read_buffer_);
+  }
   for (SnapshotPeer& peer : peers_) work_count += peer.poll_peer(now, read_buffer_);
   return work_count;
 }

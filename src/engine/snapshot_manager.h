@@ -7,6 +7,7 @@
 #include "engine/output_fetcher.h"
 #include "engine/output_repairer.h"
 #include "engine/output_scrubber.h"
+#include "engine/output_vote_collector.h"
 #include "engine/polling_thread.h"
 #include "engine/replicated_state.h"
 #include "engine/snapshot_peer.h"
@@ -125,6 +126,8 @@ class SnapshotManager {
   OutputFetcher output_fetcher_{*context_, peers_};
   OutputScrubber output_scrubber_{*context_, output_fetcher_};
   OutputRepairer output_repairer_{*context_, peers_};
+  std::array<OutputVoteCollector, 2> vote_collectors_{
+      {{*context_, peers_[0]}, {*context_, peers_[1]}}};
   std::map<std::uint32_t, SnapshotServer> servers_;
   // For the stored snapshots.
   std::vector<protocol::SnapshotVote> accepted_votes_;

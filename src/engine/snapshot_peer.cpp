@@ -149,6 +149,23 @@ void SnapshotPeer::handle_message(const OutputRangeCopy& copy, MonotonicTime /*n
 
 void SnapshotPeer::request_output_block(const OutputBlockRead& request) { send_request(request); }
 
+void SnapshotPeer::request_output_vote(const OutputVoteRead& request) {
+  vote_request_index_ = request.first_index;
+  output_vote_.reset();
+  send_request(request);
+}
+
+std::optional<OutputVote> SnapshotPeer::take_output_vote() {
+  vote_request_index_.reset();
+  return std::exchange(output_vote_, std::nullopt);
+}
+
+void SnapshotPeer::handle_message(const OutputVote& vote, MonotonicTime /*now*/) {
+  if (vote.segment.first_index != vote_request_index_) return;
+  vote_request_index_.reset();
+  if (vote.signer == peer_) output_vote_ = vote;
+}
+
 void SnapshotPeer::send_request(const SnapshotRequest& request) {
   link::Link& link = *channel_.get_link();
   link.send(encode_message<SnapshotRequest>(request, send_buffer_));

@@ -78,8 +78,15 @@ class SnapshotPeer {
   bool seek_output_copy(const protocol::OutputBlockRead& request);
   // Returns the bytes of the answer that seek_output_copy() has found.
   [[nodiscard]] ByteVector take_output_copy();
+  // Requires is_reachable().
+  void request_output_vote(const protocol::OutputVoteRead& request);
+  [[nodiscard]] bool is_vote_pending() const { return vote_request_index_.has_value(); }
+  // Ends the request. Nothing unless the answer names this peer as its signer.
+  [[nodiscard]] std::optional<protocol::OutputVote> take_output_vote();
+  [[nodiscard]] protocol::ReplicaId get_id() const { return peer_; }
 
  private:
+  void handle_message(const protocol::OutputVote& vote, MonotonicTime now);
   void send_request(const protocol::SnapshotRequest& request);
   void handle_message(const protocol::OutputRangeCopy& copy, MonotonicTime now);
   void handle_message(const protocol::OutputOffer& offer, MonotonicTime /*now*/) {
@@ -119,6 +126,8 @@ class SnapshotPeer {
   std::optional<protocol::OutputOffer> output_offer_;
   std::optional<protocol::OutputRangeRead> range_request_;
   ByteVector range_records_;
+  std::optional<protocol::LogIndex> vote_request_index_;
+  std::optional<protocol::OutputVote> output_vote_;
   ByteVector send_buffer_;
 };
 

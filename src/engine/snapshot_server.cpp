@@ -1,5 +1,6 @@
 #include "engine/snapshot_server.h"
 
+#include "engine/output_votes.h"
 #include "protocol/codec.h"
 
 namespace slotlog::engine {
@@ -29,7 +30,9 @@ void SnapshotServer::publish_status(const ByteVector& status, const OutputOffer&
   link_->flush();
 }
 
-std::size_t SnapshotServer::serve_requests(MonotonicTime now, ring::ReadBuffer& read_buffer) {
+std::size_t SnapshotServer::serve_requests(MonotonicTime now, std::uint64_t verified_index,
+                                           ring::ReadBuffer& read_buffer) {
+  verified_index_ = verified_index;
   std::size_t request_count = 0;
   for (; request_count < kRequestsPerPass && !copy_limiter_.is_overdrawn(now); ++request_count) {
     const std::optional<ByteSpan> record = link_->receive(read_buffer);
@@ -74,6 +77,17 @@ void SnapshotServer::serve_read(const OutputRangeRead& request, MonotonicTime /*
   const ByteVector records = output_copier_.copy_range(request);
   charge_copy(start_time);
   link_->send(encode_message<SnapshotResponse>(OutputRangeCopy{request, records}, send_buffer_));
+}
+
+void SnapshotServer::serve_read(const OutputVoteRead& request, MonotonicTime /*now*/) try {
+  const MonotonicTime start_time = MonotonicTime::clock::now();
+  const OutputVote vote =
+      sign_output_segment(*context_, get_value(request.first_index), verified_index_)
+          .value_or(OutputVote{.segment = {.first_index = request.first_index}});
+  charge_copy(start_time);
+  link_->send(encode_message<SnapshotResponse>(vote, send_buffer_));
+} catch (const std::system_error&) {
+  return;  // The peer asks again later.
 }
 
 void SnapshotServer::charge_copy(MonotonicTime start_time) {

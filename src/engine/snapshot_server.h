@@ -16,15 +16,16 @@ class SnapshotServer {
  public:
   // The references must outlive the server.
   SnapshotServer(std::unique_ptr<link::Link> link, const Context& context, SnapshotStore& store)
-      : link_(std::move(link)), store_(&store), output_copier_(context) {
+      : link_(std::move(link)), context_(&context), store_(&store), output_copier_(context) {
     link_->set_refusal_counters(context.get_refusal_counters(link_->get_peer()));
   }
 
   // Sends an encoded SnapshotStatus and `offer` if either has changed or they are due again.
   void publish_status(const ByteVector& status, const protocol::OutputOffer& offer,
                       MonotonicTime now);
-  // Returns a work count.
-  std::size_t serve_requests(MonotonicTime now, ring::ReadBuffer& read_buffer);
+  // It signs no output above `verified_index`. Returns a work count.
+  std::size_t serve_requests(MonotonicTime now, std::uint64_t verified_index,
+                             ring::ReadBuffer& read_buffer);
   [[nodiscard]] const link::Link& get_link() const { return *link_; }
   [[nodiscard]] bool is_closed() const { return link_->is_closed(); }
 
@@ -32,10 +33,13 @@ class SnapshotServer {
   void serve_read(const protocol::SnapshotRead& request, MonotonicTime now);
   void serve_read(const protocol::OutputBlockRead& request, MonotonicTime now);
   void serve_read(const protocol::OutputRangeRead& request, MonotonicTime now);
+  void serve_read(const protocol::OutputVoteRead& request, MonotonicTime now);
   void charge_copy(MonotonicTime start_time);
 
   std::unique_ptr<link::Link> link_;
+  const Context* context_;
   SnapshotStore* store_;
+  std::uint64_t verified_index_ = 0;
   OutputCopier output_copier_;
   // One request may scan a whole segment, so copying gets at most half of the thread's time.
   RateLimiter copy_limiter_;

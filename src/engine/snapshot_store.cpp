@@ -98,6 +98,13 @@ ByteVector encode_header(const Context& context, const SnapshotCertificate& cert
 
 }  // namespace
 
+bool is_index_kept(const Context& context, std::uint64_t cluster_generation, LogIndex index) try {
+  return get_value(index) < config::find_first_reassigned_index(context.config, cluster_generation)
+                                .value_or(UINT64_MAX);
+} catch (const InputError&) {
+  return false;  // cluster.toml does not have that generation.
+}
+
 bool verify_vote(const Context& context, std::uint64_t cluster_generation,
                  const SnapshotDescriptor& snapshot, const SnapshotSignature& signature) {
   const auto key = context.find_public_key({link::Role::kEngine, get_value(signature.signer)});
@@ -110,9 +117,8 @@ bool verify_certificate(const Context& context, const SnapshotCertificate& certi
   const auto& [first, second] = certificate.signatures;
   const auto verify = std::bind_front(verify_vote, std::cref(context),
                                       certificate.cluster_generation, certificate.snapshot);
-  return certificate.cluster_generation <= context.config.generation &&
-         first.signer != second.signer && verify(first) && verify(second) &&
-         is_kept_by_recovery(context, certificate);
+  return first.signer != second.signer && verify(first) && verify(second) &&
+         is_index_kept(context, certificate.cluster_generation, get_index(certificate));
 }
 
 SnapshotStore::SnapshotStore(const Context& context)

@@ -9,6 +9,10 @@
 
 namespace slotlog::engine {
 
+// Whether the entries up to `index` of `cluster_generation`, which a peer may have chosen, are in
+// the present log.
+[[nodiscard]] bool is_index_kept(const Context& context, std::uint64_t cluster_generation,
+                                 protocol::LogIndex index);
 // Whether two different engines signed the certificate with their current keys, and operator
 // recovery has kept the entries of its snapshot.
 [[nodiscard]] bool verify_certificate(const Context& context,

@@ -18,6 +18,7 @@ enum class Domain : std::uint8_t {
   kChainOfBlocks = 9,
   kReadOutput = 16,
   kSnapshot = 17,
+  kOutputSegment = 18,
   kCommand = 20,
   kExtract = 24,
   kExtractedOrders = 25,

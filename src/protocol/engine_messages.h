@@ -183,11 +183,38 @@ struct OutputOffer {
   bool operator==(const OutputOffer&) const = default;
 };
 
-using SnapshotRequest = std::variant<SnapshotRead, OutputBlockRead, OutputRangeRead>;
+// A segment of stored output.
+struct OutputDescriptor {
+  LogIndex first_index{};
+  LogIndex last_index{};
+  std::uint64_t block_count = 0;
+  std::uint64_t size = 0;
+  // Of the location and the digest of each block.
+  crypto::Digest digest{};
+
+  bool operator==(const OutputDescriptor&) const = default;
+};
+
+// Signed over make_segment_statement().
+struct OutputVote {
+  OutputDescriptor segment;
+  std::uint64_t cluster_generation = 0;
+  ReplicaId signer{};
+  crypto::Signature signature{};
+};
+
+// The answer is an OutputVote. It has only `first_index` if the sender does not sign that segment.
+struct OutputVoteRead {
+  LogIndex first_index{};
+};
+
+using SnapshotRequest =
+    std::variant<SnapshotRead, OutputBlockRead, OutputRangeRead, OutputVoteRead>;
 using SnapshotResponse = std::variant<SnapshotStatus, SnapshotChunk, LegacyBoundary,
-                                      OutputBlockCopy, OutputRangeCopy, OutputOffer>;
+                                      OutputBlockCopy, OutputRangeCopy, OutputOffer, OutputVote>;
 
 ByteVector make_output_statement(FirmId firm, ByteSpan channel_binding);
+ByteVector make_segment_statement(const ClusterId& cluster, const OutputDescriptor& segment);
 ByteVector make_snapshot_statement(const ClusterId& cluster, const SnapshotDescriptor& snapshot);
 
 }  // namespace slotlog::protocol

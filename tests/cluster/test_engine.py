@@ -49,6 +49,15 @@ def list_snapshots(exchange: Exchange, engine_id: int) -> list[Path]:
     return sorted(exchange.get_directory(engine_id).glob("snapshots/*.snapshot"))[1:]
 
 
+def wait_until_output_signed(exchange: Exchange, engine_id: int) -> None:
+    """Requires an idle log and a snapshot interval of 2000."""
+    index = exchange.read_report(engine_id)["applied_index"]
+    exchange.wait_for_value("snapshot_index", index - index % 2000, engine_id)
+    wait_until(lambda: all(path.with_suffix(".votes").exists()
+                           for path in exchange.get_directory(engine_id).glob("output/*.index")),
+               f"engine {engine_id} has a signature of each output segment")
+
+
 @pytest.mark.smoke
 @pytest.mark.parametrize("transport, pair_path", [("shm", "signed"), ("network", "unsigned")])
 def test_leader_host_and_a_memory_node_killed(cluster: Cluster, exchange: Exchange,
@@ -212,9 +221,7 @@ def test_engines_continue_after_two_replicas_trimmed_without_them(cluster: Clust
 
 @pytest.mark.parametrize("transport, host_groups, damages_index_file", [
     ("shm", [(0,), (1,), (2,)], False), ("network", [(0,), (1,), (2,)], False),
-    ("shm", [(1,), (0,)], True),
-    pytest.param("shm", [(0, 1)], False, marks=pytest.mark.xfail(
-        reason="one copy of the output cannot be verified", raises=AssertionError, strict=True))])
+    ("shm", [(1,), (0,)], True), ("shm", [(0, 1)], False), ("network", [(0, 1)], False)])
 def test_output_survives_the_loss_of_engine_files(cluster: Cluster,
                                                   host_groups: list[tuple[int, ...]],
                                                   damages_index_file: bool) -> None:
@@ -237,6 +244,8 @@ def test_output_survives_the_loss_of_engine_files(cluster: Cluster,
     if damages_index_file:
         min((exchange.get_directory(0) / "output").glob("*.index")).write_bytes(b"damaged")
     for host_ids in host_groups:
+        if len(host_ids) == 2:
+            wait_until_output_signed(exchange, *(set(REPLICA_IDS) - set(host_ids)))
         exchange.stop_engines(*host_ids)
         for host_id in host_ids:
             shutil.rmtree(exchange.get_directory(host_id))

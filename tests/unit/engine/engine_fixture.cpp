@@ -2,6 +2,7 @@
 
 #include "base/whole_file.h"
 #include "config/config_file.h"
+#include "config/key_file.h"
 #include "config/layout.h"
 #include "engine/indexed_files.h"
 
@@ -67,6 +68,13 @@ std::filesystem::path EngineTest::get_output_path(std::uint32_t replica, std::ui
   return make_indexed_path(get_engine_directory(replica) / "output", first_index, extension);
 }
 
+void EngineTest::remove_output_votes(std::uint32_t replica) {
+  hosts_.at(replica).engine.reset();
+  for (const std::uint64_t first_index : list_output_indexes(replica)) {
+    std::filesystem::remove(get_output_path(replica, first_index, ".votes"));
+  }
+}
+
 void EngineTest::wipe_host(std::uint32_t replica, std::uint64_t snapshot_index) {
   hosts_.at(replica).engine.reset();
   hosts_.at(replica).first_index = snapshot_index + 1;
@@ -76,6 +84,21 @@ void EngineTest::wipe_host(std::uint32_t replica, std::uint64_t snapshot_index) 
 void EngineTest::wait_for_reports(std::uint32_t replica, std::uint64_t report_count) {
   const std::uint64_t end_count = hosts_.at(replica).report_count + report_count;
   run_until([&] { return hosts_.at(replica).report_count >= end_count; });
+}
+
+void EngineTest::wait_until_healthy(std::uint32_t replica) {
+  wait_for_reports(replica, 3);
+  const protocol::EngineReport& report = hosts_.at(replica).report;
+  run_until([&] { return report.state == EngineState::kRunning && report.peer_count == 2; });
+}
+
+void EngineTest::replace_engine_key(std::uint32_t id) {
+  const auto path = config::get_key_path(config_.directory, {link::Role::kEngine, id});
+  const crypto::SecretKey key = crypto::SecretKey::generate_key();
+  std::filesystem::remove(path);
+  config::write_key_file(path, key);
+  config_.public_keys[get_value(link::Role::kEngine)].at(id) = key.get_public_key();
+  config::save_cluster_config(config_);
 }
 
 void EngineTest::run_step() {

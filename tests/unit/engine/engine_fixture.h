@@ -74,6 +74,10 @@ class EngineTest : public testing::Test {
   [[nodiscard]] std::filesystem::path get_output_path(std::uint32_t replica,
                                                       std::uint64_t first_index,
                                                       std::string_view extension = ".output") const;
+  // The mock replicas refuse the new key.
+  void replace_engine_key(std::uint32_t id);
+  // Stops the engine, whose output then has no signatures, like that of 0.3.0.
+  void remove_output_votes(std::uint32_t replica);
   // The replica then has the log only after `snapshot_index`.
   void wipe_host(std::uint32_t replica, std::uint64_t snapshot_index);
 
@@ -84,6 +88,8 @@ class EngineTest : public testing::Test {
     ASSERT_TRUE(client::run_until(condition, [this] { run_step(); }));
   }
   void wait_for_reports(std::uint32_t replica, std::uint64_t report_count);
+  // Waits for a new report that `wait-healthy` would accept.
+  void wait_until_healthy(std::uint32_t replica);
   // Extends the log, and waits until every running engine has applied it and accepted its snapshot.
   void commit_up_to(std::uint64_t index);
   // Waits until the stream has delivered its firm's messages up to the end of the log.

@@ -46,12 +46,6 @@ class OutputRepairTest : public EngineTest {
     return bytes;
   }
 
-  void wait_until_healthy(std::uint32_t replica) {
-    wait_for_reports(replica, 3);
-    const protocol::EngineReport& report = hosts_.at(replica).report;
-    run_until([&] { return report.state == EngineState::kRunning && report.peer_count == 2; });
-  }
-
   ByteVector expected_records_;
 };
 

@@ -2,7 +2,6 @@
 
 #include "base/whole_file.h"
 #include "config/config_file.h"
-#include "config/key_file.h"
 #include "config/layout.h"
 #include "config/link_setup.h"
 #include "engine/indexed_files.h"
@@ -147,6 +146,8 @@ TEST_F(SnapshotTest, OutputThatDiffersBetweenThePeersIsNotFetched) {
 
   wipe_host(2, 300);
   for (Host& host : hosts_) host.first_index = 301;
+  remove_output_votes(1);
+  start_engine(1);
   start_engine(2);
   run_until([&] {
     const std::vector<std::uint64_t> indexes = list_output_indexes(2);
@@ -230,6 +231,8 @@ TEST_F(SnapshotTest, AnEngineLagsUntilASlowPeerHasSuppliedItsOutput) {
   run_until([&] { return get_status(2).applied_index == 150; });
   wipe_host(1, 300);
   for (const std::uint32_t replica : {0, 1}) hosts_.at(replica).first_index = 301;
+  remove_output_votes(0);
+  start_engine(0);
   start_engine(1);
   const auto is_healthy = [&] {
     return hosts_[1].report.state == EngineState::kRunning && hosts_[1].report.peer_count == 2;
@@ -378,14 +381,7 @@ TEST_F(SnapshotTest, CertificatesAreRenewedAfterEveryKeyIsReplaced) {
   for (Host& host : hosts_) host.engine.reset();
   const auto older_file = read_whole_file(get_snapshot_path(0, 300));
   const auto newer_file = read_whole_file(get_snapshot_path(0, 400));
-  for (std::uint32_t id = 0; id < hosts_.size(); ++id) {
-    const auto path = config::get_key_path(config_.directory, {link::Role::kEngine, id});
-    const crypto::SecretKey key = crypto::SecretKey::generate_key();
-    std::filesystem::remove(path);
-    config::write_key_file(path, key);
-    config_.public_keys[get_value(link::Role::kEngine)].at(id) = key.get_public_key();
-  }
-  config::save_cluster_config(config_);
+  for (std::uint32_t id = 0; id < hosts_.size(); ++id) replace_engine_key(id);
   start_engines();
   run_until([&] {
     return read_whole_file(get_snapshot_path(0, 300)) != older_file &&
