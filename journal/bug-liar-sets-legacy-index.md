@@ -10,7 +10,7 @@ output.
 **Fix.** It suffices only if the other peer answers, and has neither the index nor a later snapshot.
 
 **Open.** If two engines have lost their files of 0.2.0, `close-day` logs the third's value. No other record could
-contradict it.
+contradict it. See [the limits](inherent-limits.md#one-engines-files-prove-nothing).
 
 **Cost.** Until the first close after the upgrade, a wiped engine that must replay entries of 0.2.0 waits for both
 peers.

@@ -10,6 +10,6 @@ the snapshot.
 
 **Open.** Accepting one signature in that state [let a liar choose the state](bug-snapshot-of-one-signer.md), and was
 undone. The retired key may be stolen, and a wiped engine does not know it. An operator who trusts the surviving host
-can copy its snapshot file.
+can copy its snapshot file. See [the limits](inherent-limits.md#one-engines-files-prove-nothing).
 
 **Tests.** `test_engines_with_new_keys_restore_the_snapshot_of_the_recovered_host` is expected to fail without the copy.

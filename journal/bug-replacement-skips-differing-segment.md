@@ -10,8 +10,7 @@ turn ended streams as `kNotRetained`.
 **Fix.** Where the copies differ, it fetches their intersection, which each peer encodes as an `OutputSlice`. A peer with a
 damaged block confirms the other's records by its [stored digest](bug-damaged-peer-confirms-forged-block.md). Differing copies are logged.
 
-**Open.** Until the [scrubber](bug-output-is-not-scrubbed.md) repairs it, a segment is still skipped if both copies of a peer's index are damaged,
-or if a block is damaged where the boundaries differ too.
+If a peer cannot confirm a block, the other's copy needs [a second signature](bug-only-copy-of-output-is-not-fetched.md).
 
 **Cost.** A peer reads its whole segment for each slice. Copying gets at most half of the snapshot thread's time.
 

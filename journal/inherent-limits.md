@@ -59,6 +59,31 @@ The premise is that the replicas' disks are the only source; an archive can stil
 ensure is that the gap is an error and never a skip (`test_subscriber_behind_the_log_gets_an_error`), and that
 [one liar cannot cause it](bug-one-offer-forces-installation.md).
 
+## One engine's files prove nothing
+
+Let engines B and C have no files, and let the log be trimmed. In one run A is correct and offers the true snapshot. In another
+A lies, and offers the snapshot that other trimmed entries would have produced. B and C can tell the runs apart only by something that
+A cannot produce: another engine's signature. If they accept in the first run, they accept in the second, and then all three send
+false output. So they wait in both. The same holds for a segment of output.
+
+| Case | Why there is no second signature |
+|---|---|
+| B and C have new keys | A key is replaced because its holder may be faulty. That holder and A are two liars who never ran at the same time, which the cluster must survive. A signature has no trusted date |
+| Output that no peer had signed: 0.3.0 stored it, or the peers failed first | They can no longer compute it |
+
+The premise is that the signatures are not in the log, whose order would date them. Logging them needs a new entry type, which was not built.
+
+The last legacy index has the same two runs if only A has files of 0.2.0, even with the whole log: each index gives a valid replay.
+Here the engines continue with A's value, so a liar can choose among those replays, though no other output. The only safe alternative is
+to wait for an operator, also when A is correct. Both outcomes need faults on two engines between the upgrade and its first close.
+
+## A log of 0.2.0 does not show whether 0.3.0 replayed it
+
+Release 0.3.0 logged nothing when it replayed entries of 0.2.0 by its own rules. Take one cluster whose engines it ran, and one whose
+engines it never ran, with no later entry. Their firms got different output. After the loss of all engines' files the two have the same bytes,
+so any rule reproduces at most one of the outputs. The engines reproduce that of 0.2.0, and report the assumption. Waiting instead
+would also stop each cluster of 0.2.0 that starts its first engine.
+
 ## A new rate limit does not bind accepted orders
 
 A session without a limit accepts 256 orders at once. Let a limit of 10 per second commit while they are in transit. If the replicas

@@ -99,9 +99,11 @@ void OutputHistory::insert_segment(const OutputSegment& segment) {
   apply_retention();
 }
 
-// Indexes do not show a gap, because a range of entries without output has no segment.
+// Indexes alone do not show a gap, because a range of entries without output has no segment.
 std::uint64_t OutputHistory::find_segment_before_gap() const {
   std::uint64_t segment = 0;
+  // All output from this index on is stored.
+  std::uint64_t gap_end_index = 0;
   for (const Firm& firm : firms_) {
     std::uint64_t next_sequence = firm.open_block->first_sequence;
     auto block = firm.sealed_blocks.rbegin();
@@ -109,6 +111,15 @@ std::uint64_t OutputHistory::find_segment_before_gap() const {
       next_sequence = block->first_sequence;
     }
     if (block != firm.sealed_blocks.rend()) segment = std::max(segment, block->segment);
+    if (next_sequence == 1) continue;
+    gap_end_index = std::max(gap_end_index, block == firm.sealed_blocks.rbegin() ? open_segment_.first_index : std::prev(block)->segment);
+  }
+  // Any range of entries below `gap_end_index` that has no segment may have the missing messages.
+  for (std::size_t number = 0; number < segments_.size(); ++number) {
+    const std::uint64_t next_index = number + 1 < segments_.size() ? segments_[number + 1].first_index : open_segment_.first_index;
+    if (segments_[number].last_index + 1 < next_index && next_index <= gap_end_index) {
+      segment = std::max(segment, segments_[number].first_index);
+    }
   }
   return segment;
 }

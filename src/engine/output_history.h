@@ -97,7 +97,7 @@ class OutputHistory {
   DayHistory days_;
   OutputSegment open_segment_;
   std::deque<StoredSegment> segments_;
-  // The first index of the newest segment after which a firm's sequences have a gap, or 0.
+  // The first index of the newest segment after which a firm's sequences may have a gap, or 0.
   std::uint64_t segment_before_gap_ = 0;
   std::uint64_t stored_bytes_ = 0;
   // In file order. It includes every block that has not been written.
