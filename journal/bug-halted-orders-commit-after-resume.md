@@ -8,10 +8,12 @@ has this bug.
 **Cause.** The gateway asked the replicas about the halt for each order, with two requests. They drop a slot's requests beyond
 200 per second. The orders waited for the next heartbeat, up to 1 s later, and a resume submitted them.
 
-**Fix.** `query_halt()` sends one request, at most 100 times per second, and counts as a heartbeat. One query covers all orders
+**Fix.** `query_halt()` sends one request, at most 1,000 times per second, and counts as a heartbeat. The replicas have a separate limit
+for it. One query covers all orders
 that have arrived. An unanswered one is repeated after 50 ms, with exponential backoff.
 
-**Cost.** An order that arrives up to 10 ms and two round trips before a resume can commit after it. The gateway cannot
-distinguish it from one that followed the resume.
+**Cost.** An order that arrives up to 1 ms and two round trips before a resume can commit after it. The gateway cannot
+distinguish it from one that followed the resume ([why](inherent-limits.md#an-order-just-before-a-resume-can-commit)).
 
-**Tests.** `HaltQueriesStayWithinTheRequestRate` and `LostHaltQueryIsRepeatedBeforeTheHeartbeatInterval` in `HaltedSessionTest`.
+**Tests.** `HaltQueriesStayWithinTheRequestRate` and `LostHaltQueryIsRepeatedBeforeTheHeartbeatInterval` in `HaltedSessionTest`,
+and `LaneStageTest.AdmitsOneHaltQueryPerMillisecond`.

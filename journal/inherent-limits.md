@@ -127,3 +127,11 @@ it does not. TCP sends the FIN after the data, so the gateway receives the same 
 second login must end the user's session at another gateway, so the first does too. That client is still connected, and gets Login Accepted.
 
 The premise is that a connection's input buffer is bounded. `test_half_closed_login_with_a_backlog_does_not_supersede` is expected to fail.
+
+## An order just before a resume can commit
+
+Take a run in which an order reaches the gateway just before the resume commits, and one in which it arrives just after `resume` has
+returned, while the replicas' reports are in transit. The gateway receives the same messages at the same times in both. It must submit the
+second order, so it submits the first. It asks the replicas on each order's arrival, and within 1 ms if a user sends over 1,000 bursts per second.
+
+The premise is that `resume` does not wait for the gateways. Release 0.3.0 chose the other error, and discarded both orders.

@@ -152,10 +152,10 @@ class Client {
   // and none of them commits after that open.
   void abort_session(SessionHandle session);
   // Once the trading day `day_number` has closed, the replicas refuse the session's orders as in a
-  // halt that never ends. Does nothing unless the session is open.
+  // halt that never ends. Does nothing unless the session is open. Throws InputError for day 0.
   void set_last_day(SessionHandle session, std::uint32_t day_number);
   // kHalted rests on the replicas' latest reports, which may precede a resume. This asks them
-  // again. Beyond 100 queries per second, it does nothing and returns false.
+  // again. Beyond 1,000 queries per second, it does nothing and returns false.
   [[nodiscard]] bool query_halt(SessionHandle session);
   // Whether two replicas have answered the latest query_halt() with a halt.
   [[nodiscard]] bool is_halt_confirmed(SessionHandle session) const;

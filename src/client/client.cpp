@@ -62,6 +62,7 @@ void Client::abort_session(SessionHandle session) {
 }
 
 void Client::set_last_day(SessionHandle session, std::uint32_t day_number) {
+  if (day_number == 0) throw InputError("day_number is 0, but the first trading day is 1");
   implementation_->get_linked_session(session).get_session().set_last_day(day_number);
 }
 

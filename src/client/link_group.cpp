@@ -120,6 +120,8 @@ bool LinkGroup::is_active() const {
 }
 
 bool LinkGroup::has_capacity(std::size_t payload_size) const {
+  // Other sessions' small orders would otherwise keep a large one out.
+  if (is_shared()) payload_size = kMaxOrderSize;
   return outstanding_count_ < max_outstanding_count_ &&
          outstanding_ring_bytes_ + get_order_footprint(payload_size) <= max_outstanding_ring_bytes_;
 }

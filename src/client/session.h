@@ -197,8 +197,8 @@ class Session {
   void attach_replica(protocol::ReplicaId replica);
   [[nodiscard]] bool has_lost_attachment(protocol::ReplicaId replica,
                                          const protocol::SessionState& state) const;
-  void send_query(protocol::ReplicaId replica, bool includes_last_day = true);
-  void send_queries(bool includes_last_day = true);
+  void send_query(protocol::ReplicaId replica, bool is_halt_query = false);
+  void send_queries(bool is_halt_query = false);
   // Whether it is still asking if another client has the slot.
   [[nodiscard]] bool is_probing() const { return !may_supersede_ && phase_ == Phase::kQuerying; }
   void schedule_probe(MonotonicTime now);

@@ -18,9 +18,9 @@ using protocol::ReplicaId;
 // The probe backoff is forgotten after this long without a probe. Until then, two processes that
 // keep taking the slot from each other do so ever less often, and one completes its open.
 constexpr Duration kProbeBackoffLifetime = 4 * ResendPolicy::kMaxTimeout;
-// A replica drops a slot's requests beyond 200 per second.
-constexpr Duration kHaltQueryCost = std::chrono::milliseconds(10);
-constexpr Duration kHaltQueryBurst = 8 * kHaltQueryCost;
+// A replica drops a slot's halt queries beyond 1,000 per second.
+constexpr Duration kHaltQueryCost = std::chrono::milliseconds(1);
+constexpr Duration kHaltQueryBurst = 64 * kHaltQueryCost;
 
 template <class Message>
 void send_message(SessionEnvironment& environment, ReplicaId replica, const Message& message) {
@@ -94,8 +94,8 @@ void Session::attach_replica(ReplicaId replica) {
   }
 }
 
-void Session::send_query(ReplicaId replica, bool includes_last_day) {
-  if (includes_last_day && last_day_) send_message(*environment_, replica, *last_day_);
+void Session::send_query(ReplicaId replica, bool is_halt_query) {
+  if (!is_halt_query && last_day_) send_message(*environment_, replica, *last_day_);
   // A successor takes the acknowledgments along with the slot, and an inactive or halted firm's
   // resends get none. The history replaces them.
   const bool is_ending =
@@ -103,16 +103,17 @@ void Session::send_query(ReplicaId replica, bool includes_last_day) {
   const bool needs_history =
       phase_ == Phase::kFetchingHistory || (outstanding_count_ > 0 && is_halted_);
   // A history has up to 14 KiB, so one per timeout would exceed the rate of a slow link.
-  const bool includes_history = is_ending || (needs_history && !is_history_pending_[replica]);
+  const bool includes_history =
+      !is_halt_query && (is_ending || (needs_history && !is_history_pending_[replica]));
   is_history_pending_[replica] |= includes_history;
   const protocol::SessionQueryOptions options{is_probing(), last_day_.has_value(), halt_query_id_};
   send_message(*environment_, replica,
                protocol::SessionQuery{parameters_.slot, includes_history, {options}});
 }
 
-void Session::send_queries(bool includes_last_day) {
+void Session::send_queries(bool is_halt_query) {
   for (const ReplicaId replica : kReplicaIds) {
-    if (bindings_[replica] != Binding::kDisconnected) send_query(replica, includes_last_day);
+    if (bindings_[replica] != Binding::kDisconnected) send_query(replica, is_halt_query);
   }
 }
 
@@ -292,7 +293,7 @@ bool Session::query_halt(MonotonicTime now) {
   ++halt_query_id_;
   halt_query_time_ = now;
   has_confirmed_halt_ = {};
-  send_queries(/*includes_last_day=*/false);
+  send_queries(/*is_halt_query=*/true);
   if (heartbeat_deadline_ != MonotonicTime::max()) schedule_next_heartbeat(now);
   return true;
 }
@@ -310,6 +311,7 @@ void Session::reject_session() {
 }
 
 void Session::end_session(Phase phase) {
+  const bool has_sent_attach = !is_probing();
   phase_ = phase;
   while (!window_.is_empty()) pop_oldest_entry(protocol::LogIndex{});
   window_.release_memory();
@@ -317,7 +319,8 @@ void Session::end_session(Phase phase) {
   probe_deadline_ = heartbeat_deadline_ = MonotonicTime::max();
   pacer_ = {};
   for (const ReplicaId replica : kReplicaIds) {
-    if (std::exchange(bindings_[replica], Binding::kDisconnected) == Binding::kAttached) {
+    const Binding binding = std::exchange(bindings_[replica], Binding::kDisconnected);
+    if (binding == Binding::kAttached || (binding == Binding::kRequested && has_sent_attach)) {
       send_message(*environment_, replica, protocol::Detach{parameters_.slot});
     }
   }

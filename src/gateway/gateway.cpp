@@ -86,12 +86,19 @@ bool Gateway::run_pass(MonotonicTime now) {
   bool has_work = false;
   bool has_closed_connection = false;
   std::erase_if(scheduled_entries_, [&](Entry* entry) {
+    const std::uint64_t consumed_bytes = entry->connection.get_consumed_bytes();
     const Need need = entry->connection.run_step(now);
     has_work |= need == Need::kImmediateStep;
     has_closed_connection |= entry->connection.is_closed();
     entry->is_scheduled = need != Need::kSocketEvent;
-    return !entry->is_scheduled;
+    if (!entry->is_scheduled) return true;
+    if (entry->connection.get_consumed_bytes() == consumed_bytes) return false;
+    served_entries_.push_back(entry);
+    return true;
   });
+  scheduled_entries_.insert(scheduled_entries_.end(), served_entries_.begin(),
+                            served_entries_.end());
+  served_entries_.clear();
   if (has_closed_connection) remove_closed_connections();
   if (now >= next_timer_time_) handle_timers(now);
   // One per pass, so that a flood of connections cannot starve the orders.

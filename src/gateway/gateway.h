@@ -46,8 +46,11 @@ class Gateway {
   bool may_accept_ = false;
   // Oldest first.
   std::list<Entry> entries_;
-  // The connections that need a step in every pass.
+  // The connections that need a step in every pass. The least recently served comes first, because
+  // the first ones take all free capacity of a shared link.
   std::vector<Entry*> scheduled_entries_;
+  // Those that have consumed input in the current pass.
+  std::vector<Entry*> served_entries_;
   MonotonicTime next_timer_time_{};
   // Of cluster.toml, when its generation was last checked.
   std::filesystem::file_time_type config_write_time_;

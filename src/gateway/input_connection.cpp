@@ -270,7 +270,8 @@ bool InputConnection::submit_order(ByteSpan payload) {
                        (status == SubmitStatus::kHalted && !is_halted);
   if (is_back_pressured_) return false;
   if (!std::exchange(is_halted_, is_halted) && is_halted) {
-    context_->output.send_notice(peer_, "trading is halted: orders are discarded until it resumes");
+    context_->output.send_notice(
+        peer_, "trading is halted or the session's day has closed: orders are discarded");
   }
   if (status != SubmitStatus::kAccepted && !is_halted) {
     close_connection(status == SubmitStatus::kSessionEnded ? explain_refusal()

@@ -60,6 +60,7 @@ class InputConnection {
   [[nodiscard]] const std::optional<SessionSlot>& get_slot() const { return slot_; }
   // In upper case. Empty until the password has been verified.
   [[nodiscard]] const std::string& get_username() const { return username_; }
+  [[nodiscard]] std::uint64_t get_consumed_bytes() const { return reader_.get_consumed_bytes(); }
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
 
  private:

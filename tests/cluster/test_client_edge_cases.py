@@ -14,6 +14,7 @@ from typing import Any
 
 import pytest
 
+from harness.administration import copy_credentials
 from harness.cluster import Cluster
 from harness.python_package import PACKAGE_DIRECTORY, load_package, wait_for_status
 from harness.waiting import wait_until
@@ -208,6 +209,21 @@ os._exit(0)
 """) as process:
         process.wait()
         assert count_entries(cluster, "session_disconnect", 1) == 1
+
+
+# Not strict: it passes if one of the links of `client` is still in its handshake.
+@pytest.mark.xfail(reason="the abandoned open has taken the slot from the link that closes",
+                   raises=AssertionError, strict=False)
+def test_abandoned_open_does_not_delay_the_disconnect(cluster: Cluster, slotlog: ModuleType,
+                                                      client: Any, session: Any) -> None:
+    with slotlog.Client(copy_credentials(cluster)) as owner:
+        wait_for_status(owner, owner.open_session(0, 5), slotlog.SessionStatus.OPEN)
+        abandoned_session = client.open_session(0, 5)
+        client.wait(0)
+        client.close_session(abandoned_session)
+        assert client.submit(session, b"behind the attachment")
+        wait_until(client.wait, "the order commits")
+    assert count_entries(cluster, "session_disconnect", 1) == 1
 
 
 def test_client_with_two_links_is_disconnected_promptly(cluster: Cluster, slotlog: ModuleType,

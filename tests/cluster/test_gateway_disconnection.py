@@ -1,9 +1,7 @@
 """Which connections the gateway ends, and that an ended one has no further effect."""
 
-import fcntl
 import socket
 import struct
-import termios
 import time
 import tomllib
 from contextlib import suppress
@@ -15,7 +13,7 @@ from harness.cluster import FIRM_COUNT, REPLICAS, Cluster
 from harness.engines import start_engines
 from harness.gateway import Connection, Gateway, format_login, format_packet
 from harness.gateway_steps import (MissingPacketError, add_user, count_entries, create_gateway,
-                                   enter_order, log_in, wait_for_packet)
+                                   enter_order, log_in, wait_for_delivery, wait_for_packet)
 from harness.ouch import format_enter_order
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
@@ -38,11 +36,6 @@ def start_gateway(cluster: Cluster, **timeouts: float) -> Gateway:
     cluster.start(disconnect_timeout_us=60_000_000, client_grace_period_us=60_000_000)
     start_engines(cluster)
     return create_gateway(cluster, "gateway", **timeouts)
-
-
-def wait_for_delivery(connection: Connection) -> None:
-    wait_until(lambda: fcntl.ioctl(connection.socket, termios.TIOCOUTQ, bytes(4)) == bytes(4),
-               "the gateway's socket has the packets")
 
 
 def fill_send_buffer(connection: Connection) -> None:

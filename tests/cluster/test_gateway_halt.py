@@ -98,6 +98,26 @@ def test_closed_day_discards_orders_while_the_output_is_stalled(cluster: Cluster
     assert count_entries(cluster, "order") == 0
 
 
+@pytest.mark.parametrize("transport", ["shm"])
+def test_notice_of_a_closed_day_does_not_promise_a_resume(cluster: Cluster) -> None:
+    cluster.start()
+    engines = start_engines(cluster)
+    connection = create_gateway(cluster).log_in(firm=0)
+    # The gateway then learns of the close only from the replicas.
+    for engine in engines[1:]:
+        engine.kill()
+    cluster.start_command("close-day")
+    has_notice = threading.Event()
+    sender = threading.Thread(target=send_orders_until, args=(connection, has_notice))
+    sender.start()
+    try:
+        notice = wait_for_packet(connection, b"+", b"orders are discarded")
+    finally:
+        has_notice.set()
+        sender.join()
+    assert b"day has closed" in notice and b"resume" not in notice
+
+
 def send_orders_until(connection: Connection, stop_event: threading.Event) -> None:
     """Repeats one token, so that the engines answer only the first order."""
     orders = [format_enter_order(1)] * 100

@@ -33,6 +33,9 @@ struct Connection {
   std::uint64_t attach_command_count = 0;
   // Each slot that this link has proved the key of, and whether its client believes it attached.
   std::map<protocol::SessionSlot, bool> proved_slots;
+  // The firms whose key this link has lost or failed to prove, and has not proved since. The value
+  // counts the revoked proofs, each of which allows one verification without charge.
+  std::map<protocol::FirmId, std::uint32_t> refused_firms;
   // The unflushed responses. Null on a shared-memory link of one session.
   std::unique_ptr<protocol::ClientMessageBundle> bundle;
 };

@@ -16,7 +16,8 @@ namespace slotlog::replica {
 // firms.
 class FirmLimits {
  public:
-  explicit FirmLimits(std::uint32_t firm_count) : slots_(firm_count), waste_(firm_count) {}
+  explicit FirmLimits(std::uint32_t firm_count)
+      : slots_(firm_count), waste_(firm_count), attach_retries_(firm_count) {}
 
   // Each commit refunds two orders, so repeats and orders beyond the window are limited to one per
   // commit plus 1,000 per second.
@@ -37,11 +38,23 @@ class FirmLimits {
     return slots_[slot].requests.try_charge(now, kRequestCost, kRequestBurst);
   }
 
+  // For a SessionQuery with a request id and without a history: a further 1,000 per second.
+  [[nodiscard]] bool admit_halt_query(protocol::SessionSlot slot, MonotonicTime now) {
+    return slots_[slot].halt_queries.try_charge(now, kOrderCost, kRequestBurst);
+  }
+
   // Records `work` wasted on a link of `firm`, and returns when to read that link again. Links
   // that also carry other firms have a limit of their own, which `firm` alone cannot exhaust.
   [[nodiscard]] MonotonicTime charge_waste(protocol::FirmId firm, Duration work, MonotonicTime now,
                                            bool has_other_firms = false) {
     return waste_[get_value(firm)][has_other_firms].charge_work(now, work);
+  }
+
+  // For an Attach on a link of `firm` that has failed to prove that slot's key: 10 per second.
+  [[nodiscard]] bool admit_attach_retry(protocol::FirmId firm, MonotonicTime now,
+                                        bool has_other_firms) {
+    return attach_retries_[get_value(firm)][has_other_firms].try_charge(now, kAttachRetryCost,
+                                                                        kAttachRetryBurst);
   }
 
  private:
@@ -52,10 +65,13 @@ class FirmLimits {
   static constexpr Duration kOrderBurst = kBurstOrderCount * kOrderCost;
   static constexpr Duration kRequestCost = std::chrono::milliseconds(5);
   static constexpr Duration kRequestBurst = 32 * kRequestCost;
+  static constexpr Duration kAttachRetryCost = std::chrono::milliseconds(100);
+  static constexpr Duration kAttachRetryBurst = 32 * kAttachRetryCost;
 
   struct Slot {
     RateLimiter orders;
     RateLimiter requests;
+    RateLimiter halt_queries;
     // At the last refund.
     std::uint64_t commit_count = 0;
   };
@@ -71,6 +87,7 @@ class FirmLimits {
 
   protocol::SlotMap<Slot> slots_;
   std::vector<std::array<WasteLimiter<kWasteFactor>, 2>> waste_;
+  std::vector<std::array<RateLimiter, 2>> attach_retries_;
 };
 
 }  // namespace slotlog::replica

@@ -22,6 +22,9 @@ class KeyRevocation {
   [[nodiscard]] bool is_key_void(const Connection& connection) const {
     return is_link_void(*registry_, *connection.link);
   }
+  [[nodiscard]] bool is_revoked(protocol::FirmId firm) const {
+    return registry_->get_firm(firm).status == protocol::FirmStatus::kRevoked;
+  }
   // Stops a connection whose own key is void.
   void check_connection(Connection& connection) const;
   // A signature that was verified under a lower count may be of a void key.

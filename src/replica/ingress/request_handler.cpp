@@ -78,9 +78,11 @@ void RequestHandler::handle_request(Connection& connection, const SignedOrders& 
 
 // A superseded process may still ask, and so learns its outcomes without taking the slot back.
 void RequestHandler::handle_request(Connection& connection, const SessionQuery& query) {
+  const bool is_halt_query = query.options.value.request_id != 0 && !query.includes_history;
   if (!has_proved_key(connection, query.slot)) {
     drop_record(connection, DropReason::kUnattached);
-  } else if (check_request_rate(connection, query.slot)) {
+  } else if ((is_halt_query && limits_->admit_halt_query(query.slot, now_)) ||
+             check_request_rate(connection, query.slot)) {
     connections_->requester = &connection;
     lane_->handle_session_query(query);
     connections_->requester = nullptr;
@@ -106,6 +108,12 @@ void RequestHandler::handle_request(Connection& connection, const Attach& attach
                   estimate_read_work(1, record_size_));
   } else if (has_proved_key(connection, attach.slot)) {
     if (check_request_rate(connection, attach.slot)) attach_slot(connection, attach.slot);
+  } else if (revocation_.is_revoked(get_firm(attach.slot))) {
+    refuse_attach(connection, {attach.slot, AttachStatus::kWrongKey},
+                  estimate_read_work(1, record_size_));
+  } else if (!admit_verification(connection, get_firm(attach.slot))) {
+    // The signature may be valid, so there is no answer. The client repeats the Attach.
+    drop_record(connection, DropReason::kUnattached);
   } else {
     // The link waits for the verdict, so that the requests behind the Attach count.
     connection.resume_time = MonotonicTime::max();
@@ -115,6 +123,17 @@ void RequestHandler::handle_request(Connection& connection, const Attach& attach
         AttachCheck{connection.id, attach, connection.link->get_channel_binding()});
     verifier_poller_->wake();
   }
+}
+
+// A pause would stop the link's other firms, so retries with an outdated key have their own limit.
+bool RequestHandler::admit_verification(Connection& connection, FirmId firm) {
+  const auto found = connection.refused_firms.find(firm);
+  if (found == connection.refused_firms.end()) return true;
+  if (found->second == 0) {
+    return limits_->admit_attach_retry(connection.firm, now_, connection.has_other_firms);
+  }
+  --found->second;
+  return true;
 }
 
 void RequestHandler::handle_request(Connection& connection, const Detach& detach) {
@@ -131,8 +150,14 @@ std::size_t RequestHandler::handle_attach_verdicts() {
     if (connection == nullptr || connection->link->is_closed()) return;
     connection->resume_time = now_;
     if (connection->attach_command_count != revocation_.get_command_count()) return;
-    if (verdict.is_valid) return attach_slot(*connection, verdict.slot);
-    refuse_attach(*connection, {verdict.slot, AttachStatus::kWrongKey}, kVerificationWork);
+    const FirmId firm = get_firm(verdict.slot);
+    if (verdict.is_valid) {
+      connection->refused_firms.erase(firm);
+      return attach_slot(*connection, verdict.slot);
+    }
+    const bool is_first_failure = connection->refused_firms.try_emplace(firm).second;
+    refuse_attach(*connection, {verdict.slot, AttachStatus::kWrongKey},
+                  is_first_failure ? kVerificationWork : Duration{});
   });
 }
 

@@ -51,6 +51,7 @@ class RequestHandler {
   void handle_request(Connection& connection, const protocol::SessionQuery& query);
   void handle_request(Connection& connection, const protocol::SessionDay& day);
 
+  [[nodiscard]] bool admit_verification(Connection& connection, protocol::FirmId firm);
   void attach_slot(Connection& connection, protocol::SessionSlot slot);
   void refuse_attach(Connection& connection, protocol::AttachResult result, Duration work);
   void report_if_superseded(Connection& connection, protocol::SessionSlot slot, bool& is_attached);

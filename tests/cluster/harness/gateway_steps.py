@@ -1,12 +1,14 @@
 """Steps that the tests of a gateway under faults share."""
 
+import fcntl
+import termios
 import time
 from pathlib import Path
 
 from harness.cluster import Cluster
 from harness.gateway import Connection, Gateway, format_login
 from harness.ouch import format_enter_order, get_token
-from harness.waiting import TIMEOUT_SECONDS
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 
 class MissingPacketError(AssertionError):
@@ -32,6 +34,11 @@ def log_in(gateway: Gateway, login_request: bytes) -> Connection:
     connection = gateway.connect(login_request)
     connection.read_acceptance()
     return connection
+
+
+def wait_for_delivery(connection: Connection) -> None:
+    wait_until(lambda: fcntl.ioctl(connection.socket, termios.TIOCOUTQ, bytes(4)) == bytes(4),
+               "the gateway's socket has the packets")
 
 
 def wait_for_packet(connection: Connection, packet_type: bytes, text: bytes = b"",

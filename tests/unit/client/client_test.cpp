@@ -68,6 +68,23 @@ class ClientTest : public testing::TestWithParam<Transport> {
   std::vector<Outcome> outcomes_;
 };
 
+TEST_P(ClientTest, SmallOrdersDoNotOvertakeALargeOneOnAFullLink) {
+  const std::array sessions{open_session(0), open_session(0), open_session(0)};
+  const ByteVector large_payload(kMaxOrderSize);
+  for (const SessionHandle session : sessions) {
+    while (client_.submit(session, large_payload) == SubmitStatus::kAccepted) {
+    }
+  }
+  EXPECT_NE(client_.explain_refusal(sessions.back()), "");
+  EXPECT_EQ(client_.submit(sessions.back(), kPayload), SubmitStatus::kBackPressure);
+}
+
+TEST_P(ClientTest, RefusesALastDayOfZero) {
+  const SessionHandle session = open_session(0);
+  EXPECT_THROW(client_.set_last_day(session, 0), InputError);
+  commit_order(session);
+}
+
 TEST_P(ClientTest, ReusesTheHandleOfAReleasedSession) {
   SessionHandle session = open_session(0);
   const SessionHandle other_session = open_session(1);

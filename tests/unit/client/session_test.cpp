@@ -153,6 +153,15 @@ class SessionTest : public testing::Test {
   Duration heartbeat_interval_{};
 };
 
+TEST_F(SessionTest, CloseBeforeTheAttachResultDetaches) {
+  Process& process = start_process();
+  process.session.request_close();
+  const auto is_detach = [](const Message& message) {
+    return message.bytes[0] == kMessageType<ClientRequest, Detach>;
+  };
+  EXPECT_EQ(std::ranges::count_if(process.requests, is_detach), 3);
+}
+
 class HaltedSessionTest : public SessionTest {
  protected:
   HaltedSessionTest() {
@@ -170,7 +179,7 @@ TEST_F(HaltedSessionTest, HaltQueriesStayWithinTheRequestRate) {
   replica::FirmLimits limits(1);
   int dropped_count = 0;
   filter_request_ = [&](const Message& message) {
-    dropped_count += message.replica == ReplicaId{0} && !limits.admit_request(kSlot, now_);
+    dropped_count += message.replica == ReplicaId{0} && !limits.admit_halt_query(kSlot, now_);
     return true;
   };
   int query_count = 0;
@@ -179,7 +188,7 @@ TEST_F(HaltedSessionTest, HaltQueriesStayWithinTheRequestRate) {
     run_for(1ms);
     ASSERT_TRUE(session.is_halt_confirmed());
   }
-  EXPECT_GE(query_count, 200);
+  EXPECT_EQ(query_count, 2000);
   EXPECT_EQ(dropped_count, 0);
 }
 

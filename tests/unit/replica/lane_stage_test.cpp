@@ -209,6 +209,45 @@ TEST_F(LaneStageTest, DoesNotCountARefusedAttachAsMalformed) {
   EXPECT_EQ(shared_status_.get_drop_count(FirmId{0}, DropReason::kUnattached), 2U);
 }
 
+TEST_F(LaneStageTest, RetriesWithAWrongKeyAreLimitedWithoutPausingTheLink) {
+  const auto link = connect_firm(2);
+  send_request(*link, Attach{kOtherSlot});
+  for (int count = 0; count < 100; ++count) send_request(*link, sign_attach(*link, kSlot, 0));
+  send_request(*link, make_order(kOtherSlot, 1));
+  EXPECT_THAT(take_sequences(), ElementsAre(1));
+  EXPECT_EQ(std::ranges::count(take_attach_statuses(*link), AttachStatus::kWrongKey), 33);
+  now_ += 100ms;
+  for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
+    send_request(*link, sign_attach(*link, make_session_slot(FirmId{1}, number), 1));
+    EXPECT_THAT(take_attach_statuses(*link), ElementsAre(AttachStatus::kAttached));
+  }
+}
+
+TEST_F(LaneStageTest, RefusesEachAttachOfARevokedFirmWithoutPausingTheLink) {
+  Registry registry;
+  registry.apply_command({.number = 1, .command = {AdminAction::kRevokeFirm, 1}}, LogIndex{1});
+  channels_.registry.publish_registry(registry);
+  const auto link = connect_firm(2);
+  for (int count = 0; count < 100; ++count) {
+    send_request(*link, sign_attach(*link, kSlot, 0));
+    ASSERT_THAT(take_attach_statuses(*link), ElementsAre(AttachStatus::kWrongKey));
+  }
+}
+
+TEST_F(LaneStageTest, AdmitsOneHaltQueryPerMillisecond) {
+  const auto link = connect_firm(1);
+  const SessionQuery query{kSlot, false, {{.request_id = 1}}};
+  for (const Duration interval : {1ms, 0ms}) {
+    for (int count = 0; count < 500; ++count) {
+      send_request(*link, query);
+      now_ += interval;
+      run_until_idle();
+    }
+    EXPECT_EQ(shared_status_.get_drop_count(FirmId{1}, DropReason::kRateLimited) == 0,
+              interval == 1ms);
+  }
+}
+
 class TwoLaneStageTest : public LaneStageTest {
  protected:
   TwoLaneStageTest() : LaneStageTest(2) {}
