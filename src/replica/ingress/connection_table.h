@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "protocol/client_messages.h"
@@ -33,6 +34,8 @@ struct Connection {
   std::uint64_t attach_command_count = 0;
   // Each slot that this link has proved the key of, and whether its client believes it attached.
   std::map<protocol::SessionSlot, bool> proved_slots;
+  // The slots whose proof a revocation or a new key has voided.
+  std::set<protocol::SessionSlot> revoked_slots;
   // The firms whose key this link has lost or failed to prove, and has not proved since. The value
   // counts the revoked proofs, each of which allows one verification without charge.
   std::map<protocol::FirmId, std::uint32_t> refused_firms;

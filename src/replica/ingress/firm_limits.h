@@ -43,6 +43,12 @@ class FirmLimits {
     return slots_[slot].halt_queries.try_charge(now, kOrderCost, kRequestBurst);
   }
 
+  // For the records of a link that has lost `slot`. Those that were in flight are not waste.
+  [[nodiscard]] bool admit_late_record(protocol::SessionSlot slot, Duration work,
+                                       MonotonicTime now) {
+    return slots_[slot].late_records.try_charge(now, kLateRecordFactor * work, kLateRecordBurst);
+  }
+
   // Records `work` wasted on a link of `firm`, and returns when to read that link again. Links
   // that also carry other firms have a limit of their own, which `firm` alone cannot exhaust.
   [[nodiscard]] MonotonicTime charge_waste(protocol::FirmId firm, Duration work, MonotonicTime now,
@@ -67,11 +73,16 @@ class FirmLimits {
   static constexpr Duration kRequestBurst = 32 * kRequestCost;
   static constexpr Duration kAttachRetryCost = std::chrono::milliseconds(100);
   static constexpr Duration kAttachRetryBurst = 32 * kAttachRetryCost;
+  static constexpr int kLateRecordFactor = kWasteFactor * protocol::kSessionsPerFirm;
+  static constexpr Duration kLateRecordBurst =
+      2 * kLateRecordFactor *
+      estimate_read_work(protocol::kSessionWindow, protocol::kSessionWindowBytes);
 
   struct Slot {
     RateLimiter orders;
     RateLimiter requests;
     RateLimiter halt_queries;
+    RateLimiter late_records;
     // At the last refund.
     std::uint64_t commit_count = 0;
   };

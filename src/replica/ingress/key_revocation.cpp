@@ -36,6 +36,7 @@ void KeyRevocation::revoke_proofs(Connection& connection, const Registry& previo
     const SessionSlot slot = proved.first;
     if (!has_lost_key(get_firm(slot), previous, *registry_)) return false;
     slots_->clear_owner(slot, connection.id);
+    connection.revoked_slots.insert(slot);
     ++connection.refused_firms[get_firm(slot)];
     connections_->send_response(connection, AttachResult{slot, AttachStatus::kSuperseded});
     return true;

@@ -207,11 +207,15 @@ bool RequestHandler::check_attached(Connection& connection, SessionSlot slot) {
   if (slots_->get_owner(slot) == connection.id) [[likely]] {
     return true;
   }
-  if (const auto found = connection.proved_slots.find(slot);
-      found != connection.proved_slots.end()) {
-    report_if_superseded(connection, slot, found->second);
+  const auto found = connection.proved_slots.find(slot);
+  const bool is_proved = found != connection.proved_slots.end();
+  if (is_proved) report_if_superseded(connection, slot, found->second);
+  if ((is_proved || connection.revoked_slots.contains(slot)) &&
+      limits_->admit_late_record(slot, estimate_read_work(1, record_size_), now_)) {
+    shared_status_->count_drop(connection.firm, DropReason::kUnattached);
+  } else {
+    drop_record(connection, DropReason::kUnattached);
   }
-  drop_record(connection, DropReason::kUnattached);
   return false;
 }
 

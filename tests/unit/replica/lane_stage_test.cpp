@@ -96,6 +96,12 @@ class LaneStageTest : public testing::Test {
     return {slot, Authenticator({}, keyring).sign_attach(slot, link.get_channel_binding())};
   }
 
+  void revoke_firm(std::uint32_t firm) {
+    Registry registry;
+    registry.apply_command({.number = 1, .command = {AdminAction::kRevokeFirm, firm}}, LogIndex{1});
+    channels_.registry.publish_registry(registry);
+  }
+
   void run_until_idle() {
     for (std::size_t work_count = 1; work_count != 0;) {
       work_count = verifier_.run_pass(now_) + stage_.run_pass(now_);
@@ -224,14 +230,41 @@ TEST_F(LaneStageTest, RetriesWithAWrongKeyAreLimitedWithoutPausingTheLink) {
 }
 
 TEST_F(LaneStageTest, RefusesEachAttachOfARevokedFirmWithoutPausingTheLink) {
-  Registry registry;
-  registry.apply_command({.number = 1, .command = {AdminAction::kRevokeFirm, 1}}, LogIndex{1});
-  channels_.registry.publish_registry(registry);
+  revoke_firm(1);
   const auto link = connect_firm(2);
   for (int count = 0; count < 100; ++count) {
     send_request(*link, sign_attach(*link, kSlot, 0));
     ASSERT_THAT(take_attach_statuses(*link), ElementsAre(AttachStatus::kWrongKey));
   }
+}
+
+TEST_F(LaneStageTest, OrdersInFlightOfLostSlotsDoNotPauseTheLink) {
+  const auto link = connect_firm(0);
+  const auto successor_link = connect_firm(2);
+  std::vector<SessionSlot> slots;
+  for (const std::uint32_t firm : {1, 2}) {
+    for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
+      slots.push_back(make_session_slot(FirmId{firm}, number));
+      send_request(*link, sign_attach(*link, slots.back(), firm));
+      run_until_idle();
+      if (firm == 2) send_request(*successor_link, Attach{slots.back()});
+    }
+  }
+  revoke_firm(1);
+  // Leaves less of the link's allowance for waste than either firm's windows would need.
+  for (int count = 0; count < 2000; ++count) {
+    send_request(*link, Detach{});
+    run_until_idle();
+  }
+  for (const SessionSlot slot : slots) {
+    for (std::uint64_t sequence = 1; sequence <= kSessionWindow; ++sequence) {
+      send_request(*link, make_order(slot, sequence));
+    }
+    run_until_idle();
+  }
+  send_request(*link, Attach{});
+  send_request(*link, make_order(SessionSlot{}, 1));
+  EXPECT_THAT(take_sequences(), ElementsAre(1));
 }
 
 TEST_F(LaneStageTest, AdmitsOneHaltQueryPerMillisecond) {
