@@ -5,4 +5,4 @@
 - **Cause:** The start read the newest table twice. The second read failed, so it continued a trimmed log from the empty
   table.
 - **Fix:** `inspect_replica` fails if its table precedes the log's start, before any file changes.
-- **Test:** `test_tables_that_become_unreadable_during_a_start_keep_the_log` in `tests/cluster/test_retention.py`.
+- **Test:** `test_read_errors_during_a_start_keep_a_trimmed_log` in `tests/cluster/test_retention.py`.

@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "base/file_owner.h"
+#include "base/read_error_guard.h"
 #include "base/whole_file.h"
 
 namespace slotlog {
@@ -52,6 +53,7 @@ std::optional<ByteSpan> File::try_read_at(std::uint64_t offset, MutableByteSpan 
   return read_at(offset, output);
 } catch (const std::system_error& error) {
   if (!is_media_error(error)) throw;
+  ReadErrorGuard::record_error();
   return std::nullopt;
 }
 

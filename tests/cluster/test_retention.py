@@ -325,25 +325,51 @@ def test_failed_epoch_write_after_an_installation_is_retried(cluster: Cluster) -
     cluster.wait_for_full_view()
 
 
-@ONLY_SHM
-@pytest.mark.parametrize("valid_read_count", [1, 2])
-def test_tables_that_become_unreadable_during_a_start_keep_the_log(cluster: Cluster, tmp_path: Path,
-                                                                   valid_read_count: int) -> None:
-    start_archiving_cluster(cluster, tmp_path / "archive")
-    wait_until_trimmed(cluster, 1500)
-    cluster.stop_nodes("replica-0")
-    for path in cluster.get_data_directory("replica-0").glob("checkpoints/*.table"):
-        (tmp_path / path.name).hardlink_to(path)
-    cluster.start_preloaded_node("replica-0", "file_faults", SLOTLOG_UNREADABLE_FILES="*.table",
-                                 SLOTLOG_READ_ERRNO=errno.EIO,
-                                 SLOTLOG_VALID_READ_COUNT=valid_read_count)
+def stop_after_start(cluster: Cluster) -> None:
     replica = cluster.nodes.pop("replica-0")
     wait_until(lambda: not replica.is_running() or "replica-0 started" in replica.read_stderr(),
                "the replica starts or exits")
     replica.terminate()
+
+
+@ONLY_SHM
+@pytest.mark.parametrize("pattern, valid_read_count", [
+    ("*", 0), ("*.table", 0), ("*.table", 1), ("*.table", 2), ("segments/*", 0)])
+def test_read_errors_during_a_start_keep_a_trimmed_log(cluster: Cluster, tmp_path: Path,
+                                                       pattern: str, valid_read_count: int) -> None:
+    start_archiving_cluster(cluster, tmp_path / "archive")
+    wait_until_trimmed(cluster, 1500)
+    cluster.stop_nodes("replica-0")
+    directory = cluster.get_data_directory("replica-0")
+    shutil.copytree(directory, tmp_path / "links", copy_function=os.link)
+    cluster.start_preloaded_node("replica-0", "file_faults", SLOTLOG_READ_ERRNO=errno.EIO,
+                                 SLOTLOG_UNREADABLE_FILES=directory / pattern,
+                                 SLOTLOG_VALID_READ_COUNT=valid_read_count)
+    stop_after_start(cluster)
     cluster.start_nodes("replica-0")
     cluster.wait_for_full_view()
     assert "recovering, because" not in cluster.nodes["replica-0"].read_stderr()
+    assert not (directory / "superseded-1").exists()
+
+
+@ONLY_SHM
+def test_read_error_during_a_start_keeps_the_log_start(cluster: Cluster, tmp_path: Path) -> None:
+    start_archiving_cluster(cluster, tmp_path / "archive")
+    wait_until_trimmed(cluster, 1500)
+    cluster.stop_nodes(*reversed(NODES))
+    cluster.set_setting("retention_bytes", 0)
+    path = cluster.get_data_directory("replica-0") / "segments/start"
+    expected_contents = path.read_bytes()
+    (tmp_path / "link").hardlink_to(path)
+    # An installation leaves such a segment before a gap.
+    shutil.copy(min((tmp_path / "archive/replica-0").iterdir()),
+                path.with_name(f"{1:020}-{1:020}.segment"))
+    for valid_read_count in (3, 2, 1):
+        cluster.start_preloaded_node("replica-0", "file_faults", SLOTLOG_READ_ERRNO=errno.EIO,
+                                     SLOTLOG_UNREADABLE_FILES=path,
+                                     SLOTLOG_VALID_READ_COUNT=valid_read_count)
+        stop_after_start(cluster)
+        assert path.read_bytes() == expected_contents
 
 
 @pytest.fixture

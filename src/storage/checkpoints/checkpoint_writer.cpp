@@ -46,7 +46,8 @@ void CheckpointWriter::take_queued(std::uint64_t durable_batch_number) {
 
 void CheckpointWriter::write_entries() {
   const std::filesystem::path& directory = options_->data_directory;
-  if (journal_size_ > 2 * std::max(compacted_journal_size_, kMinKeptJournalSize)) {
+  if (journal_size_ > 2 * std::max(compacted_journal_size_, kMinKeptJournalSize) &&
+      !is_log_start_damaged(directory)) {
     journal_size_.reset();
     compacted_journal_size_ =
         compact_checkpoint_journal(directory, read_log_start(directory).position.batch_number);

@@ -41,13 +41,15 @@ void install_checkpoint(const Options& options, const protocol::CertifiedTable& 
 void finish_installation(const std::filesystem::path& data_directory) {
   const std::filesystem::path directory = get_checkpoint_directory(data_directory);
   if (!std::filesystem::exists(directory)) return;
-  const protocol::LogTip start = read_log_start(data_directory);
-  if (const auto path = get_incoming_path(data_directory, start); std::filesystem::exists(path)) {
-    std::filesystem::rename(path, get_table_path(data_directory, start.position.batch_number));
-    sync_path(directory);
-  }
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    if (entry.path().extension() == kIncomingExtension) std::filesystem::remove(entry.path());
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory)) {
+    if (path.extension() != kIncomingExtension) continue;
+    const protocol::LogTip start = read_log_start(data_directory);
+    if (path == get_incoming_path(data_directory, start)) {
+      std::filesystem::rename(path, get_table_path(data_directory, start.position.batch_number));
+      sync_path(directory);
+    } else {
+      std::filesystem::remove(path);
+    }
   }
 }
 

@@ -92,10 +92,17 @@ bool LogTrimmer::has_archive_gap_at_start() const {
          !fs::exists(get_original_log_marker_path(options_->data_directory));
 }
 
+// No start replays the segments before the log's own, so they need no second table.
+protocol::LogIndex LogTrimmer::get_last_trimmable_index() const {
+  const protocol::LogIndex start_index = get_last_index(catalog_->get_log_start());
+  return std::max(tables_->get_last_trimmable_index(),
+                  start_index <= get_limit() ? start_index : protocol::LogIndex{});
+}
+
 bool LogTrimmer::exceeds_hold_limit(MonotonicTime now) {
   policy_.update_segments(now);
-  return policy_.exceeds_hold_limit(tables_->get_last_trimmable_index(),
-                                    disk_->get_space().headroom_bytes, now);
+  return policy_.exceeds_hold_limit(get_last_trimmable_index(), disk_->get_space().headroom_bytes,
+                                    now);
 }
 
 void LogTrimmer::publish_status() {
@@ -121,7 +128,7 @@ void LogTrimmer::publish_status() {
 std::optional<LogTrimmer::Removal> LogTrimmer::plan_removal(MonotonicTime now) {
   update_limit();
   const std::size_t expired_count = policy_.count_expired_segments(
-      tables_->get_last_trimmable_index(), disk_->get_space().headroom_bytes, now);
+      get_last_trimmable_index(), disk_->get_space().headroom_bytes, now);
   const bool has_archive = !options_->retention.archive_command.empty();
   std::optional<Removal> removal;
   std::uint64_t byte_count = 0;

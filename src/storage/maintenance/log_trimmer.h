@@ -62,6 +62,7 @@ class LogTrimmer {
   };
 
   void update_limit();
+  [[nodiscard]] protocol::LogIndex get_last_trimmable_index() const;
   // Whether the archive may lack the entry before the log's start.
   [[nodiscard]] bool has_archive_gap_at_start() const;
   std::optional<Removal> plan_removal(MonotonicTime now);

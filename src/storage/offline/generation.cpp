@@ -6,6 +6,7 @@
 
 #include "base/directory_contents.h"
 #include "base/errors.h"
+#include "base/read_error_guard.h"
 #include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/format/ownership.h"
@@ -75,6 +76,7 @@ bool has_current_segments(const Options& options) {
 bool is_current_generation(const Options& options) {
   const std::filesystem::path& directory = options.data_directory;
   check_directory_owner(directory, make_directory_owner(options.owner));
+  const ReadErrorGuard guard;
   const auto state = read_disk_state(directory);
   if (state) check_owner(state->owner, options.owner, directory.string());
   const auto record = read_shutdown_record(directory);
@@ -82,7 +84,9 @@ bool is_current_generation(const Options& options) {
     check_owner(record->owner, options.owner, get_shutdown_record_path(directory).string());
   }
   if (state) return state->owner == options.owner;
-  return (record && record->owner == options.owner) || has_current_segments(options);
+  if ((record && record->owner == options.owner) || has_current_segments(options)) return true;
+  guard.check_reads(directory);
+  return false;
 }
 
 void check_segment_clusters(const Options& options, const SegmentCatalog& catalog, SegmentId first,

@@ -8,6 +8,7 @@ namespace slotlog::storage {
 
 // Whether the data directory holds state or a log of the configured generation. Throws InputError
 // for the files of another node or cluster, or of a later generation.
+// Throws std::system_error if only unreadable files could make the result true.
 [[nodiscard]] bool is_current_generation(const Options& options);
 
 // Throws InputError if a segment from `first` to `last` is of another cluster or a later

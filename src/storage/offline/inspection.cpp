@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/read_error_guard.h"
 #include "storage/buffer/entry_reader.h"
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/format/order_digests.h"
@@ -226,9 +227,14 @@ void select_buffer_or_record(const Options& options, Inspection& inspection) {
 
 bool can_replay_log(const Options& options, std::uint64_t last_table_batch_number) {
   const LogTip start = read_log_start(options.data_directory);
-  return start == LogTip{} ||
-         load_newest_table(options, last_table_batch_number).get_tip().next_index >=
-             start.next_index;
+  const ReadErrorGuard guard;
+  if (start == LogTip{} ||
+      load_newest_table(options, last_table_batch_number).get_tip().next_index >=
+          start.next_index) {
+    return true;
+  }
+  guard.check_reads(get_checkpoint_directory(options.data_directory));
+  return false;
 }
 
 Inspection inspect_replica(const Options& options, const SegmentCatalog& catalog,

@@ -38,6 +38,7 @@ struct Inspection {
 // Both functions ignore the tables above `last_table_batch_number`.
 
 // False if the log is trimmed and every table that could replace the trimmed part is damaged.
+// Throws std::system_error instead if a table is unreadable.
 [[nodiscard]] bool can_replay_log(const Options& options,
                                   std::uint64_t last_table_batch_number = UINT64_MAX);
 

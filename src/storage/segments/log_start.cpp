@@ -19,7 +19,7 @@ std::filesystem::path get_log_start_path(const std::filesystem::path& data_direc
 }
 
 LogTip read_log_start(const std::filesystem::path& data_directory) {
-  const auto bytes = read_checksummed_file(get_log_start_path(data_directory));
+  const auto bytes = read_whole_file(get_log_start_path(data_directory));
   if (!bytes) return {};
   if (const auto start = decode_log_start(*bytes)) return *start;
   for (const SegmentId id : list_segments(data_directory)) {

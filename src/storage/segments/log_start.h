@@ -15,7 +15,8 @@ inline bool is_same_prefix(const protocol::LogTip& first, const protocol::LogTip
 std::filesystem::path get_log_start_path(const std::filesystem::path& data_directory);
 
 // The log before the first retained batch. That is the empty log if the file is missing, and what
-// the oldest valid segment header states if it is damaged.
+// the oldest valid segment header states if it is damaged. Throws std::system_error if it is
+// unreadable.
 protocol::LogTip read_log_start(const std::filesystem::path& data_directory);
 [[nodiscard]] bool is_log_start_damaged(const std::filesystem::path& data_directory);
 

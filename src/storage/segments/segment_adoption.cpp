@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "base/read_error_guard.h"
 #include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/format/ownership.h"
@@ -230,8 +231,10 @@ bool are_changed_segments_linked(const Options& options,
 void adopt_archived_segments(const Options& options) {
   const fs::path directory = get_segment_directory(options.data_directory);
   if (!fs::exists(directory)) return;
-  const bool has_start = fs::exists(get_log_start_path(options.data_directory)) &&
-                         !is_log_start_damaged(options.data_directory);
+  const bool is_start_damaged = is_log_start_damaged(options.data_directory);
+  const bool has_start =
+      fs::exists(get_log_start_path(options.data_directory)) && !is_start_damaged;
+  const ReadErrorGuard guard;
   const std::vector<ArchivedSegment> segments = list_archived_segments(directory);
   const bool is_restored =
       !has_start || std::ranges::any_of(segments, &ArchivedSegment::has_unique_name);
@@ -257,6 +260,8 @@ void adopt_archived_segments(const Options& options) {
         "{} and a later segment are of different histories of generation {}; no file was changed",
         file->path.string(), file->cluster.generation));
   }
+  // Only the whole chain may replace a start that could become readable again.
+  if (is_start_damaged) guard.check_reads(directory);
   rename_files(options, files);
   if (has_start) return;
   if (const LogTip start = find_log_start(options.data_directory, files); start != LogTip{}) {
@@ -265,6 +270,8 @@ void adopt_archived_segments(const Options& options) {
         fmt::format("the segments form a log from index {}; the index before it "
                     "is in no segment of that chain",
                     get_value(start.next_index)));
+  } else if (is_start_damaged) {
+    write_log_start(options.data_directory, start);
   }
 }
 

@@ -157,6 +157,15 @@ TEST_F(Backfill, StopsAtTheSizeLimit) {
   replicas[0].expect_log();
 }
 
+TEST_F(Backfill, ExpiredSegmentsBeforeAnInstallationNeedNoSecondTable) {
+  replicas[0].options.retention.bytes = 30 * 1024;
+  replicas[0].start();
+  run_backfill();
+  for (int step = 0; step < 10; ++step) run_step();
+  EXPECT_EQ(list_segments(replicas[0].options.data_directory).front().first_index,
+            get_storage().get_status().first_index);
+}
+
 TEST_F(Backfill, OnePeersDenialDoesNotEndIt) {
   bool is_reachable = false;
   filter_response = [&](std::size_t source, std::uint64_t, ByteVector& records) {
