@@ -112,11 +112,15 @@ std::uint64_t OutputHistory::find_segment_before_gap() const {
     }
     if (block != firm.sealed_blocks.rend()) segment = std::max(segment, block->segment);
     if (next_sequence == 1) continue;
-    gap_end_index = std::max(gap_end_index, block == firm.sealed_blocks.rbegin() ? open_segment_.first_index : std::prev(block)->segment);
+    gap_end_index =
+        std::max(gap_end_index, block == firm.sealed_blocks.rbegin() ? open_segment_.first_index
+                                                                     : std::prev(block)->segment);
   }
   // Any range of entries below `gap_end_index` that has no segment may have the missing messages.
   for (std::size_t number = 0; number < segments_.size(); ++number) {
-    const std::uint64_t next_index = number + 1 < segments_.size() ? segments_[number + 1].first_index : open_segment_.first_index;
+    const std::uint64_t next_index = number + 1 < segments_.size()
+                                         ? segments_[number + 1].first_index
+                                         : open_segment_.first_index;
     if (segments_[number].last_index + 1 < next_index && next_index <= gap_end_index) {
       segment = std::max(segment, segments_[number].first_index);
     }

@@ -265,6 +265,9 @@ void SnapshotManager::follow_peer(SnapshotPeer& peer, const SnapshotPeer& other_
   if (own != candidates_.end() && own->vote.snapshot == certificate->snapshot) {
     return accept_candidate(*certificate, *own);
   }
+  // This tick's Restore decides whether a later snapshot is still needed. If that one were stored
+  // anyway, a start would take the output that is replayed up to it for verified.
+  if (should_restore(get_accepted_index(), now)) return;
   if ((index > passed_index_ && !should_restore(index, now)) ||
       !may_start_download(peer, other_peer, now)) {
     return;
@@ -357,6 +360,10 @@ bool SnapshotManager::restore_newest() {
   const std::uint64_t index = get_accepted_index();
   std::optional<ByteVector> bytes = store_.load_snapshot(LogIndex{index});
   if (!bytes) return false;
+  if (divergence_ &&
+      !differs_only_in_version(divergence_->own_snapshot, read_snapshot_summary(*bytes))) {
+    store_.store_divergence_index(divergence_->correct_index);
+  }
   const std::uint64_t valid_output_index =
       divergence_ ? report_divergence(*divergence_, read_snapshot_summary(*bytes))
                   : std::max(index, store_.get_verified_output_index());

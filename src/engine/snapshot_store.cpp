@@ -178,8 +178,13 @@ bool SnapshotStore::is_past_legacy_entries(std::uint64_t index) const {
 }
 
 void SnapshotStore::store_divergence_index(std::uint64_t index) {
-  if (divergence_index_) return;
-  replace_file_durably(make_indexed_path(directory_, index, kDivergedExtension), {});
+  if (divergence_index_ && *divergence_index_ <= index) return;
+  const std::filesystem::path path = make_indexed_path(directory_, index, kDivergedExtension);
+  // A second file that survived a crash would later delete correct output.
+  for (const std::uint64_t stored_index : list_file_indexes(directory_, kDivergedExtension)) {
+    std::filesystem::rename(make_indexed_path(directory_, stored_index, kDivergedExtension), path);
+  }
+  replace_file_durably(path, {});
   divergence_index_ = index;
 }
 

@@ -67,7 +67,7 @@ class SnapshotStore {
   [[nodiscard]] std::optional<std::uint64_t> get_divergence_index() const {
     return divergence_index_;
   }
-  // Has no effect if an index is stored.
+  // Has no effect if a lower index is stored.
   void store_divergence_index(std::uint64_t index);
   void clear_divergence_index();
 

@@ -18,8 +18,9 @@ class OutputHistoryTest : public EngineTest {
     const ByteVector record(kMaxBlockBytes / 2 + 1);
     for (std::size_t count = 0; count < block_count; ++count) history_.append_record(0, record);
     history_.finish_segment(last_index);
-    ASSERT_TRUE(client::run_until([&] { return context_.synced_output_index == last_index; },
-                                  [] { std::this_thread::sleep_for(std::chrono::milliseconds(1)); }));
+    ASSERT_TRUE(
+        client::run_until([&] { return context_.synced_output_index == last_index; },
+                          [] { std::this_thread::sleep_for(std::chrono::milliseconds(1)); }));
   }
 
   Context context_{options_};
@@ -53,12 +54,14 @@ TEST_F(OutputHistoryTest, AStoredBlockKeepsOnlyItsLocationInMemory) {
   reader_.reset();
   std::uint64_t last_index = 0;
   const auto store_segments = [&] {
-    for (std::size_t count = 0; count < kSegmentCount; ++count) store_segment(++last_index, kBlocksPerSegment);
+    for (std::size_t count = 0; count < kSegmentCount; ++count)
+      store_segment(++last_index, kBlocksPerSegment);
   };
   store_segments();
   const std::size_t initial_bytes = mallinfo2().uordblks;
   store_segments();
-  EXPECT_LT(mallinfo2().uordblks, initial_bytes + kSegmentCount * kBlocksPerSegment * 2 * sizeof(BlockLocation));
+  EXPECT_LT(mallinfo2().uordblks,
+            initial_bytes + kSegmentCount * kBlocksPerSegment * 2 * sizeof(BlockLocation));
 }
 
 }  // namespace

@@ -356,6 +356,16 @@ TEST_F(SnapshotTest, ALeadingEngineDetectsADivergenceAtADroppedCandidate) {
   });
 }
 
+TEST_F(SnapshotTest, ALowerDivergenceIndexReplacesTheStoredOne) {
+  const Context context(options_);
+  std::filesystem::create_directories(context.directory);
+  for (const std::uint64_t index : {200, 100, 300})
+    SnapshotStore(context).store_divergence_index(index);
+  EXPECT_EQ(SnapshotStore(context).get_divergence_index(), 100U);
+  SnapshotStore(context).clear_divergence_index();
+  EXPECT_FALSE(SnapshotStore(context).get_divergence_index());
+}
+
 // Such a directory results if an engine of 0.3.0 fetches a snapshot.
 TEST_F(SnapshotTest, ASnapshotOfRelease03BoundsAnUnknownLegacyIndex) {
   start_engines();
