@@ -162,10 +162,16 @@ def test_void_entries_do_not_hide_a_gap_from_a_search(cluster: Cluster, tmp_path
     first_void_index = archive_void_orders(cluster, archive)[0]["index"]
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
-    commit_mixed_orders(cluster, 12)
+    # The gap has more batches than the void entries, so no position contradicts those.
+    submitter = cluster.start_submitter(0)
+    for _ in range(300):
+        submitter.send_orders(1, 1000)
+        submitter.wait_for_outcomes()
+    assert submitter.finish() == 0
+    commit_mixed_orders(cluster, 6)
     log = cluster.read_log(0)
     segments = [path for path in list_segments(cluster, "replica-0")
-                if parse_first_index(path) > first_void_index + 10]
+                if parse_first_index(path) > first_void_index + 300]
     copy_with_unique_names(segments, archive, salt=1)
     since = ["--archive", archive,
              "--since", format_time(log[first_void_index - 1]["timestamp_ns"])]

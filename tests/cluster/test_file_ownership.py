@@ -122,5 +122,5 @@ def test_new_directories_need_no_flags_of_renameat2(cluster: Cluster) -> None:
     give_to_service([cluster.directory])
     cluster.command_prefix = ["env", f"LD_PRELOAD={cluster.bin_directory}/file_faults.so",
                               "SLOTLOG_NO_RENAME_FLAGS=1"]
-    cluster.initialize()
+    assert cluster.start_command("init", "--firms", 1).wait_for_exit() == 0
     check_owners(cluster)
