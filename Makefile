@@ -101,7 +101,8 @@ campaign: test-packages
 	$(PYTHON) -m pytest tests/cluster/fault_campaign.py tests/cluster/test_checker.py \
 	  -n $(CLUSTER_JOBS) --stream-rate 1000 --campaign-seed $(SEED)
 	TMPDIR=/dev/shm $(PYTHON) -m pytest tests/cluster/default_settings_campaign.py \
-	  tests/cluster/load_campaign.py -rP --load-rate $(RUN_RATE) --campaign-seed $(SEED)
+	  tests/cluster/load_campaign.py tests/cluster/saturation_campaign.py \
+	  -rP --load-rate $(RUN_RATE) --campaign-seed $(SEED)
 
 build-packages test-packages: %-packages:
 	@scripts/install_packages.sh $*

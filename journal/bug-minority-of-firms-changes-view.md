@@ -19,4 +19,4 @@ and it is replaced later or not at all.
 member must be replaced within 1.5 timeouts.
 
 **Tests.** `LatencyBound.BusyMinorityOfFirmsCausesNoViewChange`, and the profile. `IdleFirmsDoNotProtectASlowMember` and
-`MemberThatDelaysManyFirmsIsReplacedWithinTheTimeout` bound the cost.
+`MemberThatDelaysManyFirmsIsReplacedWithinTheTimeout` bound the cost. `EightBusyFirmsOfALaneCauseNoViewChange` is expected to fail.

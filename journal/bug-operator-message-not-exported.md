@@ -8,4 +8,4 @@
 
 **Fix.** It is exported.
 
-**Tests.** `test_every_public_function_links`.
+**Tests.** `test_every_public_function_links`, which fails with that undefined reference if the export is removed.

@@ -27,4 +27,5 @@ packet loss, and one order per round trip after a cut of 0.3 s or with a round t
 per round trip, and a threshold that scales with the round trip.
 
 **Tests.** `test_saturated_client_link_carries_few_resends` (6.4 to 7.5 bytes per byte of payload and replica before, 2.5 to 3.0 after), `SendBacklogTest`, and the two probe tests of
-`SingleFirmPathTest`.
+`SingleFirmPathTest`. Mutations show that the unit tests fail without the fixes. The last check of `SaturatedNetwork.ResendsDoNotAccumulateOnAClientsLinks`, `UnequalSharesOfAClientsLinkKeepTheView` and
+`LongQueueCausesNoRefusal` are expected to fail. For its first second, a sudden delay of 1 s gives a client [the same inputs as an outage](inherent-limits.md#silence-cannot-cause-refusals-within-80-ms).

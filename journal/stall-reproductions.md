@@ -14,4 +14,4 @@ shared memory. That is far below the rates of the original runs, so a stall that
 | A cluster over soft-RoCE beside busy loops formed no view | Not attempted: the host has no RDMA device, and there was no time for the emulated guest | |
 | 2,000 network clients with full windows and a third of a core per replica caused view changes and refusals | The same, with the three replicas on one core | **Shows, and is open.** About 4,000 commits in 10 s, then view changes that did not finish within 1 s, and refusals. The fixes for saturated links do not change that |
 
-The last case has no test of its own. `SaturatedNetwork.LongQueueCausesNoRefusal` shows only the refusal after 1 s without a report.
+`saturation_campaign.py` has the last case, and is expected to fail. `make campaign` runs it.

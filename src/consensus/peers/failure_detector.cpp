@@ -144,9 +144,14 @@ void FailureDetector::handle_pong(ReplicaId source, const Heartbeat& state) {
   if (first_pong_time_ == MonotonicTime{}) first_pong_time_ = now;
   peer.is_silent = peer.is_disconnected = false;
 
+  // A queue in the network grows faster than the smoothed value, and repeats at the earlier rate
+  // would keep it growing. The next prompt pong ends this lower bound.
+  const auto estimate_round_trip = [](const Peer& measured) {
+    return std::max(measured.smoothed_round_trip, measured.latest_round_trip / 4);
+  };
   const Peer& other = peers_[get_third_replica(context_.get_id(), source)];
-  round_trip_ = other.is_silent ? peer.smoothed_round_trip
-                                : std::min(peer.smoothed_round_trip, other.smoothed_round_trip);
+  round_trip_ = estimate_round_trip(peer);
+  if (!other.is_silent) round_trip_ = std::min(round_trip_, estimate_round_trip(other));
 }
 
 void FailureDetector::handle_disconnect(ReplicaId peer) {

@@ -69,7 +69,7 @@ class FailureDetector {
   [[nodiscard]] MonotonicTime get_ping_time(ReplicaId peer) const {
     return peers_[peer].pong_time - peers_[peer].latest_round_trip;
   }
-  // The smoothed round trip of the faster peer, which a liar cannot inflate.
+  // The estimated round trip of the faster peer, which a liar cannot inflate.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   // The failure timeout while this replica is not overloaded.
   [[nodiscard]] Duration get_unloaded_timeout() const { return unloaded_timeout_; }

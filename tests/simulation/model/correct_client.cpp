@@ -131,6 +131,15 @@ void CorrectClient::send_request(ReplicaId replica, ByteSpan request) {
   send_bytes(make_address(replica), request);
 }
 
+// The position of a message is its departure time.
+link::SendProgress CorrectClient::get_send_progress(ReplicaId replica) const {
+  const auto get_position = [](MonotonicTime time) {
+    return static_cast<std::uint64_t>(time.time_since_epoch().count());
+  };
+  return {get_position(world_.scheduler.get_time()),
+          get_position(world_.network.get_last_departure_time(address_, make_address(replica)))};
+}
+
 void CorrectClient::send_attach(ReplicaId replica) {
   send_message<ClientRequest>(make_address(replica), Attach{slot_});
 }

@@ -56,6 +56,7 @@ class CorrectClient final : public Process, private client::SessionEnvironment {
   void submit_orders();
 
   void send_request(protocol::ReplicaId replica, ByteSpan request) override;
+  [[nodiscard]] link::SendProgress get_send_progress(protocol::ReplicaId replica) const override;
   void send_attach(protocol::ReplicaId replica) override;
   void report_result(const client::OrderResult& result) override;
   void count_false_acknowledgment(protocol::ReplicaId /*replica*/) override {}

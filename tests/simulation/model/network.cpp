@@ -42,6 +42,11 @@ void Network::transmit_message(Envelope envelope) {
 }
 
 Duration Network::queue_message(const Envelope& envelope, Link& link) {
+  if (link.byte_time != Duration{}) {
+    link.last_departure_time = std::max(link.last_departure_time, scheduler_->get_time()) +
+                               link.byte_time * std::ssize(envelope.bytes);
+    return link.last_departure_time - scheduler_->get_time();
+  }
   if (byte_time_ == Duration{} || !envelope.source.is_replica() ||
       !envelope.destination.is_replica()) {
     return {};

@@ -56,8 +56,15 @@ class Network {
   void set_extra_delay(Address source, Address destination, Duration delay);
   // Queues what each replica sends to its peers, and transmits one byte per `byte_time`.
   void limit_replica_bandwidth(Duration byte_time) { byte_time_ = byte_time; }
+  // The same for one direction of one link, which has a queue of its own.
+  void limit_link_bandwidth(Address source, Address destination, Duration byte_time) {
+    get_link(source, destination).byte_time = byte_time;
+  }
+  [[nodiscard]] MonotonicTime get_last_departure_time(Address source, Address destination) {
+    return get_link(source, destination).last_departure_time;
+  }
   [[nodiscard]] bool has_send_backlog(Address source, Address destination) {
-    return get_link(source, destination).last_departure_time > scheduler_->get_time();
+    return get_last_departure_time(source, destination) > scheduler_->get_time();
   }
   void set_filter(Filter filter) { filter_ = std::move(filter); }
   // Removes every block, extra delay and filter.
@@ -67,6 +74,7 @@ class Network {
   struct Link {
     int blocks = 0;
     Duration extra_delay{};
+    Duration byte_time{};
     MonotonicTime last_departure_time;
     MonotonicTime last_arrival_time;
   };

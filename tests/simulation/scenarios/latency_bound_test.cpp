@@ -85,6 +85,27 @@ class LatencyBound : public Scenario {
     });
   }
 
+  // Starts a cluster whose faulty firms send 600 orders to every replica but `skipped`. Returns the
+  // number of view changes during those.
+  std::uint64_t run_firms_that_skip(ReplicaId skipped) {
+    start_cluster();
+    start_load();
+    std::vector<SessionId> sessions;
+    for (FaultyClient& client : cluster_->faulty_clients) {
+      sessions.push_back(open_faulty_session(client));
+    }
+    const std::uint64_t view_change_count = cluster_->count_view_changes();
+    for (std::size_t order_count = 0; order_count < 600; ++order_count) {
+      const std::size_t index = order_count % sessions.size();
+      for (const ReplicaId id : list_peers(skipped)) {
+        cluster_->faulty_clients[index].send_unsigned_order(
+            id, {sessions[index], 1 + order_count / sessions.size(), EntryType::kOrder, kPayload});
+      }
+      cluster_->run_for(500us);
+    }
+    return cluster_->count_view_changes() - view_change_count;
+  }
+
   void cut_off_from_clients(ReplicaId replica) {
     for (const CorrectClient& client : cluster_->clients) {
       get_network().block_link(client.get_address(), make_address(replica));
@@ -440,23 +461,20 @@ TEST_P(LatencyBound, BusyMinorityOfFirmsCausesNoViewChange) {
   parameters_.faulty_client_count = 3;
   parameters_.order_interval = 20ms;
   for (const ReplicaId skipped : {kLeader, kOtherFollower}) {
-    start_cluster();
-    start_load();
-    std::vector<SessionId> sessions;
-    for (FaultyClient& client : cluster_->faulty_clients) {
-      sessions.push_back(open_faulty_session(client));
-    }
-    const std::uint64_t view_change_count = cluster_->count_view_changes();
-    for (std::size_t order_count = 0; order_count < 600; ++order_count) {
-      const std::size_t index = order_count % sessions.size();
-      for (const ReplicaId id : list_peers(skipped)) {
-        cluster_->faulty_clients[index].send_unsigned_order(
-            id, {sessions[index], 1 + order_count / sessions.size(), EntryType::kOrder, kPayload});
-      }
-      cluster_->run_for(500us);
-    }
-    EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
+    EXPECT_EQ(run_firms_that_skip(skipped), 0U);
   }
+}
+
+// Expected to fail: a lane counts its prompt firms only while fewer than eight are late.
+TEST_P(LatencyBound, EightBusyFirmsOfALaneCauseNoViewChange) {
+  parameters_.settings.lane_count = 1;
+  parameters_.correct_client_count = 24;
+  parameters_.order_interval = 40ms;
+  parameters_.faulty_client_count = 7;
+  EXPECT_EQ(run_firms_that_skip(kOtherFollower), 0U);
+  parameters_.faulty_client_count = 8;
+  const std::uint64_t view_change_count = run_firms_that_skip(kOtherFollower);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(view_change_count, 0U), "view_change_count");
 }
 
 // The prompt samples of the six firms that have stopped expire. Before that, the other two are a

@@ -1,4 +1,6 @@
 // Overload lengthens the timeouts, but hides no faulty member. These use the production timeouts.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace slotlog::simulation {
@@ -102,6 +104,34 @@ TEST_P(Overload, SaturatedReplicasTellADelayedFirmToSign) {
   start_saturated_cluster(kLeader, "ignore-unsigned-firm");
   get_replica(kLeader).start_misbehaving();
   EXPECT_TRUE(commits_first_firm_within(600ms));
+}
+
+// Expected to fail: in overload, the failure timeout is 90 ms and only four of them count as a
+// delay.
+TEST_P(Overload, LiarDelaysNoFirmOfSaturatedReplicas) {
+#ifdef SLOTLOG_SANITIZED
+  GTEST_SKIP() << "simulating saturated lanes for this long takes minutes under the sanitizers";
+#endif
+  start_saturated_cluster(kLeader, "censor-firm");
+  CorrectClient& client = cluster_->clients[0];
+  const SessionId session = client.get_session().get_id();
+  // The behavior stays inactive. Instead the leader reads the first firm's orders 100 ms late, also
+  // those that a follower forwards.
+  get_network().set_filter([&](const Envelope& envelope) {
+    if (envelope.destination != make_address(kLeader)) return true;
+    const auto message =
+        envelope.source.is_replica() ? decode_message<PeerMessage>(envelope.bytes) : std::nullopt;
+    const auto* orders = message ? std::get_if<SignedOrders>(&*message) : nullptr;
+    const bool is_delayed = envelope.source == client.get_address() ||
+                            (orders != nullptr && orders->session == session);
+    if (is_delayed) deliver_later(envelope, 100ms);
+    return !is_delayed;
+  });
+  cluster_->run_for(300ms);
+  static_cast<void>(client.take_latencies());
+  cluster_->run_for(150ms);
+  const std::int64_t max_latency_ms = client.take_latencies().back() / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 50), "max_latency_ms");
 }
 
 // The clients sign meanwhile, and their orders are older than every timeout when the stall ends.

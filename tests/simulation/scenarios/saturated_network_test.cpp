@@ -1,4 +1,4 @@
-// Queues in the network between correct replicas. These use the production timeouts.
+// Queues in the network, with correct replicas and clients. These use the production timeouts.
 #include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
@@ -19,6 +19,21 @@ class SaturatedNetwork : public Scenario {
     parameters_.resend_timeout = 10ms;
     parameters_.grace_period = 80ms;
   }
+
+  // Each client keeps 64 KiB outstanding, which its link to a replica transmits in `window_times`.
+  void start_saturated_clients(const std::array<Duration, kReplicaCount>& window_times) {
+    parameters_.correct_client_count = 4;
+    parameters_.max_payload_size = kMaxPayloadSize;
+    parameters_.order_interval = 10ms;
+    start_cluster();
+    for (const CorrectClient& client : cluster_->clients) {
+      for (const ReplicaId id : kReplicaIds) {
+        get_network().limit_link_bandwidth(client.get_address(), make_address(id),
+                                           window_times[get_value(id)] / kSessionWindowBytes);
+      }
+    }
+    cluster_->set_remaining_orders(UINT64_MAX);
+  }
 };
 
 SLOTLOG_INSTANTIATE_SCENARIOS(SaturatedNetwork);
@@ -29,6 +44,37 @@ TEST_P(SaturatedNetwork, RepeatsDoNotStopCommits) {
   const MonotonicTime start_time = cluster_->world.scheduler.get_time();
   commit_orders(200);
   EXPECT_LT((cluster_->world.scheduler.get_time() - start_time) / 1ms, 1000);
+}
+
+// The last check is expected to fail: nothing but the session's window limits the link's queue.
+TEST_P(SaturatedNetwork, ResendsDoNotAccumulateOnAClientsLinks) {
+  start_saturated_clients({2s, 2s, 2s});
+  cluster_->run_for(10s);
+  const std::int64_t max_latency_ms = cluster_->clients[0].take_latencies().back() / 1ms;
+  EXPECT_LT(max_latency_ms, 2500);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 1000), "max_latency_ms");
+}
+
+// Expected to fail: a member that gets most firms' orders late looks like one that ignores them.
+TEST_P(SaturatedNetwork, UnequalSharesOfAClientsLinkKeepTheView) {
+  start_saturated_clients({200ms, 200ms, 300ms});
+  const bool has_view_changed =
+      cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_view_changed), "has_view_changed");
+}
+
+// The pings of the fast network alone exceed these 2 Mbit/s.
+TEST_P(SaturatedNetwork, LightLoadCommitsOnVerySlowLinks) {
+  parameters_.burst_percent = 0;
+  parameters_.order_interval = 50ms;
+  for (parameters_.seed = 1; parameters_.seed <= 10; ++parameters_.seed) {
+    start_cluster();
+    get_network().limit_replica_bandwidth(4us);
+    cluster_->set_remaining_orders(UINT64_MAX);
+    cluster_->run_for(5s);
+    const auto max_latency_ms = cluster_->clients[0].take_latencies().back() / 1ms;
+    EXPECT_LT(max_latency_ms, 1000) << "seed " << parameters_.seed;
+  }
 }
 
 // Expected to fail: a delay in the network counts against a member.
@@ -42,7 +88,7 @@ TEST_P(SaturatedNetwork, SaturationKeepsTheView) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_view_changed), "has_view_changed");
 }
 
-// Expected to fail: pings and the messages of a view change alone fill 2 Mbit/s.
+// Expected to fail: a burst and its forwarded resends queue for longer than the timeouts.
 TEST_P(SaturatedNetwork, VerySlowLinksKeepCommitting) {
   start_cluster();
   get_network().limit_replica_bandwidth(4us);
