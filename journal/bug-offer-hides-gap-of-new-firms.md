@@ -6,6 +6,6 @@
 
 **Cause.** The offer ended only at a gap between two stored blocks of one firm.
 
-**Fix.** If a firm lacks messages, each range of entries without a segment below its next stored block ends the offer.
+**Fix.** If a firm lacks its first messages, each range of entries without a segment below its first stored block ends the offer.
 
 **Tests.** `OutputHistoryTest.AGapWithOnlyTheFirstMessagesOfAFirmEndsTheOffer`.

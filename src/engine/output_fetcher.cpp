@@ -19,13 +19,16 @@ constexpr Duration kDelayAfterTimeout = std::chrono::milliseconds(500);
 // One sync of a whole segment would make the peers count this engine as unreachable.
 constexpr std::size_t kBlocksPerSync = 1024;
 
+bool have_equal_locations(const CopiedBlock& first, const CopiedBlock& second) {
+  return first.segment_last_index == second.segment_last_index &&
+         first.segment_size == second.segment_size && first.location == second.location;
+}
+
 // A peer whose block is damaged confirms the other peer's records by its stored digest.
 std::optional<CopiedBlock> merge_copies(CopiedBlock first, CopiedBlock second) {
   if (first.records.empty()) std::swap(first, second);
   const bool is_confirmed =
-      first.segment_last_index == second.segment_last_index &&
-      first.segment_size == second.segment_size && first.location == second.location &&
-      first.records.size() == first.location.size &&
+      have_equal_locations(first, second) && first.records.size() == first.location.size &&
       (second.records.empty() ? crypto::compute_digest({first.records}) == second.digest
                               : std::ranges::equal(first.records, second.records));
   return is_confirmed ? std::optional(first) : std::nullopt;
@@ -183,7 +186,15 @@ void OutputFetcher::compare_copies(ByteSpan first_bytes, ByteSpan second_bytes) 
   const std::uint64_t last_index =
       std::min({first->segment_last_index, second->segment_last_index, gap.last_index});
   if (first_index > last_index) return shorten_gap(last_index + 1);
-  const std::optional<CopiedBlock> block = merge_copies(*first, *second);
+  std::optional<CopiedBlock> block = merge_copies(*first, *second);
+  if (!block && have_equal_locations(*first, *second) &&
+      (first->records.empty() || second->records.empty())) {
+    // A faulty peer can claim damage, so the signed segments are tried first.
+    if (later_sources_.size() == peers_.size()) later_sources_.push_back(peers_);
+    if (later_sources_.empty() && !has_attempt_timed_out_) {
+      block = CopiedBlock{first->segment_last_index, first->segment_size, first->location};
+    }
+  }
   if (!block || block->location.segment != first_index || block->segment_last_index != last_index ||
       (file_ && first_index != segment_.first_index)) {
     // Correct peers may differ in the boundaries of their segments and blocks.
@@ -204,11 +215,16 @@ void OutputFetcher::check_single_copy(ByteSpan bytes) {
   if (!signed_segment_) {
     const auto vote = find_second_vote(*context_, block->votes, sources_.front().get_id());
     if (!vote) return shorten_gap(location.segment);
+    const std::uint64_t first_index = get_value(vote->segment.first_index);
+    const std::uint64_t last_index = get_value(vote->segment.last_index);
+    // It may exceed the gap, because a faulty peer can confirm only some of its slices.
+    if (first_index > gaps_.front().last_index || last_index < gaps_.front().first_index ||
+        last_index > restored_index_ || splits_stored_segment(*context_, first_index, last_index)) {
+      return shorten_gap(first_index);
+    }
     signed_segment_ = vote->segment;
   }
-  const Gap& gap = gaps_.front();
-  if (location.segment < gap.first_index || block->segment_last_index > gap.last_index ||
-      block->segment_size != signed_segment_->size ||
+  if (block->segment_size != signed_segment_->size ||
       segment_.blocks.size() >= signed_segment_->block_count ||
       location.offset != segment_.get_size() || location.size != block->records.size()) {
     return shorten_gap(get_value(signed_segment_->first_index));
@@ -237,7 +253,11 @@ void OutputFetcher::store_block(const CopiedBlock& block) {
   }
   file_->write_at(block.location.offset, block.records);
   segment_.blocks.push_back(block.location);
-  block_digests_.push_back(compute_block_digest(block.location, block.records));
+  if (block.records.empty()) {
+    missing_blocks_.push_back(block.location);
+  } else {
+    block_digests_.push_back(compute_block_digest(block.location, block.records));
+  }
   if (segment_.blocks.size() % kBlocksPerSync == 0) file_->sync_data();
   if (segment_.get_size() < block.segment_size) return;
 
@@ -253,7 +273,13 @@ void OutputFetcher::store_block(const CopiedBlock& block) {
   context_->report_event(fmt::format("fetched the output of indexes {} to {}", segment_.first_index,
                                      segment_.last_index));
   fetched_bytes_ += block.segment_size;
-  shorten_gap(segment_.first_index);
+  for (const BlockLocation& location : missing_blocks_)
+    context_->damaged_blocks.push_value(location);
+  // A signed segment may cover several gaps.
+  const std::uint64_t end_index = segment_.first_index;
+  do {
+    shorten_gap(end_index);
+  } while (!gaps_.empty() && gaps_.front().last_index >= end_index);
 }
 
 void OutputFetcher::shorten_gap(std::uint64_t end_index) {
@@ -271,6 +297,7 @@ void OutputFetcher::discard_segment() {
   segment_ = {};
   signed_segment_.reset();
   block_digests_.clear();
+  missing_blocks_.clear();
   requested_count_ = slice_first_index_ = 0;
   std::error_code ignored_error;
   std::filesystem::remove(blocks_path_, ignored_error);

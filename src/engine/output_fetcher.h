@@ -8,7 +8,8 @@ namespace slotlog::engine {
 
 // Fills the gaps in the stored output below a restored snapshot, newest first. An attempt has three
 // passes over the gaps. The first stores the blocks that both peers confirm. Each other one stores
-// those segments of one peer that another engine has signed.
+// those segments of one peer that another engine has signed. A fourth pass stores the remaining
+// segments that have a damaged block, and leaves that block to the OutputRepairer.
 class OutputFetcher {
  public:
   // `context` and the two `peers` must outlive this object.
@@ -74,6 +75,7 @@ class OutputFetcher {
   // The blocks that `file_` has so far.
   OutputSegment segment_;
   std::vector<BlockDigest> block_digests_;
+  std::vector<BlockLocation> missing_blocks_;
   std::optional<File> file_;
   std::uint64_t requested_count_ = 0;
   MonotonicTime resend_time_{};

@@ -301,9 +301,23 @@ bool rewrite_block(const Context& context, const BlockLocation& location, ByteSp
   return true;
 }
 
+bool splits_stored_segment(const Context& context, std::uint64_t first_index,
+                           std::uint64_t last_index) {
+  const std::lock_guard lock(context.expected_segments_mutex);
+  return std::ranges::any_of(context.expected_segments, [&](const auto& range) {
+    return (range.first < first_index && first_index <= range.second) ||
+           (range.first <= last_index && last_index < range.second);
+  });
+}
+
 void install_output_segment(const Context& context, const OutputSegment& segment,
                             std::span<const BlockDigest> digests,
                             const std::filesystem::path& blocks_path) {
+  for (const std::uint64_t first_index : list_expected_segments(context)) {
+    if (segment.first_index <= first_index && first_index <= segment.last_index) {
+      remove_files(context, context.directory / kDirectoryName, first_index);
+    }
+  }
   std::filesystem::rename(blocks_path, make_indexed_path(context.directory / kDirectoryName,
                                                          segment.first_index, kBlocksExtension));
   write_index(context, segment, digests);

@@ -59,7 +59,11 @@ void repair_index_files(const Context& context, std::uint64_t first_index);
                                                              std::uint64_t first_index);
 // `records` has the size and the checksum of `location`. Returns false if no index has that block.
 bool rewrite_block(const Context& context, const BlockLocation& location, ByteSpan records);
-// Renames the file at `blocks_path` to that of `segment`, and writes its index file.
+// Whether a stored segment has entries both inside and outside the range.
+[[nodiscard]] bool splits_stored_segment(const Context& context, std::uint64_t first_index,
+                                         std::uint64_t last_index);
+// Renames the file at `blocks_path` to that of `segment`, and writes its index file. It replaces
+// the stored segments that start in its range.
 void install_output_segment(const Context& context, const OutputSegment& segment,
                             std::span<const BlockDigest> digests,
                             const std::filesystem::path& blocks_path);

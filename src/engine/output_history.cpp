@@ -102,8 +102,6 @@ void OutputHistory::insert_segment(const OutputSegment& segment) {
 // Indexes alone do not show a gap, because a range of entries without output has no segment.
 std::uint64_t OutputHistory::find_segment_before_gap() const {
   std::uint64_t segment = 0;
-  // All output from this index on is stored.
-  std::uint64_t gap_end_index = 0;
   for (const Firm& firm : firms_) {
     std::uint64_t next_sequence = firm.open_block->first_sequence;
     auto block = firm.sealed_blocks.rbegin();
@@ -111,12 +109,21 @@ std::uint64_t OutputHistory::find_segment_before_gap() const {
       next_sequence = block->first_sequence;
     }
     if (block != firm.sealed_blocks.rend()) segment = std::max(segment, block->segment);
-    if (next_sequence == 1) continue;
-    gap_end_index =
-        std::max(gap_end_index, block == firm.sealed_blocks.rbegin() ? open_segment_.first_index
-                                                                     : std::prev(block)->segment);
   }
-  // Any range of entries below `gap_end_index` that has no segment may have the missing messages.
+  return segment;
+}
+
+// The messages before a firm's first stored block may be in any earlier range without a segment.
+std::uint64_t OutputHistory::find_segment_before_possible_gap() const {
+  std::uint64_t gap_end_index = 0;
+  for (const Firm& firm : firms_) {
+    if (firm.sealed_blocks.empty()) {
+      if (firm.open_block->first_sequence != 1) gap_end_index = open_segment_.first_index;
+    } else if (firm.sealed_blocks.front().first_sequence != 1) {
+      gap_end_index = std::max(gap_end_index, firm.sealed_blocks.front().segment);
+    }
+  }
+  std::uint64_t segment = 0;
   for (std::size_t number = 0; number < segments_.size(); ++number) {
     const std::uint64_t next_index = number + 1 < segments_.size()
                                          ? segments_[number + 1].first_index
@@ -129,8 +136,9 @@ std::uint64_t OutputHistory::find_segment_before_gap() const {
 }
 
 std::uint64_t OutputHistory::get_first_index() const {
-  const auto segment =
-      std::ranges::upper_bound(segments_, segment_before_gap_, {}, &StoredSegment::first_index);
+  const auto segment = std::ranges::upper_bound(
+      segments_, std::max(segment_before_gap_, segment_before_possible_gap_), {},
+      &StoredSegment::first_index);
   return segment == segments_.end() ? UINT64_MAX : segment->first_index;
 }
 
@@ -213,6 +221,8 @@ void OutputHistory::apply_retention() {
     files_.remove_segment(oldest.first_index);
     stored_bytes_ -= oldest.size;
   }
+  // Engines with equal files must make equal offers, whether or not they have restarted.
+  segment_before_possible_gap_ = find_segment_before_possible_gap();
 }
 
 // Returns false while the block is being read.

@@ -86,6 +86,7 @@ class OutputHistory {
   void add_segment(const OutputSegment& segment);
   void apply_retention();
   [[nodiscard]] std::uint64_t find_segment_before_gap() const;
+  [[nodiscard]] std::uint64_t find_segment_before_possible_gap() const;
   bool locate_block(OutputCursor& cursor);
   std::shared_ptr<const OutputBlock> find_block(OutputCursor& cursor);
 
@@ -97,8 +98,9 @@ class OutputHistory {
   DayHistory days_;
   OutputSegment open_segment_;
   std::deque<StoredSegment> segments_;
-  // The first index of the newest segment after which a firm's sequences may have a gap, or 0.
+  // The first index of the newest segment after which a firm's sequences have a gap, or 0.
   std::uint64_t segment_before_gap_ = 0;
+  std::uint64_t segment_before_possible_gap_ = 0;
   std::uint64_t stored_bytes_ = 0;
   // In file order. It includes every block that has not been written.
   std::deque<CachedBlock> cache_;

@@ -43,6 +43,16 @@ TEST_F(OutputHistoryTest, EntriesWithoutOutputAreNoGap) {
   EXPECT_EQ(history_.get_first_index(), 1U);
 }
 
+TEST_F(OutputHistoryTest, ARestartDoesNotChangeTheOffer) {
+  history_.restart_history(100, 100, std::array<std::uint64_t, 2>{0, 5});
+  store_segment(200, 1);
+  store_segment(300, 0);
+  store_segment(400, 1);
+  const std::uint64_t first_index = history_.get_first_index();
+  history_.restart_history(400, 400, std::array<std::uint64_t, 2>{2, 5});
+  EXPECT_EQ(history_.get_first_index(), first_index);
+}
+
 // Any further allocation per block would fragment the applying thread's heap.
 TEST_F(OutputHistoryTest, AStoredBlockKeepsOnlyItsLocationInMemory) {
 #ifdef SLOTLOG_SANITIZED

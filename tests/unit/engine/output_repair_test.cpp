@@ -1,4 +1,5 @@
 #define XXH_STATIC_LINKING_ONLY
+#include <gtest/gtest-spi.h>
 #include <xxhash.h>
 
 #include "base/whole_file.h"
@@ -55,14 +56,31 @@ TEST_F(OutputRepairTest, ADamagedPeerConfirmsNoForgedBlock) {
   wipe_host(2, 300);
   start_engines();
   commit_up_to(350);
-  wait_until_healthy(2);
-  EXPECT_THAT(list_output_indexes(2), testing::ElementsAre(101, 201));
+  ASSERT_NO_FATAL_FAILURE(run_until([&] { return list_output_indexes(2).size() == 3; }));
+  EXPECT_NE(read_first_records(2), read_first_records(0));
   const OutputStreamHandle stream = reader_->open_stream({.firm = 1});
   run_until([&] {
     return reader_->get_status(stream) == OutputStreamStatus::kNotRetained ||
            message_counts_[stream] != 0;
   });
   EXPECT_EQ(message_counts_[stream], 0U);
+}
+
+TEST_F(OutputRepairTest, ADamagedBlockWithoutADigestLosesNoOtherBlock) {
+  flip_bit(get_output_path(0, 1), 100);
+  std::filesystem::remove(get_output_path(0, 1, ".digests"));
+  remove_output_votes(1);
+  wipe_host(2, 300);
+  start_engines();
+  commit_up_to(350);
+  ASSERT_NO_FATAL_FAILURE(run_until([&] { return list_output_indexes(2).size() == 3; }));
+  // Expected to fail: nothing proves the only intact copy.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_first_records(2) == expected_records_),
+                          "expected_records_");
+  flip_bit(get_output_path(0, 1), 100);
+  ASSERT_NO_FATAL_FAILURE(run_until([&] { return read_first_records(2) == expected_records_; }));
+  hosts_[0].engine.reset();
+  for (const std::uint32_t firm : {0, 1}) read_to_end(reader_->open_stream({.firm = firm}));
 }
 
 TEST_F(OutputRepairTest, ABlockIsRepairedBesideAForgedCopy) {

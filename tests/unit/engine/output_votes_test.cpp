@@ -91,6 +91,30 @@ TEST_F(OutputVotesTest, ALyingPeerPreventsNoFetch) {
   for (const std::uint32_t firm : {0, 1}) read_to_end(reader_->open_stream({.firm = firm}));
 }
 
+TEST_F(OutputVotesTest, ASignedSegmentReplacesItsSlices) {
+  wipe_host(1, 0);
+  options_.snapshot_interval = 25;
+  start_engine(1);
+  run_until([&] { return list_output_indexes(1).size() == 14; });
+  options_.snapshot_interval = kSnapshotInterval;
+  start_engine(0);
+  commit_up_to(350);
+  hosts_[1].engine.reset();
+  hosts_[1].first_index = 301;
+  for (const std::uint64_t index : {1, 51}) std::filesystem::remove(get_output_path(1, index));
+  // Engine 1 then cannot store what it fetches.
+  std::filesystem::create_directories(get_engine_directory(1) / "incomplete-output" / "entry");
+  wipe_host(2, 300);
+  start_engine(1);
+  start_engine(2);
+  commit_up_to(350);
+  wait_until_healthy(2);
+  ASSERT_THAT(list_output_indexes(2), testing::IsSupersetOf({1U, 101U}));
+  EXPECT_EQ(list_output_indexes(2).at(1), 101U);
+  hosts_[1].engine.reset();
+  for (const std::uint32_t firm : {0, 1}) read_to_end(reader_->open_stream({.firm = firm}));
+}
+
 TEST_F(OutputVotesTest, AFalseSegmentWithTrueVotesIsRefused) {
   falsify_segment();
   fetch_from_engine_0();
