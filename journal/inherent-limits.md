@@ -117,8 +117,10 @@ A wiped replica that reaches no peer knows only its `cluster.toml`. Its inputs a
 rotated an operator key of that file. It must answer a valid key, or `status` could not report that two replicas are recovering,
 so it answers the rotated one. That key gets the status and the registry from before its rotation, but no entry and no command.
 
-The premise is that the host has the file from before the rotation. The argument does not cover a replica that reaches its peers
-and is still catching up. It could ask them about the key, which needs a message between replicas that was not built.
+The premise is that the host has the file from before the rotation. The argument extends to a replica that is catching up
+from one peer, or beside a liar: one peer's claim of a rotation may be a lie. It does not cover one that reaches two correct peers. That
+replica could ask them about the key, and would have to withhold its status until both had answered or a timeout had passed. This was not built: it needs a
+new message between replicas, for which a replica of 0.3.0 would exclude the sender.
 
 ## A half-closed login behind a backlog supersedes a later one
 

@@ -277,6 +277,7 @@ Status Core::Components::get_status() const {
   status.clock = context.log_clock.get_status(status.committed);
   status.timer_time = context.get_time();
   status.lag_batch_count = ledger.count_missing_batches();
+  status.has_longest_log = commit_bounds.covers_peer_logs(ledger.get_committed().batch_number);
   status.fetch = catch_up.get_progress();
   status.has_inherited_vote = inherited_vote_number_ > ledger.get_committed().batch_number;
   status.commit_bounds = commit_bounds.list_bounds();

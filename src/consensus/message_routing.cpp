@@ -161,6 +161,7 @@ class Core::Components::PeerRouter {
 };
 
 void Core::Components::route_peer_message(ReplicaId source, ByteSpan bytes) {
+  if (context.is_recovering) commit_bounds.record_log_progress(source, bytes);
   if (context.phase == Phase::kStarting || source == context.get_id()) return;
   if (!dispatch_message<PeerMessage>(bytes, PeerRouter(*this, source, bytes))) {
     context.report_malformed(source);

@@ -22,6 +22,8 @@ inline constexpr std::uint64_t kProgressStreamFlag = std::uint64_t{1} << 62;
 inline constexpr std::uint64_t kConfirmingQueryFlag = std::uint64_t{1} << 63;
 // In RegistryAnswer::request_id: means the same as kUnconfirmedIndexFlag.
 inline constexpr std::uint64_t kUnconfirmedAnswerFlag = std::uint64_t{1} << 62;
+// Beside kUnconfirmedAnswerFlag: the replica is recovering.
+inline constexpr std::uint64_t kRecoveringAnswerFlag = std::uint64_t{1} << 61;
 
 // Starts a stream at the batch that holds `from_index`, and ends the link's previous stream. A
 // subscriber that lost a message subscribes again with a new `stream_id`. With the id of the

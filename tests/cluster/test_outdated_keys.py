@@ -7,9 +7,10 @@ from contextlib import suppress
 import pytest
 
 from harness.administration import copy_credentials
-from harness.cluster import FIRM_COUNT, REPLICA_IDS, Cluster
+from harness.cluster import FIRM_COUNT, NODES, REPLICA_IDS, Cluster
 from harness.exchange import Exchange
 from harness.python_package import load_package
+from harness.storage import wait_until_durable
 from harness.tracing import freeze_thread
 from harness.waiting import wait_until
 
@@ -80,6 +81,27 @@ def test_engines_without_replicas_accept_added_firm_after_replay(
         assert explain_status().startswith("fewer than two engines have answered")
         cluster.start_nodes("replica-0", "replica-1", "replica-2")
         wait_until(lambda: not explain_status(), "the stream opens")
+
+
+def test_log_is_readable_after_a_power_loss_on_all_nodes(cluster: Cluster) -> None:
+    cluster.start()
+    cluster.commit_orders(10)
+    directory = copy_credentials(cluster)
+    cluster.run_command("rotate-key", "subscriber-0", directory=directory).check_returncode()
+    cluster.commit_orders(1)
+    wait_until_durable(cluster)
+    entries = cluster.run_command("tail", "--quorum", directory=directory).stdout
+    cluster.cut_power(*NODES)
+    cluster.start_nodes(*NODES)
+    tail = cluster.run_command("tail", "--quorum", directory=directory)
+    assert (tail.returncode, tail.stdout) == (0, entries), tail.stderr
+
+    # A replica whose log is shorter than a peer's may lack the rotation.
+    cluster.stop_nodes("replica-1")
+    shutil.rmtree(cluster.get_data_directory("replica-1"))
+    cluster.start_nodes("replica-1")
+    cluster.get_replica_status(1)
+    assert cluster.run_command("tail", "--replica", 1, "--timeout", 3).returncode == 1
 
 
 class VoidKeyAcceptedError(AssertionError):

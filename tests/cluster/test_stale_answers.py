@@ -101,3 +101,15 @@ def test_three_equal_answers_need_no_view(cluster: Cluster, has_lost_power: bool
     cluster.start_nodes(*(NODES if has_lost_power else REPLICAS))
     assert json.loads(cluster.read_output("show-firm", "--firm", 0))["status"] == "suspended"
     assert not cluster.get_status()["available"]
+
+
+def test_recovering_replica_does_not_complete_two_unconfirmed_answers(cluster: Cluster) -> None:
+    """Replica 1 may have lost a command that replica 0 denies and replica 2 has missed."""
+    cluster.start()
+    cluster.stop_nodes(*reversed(NODES))
+    shutil.rmtree(cluster.get_data_directory("replica-1"))
+    cluster.start_nodes(*REPLICAS)
+    wait_until(lambda: all(replica["reachable"] for replica in cluster.get_status()["replicas"]),
+               "the replicas answer")
+    assert_failure(cluster.run_command("show-firm", "--firm", 0, "--timeout", 1), 1,
+                   "can show that it is current")

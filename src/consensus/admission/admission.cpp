@@ -101,16 +101,15 @@ void Admission::withdraw_derived_entry(const Order& entry) {
 }
 
 // The allowance also covers the repetition of a lost withdrawal.
-bool Admission::has_withdrawn_entry(ByteSpan descriptors) const {
+bool Admission::has_withdrawn_entry(ByteSpan descriptors, MonotonicTime arrival_time) const {
   if (descriptors.empty() || withdrawal_times_.empty()) return false;
   const Duration allowance = context_.failure_timeout + 2 * context_.settings.idle_ping_interval;
   bool is_withdrawn = false;
   visit_list<OrderDescriptor>(descriptors, [&](const OrderDescriptor& descriptor) {
     const PendingOrder* version =
         is_event(descriptor.sequence) ? pending_.find_held(descriptor) : nullptr;
-    is_withdrawn |=
-        version != nullptr && (version->echo_mask & kWithdrawnBit) != 0 &&
-        context_.get_time() > withdrawal_times_.at(get_slot(descriptor.session)) + allowance;
+    is_withdrawn |= version != nullptr && (version->echo_mask & kWithdrawnBit) != 0 &&
+                    arrival_time > withdrawal_times_.at(get_slot(descriptor.session)) + allowance;
   });
   return is_withdrawn && context_.is_sealed_member();
 }

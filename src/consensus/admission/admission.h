@@ -51,9 +51,9 @@ class Admission {
   OrderList take_named_orders(ByteSpan slots, ByteSpan descriptors);
   // The slot of the entry at which take_named_orders() last failed. It may be any value.
   [[nodiscard]] SessionSlot get_refused_slot() const { return refused_slot_; }
-  // Whether `descriptors` name an entry that this member withdrew so long ago that a leader which
-  // is not silent has learned of it.
-  [[nodiscard]] bool has_withdrawn_entry(ByteSpan descriptors) const;
+  // Whether `descriptors` name an entry that this member withdrew so long before `arrival_time`
+  // that a leader which is not silent had learned of it.
+  [[nodiscard]] bool has_withdrawn_entry(ByteSpan descriptors, MonotonicTime arrival_time) const;
   // Reverts the last take_ready_orders() or take_named_orders().
   void revert_block();
 

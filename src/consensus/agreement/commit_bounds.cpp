@@ -88,4 +88,18 @@ std::optional<CommitBound> CommitBounds::find_peer_bound() const {
   return CommitBound{batch_number, time};
 }
 
+void CommitBounds::record_log_progress(ReplicaId source, ByteSpan message) {
+  if (message.empty() || message.front() != kMessageType<PeerMessage, LogProgress>) return;
+  if (const auto decoded = decode_message<PeerMessage>(message)) {
+    log_progress_[source] = std::get<LogProgress>(*decoded);
+  }
+}
+
+bool CommitBounds::covers_peer_logs(std::uint64_t batch_number) const {
+  return std::ranges::all_of(context_.peers, [&](ReplicaId peer) {
+    const std::optional<LogProgress>& progress = log_progress_[peer];
+    return progress && progress->next_batch_number <= batch_number + 1;
+  });
+}
+
 }  // namespace slotlog::consensus

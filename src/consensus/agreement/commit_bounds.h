@@ -18,6 +18,11 @@ class CommitBounds {
   [[nodiscard]] bool needs_memnode_bound() const;
   [[nodiscard]] CommitBoundList list_bounds() const { return {find_peer_bound(), memnode_bound_}; }
 
+  // Takes any message of a peer. A LogProgress arrives even while no replica can finish its start.
+  void record_log_progress(ReplicaId source, ByteSpan message);
+  // Whether the last recorded reports of both peers name no batch above `batch_number`.
+  [[nodiscard]] bool covers_peer_logs(std::uint64_t batch_number) const;
+
  private:
   void store_start_certificate();
   [[nodiscard]] std::optional<CommitBound> find_peer_bound() const;
@@ -30,6 +35,7 @@ class CommitBounds {
   const Voting& voting_;
   MonotonicTime seal_check_time_;
   std::optional<CommitBound> memnode_bound_;
+  PerReplica<std::optional<LogProgress>> log_progress_;
 };
 
 }  // namespace slotlog::consensus

@@ -40,13 +40,14 @@ void BlockFollower::handle_block(ReplicaId source, const ProposeBlock& block) {
   }
   next_number_ = block.number + 1;
   if (is_member && received_.empty() && can_build_block() &&
-      build_block(block.slots, block.descriptors, block.is_direct)) {
+      build_block(block.slots, block.descriptors, block.is_direct, context_.get_time())) {
     return;
   }
   received_.push_back({block.number,
                        {block.slots.begin(), block.slots.end(), &pool_},
                        {block.descriptors.begin(), block.descriptors.end(), &pool_},
-                       block.is_direct});
+                       block.is_direct,
+                       is_series_current() ? std::optional(context_.get_time()) : std::nullopt});
   received_bytes_ += received_.back().get_size();
   while (!is_member && received_bytes_ > kMaxStandbyBytes) drop_oldest_block();
 }
@@ -58,20 +59,26 @@ void BlockFollower::build_blocks() {
     while (!received_.empty() && received_.front().number < first_kept) drop_oldest_block();
     const auto block = std::ranges::lower_bound(received_, number, {}, &ReceivedBlock::number);
     if (block == received_.end() || block->number != number ||
-        !build_block(block->slots, block->descriptors, block->is_direct)) {
+        !build_block(block->slots, block->descriptors, block->is_direct,
+                     block->arrival_time.value_or(context_.get_time()))) {
       return;
     }
   }
 }
 
+bool BlockFollower::is_series_current() const {
+  return series_ == Series{context_.attempt, context_.get_command_count()};
+}
+
 bool BlockFollower::can_build_block() {
-  return !has_refused_block_ && series_ == Series{context_.attempt, context_.get_command_count()} &&
+  return !has_refused_block_ && is_series_current() &&
          log_.get_blocks().size() < kMaxUncommittedBlocks && log_.can_append_block();
 }
 
 // After a retraction a liar may have made this replica's voted log differ from the leader's.
-bool BlockFollower::build_block(ByteSpan slots, ByteSpan descriptors, bool is_direct) {
-  if (admission_.has_withdrawn_entry(descriptors)) {
+bool BlockFollower::build_block(ByteSpan slots, ByteSpan descriptors, bool is_direct,
+                                MonotonicTime arrival_time) {
+  if (admission_.has_withdrawn_entry(descriptors, arrival_time)) {
     context_.raise_suspicion(get_leader(context_.get_view()), "it proposed a withdrawn disconnect");
     return false;
   }

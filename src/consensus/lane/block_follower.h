@@ -31,6 +31,8 @@ class BlockFollower {
     std::pmr::vector<std::byte> slots;
     std::pmr::vector<std::byte> descriptors;
     bool is_direct = false;
+    // Nothing for a block of a later series, which a liar could send at any time in advance.
+    std::optional<MonotonicTime> arrival_time;
 
     [[nodiscard]] std::size_t get_size() const {
       return sizeof(ReceivedBlock) + slots.size() + descriptors.size();
@@ -41,9 +43,11 @@ class BlockFollower {
   using Series = std::pair<std::uint64_t, std::uint64_t>;
 
   void restart_numbers(const Series& series);
+  [[nodiscard]] bool is_series_current() const;
   [[nodiscard]] bool can_build_block();
   // False if the block has to wait.
-  bool build_block(ByteSpan slots, ByteSpan descriptors, bool is_direct);
+  bool build_block(ByteSpan slots, ByteSpan descriptors, bool is_direct,
+                   MonotonicTime arrival_time);
   void drop_oldest_block();
 
   LaneContext& context_;

@@ -65,6 +65,8 @@ struct Status {
   ClockStatus clock;
   // How far the highest position that a peer reports committed is ahead.
   std::uint64_t lag_batch_count = 0;
+  // This recovering replica's log is as long as both peers last reported theirs.
+  bool has_longest_log = false;
   FetchProgress fetch;
   // A vote from before this start is above `committed`.
   bool has_inherited_vote = false;

@@ -14,6 +14,8 @@ void CatchUpMonitor::apply_status(const consensus::Status& status, MonotonicTime
     start_time_ = now;
     sample_ = {status.timer_time, now};
   }
+  const bool is_recovering = status.membership == consensus::Membership::kRecovering;
+  is_recovering_.store(is_recovering, std::memory_order_release);
   committed_index_.store(get_last_index(status.committed));
   const auto confirm_bound = [&](const std::optional<consensus::CommitBound>& bound) {
     if (!bound || bound->batch_number > status.committed.position.batch_number) return false;
@@ -34,7 +36,7 @@ void CatchUpMonitor::apply_status(const consensus::Status& status, MonotonicTime
   if (get_caught_up_time() != MonotonicTime::min()) return;
   has_inherited_vote_.store(status.has_inherited_vote);
   may_lack_batches_.store(now < *start_time_ + kFirstReportTimeout || status.lag_batch_count != 0 ||
-                          status.membership == consensus::Membership::kRecovering);
+                          (is_recovering && !status.has_longest_log));
 }
 
 }  // namespace slotlog::replica

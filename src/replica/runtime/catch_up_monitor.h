@@ -18,8 +18,9 @@ class CatchUpMonitor {
   [[nodiscard]] MonotonicTime get_caught_up_time() const { return caught_up_time_.load(); }
   // Any thread. The log up to this index contains all of that.
   [[nodiscard]] protocol::LogIndex get_committed_index() const { return committed_index_.load(); }
-  // Any thread. True from the start until the replica has caught up. It is false for an intact
-  // replica that hears of no later batch, so that its log stays readable without a quorum.
+  // Any thread. True from the start until the replica has caught up. It is false for a
+  // replica that hears of no later batch, so that its log stays readable without a quorum. A
+  // recovering one must have heard from both peers.
   [[nodiscard]] bool is_catching_up() const {
     return get_caught_up_time() == MonotonicTime::min() && may_lack_batches_.load();
   }
@@ -29,6 +30,8 @@ class CatchUpMonitor {
   [[nodiscard]] bool may_have_lost_commits() const {
     return get_caught_up_time() == MonotonicTime::min() && has_inherited_vote_.load();
   }
+  // Any thread.
+  [[nodiscard]] bool is_recovering() const { return is_recovering_.load(); }
 
  private:
   // One instant on both clocks. The TimerClock omits pauses, so converting a later timer time with
@@ -46,6 +49,7 @@ class CatchUpMonitor {
   std::atomic<protocol::LogIndex> committed_index_{};
   std::atomic<bool> may_lack_batches_ = true;
   std::atomic<bool> has_inherited_vote_ = true;
+  std::atomic<bool> is_recovering_ = true;
 };
 
 }  // namespace slotlog::replica

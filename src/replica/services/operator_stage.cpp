@@ -45,6 +45,7 @@ std::size_t OperatorStage::answer_request(const Connection& connection) {
               return;
             }
             request.request_id |= kUnconfirmedAnswerFlag;
+            if (catch_up_->is_recovering()) request.request_id |= kRecoveringAnswerFlag;
           }
         }
         this->handle_request(link, request);

@@ -152,6 +152,39 @@ TEST_P(Administration, HeartbeatThatCrossesADisconnectCausesNoViewChange) {
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
 }
 
+TEST_P(Administration, DisconnectThatWaitsForAFullBufferCausesNoViewChange) {
+  parameters_.buffer_bytes = 32 << 10;
+  parameters_.settings.lane_count = 1;
+  parameters_.settings.min_timeout = 20ms;
+  parameters_.settings.max_timeout = 1s;
+  parameters_.max_outstanding_orders = 256;
+  parameters_.max_payload_size = 112;
+  parameters_.grace_period = 1s;
+  start_cluster();
+  const std::uint64_t view_change_count = cluster_->count_view_changes();
+  for (ReplicaProcess& replica : cluster_->replicas) replica.set_disk_stalled(true);
+  // Small batches use up the headroom, so that a large one which does not fit counts as back
+  // pressure.
+  for (int burst_count = 0; burst_count < 30; ++burst_count) {
+    cluster_->clients[1].set_remaining_orders(4);
+    cluster_->run_for(2ms);
+  }
+  cluster_->clients[1].set_remaining_orders(UINT64_MAX);
+  cluster_->run_for(200ms);
+  // Only the leader gets space for the block.
+  get_replica(kLeader).set_disk_stalled(false);
+  get_client().pause_process();
+  cluster_->run_for(2 * kDisconnectTimeout);
+  get_client().resume_process();
+  cluster_->run_for(300ms);
+  ASSERT_EQ(count_type(EntryType::kSessionDisconnect), 0U);
+  ASSERT_EQ(cluster_->count_view_changes(), view_change_count);
+  for (ReplicaProcess& replica : cluster_->replicas) replica.set_disk_stalled(false);
+  commit_orders(10);
+  EXPECT_EQ(count_type(EntryType::kSessionDisconnect), 1U);
+  EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
+}
+
 TEST_P(Administration, PauseOfAllReplicasDisconnectsNoSession) {
   start_cluster();
   for (ReplicaProcess& replica : cluster_->replicas) replica.pause_process();

@@ -1,0 +1,9 @@
+# No replica served its log after a power loss on all nodes
+
+- **Found by:** An independent test of the fixes, by a model.
+- **Symptom:** `tail` and `export` timed out until `recover`. 0.3.0 answered them.
+- **Cause:** Since an [earlier fix](bug-outdated-registry-judges-keys.md), a recovering replica admitted subscribers only after it had caught up,
+  which takes a working view.
+- **Fix:** It also admits them once both peers have reported a log that is no longer than its own, so no replica has a key change that it lacks.
+- **Cost:** A replica with a shorter log still refuses, because it may lack a rotation. If one log is longer than both others, quorum readers time out.
+- **Test:** `test_log_is_readable_after_a_power_loss_on_all_nodes`.
