@@ -116,3 +116,21 @@ def test_promises_hold(cluster: Cluster, behavior: str, role: str) -> None:
     check_no_false_refusals(cluster, correct_ids)
     check_client_evidence(load, adversary_id, behavior)
     cluster.kill_nodes(f"replica-{adversary_id}")
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+def test_peers_do_not_serve_the_queued_fetches_of_a_dead_liar(cluster: Cluster) -> None:
+    def get_service_seconds() -> float:
+        return cluster.nodes["replica-0"].get_cpu_seconds("log-service")
+
+    cluster.initialize()
+    liar = start_with_adversary(cluster, 2, "obstruct-catch-up", 0)
+    cluster.commit_orders(2000, payload_size=2000)
+    liar.send_signal(signal.SIGUSR1)
+    wait_until(lambda: get_service_seconds() > 2, "the peer is flooded")
+    cluster.kill_nodes("replica-2")
+    cluster.commit_orders(100)
+    start_seconds = get_service_seconds()
+    cluster.start_nodes("replica-2")
+    cluster.wait_for_full_view()
+    assert get_service_seconds() - start_seconds < 1

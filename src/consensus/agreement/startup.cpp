@@ -180,10 +180,25 @@ void Startup::handle_unknown_epoch(const Answers& answers, Epoch read_epoch) {
   known_epoch_ = std::max(unknown_epoch_, read_epoch);
 }
 
+// A start of a release up to 0.3.0, whose epochs are in the first range, writes the seal that it
+// has read before it stores it.
+void Startup::adopt_unstored_seal(const Answers& answers) {
+  if (!damage_.empty() || get_range_base(disk_epoch_) != Epoch{}) return;
+  for (const RegisterAnswer* answer : answers) {
+    const Register& own = answer->registers[context_.get_id()];
+    if (own.epoch <= disk_epoch_ && own.seal.view > stored_seal_.view &&
+        context_.authenticator.verify_seal(own.seal)) {
+      stored_seal_ = own.seal;
+      has_unstored_seal_ = true;
+    }
+  }
+}
+
 // A range begins only when two nodes are in its predecessor. Otherwise interrupted starts could
 // leave an epoch on one node that exceeds the one a successor without their disk chooses, and that
 // node would refuse the successor forever.
 void Startup::complete_previous_raise(const Answers& answers, Epoch read_epoch) {
+  adopt_unstored_seal(answers);
   damage_ = find_damage(answers, std::max(read_epoch, unknown_epoch_));
   if (damage_.empty()) {
     set_target_epoch(get_stored_epoch());
@@ -223,10 +238,10 @@ std::string Startup::find_damage(const Answers& answers, Epoch read_epoch) {
                        get_value(get_stored_epoch()), get_value(read_epoch));
   }
   for (const RegisterAnswer* answer : answers) {
-    if (const View view = answer->registers[context_.get_id()].seal.view;
-        view > stored_seal_.view) {
+    const SealCertificate& seal = answer->registers[context_.get_id()].seal;
+    if (seal.view > stored_seal_.view && context_.authenticator.verify_seal(seal)) {
       return fmt::format("its state is of view {}, and its register is of view {}",
-                         get_value(stored_seal_.view), get_value(view));
+                         get_value(stored_seal_.view), get_value(seal.view));
     }
     for (const ReplicaId owner : kReplicaIds) {
       const PositionCertificate& certificate = answer->registers[owner].certificate;
@@ -246,6 +261,11 @@ void Startup::begin_epoch(const Answers& answers, Epoch read_epoch, Epoch epoch)
   damage_ = find_damage(answers, read_epoch);
   context_.is_recovering = !damage_.empty();
   context_.store.begin_epoch(epoch, context_.is_recovering);
+  if (std::exchange(has_unstored_seal_, false)) {
+    ViewRecord record = context_.view_record;
+    record.seal = stored_seal_;
+    context_.store.save_view_record(record);
+  }
   known_epoch_ = disk_epoch_ = epoch;
   buffer_epoch_ = select_buffer_epoch(buffer_epoch_, epoch, context_.is_recovering);
   set_target_epoch(epoch);

@@ -45,6 +45,7 @@ class Startup {
   [[nodiscard]] Epoch compute_known_epoch(const Answers& answers) const;
   void begin_epoch_check(Epoch unknown_epoch);
   void handle_unknown_epoch(const Answers& answers, Epoch read_epoch);
+  void adopt_unstored_seal(const Answers& answers);
   void complete_previous_raise(const Answers& answers, Epoch read_epoch);
   void begin_epoch(const Answers& answers, Epoch read_epoch, Epoch epoch);
   void finish_startup(const Answers& answers);
@@ -57,6 +58,7 @@ class Startup {
   Epoch disk_epoch_;
   Epoch buffer_epoch_;
   SealCertificate stored_seal_;
+  bool has_unstored_seal_ = false;
   std::vector<BatchHandle> uncommitted_batches_;
   Step step_ = Step::kReading;
   // The highest epoch that the current raise may replace.

@@ -6,6 +6,8 @@ namespace slotlog::replica {
 namespace {
 
 constexpr std::size_t kMessagesPerPass = 8;
+// More than the 1 MiB of PeerChannel::log_requests holds.
+constexpr std::size_t kMaxQueuedRequests = 65536;
 constexpr Duration kRetryDelay = std::chrono::microseconds(100);
 
 // Three threads hash faster than the ordering thread can store.
@@ -74,19 +76,29 @@ std::size_t LogServiceStage::pass_hashed_responses(PeerChannel& channel, Monoton
 }
 
 std::size_t LogServiceStage::send_to_peer(PeerChannel& channel) {
-  const auto send_message = [&link = links_.replicas[channel.peer]](ByteSpan message) {
+  const LinkLease& link = links_.replicas[channel.peer];
+  const link::Link* current_link = link ? &*link : nullptr;
+  const link::Link* previous_link = std::exchange(previous_links_[channel.peer], current_link);
+  // A liar's queued fetches would otherwise delay those of its successor.
+  const bool has_link_ended = previous_link != nullptr && previous_link != current_link;
+  const auto send_message = [&link](ByteSpan message) {
     if (!link) return;
     link->send(message);
     link->flush();
   };
   const auto serve_request = [&](ByteSpan request) {
+    if ((has_link_ended || !link) &&
+        request.front() == protocol::kMessageType<protocol::PeerMessage, protocol::FetchRequest>) {
+      return;
+    }
     if (services_[channel.peer].serve_request(request, *readers_[channel.peer], send_message)) {
       return;
     }
     channel.maintenance_requests.push_bytes(request);
     channels_->maintenance_poller->wake();
   };
-  return channel.log_requests.consume_bytes(1, serve_request) +
+  return channel.log_requests.consume_bytes(has_link_ended ? kMaxQueuedRequests : 1,
+                                            serve_request) +
          channel.maintenance_messages.consume_bytes(kMessagesPerPass, send_message);
 }
 

@@ -29,6 +29,8 @@ class LogServiceStage final : public Stage {
   boost::asio::thread_pool hashing_pool_;
   protocol::PerReplica<std::optional<ResponseHasher>> hashers_;
   NodeLinks links_;
+  // Those of the last pass. Only compared, because they may have been destroyed.
+  protocol::PerReplica<const link::Link*> previous_links_{};
   protocol::PerReplica<std::unique_ptr<storage::LogReader>> readers_;
   protocol::PerReplica<consensus::LogService> services_;
   ring::ReadBuffer read_buffer_{protocol::kMaxPeerMessageSize};

@@ -64,7 +64,11 @@ class Process:
         assert match, f"{self.name} has no {field}"
         return int(match[1]) * 1024
 
-    def get_cpu_seconds(self) -> float:
-        fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
+    def get_cpu_seconds(self, thread_name: str | None = None) -> float:
+        directory = Path(f"/proc/{self.pid}")
+        if thread_name:
+            directory, = (path.parent for path in directory.glob("task/*/comm")
+                          if path.read_text().strip() == thread_name)
+        fields = (directory / "stat").read_text().rpartition(")")[2].split()
         user_ticks, system_ticks = int(fields[11]), int(fields[12])
         return (user_ticks + system_ticks) / os.sysconf("SC_CLK_TCK")

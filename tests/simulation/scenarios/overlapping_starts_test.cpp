@@ -226,6 +226,31 @@ TEST_P(OverlappingStarts, StartThatAdoptedASealStaysIntactAfterAKill) {
   }
 }
 
+TEST_P(OverlappingStarts, InvalidSealOfALyingPredecessorIsNoDamage) {
+  start_cluster();
+  get_replica(kFollower).kill_process();
+  raise_epoch({0, 1}, get_node_epoch(0), SealCertificate{View{900}});
+  get_replica(kFollower).start_process();
+  EXPECT_TRUE(starts_intact());
+}
+
+TEST_P(OverlappingStarts, SealOfAnInterruptedStartOfTheEarlierReleaseIsNoDamage) {
+  for (const bool is_killed_again : {false, true}) {
+    cluster_ = std::make_unique<Cluster>(parameters_);
+    for (MemnodeProcess& node : cluster_->memnodes) node.start_process();
+    ReplicaProcess& replica = get_replica(kFollower);
+    Disk& disk = replica.stop_and_get_image().disk;
+    disk.epoch = disk.shutdown_record.value().epoch = Epoch{1};
+    raise_epoch({0, 1}, Epoch{1}, make_full_seal(View{9}));
+    replica.start_process();
+    if (is_killed_again) {
+      wait_until("the base is raised", [&] { return get_node_epoch(0) > Epoch{1}; });
+      resume_start(Interruption::kKill);
+    }
+    EXPECT_TRUE(starts_intact()) << is_killed_again;
+  }
+}
+
 // Expected to fail: a register does not show which process raised it.
 TEST_P(OverlappingStarts, StartThatDrawsAnotherProcessesEpochIsSuperseded) {
   Epoch drawn_epoch{};
