@@ -111,7 +111,12 @@ class SeededRun {
     } else if (plan_.ending == Ending::kLiarReinstalled) {
       reinstall_liar();
     }
-    commit_final_orders();
+    // A late Detach is a fault when it arrives, and check_latencies() requires commits after it.
+    for (bool has_pending_fault = true; has_pending_fault;) {
+      has_pending_fault =
+          cluster_.world.scheduler.get_time() <= cluster_.world.network.get_late_detach_time();
+      commit_final_orders();
+    }
     check_latencies();
     if (plan_.ending == (plan_.liar ? Ending::kLiarReinstalled : Ending::kHealed)) {
       wait_for_full_view();

@@ -1,8 +1,18 @@
 #include "simulation/model/network.h"
 
+#include "protocol/client_messages.h"
 #include "simulation/model/message_format.h"
 
 namespace slotlog::simulation {
+namespace {
+
+bool is_detach(const Envelope& envelope) {
+  return envelope.source.role == Role::kClient && !envelope.bytes.empty() &&
+         envelope.bytes.front() ==
+             protocol::kMessageType<protocol::ClientRequest, protocol::Detach>;
+}
+
+}  // namespace
 
 void Network::add_receiver(Address address, Receiver receiver) {
   receivers_[address] = std::move(receiver);
@@ -28,13 +38,15 @@ void Network::transmit_message(Envelope envelope) {
   const Duration delay = queue_message(envelope, link) + link.extra_delay +
                          random_->draw_duration(conditions_.min_delay, conditions_.max_delay);
   const auto draw_reorder_delay = [&] {
-    return delay + random_->draw_duration({}, conditions_.max_reorder_delay);
+    const Duration total_delay = delay + random_->draw_duration({}, conditions_.max_reorder_delay);
+    if (is_detach(envelope)) late_detach_time_ = std::max(late_detach_time_, now + total_delay);
+    return total_delay;
   };
   if (random_->draw_chance(conditions_.duplicate_percent)) {
     schedule_delivery(draw_reorder_delay(), envelope);
   }
   if (random_->draw_chance(conditions_.reorder_percent)) {
-    schedule_delivery(draw_reorder_delay(), std::move(envelope));
+    schedule_delivery(draw_reorder_delay(), envelope);
   } else {
     link.last_arrival_time = std::max(link.last_arrival_time, now + delay);
     schedule_delivery(link.last_arrival_time - now, std::move(envelope));

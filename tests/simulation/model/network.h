@@ -66,6 +66,8 @@ class Network {
   [[nodiscard]] bool has_send_backlog(Address source, Address destination) {
     return get_last_departure_time(source, destination) > scheduler_->get_time();
   }
+  // The latest arrival of a duplicated or reordered Detach, which can detach a later session.
+  [[nodiscard]] MonotonicTime get_late_detach_time() const { return late_detach_time_; }
   void set_filter(Filter filter) { filter_ = std::move(filter); }
   // Removes every block, extra delay and filter.
   void heal_links();
@@ -93,6 +95,7 @@ class Network {
   std::map<Address, Receiver> receivers_;
   std::map<std::pair<Address, Address>, Link> links_;
   Filter filter_;
+  MonotonicTime late_detach_time_;
   Duration byte_time_{};
   std::map<Address, MonotonicTime> queue_end_times_;
 };
