@@ -1,4 +1,4 @@
-# A resend with a last day causes view changes during a rolling upgrade
+# A resend with a last day causes view changes during a rolling upgrade (partly fixed)
 
 **Found by.** An independent test of the fixes, by a model.
 
@@ -6,9 +6,13 @@
 
 **Cause.** An upgraded replica forwards the resend, and 0.3.0 suspects it for a malformed message.
 
-**Fix.** None yet. The signature covers the field, so a forwarder cannot omit it. A second signature without it would let a
-liar commit the orders in the next day. Replicas do not know their peers' releases, and exempting a peer that claims 0.3.0
-would let a liar censor the gateways. A fix needs a logged decision that all replicas are upgraded. The field stays, because
-orders in the wrong day are worse.
+**Fix.** A ping's time has a random offset, whose top two bits 0.3.0 never sets together. An upgraded replica sets them, and forwards
+no such resend to a peer whose pings lack them. The censorship timer still runs, so a liar gains nothing from claiming 0.3.0. A client that
+also sends its orders unsigned to all replicas, as the library does, now causes no view change instead of 41 in 10 s.
 
-**Test.** `Administration.PeerOfUnknownReleaseGetsNoLastDay`, which is expected to fail. It shows only the forwarding.
+**Open.** If the old replica lacks the unsigned order, it is excluded so that the order can commit: a faulty firm caused 7 view
+changes in 10 s. The signature covers the field, so a forwarder cannot omit it. A second signature without it would let a
+liar commit the orders in the next day. Exempting a peer that claims 0.3.0 from the timer would let a liar censor the gateways.
+A full fix needs a logged decision that all replicas are upgraded.
+
+**Test.** `Administration.PeerOfTheEarlierReleaseGetsNoLastDay`, whose last check is expected to fail.

@@ -92,7 +92,8 @@ void Core::Components::send_core_state() {
       context.is_storage_blocked,
       follow_value(sent_state_.timeout_ns, context.timeout),
       follow_value(sent_state_.failure_timeout_ns, context.failure_timeout),
-      follow_value(sent_state_.delay_threshold_ns, context.delay_threshold)};
+      follow_value(sent_state_.delay_threshold_ns, context.delay_threshold),
+      static_cast<std::uint8_t>(context.legacy_peer_mask.to_ulong())};
   if (std::exchange(sent_state_, state) != state) context.send_to_lanes(state);
 }
 

@@ -235,6 +235,8 @@ void SignedResends::advance_timed_resend(TimedResend& timed) {
   const bool is_first = timed.forward_time == MonotonicTime{};
   if (context_.clock.fire_timer(timed.forward_time, 2 * context_.timeout)) {
     for (const ReplicaId peer : context_.peers) {
+      // The timer runs regardless, so a liar gains nothing from claiming that release.
+      if (message.last_day.is_present() && context_.legacy_peer_mask[get_value(peer)]) continue;
       if (is_first || !context_.environment.has_send_backlog(peer)) {
         context_.send_message(peer, message);
       }

@@ -73,6 +73,7 @@ void Lane::Components::handle_input(const CoreState& state) {
   context.timeout = Duration(state.timeout_ns);
   context.failure_timeout = Duration(state.failure_timeout_ns);
   context.delay_threshold = Duration(state.delay_threshold_ns);
+  context.legacy_peer_mask = state.legacy_peer_mask;
   if (is_new_view || previous_phase == Phase::kStarting) {
     context.attempt = 0;
     direct_firms.revoke_all_firms();

@@ -346,19 +346,47 @@ TEST_P(Administration, FirmCannotFrameAReplicaWithAnotherLastDay) {
   }
 }
 
-// Expected to fail: a replica does not know its peers' releases, and 0.3.0 refuses `last_day`.
-TEST_P(Administration, PeerOfUnknownReleaseGetsNoLastDay) {
+// The last check is expected to fail: the peer lacks an order that only a resend has carried.
+TEST_P(Administration, PeerOfTheEarlierReleaseGetsNoLastDay) {
   start_cluster();
   get_client().pause_process();
-  bool has_forwarded_last_day = false;
-  drop_messages<SignedOrders>([&](const Envelope&, const SignedOrders& resend) {
-    has_forwarded_last_day |= resend.last_day.is_present();
-    return false;
+  PerReplica<bool> has_received_last_day;
+  get_network().set_filter([&](const Envelope& sent) {
+    if (!sent.source.is_replica() || !sent.destination.is_replica()) return true;
+    const auto source = static_cast<ReplicaId>(sent.source.index);
+    const auto destination = static_cast<ReplicaId>(sent.destination.index);
+    bool is_delivered = true;
+    std::ignore = dispatch_message<PeerMessage>(sent.bytes, [&]<class Message>(Message message) {
+      if constexpr (std::is_same_v<Message, SignedOrders>) {
+        has_received_last_day[destination] |= message.last_day.is_present();
+      } else if constexpr (std::is_same_v<Message, Ping> || std::is_same_v<Message, Pong>) {
+        // Clears the bits in the pings of kOtherFollower, and restores them in the answers.
+        const bool has_bits = message.state.ping_time_ns >= kLastDaySupportBits;
+        is_delivered = std::is_same_v<Message, Ping> ? source != kOtherFollower || !has_bits
+                                                     : destination != kOtherFollower || has_bits;
+        message.state.ping_time_ns ^= kLastDaySupportBits;
+        if (!is_delivered) send_as(source, destination, message);
+      }
+    });
+    return is_delivered;
   });
+  cluster_->run_for(200ms);
+  const std::uint64_t view_change_count = cluster_->count_view_changes();
+  const std::size_t order_count = count_type(EntryType::kOrder);
   ByteVector buffer;
+  send_request(make_next_order(), std::array{kOtherFollower});
   send_request(sign_entry(make_next_order(), buffer, {1}), std::array{kFollower});
-  cluster_->run_for(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_forwarded_last_day), "has_forwarded_last_day");
+  cluster_->run_for(500ms);
+  EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
+
+  buffer.clear();
+  send_request(sign_entry(make_next_order(), buffer, {1}), std::array{kFollower});
+  cluster_->run_for(1s);
+  EXPECT_EQ(count_type(EntryType::kOrder), order_count + 2);
+  EXPECT_TRUE(has_received_last_day[kLeader]);
+  EXPECT_FALSE(has_received_last_day[kOtherFollower]);
+  const bool has_kept_view = cluster_->count_view_changes() == view_change_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_kept_view), "has_kept_view");
 }
 
 TEST_P(Administration, SignedResendExpiresWithItsLastDay) {

@@ -309,6 +309,20 @@ TEST_P(RateLimit, ExemptWindowsCauseNoViewChangeAfterARestart) {
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
 }
 
+// Expected to fail: these could be orders that a correct client accepted before the limit.
+TEST_P(RateLimit, NewLimitBindsAnOpenSessionAtOnce) {
+  start_cluster();
+  const SessionId session = open_session(0);
+  set_limit(kFaultyFirm, 100);
+  const std::size_t initial_count = count_entries();
+  for (const Order& order : make_next_orders(session, kSessionWindow)) {
+    for (const ReplicaId id : kReplicaIds) cluster_->faulty_clients[0].send_unsigned_order(id, order);
+  }
+  cluster_->run_for(100ms);
+  const std::size_t entry_count = count_entries() - initial_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(entry_count, 110U), "entry_count");
+}
+
 // Expected to fail: exemptions are not stored, so the firm repays its window.
 TEST_P(RateLimit, ExemptWindowSurvivesARollingRestart) {
   start_cluster();
