@@ -10,7 +10,7 @@
 no such resend to a peer whose pings lack them. The censorship timer still runs, so a liar gains nothing from claiming 0.3.0. A client that
 also sends its orders unsigned to all replicas, as the library does, now causes no view change instead of 41 in 10 s.
 
-**Open.** If the old replica lacks the unsigned order, it is excluded so that the order can commit: a faulty firm caused 7 view
+**Open.** If the old replica lacks the unsigned order, it is excluded so that the order can commit: a faulty firm caused 7 to 12 view
 changes in 10 s. The signature covers the field, so a forwarder cannot omit it. A second signature without it would let a
 liar commit the orders in the next day. Exempting a peer that claims 0.3.0 from the timer would let a liar censor the gateways.
 A full fix needs a logged decision that all replicas are upgraded.

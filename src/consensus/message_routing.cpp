@@ -63,7 +63,8 @@ class Core::Components::PeerRouter {
   }
 
   void operator()(const Ping& ping) {
-    context_.legacy_peer_mask[get_value(source_)] = (~ping.state.ping_time_ns & kLastDaySupportBits) != 0;
+    context_.legacy_peer_mask[get_value(source_)] =
+        (~ping.state.ping_time_ns & kLastDaySupportBits) != 0;
     context_.send_message(source_, Pong{core_.make_heartbeat(ping.state.ping_time_ns)});
     add_commit_report(ping.state);
     if (ping.state.view < context_.get_view()) {

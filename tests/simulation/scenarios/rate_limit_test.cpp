@@ -316,7 +316,8 @@ TEST_P(RateLimit, NewLimitBindsAnOpenSessionAtOnce) {
   set_limit(kFaultyFirm, 100);
   const std::size_t initial_count = count_entries();
   for (const Order& order : make_next_orders(session, kSessionWindow)) {
-    for (const ReplicaId id : kReplicaIds) cluster_->faulty_clients[0].send_unsigned_order(id, order);
+    for (const ReplicaId id : kReplicaIds)
+      cluster_->faulty_clients[0].send_unsigned_order(id, order);
   }
   cluster_->run_for(100ms);
   const std::size_t entry_count = count_entries() - initial_count;
