@@ -58,14 +58,15 @@ class StreamStallDetector {
  private:
   static constexpr Duration kMinInterval = std::chrono::milliseconds(1);
   static constexpr Duration kMinProbeDelay = 2 * kMinInterval;
-  // By then TCP has retransmitted.
-  static constexpr Duration kMaxAge = std::chrono::seconds(1);
+  static constexpr Duration kBackoffLifetime = std::chrono::seconds(1);
+  // A longer outage closes the connection.
+  static constexpr Duration kMaxAge = std::chrono::seconds(3);
 
   [[nodiscard]] bool is_watching() const { return probe_time_ != MonotonicTime::max(); }
   void start_watching(MonotonicTime now) {
     watched_end_ = latest_end_;
     start_time_ = now;
-    if (now - last_probe_time_ > kMaxAge) probe_delay_ = kMinProbeDelay;
+    if (now - last_probe_time_ > kBackoffLifetime) probe_delay_ = kMinProbeDelay;
     probe_time_ = now + probe_delay_;
     reply_time_ = MonotonicTime::max();
   }

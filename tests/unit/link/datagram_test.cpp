@@ -227,6 +227,20 @@ TEST_F(DatagramPathTest, DatagramsReplaceAStreamThatStaysStalledAfterAnOutage) {
   EXPECT_EQ(read_count, sent_count);
 }
 
+TEST_F(DatagramPathTest, DatagramsReplaceAStreamAfterALongOutageWithoutNewOutput) {
+  enable_datagrams();
+  now += 10ms;
+  ASSERT_FALSE(send_record());
+  sender.path.watch_stream(now);
+  for (const MonotonicTime outage_end = now + 1500ms; now < outage_end; now += 1ms) {
+    sender.path.handle_timers(now);
+    receiver.discard_datagrams();
+  }
+  for (const MonotonicTime end = now + 400ms; now < end; now += 100us) exchange_datagrams();
+  read_records();
+  EXPECT_EQ(read_count, sent_count);
+}
+
 TEST_F(DatagramPathTest, SlowStreamThatMakesProgressIsNotRepeated) {
   enable_datagrams();
   for (int count = 0; count < 20; ++count) {
