@@ -21,12 +21,12 @@ class BatchQuorum {
 
   // The second highest that the replicas have reported.
   [[nodiscard]] std::optional<std::uint64_t> get_committed_index() const;
-  [[nodiscard]] CommitReports list_reports() const;
   // What each replica can show of the cluster's commits. One of 0.3.0 only has its own report.
   [[nodiscard]] CommitReports list_confirmed_reports() const;
   [[nodiscard]] std::size_t count_connected_replicas() const;
 
  private:
+  [[nodiscard]] CommitReports list_reports() const;
   void update_send_time(std::size_t replica, MonotonicTime now);
   void discard_old_batches(std::size_t replica);
   [[nodiscard]] const protocol::BatchRecord* find_agreed_batch() const;

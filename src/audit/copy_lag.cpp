@@ -1,6 +1,6 @@
 #include "audit/copy_lag.h"
 
-#include <algorithm>
+#include "client/second_highest.h"
 
 namespace slotlog::audit {
 namespace {
@@ -44,10 +44,8 @@ void CopyProgress::add_reports(const CommitReports& reports, std::uint64_t durab
   }
 }
 
-std::optional<MonotonicTime> CopyProgress::get_reached_time(std::size_t replica_count) const {
-  auto times = reached_times_;
-  std::ranges::sort(times, std::greater());
-  return times.at(replica_count - 1);
+std::optional<MonotonicTime> CopyProgress::get_complete_time() const {
+  return client::get_second_highest(reached_times_);
 }
 
 }  // namespace slotlog::audit

@@ -41,12 +41,13 @@ class SendTimeEstimator {
   MonotonicTime disconnection_time_ = send_time_;
 };
 
-// Tracks which of each replica's reports a copy has reached.
+// Finds the latest time through which a copy has every committed entry. One replica may lie, so
+// that needs the confirmed reports of two.
 class CopyProgress {
  public:
   void add_reports(const CommitReports& reports, std::uint64_t durable_index);
-  // The latest time as of which the copy has reached the reports of `replica_count` replicas.
-  [[nodiscard]] std::optional<MonotonicTime> get_reached_time(std::size_t replica_count) const;
+  // Nothing until the copy has reached two replicas' reports.
+  [[nodiscard]] std::optional<MonotonicTime> get_complete_time() const;
 
  private:
   // Per replica, the oldest report that the copy has not reached, and the latest one that it has.

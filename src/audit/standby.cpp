@@ -160,20 +160,12 @@ class Standby {
     status_.connected_replica_count = quorum_->count_connected_replicas();
     const std::optional<std::uint64_t> committed_index = quorum_->get_committed_index();
     status_.committed_index = std::max(committed_index.value_or(0), status_.durable_index);
-    progress_.add_reports(quorum_->list_reports(), status_.durable_index);
-    confirmed_progress_.add_reports(quorum_->list_confirmed_reports(), status_.durable_index);
-  }
-
-  // The latest time through which the copy is known to have every committed entry. A liar can
-  // repeat a lagging replica's report, so two reports suffice only if both are confirmed.
-  [[nodiscard]] MonotonicTime get_complete_time() const {
-    return std::max(progress_.get_reached_time(kReplicaCount),
-                    confirmed_progress_.get_reached_time(2))
-        .value_or(tip_time_);
+    progress_.add_reports(quorum_->list_confirmed_reports(), status_.durable_index);
   }
 
   void report_status(MonotonicTime now) {
-    status_.lag = std::max(Duration::zero(), now - get_complete_time());
+    status_.lag =
+        std::max(Duration::zero(), now - progress_.get_complete_time().value_or(tip_time_));
     status_.committed_index = std::max(status_.committed_index, status_.durable_index);
     options_->report_status(status_);
     report_time_ = now + kReportInterval;
@@ -192,7 +184,6 @@ class Standby {
 
   StandbyStatus status_;
   CopyProgress progress_;
-  CopyProgress confirmed_progress_;
   // Of the copy's last entry, or of the start while it has none.
   MonotonicTime tip_time_ = Clock::now();
   MonotonicTime report_time_;

@@ -44,7 +44,7 @@ class LogStream {
   }
   void request_progress() { stream_id_ |= protocol::kProgressStreamFlag; }
   void clear_committed_index() {
-    committed_index_ = first_report_ = confirmed_index_ = std::nullopt;
+    committed_index_ = first_report_ = recovering_report_ = confirmed_index_ = std::nullopt;
   }
   // Returns a request once a quarter of the window has been consumed.
   std::optional<protocol::Credit> take_credit();
@@ -58,11 +58,15 @@ class LogStream {
   [[nodiscard]] std::optional<std::uint64_t> get_committed_index() const {
     return committed_index_;
   }
-  // The first index that the replica reported since clear_committed_index().
+  // The first index since clear_committed_index() that covered the votes of an intact replica.
   [[nodiscard]] std::optional<std::uint64_t> get_first_report() const { return first_report_; }
   // The first of those that came without kUnconfirmedIndexFlag.
   [[nodiscard]] std::optional<std::uint64_t> get_confirmed_index() const {
     return confirmed_index_;
+  }
+  // The first index that came with kRecoveringIndexFlag.
+  [[nodiscard]] std::optional<std::uint64_t> get_recovering_report() const {
+    return recovering_report_;
   }
 
  private:
@@ -75,6 +79,7 @@ class LogStream {
   std::uint64_t byte_limit_ = 0;
   std::optional<std::uint64_t> committed_index_;
   std::optional<std::uint64_t> first_report_;
+  std::optional<std::uint64_t> recovering_report_;
   std::optional<std::uint64_t> confirmed_index_;
   std::vector<protocol::BatchRecord> batches_;
 };

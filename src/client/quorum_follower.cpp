@@ -84,6 +84,7 @@ void QuorumFollower::accept_entry(const Entry& entry) {
 
 // A liar can repeat a lagging replica's report. So the second highest counts only once it has
 // reached the first reports of all replicas, or those that two replicas confirmed to be current.
+// A recovering replica has lost its votes, so its report counts only if no replica is intact.
 void QuorumFollower::update_committed_index() {
   const std::optional<std::uint64_t> index = get_second_highest(list_committed_indexes(sources_));
   const auto count_reached = [&](auto get_report) {
@@ -93,6 +94,7 @@ void QuorumFollower::update_committed_index() {
     });
   };
   if (committed_index_ || count_reached(&LogStream::get_first_report) == kReplicaCount ||
+      count_reached(&LogStream::get_recovering_report) == kReplicaCount ||
       count_reached(&LogStream::get_confirmed_index) >= 2) {
     committed_index_ = std::max(committed_index_, index);
   }

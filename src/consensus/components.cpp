@@ -24,9 +24,7 @@ Core::Components::Components(const Settings& settings, const Authenticator& auth
                              Environment& environment)
     : context(settings, authenticator, store, environment),
       ledger(context, lanes, stored_state.table),
-      startup(context, ledger, registers, stored_state),
-      inherited_vote_number_(
-          stored_state.damage.empty() ? stored_state.vote_record.voted.position.batch_number : 0) {}
+      startup(context, ledger, registers, stored_state) {}
 
 void Core::Components::finish_pass() {
   if (context.phase == Phase::kStarting) {
@@ -280,7 +278,7 @@ Status Core::Components::get_status() const {
   status.lag_batch_count = ledger.count_missing_batches();
   status.has_longest_log = commit_bounds.covers_peer_logs(ledger.get_committed().batch_number);
   status.fetch = catch_up.get_progress();
-  status.has_inherited_vote = inherited_vote_number_ > ledger.get_committed().batch_number;
+  status.voted_batch_number = context.vote_record.voted.position.batch_number;
   status.commit_bounds = commit_bounds.list_bounds();
   for (const MemnodeId node : kMemnodeIds) {
     status.is_memnode_answering[node] = registers.is_answering(node);

@@ -79,8 +79,6 @@ class Core::Components {
     monitor.handle_slow_member(report);
   }
 
-  // The batch number of the last vote before this start.
-  std::uint64_t inherited_vote_number_;
   CoreState sent_state_;
   MonotonicTime supervision_time_;
   std::uint64_t applied_command_count_ = ledger.get_registry().get_command_count();

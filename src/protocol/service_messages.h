@@ -15,6 +15,10 @@ inline constexpr std::uint64_t kConfirmingStreamFlag = std::uint64_t{1} << 63;
 // In LogData::committed_index: the replica cannot show that it has all that the cluster had
 // committed when the link opened.
 inline constexpr std::uint64_t kUnconfirmedIndexFlag = std::uint64_t{1} << 63;
+// Beside it: the index may be below what the replica itself had voted for then.
+inline constexpr std::uint64_t kPendingVoteIndexFlag = std::uint64_t{1} << 62;
+// Beside it: the replica is recovering.
+inline constexpr std::uint64_t kRecoveringIndexFlag = std::uint64_t{1} << 61;
 // In a `stream_id`: asks for a ProgressAnswer before the stream, as an engine gets.
 inline constexpr std::uint64_t kProgressStreamFlag = std::uint64_t{1} << 62;
 // In a query's `request_id`: the operator understands kUnconfirmedAnswerFlag. Version 0.3.0 only

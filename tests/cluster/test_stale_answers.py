@@ -10,8 +10,9 @@ from pathlib import Path
 import pytest
 
 from harness.audit import assert_failure, link_replica_to_fork, parse_entries, start_fork
-from harness.cluster import NODES, REPLICAS, Cluster
+from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
 from harness.standby import read_report, start_standby, wait_for_reports, wait_until_copied
+from harness.storage import wait_until_durable
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
@@ -91,9 +92,7 @@ def test_liar_and_lagging_replica_do_not_hide_the_lag_of_a_standby(
 def test_three_equal_answers_need_no_view(cluster: Cluster, has_lost_power: bool) -> None:
     cluster.start()
     cluster.read_output("suspend-firm", "--firm", 0)
-    index = json.loads(cluster.read_output("halt"))["index"]
-    wait_until(lambda: all(replica.get("durable_index", 0) >= index
-                           for replica in cluster.get_status()["replicas"]), "the halt is durable")
+    wait_until_durable(cluster)
     if has_lost_power:
         cluster.cut_power(*NODES)
     else:
@@ -101,6 +100,22 @@ def test_three_equal_answers_need_no_view(cluster: Cluster, has_lost_power: bool
     cluster.start_nodes(*(NODES if has_lost_power else REPLICAS))
     assert json.loads(cluster.read_output("show-firm", "--firm", 0))["status"] == "suspended"
     assert not cluster.get_status()["available"]
+
+
+def test_quorum_tail_does_not_end_before_an_uncommitted_vote(cluster: Cluster) -> None:
+    """The replicas cannot distinguish it from a vote whose commit a crash has erased."""
+    cluster.initialize(minimum_failure_timeout_us=1_000_000)
+    cluster.start_nodes(*NODES[:-1])
+    wait_until(lambda: cluster.get_status()["available"], "a pair commits")
+    cluster.stop_nodes(*MEMNODES)
+    cluster.start_nodes("replica-2")
+    halt = cluster.start_command("halt")
+    wait_until(lambda: cluster.run_command("tail", "--quorum", "--timeout", 3).returncode == 1,
+               "tail waits for the commit of the halt")
+    cluster.start_nodes(*MEMNODES)
+    assert halt.wait_for_exit() == 0, halt.read_stderr()
+    entries = parse_entries(cluster.read_output("tail", "--quorum", "--json"))
+    assert entries[-1]["index"] >= json.loads(halt.read_stdout())["index"]
 
 
 def test_recovering_replica_does_not_complete_two_unconfirmed_answers(cluster: Cluster) -> None:

@@ -80,6 +80,12 @@ std::optional<CommitBound> CommitBounds::find_peer_bound() const {
   std::uint64_t batch_number = UINT64_MAX;
   if ((first.is_working || second.is_working) && !first.is_recovering && !second.is_recovering) {
     batch_number = std::max(first.committed.batch_number, second.committed.batch_number);
+    // A crash can erase their commits, which return only with the start of a view.
+    if (context_.phase == Phase::kActive) {
+      batch_number = std::max(batch_number, voting_.get_start().batch_number);
+    } else if (context_.phase != Phase::kNonMember) {
+      batch_number = std::max(batch_number, context_.vote_record.voted.position.batch_number);
+    }
   }
   if (context_.phase == Phase::kActive && !detector_.has_peer_in_later_view()) {
     batch_number = std::min(batch_number, voting_.get_voted().batch_number);

@@ -68,8 +68,8 @@ struct Status {
   // This recovering replica's log is as long as both peers last reported theirs.
   bool has_longest_log = false;
   FetchProgress fetch;
-  // A vote from before this start is above `committed`.
-  bool has_inherited_vote = false;
+  // Of the last vote, which may precede this start.
+  std::uint64_t voted_batch_number = 0;
   CommitBoundList commit_bounds;
   // The present time of the TimerClock, which is the base of their times.
   MonotonicTime timer_time{};

@@ -8,6 +8,17 @@ constexpr Duration kFirstReportTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
+void CatchUpMonitor::track_votes(const consensus::Status& status, MonotonicTime now) {
+  const std::uint64_t committed = status.committed.position.batch_number;
+  if (!pending_vote_ ||
+      status.voted_batch_number <= std::max(committed, pending_vote_->batch_number)) {
+    pending_vote_ = {status.voted_batch_number, now};
+  }
+  if (pending_vote_->batch_number > committed) return;
+  votes_committed_time_.store(pending_vote_->time, std::memory_order_release);
+  pending_vote_ = {status.voted_batch_number, now};
+}
+
 // Either bound suffices, so a liar that is silent or claims a later batch only causes a delay.
 void CatchUpMonitor::apply_status(const consensus::Status& status, MonotonicTime now) {
   if (!start_time_) {
@@ -17,6 +28,7 @@ void CatchUpMonitor::apply_status(const consensus::Status& status, MonotonicTime
   const bool is_recovering = status.membership == consensus::Membership::kRecovering;
   is_recovering_.store(is_recovering, std::memory_order_release);
   committed_index_.store(get_last_index(status.committed));
+  track_votes(status, now);
   const auto confirm_bound = [&](const std::optional<consensus::CommitBound>& bound) {
     if (!bound || bound->batch_number > status.committed.position.batch_number) return false;
     if (bound->time > sample_.timer_time) {
@@ -34,7 +46,6 @@ void CatchUpMonitor::apply_status(const consensus::Status& status, MonotonicTime
     }
   }
   if (get_caught_up_time() != MonotonicTime::min()) return;
-  has_inherited_vote_.store(status.has_inherited_vote);
   may_lack_batches_.store(now < *start_time_ + kFirstReportTimeout || status.lag_batch_count != 0 ||
                           (is_recovering && !status.has_longest_log));
 }

@@ -24,11 +24,10 @@ class CatchUpMonitor {
   [[nodiscard]] bool is_catching_up() const {
     return get_caught_up_time() == MonotonicTime::min() && may_lack_batches_.load();
   }
-  // Any thread. A power loss can erase a commit that an operator has seen, but not the vote for it.
-  // So this is true from the start until the stored votes have committed or the replica has caught
-  // up.
-  [[nodiscard]] bool may_have_lost_commits() const {
-    return get_caught_up_time() == MonotonicTime::min() && has_inherited_vote_.load();
+  // Any thread. The replica has committed all that it had voted for at this time. An acknowledged
+  // entry is among a member's votes, but its commit may be pending, or erased by a crash.
+  [[nodiscard]] MonotonicTime get_votes_committed_time() const {
+    return votes_committed_time_.load();
   }
   // Any thread.
   [[nodiscard]] bool is_recovering() const { return is_recovering_.load(); }
@@ -41,14 +40,18 @@ class CatchUpMonitor {
     MonotonicTime real_time;
   };
 
+  void track_votes(const consensus::Status& status, MonotonicTime now);
+
   ClockSample sample_;
+  // A vote that the replica has yet to commit, with a real time.
+  std::optional<consensus::CommitBound> pending_vote_;
   // Per source, the bound whose batch the replica has yet to commit.
   consensus::CommitBoundList targets_;
   std::optional<MonotonicTime> start_time_;
   std::atomic<MonotonicTime> caught_up_time_ = MonotonicTime::min();
   std::atomic<protocol::LogIndex> committed_index_{};
   std::atomic<bool> may_lack_batches_ = true;
-  std::atomic<bool> has_inherited_vote_ = true;
+  std::atomic<MonotonicTime> votes_committed_time_ = MonotonicTime::min();
   std::atomic<bool> is_recovering_ = true;
 };
 

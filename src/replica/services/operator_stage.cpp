@@ -41,7 +41,7 @@ std::size_t OperatorStage::answer_request(const Connection& connection) {
         if constexpr (kReadsLatestState<Request>) {
           if (!is_current) {
             if ((request.request_id & kConfirmingQueryFlag) == 0 ||
-                catch_up_->may_have_lost_commits()) {
+                catch_up_->get_votes_committed_time() < connection.open_time) {
               return;
             }
             request.request_id |= kUnconfirmedAnswerFlag;

@@ -127,7 +127,13 @@ LogIndex SubscriberStream::make_reported_index(const Cursor& cursor) {
   const LogIndex index = reader_.get_committed_index();
   const bool is_confirmed = confirmed_index_ && index >= *confirmed_index_;
   if (is_confirmed || (cursor.stream_id & kConfirmingStreamFlag) == 0) return index;
-  return LogIndex{get_value(index) | kUnconfirmedIndexFlag};
+  if (!voted_index_ && catch_up_->get_votes_committed_time() >= open_time_) {
+    voted_index_ = catch_up_->get_committed_index();
+  }
+  std::uint64_t flags = kUnconfirmedIndexFlag;
+  if (!voted_index_ || index < *voted_index_) flags |= kPendingVoteIndexFlag;
+  if (catch_up_->is_recovering()) flags |= kRecoveringIndexFlag;
+  return LogIndex{get_value(index) | flags};
 }
 
 void SubscriberStream::send_records(Cursor& cursor, ByteSpan records, MonotonicTime now) {

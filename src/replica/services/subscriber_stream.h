@@ -82,6 +82,8 @@ class SubscriberStream {
   MonotonicTime open_time_ = MonotonicTime::clock::now();
   // The cluster had committed nothing above it at `open_time_`.
   std::optional<protocol::LogIndex> confirmed_index_;
+  // This replica had voted for nothing above it at `open_time_`.
+  std::optional<protocol::LogIndex> voted_index_;
   ExtractSigner* extract_signer_;
   EngineMonitor* engine_;
   bool is_read_after_close_ = false;

@@ -140,10 +140,7 @@ TEST_P(CommitBounds, InheritedVoteCoversAnUnstoredCommit) {
   get_replica(kFollower).start_process();
   cluster_->run_for(100ms);
   ASSERT_EQ(get_status(kFollower).committed, previous_tip);
-  EXPECT_TRUE(get_status(kFollower).has_inherited_vote);
-  get_network().heal_links();
-  wait_for_replication();
-  EXPECT_FALSE(get_status(kFollower).has_inherited_vote);
+  EXPECT_EQ(get_status(kFollower).voted_batch_number, previous_tip.position.batch_number + 1);
 }
 
 TEST_P(CommitBounds, PongsOfBothPeersConfirmTheLog) {

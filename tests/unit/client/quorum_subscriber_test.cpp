@@ -25,6 +25,7 @@ struct ServedLog {
   // The replica reports this many committed entries beyond `last_index`.
   std::uint64_t unsent_count = 0;
   bool is_confirmed = true;
+  std::uint64_t additional_flags = 0;
 };
 
 ByteVector make_record(std::uint64_t index, Falsified falsified) {
@@ -61,7 +62,7 @@ class QuorumSubscriberTest : public testing::Test {
       std::ranges::copy(make_record(index, log.falsified), std::back_inserter(records));
     }
     const LogIndex report{(log.last_index + log.unsent_count) |
-                          (log.is_confirmed ? 0 : kUnconfirmedIndexFlag)};
+                          (log.is_confirmed ? 0 : kUnconfirmedIndexFlag | log.additional_flags)};
     cluster_.send_message<SubscriberResponse>(link, LogData{request.stream_id, 0, report, records});
   }
 
@@ -150,6 +151,20 @@ TEST_F(QuorumSubscriberTest, ThreeEqualReportsNeedNoConfirmation) {
   read_until([&] { return subscriber_.get_committed_index().has_value(); });
   EXPECT_EQ(subscriber_.get_committed_index(), kEntryCount);
 }
+
+class IncompleteReportTest : public QuorumSubscriberTest,
+                             public testing::WithParamInterface<std::uint64_t> {};
+
+TEST_P(IncompleteReportTest, DoesNotCompleteTwoUnconfirmedReports) {
+  logs_.fill({.is_confirmed = false});
+  logs_[1].additional_flags = GetParam();
+  read_until([&] { return std::ranges::min(answer_counts_) > 0 && last_index_ == kEntryCount; });
+  EXPECT_TRUE(subscriber_.wait(10ms).empty());
+  EXPECT_EQ(subscriber_.get_committed_index(), std::nullopt);
+}
+
+INSTANTIATE_TEST_SUITE_P(Flags, IncompleteReportTest,
+                         testing::Values(kPendingVoteIndexFlag, kRecoveringIndexFlag));
 
 // Replica 0 has sent false entries, and replica 1 will send the same.
 class SuccessiveLiarsTest : public QuorumSubscriberTest {
