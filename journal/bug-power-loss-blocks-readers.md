@@ -5,5 +5,6 @@
 - **Cause:** Since an [earlier fix](bug-outdated-registry-judges-keys.md), a recovering replica admitted subscribers only after it had caught up,
   which takes a working view.
 - **Fix:** It also admits them once both peers have reported a log that is no longer than its own, so no replica has a key change that it lacks.
-- **Cost:** A replica with a shorter log still refuses, because it may lack a rotation. If one log is longer than both others, quorum readers time out.
-- **Test:** `test_log_is_readable_after_a_power_loss_on_all_nodes`.
+- **Open:** A replica with a shorter log still refuses, because it may lack a rotation. So quorum readers time out unless all three logs are
+  equal, which is unusual under load. `tail --replica` reads a longest log.
+- **Test:** `test_log_is_readable_after_a_power_loss_on_all_nodes`. `test_two_longest_logs_are_a_quorum_after_a_power_loss` is expected to fail.

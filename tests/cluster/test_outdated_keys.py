@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 from contextlib import suppress
 
 import pytest
@@ -102,6 +103,20 @@ def test_log_is_readable_after_a_power_loss_on_all_nodes(cluster: Cluster) -> No
     cluster.start_nodes("replica-1")
     cluster.get_replica_status(1)
     assert cluster.run_command("tail", "--replica", 1, "--timeout", 3).returncode == 1
+
+
+@pytest.mark.xfail(reason="a replica with a shorter log refuses readers, which need three reports",
+                   raises=subprocess.CalledProcessError, strict=True)
+def test_two_longest_logs_are_a_quorum_after_a_power_loss(cluster: Cluster) -> None:
+    cluster.start()
+    cluster.cut_power("replica-2")
+    cluster.commit_orders(10)
+    index = cluster.get_last_acknowledged_index()
+    wait_until(lambda: all(cluster.get_replica_status(replica_id)["durable_index"] >= index
+                           for replica_id in (0, 1)), "the pair has the orders on disk")
+    cluster.cut_power(*NODES[:-1])
+    cluster.start_nodes(*NODES)
+    cluster.run_command("tail", "--quorum", "--timeout", 3).check_returncode()
 
 
 class VoidKeyAcceptedError(AssertionError):

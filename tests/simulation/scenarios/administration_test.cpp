@@ -47,6 +47,19 @@ class Administration : public Scenario {
       return envelope.source != make_address(kFirm) || !predicate(envelope);
     });
   }
+  // The client reaches only `reachable_replica`, and the leader gets no withdrawal.
+  void run_without_withdrawals(ReplicaId reachable_replica) {
+    get_network().set_filter([reachable_replica](const Envelope& sent) {
+      if (sent.source == make_address(kFirm))
+        return sent.destination == make_address(reachable_replica);
+      if (!sent.source.is_replica() || !sent.destination.is_replica()) return true;
+      const PeerMessage message = decode_message<PeerMessage>(sent.bytes).value();
+      const auto* echo = std::get_if<Echo>(&message);
+      return echo == nullptr ||
+             !are_equal_bytes(echo->descriptors.last(sizeof(Digest)), kWithdrawalDigest);
+    });
+    cluster_->run_for(3 * kDisconnectTimeout / 2);
+  }
   Order send_to_next_session(const std::vector<ReplicaId>& replicas, std::uint64_t sequence,
                              EntryType type) {
     const std::uint64_t generation = get_generation(get_client().get_session().get_id()) + 1;
@@ -125,18 +138,24 @@ TEST_P(Administration, SilencesThatDoNotOverlapCauseNoDisconnect) {
 TEST_P(Administration, LeaderThatIgnoresWithdrawalsCombinesNoSilences) {
   start_cluster();
   for (const ReplicaId reachable_replica : {kFollower, kOtherFollower}) {
-    get_network().set_filter([reachable_replica](const Envelope& sent) {
-      if (sent.source == make_address(kFirm))
-        return sent.destination == make_address(reachable_replica);
-      if (!sent.source.is_replica() || !sent.destination.is_replica()) return true;
-      const PeerMessage message = decode_message<PeerMessage>(sent.bytes).value();
-      const auto* echo = std::get_if<Echo>(&message);
-      return echo == nullptr ||
-             !are_equal_bytes(echo->descriptors.last(sizeof(Digest)), kWithdrawalDigest);
-    });
-    cluster_->run_for(3 * kDisconnectTimeout / 2);
+    run_without_withdrawals(reachable_replica);
   }
   EXPECT_EQ(count_type(EntryType::kSessionDisconnect), 0U);
+}
+
+// Expected to fail: a vote does not check whether a built block's disconnect has been withdrawn.
+TEST_P(Administration, LeaderThatSendsABlockEarlyCombinesNoSilences) {
+  start_cluster();
+  record_block_numbers();
+  commit_orders(1);
+  const SessionId session = get_client().get_session().get_id();
+  const std::uint64_t sequence =
+      make_event_sequence(cluster_->world.checker.get_slot_state(get_slot(session)).sequence + 1);
+  run_without_withdrawals(kFollower);
+  send_block(kOtherFollower, {session, sequence, EntryType::kSessionDisconnect});
+  run_without_withdrawals(kOtherFollower);
+  const std::size_t disconnect_count = count_type(EntryType::kSessionDisconnect);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disconnect_count, 0U), "disconnect_count");
 }
 
 TEST_P(Administration, HeartbeatThatCrossesADisconnectCausesNoViewChange) {
