@@ -183,10 +183,17 @@ void Startup::handle_unknown_epoch(const Answers& answers, Epoch read_epoch) {
 // A start of a release up to 0.3.0, whose epochs are in the first range, writes the seal that it
 // has read before it stores it.
 void Startup::adopt_unstored_seal(const Answers& answers) {
-  if (!damage_.empty() || get_range_base(disk_epoch_) != Epoch{}) return;
+  if (!damage_.empty() || get_range_base(buffer_epoch_) != Epoch{}) return;
+  // Once the base is stored, the seal must already be where every replacement reads it.
+  const std::ptrdiff_t min_node_count = disk_epoch_ == buffer_epoch_ ? 1 : 2;
   for (const RegisterAnswer* answer : answers) {
     const Register& own = answer->registers[context_.get_id()];
-    if (own.epoch <= disk_epoch_ && own.seal.view > stored_seal_.view &&
+    const auto holds_seal = [&](const RegisterAnswer* other) {
+      const Register& stored = other->registers[context_.get_id()];
+      return stored.epoch <= buffer_epoch_ && stored.seal == own.seal;
+    };
+    if (own.seal.view > stored_seal_.view &&
+        std::ranges::count_if(answers, holds_seal) >= min_node_count &&
         context_.authenticator.verify_seal(own.seal)) {
       stored_seal_ = own.seal;
       has_unstored_seal_ = true;
@@ -201,6 +208,9 @@ void Startup::complete_previous_raise(const Answers& answers, Epoch read_epoch) 
   adopt_unstored_seal(answers);
   damage_ = find_damage(answers, std::max(read_epoch, unknown_epoch_));
   if (damage_.empty()) {
+    if (has_unstored_seal_ && disk_epoch_ == get_next_range_base(buffer_epoch_)) {
+      return begin_epoch(answers, read_epoch, disk_epoch_);
+    }
     set_target_epoch(get_stored_epoch());
     if (!is_epoch_raised(answers)) return;
     const Epoch base = get_next_range_base(buffer_epoch_);

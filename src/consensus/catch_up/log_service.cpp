@@ -6,6 +6,11 @@ namespace slotlog::consensus {
 
 using namespace protocol;
 
+bool LogService::is_log_request(ByteSpan message) {
+  return message.front() == kMessageType<PeerMessage, FetchRequest> ||
+         message.front() == kMessageType<PeerMessage, PositionQuery>;
+}
+
 bool LogService::serve_request(ByteSpan message, CommittedLog& log, const Send& send) {
   const auto decoded = decode_message<PeerMessage>(message);
   if (!decoded) return false;

@@ -13,6 +13,8 @@ class LogService {
   // Takes an encoded PeerMessage for the peer.
   using Send = std::function<void(ByteSpan)>;
 
+  // Whether `message`, which is not empty, has a type that serve_request() answers.
+  [[nodiscard]] static bool is_log_request(ByteSpan message);
   // Answers an encoded FetchRequest or PositionQuery. Returns false for any other message.
   bool serve_request(ByteSpan message, protocol::CommittedLog& log, const Send& send);
 

@@ -79,7 +79,7 @@ std::size_t LogServiceStage::send_to_peer(PeerChannel& channel) {
   const LinkLease& link = links_.replicas[channel.peer];
   const link::Link* current_link = link ? &*link : nullptr;
   const link::Link* previous_link = std::exchange(previous_links_[channel.peer], current_link);
-  // A liar's queued fetches would otherwise delay those of its successor.
+  // A liar's queued requests would otherwise delay those of its successor.
   const bool has_link_ended = previous_link != nullptr && previous_link != current_link;
   const auto send_message = [&link](ByteSpan message) {
     if (!link) return;
@@ -87,10 +87,7 @@ std::size_t LogServiceStage::send_to_peer(PeerChannel& channel) {
     link->flush();
   };
   const auto serve_request = [&](ByteSpan request) {
-    if ((has_link_ended || !link) &&
-        request.front() == protocol::kMessageType<protocol::PeerMessage, protocol::FetchRequest>) {
-      return;
-    }
+    if ((has_link_ended || !link) && consensus::LogService::is_log_request(request)) return;
     if (services_[channel.peer].serve_request(request, *readers_[channel.peer], send_message)) {
       return;
     }

@@ -235,19 +235,22 @@ TEST_P(OverlappingStarts, InvalidSealOfALyingPredecessorIsNoDamage) {
 }
 
 TEST_P(OverlappingStarts, SealOfAnInterruptedStartOfTheEarlierReleaseIsNoDamage) {
-  for (const bool is_killed_again : {false, true}) {
+  for (const auto& [has_stored_base, is_killed_again] :
+       {std::pair(false, false), {false, true}, {true, false}}) {
     cluster_ = std::make_unique<Cluster>(parameters_);
     for (MemnodeProcess& node : cluster_->memnodes) node.start_process();
     ReplicaProcess& replica = get_replica(kFollower);
     Disk& disk = replica.stop_and_get_image().disk;
-    disk.epoch = disk.shutdown_record.value().epoch = Epoch{1};
+    disk.shutdown_record.value().epoch = Epoch{1};
+    disk.epoch = Epoch{has_stored_base ? kEpochRangeSize : 1};
     raise_epoch({0, 1}, Epoch{1}, make_full_seal(View{9}));
+    if (has_stored_base) raise_epoch({2, 2}, Epoch{1}, make_full_seal(View{9}));
     replica.start_process();
     if (is_killed_again) {
       wait_until("the base is raised", [&] { return get_node_epoch(0) > Epoch{1}; });
       resume_start(Interruption::kKill);
     }
-    EXPECT_TRUE(starts_intact()) << is_killed_again;
+    EXPECT_TRUE(starts_intact()) << has_stored_base << is_killed_again;
   }
 }
 
