@@ -9,7 +9,7 @@ segment that a lagging peer did not have yet.
 
 **Fix.** Each engine sends an `OutputOffer` with the range that it has stored. The fetcher waits for both peers to reach
 the gap, and the engine is `lagging` until an attempt has ended without an error. That does not apply while a peer is
-unreachable, which fails `wait-healthy` anyway, or is of 0.3.0.
+unreachable, which fails `wait-healthy` anyway. Beside a peer of 0.3.0, it [waits for the other peer](bug-omitted-offer-passes-wait-healthy.md).
 
 **Cost.** A peer that never answers keeps a restarted engine `lagging` in `status`. Firms still see it as running.
 

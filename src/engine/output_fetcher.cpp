@@ -45,6 +45,7 @@ void OutputFetcher::restart_fetch(std::uint64_t restored_index) {
   attempt_time_ = {};
   attempt_interval_.reset_delay();
   is_incomplete_ = true;
+  exhausted_peers_.clear();
   context_->is_fetching_output.store(true);
 }
 
@@ -52,7 +53,7 @@ void OutputFetcher::fetch_lost_segment(std::uint64_t last_index) {
   restart_fetch(std::max(restored_index_, last_index));
 }
 
-void OutputFetcher::poll_fetch(MonotonicTime now) {
+std::vector<std::uint64_t> OutputFetcher::poll_fetch(MonotonicTime now) {
   try {
     advance_attempt(now);
   } catch (const std::system_error& error) {
@@ -61,8 +62,16 @@ void OutputFetcher::poll_fetch(MonotonicTime now) {
     gaps_.clear();
     discard_segment();
   }
-  context_->is_fetching_output.store(is_incomplete_ && peers_[0].get_output_offer(now) &&
-                                     peers_[1].get_output_offer(now));
+  return std::exchange(stored_indexes_, {});
+}
+
+bool OutputFetcher::is_fetching(MonotonicTime now) const {
+  return is_incomplete_ && (have_all_offers(peers_, now) || is_only_source_pending(now));
+}
+
+bool OutputFetcher::is_only_source_pending(MonotonicTime now) const {
+  const std::optional<ReplicaId> source = find_only_source(peers_, now);
+  return source && !exhausted_peers_.contains(*source);
 }
 
 void OutputFetcher::advance_attempt(MonotonicTime now) {
@@ -84,7 +93,8 @@ void OutputFetcher::advance_attempt(MonotonicTime now) {
                    (MonotonicTime::clock::now() - start_time);
   if (!gaps_.empty()) {
     const bool can_request = have_sources_reached_gap(now);
-    if (now >= pass_deadline_ || (!can_request && sources_.size() == 1)) {
+    if (now >= pass_deadline_ ||
+        (!can_request && (sources_.size() == 1 || is_only_source_pending(now)))) {
       // The next attempt starts at the beginning of the segment.
       if (has_pass_response_) pass_timeout_.double_delay();
       has_attempt_timed_out_ = true;
@@ -93,6 +103,8 @@ void OutputFetcher::advance_attempt(MonotonicTime now) {
     } else if (can_request) {
       request_blocks(now);
     }
+  } else if (sources_.size() == 1) {
+    exhausted_peers_.insert(sources_.front().get_id());
   }
   if (gaps_.empty() && later_sources_.empty()) end_attempt(now);
 }
@@ -187,16 +199,18 @@ void OutputFetcher::compare_copies(ByteSpan first_bytes, ByteSpan second_bytes) 
       std::min({first->segment_last_index, second->segment_last_index, gap.last_index});
   if (first_index > last_index) return shorten_gap(last_index + 1);
   std::optional<CopiedBlock> block = merge_copies(*first, *second);
-  if (!block && have_equal_locations(*first, *second) &&
+  // A faulty peer can claim damage or force a slice, which no peer signs.
+  const bool has_tried_signed_segments = later_sources_.empty() && !has_attempt_timed_out_;
+  if (!block && has_tried_signed_segments && have_equal_locations(*first, *second) &&
       (first->records.empty() || second->records.empty())) {
-    // A faulty peer can claim damage, so the signed segments are tried first.
-    if (later_sources_.size() == peers_.size()) later_sources_.push_back(peers_);
-    if (later_sources_.empty() && !has_attempt_timed_out_) {
-      block = CopiedBlock{first->segment_last_index, first->segment_size, first->location};
-    }
+    block = CopiedBlock{first->segment_last_index, first->segment_size, first->location};
   }
   if (!block || block->location.segment != first_index || block->segment_last_index != last_index ||
       (file_ && first_index != segment_.first_index)) {
+    if (!has_tried_signed_segments) {
+      if (later_sources_.size() == peers_.size()) later_sources_.push_back(peers_);
+      return shorten_gap(first_index);
+    }
     // Correct peers may differ in the boundaries of their segments and blocks.
     if (slice_first_index_ == 0) return start_slice(first_index, last_index);
     context_->report_event(
@@ -247,6 +261,7 @@ void OutputFetcher::store_block(const CopiedBlock& block) {
   }
   pass_deadline_ += pass_timeout_.get_delay() / kMinBlocksPerTimeout;
   is_incomplete_ = true;
+  for (const SnapshotPeer& peer : sources_) exhausted_peers_.erase(peer.get_id());
   if (!file_) {
     file_.emplace(blocks_path_, O_WRONLY | O_CREAT | O_TRUNC);
     segment_ = {block.location.segment, block.segment_last_index, {}};
@@ -270,6 +285,7 @@ void OutputFetcher::store_block(const CopiedBlock& block) {
   }
   install_output_segment(*context_, segment_, block_digests_, blocks_path_);
   context_->fetched_segments.push_value(segment_);
+  stored_indexes_.push_back(segment_.first_index);
   context_->report_event(fmt::format("fetched the output of indexes {} to {}", segment_.first_index,
                                      segment_.last_index));
   fetched_bytes_ += block.segment_size;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/file_io.h"
 #include "engine/output_copier.h"
 #include "engine/snapshot_peer.h"
@@ -7,9 +9,9 @@
 namespace slotlog::engine {
 
 // Fills the gaps in the stored output below a restored snapshot, newest first. An attempt has three
-// passes over the gaps. The first stores the blocks that both peers confirm. Each other one stores
-// those segments of one peer that another engine has signed. A fourth pass stores the remaining
-// segments that have a damaged block, and leaves that block to the OutputRepairer.
+// passes over the gaps. The first stores the segments that both peers confirm. Each other one
+// stores those of one peer that another engine has signed. A fourth pass stores the rest as slices,
+// or with a damaged block that it leaves to the OutputRepairer.
 class OutputFetcher {
  public:
   // `context` and the two `peers` must outlive this object.
@@ -21,7 +23,10 @@ class OutputFetcher {
   // Starts an attempt that also covers the gaps up to `last_index`.
   void fetch_lost_segment(std::uint64_t last_index);
   // Requires that the output service has applied that Restore. It blocks on the disk.
-  void poll_fetch(MonotonicTime now);
+  // Returns the first indexes of the segments that it has stored.
+  std::vector<std::uint64_t> poll_fetch(MonotonicTime now);
+  // Whether a peer may still supply output. False while a peer is unreachable.
+  [[nodiscard]] bool is_fetching(MonotonicTime now) const;
 
  private:
   struct Gap {
@@ -34,6 +39,7 @@ class OutputFetcher {
   void advance_attempt(MonotonicTime now);
   void start_pass();
   void end_attempt(MonotonicTime now);
+  [[nodiscard]] bool is_only_source_pending(MonotonicTime now) const;
   [[nodiscard]] bool have_sources_reached_gap(MonotonicTime now) const;
   [[nodiscard]] std::deque<Gap> list_gaps() const;
   [[nodiscard]] protocol::OutputBlockRead make_request(std::uint64_t block_number) const;
@@ -56,6 +62,9 @@ class OutputFetcher {
   Backoff attempt_interval_{std::chrono::seconds(1), std::chrono::minutes(10)};
   // From a restore or a stored block until an attempt ends without an error or a timeout.
   bool is_incomplete_ = false;
+  // The peers whose own pass has ended in that way since the restore and their last stored block.
+  std::set<protocol::ReplicaId> exhausted_peers_;
+  std::vector<std::uint64_t> stored_indexes_;
 
   // The sources of the current pass, and of the attempt's later ones.
   std::span<SnapshotPeer> sources_;

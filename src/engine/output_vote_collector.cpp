@@ -16,13 +16,16 @@ constexpr Duration kRenewalInterval = std::chrono::minutes(10);
 void OutputVoteCollector::poll_votes(MonotonicTime now) try {
   if (!peer_->get_output_offer(now)) {
     // The peer may return with a new key.
-    *this = OutputVoteCollector(*context_, *peer_);
+    OutputVoteCollector collector(*context_, *peer_);
+    collector.fetched_indexes_.swap(fetched_indexes_);
+    *this = std::move(collector);
     return;
   }
   if (requested_index_) {
     if (peer_->is_vote_pending() && now < response_deadline_) return;
     store_response(*std::exchange(requested_index_, std::nullopt));
   }
+  if (!fetched_indexes_.empty()) queued_indexes_.push_back(*fetched_indexes_.begin());
   if (queued_indexes_.empty() && now >= queue_time_) queue_segments(now);
   if (queued_indexes_.empty()) return;
   requested_index_ = queued_indexes_.back();
@@ -35,6 +38,7 @@ void OutputVoteCollector::poll_votes(MonotonicTime now) try {
 }
 
 void OutputVoteCollector::store_response(std::uint64_t first_index) {
+  fetched_indexes_.erase(first_index);
   const std::optional<protocol::OutputVote> vote = peer_->take_output_vote();
   request_results_[first_index] = vote && store_output_vote(*context_, *vote);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "engine/snapshot_peer.h"
 
@@ -15,6 +16,11 @@ class OutputVoteCollector {
 
   // Handles at most one segment. It blocks on the disk.
   void poll_votes(MonotonicTime now);
+  // A fetched segment has no votes, even if the one that it replaces had.
+  void add_fetched_segment(std::uint64_t first_index) { fetched_indexes_.insert(first_index); }
+  [[nodiscard]] bool has_pending_fetched_segment(MonotonicTime now) const {
+    return !fetched_indexes_.empty() && peer_->get_output_offer(now);
+  }
 
  private:
   void store_response(std::uint64_t first_index);
@@ -24,6 +30,8 @@ class OutputVoteCollector {
   SnapshotPeer* peer_;
   // By the first index of each requested segment, whether its vote is stored.
   std::map<std::uint64_t, bool> request_results_;
+  // Each stays until one request for it has been answered or has timed out.
+  std::set<std::uint64_t> fetched_indexes_;
   std::vector<std::uint64_t> queued_indexes_;
   std::optional<std::uint64_t> requested_index_;
   MonotonicTime response_deadline_{};

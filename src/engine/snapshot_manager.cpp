@@ -62,6 +62,11 @@ EngineStatus SnapshotManager::get_status() const {
 
 std::size_t SnapshotManager::run_pass(MonotonicTime now) try {
   const std::size_t work_count = poll_links(now);
+  // An unreachable peer ends the `lagging` state, so `wait-healthy` must see its loss first.
+  const auto is_reachable = [now](const SnapshotPeer& peer) { return peer.is_reachable(now); };
+  if (std::ranges::count_if(peers_, is_reachable) < context_->progress.get_peer_count()) {
+    compare_with_peers(now);
+  }
   maintain_output(now);
   if (now < tick_time_) return work_count;
   tick_time_ = now + kTickInterval;
@@ -81,8 +86,15 @@ void SnapshotManager::maintain_output(MonotonicTime now) {
   if (!is_output_restored()) return;
   if (is_deleting_output_) store_.clear_divergence_index();
   is_deleting_output_ = false;
-  output_fetcher_.poll_fetch(now);
-  output_repairer_.poll_repair(now);
+  for (const std::uint64_t first_index : output_fetcher_.poll_fetch(now)) {
+    for (OutputVoteCollector& collector : vote_collectors_)
+      collector.add_fetched_segment(first_index);
+  }
+  output_repairer_.poll_repair(now, get_finished_output_index());
+  // A peer that is wiped next needs its own votes if this engine becomes its only source.
+  context_->is_fetching_output.store(output_fetcher_.is_fetching(now) ||
+                                     vote_collectors_[0].has_pending_fetched_segment(now) ||
+                                     vote_collectors_[1].has_pending_fetched_segment(now));
   if (now < tick_time_) return;
   output_scrubber_.poll_scrub(now);
   for (OutputVoteCollector& collector : vote_collectors_) collector.poll_votes(now);
@@ -109,9 +121,7 @@ void SnapshotManager::run_tick(MonotonicTime now) {
   sign_saved_state();
   // It precedes the steps that write, so that the peers get the votes even if this disk is full.
   publish_status(now);
-  if (peers_[0].get_output_offer(now) && peers_[1].get_output_offer(now)) {
-    peer_deadline_ = now + kPeerConnectTimeout;
-  }
+  if (have_all_offers(peers_, now)) peer_deadline_ = now + kPeerConnectTimeout;
   update_legacy_boundaries(now);
   accept_votes();
   compare_with_peers(now);
@@ -437,11 +447,14 @@ void SnapshotManager::update_accepted_votes() {
   }
 }
 
+std::uint64_t SnapshotManager::get_finished_output_index() const {
+  return std::max(restored_index_, context_->synced_output_index.load());
+}
+
 OutputOffer SnapshotManager::make_offer() const {
   if (!is_output_restored()) return {};
-  const std::uint64_t last_index = std::max(restored_index_, context_->synced_output_index.load());
   return {LogIndex{context_->first_output_index.load()},
-          LogIndex{store_.get_divergence_index().value_or(last_index)}};
+          LogIndex{store_.get_divergence_index().value_or(get_finished_output_index())}};
 }
 
 void SnapshotManager::publish_status(MonotonicTime now) {

@@ -108,6 +108,7 @@ class SnapshotManager {
   std::uint64_t report_divergence(const Divergence& divergence, const SnapshotSummary& accepted);
   void scrub_snapshots(MonotonicTime now);
   void check_keys(MonotonicTime now);
+  [[nodiscard]] std::uint64_t get_finished_output_index() const;
   [[nodiscard]] protocol::OutputOffer make_offer() const;
   void publish_status(MonotonicTime now);
   [[nodiscard]] std::uint64_t get_accepted_index() const;

@@ -232,4 +232,18 @@ void SnapshotPeer::fail_download(std::string_view reason, MonotonicTime now) {
   retry_time_ = now + kRetryDelay;
 }
 
+bool have_all_offers(std::span<const SnapshotPeer> peers, MonotonicTime now) {
+  return std::ranges::all_of(
+      peers, [now](const SnapshotPeer& peer) { return peer.get_output_offer(now).has_value(); });
+}
+
+std::optional<ReplicaId> find_only_source(std::span<const SnapshotPeer> peers, MonotonicTime now) {
+  std::optional<ReplicaId> source;
+  for (const SnapshotPeer& peer : peers) {
+    if (!peer.is_reachable(now)) return std::nullopt;
+    if (peer.get_output_offer(now)) source = peer.get_id();
+  }
+  return have_all_offers(peers, now) ? std::nullopt : source;
+}
+
 }  // namespace slotlog::engine

@@ -131,4 +131,10 @@ class SnapshotPeer {
   ByteVector send_buffer_;
 };
 
+[[nodiscard]] bool have_all_offers(std::span<const SnapshotPeer> peers, MonotonicTime now);
+// The one of two reachable `peers` that makes an OutputOffer, if the other, which runs 0.3.0 or is
+// faulty, makes none.
+[[nodiscard]] std::optional<protocol::ReplicaId> find_only_source(
+    std::span<const SnapshotPeer> peers, MonotonicTime now);
+
 }  // namespace slotlog::engine

@@ -30,13 +30,14 @@ void StatusReporter::report_progress(MonotonicTime now) {
     }
   }
   EngineState state = progress.get_state(now);
-  // It precedes `is_fetching_output`, which the snapshot thread sets first.
-  const std::uint8_t peer_count = progress.get_peer_count();
+  // The snapshot thread raises it after it sets the two flags, and lowers it before it clears them.
+  std::uint8_t peer_count = progress.get_peer_count();
   // An operator must not replace another host before this engine has the stored output.
   if (state == EngineState::kRunning &&
       (context_->is_fetching_output.load() || context_->is_repairing_output.load())) {
     state = EngineState::kLagging;
   }
+  peer_count = std::min(peer_count, progress.get_peer_count());
   if (std::exchange(reported_state_, state) != state) {
     context_->report_event(fmt::format("the engine's state is {} at index {}",
                                        get_engine_state_name(state), state_->get_index()));

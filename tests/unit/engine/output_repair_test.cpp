@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "base/whole_file.h"
+#include "engine/output_repairer.h"
 #include "unit/engine/engine_fixture.h"
 
 namespace slotlog::engine {
@@ -148,6 +149,56 @@ TEST_F(OutputRepairTest, ADeletedSegmentIsFetchedFromPeersWithOtherBoundaries) {
   read_to_end(reader_->open_stream({.firm = 0}));
   start_engine(0);
   read_to_end(reader_->open_stream({.firm = 1}));
+}
+
+// Engine 0 is only an OutputRepairer, so no scrubber reports its damaged first block again.
+class OutputRepairerTest : public OutputRepairTest {
+ protected:
+  OutputRepairerTest() {
+    flip_bit(get_output_path(0, 1), 100);
+    context_.damaged_blocks.push_value(load_output_segment(context_, 1).value().blocks.front());
+  }
+
+  void expect_repair() {
+    start_engine(1);
+    run_until([&] {
+      const MonotonicTime now = MonotonicTime::clock::now();
+      for (SnapshotPeer& peer : peers_) peer.poll_peer(now, read_buffer_);
+      repairer_.poll_repair(now, 300);
+      return read_first_records(0) == expected_records_;
+    });
+    EXPECT_FALSE(exists(get_engine_directory(0) / "damaged-output"));
+  }
+
+  Context context_{{.cluster_directory = config_.directory}};
+  link::Poller poller_;
+  ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
+  std::array<SnapshotPeer, 2> peers_{SnapshotPeer(context_, protocol::ReplicaId{1}, poller_),
+                                     SnapshotPeer(context_, protocol::ReplicaId{2}, poller_)};
+  OutputRepairer repairer_{context_, peers_};
+};
+
+TEST_F(OutputRepairerTest, RemembersDamageAcrossARestart) {
+  OutputRepairer(context_, peers_).poll_repair(MonotonicTime::clock::now(), 300);
+  expect_repair();
+}
+
+TEST_F(OutputRepairerTest, RemembersDamageInTheOpenSegment) {
+  const ByteVector index = read_whole_file(get_output_path(0, 1, ".index")).value();
+  for (const std::string_view extension : {".index", ".index-copy"}) {
+    std::filesystem::remove(get_output_path(0, 1, extension));
+  }
+  repairer_.poll_repair(MonotonicTime::clock::now(), 0);
+  replace_file_durably(get_output_path(0, 1, ".index"), index);
+  expect_repair();
+}
+
+TEST_F(OutputRepairerTest, ToleratesADamagedList) {
+  ByteVector bytes;
+  protocol::append_value(bytes, BlockLocation{.size = UINT32_MAX, .segment = 0});
+  bytes.resize(bytes.size() + 5);
+  replace_file_durably(get_engine_directory(0) / "damaged-output", bytes);
+  expect_repair();
 }
 
 }  // namespace

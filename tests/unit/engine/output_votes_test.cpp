@@ -4,6 +4,8 @@
 
 #include "base/whole_file.h"
 #include "config/config_file.h"
+#include "engine/output_copier.h"
+#include "engine/output_service.h"
 #include "unit/engine/engine_fixture.h"
 
 namespace slotlog::engine {
@@ -104,10 +106,16 @@ TEST_F(OutputVotesTest, ASignedSegmentReplacesItsSlices) {
   for (const std::uint64_t index : {1, 51}) std::filesystem::remove(get_output_path(1, index));
   // Engine 1 then cannot store what it fetches.
   std::filesystem::create_directories(get_engine_directory(1) / "incomplete-output" / "entry");
+  const ByteVector votes = read_whole_file(get_output_path(0, 1, ".votes")).value();
+  std::filesystem::remove(get_output_path(0, 1, ".votes"));
   wipe_host(2, 300);
   start_engine(1);
   start_engine(2);
   commit_up_to(350);
+  wait_until_healthy(2);
+  ASSERT_THAT(list_output_indexes(2), testing::IsSupersetOf({26U, 76U}));
+  replace_file_durably(get_output_path(0, 1, ".votes"), votes);
+  run_until([&] { return exists(get_output_path(2, 1, ".index")); });
   wait_until_healthy(2);
   ASSERT_THAT(list_output_indexes(2), testing::IsSupersetOf({1U, 101U}));
   EXPECT_EQ(list_output_indexes(2).at(1), 101U);
@@ -163,6 +171,141 @@ TEST_F(OutputVotesTest, TwoWipedEnginesFetchUnsignedOutput) {
   remove_output_votes(0);
   fetch_from_engine_0();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_output_indexes(1).size(), 3U), "list_output_indexes");
+}
+
+TEST_F(OutputVotesTest, ARefetchedSegmentGetsNewVotes) {
+  remove_output_votes(0);
+  start_engines();
+  wait_for_votes(0);
+  const ByteVector votes = read_whole_file(get_output_path(0, 101, ".votes")).value();
+  // The scrubber may restore one index file from the other before both are deleted.
+  while (list_output_segments(make_context(0)).size() == 3) {
+    for (const std::string_view extension : {".output", ".index-copy", ".index"}) {
+      std::filesystem::remove(get_output_path(0, 101, extension));
+    }
+  }
+  run_until([&] { return exists(get_output_path(0, 101, ".index")); });
+  run_until([&] { return read_whole_file(get_output_path(0, 101, ".votes")) == votes; });
+}
+
+// The test's thread acts as engine 0. It serves correct slices, but falsifies whole segments.
+class FaultyOutputPeerTest : public OutputVotesTest {
+ protected:
+  void poll_faulty_peer() {
+    while (auto link = new_links_.pop_value()) links_.push_back(std::move(*link));
+    std::erase_if(links_, [](const auto& link) { return link->is_closed(); });
+    const bool is_status_due =
+        std::exchange(status_report_count_, hosts_[2].report_count) != hosts_[2].report_count;
+    for (const auto& link : links_) {
+      if (is_status_due) {
+        if (sends_offer_) send_response(*link, OutputOffer{LogIndex{1}, LogIndex{300}});
+        send_response(*link, SnapshotStatus{});
+      }
+      while (const auto record = link->receive(read_buffer_)) {
+        const SnapshotRequest request = decode_message<SnapshotRequest>(*record).value();
+        if (answers_requests_) answer_request(*link, request);
+      }
+    }
+  }
+
+  void answer_request(link::Link& link, const SnapshotRequest& request) {
+    if (const auto* read = std::get_if<OutputVoteRead>(&request)) {
+      send_response(link, OutputVote{.segment = {.first_index = read->first_index}});
+    }
+    if (const auto* read = std::get_if<OutputBlockRead>(&request)) {
+      ByteVector bytes = copier_.copy_block(*read);
+      if (read->slice_first_index == LogIndex{} && !bytes.empty()) bytes.at(100) ^= std::byte{1};
+      send_response(link, OutputBlockCopy{*read, bytes});
+    }
+  }
+
+  static void send_response(link::Link& link, const SnapshotResponse& response) {
+    ByteVector buffer;
+    link.send(encode_message<SnapshotResponse>(response, buffer));
+    link.flush();
+  }
+
+  template <class Condition>
+  void serve_until(const Condition& condition) {
+    run_until([&] {
+      poll_faulty_peer();
+      return condition();
+    });
+  }
+
+  // The reports of the previous engine 2 have a lower index.
+  void start_correct_engines() {
+    last_index_ = 360;
+    for (const std::uint32_t replica : {1, 2}) start_engine(replica);
+  }
+
+  [[nodiscard]] bool is_engine_2_healthy() const {
+    const EngineReport& report = hosts_[2].report;
+    return report.state == EngineState::kRunning && report.peer_count == 2 &&
+           report.applied_index == LogIndex{last_index_};
+  }
+
+  void expect_signed_output_after_wipe() {
+    wipe_host(2, 300);
+    start_correct_engines();
+    serve_until([&] { return is_engine_2_healthy(); });
+    hosts_[2].engine.reset();
+    const Context context = make_context(2);
+    for (const std::uint64_t first_index : {1, 101, 201}) {
+      EXPECT_TRUE(
+          find_second_vote(context, read_output_votes(context, first_index), context.replica));
+    }
+  }
+
+  bool sends_offer_ = true;
+  bool answers_requests_ = true;
+  std::uint64_t status_report_count_ = 0;
+  Context context_ = make_context(0);
+  OutputCopier copier_{context_};
+  ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
+  Mailbox<std::unique_ptr<link::Link>> new_links_;
+  OutputService service_{context_, [this](auto link) { new_links_.push_value(std::move(link)); }};
+  std::vector<std::unique_ptr<link::Link>> links_;
+};
+
+TEST_F(FaultyOutputPeerTest, ForcesNoSliceOfASignedSegment) { expect_signed_output_after_wipe(); }
+
+TEST_F(FaultyOutputPeerTest, AnOmittedOfferHidesNoFetch) {
+  sends_offer_ = false;
+  expect_signed_output_after_wipe();
+}
+
+TEST_F(FaultyOutputPeerTest, AnOmittedOfferBlocksNoUpgrade) {
+  sends_offer_ = false;
+  remove_output_votes(1);
+  std::filesystem::remove(get_output_path(2, 1));
+  for (const std::uint32_t replica : {1, 2}) flip_bit(get_output_path(replica, 201), 100);
+  start_correct_engines();
+  serve_until([&] { return exists(get_engine_directory(2) / "damaged-output"); });
+  ++last_index_;
+  serve_until([&] { return is_engine_2_healthy(); });
+}
+
+TEST_F(FaultyOutputPeerTest, AClosedLinkHidesNoFetch) {
+  answers_requests_ = false;
+  remove_output_votes(1);
+  wipe_host(2, 300);
+  start_correct_engines();
+  bool was_healthy = false;
+  const EngineReport& report = hosts_[2].report;
+  for (int close_count = 0; close_count < 5; ++close_count) {
+    serve_until(
+        [&] { return report.peer_count == 2 && report.applied_index == LogIndex{last_index_}; });
+    // The next step then sends a report, shortly after the snapshot thread has seen the close.
+    std::this_thread::sleep_for(std::chrono::milliseconds(50 + 2 * close_count));
+    links_.clear();
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    run_until([&] {
+      was_healthy |= is_engine_2_healthy();
+      return report.peer_count < 2;
+    });
+  }
+  EXPECT_FALSE(was_healthy);
 }
 
 }  // namespace

@@ -177,9 +177,12 @@ TEST_F(SnapshotTest, SegmentsWithDifferentBoundariesAreFetched) {
   start_engine(0);
   last_index_ = 350;
   commit_up_to(350);
+  // Signed segments would be fetched instead of slices.
+  remove_output_votes(2);
   for (const std::uint32_t replica : {1, 0}) {
     wipe_host(replica, 300);
     for (Host& host : hosts_) host.first_index = 301;
+    start_engine(2);
     start_engine(replica);
     ASSERT_NO_FATAL_FAILURE(run_until([&] { return list_output_indexes(replica).size() == 4; }));
     EXPECT_THAT(list_output_indexes(replica), ElementsAre(1, 101, 151, 201));
