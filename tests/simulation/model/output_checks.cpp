@@ -128,7 +128,7 @@ void check_message(const Sender& sender, const RegisterWrite& write) {
   // A wiped replica has no buffer at its first write.
   if (write.value == Register{write.value.epoch}) return;
   // Under an epoch of release 0.3.0, a start repeats the seal that this release left unstored.
-  if (get_range_base(write.value.epoch) == Epoch{}) return;
+  if (!sender.store.has_confirmed_epoch() && get_range_base(write.value.epoch) == Epoch{}) return;
   const ViewRecord& record = sender.store.get_buffer().view_record;
   if (write.value.seal.view > record.seal.view ||
       get_rank(write.value.certificate.subject) > get_rank(record.certificate.subject)) {

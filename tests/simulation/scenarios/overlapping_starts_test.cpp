@@ -139,6 +139,17 @@ TEST_P(OverlappingStarts, BaseOfAThirdProcessDoesNotHideAReplacement) {
   EXPECT_FALSE(starts_intact());
 }
 
+// Expected to fail: a base does not show which epoch it has replaced, and a replacement that has
+// not voted has written no seal.
+TEST_P(OverlappingStarts, BaseOfAThirdProcessHidesAnEpochOfTheEarlierRelease) {
+  ASSERT_TRUE(start_until_request(3));
+  const Epoch epoch = get_node_epoch(0);
+  raise_epoch({0, 1}, Epoch{get_value(epoch) + 1});
+  raise_epoch({0, 1}, get_next_range_base(epoch));
+  resume_start(Interruption::kNone);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(starts_intact()), "starts_intact");
+}
+
 TEST_P(OverlappingStarts, UnwrittenSealDoesNotHideAReplacement) {
   start_cluster();
   ReplicaProcess& replica = get_replica(kFollower);
