@@ -141,14 +141,17 @@ class ArchiveHistory final : public LogHistory {
  private:
   // Void entries can have the indexes of a gap, and their timestamps are too low.
   // The entries of a batch share a timestamp, so in one history `index` starts a batch.
+  // A void batch can also start there, but has another timestamp than the one that was found.
   void check_predecessor(std::uint64_t index) override {
     std::uint64_t first_index = 0;
+    std::uint64_t timestamp_ns = 0;
     archive_->visit_batches(protocol::LogIndex{index - 1},
                             [&](const protocol::DigestedBatch& batch) {
                               first_index = get_value(batch.record.header.first_index);
+                              timestamp_ns = batch.record.header.timestamp_ns;
                               return first_index < index;
                             });
-    if (first_index == index) return;
+    if (first_index == index && timestamp_ns == read_timestamp(index)) return;
     throw std::runtime_error(fmt::format("{}: index {} does not continue the entries before it",
                                          archive_->get_directory().string(), index));
   }

@@ -128,14 +128,24 @@ def test_a_destroyed_first_or_last_file_is_an_error(cluster: Cluster, tmp_path: 
             assert_failure(cluster.run_command(command, "--archive", archive), 1, path.name)
 
 
-def archive_void_orders(cluster: Cluster, archive: Path,
-                        checkpoint_copy: Path | None = None) -> list[Entry]:
+def commit_unbatched_orders(cluster: Cluster, order_count: int, payload_size: int) -> None:
+    submitter = cluster.start_submitter(0)
+    for _ in range(order_count):
+        submitter.send_orders(1, payload_size)
+        submitter.wait_for_outcomes()
+    assert submitter.finish() == 0
+
+
+def archive_void_orders(cluster: Cluster, archive: Path, checkpoint_copy: Path | None = None,
+                        unbatched_order_count: int = 0) -> list[Entry]:
     """Archives replica 0's log, recovers from a shorter one and returns the void entries."""
     cluster.start(**SMALL_SEGMENTS)
     commit_mixed_orders(cluster, 3)
     valid_count = len(cluster.read_log(2))
     cluster.stop_nodes("replica-2")
     cluster.commit_orders(1000, firm=3, payload_size=1000)
+    if unbatched_order_count:
+        commit_unbatched_orders(cluster, unbatched_order_count, 4000)
     cluster.wait_for_entry(cluster.get_last_acknowledged_index())
     void_entries = cluster.read_log(0)[valid_count:]
     cluster.stop_nodes(*reversed(list(cluster.nodes)))
@@ -159,19 +169,17 @@ def mark_recovery_disputed(cluster: Cluster, first_void_index: int) -> None:
 
 def test_void_entries_do_not_hide_a_gap_from_a_search(cluster: Cluster, tmp_path: Path) -> None:
     archive = tmp_path / "archive"
-    first_void_index = archive_void_orders(cluster, archive)[0]["index"]
+    # A void batch then starts at the first index after the gap.
+    first_void_index = archive_void_orders(cluster, archive, unbatched_order_count=150)[0]["index"]
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
     # The gap has more batches than the void entries, so no position contradicts those.
-    submitter = cluster.start_submitter(0)
-    for _ in range(300):
-        submitter.send_orders(1, 1000)
-        submitter.wait_for_outcomes()
-    assert submitter.finish() == 0
+    cluster.commit_orders(720)
+    commit_unbatched_orders(cluster, 300, 1000)
     commit_mixed_orders(cluster, 6)
     log = cluster.read_log(0)
     segments = [path for path in list_segments(cluster, "replica-0")
-                if parse_first_index(path) > first_void_index + 300]
+                if parse_first_index(path) > first_void_index + 1005]
     copy_with_unique_names(segments, archive, salt=1)
     since = ["--archive", archive,
              "--since", format_time(log[first_void_index - 1]["timestamp_ns"])]
