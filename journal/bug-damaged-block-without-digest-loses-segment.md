@@ -10,6 +10,6 @@ scrub has no digest.
 **Fix.** If no signed copy exists, a last pass stores the segment without that block. The engine is `lagging` until it is repaired.
 
 **Open.** The block itself has one copy, which [proves nothing](inherent-limits.md#one-engines-files-prove-nothing). A stream that reaches it
-ends, so `damaged_block_of_0_3_loses_segment.py` still fails. An operator who trusts the intact `.output` file can copy it.
+ends, so the original reproduction still fails. An operator who trusts the intact `.output` file can copy it.
 
 **Tests.** `OutputRepairTest.ADamagedBlockWithoutADigestLosesNoOtherBlock`, whose check of that block is expected to fail.

@@ -1,6 +1,6 @@
 # A second download made wrong output count as verified
 
-**Found by.** A repeated run of `slow_diverged_engine_keeps_wrong_output.py` on a busy host, by a model.
+**Found by.** Repeated runs of a script that restarts a slow diverged engine on a busy host, by a model.
 
 **Symptom.** In 4 of 24 runs, a slow diverged engine kept one wrong segment across its restart.
 
