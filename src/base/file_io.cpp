@@ -67,6 +67,22 @@ ByteSpan File::read_pages_at(std::uint64_t offset, MutableByteSpan output) const
   return output.first(size);
 }
 
+ByteSpan File::read_for_copy_at(std::uint64_t offset, MutableByteSpan output) const {
+  const ReadErrorGuard guard;
+  if (const auto bytes = try_read_at(offset, output)) return *bytes;
+  const auto require_readable_page = [&] {
+    std::byte first_byte{};
+    for (std::uint64_t start = 0; start < get_size(); start += kDirectIoAlignment) {
+      if (try_read_at(start, {&first_byte, 1})) return;
+    }
+    guard.check_reads(get_path());
+  };
+  require_readable_page();
+  const ByteSpan bytes = read_pages_at(offset, output);
+  require_readable_page();
+  return bytes;
+}
+
 void File::write_at(std::uint64_t offset, ByteSpan bytes) const {
   while (!bytes.empty()) {
     const ssize_t count =

@@ -20,8 +20,10 @@ void replace_file_durably(const std::filesystem::path& path, ByteSpan contents);
 
 // The same with the contents of `source`, which may be large. Creates the directory of `target`.
 // Does nothing if `source` does not exist. `source` must have checksums, because a page with a
-// media error is copied as zeros.
-void copy_file_durably(const std::filesystem::path& source, const std::filesystem::path& target);
+// media error is copied as zeros. Throws if no page is readable, unless `allows_unreadable_source`,
+// which is for an original that `recover` will still read.
+void copy_file_durably(const std::filesystem::path& source, const std::filesystem::path& target,
+                       bool allows_unreadable_source = false);
 
 // Copies a file, or a directory recursively, and skips the files that exist. Unlike
 // std::filesystem::copy, it sets the owners as base/file_owner.h describes. Not durable.

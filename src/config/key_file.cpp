@@ -25,14 +25,14 @@ void write_key_file(const std::filesystem::path& path, const crypto::SecretKey& 
 
 std::optional<crypto::SecretKey> try_read_key_file(const std::filesystem::path& path) {
   std::ifstream file(path);
-  if (!file) {
+  std::string format_name;
+  std::string seed_text;
+  file >> format_name >> seed_text;
+  if (!file.is_open() || file.bad()) {
     throw InputError(
         fmt::format("cannot read the secret key {}: {}", path.string(), std::strerror(errno)));
   }
-  std::string format_name;
-  std::string seed_text;
   crypto::KeySeed seed;
-  file >> format_name >> seed_text;
   if (format_name != kKeyFormat || !decode_hex(seed_text, seed)) return std::nullopt;
   return crypto::SecretKey(seed);
 }

@@ -4,6 +4,7 @@ import errno
 import os
 import signal
 import socket
+from pathlib import Path
 
 import pytest
 
@@ -156,6 +157,41 @@ def test_unreadable_newest_segment_counts_as_damage(cluster: Cluster, command: s
         assert process.wait_for_exit() == 0, process.read_stderr()
     cluster.command_prefix = []
     cluster.start_nodes(*(node for node in NODES if node not in cluster.nodes))
+    cluster.wait_for_full_view()
+    cluster.check_promises()
+
+
+def run_recover_with_unreadable_file(cluster: Cluster, path: Path, option: str,
+                                     directory: Path) -> None:
+    os.link(path, cluster.directory.parent / path.name)
+    cluster.command_prefix = make_fault_prefix(
+        cluster, f"SLOTLOG_UNREADABLE_FILES={path}", f"SLOTLOG_READ_ERRNO={errno.EIO}")
+    process = cluster.start_command("recover", option, directory)
+    assert process.wait_for_exit() == 1 and str(path) in process.read_stderr()
+    cluster.command_prefix = []
+
+
+@pytest.mark.parametrize("option, pattern", [
+    ("--export", "checkpoints/*.table"), ("--export", "segments/*.segment"),
+    ("--import", "checkpoints/*.table")])
+def test_read_outage_fails_a_copy_for_a_recovery(cluster: Cluster, option: str,
+                                                 pattern: str) -> None:
+    cluster.start(checkpoint_interval_bytes=128 << 10)
+    cluster.commit_orders(300, payload_size=2000)
+    wait_until_durable(cluster)
+    pattern = f"replica-0/data/{pattern}"
+    wait_until(lambda: any(cluster.directory.glob(pattern)), "the file exists")
+    cluster.stop_nodes(*reversed(NODES))
+    directory = cluster.directory.parent / "recovery"
+    if option == "--export":
+        run_recover_with_unreadable_file(cluster, max(cluster.directory.glob(pattern)), option,
+                                         directory)
+    cluster.read_output("recover", "--export", directory)
+    assert cluster.run_command("recover", "--confirm", directory=directory).returncode == 0
+    if option == "--import":
+        run_recover_with_unreadable_file(cluster, min(directory.glob(pattern)), option, directory)
+    cluster.read_output("recover", "--import", directory)
+    cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
     cluster.check_promises()
 

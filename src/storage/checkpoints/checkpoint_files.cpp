@@ -233,8 +233,9 @@ void copy_checkpoints(const std::filesystem::path& source_data_directory,
   auto paths = list_table_files(source_data_directory);
   paths.insert(paths.begin(), get_checkpoint_journal_path(source_data_directory));
   for (const std::filesystem::path& path : paths) {
-    if (const auto bytes = read_checksummed_file(path)) {
-      replace_file_durably(directory / path.filename(), *bytes);
+    if (const auto file = File::open_existing(path, O_RDONLY)) {
+      ByteVector buffer(file->get_size());
+      replace_file_durably(directory / path.filename(), file->read_for_copy_at(0, buffer));
     }
   }
 }

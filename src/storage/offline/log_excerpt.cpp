@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
+#include "base/read_error_guard.h"
 #include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/format/replica_lock.h"
@@ -186,7 +187,10 @@ void ExcerptImport::replace_files(bool is_disputed) const {
   }
   SegmentCatalog catalog(directory);
   remove_segments_after(catalog, first);
+  const ReadErrorGuard guard;
   copy_log(excerpt_directory_, directory, start);
+  // The overwritten log was redundant only if the excerpt is still as readable as it was.
+  if (is_log_redundant_) guard.check_reads(excerpt_directory_);
   remove_file_durably(options_.buffer_path);
   write_disk_state(directory, {.owner = owner});
   remove_file_durably(get_import_marker_path(directory));
