@@ -216,7 +216,7 @@ bool ReplicaStorage::poll_maintenance(MonotonicTime now, const Send& send) {
   LogTrimmer& trimmer = components_->trimmer;
   const std::uint64_t repaired_count = components_->repairer.get_repaired_count();
   if (std::exchange(components_->repaired_count, repaired_count) != repaired_count) {
-    trimmer.invalidate_segments();
+    trimmer.invalidate_segments(components_->catalog.get_first_segment());
   }
   trimmer.get_policy().set_backfill_hold(components_->backfiller.is_advancing(now));
   const bool has_backlog = trimmer.poll_retention(now);

@@ -128,7 +128,8 @@ void LogBackfiller::poll_backfill(MonotonicTime now, const Send& send) {
       (range_end_ != find_archive_gap_end() || now >= progress_time_ + kProgressTimeout)) {
     return suspend_backfill();
   }
-  if (attempt_start_time_ && now > *attempt_start_time_ + attempt_timeout_.get_delay()) {
+  if (attempt_start_time_ && !is_local_only() &&
+      now > *attempt_start_time_ + attempt_timeout_.get_delay()) {
     attempt_timeout_.double_delay();
     return abandon_attempt("the transfer timed out");
   }
@@ -149,6 +150,7 @@ void LogBackfiller::start_attempt(const Send& send) {
   const auto local_begin = is_local_only()
                                ? find_range_begin(local_catalog_, range_end_.position.batch_number)
                                : std::nullopt;
+  if (!local_begin) is_local_fallback_ = false;
   if (is_local_only() && !local_begin) return suspend_backfill();
   if (is_extending_log()) {
     // After the correction in append_records(), a repair must first rewrite the header.
@@ -168,7 +170,7 @@ void LogBackfiller::start_attempt(const Send& send) {
 }
 
 bool LogBackfiller::is_local_only() const {
-  return std::ranges::count(lacks_older_batches_.values, true) == 2;
+  return is_local_fallback_ || std::ranges::count(lacks_older_batches_.values, true) == 2;
 }
 
 // kFrameSize bounds the time of one call.
@@ -183,7 +185,7 @@ void LogBackfiller::copy_local_records(const Send& send) {
 // A peer names no range if that part of its segment is damaged.
 void LogBackfiller::handle_unanswered_request(const Send& send) {
   const auto begin =
-      rewrite_ ? std::nullopt : find_range_begin(local_catalog_, log_start_.position.batch_number);
+      rewrite_ ? std::nullopt : find_range_begin(local_catalog_, range_end_.position.batch_number);
   if (!begin) return abandon_attempt("it does not answer");
   start_rewrite(*begin, send);
 }
@@ -294,7 +296,7 @@ void LogBackfiller::add_segment() {
   // This replica may have archived another segment under the same name.
   remove_file_durably(get_original_log_marker_path(options_->data_directory));
   trimmer_->convert_archive_record();
-  trimmer_->invalidate_segments();
+  trimmer_->invalidate_segments(make_segment_id(begin));
   rewrite_->replace_segments();
   // The catalog does not list the files that an installation left before the start.
   for (const SegmentId id : list_segments(options_->data_directory)) {
@@ -322,20 +324,25 @@ void LogBackfiller::end_attempt() {
   rewrite_.reset();
   local_cursor_.release_segment();
   received_byte_count_ = unanswered_count_ = 0;
-  peer_ = get_third_replica(options_->owner.replica, peer_);
+  if (!is_local_fallback_) peer_ = get_third_replica(options_->owner.replica, peer_);
 }
 
 void LogBackfiller::abandon_attempt(std::string_view reason) {
   if (is_local_only()) {
     options_->report_event(
         fmt::format("stopped reusing this replica's older segments: {}", reason));
-    return suspend_backfill();
+    if (!is_local_fallback_) return suspend_backfill();
+    failed_fallback_end_ = range_end_;
+    end_attempt();
+    is_local_fallback_ = false;
+    return;
   }
   if (std::exchange(reported_failures_[peer_], reason) != reason) {
     options_->report_event(fmt::format(
         "fetching older segments from replica {} will be retried: {}", get_value(peer_), reason));
   }
   end_attempt();
+  is_local_fallback_ = failed_fallback_end_ != range_end_;
   retry_time_ = now_ + retry_interval_.get_delay();
   retry_interval_.double_delay();
 }

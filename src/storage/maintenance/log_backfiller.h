@@ -18,7 +18,8 @@ namespace slotlog::storage {
 // segments stay before the log's start, where the trimmer archives and removes them.
 //
 // The peers take turns, one attempt each, and an attempt has a timeout and a size limit. So a
-// faulty peer only delays the backfill.
+// faulty peer only delays the backfill. After a failed attempt, this replica's own older segments
+// are tried, once for each range.
 class LogBackfiller {
  public:
   using Send = ReplicaStorage::Send;
@@ -49,7 +50,7 @@ class LogBackfiller {
   void probe_peers(const Send& send);
   // Nothing unless it can start a range that ends at `range_end_`.
   [[nodiscard]] std::optional<protocol::LogTip> decode_range_begin(ByteSpan encoded_begin) const;
-  // Both peers have nothing older, so only `local_catalog_` can extend the log.
+  // The attempt reads only `local_catalog_`: both peers have nothing older, or one has failed.
   [[nodiscard]] bool is_local_only() const;
   void copy_local_records(const Send& send);
   void start_attempt(const Send& send);
@@ -84,6 +85,10 @@ class LogBackfiller {
   protocol::PerReplica<bool> lacks_older_batches_;
   protocol::PerReplica<std::string> reported_failures_;
 
+  // While set, `peer_` keeps its turn.
+  bool is_local_fallback_ = false;
+  // `range_end_` of the latest local fallback that failed.
+  std::optional<protocol::LogTip> failed_fallback_end_;
   protocol::ReplicaId peer_;
   // Nothing between attempts.
   std::optional<MonotonicTime> attempt_start_time_;

@@ -71,9 +71,9 @@ SegmentArchiver::State LogTrimmer::advance_retention(MonotonicTime now) {
   return State::kIdle;
 }
 
-void LogTrimmer::invalidate_segments() {
+void LogTrimmer::invalidate_segments(SegmentId first_id) {
   policy_.invalidate_segments();
-  archiver_.invalidate_segments();
+  archiver_.invalidate_segments(first_id);
 }
 
 bool LogTrimmer::needs_older_segments(MonotonicTime now) {

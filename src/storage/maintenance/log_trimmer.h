@@ -40,8 +40,8 @@ class LogTrimmer {
   // The last entry of the latest closed trading day.
   void set_close_index(protocol::LogIndex index) { record_.add_close_index(index); }
   void convert_archive_record() { record_.convert_cursor_file(); }
-  // Segment files were replaced, or added before the log's start.
-  void invalidate_segments();
+  // Segment files from `first_id` on were replaced, or added before the log's start.
+  void invalidate_segments(SegmentId first_id);
   // Whether the entry before the log's start is within the retention limits, may be needed by the
   // engine, or may be missing from this replica's archive. Blocks on the disk.
   bool needs_older_segments(MonotonicTime now);

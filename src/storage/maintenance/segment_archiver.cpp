@@ -61,10 +61,10 @@ void SegmentArchiver::start_archiving(const ClosedSegment& segment, bool is_dama
 }
 
 // A running command continues, because killing it could leave a partial file in the archive.
-void SegmentArchiver::invalidate_segments() {
+void SegmentArchiver::invalidate_segments(SegmentId first_id) {
   if (job_ && !job_->process) job_.reset();
-  abandoned_segments_.erase(abandoned_segments_.lower_bound(catalog_->get_first_segment()),
-                            abandoned_segments_.end());
+  if (job_ && job_->segment.id >= first_id) job_->is_stale = true;
+  abandoned_segments_.erase(abandoned_segments_.lower_bound(first_id), abandoned_segments_.end());
 }
 
 SegmentArchiver::State SegmentArchiver::poll_archiving(MonotonicTime now) {
@@ -132,7 +132,7 @@ SegmentArchiver::State SegmentArchiver::finish_job() {
   const SegmentId id = job->segment.id;
   if (!job->is_damaged) {
     record_->add_range(range);
-  } else if (id < catalog_->get_first_segment() ||
+  } else if ((id < catalog_->get_first_segment() && !job->is_stale) ||
              std::ranges::count(catalog_->list_damaged_segments(), id) != 0) {
     abandoned_segments_.insert(id);
     options_->report_event(fmt::format(

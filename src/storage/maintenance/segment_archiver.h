@@ -27,13 +27,15 @@ class SegmentArchiver {
   // an exception, as for a failed command, the state is State::kIdle. Blocks on the disk, but not
   // on the command.
   State poll_archiving(MonotonicTime now);
-  // Discards what was read from files that may have been replaced.
-  void invalidate_segments();
+  // Discards what was read from the files from `first_id` on, which may have been replaced.
+  void invalidate_segments(SegmentId first_id);
 
  private:
   struct Job {
     ClosedSegment segment;
     bool is_damaged = false;
+    // Another file may have taken the segment's id since the command started.
+    bool is_stale = false;
     // Until the check ends.
     std::optional<SegmentScanner> scanner;
     std::optional<ArchiveProcess> process;

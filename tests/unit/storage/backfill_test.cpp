@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 #include <thread>
 
@@ -118,6 +120,19 @@ class Backfill : public testing::Test {
     replicas[0].expect_log();
   }
 
+  // Leaves the replica's own segments adjacent to the log's start, with no peer that delivers.
+  // Replica 1 names ranges, and replica 2 denies having any.
+  void stall_at_own_segments() {
+    run_backfill();
+    write_log_start(replicas[0].options.data_directory, log.get_tip(kBatchCount));
+    replicas[0].start();
+    ASSERT_EQ(get_storage().get_status().first_index, log.get_tip(kBatchCount).next_index);
+    filter_response = [](std::size_t source, std::uint64_t batch_number, ByteVector& records) {
+      if (source == 2) records.clear();
+      return batch_number == 0;
+    };
+  }
+
   void expect_whole_log() {
     EXPECT_FALSE(get_storage().is_backfilling());
     EXPECT_EQ(replicas[0].start().damage, "");
@@ -209,6 +224,39 @@ TEST_F(Backfill, UsesItsOwnSegmentsOnceBothPeersHaveNothingOlder) {
   expect_whole_log();
 }
 
+TEST_F(Backfill, UsesItsOwnSegmentsIfAPeerWithholdsItsRange) {
+  stall_at_own_segments();
+  run_backfill();
+  expect_whole_log();
+}
+
+TEST_F(Backfill, CopyOfItsOwnSegmentsDoesNotTimeOut) {
+  stall_at_own_segments();
+  filter_response = [](std::size_t, std::uint64_t, ByteVector& records) {
+    records.clear();
+    return true;
+  };
+  run_step();
+  now += std::chrono::minutes(1);
+  run_backfill();
+  expect_whole_log();
+}
+
+TEST_F(Backfill, DamagedOwnSegmentsDoNotStarveTheCorrectPeer) {
+  for (const std::size_t correct_peer : {1, 2}) {
+    stall_at_own_segments();
+    for (const auto& path : replicas[0].list_segment_paths()) {
+      if (path != replicas[0].list_segment_paths().back()) flip_bit(path, kBlockAlignment + 20);
+    }
+    filter_response = [=](std::size_t source, std::uint64_t batch_number, ByteVector&) {
+      return source == correct_peer || batch_number == 0;
+    };
+    run_until([&] { return !get_storage().is_backfilling(); });
+    tip = LogTip{};
+    expect_whole_log();
+  }
+}
+
 TEST_F(Backfill, ResumesOnceAPeerHasOlderSegments) {
   bool has_older_segments = false;
   filter_response = [&](std::size_t source, std::uint64_t, ByteVector& records) {
@@ -227,6 +275,65 @@ TEST_F(Backfill, ArchiveIsCompletedAfterATrim) {
   trim_during_stall();
   filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return true; };
   expect_whole_archive();
+}
+
+TEST_F(Backfill, ArchivesTheReplacementOfARemovedDamagedSegment) {
+  auto paths = replicas[0].list_segment_paths();
+  paths.pop_back();
+  for (const auto& path : paths) flip_bit(path, kBlockAlignment + 20);
+  trim_during_stall();
+  ASSERT_FALSE(std::filesystem::exists(paths.front()));
+  filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return true; };
+  expect_whole_archive();
+}
+
+TEST_F(Backfill, ArchivesTheReplacementOfARetainedDamagedSegment) {
+  flip_bit(replicas[0].list_segment_paths().front(), kBlockAlignment + 20);
+  replicas[0].options.retention.archive_command = "true";
+  replicas[0].start();
+  bool is_reachable = false;
+  filter_response = [&](std::size_t, std::uint64_t, ByteVector&) { return is_reachable; };
+  get_storage().close_day(get_last_index(log.get_tip(kBatchCount)));
+  run_until([&] { return get_archived_range().last == get_last_index(log.get_tip(20)); });
+  ASSERT_GT(get_archived_range().first, LogIndex{1});
+  is_reachable = true;
+  run_backfill();
+  replicas[0].run_retention_until([&] {
+    const ArchivedRange range = get_archived_range();
+    return range.first == LogIndex{1} && range.last == get_last_index(log.get_tip(kBatchCount));
+  });
+}
+
+TEST_F(Backfill, CommandForADamagedSegmentDoesNotFinishItsReplacement) {
+  Options options = replicas[0].options;
+  options.retention.archive_command = "true";
+  const auto ids = list_segments(options.data_directory);
+  const ClosedSegment segment{.id = ids[0], .next = ids[1], .end = ids[1]};
+  SegmentCatalog catalog(options.data_directory);
+  catalog.set_log_start(log.get_tip(kBatchCount));
+  ArchiveRecord record(options, LogIndex{1});
+  SegmentArchiver archiver(options, catalog, record);
+  for (const bool is_replaced : {true, false}) {
+    archiver.start_archiving(segment, true);
+    ASSERT_EQ(archiver.poll_archiving(now), SegmentArchiver::State::kAwaitingCommand);
+    archiver.invalidate_segments(is_replaced ? segment.id : segment.next);
+    while (archiver.poll_archiving(now) != SegmentArchiver::State::kIdle) std::this_thread::yield();
+    EXPECT_EQ(archiver.is_finished(segment), !is_replaced);
+  }
+}
+
+// Expected to fail: a backfill for the archive ends at the first archived entry that it reaches.
+TEST_F(Backfill, FetchesADamagedSegmentBeforeArchivedEntries) {
+  flip_bit(replicas[0].list_segment_paths().front(), kBlockAlignment + 20);
+  trim_during_stall();
+  filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return true; };
+  run_until([&] {
+    return get_archived_range().first < log.get_tip(20).next_index &&
+           !get_storage().is_backfilling() &&
+           list_segments(replicas[0].options.data_directory).front().first_index ==
+               get_storage().get_status().first_index;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_archived_range().first, LogIndex{1}), "LogIndex{1}");
 }
 
 TEST_F(Backfill, ArchiveIsCompletedAfterATrimAndRestarts) {
