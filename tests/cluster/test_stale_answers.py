@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness.audit import assert_failure, link_replica_to_fork, parse_entries, start_fork
-from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
+from harness.cluster import MEMNODES, NODES, REPLICA_IDS, REPLICAS, Cluster
 from harness.standby import read_report, start_standby, wait_for_reports, wait_until_copied
 from harness.storage import wait_until_durable
 from harness.waiting import wait_until
@@ -95,9 +95,18 @@ def test_three_equal_answers_need_no_view(cluster: Cluster, has_lost_power: bool
     wait_until_durable(cluster)
     if has_lost_power:
         cluster.cut_power(*NODES)
+        cluster.start_nodes(*NODES)
     else:
-        cluster.stop_nodes(*reversed(NODES))
-    cluster.start_nodes(*(NODES if has_lost_power else REPLICAS))
+        cluster.stop_nodes(*MEMNODES)
+        latest = max(map(cluster.get_replica_status, REPLICA_IDS),
+                     key=lambda status: int(status["view"]))
+        leader = cluster.nodes[f"replica-{latest['leader']}"]
+        follower_id = (latest["leader"] + 1) % len(REPLICAS)
+        leader.pause()
+        wait_until(lambda: cluster.get_replica_status(follower_id)["view"] > latest["view"],
+                   "a view change begins")
+        leader.resume()
+        wait_until(lambda: not cluster.get_status()["available"], "the leader leaves its view")
     assert json.loads(cluster.read_output("show-firm", "--firm", 0))["status"] == "suspended"
     assert not cluster.get_status()["available"]
 
@@ -128,3 +137,15 @@ def test_recovering_replica_does_not_complete_two_unconfirmed_answers(cluster: C
                "the replicas answer")
     assert_failure(cluster.run_command("show-firm", "--firm", 0, "--timeout", 1), 1,
                    "can show that it is current")
+
+
+def test_starting_replicas_give_no_unconfirmed_answers(cluster: Cluster) -> None:
+    """Without memory nodes, a replica cannot distinguish its files from an old backup."""
+    cluster.start()
+    cluster.stop_nodes(*reversed(NODES))
+    cluster.start_nodes(*REPLICAS)
+    for replica_id in REPLICA_IDS:
+        cluster.read_output("tail", "--replica", replica_id)
+    assert_failure(cluster.run_command("show-firm", "--firm", 0, "--timeout", 1), 1,
+                   "can show that it is current")
+    assert cluster.run_command("tail", "--quorum", "--timeout", 1).returncode == 1

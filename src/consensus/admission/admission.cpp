@@ -100,6 +100,11 @@ void Admission::withdraw_derived_entry(const Order& entry) {
   if (echoes_.is_echoing()) echoes_.add_echo(*version);
 }
 
+bool Admission::is_derived(const OrderDescriptor& descriptor) const {
+  const PendingOrder* version = pending_.find_held(descriptor);
+  return version != nullptr && (version->echo_mask & kWithdrawnBit) == 0;
+}
+
 // The allowance also covers the repetition of a lost withdrawal.
 bool Admission::has_withdrawn_entry(ByteSpan descriptors, MonotonicTime arrival_time) const {
   if (descriptors.empty() || withdrawal_times_.empty()) return false;

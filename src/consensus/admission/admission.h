@@ -23,6 +23,8 @@ class Admission {
   // Keeps a correct leader from proposing `entry` until it is added again. It remains held, because
   // a block may name it already, but a member accepts that block only for a short time.
   void withdraw_derived_entry(const Order& entry);
+  // False once the entry of `descriptor` has been withdrawn or has expired.
+  [[nodiscard]] bool is_derived(const OrderDescriptor& descriptor) const;
   [[gnu::noinline]] void acknowledge_again(SessionId session, std::uint64_t sequence);
   // Speeds up held orders whose censorship timer runs, so that other clients' load or stuck orders
   // cannot make it expire: the leader takes them in one turn, and a follower echoes them again.

@@ -5,12 +5,18 @@ namespace {
 
 // Far below kEngineStallTimeout, because a confirmation can be twice as old as its bound.
 constexpr Duration kMaxPeerBoundAge = std::chrono::milliseconds(250);
+// Of a non-member's reads until the memory nodes show a position of its view.
+constexpr Duration kStartReadInterval = std::chrono::milliseconds(50);
 
 }  // namespace
 
 // An active member has voted for every commit, unless a later view exists. A correct member of that
 // view has stored its seal certificate on two memory nodes.
 void CommitBounds::update_memnode_bound() {
+  if (context_.phase == Phase::kNonMember && registered_view_ != context_.get_view() &&
+      are_peers_working() && context_.clock.fire_timer(start_read_time_, kStartReadInterval)) {
+    registers_.send_read();
+  }
   const MonotonicTime time = registers_.get_seal_check_time();
   if (time <= seal_check_time_) return;
   seal_check_time_ = time;
@@ -20,6 +26,7 @@ void CommitBounds::update_memnode_bound() {
   } else if (context_.phase == Phase::kNonMember) {
     if (const auto number = find_registered_batch_number()) {
       memnode_bound_ = CommitBound{*number, time};
+      registered_view_ = context_.get_view();
     }
   }
 }
@@ -69,8 +76,25 @@ std::optional<std::uint64_t> CommitBounds::find_registered_batch_number() const 
   return highest;
 }
 
-// One of the two peers is correct. It knows of each later view, and has committed each entry that a
-// client has accepted without this replica.
+bool CommitBounds::are_peers_working() const {
+  return std::ranges::all_of(context_.peers, [this](ReplicaId peer) {
+    const Heartbeat& state = detector_.get_peer_state(peer);
+    return state.is_working && state.view == context_.get_view();
+  });
+}
+
+// The start covers the earlier views. A client also accepts what all three replicas have prepared.
+std::uint64_t CommitBounds::get_min_peer_bound() const {
+  if (context_.phase == Phase::kActive) {
+    return std::max(voting_.get_start().batch_number,
+                    context_.vote_record.prepared.position.batch_number);
+  }
+  return memnode_bound_ && registered_view_ == context_.get_view() ? memnode_bound_->batch_number
+                                                                   : UINT64_MAX;
+}
+
+// One of the two peers is correct, and knows of each later view. If it works in this view, it has
+// not restarted since the view's start, so no crash has erased a commit that it made in the view.
 std::optional<CommitBound> CommitBounds::find_peer_bound() const {
   const auto [first_id, second_id] = context_.peers;
   const Heartbeat& first = detector_.get_peer_state(first_id);
@@ -78,14 +102,9 @@ std::optional<CommitBound> CommitBounds::find_peer_bound() const {
   const MonotonicTime time =
       std::min(detector_.get_ping_time(first_id), detector_.get_ping_time(second_id));
   std::uint64_t batch_number = UINT64_MAX;
-  if ((first.is_working || second.is_working) && !first.is_recovering && !second.is_recovering) {
-    batch_number = std::max(first.committed.batch_number, second.committed.batch_number);
-    // A crash can erase their commits, which return only with the start of a view.
-    if (context_.phase == Phase::kActive) {
-      batch_number = std::max(batch_number, voting_.get_start().batch_number);
-    } else if (context_.phase != Phase::kNonMember) {
-      batch_number = std::max(batch_number, context_.vote_record.voted.position.batch_number);
-    }
+  if (are_peers_working()) {
+    batch_number = std::max(
+        {first.committed.batch_number, second.committed.batch_number, get_min_peer_bound()});
   }
   if (context_.phase == Phase::kActive && !detector_.has_peer_in_later_view()) {
     batch_number = std::min(batch_number, voting_.get_voted().batch_number);

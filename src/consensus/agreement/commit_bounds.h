@@ -9,7 +9,7 @@ namespace slotlog::consensus {
 // may lie while it commits with the other.
 class CommitBounds {
  public:
-  CommitBounds(const Context& context, const FailureDetector& detector, RegisterClient& registers,
+  CommitBounds(Context& context, const FailureDetector& detector, RegisterClient& registers,
                const Voting& voting)
       : context_(context), detector_(detector), registers_(registers), voting_(voting) {}
 
@@ -25,16 +25,22 @@ class CommitBounds {
 
  private:
   void store_start_certificate();
+  [[nodiscard]] bool are_peers_working() const;
+  // Covers the accepted entries that a working peer may not have committed. UINT64_MAX if unknown.
+  [[nodiscard]] std::uint64_t get_min_peer_bound() const;
   [[nodiscard]] std::optional<CommitBound> find_peer_bound() const;
   // The highest position of the current view that a memory node shows matched or certified.
   [[nodiscard]] std::optional<std::uint64_t> find_registered_batch_number() const;
 
-  const Context& context_;
+  Context& context_;
   const FailureDetector& detector_;
   RegisterClient& registers_;
   const Voting& voting_;
   MonotonicTime seal_check_time_;
   std::optional<CommitBound> memnode_bound_;
+  // The last view in which this replica found `memnode_bound_` as the non-member.
+  std::optional<View> registered_view_;
+  MonotonicTime start_read_time_;
   PerReplica<std::optional<LogProgress>> log_progress_;
 };
 

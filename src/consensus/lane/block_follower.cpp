@@ -8,6 +8,8 @@ constexpr std::size_t kMaxUncommittedBlocks = 3 * kPipelineDepth;
 constexpr std::size_t kMaxReceivedBytes = std::size_t{4} << 20;
 // Covers about as many cuts as Standby keeps.
 constexpr std::size_t kMaxStandbyBytes = std::size_t{1} << 20;
+// As long as a follower waits for the commit of a signed order.
+constexpr int kDisconnectCommitTimeouts = 3;
 
 }  // namespace
 
@@ -59,9 +61,32 @@ void BlockFollower::build_blocks() {
     while (!received_.empty() && received_.front().number < first_kept) drop_oldest_block();
     const auto block = std::ranges::lower_bound(received_, number, {}, &ReceivedBlock::number);
     if (block == received_.end() || block->number != number ||
-        !build_block(block->slots, block->descriptors, block->is_direct,
-                     block->arrival_time.value_or(context_.get_time()))) {
+        !build_block(
+            block->slots, block->descriptors, block->is_direct,
+            std::max(block->arrival_time.value_or(context_.get_time()), missing_entry_time_))) {
       return;
+    }
+  }
+}
+
+void BlockFollower::check_uncommitted_disconnects() {
+  has_built_disconnect_ &= !log_.get_blocks().empty();
+  if (!has_built_disconnect_ || context_.phase != Phase::kActive ||
+      !context_.clock.fire_timer(disconnect_check_time_, context_.failure_timeout)) {
+    return;
+  }
+  std::size_t offset = 0;
+  for (const LaneLog::Block& block : log_.get_blocks()) {
+    if (context_.get_time() <=
+        context_.get_wait_deadline(block.store_time, kDisconnectCommitTimeouts)) {
+      return;
+    }
+    for (const std::size_t end = offset + block.order_count; offset < end; ++offset) {
+      const LaneLog::Entry& entry = log_.get_entries()[offset];
+      if (entry.type == EntryType::kSessionDisconnect && !admission_.is_derived(entry.descriptor)) {
+        return context_.raise_suspicion(get_leader(context_.get_view()),
+                                        "a withdrawn disconnect did not commit in time");
+      }
     }
   }
 }
@@ -83,6 +108,7 @@ bool BlockFollower::build_block(ByteSpan slots, ByteSpan descriptors, bool is_di
     return false;
   }
   const Admission::OrderList orders = admission_.take_named_orders(slots, descriptors);
+  if (orders.empty()) missing_entry_time_ = context_.get_time();
   if (orders.empty() && is_direct) {
     waiter_.wait_for_order(admission_.get_refused_slot(), slots);
     return false;
@@ -93,6 +119,10 @@ bool BlockFollower::build_block(ByteSpan slots, ByteSpan descriptors, bool is_di
     return false;
   }
   waiter_.finish_wait();
+  has_built_disconnect_ |=
+      !descriptors.empty() && std::ranges::any_of(orders, [](const PendingOrder* order) {
+        return order->type == EntryType::kSessionDisconnect;
+      });
   if (log_.append_block(orders, is_direct)) return true;
   admission_.revert_block();
   return false;

@@ -24,6 +24,8 @@ class BlockFollower {
   void handle_block(ReplicaId source, const ProposeBlock& block);
   // Builds the blocks that had to wait.
   void build_blocks();
+  // Suspects a leader that leaves a built block with a withdrawn disconnect out of its cuts.
+  void check_uncommitted_disconnects();
 
  private:
   struct ReceivedBlock {
@@ -64,6 +66,12 @@ class BlockFollower {
   std::pmr::unsynchronized_pool_resource pool_;
   std::pmr::deque<ReceivedBlock> received_{&pool_};
   std::size_t received_bytes_ = 0;
+  // When a block last lacked an entry. A liar can prolong that wait, so it counts as the arrival of
+  // all received blocks.
+  MonotonicTime missing_entry_time_;
+  // Since the lane last had no uncommitted block.
+  bool has_built_disconnect_ = false;
+  MonotonicTime disconnect_check_time_;
   // Set until the end of the view once the leader has sent this member an invalid block.
   bool has_refused_block_ = false;
 };

@@ -207,6 +207,7 @@ void Lane::Components::finish_pass() {
 
 void Lane::Components::run_timers() {
   if (context.is_leader()) proposer.repeat_stalled_blocks();
+  if (!context.is_leader()) follower.check_uncommitted_disconnects();
   commands.advance_commands();
   sessions.advance_scans();
   resends.advance_resends();

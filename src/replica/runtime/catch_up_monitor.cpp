@@ -28,7 +28,8 @@ void CatchUpMonitor::apply_status(const consensus::Status& status, MonotonicTime
   const bool is_recovering = status.membership == consensus::Membership::kRecovering;
   is_recovering_.store(is_recovering, std::memory_order_release);
   committed_index_.store(get_last_index(status.committed));
-  track_votes(status, now);
+  // Until the registers have shown that its files are the latest, the replica may have later votes.
+  if (!status.is_starting || is_recovering) track_votes(status, now);
   const auto confirm_bound = [&](const std::optional<consensus::CommitBound>& bound) {
     if (!bound || bound->batch_number > status.committed.position.batch_number) return false;
     if (bound->time > sample_.timer_time) {

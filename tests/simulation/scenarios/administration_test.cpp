@@ -143,7 +143,6 @@ TEST_P(Administration, LeaderThatIgnoresWithdrawalsCombinesNoSilences) {
   EXPECT_EQ(count_type(EntryType::kSessionDisconnect), 0U);
 }
 
-// Expected to fail: a vote does not check whether a built block's disconnect has been withdrawn.
 TEST_P(Administration, LeaderThatSendsABlockEarlyCombinesNoSilences) {
   start_cluster();
   record_block_numbers();
@@ -154,8 +153,7 @@ TEST_P(Administration, LeaderThatSendsABlockEarlyCombinesNoSilences) {
   run_without_withdrawals(kFollower);
   send_block(kOtherFollower, {session, sequence, EntryType::kSessionDisconnect});
   run_without_withdrawals(kOtherFollower);
-  const std::size_t disconnect_count = count_type(EntryType::kSessionDisconnect);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disconnect_count, 0U), "disconnect_count");
+  EXPECT_EQ(count_type(EntryType::kSessionDisconnect), 0U);
 }
 
 TEST_P(Administration, HeartbeatThatCrossesADisconnectCausesNoViewChange) {

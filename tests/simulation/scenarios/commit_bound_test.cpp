@@ -63,6 +63,63 @@ class CommitBounds : public Scenario {
     });
     commit_orders(3);
   }
+
+  // The pair commits an order without kOtherFollower, and a power loss erases kFollower's commit.
+  // The leader then denies the order in its pongs, and claims to work. Its other messages to
+  // kFollower arrive if `starts_view`, but the pair commits nothing.
+  void erase_commit_of_follower(bool starts_view) {
+    parameters_.is_buffer_on_disk = true;
+    start_cluster();
+    exclude_other_follower();
+    cluster_->run_for(1s);
+    const LogTip previous_tip = get_status(kOtherFollower).committed;
+    const auto is_delivered = [=, this](const Envelope& sent) {
+      if (!sent.source.is_replica() || !sent.destination.is_replica()) return true;
+      auto message = decode_message<PeerMessage>(sent.bytes).value();
+      if (const auto* request = std::get_if<ViewRequest>(&message)) {
+        return !is_member(request->view, kOtherFollower);
+      }
+      if (sent.destination != make_address(kOtherFollower)) return true;
+      auto* pong = std::get_if<Pong>(&message);
+      if (pong == nullptr) return std::holds_alternative<SealCertificate>(message);
+      if (sent.source == make_address(kFollower)) return true;
+      pong->state.is_working = true;
+      pong->state.committed = previous_tip.position;
+      Envelope falsified = sent;
+      encode_message<PeerMessage>(message, falsified.bytes);
+      deliver_later(falsified, 1us);
+      return false;
+    };
+    get_network().set_filter(is_delivered);
+    cluster_->set_remaining_orders(1);
+    wait_until("the commit", [&] { return get_status(kFollower).committed != previous_tip; });
+    get_replica(kFollower).cut_power();
+    const View previous_view = get_status(kLeader).view;
+    get_network().set_filter([=](const Envelope& sent) {
+      if (!starts_view && is_between(sent, kLeader, kFollower)) return false;
+      if (!sent.source.is_replica() || sent.destination.role != Role::kMemnode)
+        return is_delivered(sent);
+      const auto request = decode_message<MemnodeRequest>(sent.bytes).value();
+      const auto* write = std::get_if<RegisterWrite>(&request);
+      return write == nullptr ? !std::holds_alternative<MatchVote>(request)
+                              : write->value.certificate.subject.view <= previous_view;
+    });
+    get_replica(kFollower).start_process();
+    // On the signed path, the commit survives this power loss.
+    if (GetParam() == consensus::PairPath::kSigned) return;
+    ASSERT_EQ(get_status(kFollower).committed, previous_tip);
+  }
+
+  // Whether kOtherFollower counts as current within 300 ms although it lacks a commit of the
+  // leader.
+  bool confirms_outdated_log() {
+    const MonotonicTime start_time = get_status(kOtherFollower).timer_time;
+    const auto is_outdated_and_current = [&] {
+      return is_current_since(kOtherFollower, start_time) &&
+             get_status(kOtherFollower).committed != get_status(kLeader).committed;
+    };
+    return cluster_->run_until(is_outdated_and_current, 300ms);
+  }
 };
 
 SLOTLOG_INSTANTIATE_SCENARIOS(CommitBounds);
@@ -81,6 +138,16 @@ TEST_P(CommitBounds, LiarDoesNotConfirmTheLogOfALaggingNonMember) {
   exclude_other_follower();
   deceive_other_follower(/*reaches_memnodes=*/true);
   EXPECT_FALSE(becomes_current(kOtherFollower, 2s));
+}
+
+TEST_P(CommitBounds, LiarDoesNotConfirmTheLogOfANonMemberDuringAViewChange) {
+  erase_commit_of_follower(/*starts_view=*/false);
+  EXPECT_FALSE(confirms_outdated_log());
+}
+
+TEST_P(CommitBounds, PeerBoundIncludesTheStartOfTheView) {
+  erase_commit_of_follower(/*starts_view=*/true);
+  EXPECT_FALSE(confirms_outdated_log());
 }
 
 TEST_P(CommitBounds, NonMemberOfALiarsIdlePairBecomesCurrent) {
