@@ -30,7 +30,7 @@ RecordProperty = Callable[[str, int], None]
 
 @pytest.fixture(autouse=True)
 def limit_directory_size(tmp_path: Path) -> Iterator[None]:
-    """Fails a case whose files exceed MAX_DIRECTORY_BYTES. A failed case keeps no segments."""
+    """Fails a case whose files exceed MAX_DIRECTORY_BYTES. A failed case keeps no log data."""
     def check_size(*_: object) -> None:
         byte_count = 0
         # Retention and faults delete files during the scan.
@@ -48,6 +48,8 @@ def limit_directory_size(tmp_path: Path) -> Iterator[None]:
     signal.signal(signal.SIGALRM, previous_handler)
     for directory in list(tmp_path.rglob("segments")):
         shutil.rmtree(directory)
+    for path in list(tmp_path.rglob("live-state")):
+        path.unlink()
 
 
 def start_campaign(cluster: Cluster, request: pytest.FixtureRequest,
