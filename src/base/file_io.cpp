@@ -70,17 +70,23 @@ ByteSpan File::read_pages_at(std::uint64_t offset, MutableByteSpan output) const
 ByteSpan File::read_for_copy_at(std::uint64_t offset, MutableByteSpan output) const {
   const ReadErrorGuard guard;
   if (const auto bytes = try_read_at(offset, output)) return *bytes;
-  const auto require_readable_page = [&] {
+  const std::uint64_t file_size = get_size();
+  const auto is_unreadable = [&](std::uint64_t page_offset) {
     std::byte first_byte{};
-    for (std::uint64_t start = 0; start < get_size(); start += kDirectIoAlignment) {
-      if (try_read_at(start, {&first_byte, 1})) return;
-    }
-    guard.check_reads(get_path());
+    return page_offset < file_size && !try_read_at(page_offset, {&first_byte, 1});
   };
-  require_readable_page();
-  const ByteSpan bytes = read_pages_at(offset, output);
-  require_readable_page();
-  return bytes;
+  const std::size_t size = std::min(output.size(), std::max(file_size, offset) - offset);
+  for (std::size_t start = 0; start < size; start += kDirectIoAlignment) {
+    const std::uint64_t page_offset = offset + start;
+    const auto page = output.subspan(start, std::min(kDirectIoAlignment, output.size() - start));
+    if (try_read_at(page_offset, page)) continue;
+    if (file_size <= kDirectIoAlignment || is_unreadable(page_offset + kDirectIoAlignment) ||
+        (page_offset > 0 && is_unreadable(page_offset - kDirectIoAlignment))) {
+      guard.check_reads(get_path());
+    }
+    static_cast<void>(read_pages_at(page_offset, page));
+  }
+  return output.first(size);
 }
 
 void File::write_at(std::uint64_t offset, ByteSpan bytes) const {

@@ -33,8 +33,8 @@ class File {
                                                     MutableByteSpan output) const;
   // For contents with checksums: a page with a media error reads as zeros, and so as other damage.
   [[nodiscard]] ByteSpan read_pages_at(std::uint64_t offset, MutableByteSpan output) const;
-  // As read_pages_at(), but throws if no page of the file is readable. That may be a passing
-  // outage, which a copy would turn into permanent damage.
+  // As read_pages_at(), but throws unless each failed page has readable neighbors. Anything else
+  // may be a passing outage, which a copy would turn into permanent damage.
   [[nodiscard]] ByteSpan read_for_copy_at(std::uint64_t offset, MutableByteSpan output) const;
   void write_at(std::uint64_t offset, ByteSpan bytes) const;
   void set_size(std::uint64_t size) const;

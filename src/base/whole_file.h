@@ -20,8 +20,8 @@ void replace_file_durably(const std::filesystem::path& path, ByteSpan contents);
 
 // The same with the contents of `source`, which may be large. Creates the directory of `target`.
 // Does nothing if `source` does not exist. `source` must have checksums, because a page with a
-// media error is copied as zeros. Throws if no page is readable, unless `allows_unreadable_source`,
-// which is for an original that `recover` will still read.
+// media error is copied as zeros. Throws like File::read_for_copy_at(), unless
+// `allows_unreadable_source`, which is for an original that stays in use.
 void copy_file_durably(const std::filesystem::path& source, const std::filesystem::path& target,
                        bool allows_unreadable_source = false);
 

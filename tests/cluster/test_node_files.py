@@ -162,20 +162,21 @@ def test_unreadable_newest_segment_counts_as_damage(cluster: Cluster, command: s
 
 
 def run_recover_with_unreadable_file(cluster: Cluster, path: Path, option: str,
-                                     directory: Path) -> None:
+                                     directory: Path, fault: list[str]) -> None:
     os.link(path, cluster.directory.parent / path.name)
     cluster.command_prefix = make_fault_prefix(
-        cluster, f"SLOTLOG_UNREADABLE_FILES={path}", f"SLOTLOG_READ_ERRNO={errno.EIO}")
+        cluster, f"SLOTLOG_UNREADABLE_FILES={path}", f"SLOTLOG_READ_ERRNO={errno.EIO}", *fault)
     process = cluster.start_command("recover", option, directory)
-    assert process.wait_for_exit() == 1 and str(path) in process.read_stderr()
+    assert process.wait_for_exit() == 1 and "Input/output error" in process.read_stderr()
     cluster.command_prefix = []
 
 
-@pytest.mark.parametrize("option, pattern", [
-    ("--export", "checkpoints/*.table"), ("--export", "segments/*.segment"),
-    ("--import", "checkpoints/*.table")])
-def test_read_outage_fails_a_copy_for_a_recovery(cluster: Cluster, option: str,
-                                                 pattern: str) -> None:
+@pytest.mark.parametrize("option, pattern, fault", [
+    ("--export", "checkpoints/*.table", []), ("--export", "segments/*.segment", []),
+    ("--export", "segments/*.segment", ["SLOTLOG_READABLE_SIZE=4096"]),
+    ("--import", "checkpoints/*.table", [])])
+def test_read_outage_fails_a_copy_for_a_recovery(cluster: Cluster, option: str, pattern: str,
+                                                 fault: list[str]) -> None:
     cluster.start(checkpoint_interval_bytes=128 << 10)
     cluster.commit_orders(300, payload_size=2000)
     wait_until_durable(cluster)
@@ -185,11 +186,12 @@ def test_read_outage_fails_a_copy_for_a_recovery(cluster: Cluster, option: str,
     directory = cluster.directory.parent / "recovery"
     if option == "--export":
         run_recover_with_unreadable_file(cluster, max(cluster.directory.glob(pattern)), option,
-                                         directory)
+                                         directory, fault)
     cluster.read_output("recover", "--export", directory)
     assert cluster.run_command("recover", "--confirm", directory=directory).returncode == 0
     if option == "--import":
-        run_recover_with_unreadable_file(cluster, min(directory.glob(pattern)), option, directory)
+        run_recover_with_unreadable_file(cluster, min(directory.glob(pattern)), option,
+                                         directory, fault)
     cluster.read_output("recover", "--import", directory)
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()

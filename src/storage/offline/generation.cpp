@@ -106,6 +106,17 @@ void refuse_unadopted_segments(const Options& options) {
   }
 }
 
+void refuse_missing_log_start(const Options& options) {
+  const std::filesystem::path path = get_log_start_path(options.data_directory);
+  const auto segments = list_segments(options.data_directory);
+  if (std::filesystem::exists(path) || segments.empty() || segments.front() == make_segment_id({}))
+    return;
+  throw std::runtime_error(
+      fmt::format("{} is missing, and the segments do not begin at index 1; start replica {} and "
+                  "stop it with SIGTERM",
+                  path.string(), get_value(options.owner.replica)));
+}
+
 std::filesystem::path get_import_marker_path(const std::filesystem::path& data_directory) {
   return data_directory / "importing";
 }

@@ -19,6 +19,8 @@ void check_segment_clusters(const Options& options, const SegmentCatalog& catalo
 // Throws if the data directory has a restored segment under its archive name, which only a start
 // adopts.
 void refuse_unadopted_segments(const Options& options);
+// Throws if a recovery would take a trimmed prefix for damage. A start writes the file again.
+void refuse_missing_log_start(const Options& options);
 
 // An empty file that exists while `recover --import` changes the data directory. Meanwhile the
 // state file and the log may be of different generations.

@@ -189,8 +189,8 @@ void ExcerptImport::replace_files(bool is_disputed) const {
   remove_segments_after(catalog, first);
   const ReadErrorGuard guard;
   copy_log(excerpt_directory_, directory, start);
-  // The overwritten log was redundant only if the excerpt is still as readable as it was.
-  if (is_log_redundant_) guard.check_reads(excerpt_directory_);
+  // The excerpt was checked before this copy.
+  guard.check_reads(excerpt_directory_);
   remove_file_durably(options_.buffer_path);
   write_disk_state(directory, {.owner = owner});
   remove_file_durably(get_import_marker_path(directory));

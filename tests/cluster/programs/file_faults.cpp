@@ -2,6 +2,7 @@
 //   SLOTLOG_UNREADABLE_FILES  A read fails with SLOTLOG_READ_ERRNO if the file has a second link.
 //                             A file that replaces it is therefore readable.
 //   SLOTLOG_UNREADABLE_OFFSET If set, only a pread that covers this byte fails.
+//   SLOTLOG_READABLE_SIZE     If set, a pread within that many leading bytes succeeds.
 //   SLOTLOG_VALID_READ_COUNT  If set, this many of those reads succeed first.
 //   SLOTLOG_KILL_AT_WRITE     SIGKILL precedes pwrite.
 //   SLOTLOG_KILL_AT_SYNC      SIGKILL precedes a sync.
@@ -76,7 +77,9 @@ bool inject_read_fault(int descriptor) {
 extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   const char* fault_offset = secure_getenv("SLOTLOG_UNREADABLE_OFFSET");
   const bool covers_offset = fault_offset == nullptr || std::stoul(fault_offset) - offset < size;
-  if (covers_offset && inject_read_fault(descriptor)) return -1;
+  const char* readable_size = secure_getenv("SLOTLOG_READABLE_SIZE");
+  const bool is_readable = readable_size != nullptr && offset + size <= std::stoul(readable_size);
+  if (covers_offset && !is_readable && inject_read_fault(descriptor)) return -1;
   return syscall(SYS_pread64, descriptor, buffer, size, offset);
 }
 
