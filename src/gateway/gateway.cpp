@@ -119,7 +119,8 @@ void Gateway::accept_connection(MonotonicTime now) {
   }
 }
 
-// Closes the oldest unauthenticated connection of the source that has the most.
+// Closes the oldest connection of the largest group: a source's unauthenticated connections, or a
+// user's queued logins.
 bool Gateway::evict_connection() {
   struct Candidates {
     InputConnection* oldest = nullptr;
@@ -128,8 +129,9 @@ bool Gateway::evict_connection() {
   std::unordered_map<std::string_view, Candidates> candidates_by_source;
   Candidates largest;
   for (auto& [connection, is_scheduled] : entries_) {
-    if (connection.get_slot() && !connection.is_closed()) continue;
-    Candidates& candidates = candidates_by_source[connection.get_source()];
+    if (connection.get_slot() && !connection.is_closed() && !connection.is_queued()) continue;
+    Candidates& candidates = candidates_by_source[connection.is_queued() ? connection.get_username()
+                                                                         : connection.get_source()];
     if (candidates.count++ == 0) candidates.oldest = &connection;
     if (candidates.count > largest.count) largest = candidates;
   }

@@ -32,7 +32,7 @@ class Gateway {
   // Returns the number of events, which is limited per call.
   std::size_t poll_sockets();
   void accept_connection(MonotonicTime now);
-  // Returns false if every connection has authenticated.
+  // Returns false if every connection has authenticated and none is queued.
   bool evict_connection();
   std::vector<InputConnection*> find_connections(const SessionSlot& slot,
                                                  const std::string& username);

@@ -32,6 +32,7 @@ InputConnection::InputConnection(InputContext& context, FileDescriptor socket, s
       peer_(std::make_shared<Peer>()),
       source_(std::move(source)),
       reader_(socket.get()),
+      accept_time_(now),
       login_deadline_(now + context.options.login_timeout) {
   peer_->socket = std::move(socket);
   peer_->name = source_;
@@ -113,6 +114,7 @@ void InputConnection::advance_login() {
     handle_verified_password();
   }
   if (state_ == State::kAwaitingSlot) open_session();
+  if (state_ == State::kAwaitingSlot) query_arrival_day();
   if (state_ == State::kOpeningSession) start_output();
   if (state_ == State::kOpeningOutput && peer_->is_accepted.load()) {
     state_ = State::kActive;
@@ -156,24 +158,45 @@ void InputConnection::handle_verified_password() {
   requested_sequence_ = request.sequence;
   requested_session_name_ = request.session_name;
   state_ = State::kAwaitingSlot;
+  find_predecessor();
 }
 
-// A connection whose final packet has arrived continues, even if it is still logging in.
+// A connection whose final packet has arrived continues, unless it is logging in and has no order.
 void InputConnection::replace_earlier_connections(const SessionSlot& slot,
                                                   const std::string& username) {
-  std::vector<InputConnection*> connections = context_->find_connections(slot, username);
-  std::ranges::sort(connections, {}, &InputConnection::login_number_);
-  for (InputConnection* connection : connections) {
-    if (connection->reader_.has_final_packet()) {
+  for (InputConnection* connection : context_->find_connections(slot, username)) {
+    PacketReader& reader = connection->reader_;
+    const bool is_replaced = reader.has_final_packet() ? connection->state_ != State::kActive &&
+                                                             !reader.has_order_before_final_packet()
+                                                       : may_supersede_;
+    if (is_replaced) connection->close_connection("replaced by a new login");
+  }
+}
+
+void InputConnection::find_predecessor() {
+  predecessor_.reset();
+  std::uint64_t latest_number = 0;
+  for (InputConnection* connection : context_->find_connections(*slot_, username_)) {
+    const std::uint64_t number = connection->login_number_;
+    if (number > latest_number && number < login_number_ &&
+        connection->reader_.has_final_packet()) {
+      latest_number = number;
       predecessor_ = connection->peer_;
-    } else if (may_supersede_) {
-      connection->close_connection("replaced by a new login");
     }
   }
 }
 
+// Orders that arrived before a close-day must not commit in the day in which the wait ends.
+void InputConnection::query_arrival_day() {
+  if (has_queried_day_ || reader_.count_unconsumed_bytes() == 0) return;
+  has_queried_day_ = true;
+  context_->output.query_arrival_day(peer_, slot_->firm, context_->client.get_cluster_generation());
+}
+
 void InputConnection::open_session() try {
-  if (!predecessor_.expired()) return;
+  // A predecessor can time out before its own predecessor ends.
+  if (predecessor_ && predecessor_->expired()) find_predecessor();
+  if (predecessor_) return;
   if (!may_supersede_ && (is_hung_up_ || get_queued_bytes(*peer_) != 0) &&
       !reader_.has_final_packet()) {
     return;
@@ -197,6 +220,13 @@ void InputConnection::start_output() {
   }
   if (status != SessionStatus::kOpen) {
     return close_connection(explain_refusal(), RejectCode::kSessionNotAvailable);
+  }
+  // That session may be later than this login, and may have resent its orders.
+  if (context_->sessions.record_open(*slot_, step_time_) >= accept_time_ && is_hung_up_) {
+    return close_connection(
+        "the client reset the connection before Login Accepted, and the user has had a session in "
+        "another process",
+        RejectCode::kSessionNotAvailable);
   }
   context_->output.start_output(peer_,
                                 {.firm = slot_->firm,

@@ -61,6 +61,8 @@ class InputConnection {
   // In upper case. Empty until the password has been verified.
   [[nodiscard]] const std::string& get_username() const { return username_; }
   [[nodiscard]] std::uint64_t get_consumed_bytes() const { return reader_.get_consumed_bytes(); }
+  // Whether the login waits for an earlier connection of its user.
+  [[nodiscard]] bool is_queued() const { return predecessor_.has_value(); }
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
 
  private:
@@ -87,7 +89,9 @@ class InputConnection {
   void advance_login();
   void handle_verified_password();
   void replace_earlier_connections(const SessionSlot& slot, const std::string& username);
+  void find_predecessor();
   void open_session();
+  void query_arrival_day();
   void start_output();
   // Requires a session. The connection stays open.
   void close_session();
@@ -110,6 +114,7 @@ class InputConnection {
   // answer, or may have logged in elsewhere since.
   bool may_supersede_ = true;
   bool has_probed_backlog_ = false;
+  bool has_queried_day_ = false;
   bool is_hung_up_ = false;
   bool is_back_pressured_ = false;
   // The present halt has refused an order.
@@ -122,6 +127,7 @@ class InputConnection {
   // For packets that carry no order.
   RateLimiter packet_limiter_;
   MonotonicTime step_time_;
+  MonotonicTime accept_time_;
   MonotonicTime login_deadline_;
   MonotonicTime last_progress_time_;
   // The time since then, counted in timer intervals, so that it omits the gateway's own pauses.
@@ -134,7 +140,7 @@ class InputConnection {
   // Numbers the authenticated logins.
   std::uint64_t login_number_ = 0;
   // The user's latest earlier connection that will end by itself. The login waits for that.
-  std::weak_ptr<const Peer> predecessor_;
+  std::optional<std::weak_ptr<const Peer>> predecessor_;
   std::optional<SessionHandle> session_;
 };
 

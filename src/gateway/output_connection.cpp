@@ -10,8 +10,6 @@ namespace {
 
 // The protocol asks for a packet at least once a second.
 constexpr Duration kHeartbeatInterval = std::chrono::seconds(1) - 2 * kTimerInterval;
-// A stream from here delivers nothing and is never too old, but reports its last sequence.
-constexpr std::uint64_t kUnreachedSequence = std::uint64_t{1} << 62;
 
 }  // namespace
 
@@ -82,7 +80,10 @@ void OutputConnection::advance_login(MonotonicTime now) try {
 
 // The previous day's session stays readable, for a client that missed its end.
 void OutputConnection::select_day(const OutputDay& current_day, std::uint64_t last_sequence) {
-  const std::string& name = request_.session_name;
+  std::string name = request_.session_name;
+  if (name.empty() && peer_->arrival_day_number != 0) {
+    name = request_.session_names->get_name(peer_->arrival_day_number);
+  }
   const std::string current_name = request_.session_names->get_name(current_day.number);
   const bool is_current = name.empty() || name == current_name;
   if (!is_current && (current_day.number == 1 ||

@@ -12,6 +12,9 @@ namespace slotlog::gateway {
 inline constexpr std::string_view kOutputFailureReason =
     "the gateway cannot read the firm's output";
 
+// A stream from here delivers nothing and is never too old, but reports its last sequence.
+inline constexpr std::uint64_t kUnreachedSequence = std::uint64_t{1} << 62;
+
 // The text that announces the present value of `reader.is_stalled()`.
 [[nodiscard]] std::string describe_stall(const OutputReader& reader);
 

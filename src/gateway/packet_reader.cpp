@@ -30,7 +30,7 @@ bool PacketReader::has_final_packet() {
   return has_final_packet_;
 }
 
-bool PacketReader::find_final_packet(std::size_t unconsumed_bytes) const {
+bool PacketReader::find_final_packet(std::size_t unconsumed_bytes) {
   constexpr std::array kContinuingTypes{PacketType::kLoginRequest, PacketType::kUnsequencedData,
                                         PacketType::kClientHeartbeat, PacketType::kDebug};
   ByteVector input(buffer_.get() + begin_, buffer_.get() + end_);
@@ -39,11 +39,13 @@ bool PacketReader::find_final_packet(std::size_t unconsumed_bytes) const {
   const ssize_t size =
       ::recv(socket_, input.data() + buffered_size, input.size() - buffered_size, MSG_PEEK);
   input.resize(buffered_size + std::max<ssize_t>(size, 0));
+  has_order_ = false;
   for (ByteSpan rest = input;;) {
     const auto result = parse_packet(rest);
     const auto* packet = std::get_if<Packet>(&result);
     if (packet == nullptr) return std::holds_alternative<InvalidPacketLength>(result);
     if (std::ranges::count(kContinuingTypes, packet->type) == 0) return true;
+    has_order_ |= packet->type == PacketType::kUnsequencedData;
     rest = rest.subspan(kPacketHeaderSize + packet->payload.size());
   }
 }

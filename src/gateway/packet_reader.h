@@ -20,6 +20,8 @@ class PacketReader {
   // Whether a packet that ends the connection has arrived, possibly only in the socket: a Logout
   // Request, or one with an invalid length or a type that clients do not send.
   [[nodiscard]] bool has_final_packet();
+  // Whether an order preceded that packet when it was found. Requires has_final_packet().
+  [[nodiscard]] bool has_order_before_final_packet() const { return has_order_; }
   [[nodiscard]] std::size_t count_unconsumed_bytes() const;
   // One read. Call it only if peek_packet() is incomplete. Returns false at the end of the input.
   [[nodiscard]] bool receive_input();
@@ -37,12 +39,13 @@ class PacketReader {
  private:
   static constexpr std::size_t kCapacity = 64 * 1024;
 
-  [[nodiscard]] bool find_final_packet(std::size_t unconsumed_bytes) const;
+  [[nodiscard]] bool find_final_packet(std::size_t unconsumed_bytes);
 
   int socket_;
   bool is_readable_ = false;
   bool has_peer_closed_ = false;
   bool has_final_packet_ = false;
+  bool has_order_ = false;
   // The end of the input at the last search for that packet.
   std::uint64_t searched_bytes_ = 0;
   // Uninitialized, so that a connection occupies only the pages that its input has reached.

@@ -15,6 +15,8 @@ struct Peer {
   FileDescriptor socket;
   // For the log: the source address, and then also the user.
   std::string name;
+  // The result of OutputStage::query_arrival_day(), or 0. Only the output thread uses it.
+  std::uint32_t arrival_day_number = 0;
   // Set by the output thread. `day_number` is constant once `is_accepted` is set.
   std::uint32_t day_number = 0;
   std::atomic<bool> is_accepted = false;

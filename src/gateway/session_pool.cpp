@@ -24,6 +24,14 @@ bool SessionPool::has_live_session(const SessionSlot& slot, const std::string& u
   });
 }
 
+MonotonicTime SessionPool::record_open(const SessionSlot& slot, MonotonicTime now) {
+  SlotHistory& history = histories_[slot];
+  const std::uint64_t generation = client_->get_identity(sessions_.at(slot).handle).generation;
+  if (generation > history.last_own_generation + 1) history.foreign_session_time = now;
+  history.last_own_generation = std::max(history.last_own_generation, generation);
+  return history.foreign_session_time;
+}
+
 void SessionPool::close_session(const SessionSlot& slot) {
   client_->abort_session(sessions_.at(slot).handle);
   closing_slots_.push_back(slot);
@@ -33,6 +41,8 @@ void SessionPool::release_ended_sessions() {
   std::erase_if(closing_slots_, [&](const SessionSlot& slot) {
     const SessionHandle session = sessions_.at(slot).handle;
     if (client_->get_status(session) == SessionStatus::kClosing) return false;
+    // The open may have committed after close_session(), and an abort can open a generation.
+    record_open(slot, MonotonicTime::clock::now());
     client_->release_session(session);
     sessions_.erase(slot);
     return true;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.h"
 #include "gateway/user_store.h"
 #include "slotlog/client.h"
 
@@ -22,6 +23,9 @@ class SessionPool {
                                                               bool may_supersede);
   // Whether `slot` or `username` has a session that is not closing.
   [[nodiscard]] bool has_live_session(const SessionSlot& slot, const std::string& username) const;
+  // Call it when the session of `slot` has opened. Returns the latest time at which a skipped
+  // generation showed that another process had used `slot`.
+  MonotonicTime record_open(const SessionSlot& slot, MonotonicTime now);
   // `slot` must have a session that was not closed before.
   void close_session(const SessionSlot& slot);
   void release_ended_sessions();
@@ -33,7 +37,13 @@ class SessionPool {
     std::string username;
   };
 
+  struct SlotHistory {
+    std::uint64_t last_own_generation = 0;
+    MonotonicTime foreign_session_time = MonotonicTime::min();
+  };
+
   Client* client_;
+  std::map<SessionSlot, SlotHistory> histories_;
   std::map<SessionSlot, UserSession> sessions_;
   std::vector<SessionSlot> closing_slots_;
 };
