@@ -26,6 +26,8 @@ from harness.process import Process
 from harness.waiting import wait_until
 
 ATTACK_SECONDS = 1.0
+# From the first full view after an outage until no client may refuse an order.
+MAX_RECONNECTION_SECONDS = 1.0
 RATE_PER_CLIENT_PROCESS = 250_000
 CRASHING_FIRM_COUNT = 4
 MIN_CORES_FOR_SPINNING = 16
@@ -91,6 +93,7 @@ class LoadCampaign(FaultInjector):
         start_with_product_defaults(cluster, self._gateway_firm + 1, **settings)
         super().__init__(cluster, random, LoadEngines(cluster, self._directory, options.rate))
         self._faults: list[Fault] = []
+        self._full_view_ns = 0
         self._numbers = count()
         self._answered_indexes: list[int] = []
         self._clients: dict[Path, Process] = {}
@@ -114,13 +117,16 @@ class LoadCampaign(FaultInjector):
     @contextmanager
     def record_fault(self, name: str,
                      kind: Literal["tolerated", "outage"] = "tolerated") -> Iterator[None]:
-        """The interval lasts until the cluster has recovered."""
+        """The interval lasts until the cluster has recovered. The load outlasts an outage."""
         start_ns = time.time_ns()
         yield
         self._wait_for_recovery()
         if kind == "outage" and not self._user.is_connected():
             self._replace_user()
-        self._faults.append(Fault(name, start_ns, time.time_ns(), kind))
+        self._faults.append(Fault(name, start_ns, time.time_ns(), kind,
+                                  self._full_view_ns + int(MAX_RECONNECTION_SECONDS * 1e9)))
+        if kind == "outage":
+            self._commit_for(MAX_RECONNECTION_SECONDS + ATTACK_SECONDS / 4)
 
     def run_adversary(self, replica: str, behavior: str) -> None:
         """A client crashes during the lie. The liar is then wiped and restarted."""
@@ -234,4 +240,5 @@ class LoadCampaign(FaultInjector):
     def _wait_for_recovery(self) -> None:
         self._wait_for_commits()
         self._cluster.wait_for_full_view()
+        self._full_view_ns = time.time_ns()
         self._engines.wait_for_index(self._find_last_index())

@@ -171,7 +171,8 @@ def _check_availability(orders: Array, faults: list[Fault], max_latency_seconds:
         if fault.kind == "tolerated":
             continue
         overlaps = (orders["schedule_time_ns"] < fault.end_ns) & (end_times > fault.start_ns)
-        is_in_outage |= overlaps
+        refusal_end_ns = fault.refusal_end_ns or fault.end_ns
+        is_in_outage |= (orders["schedule_time_ns"] < refusal_end_ns) & (end_times > fault.start_ns)
         start_times[overlaps] = np.maximum(start_times[overlaps], fault.end_ns)
         if fault.kind == "no quorum":
             yield from _report_firms("quorum: an order committed without one", orders, is_committed

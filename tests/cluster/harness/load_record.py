@@ -35,6 +35,8 @@ class Fault:
     start_ns: int
     end_ns: int
     kind: Literal["tolerated", "outage", "no quorum"] = "tolerated"
+    # If set, an outage permits refusals until this time instead of `end_ns`.
+    refusal_end_ns: int | None = None
 
 
 @dataclass(frozen=True)
