@@ -10,7 +10,7 @@ delivered Canceled into an Executed.
 **Fix.** It counts only if all output up to the newest snapshot is stored. Otherwise the index is unknown.
 `close-day` logs one engine's value if the other two are running and have none.
 
-**Cost.** In that case the one engine is trusted. If retention under 0.3.0 deleted the first output of every engine,
+**Cost.** In that case the one engine was trusted, until [a later fix](bug-unconfirmed-legacy-index-rewrites-output.md). If retention under 0.3.0 deleted the first output of every engine,
 the index is now unknown instead of 0.
 
 **Tests.** `test_engines_without_early_output_do_not_outvote_the_third`.

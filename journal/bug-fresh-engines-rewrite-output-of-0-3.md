@@ -10,7 +10,7 @@ The index was also 0 once 0.3.0 had deleted the snapshots of 0.2.0.
 
 **Fix.** An empty directory leaves the index unknown. Engines send it to their peers and replicas, and `close-day`
 logs it. `LegacySearch` obtains it before the first legacy entry is applied. Output files of format 1 count as
-evidence too. The value of a single peer is trusted only while the log has none and the other peer names none.
+evidence too. The value of a single peer was trusted until [a later fix](bug-unconfirmed-legacy-index-rewrites-output.md).
 
 If 0.3.0 has also deleted all output of 0.2.0, no file has the index, and a replay [waits](bug-unknown-legacy-index-rewrites-output.md).
 

@@ -9,11 +9,9 @@ output.
 
 **Fix.** It suffices only if the other peer answers, and has neither the index nor a later snapshot.
 
-**Open.** If two engines have lost their files of 0.2.0, `close-day` logs the third's value. No other record could
-contradict it. See [the limits](inherent-limits.md#one-engines-files-prove-nothing).
+Later, [one peer's value no longer sufficed at all](bug-unconfirmed-legacy-index-rewrites-output.md).
 
 **Cost.** Until the first close after the upgrade, a wiped engine that must replay entries of 0.2.0 waits for both
 peers.
 
-**Tests.** `test_wiped_engine_ignores_a_legacy_index_while_a_peer_is_down`. The case with a liar of
-`test_engines_without_early_output_do_not_outvote_the_third` is expected to fail.
+**Tests.** `test_wiped_engine_ignores_a_legacy_index_while_a_peer_is_down`.

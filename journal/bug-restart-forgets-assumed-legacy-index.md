@@ -6,6 +6,7 @@
 
 **Cause.** A regression: the assumption was not stored, and its condition ended with the first new entry.
 
-**Fix.** The file `assumed.legacy` records it. It is not sent to peers, and any other source overrides it.
+**Fix.** The file `assumed.legacy` records it. It is not sent to peers, and any other source overrides it. The assumption and the
+file were [later removed](bug-unconfirmed-legacy-index-rewrites-output.md).
 
-**Tests.** `test_restarted_engines_keep_an_assumed_legacy_index`.
+**Tests.** `test_restarted_engines_keep_a_stated_legacy_index`.

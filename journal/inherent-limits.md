@@ -74,15 +74,14 @@ false output. So they wait in both. The same holds for a segment of output.
 The premise is that the signatures are not in the log, whose order would date them. Logging them needs a new entry type, which was not built.
 
 The last legacy index has the same two runs if only A has files of 0.2.0, even with the whole log: each index gives a valid replay.
-Here the engines continue with A's value, so a liar can choose among those replays, though no other output. The only safe alternative is
-to wait for an operator, also when A is correct. Both outcomes need faults on two engines between the upgrade and its first close.
+So B and C wait for an operator, also when A is correct.
 
 ## A log of 0.2.0 does not show whether 0.3.0 replayed it
 
 Release 0.3.0 logged nothing when it replayed entries of 0.2.0 by its own rules. Take one cluster whose engines it ran, and one whose
 engines it never ran, with no later entry. Their firms got different output. After the loss of all engines' files the two have the same bytes,
-so any rule reproduces at most one of the outputs. The engines reproduce that of 0.2.0, and report the assumption. Waiting instead
-would also stop each cluster of 0.2.0 that starts its first engine.
+so any rule reproduces at most one of the outputs. So the engines wait for an operator in both, and also in a cluster of 0.2.0 that
+starts its first engine.
 
 ## A new rate limit does not bind accepted orders
 

@@ -38,20 +38,15 @@ void wait_for_drain(const OperatorClient& client) {
   }
 }
 
+// Nothing unless two engines report the same value, because one may be faulty.
 std::optional<LogIndex> query_last_legacy_index(const OperatorClient& client) {
   const Json status = client.query_status();
   std::set<Json> values;
-  std::size_t running_count = 0;
   for (const Json& engine : status.at("engines")) {
-    if (get_field(engine, "state") == "running") ++running_count;
     const Json value = get_field(engine, "last_legacy_index");
     if (value.is_number_unsigned() && !values.insert(value).second) {
       return LogIndex{value.get<std::uint64_t>()};
     }
-  }
-  // The other two engines have none, so in a replay they would take this value too.
-  if (values.size() == 1 && running_count == kReplicaCount) {
-    return LogIndex{values.begin()->get<std::uint64_t>()};
   }
   return std::nullopt;
 }

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "base/whole_file.h"
+#include "engine/indexed_files.h"
 
 namespace slotlog::engine {
 
@@ -11,7 +11,6 @@ using namespace protocol;
 LegacySearch::LegacySearch(Context& context, LogFeed& feed)
     : context_(&context),
       feed_(&feed),
-      assumption_path_(context.directory / "snapshots" / "assumed.legacy"),
       peer_deadline_(MonotonicTime::clock::now() + kPeerConnectTimeout) {}
 
 std::optional<LogIndex> LegacySearch::poll_search(Duration timeout) {
@@ -19,35 +18,40 @@ std::optional<LogIndex> LegacySearch::poll_search(Duration timeout) {
   const std::vector<LogIndex>& indexes = peers.last_indexes;
   // The snapshot thread sets it before it publishes two equal `indexes`.
   if (const auto index = context_->progress.get_last_legacy_index()) return index;
-  if (const auto index = scan_entries(timeout)) return adopt_index(*index, "the log");
+  if (const auto index = scan_entries(timeout)) {
+    context_->report_event(
+        fmt::format("the last legacy index is {}, according to the log", get_value(*index)));
+    context_->progress.set_last_legacy_index(index);
+    return index;
+  }
   if (!has_scanned_log() || (!peers.is_complete && MonotonicTime::clock::now() < peer_deadline_)) {
     return std::nullopt;
   }
-  // A snapshot has two signatures, and so is safer than one peer's value or an assumption.
+  // A snapshot has two signatures. One peer's value may be false, and each value gives a valid
+  // replay.
   if (indexes.size() == 2 || get_value(peers.snapshot_index) > context_->applied_index.load()) {
     report_wait(indexes.size() == 2
                     ? "the peers' last legacy indexes differ; waiting for their snapshot"
                     : "a peer has no last legacy index; waiting for its snapshot");
     context_->is_stalled.store(true);
   } else if (indexes.size() == 1) {
-    // This engine and one peer have lost their files, so the third is the only source.
-    if (peers.is_complete) return adopt_index(indexes[0], "one peer");
-    report_wait("only one peer reports a last legacy index; waiting for the other");
-  } else if (has_later_release_ && !std::filesystem::exists(assumption_path_)) {
+    report_wait(fmt::format(
+        "only one peer reports a last legacy index; waiting for the other. If the other has lost "
+        "its files too, and you trust the value {}, create the empty file {} and restart the "
+        "engine",
+        get_value(indexes[0]), get_legacy_path(get_value(indexes[0])).string()));
+  } else {
     report_wait(fmt::format(
         "no peer or logged close has the last legacy index, and 0.3.0 may have replayed entries of "
         "0.2.0; waiting. To continue, create the empty file {} (or, if 0.3.0 ran the engines, one "
         "with the index of the last snapshot of 0.2.0 in 20 digits) and restart the engine",
-        (context_->directory / "snapshots" / fmt::format("{}.legacy", UINT64_MAX)).string()));
-  } else {
-    // Nothing shows that 0.3.0 ran. This assumption is not sent to other engines, and after a
-    // restart any source overrides it.
-    replace_file_durably(assumption_path_, {});
-    context_->report_event(
-        "no peer or logged close has a last legacy index; all entries of 0.2.0 count as legacy");
-    return LogIndex{UINT64_MAX};
+        get_legacy_path(UINT64_MAX).string()));
   }
   return std::nullopt;
+}
+
+std::filesystem::path LegacySearch::get_legacy_path(std::uint64_t index) const {
+  return make_indexed_path(context_->directory / "snapshots", index, ".legacy");
 }
 
 void LegacySearch::report_wait(std::string reason) {
@@ -58,7 +62,6 @@ void LegacySearch::report_wait(std::string reason) {
 std::optional<LogIndex> LegacySearch::scan_entries(Duration timeout) {
   for (const Entry& entry : feed_->wait_for_entries(timeout)) {
     scanned_index_ = entry.index;
-    has_later_release_ |= !entry.is_legacy;
     const std::optional<CommandRequest> request = decode_command_payload(entry.signed_command);
     if (!request) continue;
     if (const auto index = find_last_legacy_index(request->signed_command.command)) return index;
@@ -73,13 +76,6 @@ bool LegacySearch::has_scanned_log() const {
   }
   const std::uint64_t committed_index = feed_->get_committed_index().value_or(0);
   return committed_index != 0 && scanned_index_ >= committed_index;
-}
-
-LogIndex LegacySearch::adopt_index(LogIndex index, std::string_view source) {
-  context_->report_event(
-      fmt::format("the last legacy index is {}, according to {}", get_value(index), source));
-  context_->progress.set_last_legacy_index(index);
-  return index;
 }
 
 }  // namespace slotlog::engine

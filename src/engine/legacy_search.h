@@ -5,8 +5,7 @@
 namespace slotlog::engine {
 
 // Determines the LegacyBoundary of an engine whose files do not. It takes the value that both peers
-// report, or else the one in a later close of a day, or else that of the only peer with files.
-// Without a source it waits, unless the log has, or once had, only entries of 0.2.0.
+// report, or else the one in a later close of a day. Without either it waits.
 class LegacySearch {
  public:
   // It reads `feed` ahead of the applied index. The references must outlive this object.
@@ -18,17 +17,13 @@ class LegacySearch {
  private:
   [[nodiscard]] std::optional<protocol::LogIndex> scan_entries(Duration timeout);
   [[nodiscard]] bool has_scanned_log() const;
+  [[nodiscard]] std::filesystem::path get_legacy_path(std::uint64_t index) const;
   void report_wait(std::string reason);
-  protocol::LogIndex adopt_index(protocol::LogIndex index, std::string_view source);
 
   Context* context_;
   LogFeed* feed_;
-  // An empty file. An earlier search has found only entries of 0.2.0 in the log.
-  std::filesystem::path assumption_path_;
   MonotonicTime peer_deadline_;
   std::uint64_t scanned_index_ = 0;
-  // A release after 0.2.0 has logged an entry.
-  bool has_later_release_ = false;
   std::string reported_reason_;
 };
 

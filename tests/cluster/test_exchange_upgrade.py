@@ -12,6 +12,7 @@ from harness.standby import start_standby, wait_until_copied
 from harness.waiting import wait_until
 
 VERSIONS = ["0.2.0", "0.3.0", "0.3.0-after-snapshot"]
+LAST_LEGACY_INDEXES = dict(zip(VERSIONS, [2**64 - 1, 0, 20]))
 
 
 def read_firm_output(exchange: Exchange) -> str:
@@ -46,11 +47,10 @@ def start_upgraded_cluster(cluster: Cluster, version: str) -> str:
 
 @pytest.mark.parametrize("transport", ["shm"])
 @pytest.mark.parametrize("version", VERSIONS)
-def test_wiped_engines_keep_delivered_output(cluster: Cluster, version: str) -> None:
+def test_wiped_engine_keeps_delivered_output(cluster: Cluster, version: str) -> None:
     delivered = start_upgraded_cluster(cluster, version)
     exchange = Exchange(cluster)
-    for engine_id in (1, 2):
-        shutil.rmtree(exchange.get_directory(engine_id))
+    shutil.rmtree(exchange.get_directory(2))
     assert read_firm_output(exchange) == delivered
 
 
@@ -70,17 +70,51 @@ def wait_for_legacy_event(exchange: Exchange, engine_id: int) -> str:
     return read_stderr()
 
 
+def assert_engines_wait(exchange: Exchange, *engine_ids: int, advice: str = "") -> None:
+    """Starts and stops all engines. `engine_ids` must apply nothing, and report `advice`."""
+    exchange.start_engines(*REPLICA_IDS)
+    for engine_id in engine_ids:
+        assert "create the empty file" in wait_for_legacy_event(exchange, engine_id)
+        wait_until(lambda: advice in exchange.engines[engine_id].read_stderr(), advice)
+        assert exchange.read_report(engine_id)["applied_index"] == 0
+    exchange.stop_engines(*REPLICA_IDS)
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+@pytest.mark.parametrize("version", VERSIONS)
+def test_wiped_engines_keep_delivered_output(cluster: Cluster, version: str) -> None:
+    delivered = start_upgraded_cluster(cluster, version)
+    exchange = Exchange(cluster)
+    for engine_id in (1, 2):
+        shutil.rmtree(exchange.get_directory(engine_id))
+    index = LAST_LEGACY_INDEXES[version]
+    assert_engines_wait(exchange, 1, 2, advice=f"trust the value {index}, ")
+    store_legacy_index(exchange, 1, index)
+    assert read_firm_output(exchange) == delivered
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+def test_wiped_engines_do_not_replay_by_the_legacy_index_of_a_liar(cluster: Cluster) -> None:
+    delivered = start_upgraded_cluster(cluster, "0.2.0")
+    exchange = Exchange(cluster)
+    store_legacy_index(exchange, 0, 0)
+    for engine_id in (1, 2):
+        shutil.rmtree(exchange.get_directory(engine_id))
+    assert_engines_wait(exchange, 1, 2, advice="trust the value 0, ")
+    for engine_id in (1, 2):
+        store_legacy_index(exchange, engine_id, LAST_LEGACY_INDEXES["0.2.0"])
+    exchange.start_engines(*REPLICA_IDS)
+    exchange.wait_for_equal_states(1, 2)
+    assert exchange.read_output(0) == delivered
+
+
 @pytest.mark.parametrize("transport", ["shm"])
 def test_replay_waits_for_a_legacy_index_that_no_file_has(cluster: Cluster) -> None:
     delivered = start_upgraded_cluster(cluster, "0.3.0-after-snapshot")
     exchange = Exchange(cluster)
     delete_output(exchange, *REPLICA_IDS)
     close_day_and_wipe_engines(exchange)
-    exchange.start_engines(*REPLICA_IDS)
-    for engine_id in REPLICA_IDS:
-        assert "create the empty file" in wait_for_legacy_event(exchange, engine_id)
-        assert exchange.read_report(engine_id)["applied_index"] == 0
-    exchange.stop_engines(*REPLICA_IDS)
+    assert_engines_wait(exchange, *REPLICA_IDS)
     for engine_id in REPLICA_IDS:
         store_legacy_index(exchange, engine_id, 20)
     assert read_firm_output(exchange) == delivered
@@ -100,12 +134,15 @@ def test_wiped_engine_ignores_a_legacy_index_while_a_peer_is_down(cluster: Clust
 
 
 @pytest.mark.parametrize("transport", ["shm"])
-def test_restarted_engines_keep_an_assumed_legacy_index(cluster: Cluster) -> None:
-    start_upgraded_cluster(cluster, "0.2.0")
+def test_restarted_engines_keep_a_stated_legacy_index(cluster: Cluster) -> None:
+    delivered = start_upgraded_cluster(cluster, "0.2.0")
     exchange = Exchange(cluster)
     for engine_id in REPLICA_IDS:
         shutil.rmtree(exchange.get_directory(engine_id))
-    delivered = read_firm_output(exchange)
+    assert_engines_wait(exchange, *REPLICA_IDS, advice=f"{2**64 - 1}.legacy")
+    for engine_id in (0, 1):
+        store_legacy_index(exchange, engine_id, LAST_LEGACY_INDEXES["0.2.0"])
+    assert read_firm_output(exchange) == delivered
     cluster.read_output("halt")
     assert read_firm_output(exchange) == delivered
 
@@ -120,8 +157,7 @@ def close_day_and_wipe_engines(exchange: Exchange) -> None:
 
 
 @pytest.mark.parametrize("transport", ["shm"])
-@pytest.mark.parametrize("is_third_lying", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="only the liar's files determine the index", raises=AssertionError, strict=True))])
+@pytest.mark.parametrize("is_third_lying", [False, True])
 def test_engines_without_early_output_do_not_outvote_the_third(cluster: Cluster,
                                                                is_third_lying: bool) -> None:
     delivered = start_upgraded_cluster(cluster, "0.3.0-after-snapshot")
@@ -130,14 +166,16 @@ def test_engines_without_early_output_do_not_outvote_the_third(cluster: Cluster,
     if is_third_lying:
         store_legacy_index(exchange, 2, 0)
     close_day_and_wipe_engines(exchange)
+    assert_engines_wait(exchange, *REPLICA_IDS)
+    for engine_id in REPLICA_IDS:
+        store_legacy_index(exchange, engine_id, 20)
     assert read_firm_output(exchange) == delivered
 
 
 @pytest.mark.parametrize("transport", ["shm"])
 @pytest.mark.parametrize(("version", "closes_day"), [
     *((version, True) for version in VERSIONS), ("0.2.0", False),
-    pytest.param("0.3.0", False, marks=pytest.mark.xfail(
-        reason="0.3.0 did not log its replay", raises=AssertionError, strict=True))])
+    ("0.3.0", False)])
 def test_failover_keeps_delivered_output(cluster: Cluster, tmp_path: Path, version: str,
                                          closes_day: bool) -> None:
     delivered = start_upgraded_cluster(cluster, version)
@@ -155,4 +193,9 @@ def test_failover_keeps_delivered_output(cluster: Cluster, tmp_path: Path, versi
     predecessor, cluster.directory = cluster.directory, cluster.directory.with_name("successor")
     cluster.read_output("init", "--from-cluster", predecessor, "--from-archive", tmp_path / "copy")
     cluster.start_nodes(*NODES)
-    assert read_firm_output(Exchange(cluster)) == delivered
+    exchange = Exchange(cluster)
+    if not closes_day:
+        assert_engines_wait(exchange, *REPLICA_IDS)
+        for engine_id in REPLICA_IDS:
+            store_legacy_index(exchange, engine_id, LAST_LEGACY_INDEXES[version])
+    assert read_firm_output(exchange) == delivered
