@@ -37,6 +37,12 @@ void OutputVoteCollector::poll_votes(MonotonicTime now) try {
   context_->report_event(fmt::format("cannot store a signature of output: {}", error.what()));
 }
 
+void OutputVoteCollector::add_unsigned_segments() {
+  for (const std::uint64_t first_index : list_expected_segments(*context_)) {
+    if (!has_output_vote(*context_, first_index, peer_->get_id())) add_fetched_segment(first_index);
+  }
+}
+
 void OutputVoteCollector::store_response(std::uint64_t first_index) {
   fetched_indexes_.erase(first_index);
   const std::optional<protocol::OutputVote> vote = peer_->take_output_vote();

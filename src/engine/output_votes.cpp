@@ -59,6 +59,17 @@ bool store_output_vote(const Context& context, const OutputVote& vote) {
   return true;
 }
 
+bool has_output_vote(const Context& context, std::uint64_t first_index, ReplicaId signer) try {
+  const ByteVector bytes = read_output_votes(context, first_index);
+  ByteSpan votes = bytes;
+  for (OutputVote vote; read_value(votes, vote);) {
+    if (vote.signer == signer && vote.segment.first_index == LogIndex{first_index}) return true;
+  }
+  return false;
+} catch (const std::system_error&) {
+  return false;
+}
+
 std::optional<OutputVote> find_second_vote(const Context& context, ByteSpan votes,
                                            ReplicaId source) {
   OutputVote vote;

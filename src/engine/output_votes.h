@@ -19,6 +19,10 @@ namespace slotlog::engine {
 // Returns false unless `vote` is valid and describes a stored segment.
 bool store_output_vote(const Context& context, const protocol::OutputVote& vote);
 
+// Whether a readable vote of `signer` is stored for the segment. It does not check the signature.
+[[nodiscard]] bool has_output_vote(const Context& context, std::uint64_t first_index,
+                                   protocol::ReplicaId signer);
+
 // A valid vote of the list `votes` that an engine other than `source` has signed.
 [[nodiscard]] std::optional<protocol::OutputVote> find_second_vote(const Context& context,
                                                                    ByteSpan votes,

@@ -86,6 +86,9 @@ void SnapshotManager::maintain_output(MonotonicTime now) {
   if (!is_output_restored()) return;
   if (is_deleting_output_) store_.clear_divergence_index();
   is_deleting_output_ = false;
+  if (!std::exchange(has_checked_votes_, true)) {
+    for (OutputVoteCollector& collector : vote_collectors_) collector.add_unsigned_segments();
+  }
   for (const std::uint64_t first_index : output_fetcher_.poll_fetch(now)) {
     for (OutputVoteCollector& collector : vote_collectors_)
       collector.add_fetched_segment(first_index);

@@ -146,6 +146,8 @@ class SnapshotManager {
   std::uint64_t restored_index_ = 0;
   // The latest Restore deletes the output above the stored divergence index.
   bool is_deleting_output_ = false;
+  // The vote collectors have the unsigned segments that were stored at the start.
+  bool has_checked_votes_ = false;
   // Set until the next Restore.
   std::optional<Divergence> divergence_;
   std::uint64_t divergence_count_ = 0;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest-spi.h>
 
+#include <set>
+
 #include "base/whole_file.h"
 #include "config/config_file.h"
 #include "engine/output_copier.h"
@@ -210,6 +212,7 @@ class FaultyOutputPeerTest : public OutputVotesTest {
 
   void answer_request(link::Link& link, const SnapshotRequest& request) {
     if (const auto* read = std::get_if<OutputVoteRead>(&request)) {
+      if (link.get_peer().id == 2) vote_request_indexes_.insert(get_value(read->first_index));
       send_response(link, OutputVote{.segment = {.first_index = read->first_index}});
     }
     if (const auto* read = std::get_if<OutputBlockRead>(&request)) {
@@ -250,6 +253,10 @@ class FaultyOutputPeerTest : public OutputVotesTest {
     start_correct_engines();
     serve_until([&] { return is_engine_2_healthy(); });
     hosts_[2].engine.reset();
+    expect_signed_output();
+  }
+
+  void expect_signed_output() {
     const Context context = make_context(2);
     for (const std::uint64_t first_index : {1, 101, 201}) {
       EXPECT_TRUE(
@@ -260,6 +267,8 @@ class FaultyOutputPeerTest : public OutputVotesTest {
   bool sends_offer_ = true;
   bool answers_requests_ = true;
   std::uint64_t status_report_count_ = 0;
+  // The first indexes of the segments whose vote engine 2 has requested.
+  std::set<std::uint64_t> vote_request_indexes_;
   Context context_ = make_context(0);
   OutputCopier copier_{context_};
   ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
@@ -269,6 +278,16 @@ class FaultyOutputPeerTest : public OutputVotesTest {
 };
 
 TEST_F(FaultyOutputPeerTest, ForcesNoSliceOfASignedSegment) { expect_signed_output_after_wipe(); }
+
+// Such files result if an engine is killed between a fetch and the votes.
+TEST_F(FaultyOutputPeerTest, ARestartedEngineLagsUntilItHasRequestedMissingVotes) {
+  remove_output_votes(2);
+  start_correct_engines();
+  serve_until([&] { return is_engine_2_healthy(); });
+  hosts_[2].engine.reset();
+  EXPECT_THAT(vote_request_indexes_, ElementsAre(1, 101, 201));
+  expect_signed_output();
+}
 
 TEST_F(FaultyOutputPeerTest, AnOmittedOfferHidesNoFetch) {
   sends_offer_ = false;
