@@ -9,4 +9,5 @@ replayed up to it. The restore had meanwhile removed the `.diverged` file, so th
 
 **Fix.** No download starts while a restore is due. Each divergence is stored before its restore, and lowers a stored index.
 
-**Tests.** `SnapshotTest.ALowerDivergenceIndexReplacesTheStoredOne` covers the stored index. Only the script shows the race; it passed 24 of 24 runs with the fix.
+**Tests.** `SnapshotTest.ALowerDivergenceIndexReplacesTheStoredOne` covers the stored index. `LyingPeerTest.ADueRestoreStartsNoDownloadOfALaterSnapshot`
+shows the race. The script passed 24 of 24 runs with the fix.

@@ -576,6 +576,41 @@ TEST_F(LyingPeerTest, OneReplicasSignaturesCertifyNothing) {
   expect_recovery_from_correct_peer();
 }
 
+// A start would take the output that is replayed up to a stored snapshot for verified.
+TEST_F(LyingPeerTest, ADueRestoreStartsNoDownloadOfALaterSnapshot) {
+  options_.replica = 1;
+  const Context context(options_);
+  SnapshotStore store(context);
+  const std::deque<SnapshotCertificate> certificates = store.list_certificates();
+  ASSERT_EQ(certificates.size(), 2U);
+  const ByteVector bytes = store.load_snapshot(LogIndex{100}).value();
+  hosts_[2].machine.false_output_index = 50;
+  hosts_[2].max_sent_index = 150;
+  hosts_[2].first_index = 1;
+  ASSERT_NO_FATAL_FAILURE(run_until([&] { return get_status(2).applied_index == 150; }));
+
+  cluster_.send_message<SnapshotResponse>(*link_, SnapshotStatus{certificates.front(), {}});
+  const auto serve_reads = [&] {
+    while (const auto record = link_->receive(read_buffer_)) {
+      const auto read = std::get<SnapshotRead>(decode_message<SnapshotRequest>(*record).value());
+      ASSERT_EQ(get_value(read.index), 100U);
+      // Snapshot 200 is accepted during the download.
+      cluster_.send_message<SnapshotResponse>(*link_, SnapshotStatus{certificates.back(), {}});
+      const ByteSpan rest = ByteSpan(bytes).subspan(read.offset);
+      cluster_.send_message<SnapshotResponse>(
+          *link_, SnapshotChunk{read.index, read.offset,
+                                rest.first(std::min(rest.size(), kSnapshotChunkBytes))});
+    }
+  };
+  run_until([&] {
+    serve_reads();
+    return get_status(2).divergence_count == 1;
+  });
+  wait_for_reports(2, 3);
+  serve_reads();
+  EXPECT_EQ(get_status(2).accepted_snapshot_index, 100U);
+}
+
 TEST_F(LyingPeerTest, LinksOfAReplacedKeyAreClosed) {
   link::Connector connector(config::load_credentials(config_, {link::Role::kEngine, 0}),
                             {.endpoint = config::get_engine_endpoint(
