@@ -147,6 +147,10 @@ KeyChange::KeyChange(const fs::path& directory, const link::PeerIdentity& identi
   auto& keys = config_.public_keys.at(static_cast<std::size_t>(identity.role));
   if (is_addition_) keys.emplace_back();
   config::check_identity(config_, identity);
+  if (!public_key && identity.role == link::Role::kOperator) {
+    const fs::path path = config::get_key_path(config_.directory, identity);
+    keeps_former_key_ = fs::exists(path) && config::try_read_key_file(path);
+  }
   keys[identity.id] = public_key ? *public_key : prepare_pending_key().get_public_key();
   config::check_cluster_config(config_);
 }
@@ -169,8 +173,7 @@ void KeyChange::save_files() const {
   if (generated_key_) {
     const fs::path path = config::get_key_path(config_.directory, identity_);
     copy_owner_and_mode(path, File(get_pending_path(), O_RDONLY | O_NOFOLLOW).get_descriptor());
-    if (identity_.role == link::Role::kOperator && fs::exists(path) &&
-        config::try_read_key_file(path)) {
+    if (keeps_former_key_) {
       const auto paths = list_former_key_files(config_, identity_);
       const std::uint64_t number = paths.empty() ? 1 : paths.begin()->first + 1;
       const std::string prefix = get_former_key_prefix(config_, identity_);

@@ -10,7 +10,8 @@ namespace slotlog::admin {
 class KeyChange {
  public:
   // Generates a key unless the owner has supplied `public_key`. `identity` exists, or is the next
-  // of its role. Throws InputError if the key is in use, or another change is in progress.
+  // of its role. Throws InputError if the key is in use, another change is in progress, or the
+  // operator's key file that the generated key will replace is unreadable.
   KeyChange(const std::filesystem::path& directory, const link::PeerIdentity& identity,
             const std::optional<crypto::PublicKey>& public_key);
 
@@ -35,6 +36,8 @@ class KeyChange {
   config::ClusterConfig config_;
   link::PeerIdentity identity_;
   bool is_addition_;
+  // Whether save_files() keeps the replaced key file of an operator as a former key.
+  bool keeps_former_key_ = false;
   std::optional<crypto::SecretKey> generated_key_;
 };
 

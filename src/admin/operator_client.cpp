@@ -111,7 +111,7 @@ RegistryState OperatorClient::send_until_committed(const AdminCommand& command, 
       const RegistryState outcome = sent->number == state.last_command.number
                                         ? state
                                         : links_->query_command(sent->number, deadline_);
-      if (outcome.last_command == sent) return outcome;
+      if (outcome.last_command == sent) return last_outcome_.emplace(outcome);
       sent.reset();
     }
     if (is_applied_permanently(command, state)) {

@@ -38,6 +38,10 @@ class OperatorClient {
   }
   // The same, but returns the last command and the trading day as of that index.
   protocol::RegistryState execute_command(const AdminCommand& command, ByteSpan message = {});
+  // As of the latest entry that this object has logged; nothing if none is known to have committed.
+  [[nodiscard]] const std::optional<protocol::RegistryState>& get_last_outcome() const {
+    return last_outcome_;
+  }
   // The committed command with this number.
   AdminCommand query_command(std::uint64_t number) {
     return links_->query_command(number, deadline_).last_command.command;
@@ -72,6 +76,7 @@ class OperatorClient {
   // Empty except in a rotation of `key_`, which may repeat a void one.
   std::vector<crypto::SecretKey> former_keys_;
   std::optional<OperatorLinks> links_;
+  std::optional<protocol::RegistryState> last_outcome_;
 };
 
 }  // namespace slotlog::admin

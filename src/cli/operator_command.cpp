@@ -16,7 +16,16 @@ void OperatorCommand::add_options(OptionParser& parser) {
 
 ExitCode OperatorCommand::run() {
   admin::OperatorClient client(options_);
-  fmt::print("{}", format_result(run_operation(client)));
+  try {
+    fmt::print("{}", format_result(run_operation(client)));
+  } catch (const std::exception& error) {
+    const auto& outcome = client.get_last_outcome();
+    if (!outcome) throw;
+    // Never an InputError, whose exit status means that the log is unchanged.
+    throw std::runtime_error(fmt::format(
+        "{}. Before this error, {} committed at index {}", error.what(),
+        get_action_name(outcome->last_command.command.action), get_value(outcome->last_index)));
+  }
   return ExitCode::kSuccess;
 }
 

@@ -199,8 +199,7 @@ def test_offline_commands_accept_more_firms_than_the_config_has(cluster: Cluster
     cluster.read_output("recover", "--import", directory)
 
 
-@pytest.mark.parametrize("contents", ["", "damaged"])
-def test_damaged_operator_key_file_is_rotated(cluster: Cluster, contents: str) -> None:
+def start_with_second_operator(cluster: Cluster) -> None:
     cluster.initialize()
     key_path = cluster.directory / "keys/operator-0.key"
     output = cluster.run_command("generate-key", directory=key_path.with_stem("operator-1")).stdout
@@ -210,6 +209,35 @@ def test_damaged_operator_key_file_is_rotated(cluster: Cluster, contents: str) -
     path.write_text(re.sub(f".{old_key}.", f'"{old_key}", "{new_key}"', path.read_text()))
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
-    key_path.write_text(contents)
+
+
+@pytest.mark.parametrize("contents", ["", "damaged"])
+def test_damaged_operator_key_file_is_rotated(cluster: Cluster, contents: str) -> None:
+    start_with_second_operator(cluster)
+    (cluster.directory / "keys/operator-0.key").write_text(contents)
     cluster.read_output("rotate-key", "operator-0", "--operator", 1)
     cluster.read_output("halt")
+
+
+def test_unreadable_operator_key_file_fails_before_the_commit(cluster: Cluster) -> None:
+    start_with_second_operator(cluster)
+    path = cluster.directory / "keys/operator-0.key"
+    path.unlink()
+    # Unlike a file mode, this also fails a read by root.
+    path.mkdir()
+    result = cluster.run_command("rotate-key", "operator-0", "--operator", 1)
+    assert result.returncode == 2 and "cannot read the secret key" in result.stderr
+    assert "rotate_operator_key" not in cluster.read_output("tail", "--quorum", "--json")
+    path.rmdir()
+    cluster.read_output("rotate-key", "operator-0", "--operator", 1)
+    assert "rotate_operator_key" in cluster.read_output("tail", "--quorum", "--json")
+
+
+def test_error_after_the_commit_names_the_entry(cluster: Cluster) -> None:
+    cluster.start()
+    key = cluster.run_command("generate-key", directory=cluster.directory / "own.key").stdout
+    (cluster.directory / "keys/firm-1.key.new/unreadable").mkdir(parents=True)
+    result = cluster.run_command("rotate-key", "firm-1", "--public-key", key.strip())
+    entry = json.loads(cluster.read_output("tail", "--quorum", "--json").splitlines()[-1])
+    assert result.returncode == 1
+    assert f"rotate_firm_key committed at index {entry['index']}" in result.stderr
