@@ -125,6 +125,15 @@ std::optional<fs::path> find_key_file(const config::ClusterConfig& config,
   return std::nullopt;
 }
 
+void adopt_pending_key(const config::ClusterConfig& config, const link::PeerIdentity& identity,
+                       bool is_addition) {
+  const fs::path pending_path = get_pending_key_path(config, identity);
+  if (!fs::exists(pending_path) || find_key_file(config, identity) != pending_path) return;
+  if (is_addition) replace_file_durably(get_addition_marker_path(config, identity), {});
+  fs::rename(pending_path, config::get_key_path(config.directory, identity));
+  sync_path(pending_path.parent_path());
+}
+
 crypto::SecretKey generate_key_file(const fs::path& path) {
   if (fs::exists(path)) {
     throw InputError(path.string() + " exists, and a key file is never overwritten");

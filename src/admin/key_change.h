@@ -48,6 +48,11 @@ class KeyChange {
 std::optional<std::filesystem::path> find_key_file(const config::ClusterConfig& config,
                                                    const link::PeerIdentity& identity);
 
+// Makes the pending file the key file of `identity` if it has the key in `config`. `is_addition`
+// marks the addition as interrupted, so that its repetition takes the same id.
+void adopt_pending_key(const config::ClusterConfig& config, const link::PeerIdentity& identity,
+                       bool is_addition);
+
 // Creates the key file `path` durably. Throws InputError if it exists.
 crypto::SecretKey generate_key_file(const std::filesystem::path& path);
 

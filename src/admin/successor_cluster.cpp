@@ -98,9 +98,18 @@ void apply_logged_keys(const protocol::Registry& registry, ClusterConfig& config
       for (const crypto::SecretKey& former_key : read_former_keys(config, {role, id})) {
         if (former_key.get_public_key() == *key && !fs::exists(path)) {
           config::write_key_file(path, former_key);
+          sync_path(path);
+          sync_path(path.parent_path());
         }
       }
     }
+  }
+}
+
+// An interrupted key command may have committed its key, or saved it in cluster.toml.
+void adopt_pending_keys(const ClusterConfig& predecessor, const ClusterConfig& config) {
+  for (const link::PeerIdentity& identity : config::list_identities(config)) {
+    adopt_pending_key(config, identity, !predecessor.find_public_key(identity));
   }
 }
 
@@ -128,6 +137,7 @@ ClusterConfig create_successor_cluster(const fs::path& directory, const ClusterP
       create_directories_durably(options.data_directory);
     }
     apply_logged_keys(restore_replica(config, archive), config);
+    adopt_pending_keys(predecessor, config);
     skip_generations(config);
     ClusterRecovery recovery(config, protocol::ReplicaId{0});
     if (const std::string problem = recovery.find_problem(); !problem.empty()) {

@@ -5,22 +5,30 @@ import re
 import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
 from harness.administration import copy_credentials
 from harness.cluster import FIRM_COUNT, NODES, Cluster
 from harness.engines import start_engine
+from harness.standby import start_standby, wait_until_copied
+from harness.storage import wait_until_durable
+from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
 
-def kill_after_config_replacement(cluster: Cluster, *arguments: str) -> None:
+def kill_at_sync(cluster: Cluster, path: Path, *arguments: str) -> None:
     prefix = cluster.command_prefix
     cluster.command_prefix = ["env", f"LD_PRELOAD={cluster.bin_directory}/file_faults.so",
-                              f"SLOTLOG_KILL_AT_SYNC={cluster.directory}"]
+                              f"SLOTLOG_KILL_AT_SYNC={path}"]
     assert cluster.start_command(*arguments).wait_for_exit() < 0
     cluster.command_prefix = prefix
+
+
+def kill_after_config_replacement(cluster: Cluster, *arguments: str) -> None:
+    kill_at_sync(cluster, cluster.directory, *arguments)
 
 
 @pytest.mark.parametrize("role, expected_id", [("firm", FIRM_COUNT), ("subscriber", 1)])
@@ -38,6 +46,38 @@ def test_addition_does_not_take_the_id_of_an_interrupted_rotation(cluster: Clust
     cluster.start()
     kill_after_config_replacement(cluster, "rotate-key", f"firm-{FIRM_COUNT - 1}")
     assert json.loads(cluster.read_output("add-firm"))["firm"] == FIRM_COUNT
+
+
+@pytest.mark.parametrize("is_entry_copied", [True, False])
+def test_successor_has_the_keys_of_interrupted_commands(cluster: Cluster, tmp_path: Path,
+                                                        is_entry_copied: bool) -> None:
+    """Either only the copied log has the new public keys, or only cluster.toml."""
+    cluster.start()
+    cluster.commit_orders(1)
+    standby = start_standby(cluster, tmp_path / "copy")
+    wait_until_durable(cluster)
+    wait_until_copied(cluster, standby)
+    commands = [("rotate-key", "firm-1"), ("rotate-key", "operator-0")]
+    if is_entry_copied:
+        kill_at_sync(cluster, cluster.directory / "keys/*.adding.tmp", "add-firm")
+        for command in commands:
+            kill_at_sync(cluster, cluster.directory / "cluster.toml.tmp", *command)
+        wait_until(lambda: "rotate_operator_key" in cluster.run_command(
+            "tail", "--archive", tmp_path / "copy", "--json").stdout, "the standby has the entries")
+    assert standby.terminate() == 0
+    if not is_entry_copied:
+        for command in [("add-firm",), *commands]:
+            kill_after_config_replacement(cluster, *command)
+    cluster.stop_nodes(*reversed(NODES))
+    predecessor_directory, cluster.directory = cluster.directory, tmp_path / "successor"
+    cluster.read_output("init", "--from-cluster", predecessor_directory, "--from-archive",
+                        tmp_path / "copy")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    assert json.loads(cluster.read_output("add-firm"))["firm"] == FIRM_COUNT
+    for firm in (1, FIRM_COUNT):
+        cluster.commit_orders(1, firm)
+    assert not list(cluster.directory.glob("keys/*.new"))
 
 
 @contextmanager
