@@ -7,4 +7,9 @@
 - **Fix:** It also admits them once both peers have reported a log that is no longer than its own, so no replica has a key change that it lacks.
 - **Open:** A replica with a shorter log still refuses, because it may lack a rotation. So quorum readers time out unless all three logs are
   equal, which is unusual under load. `tail --replica` reads a longest log.
+- **Rules that were examined for that case, and not implemented:**
+  - Two reports of recovering replicas suffice. This ends early: a correct replica hears both peers and is cut off, the other two commit more,
+    and the liar among them repeats the old report. A `LogProgress` shows neither its age nor whether its sender is recovering.
+  - The shorter replica sends its index and no entries. That cannot end early, but admits a key that may be rotated, which the earlier fix forbids.
+  - With three different lengths, no rule can work. Only one replica has the last entries, so the reader can neither accept them nor end before them.
 - **Test:** `test_log_is_readable_after_a_power_loss_on_all_nodes`. `test_two_longest_logs_are_a_quorum_after_a_power_loss` is expected to fail.

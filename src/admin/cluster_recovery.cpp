@@ -6,7 +6,6 @@
 #include <fstream>
 #include <set>
 
-#include "admin/key_change.h"
 #include "admin/recovery_steps.h"
 #include "base/errors.h"
 #include "base/whole_file.h"
@@ -245,7 +244,6 @@ void ClusterRecovery::start_next_generation() {
   config_.disputed_log_id = disputed_index_ ? make_log_id(logs_.get_plan().kept) : 0;
   // The new generation numbers its views from 0 again, and accepts no earlier signature.
   config_.former_replica_keys.clear();
-  invalidate_revoked_keys(config_);
   for (const ReplicaId id : protocol::kReplicaIds) reset_void_retention_limit(config_, id);
   for (const protocol::MemnodeId id : protocol::kMemnodeIds) reset_memnode(config_, id);
   config::save_recovered_config(config_);

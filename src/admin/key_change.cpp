@@ -36,13 +36,6 @@ fs::path get_addition_marker_path(const config::ClusterConfig& config,
   return config::get_key_path(config.directory, identity).replace_extension(".adding");
 }
 
-// `extension` is ".added" for a firm that `add-firm` has added, and ".revoked" once it is revoked.
-fs::path get_firm_marker_path(const config::ClusterConfig& config, std::uint32_t firm,
-                              std::string_view extension) {
-  const fs::path key_path = config::get_key_path(config.directory, {link::Role::kFirm, firm});
-  return key_path.parent_path() / "added-firms" / key_path.filename().replace_extension(extension);
-}
-
 std::string get_former_key_prefix(const config::ClusterConfig& config,
                                   const link::PeerIdentity& identity) {
   return config::get_key_path(config.directory, identity).string() + ".former-";
@@ -93,22 +86,6 @@ std::vector<crypto::SecretKey> read_former_keys(const config::ClusterConfig& con
   return keys;
 }
 
-void record_revocation(const config::ClusterConfig& config, std::uint32_t firm) {
-  const auto key = config.find_public_key({link::Role::kFirm, firm});
-  if (!key || !fs::exists(get_firm_marker_path(config, firm, ".added"))) return;
-  // A later firm may get the id of a void addition.
-  replace_file_durably(get_firm_marker_path(config, firm, ".revoked"), *key);
-}
-
-void invalidate_revoked_keys(config::ClusterConfig& config) {
-  auto& keys = config.public_keys.at(static_cast<std::size_t>(link::Role::kFirm));
-  for (std::uint32_t firm = 0; firm < keys.size(); ++firm) {
-    const auto revoked_key = read_whole_file(get_firm_marker_path(config, firm, ".revoked"));
-    if (revoked_key && std::ranges::equal(*revoked_key, keys[firm]))
-      keys[firm] = generate_unusable_key();
-  }
-}
-
 bool is_addition_interrupted(const config::ClusterConfig& config,
                              const link::PeerIdentity& identity) {
   return fs::exists(get_addition_marker_path(config, identity));
@@ -155,6 +132,7 @@ KeyChange::KeyChange(const fs::path& directory, const link::PeerIdentity& identi
       is_addition_(identity.id == config_.get_public_keys(identity.role).size()) {
   auto& keys = config_.public_keys.at(static_cast<std::size_t>(identity.role));
   if (is_addition_) keys.emplace_back();
+  if (is_addition_ && identity.role == link::Role::kFirm) config_.added_firms.insert(identity.id);
   config::check_identity(config_, identity);
   if (!public_key && identity.role == link::Role::kOperator) {
     const fs::path path = config::get_key_path(config_.directory, identity);
@@ -196,11 +174,6 @@ void KeyChange::save_files() const {
     remove_file_durably(get_pending_path());
   }
   if (!fs::exists(marker_path)) return;
-  if (identity_.role == link::Role::kFirm) {
-    const fs::path path = get_firm_marker_path(config_, identity_.id, ".added");
-    create_directories_durably(path.parent_path());
-    replace_file_durably(path, {});
-  }
   install_shutdown_handler();
   remove_file_durably(marker_path);
 }

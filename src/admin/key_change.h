@@ -64,10 +64,4 @@ crypto::SecretKey generate_key_file(const std::filesystem::path& path);
 [[nodiscard]] std::vector<crypto::SecretKey> read_former_keys(const config::ClusterConfig& config,
                                                               const link::PeerIdentity& identity);
 
-// Notes a committed revocation beside the keys, if `firm` was added from this directory.
-void record_revocation(const config::ClusterConfig& config, std::uint32_t firm);
-// Gives those firms unusable keys. Replicas accept a key of cluster.toml that no command overrides,
-// so it would be valid after a recovery that makes the addition and the revocation void.
-void invalidate_revoked_keys(config::ClusterConfig& config);
-
 }  // namespace slotlog::admin

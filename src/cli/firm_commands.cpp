@@ -99,7 +99,7 @@ class ChangeFirmCommand final : public OperatorCommand {
 
   Json run_operation(admin::OperatorClient& client) override {
     const bool is_revocation = command_.action == AdminAction::kRevokeFirm;
-    // After a void addition, the replicas would accept the firm once they get this cluster.toml.
+    // After a void addition, a replica whose cluster.toml lacks kAddedFirmComment accepts the firm.
     const protocol::KeyOwner owner{KeyRole::kFirm, command_.subject};
     if (!is_revocation || owner.id >= client.get_config().get_firm_count()) {
       client.query_known_owner(owner);
@@ -107,7 +107,6 @@ class ChangeFirmCommand final : public OperatorCommand {
       client.commit_command({AdminAction::kAddFirm, owner.id, 0, admin::generate_unusable_key()});
     }
     const protocol::LogIndex index = client.commit_command(command_);
-    if (is_revocation) admin::record_revocation(client.get_config(), command_.subject);
     return {{"firm", command_.subject}, {"index", get_value(index)}};
   }
 

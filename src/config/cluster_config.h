@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "config/settings.h"
@@ -71,6 +72,9 @@ struct ClusterConfig {
   NodeAddresses memnode_addresses;
   // Indexed by role, then by id.
   std::array<std::vector<crypto::PublicKey>, link::kRoleCount> public_keys;
+  // The ids that `add-firm` has given out. A recovery can make that command void, so nodes take the
+  // keys of these firms only from the log.
+  std::set<std::uint32_t> added_firms;
   std::vector<FormerReplicaKey> former_replica_keys;
 
   [[nodiscard]] protocol::ClusterId get_cluster_id() const { return {cluster_id, generation}; }

@@ -42,9 +42,11 @@ std::string format_addresses(std::string_view key, const NodeAddresses& addresse
 
 std::string format_public_keys(const ClusterConfig& config, link::Role role) {
   std::string text = fmt::format("{}_keys = [\n", link::get_role_name(role));
-  std::size_t id = 0;
+  std::uint32_t id = 0;
   for (const crypto::PublicKey& key : config.get_public_keys(role)) {
-    text += fmt::format("  \"{}\", # {}\n", encode_hex(key), id++);
+    const bool is_added = role == link::Role::kFirm && config.added_firms.contains(id);
+    text +=
+        fmt::format("  \"{}\", # {}{}\n", encode_hex(key), id++, is_added ? kAddedFirmComment : "");
   }
   return text + "]\n";
 }

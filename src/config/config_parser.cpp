@@ -120,6 +120,29 @@ std::vector<crypto::PublicKey> read_public_keys(TableReader& reader, link::Role 
   return keys;
 }
 
+// The TOML parser drops comments. Each kAddedFirmComment marks the last key before it on its line.
+std::set<std::uint32_t> read_added_firms(std::string_view text,
+                                         const std::vector<crypto::PublicKey>& firm_keys) {
+  constexpr std::size_t kDigitCount = 2 * sizeof(crypto::PublicKey);
+  std::set<crypto::PublicKey> marked_keys;
+  std::istringstream lines{std::string(text)};
+  for (std::string line; std::getline(lines, line);) {
+    const std::size_t comment_offset = line.find(kAddedFirmComment);
+    if (comment_offset == std::string::npos) continue;
+    const std::size_t quote_offset = line.find_last_of("\"'", comment_offset);
+    crypto::PublicKey key;
+    if (quote_offset != std::string::npos && quote_offset >= kDigitCount &&
+        decode_hex(line.substr(quote_offset - kDigitCount, kDigitCount), key)) {
+      marked_keys.insert(key);
+    }
+  }
+  std::set<std::uint32_t> firms;
+  for (std::uint32_t firm = 0; firm < firm_keys.size(); ++firm) {
+    if (marked_keys.contains(firm_keys[firm])) firms.insert(firm);
+  }
+  return firms;
+}
+
 FormerReplicaKey read_former_key(const toml::node& node) {
   if (!node.is_table()) refuse_value("former_replica_keys", node, "an array of tables");
   TableReader reader(*node.as_table());
@@ -221,6 +244,7 @@ ClusterConfig parse_cluster_config(std::string_view text) {
     config.public_keys[static_cast<std::size_t>(role)] =
         is_shared ? config.get_public_keys(link::Role::kReplica) : read_public_keys(reader, role);
   }
+  config.added_firms = read_added_firms(text, config.get_public_keys(link::Role::kFirm));
   config.former_replica_keys = read_former_keys(reader);
   reader.refuse_unknown_keys();
   check_cluster_config(config);

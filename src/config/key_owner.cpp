@@ -7,6 +7,7 @@ using namespace protocol;
 std::optional<crypto::PublicKey> find_latest_key(const ClusterConfig& config,
                                                  const Registry& registry, const KeyOwner& owner) {
   if (const crypto::PublicKey* key = registry.find_key(owner)) return *key;
+  if (owner.role == KeyRole::kFirm && config.added_firms.contains(owner.id)) return std::nullopt;
   return config.find_public_key(make_identity(owner));
 }
 

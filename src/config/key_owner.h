@@ -24,7 +24,8 @@ constexpr std::optional<protocol::KeyOwner> find_key_owner(const link::PeerIdent
   return std::nullopt;
 }
 
-// The owner's latest key, even if it is a revoked firm's.
+// The owner's latest key, even if it is a revoked firm's. Nothing for an added firm that `registry`
+// lacks.
 [[nodiscard]] std::optional<crypto::PublicKey> find_latest_key(const ClusterConfig& config,
                                                                const protocol::Registry& registry,
                                                                const protocol::KeyOwner& owner);

@@ -96,17 +96,18 @@ def make_commands_void(cluster: Cluster) -> Iterator[None]:
     cluster.read_output("recover", "--confirm")
 
 
-@pytest.mark.parametrize("have_replicas_key", [False, True])
-def test_void_addition_is_repeated_with_its_id(cluster: Cluster, have_replicas_key: bool) -> None:
+@pytest.mark.parametrize("removed_text", ["line", "comment", "none"])
+def test_void_addition_is_repeated_with_its_id(cluster: Cluster, removed_text: str) -> None:
+    """`removed_text` is the part of the firm's line that the replicas' cluster.toml lacks."""
     cluster.start()
     with make_commands_void(cluster):
         cluster.read_output("add-firm", "--rate", 500)
     key = cluster.read_config()["firm_keys"][FIRM_COUNT]
     operator_directory = copy_credentials(cluster)
-    if not have_replicas_key:
+    if removed_text != "none":
         config_path = cluster.directory / "cluster.toml"
-        lines = config_path.read_text().splitlines(keepends=True)
-        config_path.write_text("".join(line for line in lines if key not in line))
+        replacement = f'"{key}",' if removed_text == "comment" else ""
+        config_path.write_text(re.sub(f'"{key}".*', replacement, config_path.read_text()))
     cluster.start_nodes(*NODES)
 
     result = cluster.run_command("add-firm", directory=operator_directory)
@@ -121,6 +122,8 @@ def test_void_addition_is_repeated_with_its_id(cluster: Cluster, have_replicas_k
     assert "add_firm" in cluster.read_output("tail", "--quorum", "--json")
     result = cluster.run_command("add-firm", *key_option, directory=operator_directory)
     assert "same public key" in result.stderr
+    if removed_text != "line":
+        cluster.commit_orders(1, FIRM_COUNT)
 
 
 def test_retired_key_is_refused(cluster: Cluster) -> None:
@@ -146,27 +149,32 @@ def test_engine_without_its_rotated_key_exits_with_a_restartable_status(cluster:
     assert engine.wait_for_exit() == 1 and "wrong key" in engine.read_stderr()
 
 
+def assert_added_firm_is_refused(cluster: Cluster, directory: Path) -> None:
+    result = cluster.run_command("show-firm", "--firm", FIRM_COUNT)
+    assert result.returncode == 2 and f"has no firm-{FIRM_COUNT}" in result.stderr, result
+    result = cluster.run_command("submit", "--firm", FIRM_COUNT, stdin="order\n",
+                                 directory=directory)
+    assert result.returncode != 0 and "unknown firm" in result.stdout, result
+
+
 def test_void_addition_and_revocation_leave_no_valid_key(cluster: Cluster) -> None:
     cluster.start()
     with make_commands_void(cluster):
         cluster.read_output("add-firm")
-        key = cluster.read_config()["firm_keys"][FIRM_COUNT]
+        firm_directory = copy_credentials(cluster)
         cluster.read_output("revoke-firm", "--firm", FIRM_COUNT)
     cluster.start_nodes(*NODES)
-    assert key not in cluster.read_output("show-firm", "--firm", FIRM_COUNT)
+    history = re.findall("^generation.*", (cluster.directory / "cluster.toml").read_text(), re.M)
+    path = firm_directory / "cluster.toml"
+    path.write_text(path.read_text().replace("generation = 1", "\n".join(history)))
+    assert_added_firm_is_refused(cluster, firm_directory)
     cluster.stop_nodes(*reversed(NODES))
     unrevoked_keys = cluster.read_config()["firm_keys"]
     cluster.read_output("recover", "--confirm")
     assert cluster.read_config()["firm_keys"] == unrevoked_keys
 
 
-class RevokedKeyAcceptedError(AssertionError):
-    """The replicas have the key of a firm whose addition and revocation are void."""
-
-
-@pytest.mark.parametrize("have_replicas_key", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="only the operator's directory has a record of the revocation",
-    raises=RevokedKeyAcceptedError, strict=True))])
+@pytest.mark.parametrize("have_replicas_key", [False, True])
 def test_void_revocation_from_another_directory_is_repeated(cluster: Cluster,
                                                             have_replicas_key: bool) -> None:
     cluster.start()
@@ -180,8 +188,7 @@ def test_void_revocation_from_another_directory_is_repeated(cluster: Cluster,
         assert cluster.run_command(*revocation, directory=directory).returncode == 0
     path.write_text(path.read_text().replace("generation = 1", "generation = 2"))
     cluster.start_nodes(*NODES)
-    if "active" in cluster.run_command("show-firm", "--firm", FIRM_COUNT).stdout:
-        raise RevokedKeyAcceptedError(f"firm {FIRM_COUNT} is active")
+    assert_added_firm_is_refused(cluster, directory)
     assert cluster.run_command(*revocation, directory=directory).returncode == 0
     assert "revoke_firm" in cluster.read_output("tail", "--quorum", "--json")
     assert "revoked" in cluster.read_output("show-firm", "--firm", FIRM_COUNT)

@@ -67,6 +67,20 @@ TEST(ConfigFile, AcceptsFilesAsEditorsSaveThem) {
   }
 }
 
+TEST(ConfigFile, CommentMarksOnlyTheFirmKeyBeforeIt) {
+  ClusterConfig config = make_config();
+  config.added_firms = {1};
+  const std::string text = format_cluster_config(config);
+  const std::string comment(kAddedFirmComment);
+  for (const std::string& variant :
+       {text, replace_all_copy(text, "\n", "\r\n"), replace_all_copy(text, "\"", "'"),
+        replace_all_copy(text, " # 0\n", ""), "#" + comment + "\n" + text,
+        replace_first_copy(text, "# 0\n", "# 0" + comment + "\n")}) {
+    EXPECT_EQ(parse_cluster_config(variant), config);
+  }
+  EXPECT_EQ(parse_cluster_config(replace_first_copy(text, comment, "")), make_config());
+}
+
 TEST(ConfigFile, UsesTheDefaultOfAnOmittedSetting) {
   EXPECT_EQ(parse_cluster_config(replace_first_copy(make_text(), "durability = \"memory\"", "")),
             make_config());
