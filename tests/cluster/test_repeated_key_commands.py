@@ -57,7 +57,7 @@ def test_successor_has_the_keys_of_interrupted_commands(cluster: Cluster, tmp_pa
     standby = start_standby(cluster, tmp_path / "copy")
     wait_until_durable(cluster)
     wait_until_copied(cluster, standby)
-    commands = [("rotate-key", "firm-1"), ("rotate-key", "operator-0")]
+    commands = [["rotate-key", "firm-1"], ["rotate-key", "operator-0"]]
     if is_entry_copied:
         kill_at_sync(cluster, cluster.directory / "keys/*.adding.tmp", "add-firm")
         for command in commands:
@@ -66,7 +66,7 @@ def test_successor_has_the_keys_of_interrupted_commands(cluster: Cluster, tmp_pa
             "tail", "--archive", tmp_path / "copy", "--json").stdout, "the standby has the entries")
     assert standby.terminate() == 0
     if not is_entry_copied:
-        for command in [("add-firm",), *commands]:
+        for command in [["add-firm"], *commands]:
             kill_after_config_replacement(cluster, *command)
     cluster.stop_nodes(*reversed(NODES))
     predecessor_directory, cluster.directory = cluster.directory, tmp_path / "successor"
