@@ -103,7 +103,9 @@ void replace_node(OperatorClient& client, const NodeReplacement& replacement) {
   // An interrupted run may have saved cluster.toml with the new key, which must not be retired.
   if (is_replica && client.get_config().find_public_key(node) != change.get_public_key()) {
     config.former_replica_keys.push_back(retire_replica_key(client, node));
-    // The old host had the engine's key too.
+    // The old host had the engine's key too. If that key stayed pending after an interrupted
+    // rotation, the next rotation would restore it.
+    adopt_pending_key(client.get_config(), {link::Role::kEngine, node.id}, /*is_addition=*/false);
     retire_engine_key(client, node.id);
     config.public_keys.at(static_cast<std::size_t>(link::Role::kEngine)).at(node.id) =
         change.get_public_key();

@@ -139,6 +139,16 @@ def test_retired_key_is_refused(cluster: Cluster) -> None:
     assert cluster.read_config() == config
 
 
+def test_engine_rotation_does_not_restore_a_key_that_replace_node_retired(cluster: Cluster) -> None:
+    cluster.start()
+    kill_after_config_replacement(cluster, "rotate-key", "engine-1")
+    retired_key = cluster.read_config()["engine_keys"][1]
+    cluster.stop_nodes("replica-1")
+    cluster.read_output("replace-node", "replica-1")
+    cluster.read_output("rotate-key", "engine-1")
+    assert cluster.read_config()["engine_keys"][1] != retired_key
+
+
 def test_engine_without_its_rotated_key_exits_with_a_restartable_status(cluster: Cluster) -> None:
     cluster.start()
     key_path = cluster.directory / "keys" / "engine-1.key"
