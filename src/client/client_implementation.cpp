@@ -127,6 +127,15 @@ void Client::Implementation::close_session(SessionHandle handle) {
   schedule_polling(linked.get_group());
 }
 
+void Client::Implementation::query_times(SessionHandle handle) {
+  LinkedSession& linked = get_linked_session(handle);
+  linked.get_session().query_times(MonotonicTime::clock::now());
+  // The query's delay is the error of its answer.
+  linked.get_group().flush_links();
+  linked.get_group().begin_transition();
+  schedule_polling(linked.get_group());
+}
+
 void Client::Implementation::release_session(SessionHandle handle) {
   LinkedSession& linked = get_linked_session(handle);
   const std::uint32_t index = protocol::get_value(handle);

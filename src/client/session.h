@@ -127,6 +127,7 @@ class Session {
   void set_last_day(std::uint32_t day_number);
   [[nodiscard]] bool query_halt(MonotonicTime now);
   [[nodiscard]] bool is_halt_confirmed() const;
+  void query_times(MonotonicTime now);
   // Ends the session as kRejected.
   void reject_session();
 
@@ -142,8 +143,8 @@ class Session {
   [[nodiscard]] protocol::SessionId get_id() const;
   [[nodiscard]] std::size_t get_outstanding_count() const { return outstanding_count_; }
   [[nodiscard]] const SessionReports& get_reports() const { return reports_; }
-  // Rises with each disconnect entry, halt and resume, and whenever a rate limit stops causing back
-  // pressure.
+  // Rises with each disconnect entry, halt, resume and awaited answer to query_times(), and
+  // whenever a rate limit stops causing back pressure.
   [[nodiscard]] std::uint32_t get_notice_count() const { return notice_count_; }
   [[nodiscard]] bool is_rate_limited() const { return !pacer_.has_allowance(); }
   [[nodiscard]] bool fetches_history() const { return parameters_.fetches_history; }
@@ -260,6 +261,7 @@ class Session {
   std::uint64_t halt_query_id_ = 0;
   // The replica has reported a halt in an answer with that id.
   protocol::PerReplica<bool> has_confirmed_halt_;
+  protocol::PerReplica<bool> are_times_pending_;
   bool is_abort_requested_ = false;
   bool may_supersede_ = true;
   bool defers_next_attach_ = false;

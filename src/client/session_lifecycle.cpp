@@ -300,6 +300,19 @@ bool Session::query_halt(MonotonicTime now) {
 
 bool Session::is_halt_confirmed() const { return get_quorum_value(has_confirmed_halt_); }
 
+void Session::query_times(MonotonicTime now) {
+  if (phase_ != Phase::kOpen) return;
+  const protocol::SessionQueryOptions options{
+      .has_last_day = last_day_.has_value(),
+      .client_time_ns = static_cast<std::uint64_t>(now.time_since_epoch().count())};
+  for (const ReplicaId replica : kReplicaIds) {
+    if (bindings_[replica] == Binding::kDisconnected) continue;
+    are_times_pending_[replica] = true;
+    send_message(*environment_, replica,
+                 protocol::SessionQuery{parameters_.slot, false, {options}});
+  }
+}
+
 void Session::send_close_if_requested() {
   if (!is_close_requested_ || phase_ != Phase::kOpen || !window_.has_capacity(0)) return;
   phase_ = Phase::kClosing;

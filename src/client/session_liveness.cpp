@@ -11,6 +11,10 @@ void Session::handle_report(ReplicaId replica, const SessionState& state, Monoto
   const LogIndex disconnect_index = reports_.get_disconnect_index();
   reports_.add_report(replica, state, get_id());
   if (reports_.get_disconnect_index() != disconnect_index) ++notice_count_;
+  if (state.query_result.value.times.day_number != 0 &&
+      std::exchange(are_times_pending_[replica], false)) {
+    ++notice_count_;
+  }
   if (state.is_delayed) handle_delay_report(replica, now);
   pacer_.set_interval(reports_.get_order_interval(), now);
   is_firm_inactive_ = reports_.get_firm_status() != FirmStatus::kActive;

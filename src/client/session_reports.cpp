@@ -1,5 +1,7 @@
 #include "client/session_reports.h"
 
+#include <utility>
+
 #include "client/availability.h"
 
 namespace slotlog::client {
@@ -17,6 +19,9 @@ void SessionReports::add_report(ReplicaId replica, const SessionState& state,
   order_intervals_ns_[replica] = state.order_interval_ns;
   update_order_interval();
   if (state.session != own_session || get_generation(own_session) == 0) return;
+  if (const SessionTimes& times = state.query_result.value.times; times.day_number != 0) {
+    times_[replica] = times;
+  }
   disconnect_indexes_[replica] = state.disconnect_index;
   disconnect_index_ = std::max(disconnect_index_, find_agreed_value(disconnect_indexes_));
   if (!state.is_open) close_sequences_[replica] = state.next_sequence - 1;
@@ -29,6 +34,26 @@ void SessionReports::forget_replica(ReplicaId replica) {
   disconnect_indexes_[replica] = {};
   order_intervals_ns_[replica].reset();
   close_sequences_[replica] = 0;
+  times_[replica] = {};
+}
+
+std::optional<std::uint32_t> SessionReports::find_day_number(MonotonicTime time) const {
+  PerReplica<std::optional<std::uint32_t>> day_numbers;
+  for (const ReplicaId replica : kReplicaIds) {
+    const SessionTimes& times = times_[replica];
+    if (times.day_number == 0) continue;
+    const bool precedes_day = std::cmp_less(time.time_since_epoch().count(), times.day_start_ns);
+    day_numbers[replica] = times.day_number - (precedes_day ? 1 : 0);
+  }
+  return find_agreed_value(day_numbers);
+}
+
+MonotonicTime SessionReports::get_previous_open_time() const {
+  PerReplica<std::uint64_t> open_times_ns;
+  for (const ReplicaId replica : kReplicaIds) {
+    open_times_ns[replica] = times_[replica].previous_open_ns;
+  }
+  return MonotonicTime(Duration(get_quorum_value(open_times_ns)));
 }
 
 // It rises or falls only as far as two reports agree, so neither a liar nor a lost link moves it.

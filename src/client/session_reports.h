@@ -20,6 +20,9 @@ class SessionReports {
   [[nodiscard]] Duration get_order_interval() const { return order_interval_; }
   // The sequence of the session's close entry; 0 while it is open.
   [[nodiscard]] std::uint64_t get_close_sequence() const { return close_sequence_; }
+  // See Client::find_day_number() and Client::get_previous_open_time().
+  [[nodiscard]] std::optional<std::uint32_t> find_day_number(MonotonicTime time) const;
+  [[nodiscard]] MonotonicTime get_previous_open_time() const;
 
  private:
   void update_order_interval();
@@ -34,6 +37,7 @@ class SessionReports {
   Duration order_interval_{};
   protocol::PerReplica<std::optional<std::uint64_t>> order_intervals_ns_;
   protocol::PerReplica<std::uint64_t> close_sequences_;
+  protocol::PerReplica<protocol::SessionTimes> times_;
 };
 
 }  // namespace slotlog::client

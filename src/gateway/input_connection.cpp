@@ -49,6 +49,8 @@ InputConnection::Need InputConnection::run_step(MonotonicTime now) {
   if (is_hung_up_) handle_hang_up();
   bool needs_input = handle_packets();
   if (needs_input && reader_.is_readable()) {
+    // The read can let in a backlog, whose arrival would hide that of the request.
+    if (state_ == State::kAwaitingRequest) request_time_ = get_arrival_time(*peer_);
     if (!reader_.receive_input()) close_connection("the client closed the connection");
     needs_input = handle_packets();
   }
@@ -114,8 +116,8 @@ void InputConnection::advance_login() {
     handle_verified_password();
   }
   if (state_ == State::kAwaitingSlot) open_session();
-  if (state_ == State::kAwaitingSlot) query_arrival_day();
-  if (state_ == State::kOpeningSession) start_output();
+  if (state_ == State::kOpeningSession) query_times();
+  if (state_ == State::kQueryingTimes) start_output();
   if (state_ == State::kOpeningOutput && peer_->is_accepted.load()) {
     state_ = State::kActive;
     // The engines' report of the day's end may be late.
@@ -186,13 +188,6 @@ void InputConnection::find_predecessor() {
   }
 }
 
-// Orders that arrived before a close-day must not commit in the day in which the wait ends.
-void InputConnection::query_arrival_day() {
-  if (has_queried_day_ || reader_.count_unconsumed_bytes() == 0) return;
-  has_queried_day_ = true;
-  context_->output.query_arrival_day(peer_, slot_->firm, context_->client.get_cluster_generation());
-}
-
 void InputConnection::open_session() try {
   // A predecessor can time out before its own predecessor ends.
   if (predecessor_ && predecessor_->expired()) find_predecessor();
@@ -212,19 +207,34 @@ void InputConnection::open_session() try {
                    RejectCode::kSessionNotAvailable);
 }
 
-void InputConnection::start_output() {
+bool InputConnection::confirm_open_session() {
   const SessionStatus status = context_->client.get_status(*session_);
-  if (status == SessionStatus::kOpening) return;
-  if (status == SessionStatus::kSuperseded && !may_supersede_) {
-    return close_connection(kSessionInUseReason, RejectCode::kSessionNotAvailable);
-  }
-  if (status != SessionStatus::kOpen) {
-    return close_connection(explain_refusal(), RejectCode::kSessionNotAvailable);
-  }
-  // That session may be later than this login, and may have resent its orders.
-  if (context_->sessions.record_open(*slot_, step_time_) >= accept_time_ && is_hung_up_) {
+  if (status == SessionStatus::kOpen) return true;
+  const bool is_in_use = status == SessionStatus::kSuperseded && !may_supersede_;
+  close_connection(is_in_use ? kSessionInUseReason : explain_refusal(),
+                   RejectCode::kSessionNotAvailable);
+  return false;
+}
+
+void InputConnection::query_times() {
+  if (context_->client.get_status(*session_) == SessionStatus::kOpening) return;
+  if (!confirm_open_session()) return;
+  context_->client.query_times(*session_);
+  state_ = State::kQueryingTimes;
+}
+
+// However long the login has waited, it belongs to the day in which its request arrived.
+void InputConnection::start_output() {
+  if (!confirm_open_session()) return;
+  const auto day_number = context_->client.find_day_number(*session_, request_time_);
+  if (!day_number) return;
+  // A later session may have resent this login's orders. A FIN is also the ordinary end of a batch,
+  // so it needs proof of that session.
+  const SessionPool::ForeignSession foreign = context_->sessions.record_open(*slot_, step_time_);
+  if ((is_hung_up_ && foreign.latest_open_time >= accept_time_) ||
+      (reader_.has_peer_closed() && foreign.earliest_open_time > request_time_)) {
     return close_connection(
-        "the client reset the connection before Login Accepted, and the user has had a session in "
+        "the client closed the connection before Login Accepted, and the user has had a session in "
         "another process",
         RejectCode::kSessionNotAvailable);
   }
@@ -232,6 +242,7 @@ void InputConnection::start_output() {
                                 {.firm = slot_->firm,
                                  .sequence = requested_sequence_,
                                  .session_name = requested_session_name_,
+                                 .arrival_day_number = *day_number,
                                  .session_names = &context_->session_names,
                                  .cluster_generation = context_->client.get_cluster_generation(),
                                  .login_deadline = login_deadline_});
@@ -326,8 +337,9 @@ bool InputConnection::confirm_halt() {
 std::string InputConnection::explain_refusal() const {
   if (!session_) return "the user's previous session has not closed";
   std::string explanation = context_->client.explain_refusal(*session_);
-  if (explanation.empty()) explanation = describe_status(SubmitStatus::kBackPressure);
-  return explanation;
+  if (!explanation.empty()) return explanation;
+  if (state_ == State::kQueryingTimes) return "no two replicas agree on the login's trading day";
+  return std::string(describe_status(SubmitStatus::kBackPressure));
 }
 
 void InputConnection::handle_timer(MonotonicTime now) {
@@ -336,6 +348,7 @@ void InputConnection::handle_timer(MonotonicTime now) {
     close_connection(slot_ ? "login timeout: " + explain_refusal() : "login timeout",
                      has_request ? std::optional(RejectCode::kSessionNotAvailable) : std::nullopt);
   }
+  if (state_ == State::kQueryingTimes) context_->client.query_times(*session_);
   if (state_ != State::kActive) return;
   // Orders that a halt has blocked would otherwise commit in the next day.
   if (session_ && peer_->is_day_closed.load() &&

@@ -71,6 +71,8 @@ class InputConnection {
     kVerifyingPassword,
     kAwaitingSlot,
     kOpeningSession,
+    // The replicas date the latest close of a day and the previous session.
+    kQueryingTimes,
     // From here on, only the output thread writes to the socket.
     kOpeningOutput,
     kActive,
@@ -91,7 +93,9 @@ class InputConnection {
   void replace_earlier_connections(const SessionSlot& slot, const std::string& username);
   void find_predecessor();
   void open_session();
-  void query_arrival_day();
+  // Rejects the login and returns false unless the session is open.
+  bool confirm_open_session();
+  void query_times();
   void start_output();
   // Requires a session. The connection stays open.
   void close_session();
@@ -114,7 +118,6 @@ class InputConnection {
   // answer, or may have logged in elsewhere since.
   bool may_supersede_ = true;
   bool has_probed_backlog_ = false;
-  bool has_queried_day_ = false;
   bool is_hung_up_ = false;
   bool is_back_pressured_ = false;
   // The present halt has refused an order.
@@ -128,6 +131,8 @@ class InputConnection {
   RateLimiter packet_limiter_;
   MonotonicTime step_time_;
   MonotonicTime accept_time_;
+  // The Login Request had arrived by then.
+  MonotonicTime request_time_;
   MonotonicTime login_deadline_;
   MonotonicTime last_progress_time_;
   // The time since then, counted in timer intervals, so that it omits the gateway's own pauses.

@@ -10,6 +10,8 @@ namespace {
 
 // The protocol asks for a packet at least once a second.
 constexpr Duration kHeartbeatInterval = std::chrono::seconds(1) - 2 * kTimerInterval;
+// A stream from here delivers nothing and is never too old, but reports its last sequence.
+constexpr std::uint64_t kUnreachedSequence = std::uint64_t{1} << 62;
 
 }  // namespace
 
@@ -81,11 +83,12 @@ void OutputConnection::advance_login(MonotonicTime now) try {
 // The previous day's session stays readable, for a client that missed its end.
 void OutputConnection::select_day(const OutputDay& current_day, std::uint64_t last_sequence) {
   std::string name = request_.session_name;
-  if (name.empty() && peer_->arrival_day_number != 0) {
-    name = request_.session_names->get_name(peer_->arrival_day_number);
+  if (name.empty()) {
+    if (current_day.number < request_.arrival_day_number) return;
+    name = request_.session_names->get_name(request_.arrival_day_number);
   }
   const std::string current_name = request_.session_names->get_name(current_day.number);
-  const bool is_current = name.empty() || name == current_name;
+  const bool is_current = name == current_name;
   if (!is_current && (current_day.number == 1 ||
                       name != request_.session_names->get_name(current_day.number - 1))) {
     return close_connection("the current session is " + current_name);
@@ -113,7 +116,7 @@ std::string OutputConnection::explain_login_delay() const {
   if (reader_->get_status(stream_) != OutputStreamStatus::kOpen) {
     return reader_->explain_status(stream_);
   }
-  if (state_ == State::kFindingDay) return "no two engines report the same trading day";
+  if (state_ == State::kFindingDay) return "no two engines report the current trading day";
   const std::uint64_t last_sequence = reader_->get_last_sequence(stream_).value_or(0);
   return fmt::format("the requested sequence is {}, but the last message is {}", request_.sequence,
                      std::max(last_sequence, sequence_offset_) - sequence_offset_);

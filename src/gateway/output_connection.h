@@ -12,9 +12,6 @@ namespace slotlog::gateway {
 inline constexpr std::string_view kOutputFailureReason =
     "the gateway cannot read the firm's output";
 
-// A stream from here delivers nothing and is never too old, but reports its last sequence.
-inline constexpr std::uint64_t kUnreachedSequence = std::uint64_t{1} << 62;
-
 // The text that announces the present value of `reader.is_stalled()`.
 [[nodiscard]] std::string describe_stall(const OutputReader& reader);
 
@@ -23,6 +20,8 @@ struct OutputRequest {
   // As in LoginRequest.
   std::uint64_t sequence = 0;
   std::string session_name;
+  // The day in which the request arrived, which a blank `session_name` means.
+  std::uint32_t arrival_day_number = 1;
   const SessionNames* session_names = nullptr;
   std::uint64_t cluster_generation = 1;
   MonotonicTime login_deadline;

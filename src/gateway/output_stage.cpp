@@ -27,26 +27,6 @@ OutputStage::~OutputStage() {
   post_task([this] { is_stopping_ = true; });
 }
 
-void OutputStage::query_arrival_day(std::shared_ptr<Peer> peer, std::uint32_t firm,
-                                    std::uint64_t cluster_generation) {
-  post_task([this, peer = std::move(peer), firm, cluster_generation] {
-    try {
-      if (!day_queries_by_firm_.contains(firm)) {
-        const OutputStreamHandle stream =
-            reader_.open_stream({.firm = firm,
-                                 .from_sequence = kUnreachedSequence,
-                                 .from_generation = cluster_generation});
-        reader_.set_stream_paused(stream, true);
-        day_queries_by_firm_.emplace(firm, DayQuery{stream, {}});
-      }
-      day_queries_by_firm_.at(firm).peers.push_back(peer);
-    } catch (const std::runtime_error& error) {
-      // add_connection() rejects the login if the error persists.
-      spdlog::error("cannot query the trading day for firm {}: {}", firm, error.what());
-    }
-  });
-}
-
 void OutputStage::start_output(std::shared_ptr<Peer> peer, OutputRequest request) {
   post_task([this, peer = std::move(peer), request = std::move(request)] {
     add_connection(peer, request);
@@ -128,29 +108,10 @@ void OutputStage::run_passes() {
     // Tasks and timers require that no connection waits for its turn.
     send_packets(now, has_tasks || are_timers_due ? SIZE_MAX : kMaxSendsPerPass);
     if (has_tasks) run_tasks();
-    advance_day_queries();
     advance_logins(now);
     if (are_timers_due) {
       handle_timers(now);
       next_timer_time = now + kTimerInterval;
-    }
-  }
-}
-
-void OutputStage::advance_day_queries() {
-  for (auto entry = day_queries_by_firm_.begin(); entry != day_queries_by_firm_.end();) {
-    auto& [stream, peers] = entry->second;
-    const std::optional<OutputDay> day = reader_.get_day(stream);
-    std::erase_if(peers, [&](const std::weak_ptr<Peer>& weak_peer) {
-      const std::shared_ptr<Peer> peer = weak_peer.lock();
-      if (peer && day) peer->arrival_day_number = day->number;
-      return !peer || day || peer->is_accepted.load();
-    });
-    if (peers.empty()) {
-      reader_.close_stream(stream);
-      entry = day_queries_by_firm_.erase(entry);
-    } else {
-      ++entry;
     }
   }
 }

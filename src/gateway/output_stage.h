@@ -21,9 +21,6 @@ class OutputStage {
   // Handles the remaining requests first.
   ~OutputStage();
 
-  // Makes a blank session in a later start_output() mean the day that the engines report now.
-  void query_arrival_day(std::shared_ptr<Peer> peer, std::uint32_t firm,
-                         std::uint64_t cluster_generation);
   void start_output(std::shared_ptr<Peer> peer, OutputRequest request);
   // Call it once after each start_output(). Tells `reason` to a client that is still connected.
   void stop_output(std::shared_ptr<Peer> peer, std::string reason);
@@ -33,18 +30,12 @@ class OutputStage {
   void check_thread();
 
  private:
-  struct DayQuery {
-    OutputStreamHandle stream;
-    std::vector<std::weak_ptr<Peer>> peers;
-  };
-
   void post_task(std::function<void()> task);
   void run_tasks();
   void add_connection(const std::shared_ptr<Peer>& peer, const OutputRequest& request);
   void remove_connection(const Peer& peer, std::string_view reason);
 
   void run_passes();
-  void advance_day_queries();
   void advance_logins(MonotonicTime now);
   void send_packets(MonotonicTime now, std::size_t max_send_count);
   void handle_timers(MonotonicTime now);
@@ -61,7 +52,6 @@ class OutputStage {
   bool is_stalled_ = false;
   bool is_stopping_ = false;
   std::unordered_map<std::uint32_t, std::uint64_t> sent_sequences_by_firm_;
-  std::unordered_map<std::uint32_t, DayQuery> day_queries_by_firm_;
   std::unordered_map<const Peer*, OutputConnection> connections_;
   std::vector<OutputConnection*> logins_;
   // The connections whose login was accepted.

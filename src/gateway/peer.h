@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/file_descriptor.h"
+#include "base/time.h"
 #include "gateway/soupbintcp.h"
 
 namespace slotlog::gateway {
@@ -15,8 +16,6 @@ struct Peer {
   FileDescriptor socket;
   // For the log: the source address, and then also the user.
   std::string name;
-  // The result of OutputStage::query_arrival_day(), or 0. Only the output thread uses it.
-  std::uint32_t arrival_day_number = 0;
   // Set by the output thread. `day_number` is constant once `is_accepted` is set.
   std::uint32_t day_number = 0;
   std::atomic<bool> is_accepted = false;
@@ -31,6 +30,9 @@ std::optional<std::size_t> send_output(const Peer& peer, ByteVector& output);
 
 // The written bytes that the client has not acknowledged.
 [[nodiscard]] std::size_t get_queued_bytes(const Peer& peer);
+
+// When the latest input arrived, or slightly later. The gateway may have been stalled since.
+[[nodiscard]] MonotonicTime get_arrival_time(const Peer& peer);
 
 // Sends as much of `output`, of `reason` as a Debug packet, and of the rejection as the socket
 // takes now. Then shuts the socket down, which the input thread sees as a hang-up.

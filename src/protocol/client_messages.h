@@ -27,14 +27,30 @@ struct SessionQueryOptions {
   // The answer has `is_halted` once the day of the session's SessionDay has closed.
   bool has_last_day = false;
   std::uint64_t request_id = 0;
+  // Unless 0, the sender's monotonic time. The query then asks for SessionTimes.
+  std::uint64_t client_time_ns = 0;
 
   bool operator==(const SessionQueryOptions&) const = default;
+};
+
+// When the replica committed two entries: the query's `client_time_ns` minus the entry's age. The
+// query's delay makes a time earlier. A time is 0 if the entry precedes the replica's start.
+struct SessionTimes {
+  // The current trading day, or 0 if the query has no `client_time_ns`.
+  std::uint32_t day_number = 0;
+  // The close of the day before.
+  std::uint64_t day_start_ns = 0;
+  // The open of the slot's generation before the reported one.
+  std::uint64_t previous_open_ns = 0;
+
+  bool operator==(const SessionTimes&) const = default;
 };
 
 struct SessionQueryResult {
   // The session has no link to this replica, or is silent beyond the disconnect timeout.
   bool is_abandoned = false;
   std::uint64_t request_id = 0;
+  SessionTimes times{};
 
   bool operator==(const SessionQueryResult&) const = default;
 };

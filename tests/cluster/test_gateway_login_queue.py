@@ -45,9 +45,7 @@ def test_queued_orders_do_not_commit_in_the_next_day(cluster: Cluster) -> None:
     assert b"?queued".hex() not in [entry.get("payload_hex") for entry in cluster.read_log(0)]
 
 
-@pytest.mark.parametrize("is_reset", [True, pytest.param(False, marks=pytest.mark.xfail(
-    reason="a FIN behind a Logout Request does not abandon the orders", raises=AssertionError,
-    strict=True))])
+@pytest.mark.parametrize("is_reset", [True, False])
 def test_ended_login_submits_no_order_after_a_later_session(
         cluster: Cluster, is_reset: bool) -> None:
     paused, standby = create_gateway(cluster), create_gateway(cluster, "standby")
@@ -62,11 +60,14 @@ def test_ended_login_submits_no_order_after_a_later_session(
 
     paused.process.pause()
     send_and_close()
+    send_and_close()
+    # This exceeds the error of the gateway's estimate of the later session's time.
+    time.sleep(1)
     log_in(standby, request).socket.sendall(LOGOUT_REQUEST)
     wait_until(lambda: count_entries(cluster, "session_close"), "the later session closes")
     paused.process.resume()
     log_in(paused, request + LOGOUT_REQUEST).read_disconnection()
-    wait_until(lambda: count_entries(cluster, "session_close") == 3, "all sessions close")
+    wait_until(lambda: count_entries(cluster, "session_close") == 4, "all sessions close")
     assert count_entries(cluster, "order") == 0
 
     # The standby's session precedes this connection.

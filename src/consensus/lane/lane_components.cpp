@@ -114,6 +114,9 @@ void Lane::Components::handle_input(const CommitCommand& input) {
   direct_firms.revoke_all_firms();
   echoes.restart_echoes();
   const AdminCommand& command = registry.get_last_command().command;
+  if (command.action == AdminAction::kCloseDay && context.phase != Phase::kStarting) {
+    context.commit_times.record_close_day(context.clock.get_real_time());
+  }
   if (has_firm_subject(command.action)) send_firm_states(FirmId{command.subject});
   if (registry.get_day().state == previous_state) return;
   for (std::uint32_t index = 0; index < context.table.get_slot_count(); ++index) {
@@ -171,8 +174,11 @@ void Lane::Components::send_session_state(const SessionQuery& query, bool is_del
   const SessionQueryOptions& options = query.options.value;
   const bool is_halted = table.get_registry().get_day().state != TradingState::kOpen ||
                          (options.has_last_day && gate.is_halted(session));
-  const SessionQueryResult result{options.is_probe && sessions.is_abandoned(query.slot),
-                                  options.request_id};
+  const SessionQueryResult result{
+      options.is_probe && sessions.is_abandoned(query.slot), options.request_id,
+      context.commit_times.get_session_times(query.slot, table.get_registry().get_day().number,
+                                             context.clock.get_real_time(),
+                                             options.client_time_ns)};
   context.environment.send_session_state(
       {session, cursor.next_sequence, cursor.is_open, history,
        table.get_disconnect_index(query.slot),

@@ -38,7 +38,7 @@ class FirmLimits {
     return slots_[slot].requests.try_charge(now, kRequestCost, kRequestBurst);
   }
 
-  // For a SessionQuery with a request id and without a history: a further 1,000 per second.
+  // For a SessionQuery with a request id or a time, and no history: a further 1,000 per second.
   [[nodiscard]] bool admit_halt_query(protocol::SessionSlot slot, MonotonicTime now) {
     return slots_[slot].halt_queries.try_charge(now, kOrderCost, kRequestBurst);
   }

@@ -12,6 +12,15 @@ bool has_proved_key(const Connection& connection, SessionSlot slot) {
   return get_firm(slot) == connection.firm || connection.proved_slots.contains(slot);
 }
 
+// The lane's clock shows `pass_time`, which after a stall precedes the query's arrival.
+SessionQuery backdate_query(SessionQuery query, MonotonicTime pass_time) {
+  if (std::uint64_t& time_ns = query.options.value.client_time_ns; time_ns != 0) {
+    const Duration pass_duration = MonotonicTime::clock::now() - pass_time;
+    time_ns -= std::min<std::uint64_t>(pass_duration.count(), time_ns);
+  }
+  return query;
+}
+
 }  // namespace
 
 RequestHandler::RequestHandler(LaneId lane_id, consensus::Lane& lane, Channels& channels,
@@ -78,13 +87,15 @@ void RequestHandler::handle_request(Connection& connection, const SignedOrders& 
 
 // A superseded process may still ask, and so learns its outcomes without taking the slot back.
 void RequestHandler::handle_request(Connection& connection, const SessionQuery& query) {
-  const bool is_halt_query = query.options.value.request_id != 0 && !query.includes_history;
+  const SessionQueryOptions& options = query.options.value;
+  const bool is_halt_query =
+      (options.request_id != 0 || options.client_time_ns != 0) && !query.includes_history;
   if (!has_proved_key(connection, query.slot)) {
     drop_record(connection, DropReason::kUnattached);
   } else if ((is_halt_query && limits_->admit_halt_query(query.slot, now_)) ||
              check_request_rate(connection, query.slot)) {
     connections_->requester = &connection;
-    lane_->handle_session_query(query);
+    lane_->handle_session_query(backdate_query(query, now_));
     connections_->requester = nullptr;
   }
 }

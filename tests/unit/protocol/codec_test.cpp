@@ -66,7 +66,7 @@ TEST(CodecTest, TrailingFieldHasOneEncodingPerValue) {
   EXPECT_EQ(encode_hex(encode_copy<ClientRequest>(SessionQuery{SessionSlot{3}})), "040300000000");
   const SessionQueryOptions options{.is_probe = true};
   ByteVector bytes = encode_copy<ClientRequest>(SessionQuery{SessionSlot{3}, false, {options}});
-  EXPECT_EQ(encode_hex(bytes), "04030000000001000000000000000000");
+  EXPECT_EQ(encode_hex(bytes), "040300000000010000000000000000000000000000000000");
   EXPECT_EQ(std::get<SessionQuery>(decode_message<ClientRequest>(bytes).value()).options.value,
             options);
   EXPECT_FALSE(decode_message<ClientRequest>(ByteSpan(bytes).first(bytes.size() - 1)));
