@@ -9,3 +9,7 @@
 **Fix.** The end of back pressure restarts the stall timers, by at most 1 s in total.
 
 **Test.** `Overload.LongStallOfEveryDiskKeepsTheView`.
+
+**Later.** This rule also covers the 50 ms stall of `DiskDurability.StallOfASharedDiskKeepsTheView`, so the mutation
+`timers_run_during_own_slow_sync` survived. The scenario now also has stalls of over twice the longest timeout. Those change the view
+unless a replica's timers omit its own slow sync.

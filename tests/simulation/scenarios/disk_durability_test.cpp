@@ -154,15 +154,19 @@ TEST_P(DiskDurability, IdlePairReadmitsTheThirdReplicaOnAVerySlowDisk) {
 }
 
 TEST_P(DiskDurability, StallOfASharedDiskKeepsTheView) {
-  start_cluster();
-  const View view = get_status(kLeader).view;
-  cluster_->set_remaining_orders(100);
-  cluster_->run_for(2ms);
-  for (const ReplicaId id : kReplicaIds) set_sync_stalled(id, true);
-  cluster_->run_for(50ms);
-  for (const ReplicaId id : kReplicaIds) set_sync_stalled(id, false);
-  commit_orders(5);
-  EXPECT_EQ(get_status(kLeader).view, view);
+  // Back pressure alone covers a stall of under twice `max_timeout`. After three times that, a
+  // signed order changes the view.
+  for (Duration stall_time = 50ms; stall_time <= 85ms; stall_time += 5ms) {
+    start_cluster();
+    const View view = get_status(kLeader).view;
+    cluster_->set_remaining_orders(100);
+    cluster_->run_for(2ms);
+    for (const ReplicaId id : kReplicaIds) set_sync_stalled(id, true);
+    cluster_->run_for(stall_time);
+    for (const ReplicaId id : kReplicaIds) set_sync_stalled(id, false);
+    commit_orders(5);
+    EXPECT_EQ(get_status(kLeader).view, view) << "stall of " << stall_time / 1ms << " ms";
+  }
 }
 
 TEST_P(DiskDurability, ReplicaWhoseDiskHangsIsExcludedAndReadmitted) {
