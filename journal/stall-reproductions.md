@@ -30,4 +30,4 @@ With a median of about 0.2 ms before the fault, `ignore-unsigned-orders` (longes
 `kill_all_nodes` then passed once each.
 
 In `default_settings_campaign.py`, five of 30 cases changed the view in each of three runs at load averages of 18 to 83, nearly always with
-"most firms' orders wait for it". In a fourth run, at about 25, those five passed and another failed in the same way. **Open:** no run was on an idle host.
+"most firms' orders wait for it". In a fourth run, at about 25, those five passed and another failed in the same way. On an idle host, one case failed, because of [a bug](bug-only-firm-of-lane-changes-view.md).

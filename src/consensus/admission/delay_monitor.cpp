@@ -86,7 +86,8 @@ void DelayMonitor::note_signed_order(SessionId session, std::uint64_t sequence) 
       {session, sequence, context_.get_time() + context_.delay_threshold * 3 / 2});
 }
 
-std::span<const SessionSlot> DelayMonitor::finish_samples() {
+std::span<const SessionSlot> DelayMonitor::finish_samples(Duration commit_wait) {
+  commit_wait_ = commit_wait;
   delayed_slots_.clear();
   // The replicas apply a halt at different times, so each holds orders that another has refused.
   if (context_.is_stalled() || gate_.is_halted()) {
@@ -103,12 +104,21 @@ std::span<const SessionSlot> DelayMonitor::finish_samples() {
   return delayed_slots_;
 }
 
+// A firm chooses when its order reaches each member, so it can have every order voted just before
+// the sample is due. Without other firms' samples, only a slow block is evidence against a member.
+bool DelayMonitor::is_firm_delay(const Scores& scores) const {
+  return !scores.is_signed && commit_wait_ < context_.delay_threshold &&
+         firm_samples_.has_single_firm();
+}
+
 // Clients stop sending when nothing commits, so a late sample covers the time until a commit.
 void DelayMonitor::advance_scores(Scores& scores) {
   if (scores.committed_count != context_.status.committed_count) scores.awaited_member.reset();
   if (scores.awaited_member) {
     const MonotonicTime now = context_.get_time();
-    add_delay(scores, *scores.awaited_member, now - std::exchange(scores.update_time, now));
+    if (!is_firm_delay(scores)) {
+      add_delay(scores, *scores.awaited_member, now - std::exchange(scores.update_time, now));
+    }
     context_.clock.request_pass_at(now + context_.timeout / 4);
   }
   while (!scores.samples.empty() && context_.clock.is_due(scores.samples.front().due_time)) {
@@ -129,8 +139,10 @@ void DelayMonitor::finish_sample(Scores& scores, const Sample& sample) {
     track_firm(slot, is_late, is_flowing);
     firm_samples_.add_sample(sample.session, sample.sequence, is_late);
   }
-  if (!is_late) {
+  if (!is_late || is_firm_delay(scores)) {
     for (Duration& value : scores.values.values) value = std::max(value - weight, Duration{});
+  }
+  if (!is_late) {
     if (std::ranges::max(unsigned_scores_.values.values) == Duration{}) waiting_firm_.reset();
     return scores.awaited_member.reset();
   }
@@ -147,7 +159,7 @@ void DelayMonitor::finish_sample(Scores& scores, const Sample& sample) {
   // A signed order that does not commit at all has its censorship timer.
   if (!scores.is_signed) scores.awaited_member = member;
   scores.committed_count = context_.status.committed_count;
-  add_delay(scores, *member, weight);
+  if (!is_firm_delay(scores)) add_delay(scores, *member, weight);
 }
 
 // Only the leader knows which follower is late, so in a full view a follower lets it act first.

@@ -35,7 +35,8 @@ class DelayMonitor {
   // This replica forwards a signed resend that ends with this order.
   void note_signed_order(SessionId session, std::uint64_t sequence);
   // Evaluates the due samples and reports a slow member. Returns the sessions that should sign.
-  std::span<const SessionSlot> finish_samples();
+  // `commit_wait` is LaneLog::get_commit_wait().
+  std::span<const SessionSlot> finish_samples(Duration commit_wait);
 
  private:
   struct Sample {
@@ -68,6 +69,7 @@ class DelayMonitor {
   void reset_scores();
   [[gnu::noinline]] void sample_order(SessionId session, std::uint64_t sequence);
   void sample_pending_orders();
+  [[nodiscard]] bool is_firm_delay(const Scores& scores) const;
   void advance_scores(Scores& scores);
   void finish_sample(Scores& scores, const Sample& sample);
   void add_delay(Scores& scores, ReplicaId member, Duration delay);
@@ -88,6 +90,7 @@ class DelayMonitor {
   // The firm of the latest sample that waited for an echo or a block, while a score is above zero.
   std::optional<FirmId> waiting_firm_;
   FirmSamples firm_samples_{context_};
+  Duration commit_wait_{};
 
   // By firm. Those that started before `reset_time_` do not count.
   std::vector<LateRun> late_runs_;

@@ -14,10 +14,18 @@ void FirmSamples::add_sample(SessionId session, std::uint64_t sequence, bool is_
   Firm& firm = firms_[get_value(get_firm(session))];
   const MonotonicTime now = context_.get_time();
   firm = is_late ? Firm{firm.prompt_time, now, session, sequence, firm.late_count + 1} : Firm{now};
+  if (std::exchange(latest_firm_, get_firm(session)) != get_firm(session)) {
+    other_firm_time_ = latest_time_;
+  }
+  latest_time_ = now;
+}
+
+MonotonicTime FirmSamples::get_start_time() const {
+  return context_.get_time() - kSampleLifetime - context_.failure_timeout;
 }
 
 bool FirmSamples::is_late_minority() const {
-  const MonotonicTime start_time = context_.get_time() - kSampleLifetime - context_.failure_timeout;
+  const MonotonicTime start_time = get_start_time();
   int late_count = 0;
   int waiting_count = 0;
   int prompt_count = 0;

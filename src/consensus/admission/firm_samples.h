@@ -17,6 +17,8 @@ class FirmSamples {
   }
   // Whether only a few firms are late, and they are at most half of the recently sampled ones.
   [[nodiscard]] bool is_late_minority() const;
+  // Whether all recent samples are of one firm.
+  [[nodiscard]] bool has_single_firm() const { return other_firm_time_ <= get_start_time(); }
 
  private:
   struct Firm {
@@ -29,8 +31,15 @@ class FirmSamples {
     std::uint64_t late_count = 0;
   };
 
+  // Samples up to this time have expired.
+  [[nodiscard]] MonotonicTime get_start_time() const;
+
   const LaneContext& context_;
   std::vector<Firm> firms_;
+  // Of the latest sample, and of the latest one of another firm.
+  FirmId latest_firm_{};
+  MonotonicTime latest_time_;
+  MonotonicTime other_firm_time_;
 };
 
 }  // namespace slotlog::consensus

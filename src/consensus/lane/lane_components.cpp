@@ -217,7 +217,7 @@ void Lane::Components::run_timers() {
   commands.advance_commands();
   sessions.advance_scans();
   resends.advance_resends();
-  for (const SessionSlot slot : delays.finish_samples()) {
+  for (const SessionSlot slot : delays.finish_samples(log.get_commit_wait())) {
     send_session_state({slot}, /*is_delayed=*/true);
   }
   expire_versions();

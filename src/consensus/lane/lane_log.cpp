@@ -90,7 +90,8 @@ void LaneLog::visit_indexed_entries(std::size_t offset, std::size_t count, LogIn
 // The acknowledgments come first, because clients wait for them.
 [[gnu::flatten]] void LaneLog::commit_blocks(const CommitBlocks& input) {
   const std::size_t entry_count = count_entries(0, input.block_count);
-  commit_latency_ += (context_.get_time() - blocks_.front().store_time - commit_latency_) / 8;
+  latest_commit_latency_ = context_.get_time() - blocks_.front().store_time;
+  commit_latency_ += (latest_commit_latency_ - commit_latency_) / 8;
   blocks_.erase(blocks_.begin(), blocks_.begin() + input.block_count);
   first_number_ += input.block_count;
   if (prepared_block_count_ > 0) {

@@ -51,6 +51,11 @@ class LaneLog {
   [[nodiscard]] std::uint64_t get_next_number() const { return first_number_ + blocks_.size(); }
   // The mean time from storing a block to its commit.
   [[nodiscard]] Duration get_commit_latency() const { return commit_latency_; }
+  // That time for the latest commit, or the age of the oldest uncommitted block if that is longer.
+  [[nodiscard]] Duration get_commit_wait() const {
+    if (blocks_.empty()) return latest_commit_latency_;
+    return std::max(latest_commit_latency_, context_.get_time() - blocks_.front().store_time);
+  }
 
  private:
   [[nodiscard]] std::size_t count_entries(std::size_t first_offset, std::size_t block_count) const;
@@ -75,6 +80,7 @@ class LaneLog {
   std::size_t prepared_block_count_ = 0;
   std::size_t prepared_entry_count_ = 0;
   Duration commit_latency_{};
+  Duration latest_commit_latency_{};
   MonotonicTime retry_time_;
 };
 

@@ -106,6 +106,13 @@ class LatencyBound : public Scenario {
     return cluster_->count_view_changes() - view_change_count;
   }
 
+  void delay_cuts(Duration delay) {
+    drop_messages<Propose>([=, this](const Envelope& envelope, const Propose& /*propose*/) {
+      deliver_later(envelope, delay);
+      return true;
+    });
+  }
+
   void cut_off_from_clients(ReplicaId replica) {
     for (const CorrectClient& client : cluster_->clients) {
       get_network().block_link(client.get_address(), make_address(replica));
@@ -463,6 +470,63 @@ TEST_P(LatencyBound, BusyMinorityOfFirmsCausesNoViewChange) {
   for (const ReplicaId skipped : {kLeader, kOtherFollower}) {
     EXPECT_EQ(run_firms_that_skip(skipped), 0U);
   }
+}
+
+// Its orders reach one member so late that some are voted, but uncommitted, when their samples end.
+TEST_P(LatencyBound, OnlyFirmOfALaneThatDelaysItsOrdersCausesNoViewChange) {
+  parameters_.settings.lane_count = 2;
+  parameters_.correct_client_count = 1;
+  parameters_.faulty_client_count = 1;
+  for (const ReplicaId delayed : {kLeader, kOtherFollower}) {
+    for (Duration delay = 200us; delay <= 1ms; delay += 50us) {
+      start_cluster();
+      start_load();
+      FaultyClient& client = cluster_->faulty_clients[0];
+      const SessionId session = open_faulty_session(client);
+      get_network().set_extra_delay(client.get_address(), make_address(delayed), delay);
+      const std::uint64_t view_change_count = cluster_->count_view_changes();
+      for (std::uint64_t sequence = 1; sequence <= 100; ++sequence) {
+        for (const ReplicaId id : kReplicaIds) {
+          client.send_unsigned_order(id, {session, sequence, EntryType::kOrder, kPayload});
+        }
+        cluster_->run_for(2ms);
+      }
+      EXPECT_EQ(cluster_->count_view_changes(), view_change_count)
+          << "delay of " << delay / 1us << " us to replica " << +get_value(delayed);
+    }
+  }
+}
+
+// The lane commits nothing after the slow block, so that stays its latest commit.
+TEST_P(LatencyBound, OnlyFirmOfALaneThatSkipsAMemberAfterASlowBlockCausesNoViewChange) {
+  parameters_.settings.lane_count = 2;
+  parameters_.correct_client_count = 1;
+  parameters_.faulty_client_count = 1;
+  start_cluster();
+  start_load();
+  FaultyClient& client = cluster_->faulty_clients[0];
+  const SessionId session = open_faulty_session(client);
+  const std::uint64_t view_change_count = cluster_->count_view_changes();
+  delay_cuts(2ms);
+  client.send_unsigned_order(kOtherFollower, {session, 1, EntryType::kOrder, kPayload});
+  for (std::uint64_t sequence = 1; sequence <= 100; ++sequence) {
+    for (const ReplicaId id : {kLeader, kFollower}) {
+      client.send_unsigned_order(id, {session, sequence, EntryType::kOrder, kPayload});
+    }
+    cluster_->run_for(3ms);
+    get_network().heal_links();
+  }
+  EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
+}
+
+// Each order is echoed first, so its block is younger than the delay threshold when it is late.
+TEST_P(LatencyBound, LeaderThatDelaysTheCutsOfTheOnlyFirmIsReplaced) {
+  parameters_.settings.direct_order_count = UINT32_MAX;
+  parameters_.correct_client_count = 1;
+  start_cluster();
+  start_load();
+  delay_cuts(700us);
+  EXPECT_TRUE(cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 3 * kMinTimeout));
 }
 
 // Expected to fail: a lane counts its prompt firms only while fewer than eight are late.
