@@ -11,3 +11,4 @@
 - **Test:** `test_memory_node_does_not_rejoin_with_outdated_replica_keys` in `tests/cluster/test_health.py`.
 - **Later:** The keys first had a message of their own, whose loss skipped the check. A model found that by reading. It was not
   reproduced, because the harness cannot drop one record of a link, and that message no longer exists.
+  `Server.RecordWithAJoinAnswerHasTheReplicaKeys` fails with the separate message.

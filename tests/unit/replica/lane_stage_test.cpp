@@ -3,11 +3,10 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
-#include <thread>
-
 #include "link/handshake/connector.h"
 #include "link/handshake/listener.h"
 #include "replica/services/verifier_stage.h"
+#include "unit/replica/test_links.h"
 
 namespace slotlog::replica {
 namespace {
@@ -24,17 +23,6 @@ constexpr SessionSlot kOtherSlot = make_session_slot(FirmId{2}, 0);
 constexpr link::PeerIdentity kReplica{Role::kReplica, 0};
 constexpr std::array<std::byte, 8> kPayload{};
 
-crypto::SecretKey make_key(const link::PeerIdentity& identity) {
-  return crypto::SecretKey(
-      {static_cast<std::byte>(identity.role), static_cast<std::byte>(identity.id)});
-}
-
-link::Credentials make_credentials(const link::PeerIdentity& identity) {
-  return {{}, identity, make_key(identity), [](const auto& peer) {
-            return make_key(peer).get_public_key();
-          }};
-}
-
 Ed25519Keyring make_keyring(const link::PeerIdentity& identity) {
   std::vector<crypto::PublicKey> firm_keys;
   for (std::uint32_t id = 0; id < kFirmCount; ++id) {
@@ -45,14 +33,6 @@ Ed25519Keyring make_keyring(const link::PeerIdentity& identity) {
 
 Order make_order(SessionSlot slot, std::uint64_t sequence) {
   return {make_session_id(slot, 1), sequence, EntryType::kOrder, kPayload};
-}
-
-template <class Source>
-std::unique_ptr<link::Link> wait_for_link(Source& source) {
-  while (true) {
-    if (auto link = source.take_link()) return link;
-    std::this_thread::sleep_for(1ms);
-  }
 }
 
 // Records the orders that pass ingress.
