@@ -9,4 +9,8 @@ took 10 s or was rejected.
 
 **Fix.** A login replaces an earlier login that has no order before its final packet.
 
-**Test.** `test_login_replaces_a_waiting_login_without_orders`.
+**Open.** With orders, such a login still delays the next one until its own timeout. The engines do not report how much of the log they have applied,
+so a wrong sequence looks like one that replaying engines will reach. Replacing the login, at once or after a shorter timeout, would
+silently drop a valid batch in the second case.
+
+**Tests.** `test_login_replaces_a_waiting_login_without_orders` and, expected to fail, `test_login_beyond_the_end_with_orders_does_not_delay_the_next`.

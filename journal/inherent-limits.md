@@ -136,3 +136,4 @@ returned, while the replicas' reports are in transit. The gateway receives the s
 second order, so it submits the first. It asks the replicas on each order's arrival, and within 1 ms if a user sends over 1,000 bursts per second.
 
 The premise is that `resume` does not wait for the gateways. Release 0.3.0 chose the other error, and discarded both orders.
+A stall of the gateway extends the interval. `test_order_before_a_resume_is_discarded` uses one, and is expected to fail.

@@ -296,6 +296,11 @@ void InputConnection::handle_login_request(ByteSpan payload) {
 }
 
 bool InputConnection::submit_order(ByteSpan payload) {
+  // It ends the connection even on a closed day, because later logins wait for that.
+  if (payload.empty()) {
+    close_connection(std::string(describe_status(SubmitStatus::kEmptyOrder)));
+    return true;
+  }
   // Its answer would be in a session that the client does not read.
   if (peer_->is_day_closed.load(std::memory_order_relaxed)) {
     is_back_pressured_ = false;

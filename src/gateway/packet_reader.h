@@ -18,7 +18,8 @@ class PacketReader {
   // Whether the end of the input has arrived, possibly behind unread packets.
   [[nodiscard]] bool has_peer_closed() const { return has_peer_closed_; }
   // Whether a packet that ends the connection has arrived, possibly only in the socket: a Logout
-  // Request, or one with an invalid length or a type that clients do not send.
+  // Request, a second Login Request, an empty order, an invalid length or a type that clients do
+  // not send.
   [[nodiscard]] bool has_final_packet();
   // Whether an order preceded that packet when it was found. Requires has_final_packet().
   [[nodiscard]] bool has_order_before_final_packet() const { return has_order_; }
@@ -31,6 +32,7 @@ class PacketReader {
     return parse_packet({buffer_.get() + begin_, end_ - begin_});
   }
   void consume_packet(const Packet& packet) {
+    has_consumed_login_ |= packet.type == PacketType::kLoginRequest;
     begin_ += kPacketHeaderSize + packet.payload.size();
     consumed_bytes_ += kPacketHeaderSize + packet.payload.size();
   }
@@ -46,6 +48,7 @@ class PacketReader {
   bool has_peer_closed_ = false;
   bool has_final_packet_ = false;
   bool has_order_ = false;
+  bool has_consumed_login_ = false;
   // The end of the input at the last search for that packet.
   std::uint64_t searched_bytes_ = 0;
   // Uninitialized, so that a connection occupies only the pages that its input has reached.

@@ -1,5 +1,6 @@
 """Every accepted order is sent and gets an outcome, and every refusal is true."""
 
+import json
 import os
 import shutil
 import signal
@@ -211,18 +212,28 @@ os._exit(0)
         assert count_entries(cluster, "session_disconnect", 1) == 1
 
 
-# Not strict: it passes if one of the links of `client` is still in its handshake.
+def wait_for_attachments(cluster: Cluster, clients: list[Any], numbers: list[int]) -> None:
+    """Polls `clients` until the sessions `numbers` of firm 0, and no others, reach all replicas."""
+    def are_attached() -> bool:
+        for client in clients:
+            client.wait(0)
+        sessions = json.loads(cluster.read_output("firms", "--json"))["firms"][0]["sessions"]
+        return sessions == [{"number": number, "replicas": [0, 1, 2]} for number in numbers]
+
+    wait_until(are_attached, f"only the sessions {numbers} are attached")
+
+
 @pytest.mark.xfail(reason="the abandoned open has taken the slot from the link that closes",
-                   raises=AssertionError, strict=False)
+                   raises=AssertionError, strict=True)
 def test_abandoned_open_does_not_delay_the_disconnect(cluster: Cluster, slotlog: ModuleType,
                                                       client: Any, session: Any) -> None:
     with slotlog.Client(copy_credentials(cluster)) as owner:
         wait_for_status(owner, owner.open_session(0, 5), slotlog.SessionStatus.OPEN)
+        wait_for_attachments(cluster, [client, owner], [0, 5])
         abandoned_session = client.open_session(0, 5)
         client.wait(0)
         client.close_session(abandoned_session)
-        assert client.submit(session, b"behind the attachment")
-        wait_until(client.wait, "the order commits")
+        wait_for_attachments(cluster, [client], [0])
     assert count_entries(cluster, "session_disconnect", 1) == 1
 
 

@@ -103,8 +103,9 @@ def test_login_behind_a_logout_drops_no_order(cluster: Cluster) -> None:
 def test_pipelined_connections_drop_no_order(cluster: Cluster, socket_state: str) -> None:
     gateway = start_gateway(cluster)
     request = add_user(cluster, "ALICE", 0)
-    # A Logout Request, an unknown type and an invalid length.
-    final_packets = [format_packet(b"O")] * 4 + [format_packet(b"?"), b"\xff\xffU"]
+    # A Logout Request, an unknown type, an invalid length, a second login and an empty order.
+    final_packets = [format_packet(b"O")] * 4 + [
+        format_packet(b"?"), b"\xff\xffU", request, format_packet(b"U")]
     expected_payloads = []
     connections = []
     gateway.process.pause()
@@ -353,6 +354,22 @@ def test_order_after_a_resume_is_not_discarded(cluster: Cluster) -> None:
     connection.send_orders(format_enter_order(1))
     gateway.process.resume()
     wait_for_packet(connection, b"S")
+
+
+@pytest.mark.xfail(reason="the gateway asks about the halt only when it reads the order",
+                   raises=AssertionError, strict=True)
+def test_order_before_a_resume_is_discarded(cluster: Cluster) -> None:
+    gateway = start_gateway(cluster)
+    cluster.read_output("halt")
+    connection = gateway.log_in(firm=0)
+    # The pause extends the interval between the order's arrival and the replicas' answers.
+    gateway.process.pause()
+    connection.socket.sendall(format_packet(b"U", b"?") + format_packet(b"O"))
+    wait_for_delivery(connection)
+    cluster.read_output("resume")
+    gateway.process.resume()
+    wait_until(lambda: count_entries(cluster, "session_close"), "the session closes")
+    assert count_entries(cluster, "order") == 0
 
 
 def test_pause_before_a_read_is_not_idle_time(cluster: Cluster) -> None:

@@ -83,6 +83,16 @@ def test_login_replaces_a_waiting_login_without_orders(cluster: Cluster) -> None
     enter_order(gateway.log_in(firm=0), 1)
 
 
+@pytest.mark.xfail(reason="the engines may still reach the requested sequence",
+                   raises=TimeoutError, strict=True)
+def test_login_beyond_the_end_with_orders_does_not_delay_the_next(cluster: Cluster) -> None:
+    gateway = create_gateway(cluster)
+    send_login(gateway, ORDER_AND_LOGOUT, sequence=500).close()
+    connection = gateway.request_login(firm=0)
+    connection.socket.settimeout(3)
+    connection.read_acceptance()
+
+
 def test_queued_logins_do_not_exclude_another_user(cluster: Cluster) -> None:
     gateway = create_gateway(cluster, max_connections=8)
     for _ in range(16):
