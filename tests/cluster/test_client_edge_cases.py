@@ -217,7 +217,8 @@ def wait_for_attachments(cluster: Cluster, clients: list[Any], numbers: list[int
     def are_attached() -> bool:
         for client in clients:
             client.wait(0)
-        sessions = json.loads(cluster.read_output("firms", "--json"))["firms"][0]["sessions"]
+        firms = json.loads(cluster.read_output("firms", "--json"))["firms"]
+        sessions: list[object] = firms[0]["sessions"]
         return sessions == [{"number": number, "replicas": [0, 1, 2]} for number in numbers]
 
     wait_until(are_attached, f"only the sessions {numbers} are attached")
