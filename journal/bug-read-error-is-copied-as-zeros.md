@@ -7,6 +7,8 @@
 - **Cause:** A copy wrote zeros for unreadable pages, which turned a passing error into permanent damage.
 - **Fix:** A failed page counts as damage only while its neighbors are readable. Otherwise the copy fails, unless the
   original stays in use. Requiring any readable page was not enough, because the page cache can supply one. An import
-  fails after any read error, and can be repeated. One page that fails only during an export still counts as damage;
-  that host keeps its files. A larger permanent defect now needs the operator.
+  fails after any read error, and can be repeated. A larger permanent defect now needs the operator.
+- **Open:** One page that fails only during an export counts as damage. The export sees the same errors as for a bad
+  sector, which it must pass. It warns, and the host keeps its files. A case of
+  `test_page_that_is_unreadable_only_during_an_export` is expected to fail.
 - **Test:** `test_read_outage_fails_a_copy_for_a_recovery`.

@@ -67,7 +67,10 @@ ByteSpan File::read_pages_at(std::uint64_t offset, MutableByteSpan output) const
   return output.first(size);
 }
 
-ByteSpan File::read_for_copy_at(std::uint64_t offset, MutableByteSpan output) const {
+ByteSpan File::read_for_copy_at(std::uint64_t offset, MutableByteSpan output,
+                                ZeroedPages zeroed_pages) const {
+  if (zeroed_pages == ZeroedPages::kNone) return read_at(offset, output);
+  if (zeroed_pages == ZeroedPages::kAll) return read_pages_at(offset, output);
   const ReadErrorGuard guard;
   if (const auto bytes = try_read_at(offset, output)) return *bytes;
   const std::uint64_t file_size = get_size();

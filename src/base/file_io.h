@@ -15,6 +15,16 @@ namespace slotlog {
 // The alignment of addresses, offsets and sizes in transfers of a file opened with O_DIRECT.
 inline constexpr std::size_t kDirectIoAlignment = 4096;
 
+// Which pages with a media error a copy replaces by zeros. It throws for any other.
+enum class ZeroedPages : std::uint8_t {
+  kNone,
+  // Those with readable neighbors. Anything else may be a passing outage, which a copy would turn
+  // into permanent damage.
+  kIsolated,
+  // For an original that stays in use.
+  kAll,
+};
+
 class File {
  public:
   // `flags` are those of open(2). O_DIRECT is dropped on a file system that lacks it.
@@ -33,9 +43,9 @@ class File {
                                                     MutableByteSpan output) const;
   // For contents with checksums: a page with a media error reads as zeros, and so as other damage.
   [[nodiscard]] ByteSpan read_pages_at(std::uint64_t offset, MutableByteSpan output) const;
-  // As read_pages_at(), but throws unless each failed page has readable neighbors. Anything else
-  // may be a passing outage, which a copy would turn into permanent damage.
-  [[nodiscard]] ByteSpan read_for_copy_at(std::uint64_t offset, MutableByteSpan output) const;
+  // As read_pages_at(), but throws for a failed page that `zeroed_pages` excludes.
+  [[nodiscard]] ByteSpan read_for_copy_at(std::uint64_t offset, MutableByteSpan output,
+                                          ZeroedPages zeroed_pages) const;
   void write_at(std::uint64_t offset, ByteSpan bytes) const;
   void set_size(std::uint64_t size) const;
   // Starts to write the range's dirty pages, without waiting. sync_data() reports any failure.

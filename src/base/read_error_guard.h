@@ -11,7 +11,9 @@ class ReadErrorGuard {
  public:
   ReadErrorGuard();
 
-  // Throws std::system_error, which names `path`, if a read has failed since the construction.
+  // Whether a read has failed since the construction.
+  [[nodiscard]] bool has_read_error() const;
+  // Throws std::system_error, which names `path`, if has_read_error().
   void check_reads(const std::filesystem::path& path) const;
 
   static void record_error();

@@ -49,7 +49,7 @@ void replace_file_durably(const std::filesystem::path& path, ByteSpan contents) 
 }
 
 void copy_file_durably(const std::filesystem::path& source, const std::filesystem::path& target,
-                       bool allows_unreadable_source) {
+                       ZeroedPages zeroed_pages) {
   namespace fs = std::filesystem;
   if (!fs::exists(source)) return;
   const fs::path temporary_path = target.parent_path() / "copy.tmp";
@@ -60,9 +60,7 @@ void copy_file_durably(const std::filesystem::path& source, const std::filesyste
   fs::permissions(temporary_path, fs::status(source).permissions());
   ByteVector buffer(kCopyBufferSize);
   for (std::uint64_t offset = 0; offset < source_file.get_size(); offset += buffer.size()) {
-    temporary_file.write_at(offset, allows_unreadable_source
-                                        ? source_file.read_pages_at(offset, buffer)
-                                        : source_file.read_for_copy_at(offset, buffer));
+    temporary_file.write_at(offset, source_file.read_for_copy_at(offset, buffer, zeroed_pages));
   }
   sync_path(temporary_path);
   fs::rename(temporary_path, target);

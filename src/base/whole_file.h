@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/file_io.h"
 
 // Small files that are read or replaced as a unit. Failures throw std::system_error.
 namespace slotlog {
@@ -19,11 +20,10 @@ std::optional<ByteVector> read_checksummed_file(const std::filesystem::path& pat
 void replace_file_durably(const std::filesystem::path& path, ByteSpan contents);
 
 // The same with the contents of `source`, which may be large. Creates the directory of `target`.
-// Does nothing if `source` does not exist. `source` must have checksums, because a page with a
-// media error is copied as zeros. Throws like File::read_for_copy_at(), unless
-// `allows_unreadable_source`, which is for an original that stays in use.
+// Does nothing if `source` does not exist. `source` must have checksums, unless `zeroed_pages` is
+// kNone.
 void copy_file_durably(const std::filesystem::path& source, const std::filesystem::path& target,
-                       bool allows_unreadable_source = false);
+                       ZeroedPages zeroed_pages = ZeroedPages::kIsolated);
 
 // Copies a file, or a directory recursively, and skips the files that exist. Unlike
 // std::filesystem::copy, it sets the owners as base/file_owner.h describes. Not durable.

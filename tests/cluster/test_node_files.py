@@ -2,14 +2,16 @@
 
 import errno
 import os
+import shutil
 import signal
 import socket
 from pathlib import Path
 
 import pytest
 
+from harness.audit import SMALL_SEGMENTS, commit_mixed_orders, read_entries
 from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
-from harness.storage import (block_epoch_sync, flip_bit, wait_until_durable,
+from harness.storage import (block_epoch_sync, flip_bit, list_segments, wait_until_durable,
                              wait_until_joining_thread)
 from harness.waiting import wait_until
 
@@ -196,6 +198,79 @@ def test_read_outage_fails_a_copy_for_a_recovery(cluster: Cluster, option: str, 
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
     cluster.check_promises()
+
+
+@pytest.mark.parametrize("has_other_boundaries", [False, True])
+@pytest.mark.parametrize("fault", ["kill", "read error"])
+def test_failed_import_removes_no_entry(cluster: Cluster, fault: str,
+                                        has_other_boundaries: bool) -> None:
+    cluster.start(**(SMALL_SEGMENTS | {"checkpoint_interval_bytes": 32 << 20,
+                                       "write_ahead_buffer_bytes": 128 << 20}))
+    commit_mixed_orders(cluster)
+    log = cluster.read_log(0)
+    cluster.stop_nodes(*reversed(NODES))
+    directory = cluster.directory.parent / "recovery"
+    if has_other_boundaries:
+        cluster.set_setting("segment_bytes", 64 << 10)
+    cluster.read_output("recover", "--export", directory)
+    if has_other_boundaries:
+        shutil.rmtree(directory / "replica-0/data")
+        (directory / "replica-0/data").mkdir()
+    assert cluster.run_command("recover", "--confirm", directory=directory).returncode == 0
+    paths = sorted(directory.glob("replica-0/data/segments/*.segment"))
+    data_directory = cluster.get_data_directory("replica-0")
+    if fault == "kill":
+        cluster.command_prefix = make_fault_prefix(cluster, "SLOTLOG_KILL_AT_WRITE=*/copy.tmp")
+        assert cluster.start_command("recover", "--import", directory).wait_for_exit() < 0
+        cluster.command_prefix = []
+    else:
+        # Each attempt has one more valid read, until the checks pass and the copy fails.
+        os.link(paths[1], directory / "link")
+        backup_directory = shutil.copytree(data_directory, directory.with_name("backup"))
+        for read_count in range(100):
+            cluster.command_prefix = make_fault_prefix(
+                cluster, f"SLOTLOG_UNREADABLE_FILES={paths[1]}", f"SLOTLOG_READ_ERRNO={errno.EIO}",
+                "SLOTLOG_UNREADABLE_OFFSET=5000", f"SLOTLOG_VALID_READ_COUNT={read_count}")
+            assert cluster.start_command("recover", "--import", directory).wait_for_exit() != 0
+            if any(data_directory.glob("detached-*")):  # The check for redundancy failed.
+                shutil.rmtree(data_directory)
+                shutil.copytree(backup_directory, data_directory)
+            elif (data_directory / "importing").exists():
+                break
+        cluster.command_prefix = []
+    assert (data_directory / "importing").exists()
+    assert read_entries(cluster, "--archive", data_directory) == log
+    cluster.read_output("recover", "--import", directory)
+    assert [path.name for path in list_segments(cluster, "replica-0")] == [
+        path.name for path in paths]
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    cluster.check_promises()
+
+
+class FalseDamageError(AssertionError):
+    """`recover` reported damage in a batch that is readable on its host."""
+
+
+@pytest.mark.parametrize("repeats_export", [True, pytest.param(False, marks=pytest.mark.xfail(
+    reason="an export cannot tell a passing read error from a bad sector", raises=FalseDamageError,
+    strict=True))])
+def test_page_that_is_unreadable_only_during_an_export(cluster: Cluster,
+                                                       repeats_export: bool) -> None:
+    cluster.command_prefix = prepare_unreadable_sector(cluster, 0)
+    for node in REPLICAS[1:]:
+        shutil.rmtree(cluster.get_data_directory(node))
+    directory = cluster.directory.parent / "recovery"
+    process = cluster.start_command("recover", "--export", directory)
+    assert process.wait_for_exit() == 0 and "export again" in process.read_stderr()
+    cluster.command_prefix = []
+    if repeats_export:
+        shutil.rmtree(directory)
+        cluster.read_output("recover", "--export", directory)
+    result = cluster.run_command("recover", "--confirm", directory=directory)
+    if "damaged on every replica" in result.stderr:
+        raise FalseDamageError(result.stderr)
+    assert result.returncode == 0, result.stderr
 
 
 def test_unreadable_sector_hides_no_earlier_block(cluster: Cluster) -> None:

@@ -353,17 +353,20 @@ def test_read_errors_during_a_start_keep_a_trimmed_log(cluster: Cluster, tmp_pat
 
 
 @ONLY_SHM
-def test_recovery_refuses_a_trimmed_log_without_its_start(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("uses_export", [False, True])
+def test_recovery_refuses_a_trimmed_log_without_its_start(cluster: Cluster, tmp_path: Path,
+                                                          uses_export: bool) -> None:
+    option = f"--export={tmp_path}/excerpt" if uses_export else "--confirm"
     start_archiving_cluster(cluster, tmp_path / "archive")
     wait_until_trimmed(cluster, 1500)
     cluster.stop_nodes(*reversed(NODES))
     path = cluster.get_data_directory("replica-0") / "segments/start"
     path.unlink()
-    result = cluster.run_command("recover", "--confirm")
+    result = cluster.run_command("recover", option)
     assert result.returncode == 1 and f"{path} is missing" in result.stderr
     cluster.start_nodes("replica-0")
     stop_after_start(cluster)
-    cluster.read_output("recover", "--confirm")
+    cluster.read_output("recover", option)
 
 
 @ONLY_SHM

@@ -70,7 +70,7 @@ void preserve_damaged_segment(const SegmentFile& file, std::uint64_t valid_size)
   const auto path = file.path.parent_path() / make_unique_segment_name(file.path, file.id);
   const auto prefix_path = path.parent_path() / "continued.tmp";
   if (valid_size > 0) {
-    copy_file_durably(file.path, prefix_path, /*allows_unreadable_source=*/true);
+    copy_file_durably(file.path, prefix_path, ZeroedPages::kAll);
     resize_file(prefix_path, valid_size);
     sync_path(prefix_path);
   }

@@ -227,7 +227,8 @@ bool exclude_void_tables(const Options& options, const FirstVoidIndexes& indexes
 }
 
 void copy_checkpoints(const std::filesystem::path& source_data_directory,
-                      const std::filesystem::path& target_data_directory) {
+                      const std::filesystem::path& target_data_directory,
+                      ZeroedPages zeroed_pages) {
   const std::filesystem::path directory = get_checkpoint_directory(target_data_directory);
   create_directories_durably(directory);
   auto paths = list_table_files(source_data_directory);
@@ -235,7 +236,8 @@ void copy_checkpoints(const std::filesystem::path& source_data_directory,
   for (const std::filesystem::path& path : paths) {
     if (const auto file = File::open_existing(path, O_RDONLY)) {
       ByteVector buffer(file->get_size());
-      replace_file_durably(directory / path.filename(), file->read_for_copy_at(0, buffer));
+      replace_file_durably(directory / path.filename(),
+                           file->read_for_copy_at(0, buffer, zeroed_pages));
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 
+#include "base/file_io.h"
 #include "protocol/certificates.h"
 #include "protocol/session_table.h"
 #include "storage/format/options.h"
@@ -73,6 +74,7 @@ std::vector<protocol::LogTip> remove_unusable_checkpoints(
 bool exclude_void_tables(const Options& options, const FirstVoidIndexes& indexes);
 // Durable.
 void copy_checkpoints(const std::filesystem::path& source_data_directory,
-                      const std::filesystem::path& target_data_directory);
+                      const std::filesystem::path& target_data_directory,
+                      ZeroedPages zeroed_pages = ZeroedPages::kIsolated);
 
 }  // namespace slotlog::storage

@@ -74,7 +74,7 @@ void detach_files(const Options& options, const fs::path& copied_path,
     for (const fs::path& path : moved_paths) preserve_file(path, target, directory.filename());
     sync_path(target);
     // The log continues in this copy, because the original has a second name now.
-    copy_file_durably(copied_path, temporary_path, /*allows_unreadable_source=*/true);
+    copy_file_durably(copied_path, temporary_path, ZeroedPages::kAll);
   });
   if (fs::exists(copied_path)) fs::rename(temporary_path, copied_path);
   for (const fs::path& path : moved_paths) fs::remove(path);

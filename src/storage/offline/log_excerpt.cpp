@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "base/read_error_guard.h"
 #include "base/whole_file.h"
@@ -21,17 +23,25 @@ namespace {
 namespace fs = std::filesystem;
 using protocol::LogTip;
 
-void copy_segments(const fs::path& source, const fs::path& target, SegmentId first) {
-  for (const SegmentId id : list_segments(source)) {
-    if (id < first) continue;
-    copy_file_durably(get_segment_path(source, id), get_segment_path(target, id));
+std::vector<SegmentId> list_segments_from(const fs::path& directory, SegmentId first) {
+  std::vector<SegmentId> ids = list_segments(directory);
+  std::erase_if(ids, [&](SegmentId id) { return id < first; });
+  return ids;
+}
+
+void copy_segments(const fs::path& source, const fs::path& target, std::span<const SegmentId> ids,
+                   ZeroedPages zeroed_pages) {
+  for (const SegmentId id : ids) {
+    copy_file_durably(get_segment_path(source, id), get_segment_path(target, id), zeroed_pages);
   }
 }
 
-void copy_log(const fs::path& source, const fs::path& target, const LogTip& start) {
-  copy_segments(source, target, make_segment_id(start));
-  copy_checkpoints(source, target);
-  copy_file_durably(get_shutdown_record_path(source), get_shutdown_record_path(target));
+void copy_log(const fs::path& source, const fs::path& target, std::span<const SegmentId> ids,
+              ZeroedPages zeroed_pages) {
+  copy_segments(source, target, ids, zeroed_pages);
+  copy_checkpoints(source, target, zeroed_pages);
+  copy_file_durably(get_shutdown_record_path(source), get_shutdown_record_path(target),
+                    zeroed_pages);
 }
 
 // One segment before the newest table's, so that the logs of replicas that are close overlap, but
@@ -99,6 +109,7 @@ void export_excerpt(const Options& options, const fs::path& target_directory) {
   refuse_incomplete_import(options);
   static_cast<void>(is_current_generation(options));
   refuse_unadopted_segments(options);
+  refuse_missing_log_start(options);
   if (!options.is_buffer_on_disk && fs::exists(options.buffer_path) &&
       !fs::exists(get_shutdown_record_path(directory))) {
     throw std::runtime_error(
@@ -110,21 +121,30 @@ void export_excerpt(const Options& options, const fs::path& target_directory) {
   // Recovery would take an incomplete excerpt for a replica that has lost its log.
   const fs::path excerpt_directory = target_directory.string() + ".incomplete";
   fs::remove_all(excerpt_directory);
+  const ReadErrorGuard guard;
   if (options.is_buffer_on_disk) {
     copy_file_durably(options.buffer_path, excerpt_directory / options.buffer_path.filename());
   }
   write_log_start(excerpt_directory, start);
-  copy_log(directory, excerpt_directory, start);
+  copy_log(directory, excerpt_directory, list_segments_from(directory, make_segment_id(start)),
+           ZeroedPages::kIsolated);
   for (const fs::path& detached_directory : list_detached_directories(options)) {
     const fs::path target = excerpt_directory / detached_directory.filename();
     const SegmentCatalog catalog(detached_directory);
     if (!scan_log_suffix(catalog, start).has_blocks) continue;
     write_log_start(target, {});
-    copy_segments(detached_directory, target, catalog.find_segment({.index = start.next_index}));
+    const SegmentId first = catalog.find_segment({.index = start.next_index});
+    copy_segments(detached_directory, target, list_segments_from(detached_directory, first),
+                  ZeroedPages::kIsolated);
   }
   copy_file_durably(get_disk_state_path(directory), get_disk_state_path(excerpt_directory));
   fs::rename(excerpt_directory, target_directory);
   sync_path(target_directory.parent_path());
+  if (!guard.has_read_error()) return;
+  options.report_event(fmt::format(
+      "warning: a read in {} failed, so {} may have damage that the original lacks; if `slotlog "
+      "recover` reports damage or a loss, export again, to a new directory",
+      directory.string(), target_directory.string()));
 }
 
 ExcerptImport::ExcerptImport(Options options, fs::path excerpt_directory)
@@ -185,12 +205,18 @@ void ExcerptImport::replace_files(bool is_disputed) const {
     detach_checkpoints(options_, start.position.batch_number);
     detach_segments(options_, first);
   }
-  SegmentCatalog catalog(directory);
-  remove_segments_after(catalog, first);
-  const ReadErrorGuard guard;
-  copy_log(excerpt_directory_, directory, start);
-  // The excerpt was checked before this copy.
-  guard.check_reads(excerpt_directory_);
+  std::vector<SegmentId> ids = list_segments_from(excerpt_directory_, first);
+  if (is_continued && is_log_redundant_) {
+    // A copy may be shorter than the file that it replaces, so its successors must exist by then.
+    std::ranges::reverse(ids);
+  } else {
+    SegmentCatalog catalog(directory);
+    remove_segments_after(catalog, first);
+  }
+  copy_log(excerpt_directory_, directory, ids, ZeroedPages::kNone);
+  for (const SegmentId id : list_segments_from(directory, first)) {
+    if (std::ranges::count(ids, id) == 0) remove_file_durably(get_segment_path(directory, id));
+  }
   remove_file_durably(options_.buffer_path);
   write_disk_state(directory, {.owner = owner});
   remove_file_durably(get_import_marker_path(directory));
