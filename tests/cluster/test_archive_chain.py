@@ -242,6 +242,47 @@ def test_a_restored_replica_serves_no_void_entry(cluster: Cluster, tmp_path: Pat
     assert list(cluster.get_data_directory("replica-0").glob("segments/*.void"))
 
 
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_valid_entries_of_an_unlinked_void_file_stay_readable(cluster: Cluster, tmp_path: Path,
+                                                              is_restored: bool) -> None:
+    archive = tmp_path / "archive"
+    archive.mkdir()
+    cluster.start(segment_bytes=64 << 20)
+    cluster.commit_orders(100)
+    wait_until_durable(cluster)
+    valid_entries = cluster.read_log(2)
+    cluster.stop_nodes("replica-2")
+    commit_unbatched_orders(cluster, 50, 100)
+    cluster.wait_for_entry(cluster.get_last_acknowledged_index())
+    cluster.stop_nodes(*reversed(list(cluster.nodes)))
+    shutil.copy(list_segments(cluster, "replica-0")[0], archive)
+    for node in ("replica-0", "replica-1"):
+        shutil.rmtree(cluster.get_data_directory(node))
+    cluster.read_output("recover", "--confirm")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    for segment_count in (2, 3):
+        cluster.commit_orders(1, firm=1)
+        cluster.read_output("close-day")
+        wait_until(lambda: len(list_segments(cluster, "replica-0")) == segment_count,
+                   "replica 0 has closed its segment")
+    cluster.stop_nodes(*reversed(NODES))
+    # The first entries of generation 2 are then in no file.
+    segments = list_segments(cluster, "replica-0")
+    if is_restored:
+        restore_archive(cluster, archive)
+        cluster.start_nodes("replica-0")
+        cluster.get_replica_status(0)
+        cluster.stop_nodes("replica-0")
+        archive = segments[0].parent
+        assert list(archive.glob("*.void"))
+    else:
+        shutil.copy(segments[1], archive)
+    result = cluster.run_command("tail", "--archive", archive, "--json")
+    assert_failure(result, 1, f"lacks index {len(valid_entries) + 1}")
+    assert parse_entries(result.stdout) == valid_entries
+
+
 def test_a_read_error_does_not_damage_a_segment_with_void_entries(cluster: Cluster,
                                                                   tmp_path: Path) -> None:
     cluster.start(segment_bytes=64 << 20)

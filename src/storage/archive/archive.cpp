@@ -48,6 +48,12 @@ Archive::Archive(const fs::path& path) {
   find_start();
 }
 
+void Archive::set_first_void_indexes(FirstVoidIndexes indexes) {
+  first_void_indexes_ = std::move(indexes);
+  select_valid_prefixes(segments_, first_void_indexes_);
+  find_start();
+}
+
 bool Archive::is_trimmed(const SegmentFile& segment) const {
   return may_grow_ && !fs::exists(fs::symlink_status(segment.path));
 }

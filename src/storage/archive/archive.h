@@ -32,10 +32,9 @@ class Archive {
   // Throws InputError unless the segments are of the cluster `name`.
   void check_cluster_name(const protocol::ClusterName& name) const;
 
-  // Makes visit_batches() throw at the first entry that these recoveries may have replaced.
-  void set_first_void_indexes(FirstVoidIndexes indexes) {
-    first_void_indexes_ = std::move(indexes);
-  }
+  // Makes visit_batches() throw at the first entry that these recoveries may have replaced. It
+  // can lower get_start().
+  void set_first_void_indexes(FirstVoidIndexes indexes);
 
   // Nothing unless such a recovery replaced an entry of `segment` up to `tip`. The text continues
   // the segment's name.

@@ -248,6 +248,7 @@ void adopt_archived_segments(const Options& options) {
     link_segment_files(files, [&](const SegmentFile& file) {
       return is_restored && ends_with_void_entry(options, file);
     });
+    if (is_restored) select_valid_prefixes(files, options.first_disputed_indexes);
   } catch (const std::system_error&) {
     // An ordinary start does not need the segments before the newest table.
     if (is_restored) throw;

@@ -145,6 +145,19 @@ void classify_file(SegmentFile* file, const FileList& selected) {
   }
 }
 
+// The last batch of `file` that ends before `index`. Nothing unless that batch and the one with
+// `index` are readable.
+std::optional<std::uint64_t> find_batch_before(const SegmentFile& file, protocol::LogIndex index) {
+  if (index <= file.id.first_index || index >= file.tip->next_index) return std::nullopt;
+  SegmentReader reader;
+  reader.open_segment(file.path);
+  const auto block = reader.find_block({.index = index}).block;
+  const auto header = block ? find_batch_header(*block, {.index = index}) : std::nullopt;
+  if (!header || header->position.batch_number == file.id.first_batch_number) return std::nullopt;
+  const std::uint64_t batch_number = header->position.batch_number - 1;
+  return reader.find_block({batch_number}).block ? std::optional(batch_number) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<LogTip> read_segment_tip(const std::filesystem::path& path,
@@ -184,6 +197,33 @@ void link_segment_files(std::span<SegmentFile> files, const SegmentPredicate& ha
   for (SegmentFile* file : readable) classify_file(file, selected);
 }
 
+void select_valid_prefixes(std::span<SegmentFile> files, const FirstVoidIndexes& indexes) {
+  for (SegmentFile& file : files) {
+    // After a file with a damaged end, a start would take the gap for damage that peers can repair.
+    if (file.is_selected || file.is_conflicting || file.damage_offset) continue;
+    const auto batch_number =
+        find_batch_before(file, find_first_void_index(indexes, file.cluster.generation));
+    if (!batch_number) continue;
+    SegmentFile* previous = nullptr;
+    for (SegmentFile& other : files) {
+      if (other.is_selected && get_parent_number(&other) <= *batch_number) previous = &other;
+    }
+    if (previous != nullptr) {
+      const std::uint64_t parent_number = get_parent_number(&file);
+      const std::optional<bool> is_linked = compare_files(previous, &file, parent_number);
+      if (previous->id.first_batch_number > parent_number ||
+          previous->last_batch_number >= batch_number || is_linked == false) {
+        continue;
+      }
+      previous->is_linked = is_linked.has_value();
+      previous->last_batch_number = std::min(*previous->last_batch_number, parent_number);
+    }
+    file.is_selected = true;
+    file.last_batch_number = batch_number;
+    file.confirming_generation = file.cluster.generation;
+  }
+}
+
 bool ends_with_void_entry(const Options& options, const SegmentFile& file) {
   const FirstVoidIndexes& indexes =
       file.has_unique_name() ? options.first_disputed_indexes : options.first_void_indexes;
@@ -197,6 +237,7 @@ std::vector<SegmentFile> link_restored_log(const Options& options) {
   }
   std::vector<SegmentFile> files = read_segment_files(get_segment_directory(data_directory));
   link_segment_files(files, std::bind_front(ends_with_void_entry, std::cref(options)));
+  select_valid_prefixes(files, options.first_disputed_indexes);
   return files;
 }
 

@@ -55,6 +55,10 @@ std::vector<SegmentFile> read_segment_files(std::span<const ArchivedSegment> seg
 using SegmentPredicate = std::function<bool(const SegmentFile&)>;
 void link_segment_files(std::span<SegmentFile> files, const SegmentPredicate& has_void_tip = {});
 
+// After link_segment_files(), selects the batches before the first void index in a file that links
+// to no successor, if no selected file has the last of them.
+void select_valid_prefixes(std::span<SegmentFile> files, const FirstVoidIndexes& indexes);
+
 // By the recoveries in `options`. A disputed entry of a restored file counts as void.
 bool ends_with_void_entry(const Options& options, const SegmentFile& file);
 
