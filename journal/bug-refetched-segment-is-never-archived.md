@@ -8,6 +8,3 @@
 - **Fix:** A backfill clears the ids from its range's start on. A command that is still running for a replaced file does
   not finish the replacement.
 - **Test:** `Backfill.ArchivesTheReplacementOfARemovedDamagedSegment`, and the two tests after it.
-- **Open:** A backfill for the archive ends at the first archived entry that it reaches, so it does not fetch an expired
-  damaged segment before that entry. `Backfill.FetchesADamagedSegmentBeforeArchivedEntries` is expected to fail. Adding each such
-  segment's end to `archive-gaps` would take a trusted position from a file that the log's chain has not verified.

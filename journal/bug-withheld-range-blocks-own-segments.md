@@ -7,5 +7,6 @@
 - **Fix:** It also tries them after any failed attempt, once for each range, without changing the peers' turns.
 - **Remaining:** Without such segments, `backfilling` stays true until retention needs no older entry. The replica cannot
   tell a false range beside a true denial from a delayed range beside a false denial, and ending the backfill in the
-  second case would let `wait-healthy` pass without the retained entries.
+  second case would let `wait-healthy` pass without the retained entries. `Backfill.EndsIfOnlyAFaultyPeerNamesARange`
+  is expected to fail.
 - **Test:** `Backfill.UsesItsOwnSegmentsIfAPeerWithholdsItsRange`. It was not run on real processes.

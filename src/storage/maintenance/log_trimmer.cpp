@@ -157,12 +157,22 @@ bool LogTrimmer::start_archiving(const std::optional<Removal>& removal) {
   return false;
 }
 
+void LogTrimmer::record_archive_gaps(const Removal& removal) {
+  if (options_->retention.archive_command.empty()) return;
+  const protocol::LogTip start = catalog_->get_log_start();
+  if (removal.start != start && has_archive_gap_at_start()) gaps_.add_end(start);
+  const std::deque<ClosedSegment>& segments = policy_.get_segments();
+  const SegmentId next = removal.segment_count < segments.size()
+                             ? segments[removal.segment_count].id
+                             : make_segment_id(removal.start);
+  const protocol::LogIndex index{get_value(next.first_index) - 1};
+  if (next == make_segment_id(start) || record_.contains_range({index, index})) return;
+  if (const auto end = find_segment_parent(*catalog_, next)) gaps_.add_end(*end);
+}
+
 // Readers and a restart learn the new start before any file is missing.
 void LogTrimmer::remove_segments(const Removal& removal) {
-  if (const protocol::LogTip start = catalog_->get_log_start();
-      removal.start != start && has_archive_gap_at_start()) {
-    gaps_.add_end(start);
-  }
+  record_archive_gaps(removal);
   write_log_start(options_->data_directory, removal.start);
   catalog_->set_log_start(removal.start);
   for (std::size_t index = 0; index < removal.segment_count; ++index) {

@@ -65,6 +65,9 @@ class LogTrimmer {
   [[nodiscard]] protocol::LogIndex get_last_trimmable_index() const;
   // Whether the archive may lack the entry before the log's start.
   [[nodiscard]] bool has_archive_gap_at_start() const;
+  // Lets a backfill fetch the unarchived entries before the log's start, or at the end of
+  // `removal`.
+  void record_archive_gaps(const Removal& removal);
   std::optional<Removal> plan_removal(MonotonicTime now);
   // Starts archiving the oldest segment that `removal` needs, or without one, that a closed day
   // needs. Returns false if there is none.

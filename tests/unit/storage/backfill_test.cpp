@@ -7,6 +7,7 @@
 #include "protocol/peer_messages.h"
 #include "storage/archive/archive_verification.h"
 #include "storage/format/envelope.h"
+#include "storage/format/state_files.h"
 #include "storage/segments/log_start.h"
 #include "storage/segments/segment_verification.h"
 #include "unit/storage/test_replica.h"
@@ -76,8 +77,8 @@ class Backfill : public testing::Test {
     }
   }
 
-  // The peers name three ranges, and are then silent until the log's start has risen.
-  void trim_during_stall() {
+  // Restarts replica 0 with retention and an archive, and extends its log beyond the size limit.
+  void start_archiving_log() {
     std::filesystem::create_directory(get_archive_path());
     replicas[0].options.retention.bytes = 30 * 1024;
     replicas[0].options.retention.archive_command = "cp \"$1\" " + get_archive_path().string();
@@ -86,6 +87,11 @@ class Backfill : public testing::Test {
       replicas[0].write_blocks(10);
       replicas[0].write_certified_checkpoint();
     }
+  }
+
+  // The peers name three ranges, and are then silent until the log's start has risen.
+  void trim_during_stall() {
+    start_archiving_log();
     filter_response = [range_count = 3](std::size_t, std::uint64_t batch_number,
                                         ByteVector&) mutable {
       return batch_number != 0 || --range_count >= 0;
@@ -322,18 +328,33 @@ TEST_F(Backfill, CommandForADamagedSegmentDoesNotFinishItsReplacement) {
   }
 }
 
-// Expected to fail: a backfill for the archive ends at the first archived entry that it reaches.
 TEST_F(Backfill, FetchesADamagedSegmentBeforeArchivedEntries) {
   flip_bit(replicas[0].list_segment_paths().front(), kBlockAlignment + 20);
   trim_during_stall();
   filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return true; };
-  run_until([&] {
-    return get_archived_range().first < log.get_tip(20).next_index &&
-           !get_storage().is_backfilling() &&
-           list_segments(replicas[0].options.data_directory).front().first_index ==
-               get_storage().get_status().first_index;
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_archived_range().first, LogIndex{1}), "LogIndex{1}");
+  expect_whole_archive();
+}
+
+TEST_F(Backfill, FetchesASegmentOfTheOriginalLogThatExpiredUnrepaired) {
+  run_backfill();
+  replace_file_durably(get_original_log_marker_path(replicas[0].options.data_directory), {});
+  flip_bit(replicas[0].list_segment_paths()[1], kBlockAlignment + 20);
+  filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return false; };
+  start_archiving_log();
+  run_until([&] { return get_archived_range().last >= log.get_tip(kBatchCount).next_index; });
+  ASSERT_GT(get_archived_range().first, LogIndex{1});
+  filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return true; };
+  expect_whole_archive();
+}
+
+// Expected to fail: the replica cannot tell this from a slow peer 1 beside a false denial.
+TEST_F(Backfill, EndsIfOnlyAFaultyPeerNamesARange) {
+  filter_response = [](std::size_t source, std::uint64_t batch_number, ByteVector& records) {
+    if (source == 2) records.clear();
+    return batch_number == 0;
+  };
+  run_backfill();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_storage().is_backfilling()), "is_backfilling");
 }
 
 TEST_F(Backfill, ArchiveIsCompletedAfterATrimAndRestarts) {
