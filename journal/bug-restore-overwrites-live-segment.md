@@ -7,3 +7,17 @@
   now in `segments/`, because it cannot cross volumes. Files that 0.3.0 archived keep their names, and need `cp -n`.
 - **Test:** `test_restoring_an_interrupted_copy_keeps_the_live_segment` in `tests/cluster/test_archive_chain.py`. Its
   case with `cp -f` and a name of 0.3.0 is expected to fail.
+
+No slotlog process runs during the copy, so only the files themselves could resist it. Four protections were tried with GNU `cp`
+on a plain file. The table shows whether its contents survived under any name:
+
+| Protection | `cp` | `cp -f` | Either, as root |
+|---|---|---|---|
+| A second hard link | No | No | No |
+| A symbolic link as the name | No | No | No |
+| Mode 0400 | Yes | No | No |
+| Mode 0400 and a second hard link | Yes | Yes | No |
+
+Mode 0400 also passes to the archived copy, so a repeated `archive_command` with `cp` failed with `EACCES`, which would stop
+retention. A second copy of each segment doubles the disk space. Live segments with names that 0.3.0 never used would fix it.
+That changes the directory's format for every tool and for the operator's scripts, and was not built.

@@ -241,6 +241,24 @@ TEST_F(RefusalTest, ChownDoesNotHideAForeignSegment) {
   }
 }
 
+// The segments then appear to be written in log order between the mark and the newest table.
+TEST_F(RefusalTest, CopyOverAllFilesDoesNotHideAForeignSegment) {
+  write_foreign_files();
+  while (replica.list_segment_paths().size() < 6) replica.write_blocks(20);
+  replica.write_checkpoint();
+  replica.shut_down();
+  auto files = read_files(replica.options.data_directory);
+  files[replica.list_segment_paths()[0]] = read_whole_file(other.list_segment_paths()[0]).value();
+  for (const std::string_view pattern : {"/segments-checked.", "/segments/", "/checkpoints/"}) {
+    wait_for_later_file_time();
+    for (const auto& [path, contents] : files) {
+      if (path.string().find(pattern) == std::string::npos) continue;
+      File(path, O_WRONLY | O_TRUNC).write_at(0, contents);
+    }
+  }
+  expect_refusal("belongs to another cluster");
+}
+
 TEST_F(RefusalTest, DirectoryOfAnotherReplicaEvenWithADamagedState) {
   replica.shut_down();
   replica.options.owner.replica = ReplicaId{1};
