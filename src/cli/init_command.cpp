@@ -7,6 +7,8 @@
 #include "base/errors.h"
 #include "cli/command.h"
 #include "config/config_file.h"
+#include "config/layout.h"
+#include "storage/segments/log_start.h"
 
 namespace slotlog::cli {
 namespace {
@@ -87,6 +89,16 @@ class InitCommand final : public Command {
         "higher index is lost.\nThe old nodes must never run again. Give the new cluster.toml to "
         "every client.\n",
         config.generation, directory_.string(), config.generation_first_indexes.back() - 1);
+    const protocol::LogTip start =
+        storage::read_log_start(config::get_data_directory(config, {link::Role::kReplica, 0}));
+    if (get_value(start.next_index) > 1) {
+      std::cerr << fmt::format(
+          "warning: the log starts at index {}, so engines run only from a snapshot with an index "
+          "from {} to {}. If you have none, start no node: add the archived segments from index 1 "
+          "to the copy, and run init again in an empty directory.\n",
+          get_value(start.next_index), get_value(get_last_index(start)),
+          config.generation_first_indexes.back() - 1);
+    }
     if (plan_.predecessor->settings.has_retention() && !config.settings.has_retention()) {
       std::cerr << "Retention is off. Set its limits again once the engines have a snapshot.\n";
     }

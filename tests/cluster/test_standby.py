@@ -23,14 +23,20 @@ from harness.waiting import wait_until
 ONLY_SHM = pytest.mark.parametrize("transport", ["shm"])
 
 
-def continue_at_second_site(cluster: Cluster, copy: Path, *arguments: object) -> None:
-    """Destroys the nodes and their disks. `cluster` then names the new cluster."""
+def continue_at_second_site(cluster: Cluster, copy: Path, *arguments: object) -> str:
+    """Destroys the nodes and their disks. `cluster` then names the new cluster.
+
+    Returns the stderr of `init`.
+    """
     cluster.cut_power(*cluster.nodes)
     for node in NODES:
         shutil.rmtree(cluster.directory / node)
         (cluster.directory / "keys" / f"{node}.key").unlink()
     predecessor, cluster.directory = cluster.directory, cluster.directory.parent / "second-site"
-    cluster.read_output("init", "--from-cluster", predecessor, "--from-archive", copy, *arguments)
+    result = cluster.run_command("init", "--from-cluster", predecessor, "--from-archive", copy,
+                                 *arguments)
+    assert result.returncode == 0, result.stderr
+    return result.stderr
 
 
 @pytest.mark.smoke
@@ -207,7 +213,8 @@ def test_a_copy_of_a_trimmed_log_can_be_completed(cluster: Cluster, tmp_path: Pa
     assert read_report(standby)["restorable"] and standby.terminate() == 0
     log = read_entries(cluster, "--archive", copy)
 
-    continue_at_second_site(cluster, copy)
+    warning = f"a snapshot with an index from {log[0]['index'] - 1} to {log[-1]['index']}."
+    assert (warning in continue_at_second_site(cluster, copy)) == (missing_part == "checkpoints")
     cluster.start_nodes(*NODES)
     cluster.commit_orders(10)
     assert cluster.read_log(1)[:len(log)] == log
@@ -252,6 +259,39 @@ def test_engines_continue_at_the_second_site(cluster: Cluster, tmp_path: Path,
     enter_orders(range(50, 100))
     assert read_state(engines[1], 104, 100) == read_state(engines[2], 104, 100) != state
     assert ("restored snapshot" in engines[1].read_stderr()) == has_snapshots
+
+
+class MissingSnapshotError(AssertionError):
+    """An engine has neither a snapshot nor the start of the log."""
+
+
+@ONLY_SHM
+@pytest.mark.xfail(reason="a standby copies no snapshots", raises=MissingSnapshotError, strict=True)
+def test_engines_continue_from_a_copy_of_a_trimmed_log(cluster: Cluster, tmp_path: Path) -> None:
+    def start_engines() -> list[Process]:
+        return [start_engine(cluster, replica_id, "--snapshot-interval", 200, "--report-interval",
+                             50) for replica_id in range(3)]
+
+    start_archiving_cluster(cluster, tmp_path / "archive")
+    engines = start_engines()
+    wait_until(lambda: all(engine.read_stdout() for engine in engines), "the engines have started")
+    wait_until_trimmed(cluster, 500)
+    copy = tmp_path / "copy"
+    cluster.stop_nodes("replica-0")
+    shutil.copytree(cluster.get_data_directory("replica-0") / "checkpoints", copy / "checkpoints")
+    cluster.start_nodes("replica-0")
+    standby = start_standby(cluster, copy)
+    wait_until_copied(cluster, standby)
+    for process in (standby, *engines):
+        assert process.terminate() == 0
+
+    continue_at_second_site(cluster, copy)
+    cluster.start_nodes(*NODES)
+    engine = start_engines()[0]
+    wait_until(lambda: re.search("restored snapshot|has trimmed index 1", engine.read_stderr()),
+               "the engine has a snapshot or reports its absence")
+    if "restored snapshot" not in engine.read_stderr():
+        raise MissingSnapshotError(engine.read_stderr())
 
 
 @ONLY_SHM
