@@ -56,7 +56,7 @@ bool FirmLink::has_skipped_gap() const {
 std::size_t FirmLink::read_requests(MonotonicTime now, ring::ReadBuffer& read_buffer) {
   std::size_t request_count = 0;
   for (; request_count < kRequestsPerPass && link_->has_input(); ++request_count) {
-    if (!gate_->may_send_requests(owner_firm_, now)) break;
+    if (!gate_->may_send_requests(owner_firm_, usage_, now)) break;
     const std::optional<ByteSpan> record = link_->receive(read_buffer);
     check_lost_requests();
     if (!record || is_broken_) break;
@@ -98,8 +98,8 @@ void FirmLink::handle_request(const OpenOutput& request, MonotonicTime now) {
 }
 
 void FirmLink::admit_deferred_request(Stream& stream, MonotonicTime now) {
-  stream.permit =
-      gate_->admit_stream(*stream.deferred_request, owner_firm_, link_->get_channel_binding(), now);
+  stream.permit = gate_->admit_stream(*stream.deferred_request, owner_firm_, usage_,
+                                      link_->get_channel_binding(), now);
   if (stream.permit) stream.deferred_request = nullptr;
 }
 

@@ -75,6 +75,7 @@ class FirmLink {
   // of a stream.
   std::uint32_t owner_firm_;
   crypto::PublicKey owner_key_;
+  StreamGate::LinkUsage usage_;
   bool is_broken_ = false;
   protocol::EngineState sent_state_ = protocol::EngineState::kUnreachable;
   MonotonicTime heartbeat_time_{};
