@@ -63,6 +63,8 @@ void OutputConnection::advance_login(MonotonicTime now) try {
     if (const auto day = reader_->get_day(stream_)) select_day(*day, last_sequence);
     return;
   }
+  // After a close, `last_sequence` also counts the next day's messages.
+  if (const auto day = reader_->get_day(stream_); day && !confirm_sequence(*day)) return;
   // The engines may be replaying the log. Starting earlier than requested would repeat messages,
   // and accepting a wrong request would hide the messages before it.
   if (reader_->get_next_sequence(stream_) - 1 > std::max(last_sequence, sequence_offset_)) return;
@@ -96,20 +98,30 @@ void OutputConnection::select_day(const OutputDay& current_day, std::uint64_t la
   day_number_ = current_day.number - (is_current ? 0 : 1);
   sequence_offset_ =
       (is_current ? current_day.first_sequence : current_day.previous_first_sequence) - 1;
-  const std::uint64_t message_count = current_day.first_sequence - 1 - sequence_offset_;
   if (request_.sequence == 0) {
     is_at_latest_message_ = true;
     // One of the first two engines to answer may lag behind what the firm has already seen.
     const std::uint64_t newest_sequence =
         is_current ? std::max(last_sequence, *sent_sequence_) : current_day.first_sequence - 1;
     request_.sequence = std::max(newest_sequence, sequence_offset_ + 1) - sequence_offset_;
-  } else if (!is_current && request_.sequence - 1 > message_count) {
-    return close_connection(fmt::format("the requested sequence is {}, but the session ended at {}",
-                                        request_.sequence, message_count));
   }
+  if (!confirm_sequence(current_day)) return;
   peer_->is_day_closed.store(!is_current);
   reopen_stream(std::min(request_.sequence, kUnreachedSequence) + sequence_offset_);
   state_ = State::kOpeningStream;
+}
+
+bool OutputConnection::confirm_sequence(const OutputDay& current_day) {
+  if (current_day.number <= day_number_) return true;
+  const std::uint64_t message_count = current_day.first_sequence - 1 - sequence_offset_;
+  if (current_day.number > day_number_ + 1) {
+    close_connection("the current session is " +
+                     request_.session_names->get_name(current_day.number));
+  } else if (request_.sequence - 1 > message_count) {
+    close_connection(fmt::format("the requested sequence is {}, but the session ended at {}",
+                                 request_.sequence, message_count));
+  }
+  return !is_closed();
 }
 
 std::string OutputConnection::explain_login_delay() const {

@@ -69,6 +69,8 @@ class OutputConnection {
   [[nodiscard]] OutputStreamHandle open_paused_stream(std::uint64_t from_sequence);
   void reopen_stream(std::uint64_t from_sequence);
   void select_day(const OutputDay& current_day, std::uint64_t last_sequence);
+  // Rejects the login and returns false if its day has closed before the requested sequence.
+  bool confirm_sequence(const OutputDay& current_day);
   [[nodiscard]] std::string explain_login_delay() const;
   void append_control_packets(MonotonicTime now);
   void append_notice();

@@ -8,7 +8,7 @@ from harness.audit import read_entries
 from harness.cluster import REPLICA_IDS, Cluster
 from harness.engines import start_engine, start_engines
 from harness.gateway import Connection, Gateway, format_login, format_packet
-from harness.gateway_steps import create_gateway, wait_for_delivery
+from harness.gateway_steps import add_user, create_gateway, enter_order, log_in, wait_for_delivery
 from harness.process import Process
 from harness.waiting import wait_until
 
@@ -107,3 +107,17 @@ def test_replayed_close_does_not_end_the_day_of_a_waiting_login(
     time.sleep(1)
     cluster.start_nodes(*replicas)
     check_result(cluster, gateway, connection, expected_day=2)
+
+
+def test_next_days_messages_do_not_satisfy_a_login_beyond_the_end(
+        cluster: Cluster, gateway: Gateway) -> None:
+    other_request = add_user(cluster, "OTHER", 0)
+    connection = gateway.request_login(firm=0, sequence=2)
+    wait_for_delivery(connection)
+    time.sleep(1)
+    cluster.read_output("close-day")
+    other_connection = log_in(gateway, other_request)
+    enter_order(other_connection, 1)
+    assert connection.read_packet() == (
+        b"+", b"the requested sequence is 2, but the session ended at 0")
+    assert connection.read_packet() == (b"J", b"S")
