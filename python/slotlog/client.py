@@ -153,7 +153,7 @@ class Client(NativeObject[Outcome]):
         result = _submit_batch(self._handle, session, data, sizes.tobytes(), len(sizes),
                                check_unsigned("first_user_data", first_user_data, 64),
                                byref(accepted_count))
-        if result and result != _BACK_PRESSURE and not accepted_count.value:
+        if not self._handle or (result and result != _BACK_PRESSURE and not accepted_count.value):
             self._raise_error(result)
         return accepted_count.value
 

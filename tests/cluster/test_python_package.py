@@ -145,6 +145,8 @@ def test_invalid_arguments_raise_errors(cluster: Cluster) -> None:
         assert "fewer than two replicas" in client.explain_refusal(sessions[0])
     with pytest.raises(slotlog.InputError, match="the Client is closed"):
         client.wait()
+    with pytest.raises(slotlog.InputError, match="the Client is closed"):
+        client.submit_batch(sessions[0], [])
 
 
 @pytest.mark.parametrize("transport", ["shm"])
