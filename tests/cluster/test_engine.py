@@ -219,6 +219,31 @@ def test_engines_continue_after_two_replicas_trimmed_without_them(cluster: Clust
     exchange.wait_for_equal_states(*REPLICA_IDS)
 
 
+class EngineStateError(AssertionError):
+    """`status` shows another state than the engine's."""
+
+
+@ONLY_SHM
+@pytest.mark.xfail(reason="it has no subscription on which to report", raises=EngineStateError,
+                   strict=True)
+def test_engine_without_its_next_entry_is_shown_as_lagging(cluster: Cluster) -> None:
+    cluster.start(**RETENTION)
+
+    def is_trimmed() -> bool:
+        cluster.commit_orders(50, payload_size=1000)
+        return all(cluster.get_replica_status(host_id)["first_index"] > 1
+                   for host_id in REPLICA_IDS)
+
+    wait_until(is_trimmed, "the replicas have trimmed index 1")
+    exchange = Exchange(cluster)
+    exchange.start_engines(0)
+    wait_until(lambda: "has trimmed index 1" in exchange.engines[0].read_stderr(),
+               "engine-0 waits for index 1")
+    states = {cluster.get_status()["engines"][0]["state"] for _ in range(20)}
+    if states - {"unknown"} != {"lagging"}:
+        raise EngineStateError(states)
+
+
 @pytest.mark.parametrize("transport, host_groups, damages_index_file", [
     ("shm", [(0,), (1,), (2,)], False), ("network", [(0,), (1,), (2,)], False),
     ("shm", [(1,), (0,)], True), ("shm", [(0, 1)], False), ("network", [(0, 1)], False)])
