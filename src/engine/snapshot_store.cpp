@@ -33,6 +33,8 @@ constexpr std::string_view kDivergedExtension = ".diverged";
 // A copy of the header of the highest snapshot that was ever stored.
 constexpr std::string_view kLatestCertificateName = "latest-certificate";
 constexpr std::size_t kKeptSnapshotCount = 2;
+// The last legacy index if 0.3.0 never ran the engines.
+constexpr LogIndex kNeverReplayedIndex{UINT64_MAX};
 
 // A file is this in an envelope, and then the snapshot. The signatures are not checked again,
 // because a signer's key may have been replaced since.
@@ -199,7 +201,7 @@ void SnapshotStore::clear_divergence_index() {
 std::optional<LogIndex> SnapshotStore::infer_last_legacy_index() const {
   const std::optional<std::uint64_t> output_index = find_last_legacy_output_index(*context_);
   if (!std::filesystem::exists(get_path(LogIndex{}))) {
-    return output_index ? std::optional(LogIndex{UINT64_MAX}) : std::nullopt;
+    return output_index ? std::optional(kNeverReplayedIndex) : std::nullopt;
   }
   std::uint64_t last_index = output_index.value_or(0);
   for (const std::uint64_t number : list_file_indexes(directory_, kExtension)) {
@@ -228,11 +230,16 @@ void SnapshotStore::store_last_legacy_index(LogIndex index) {
   replace_file_durably(make_indexed_path(directory_, get_value(index), kLegacyExtension), {});
   std::filesystem::remove(directory_ / kUnknownLegacyName);
   last_legacy_index_ = index;
+  if (index == kNeverReplayedIndex) write_format_marker();
 }
 
 // Snapshot 0 is only a header. Every release reads it first, and stops at a later format version.
 void SnapshotStore::write_format_marker() const {
-  replace_file_durably(get_path(LogIndex{}), encode_header(*context_, {}));
+  SnapshotCertificate certificate;
+  // Release 0.3.0 would replay the legacy entries by its own rules. It refuses an index other than
+  // 0.
+  if (last_legacy_index_ == kNeverReplayedIndex) certificate.snapshot.index = kNeverReplayedIndex;
+  replace_file_durably(get_path(LogIndex{}), encode_header(*context_, certificate));
 }
 
 void SnapshotStore::record_verified_output(const SnapshotCertificate& certificate) {
@@ -316,7 +323,8 @@ std::filesystem::path SnapshotStore::get_path(LogIndex index) const {
 
 std::optional<SnapshotCertificate> SnapshotStore::read_certificate(LogIndex index) const {
   const std::optional<SnapshotCertificate> certificate = read_header(*context_, get_path(index));
-  if (certificate && get_index(*certificate) != index) {
+  if (certificate && get_index(*certificate) != index &&
+      (index != LogIndex{} || get_index(*certificate) != kNeverReplayedIndex)) {
     throw InputError(fmt::format("{} holds snapshot {}, expected {}", get_path(index).string(),
                                  get_value(get_index(*certificate)), get_value(index)));
   }

@@ -54,6 +54,22 @@ def test_wiped_engine_keeps_delivered_output(cluster: Cluster, version: str) -> 
     assert read_firm_output(exchange) == delivered
 
 
+@pytest.mark.parametrize("transport", ["shm"])
+@pytest.mark.parametrize("version", VERSIONS)
+def test_release_0_3_can_open_only_engines_that_it_has_replayed(cluster: Cluster,
+                                                                version: str) -> None:
+    """Release 0.3.0 exits with 2 unless the header of snapshot 0 has index 0."""
+    delivered = start_upgraded_cluster(cluster, version)
+    exchange = Exchange(cluster)
+    shutil.rmtree(exchange.get_directory(2))
+    for _ in range(2):
+        assert read_firm_output(exchange) == delivered
+        for engine_id in REPLICA_IDS:
+            path = exchange.get_directory(engine_id) / f"snapshots/{0:020}.snapshot"
+            # The envelope and the cluster id precede the index.
+            assert (path.read_bytes()[32:40] == bytes(8)) == (version != "0.2.0")
+
+
 def delete_output(exchange: Exchange, *engine_ids: int) -> None:
     for engine_id in engine_ids:
         for path in (exchange.get_directory(engine_id) / "output").iterdir():
