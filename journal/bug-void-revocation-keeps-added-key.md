@@ -10,6 +10,8 @@
   firm with an unusable key, since a revoked id without a key blocked `add-firm` in a successor.
 - **First attempt:** Both commands left markers in `keys/`, from which `recover` replaced the key. That missed a recovery in another
   directory, and was removed.
+- **Regression:** An independent test of the fix, by a model, found that a quote in the comment hid the mark. The parser now looks for the key
+  before the `#`.
 - **Cost:** After a void `add-firm`, the firm is refused until the command is repeated.
 - **Test:** `test_void_addition_and_revocation_leave_no_valid_key` and `test_void_revocation_from_another_directory_is_repeated` in
   `tests/cluster/test_repeated_key_commands.py`, and `ConfigFile.CommentMarksOnlyTheFirmKeyBeforeIt`.

@@ -111,6 +111,12 @@ void adopt_pending_key(const config::ClusterConfig& config, const link::PeerIden
   sync_path(pending_path.parent_path());
 }
 
+void remove_unused_pending_key(const config::ClusterConfig& config,
+                               const link::PeerIdentity& identity) {
+  const fs::path path = get_pending_key_path(config, identity);
+  if (fs::exists(path) && find_key_file(config, identity) != path) remove_file_durably(path);
+}
+
 crypto::SecretKey generate_key_file(const fs::path& path) {
   if (fs::exists(path)) {
     throw InputError(path.string() + " exists, and a key file is never overwritten");
@@ -168,10 +174,9 @@ void KeyChange::save_files() const {
     }
     fs::rename(get_pending_path(), path);
     sync_path(path.parent_path());
-  } else if (fs::exists(get_pending_path()) &&
-             find_key_file(config_, identity_) != get_pending_path()) {
+  } else {
     // An interrupted run may have committed that key. The next rotation must not restore it.
-    remove_file_durably(get_pending_path());
+    remove_unused_pending_key(config_, identity_);
   }
   if (!fs::exists(marker_path)) return;
   install_shutdown_handler();

@@ -53,6 +53,10 @@ std::optional<std::filesystem::path> find_key_file(const config::ClusterConfig& 
 void adopt_pending_key(const config::ClusterConfig& config, const link::PeerIdentity& identity,
                        bool is_addition);
 
+// Deletes the pending file of `identity` unless it has the key in `config`.
+void remove_unused_pending_key(const config::ClusterConfig& config,
+                               const link::PeerIdentity& identity);
+
 // Creates the key file `path` durably. Throws InputError if it exists.
 crypto::SecretKey generate_key_file(const std::filesystem::path& path);
 

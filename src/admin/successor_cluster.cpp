@@ -106,10 +106,12 @@ void apply_logged_keys(const protocol::Registry& registry, ClusterConfig& config
   }
 }
 
-// An interrupted key command may have committed its key, or saved it in cluster.toml.
+// An interrupted key command may have committed its key, or saved it in cluster.toml. A node's
+// pending key belongs to the predecessor, so a later command must not install it.
 void adopt_pending_keys(const ClusterConfig& predecessor, const ClusterConfig& config) {
   for (const link::PeerIdentity& identity : config::list_identities(config)) {
     adopt_pending_key(config, identity, !predecessor.find_public_key(identity));
+    if (!config::find_key_owner(identity)) remove_unused_pending_key(config, identity);
   }
 }
 

@@ -127,9 +127,8 @@ std::set<std::uint32_t> read_added_firms(std::string_view text,
   std::set<crypto::PublicKey> marked_keys;
   std::istringstream lines{std::string(text)};
   for (std::string line; std::getline(lines, line);) {
-    const std::size_t comment_offset = line.find(kAddedFirmComment);
-    if (comment_offset == std::string::npos) continue;
-    const std::size_t quote_offset = line.find_last_of("\"'", comment_offset);
+    if (line.find(kAddedFirmComment) == std::string::npos) continue;
+    const std::size_t quote_offset = line.find_last_of("\"'", line.find('#'));
     crypto::PublicKey key;
     if (quote_offset != std::string::npos && quote_offset >= kDigitCount &&
         decode_hex(line.substr(quote_offset - kDigitCount, kDigitCount), key)) {

@@ -80,6 +80,23 @@ def test_successor_has_the_keys_of_interrupted_commands(cluster: Cluster, tmp_pa
     assert not list(cluster.directory.glob("keys/*.new"))
 
 
+def test_successor_does_not_reuse_the_pending_key_of_a_node(cluster: Cluster,
+                                                            tmp_path: Path) -> None:
+    cluster.start()
+    cluster.commit_orders(1)
+    wait_until_durable(cluster)
+    kill_after_config_replacement(cluster, "rotate-key", "engine-1")
+    abandoned_key = cluster.read_config()["engine_keys"][1]
+    cluster.stop_nodes(*reversed(NODES))
+    archive = cluster.get_data_directory("replica-0") / "segments"
+    predecessor_directory, cluster.directory = cluster.directory, tmp_path / "successor"
+    cluster.read_output("init", "--from-cluster", predecessor_directory, "--from-archive", archive)
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    cluster.read_output("rotate-key", "engine-1")
+    assert cluster.read_config()["engine_keys"][1] != abandoned_key
+
+
 @contextmanager
 def make_commands_void(cluster: Cluster) -> Iterator[None]:
     """Recovers the running cluster to its state before the block, and leaves it stopped."""

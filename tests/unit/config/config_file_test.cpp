@@ -75,6 +75,7 @@ TEST(ConfigFile, CommentMarksOnlyTheFirmKeyBeforeIt) {
   for (const std::string& variant :
        {text, replace_all_copy(text, "\n", "\r\n"), replace_all_copy(text, "\"", "'"),
         replace_all_copy(text, " # 0\n", ""),
+        replace_first_copy(text, comment, " O'Neil \"#2\"" + comment),
         replace_first_copy(text, "# 1\n", "# 1\n#" + comment + "\n"),
         replace_first_copy(text, "# 0\n", "# 0" + comment + "\n")}) {
     EXPECT_EQ(parse_cluster_config(variant), config);
