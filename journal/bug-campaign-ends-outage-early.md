@@ -10,8 +10,11 @@ process has about 100 `Client` objects. Their 1,800 links took 1.3 s to open on 
 refuses, as documented. The limit was thus the harness's own delay: refusals 3 s after the restart passed if the engines were slow.
 The load also ended with the outage, so later refusals could not be seen.
 
-**Fix.** Refusals must end within 1 s of the first full view, however long the harness takes, and the load runs for 1.25 s after
-the outage. This permits refusals that the old check reported when the engines caught up in under 1 s, and reports those that it
-permitted when they took longer. The latency limit is unchanged, and now also covers the orders after the outage.
+**Fix.** A firm that has yet to reconnect may continue its refusals past the outage's end, but none may begin. All refusals must end within
+1 s after the harness has seen a full view, however long the engines take, and the load runs for 1.25 s after the outage. So the check permits
+one kind of refusal that the old one reported, and reports later ones that it permitted or could not see. The latency limit is
+unchanged, and now also covers the orders after the outage.
+
+A first version excused every refusal in that second. A review by another model found it less strict, and proposed this rule.
 
 **Test.** `test_refusal_is_permitted_only_until_the_outage_limit`.

@@ -26,7 +26,7 @@ from harness.process import Process
 from harness.waiting import wait_until
 
 ATTACK_SECONDS = 1.0
-# From the first full view after an outage until no client may refuse an order.
+# From the sight of a full view after an outage until no client may refuse an order.
 MAX_RECONNECTION_SECONDS = 1.0
 RATE_PER_CLIENT_PROCESS = 250_000
 CRASHING_FIRM_COUNT = 4

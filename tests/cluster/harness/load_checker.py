@@ -158,6 +158,19 @@ def _check_session_order(orders: Array, unacknowledged: Array) -> list[str]:
     return _report_firms("reordering: an order overtook its predecessor", orders, has_overtaken)
 
 
+def _find_continued_refusals(orders: Array, time_ns: int) -> Array:
+    """Marks each firm's unbroken run of refusals from its last order before `time_ns`."""
+    is_refused = orders["status"] == Status.REFUSED
+    is_later = orders["schedule_time_ns"] >= time_ns
+    is_continued = np.zeros(len(orders), bool)
+    for firm in np.unique(orders["firm"][is_refused & is_later]):
+        numbers = np.flatnonzero(orders["firm"] == firm)
+        if (earlier_count := np.count_nonzero(~is_later[numbers])) > 0:
+            numbers = numbers[earlier_count - 1:]
+            is_continued[numbers] = np.logical_and.accumulate(is_refused[numbers])
+    return is_continued
+
+
 def _check_availability(orders: Array, faults: list[Fault], max_latency_seconds: float,
                         has_crashed: bool) -> Iterator[str]:
     """Outside of an outage, every order of every firm commits within `max_latency_seconds`."""
@@ -171,8 +184,8 @@ def _check_availability(orders: Array, faults: list[Fault], max_latency_seconds:
         if fault.kind == "tolerated":
             continue
         overlaps = (orders["schedule_time_ns"] < fault.end_ns) & (end_times > fault.start_ns)
-        refusal_end_ns = fault.refusal_end_ns or fault.end_ns
-        is_in_outage |= (orders["schedule_time_ns"] < refusal_end_ns) & (end_times > fault.start_ns)
+        is_in_outage |= ((overlaps | _find_continued_refusals(orders, fault.end_ns))
+                         & (orders["schedule_time_ns"] < (fault.refusal_end_ns or fault.end_ns)))
         start_times[overlaps] = np.maximum(start_times[overlaps], fault.end_ns)
         if fault.kind == "no quorum":
             yield from _report_firms("quorum: an order committed without one", orders, is_committed

@@ -35,7 +35,7 @@ class Fault:
     start_ns: int
     end_ns: int
     kind: Literal["tolerated", "outage", "no quorum"] = "tolerated"
-    # If set, an outage permits refusals until this time instead of `end_ns`.
+    # If set, refusals must end by then. After `end_ns`, a firm may only continue its refusals.
     refusal_end_ns: int | None = None
 
 
