@@ -11,3 +11,5 @@
   With one firm per lane, no behavior of the adversary raised a median latency in the simulator, and the longest wait rose in two
   of 236 runs by over 1 ms: from 9 to 18 ms, and from 23 to 32 ms.
 - **Test:** `LatencyBound.OnlyFirmOfALaneThatDelaysItsOrdersCausesNoViewChange`. `LeaderThatDelaysTheCutsOfTheOnlyFirmIsReplaced` bounds the cost.
+  At load averages near 80, the cluster test with four lanes failed 10 of 16 runs before this fix and 5 of 16 after it. In 20 traced runs after it, three
+  failed: one from blocks that took 12 ms, and two from [slow verification](bug-slow-verification-changes-view.md).

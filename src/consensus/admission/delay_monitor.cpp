@@ -79,11 +79,15 @@ void DelayMonitor::sample_pending_orders() {
   }
 }
 
-// The peers need time to verify the signature.
-void DelayMonitor::note_signed_order(SessionId session, std::uint64_t sequence) {
+// The peers need time to verify the signature, as this replica did. Samples end in order, so the
+// allowance has a limit.
+void DelayMonitor::note_signed_order(SessionId session, std::uint64_t sequence,
+                                     Duration verification_time) {
+  const Duration allowance =
+      std::max(context_.delay_threshold / 2, std::min(verification_time, context_.failure_timeout));
   if (sequence == 0) return;
   signed_scores_.samples.push_back(
-      {session, sequence, context_.get_time() + context_.delay_threshold * 3 / 2});
+      {session, sequence, context_.get_time() + context_.delay_threshold + allowance});
 }
 
 std::span<const SessionSlot> DelayMonitor::finish_samples(Duration commit_wait) {

@@ -32,8 +32,9 @@ class DelayMonitor {
       sample_order(order.session, order.sequence);
     }
   }
-  // This replica forwards a signed resend that ends with this order.
-  void note_signed_order(SessionId session, std::uint64_t sequence);
+  // This replica forwards a signed resend that ends with this order, and took
+  // `verification_time` to verify it.
+  void note_signed_order(SessionId session, std::uint64_t sequence, Duration verification_time);
   // Evaluates the due samples and reports a slow member. Returns the sessions that should sign.
   // `commit_wait` is LaneLog::get_commit_wait().
   std::span<const SessionSlot> finish_samples(Duration commit_wait);

@@ -108,6 +108,7 @@ void SignedResends::request_verifications() {
     }
     const VerificationId id{++verification_count_};
     verifications_.emplace(id, resend);
+    resend->request_time = context_.get_time();
     context_.environment.request_verification(id, resend->message);
   }
 }
@@ -126,6 +127,7 @@ void SignedResends::handle_verification(VerificationId id, std::span<const Diges
                          command_count <= context_.table.get_registry().get_command_count());
   }
   if (!charge_resend(resend)) return;
+  resend->verification_time = context_.get_time() - resend->request_time;
   resend->order_digests.assign(order_digests.begin(), order_digests.end());
   // The close must drop these orders even if the client's SessionDay has not reached this replica.
   if (resend->message.last_day.is_present()) {
@@ -224,7 +226,8 @@ void SignedResends::rotate_timed_resends() {
     timed_resends_.push_back({resend, context_.get_time()});
     // While this replica's verifier has a queue, its peers' verifiers probably have one too.
     if (verifications_.empty()) {
-      delays_.note_signed_order(resend->message.session, get_last_sequence(resend->message));
+      delays_.note_signed_order(resend->message.session, get_last_sequence(resend->message),
+                                resend->verification_time);
     }
   }
 }

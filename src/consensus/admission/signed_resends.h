@@ -37,6 +37,9 @@ class SignedResends {
     // Empty until the signature is verified.
     std::vector<Digest> order_digests;
     bool is_requested = false;
+    // When its verification was requested, and how long the result then took.
+    MonotonicTime request_time;
+    Duration verification_time{};
     // Its verification waits for the firm's rate limit.
     bool is_deferred = false;
     // Its firm's bucket was overdrawn before it was charged.

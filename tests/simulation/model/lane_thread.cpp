@@ -161,7 +161,9 @@ void ReplicaProcess::LaneThread::request_verification(consensus::VerificationId 
   Verification result{id,
                       process_.authenticator_.verify_orders(orders).value_or(std::vector<Digest>{}),
                       process_.registry_.get_command_count()};
-  process_.run_in_background(world_.random.draw_duration({}, kMaxBackgroundDelay), [this, result] {
+  const Duration delay = world_.random.draw_duration({}, kMaxBackgroundDelay) +
+                         world_.parameters.extra_verification_time;
+  process_.run_in_background(delay, [this, result] {
     verifications_.push_back(result);
     request_pass();
   });

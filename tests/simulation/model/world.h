@@ -26,6 +26,8 @@ struct ClusterParameters {
                                .max_probation = std::chrono::milliseconds(50)};
   // durability = "disk": write-ahead buffers and memory nodes survive a power loss.
   bool is_buffer_on_disk = false;
+  // Added to each verification of a firm's signature.
+  Duration extra_verification_time{};
   // One sync of a buffer on disk takes from half of this time to all of it.
   Duration max_sync_time = std::chrono::microseconds(200);
   std::size_t buffer_bytes = std::size_t{1} << 20;

@@ -529,6 +529,20 @@ TEST_P(LatencyBound, LeaderThatDelaysTheCutsOfTheOnlyFirmIsReplaced) {
   EXPECT_TRUE(cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 3 * kMinTimeout));
 }
 
+// The omitted follower starts to verify each resend only after its peers have done so.
+TEST_P(LatencyBound, FirmThatOmitsAMemberCausesNoViewChangeWhileEveryVerifierIsSlow) {
+  for (const Duration verification_time : {Duration(300us), Duration(1ms), Duration(3ms)}) {
+    for (const ReplicaId omitted : {kLeader, kOtherFollower}) {
+      parameters_.extra_verification_time = verification_time;
+      start_cluster();
+      start_load();
+      get_network().block_link(cluster_->clients[0].get_address(), make_address(omitted));
+      EXPECT_EQ(measure_load(500ms).view_change_count, 0U)
+          << verification_time / 1us << " us, replica " << +get_value(omitted);
+    }
+  }
+}
+
 // Expected to fail: a lane counts its prompt firms only while fewer than eight are late.
 TEST_P(LatencyBound, EightBusyFirmsOfALaneCauseNoViewChange) {
   parameters_.settings.lane_count = 1;
