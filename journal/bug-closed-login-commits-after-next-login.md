@@ -7,12 +7,14 @@ gateway. The orders committed when the first gateway resumed.
 
 **Cause.** The gateway could not date the other session, and a FIN is also the ordinary end of a batch.
 
-**Fix.** The replicas report the age of the slot's previous open. A login whose FIN has arrived is rejected if that open was another
-process's and two replicas date it after the request's arrival.
+**Open.** One fix was tried and removed. The replicas reported the age of the slot's previous open, and the gateway rejected a login whose FIN had
+arrived if another process had opened the slot after the request's arrival. An independent test of that fix, by a model, found two faults:
 
-**Cost.** None beyond [the query](bug-waiting-login-trades-in-next-day.md). Any open counts as a session, even that of a login which the other gateway then rejected.
+- It dropped ordinary batches, which is worse than the bug. It compared this login's arrival with the other session's open, which is late if that login
+  waited too. A rejected login also logs an open, so two gateways rejected each other's queues: 1 of 60 alternating batches committed, against 33 to 42 without it.
+- It was incomplete. A login that was replaced before the replicas answered consumed the skipped generation, and hid the other session from the next login.
 
-**Open.** Without that proof the orders commit as before: if the open follows the socket's latest input by under about 30 ms, or if one of the first
-two replicas to answer has restarted since or lies.
+A correct rule must compare the arrivals of both requests, at different gateways. The log records neither.
 
-**Test.** `test_ended_login_submits_no_order_after_a_later_session`.
+**Tests.** The case with a FIN of `test_ended_login_submits_no_order_after_a_later_session` is expected to fail.
+`test_closed_batches_at_two_paused_gateways_both_commit` fails with the removed rule.

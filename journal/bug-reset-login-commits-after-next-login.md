@@ -14,7 +14,7 @@ that it accepted before that time.
 lose their orders if they are reset before their sessions open, as all such connections did in 0.3.0. Each logs an empty
 session.
 
-With a FIN in place of the reset, the same rule would drop the first batch after each restart. That case has
-[its own rule](bug-closed-login-commits-after-next-login.md).
+**Open.** With a FIN in place of the reset, the same rule would drop the first batch after each restart. That case
+[remains](bug-closed-login-commits-after-next-login.md).
 
 **Test.** `test_ended_login_submits_no_order_after_a_later_session`.

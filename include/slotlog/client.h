@@ -159,18 +159,14 @@ class Client {
   [[nodiscard]] bool query_halt(SessionHandle session);
   // Whether two replicas have answered the latest query_halt() with a halt.
   [[nodiscard]] bool is_halt_confirmed(SessionHandle session) const;
-  // Asks the replicas for the results of the next two functions. Each answer ends wait(). Repeat it
-  // until find_day_number() has a value. Does nothing unless the session is open.
+  // Asks the replicas for the result of find_day_number(). Each answer ends wait(). Repeat it until
+  // that function returns a value. Does nothing unless the session is open.
   void query_times(SessionHandle session);
   // The trading day at the past time `time`, once two replicas agree. A time before the previous
   // day also yields the previous day. A close within the query's delay after `time` counts as
   // earlier, as does one that precedes a replica's start.
   [[nodiscard]] std::optional<std::uint32_t> find_day_number(
       SessionHandle session, std::chrono::steady_clock::time_point time) const;
-  // A lower bound for the time at which two replicas had committed the open of the session number's
-  // previous generation. The clock's epoch if unknown.
-  [[nodiscard]] std::chrono::steady_clock::time_point get_previous_open_time(
-      SessionHandle session) const;
   // Frees an ended session's memory and its handle. Throws InputError if it has not ended.
   void release_session(SessionHandle session);
 

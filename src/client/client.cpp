@@ -83,13 +83,6 @@ std::optional<std::uint32_t> Client::find_day_number(SessionHandle session,
       time);
 }
 
-MonotonicTime Client::get_previous_open_time(SessionHandle session) const {
-  return implementation_->get_linked_session(session)
-      .get_session()
-      .get_reports()
-      .get_previous_open_time();
-}
-
 void Client::release_session(SessionHandle session) { implementation_->release_session(session); }
 
 SubmitStatus Client::submit(SessionHandle session, std::span<const std::byte> payload,

@@ -48,14 +48,6 @@ std::optional<std::uint32_t> SessionReports::find_day_number(MonotonicTime time)
   return find_agreed_value(day_numbers);
 }
 
-MonotonicTime SessionReports::get_previous_open_time() const {
-  PerReplica<std::uint64_t> open_times_ns;
-  for (const ReplicaId replica : kReplicaIds) {
-    open_times_ns[replica] = times_[replica].previous_open_ns;
-  }
-  return MonotonicTime(Duration(get_quorum_value(open_times_ns)));
-}
-
 // It rises or falls only as far as two reports agree, so neither a liar nor a lost link moves it.
 void SessionReports::update_order_interval() {
   PerReplica<std::uint64_t> intervals_ns;

@@ -20,9 +20,8 @@ class SessionReports {
   [[nodiscard]] Duration get_order_interval() const { return order_interval_; }
   // The sequence of the session's close entry; 0 while it is open.
   [[nodiscard]] std::uint64_t get_close_sequence() const { return close_sequence_; }
-  // See Client::find_day_number() and Client::get_previous_open_time().
+  // See Client::find_day_number().
   [[nodiscard]] std::optional<std::uint32_t> find_day_number(MonotonicTime time) const;
-  [[nodiscard]] MonotonicTime get_previous_open_time() const;
 
  private:
   void update_order_interval();

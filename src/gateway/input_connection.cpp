@@ -228,13 +228,10 @@ void InputConnection::start_output() {
   if (!confirm_open_session()) return;
   const auto day_number = context_->client.find_day_number(*session_, request_time_);
   if (!day_number) return;
-  // A later session may have resent this login's orders. A FIN is also the ordinary end of a batch,
-  // so it needs proof of that session.
-  const SessionPool::ForeignSession foreign = context_->sessions.record_open(*slot_, step_time_);
-  if ((is_hung_up_ && foreign.latest_open_time >= accept_time_) ||
-      (reader_.has_peer_closed() && foreign.earliest_open_time > request_time_)) {
+  // That session may be later than this login, and may have resent its orders.
+  if (context_->sessions.record_open(*slot_, step_time_) >= accept_time_ && is_hung_up_) {
     return close_connection(
-        "the client closed the connection before Login Accepted, and the user has had a session in "
+        "the client reset the connection before Login Accepted, and the user has had a session in "
         "another process",
         RejectCode::kSessionNotAvailable);
   }

@@ -71,7 +71,7 @@ class InputConnection {
     kVerifyingPassword,
     kAwaitingSlot,
     kOpeningSession,
-    // The replicas date the latest close of a day and the previous session.
+    // The replicas date the latest close of a day.
     kQueryingTimes,
     // From here on, only the output thread writes to the socket.
     kOpeningOutput,

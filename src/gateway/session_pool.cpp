@@ -24,17 +24,12 @@ bool SessionPool::has_live_session(const SessionSlot& slot, const std::string& u
   });
 }
 
-SessionPool::ForeignSession SessionPool::record_open(const SessionSlot& slot, MonotonicTime now) {
+MonotonicTime SessionPool::record_open(const SessionSlot& slot, MonotonicTime now) {
   SlotHistory& history = histories_[slot];
-  const SessionHandle session = sessions_.at(slot).handle;
-  const std::uint64_t generation = client_->get_identity(session).generation;
-  if (generation > history.last_own_generation + 1) {
-    history.foreign_session = {std::max(history.foreign_session.earliest_open_time,
-                                        client_->get_previous_open_time(session)),
-                               now};
-  }
+  const std::uint64_t generation = client_->get_identity(sessions_.at(slot).handle).generation;
+  if (generation > history.last_own_generation + 1) history.foreign_session_time = now;
   history.last_own_generation = std::max(history.last_own_generation, generation);
-  return history.foreign_session;
+  return history.foreign_session_time;
 }
 
 void SessionPool::close_session(const SessionSlot& slot) {

@@ -14,13 +14,6 @@ namespace slotlog::gateway {
 // so the orders of a user's earlier connection commit before those of its next one.
 class SessionPool {
  public:
-  // What a skipped generation has shown about the latest session of another process in one slot.
-  struct ForeignSession {
-    // It opened between these times.
-    MonotonicTime earliest_open_time = MonotonicTime::min();
-    MonotonicTime latest_open_time = MonotonicTime::min();
-  };
-
   explicit SessionPool(Client& client) : client_(&client) {}
 
   // Returns nothing while `slot` is in use or another session of `username` is closing. Throws what
@@ -30,8 +23,9 @@ class SessionPool {
                                                               bool may_supersede);
   // Whether `slot` or `username` has a session that is not closing.
   [[nodiscard]] bool has_live_session(const SessionSlot& slot, const std::string& username) const;
-  // Call it when the session of `slot` has opened.
-  ForeignSession record_open(const SessionSlot& slot, MonotonicTime now);
+  // Call it when the session of `slot` has opened. Returns the latest time at which a skipped
+  // generation showed that another process had used `slot`.
+  MonotonicTime record_open(const SessionSlot& slot, MonotonicTime now);
   // `slot` must have a session that was not closed before.
   void close_session(const SessionSlot& slot);
   void release_ended_sessions();
@@ -45,7 +39,7 @@ class SessionPool {
 
   struct SlotHistory {
     std::uint64_t last_own_generation = 0;
-    ForeignSession foreign_session;
+    MonotonicTime foreign_session_time = MonotonicTime::min();
   };
 
   Client* client_;

@@ -33,15 +33,13 @@ struct SessionQueryOptions {
   bool operator==(const SessionQueryOptions&) const = default;
 };
 
-// When the replica committed two entries: the query's `client_time_ns` minus the entry's age. The
-// query's delay makes a time earlier. A time is 0 if the entry precedes the replica's start.
+// The answer to a query with `client_time_ns`.
 struct SessionTimes {
   // The current trading day, or 0 if the query has no `client_time_ns`.
   std::uint32_t day_number = 0;
-  // The close of the day before.
+  // The query's `client_time_ns` minus the time since the replica committed the latest close. The
+  // query's delay makes it earlier. It is 0 if the close precedes the replica's start.
   std::uint64_t day_start_ns = 0;
-  // The open of the slot's generation before the reported one.
-  std::uint64_t previous_open_ns = 0;
 
   bool operator==(const SessionTimes&) const = default;
 };

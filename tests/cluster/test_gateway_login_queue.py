@@ -45,7 +45,9 @@ def test_queued_orders_do_not_commit_in_the_next_day(cluster: Cluster) -> None:
     assert b"?queued".hex() not in [entry.get("payload_hex") for entry in cluster.read_log(0)]
 
 
-@pytest.mark.parametrize("is_reset", [True, False])
+@pytest.mark.parametrize("is_reset", [True, pytest.param(False, marks=pytest.mark.xfail(
+    reason="a FIN behind a Logout Request does not abandon the orders", raises=AssertionError,
+    strict=True))])
 def test_ended_login_submits_no_order_after_a_later_session(
         cluster: Cluster, is_reset: bool) -> None:
     paused, standby = create_gateway(cluster), create_gateway(cluster, "standby")
@@ -61,8 +63,6 @@ def test_ended_login_submits_no_order_after_a_later_session(
     paused.process.pause()
     send_and_close()
     send_and_close()
-    # This exceeds the error of the gateway's estimate of the later session's time.
-    time.sleep(1)
     log_in(standby, request).socket.sendall(LOGOUT_REQUEST)
     wait_until(lambda: count_entries(cluster, "session_close"), "the later session closes")
     paused.process.resume()
@@ -75,6 +75,23 @@ def test_ended_login_submits_no_order_after_a_later_session(
     send_and_close()
     paused.process.resume()
     wait_until(lambda: count_entries(cluster, "order"), "the order commits")
+
+
+def test_closed_batches_at_two_paused_gateways_both_commit(cluster: Cluster) -> None:
+    gateways = [create_gateway(cluster), create_gateway(cluster, "standby")]
+    request = add_user(cluster, "ALICE", 0)
+    for gateway in gateways:
+        gateway.process.pause()
+        connection = gateway.connect(request + ORDER_AND_LOGOUT)
+        wait_for_delivery(connection)
+        connection.close()
+    # The first session opens measurably later than the second batch arrived.
+    time.sleep(1)
+    for session_count, gateway in enumerate(gateways, 1):
+        gateway.process.resume()
+        wait_until(lambda: count_entries(cluster, "session_close") == session_count,
+                   "the batch's session closes")
+    assert count_entries(cluster, "order") == 2
 
 
 def test_login_replaces_a_waiting_login_without_orders(cluster: Cluster) -> None:

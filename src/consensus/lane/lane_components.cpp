@@ -176,7 +176,7 @@ void Lane::Components::send_session_state(const SessionQuery& query, bool is_del
                          (options.has_last_day && gate.is_halted(session));
   const SessionQueryResult result{
       options.is_probe && sessions.is_abandoned(query.slot), options.request_id,
-      context.commit_times.get_session_times(query.slot, table.get_registry().get_day().number,
+      context.commit_times.get_session_times(table.get_registry().get_day().number,
                                              context.clock.get_real_time(),
                                              options.client_time_ns)};
   context.environment.send_session_state(

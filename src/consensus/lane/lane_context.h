@@ -73,7 +73,7 @@ struct LaneContext : BasicContext<LaneContext> {
   // The current input committed an open, close or disconnect of these, which changes their
   // sessions' shares of a rate limit.
   std::vector<FirmId> firms_with_session_changes;
-  CommitTimes commit_times{table.get_firm_count()};
+  CommitTimes commit_times;
 };
 
 }  // namespace slotlog::consensus

@@ -137,10 +137,6 @@ bool LaneLog::apply_entry(const Acknowledgment& acknowledgment, EntryType type) 
   context_.table.apply_entry(acknowledgment, type);
   if (type != EntryType::kOrder && acknowledgment.session != kCommandSession) [[unlikely]] {
     context_.firms_with_session_changes.push_back(get_firm(acknowledgment.session));
-    if (type == EntryType::kSessionOpen && context_.phase != Phase::kStarting) {
-      context_.commit_times.record_open(get_slot(acknowledgment.session),
-                                        context_.clock.get_real_time());
-    }
   }
   const bool was_held =
       pending_.remove_resolved(context_.table.get_cursor(get_slot(acknowledgment.session)),

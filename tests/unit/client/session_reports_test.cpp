@@ -1,5 +1,6 @@
 #include "client/session_reports.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace slotlog::client {
@@ -39,11 +40,23 @@ TEST(SessionReportsTest, TimesCountOnlyFromReplicasThatHaveCommittedTheOpen) {
   EXPECT_EQ(reports.find_day_number(kRequestTime), 1);
 }
 
-TEST(SessionReportsTest, OneLiarDoesNotRaiseThePreviousOpenTime) {
+// Replica 0 has committed the close before the request, and replica 1 after it.
+std::optional<std::uint32_t> find_day_with_lagging_replica(const SessionTimes& false_times) {
   SessionReports reports;
-  add_times(reports, 0, {1, 0, 5000});
-  add_times(reports, 1, {1, 0, 900});
-  EXPECT_EQ(reports.get_previous_open_time(), MonotonicTime(Duration(900)));
+  add_times(reports, 0, {5, 900});
+  add_times(reports, 1, {5, 1100});
+  add_times(reports, 2, false_times);
+  return reports.find_day_number(kRequestTime);
+}
+
+TEST(SessionReportsTest, LiarCannotChooseADayThatNoCorrectReplicaReports) {
+  EXPECT_EQ(find_day_with_lagging_replica({3, 0}), std::nullopt);
+  EXPECT_EQ(find_day_with_lagging_replica({6, 0}), std::nullopt);
+}
+
+// Expected to fail: the reports equal those of an earlier request with replica 0 as the liar.
+TEST(SessionReportsTest, LiarAndLaggingReplicaDoNotChooseTheClosedDay) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(find_day_with_lagging_replica({5, 1100}), 4), "");
 }
 
 }  // namespace
