@@ -6,7 +6,8 @@
 
 **Cause.** An engine reports on its subscription's link. It closes that link when the replica refuses the index, and the replica then discards the report.
 
-**Open.** Reports need a link that outlives the subscriptions, and a replica that ignores the close of the engine's other links. That was not attempted.
-`wait-healthy` fails in either state, and the manual now names this case.
+**Fix.** The engine repeats its subscription every 200 ms. For 2 s after it refuses one, the replica shows an engine without a current report as `lagging`,
+at the index before the refused one. Cost: such an engine stays `lagging` for up to 2 s after it stops, and its `peer_count` is 0.
+An engine that waits for its last legacy index keeps its subscription, and was already `lagging`.
 
-**Tests.** `test_engine_without_its_next_entry_is_shown_as_lagging` is expected to fail.
+**Tests.** `test_engine_without_its_next_entry_is_shown_as_lagging`.

@@ -219,13 +219,7 @@ def test_engines_continue_after_two_replicas_trimmed_without_them(cluster: Clust
     exchange.wait_for_equal_states(*REPLICA_IDS)
 
 
-class EngineStateError(AssertionError):
-    """`status` shows another state than the engine's."""
-
-
 @ONLY_SHM
-@pytest.mark.xfail(reason="it has no subscription on which to report", raises=EngineStateError,
-                   strict=True)
 def test_engine_without_its_next_entry_is_shown_as_lagging(cluster: Cluster) -> None:
     cluster.start(**RETENTION)
 
@@ -240,8 +234,10 @@ def test_engine_without_its_next_entry_is_shown_as_lagging(cluster: Cluster) -> 
     wait_until(lambda: "has trimmed index 1" in exchange.engines[0].read_stderr(),
                "engine-0 waits for index 1")
     states = {cluster.get_status()["engines"][0]["state"] for _ in range(20)}
-    if states - {"unknown"} != {"lagging"}:
-        raise EngineStateError(states)
+    assert states - {"unknown"} == {"lagging"}
+    exchange.stop_engines(0)
+    wait_until(lambda: cluster.get_status()["engines"][0]["state"] == "unreachable",
+               "the stopped engine-0 is unreachable")
 
 
 @pytest.mark.parametrize("transport, host_groups, damages_index_file", [

@@ -93,6 +93,8 @@ def assert_engines_wait(exchange: Exchange, *engine_ids: int, advice: str = "") 
         assert "create the empty file" in wait_for_legacy_event(exchange, engine_id)
         wait_until(lambda: advice in exchange.engines[engine_id].read_stderr(), advice)
         assert exchange.read_report(engine_id)["applied_index"] == 0
+        wait_until(lambda: exchange.cluster.get_status()["engines"][engine_id]["state"]
+                   == "lagging", f"status shows engine {engine_id} as lagging")
     exchange.stop_engines(*REPLICA_IDS)
 
 

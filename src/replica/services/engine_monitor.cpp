@@ -17,6 +17,9 @@ void EngineMonitor::handle_request(const link::PeerIdentity& peer, const EngineR
   summary_.report.error = {};
   summary_.error.assign(reinterpret_cast<const char*>(report.error.data()), report.error.size());
   expiry_time_ = MonotonicTime::clock::now() + kEngineStallTimeout;
+  if (report.state == EngineState::kFailed || report.applied_index >= refused_index_) {
+    refusal_expiry_time_ = MonotonicTime::min();
+  }
 }
 
 void EngineMonitor::handle_request(const link::PeerIdentity& peer, const LegacyBoundary& boundary) {
@@ -39,6 +42,13 @@ void EngineMonitor::handle_request(const link::PeerIdentity& peer, const EngineR
   }
 }
 
+void EngineMonitor::handle_trimmed_index(const link::PeerIdentity& peer, LogIndex next_index) {
+  if (peer != engine_) return;
+  const std::lock_guard lock(mutex_);
+  refused_index_ = next_index;
+  refusal_expiry_time_ = MonotonicTime::clock::now() + kEngineStallTimeout;
+}
+
 void EngineMonitor::handle_closed_link(const link::PeerIdentity& peer) {
   if (peer != engine_) return;
   const std::lock_guard lock(mutex_);
@@ -58,10 +68,16 @@ ProgressAnswer EngineMonitor::answer_query(const ProgressQuery& query) const {
 
 std::optional<EngineSummary> EngineMonitor::get_summary(bool has_files) const {
   const std::lock_guard lock(mutex_);
-  if (MonotonicTime::clock::now() < expiry_time_) return summary_;
-  if (!has_files) return std::nullopt;
+  const MonotonicTime now = MonotonicTime::clock::now();
+  if (now < expiry_time_) return summary_;
   EngineSummary summary = summary_;
-  if (summary.report.state != EngineState::kFailed) {
+  if (now < refusal_expiry_time_) {
+    summary.report.state = EngineState::kLagging;
+    summary.report.applied_index = LogIndex{get_value(refused_index_) - 1};
+    summary.error.clear();
+  } else if (!has_files) {
+    return std::nullopt;
+  } else if (summary.report.state != EngineState::kFailed) {
     summary.report.state = EngineState::kUnreachable;
   }
   summary.report.peer_count = 0;

@@ -37,6 +37,8 @@ class EngineMonitor {
   void handle_request(const link::PeerIdentity& peer, const protocol::EngineReport& report);
   void handle_request(const link::PeerIdentity& peer, const protocol::LegacyBoundary& boundary);
   void handle_request(const link::PeerIdentity& peer, const protocol::EngineRefusals& refusals);
+  // The replica has refused a subscription, because it has trimmed `next_index`.
+  void handle_trimmed_index(const link::PeerIdentity& peer, protocol::LogIndex next_index);
   void handle_closed_link(const link::PeerIdentity& peer);
 
   // Any thread.
@@ -52,6 +54,9 @@ class EngineMonitor {
   mutable std::mutex mutex_;
   EngineSummary summary_;
   MonotonicTime expiry_time_ = MonotonicTime::min();
+  // An engine without its next entry has no link to report on, but repeats its subscription.
+  MonotonicTime refusal_expiry_time_ = MonotonicTime::min();
+  protocol::LogIndex refused_index_{};
 };
 
 }  // namespace slotlog::replica

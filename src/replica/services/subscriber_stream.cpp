@@ -113,6 +113,7 @@ ByteSpan SubscriberStream::read_records(Cursor& cursor, MonotonicTime now) {
 bool SubscriberStream::end_trimmed_stream(const Cursor& cursor) {
   const LogError error{cursor.stream_id, reader_.get_first_index()};
   if (cursor.next_index >= error.first_index) return false;
+  engine_->handle_trimmed_index(get_peer(), cursor.next_index);
   link_->send(encode_message<SubscriberResponse>(error, buffer_));
   link_->flush();
   cursor_.reset();
