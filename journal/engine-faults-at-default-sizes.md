@@ -13,6 +13,4 @@ Afterwards the output files were compared between the engines, and firms' stream
 
 No output differed or was lost.
 
-**Open.** A segment can be signed only once it has its `.digests`, which 0.3.0 did not write. With that file deleted, the scrubber needed 387 s for one
-segment, and `wait-healthy` passed after 1 s. Until then the output is unsigned, as in `OutputVotesTest.TwoWipedEnginesFetchUnsignedOutput`.
-A faster scrub was not tried, because its reads would compete with the log's writes.
+The run also showed that [output of 0.3.0 was signed slowly](bug-older-output-signed-slowly.md).

@@ -230,6 +230,11 @@ void write_output_vote(const Context& context, const protocol::OutputVote& vote)
   std::filesystem::remove(path);
 }
 
+bool has_block_digests(const Context& context, std::uint64_t first_index) {
+  std::error_code error;
+  return std::filesystem::exists(get_digests_path(context, first_index), error);
+}
+
 std::vector<BlockDigest> load_block_digests(const Context& context, std::uint64_t first_index) {
   const ByteVector bytes =
       read_checksummed_file(get_digests_path(context, first_index)).value_or(ByteVector());

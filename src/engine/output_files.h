@@ -43,6 +43,8 @@ struct BlockRead {
 [[nodiscard]] ByteVector read_output_votes(const Context& context, std::uint64_t first_index);
 // Has no effect unless its segment is stored.
 void write_output_vote(const Context& context, const protocol::OutputVote& vote);
+// Whether the segment has a file of digests, valid or not.
+[[nodiscard]] bool has_block_digests(const Context& context, std::uint64_t first_index);
 [[nodiscard]] std::vector<BlockDigest> load_block_digests(const Context& context,
                                                           std::uint64_t first_index);
 // Nothing if the segment's file of digests lacks the block, as in the files of 0.3.0.

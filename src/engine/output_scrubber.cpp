@@ -2,12 +2,16 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace slotlog::engine {
 namespace {
 
 constexpr Duration kMinCycleInterval = std::chrono::seconds(10);
 // The scrubber gets at most the inverse of this as its share of the thread's time.
 constexpr int kTimeShareDivisor = 10;
+// How long one poll reads the blocks of a segment that has no digests.
+constexpr Duration kBatchDuration = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -29,17 +33,28 @@ void OutputScrubber::check_next_item(MonotonicTime now) {
       if (!has_output_segment(*context_, first_index)) check_index_files(first_index);
     }
   } else if (checked_block_count_ < segment_.blocks.size()) {
+    const MonotonicTime deadline = MonotonicTime::clock::now() + kBatchDuration;
     check_next_block();
+    // The peers cannot sign a segment without digests. An unreadable block ends the batches.
+    while (lacks_digests_ && block_digests_.size() == checked_block_count_ &&
+           checked_block_count_ < segment_.blocks.size() &&
+           MonotonicTime::clock::now() < deadline) {
+      check_next_block();
+    }
   } else if (!unchecked_segments_.empty()) {
     const std::uint64_t first_index = unchecked_segments_.back();
     unchecked_segments_.pop_back();
     segment_ = load_output_segment(*context_, first_index).value_or(OutputSegment{});
     checked_block_count_ = 0;
     block_digests_.clear();
+    lacks_digests_ = !has_block_digests(*context_, first_index);
     check_index_files(first_index);
   } else if (now >= cycle_time_) {
     cycle_time_ = now + kMinCycleInterval;
     unchecked_segments_ = list_output_segments(*context_);
+    std::stable_partition(
+        unchecked_segments_.begin(), unchecked_segments_.end(),
+        [this](std::uint64_t first_index) { return has_block_digests(*context_, first_index); });
   }
 }
 

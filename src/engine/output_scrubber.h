@@ -11,7 +11,8 @@ class OutputScrubber {
   OutputScrubber(const Context& context, OutputFetcher& fetcher)
       : context_(&context), fetcher_(&fetcher) {}
 
-  // Reads at most one segment's index or one block. It blocks on the disk.
+  // Reads one segment's index, one block, or a batch of blocks without digests. It blocks on the
+  // disk.
   void poll_scrub(MonotonicTime now);
 
  private:
@@ -21,9 +22,10 @@ class OutputScrubber {
 
   const Context* context_;
   OutputFetcher* fetcher_;
-  // The rest of the current cycle.
+  // The rest of the current cycle, in reverse order. Segments without digests are checked first.
   std::vector<std::uint64_t> unchecked_segments_;
   OutputSegment segment_;
+  bool lacks_digests_ = false;
   std::size_t checked_block_count_ = 0;
   // Of the intact blocks among those.
   std::vector<BlockDigest> block_digests_;

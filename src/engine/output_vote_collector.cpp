@@ -39,7 +39,10 @@ void OutputVoteCollector::poll_votes(MonotonicTime now) try {
 
 void OutputVoteCollector::add_unsigned_segments() {
   for (const std::uint64_t first_index : list_expected_segments(*context_)) {
-    if (!has_output_vote(*context_, first_index, peer_->get_id())) add_fetched_segment(first_index);
+    if (has_block_digests(*context_, first_index) &&
+        !has_output_vote(*context_, first_index, peer_->get_id())) {
+      add_fetched_segment(first_index);
+    }
   }
 }
 

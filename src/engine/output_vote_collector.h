@@ -19,7 +19,7 @@ class OutputVoteCollector {
   // A fetched segment has no votes, even if the one that it replaces had.
   void add_fetched_segment(std::uint64_t first_index) { fetched_indexes_.insert(first_index); }
   // Adds each stored segment without this peer's vote, because a kill may have followed its fetch.
-  // It blocks on the disk.
+  // A segment without digests was not fetched, and cannot get a vote yet. It blocks on the disk.
   void add_unsigned_segments();
   [[nodiscard]] bool has_pending_fetched_segment(MonotonicTime now) const {
     return !fetched_indexes_.empty() && peer_->get_output_offer(now);

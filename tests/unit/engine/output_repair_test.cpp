@@ -4,6 +4,9 @@
 
 #include "base/whole_file.h"
 #include "engine/output_repairer.h"
+#include "engine/output_scrubber.h"
+#include "engine/output_vote_collector.h"
+#include "storage/format/checksum.h"
 #include "unit/engine/engine_fixture.h"
 
 namespace slotlog::engine {
@@ -191,6 +194,51 @@ TEST_F(OutputRepairerTest, RemembersDamageInTheOpenSegment) {
   repairer_.poll_repair(MonotonicTime::clock::now(), 0);
   replace_file_durably(get_output_path(0, 1, ".index"), index);
   expect_repair();
+}
+
+// An engine polls its scrubber only 100 times per second.
+TEST_F(OutputRepairerTest, TheScrubberComputesMissingDigestsFirstAndInBatches) {
+  constexpr std::uint64_t kBlockCount = 1000;
+  const std::filesystem::path blocks_path = get_engine_directory(0) / "incomplete-output";
+  for (const std::uint64_t first_index : {301, 401}) {
+    const ByteVector records(64);
+    OutputSegment segment{first_index, first_index + 99, {}};
+    std::vector<BlockDigest> digests;
+    for (std::uint64_t number = 0; number < kBlockCount; ++number) {
+      segment.blocks.push_back({0, 64, number + 1, number + 2, first_index, segment.get_size(),
+                                storage::compute_checksum(records)});
+      digests.push_back(compute_block_digest(segment.blocks.back(), records));
+    }
+    replace_file_durably(blocks_path, ByteVector(segment.get_size()));
+    install_output_segment(context_, segment, digests, blocks_path);
+  }
+  ASSERT_TRUE(std::filesystem::remove(get_output_path(0, 301, ".digests")));
+  OutputFetcher fetcher(context_, peers_);
+  OutputScrubber scrubber(context_, fetcher);
+  const MonotonicTime time = MonotonicTime::clock::now() + std::chrono::hours(1);
+  for (std::uint64_t count = 0; count < kBlockCount; ++count) scrubber.poll_scrub(time);
+  EXPECT_EQ(load_block_digests(context_, 301).size(), kBlockCount);
+}
+
+// 0.3.0 wrote neither votes nor digests, and no vote can be stored without the digests.
+TEST_F(OutputRepairerTest, AStartAwaitsOnlyTheVotesOfSegmentsWithDigests) {
+  start_engine(1);
+  MonotonicTime now;
+  run_until([&] {
+    now = MonotonicTime::clock::now();
+    peers_[0].poll_peer(now, read_buffer_);
+    return static_cast<bool>(peers_[0].get_output_offer(now));
+  });
+  context_.expected_segments = {{1, 100}};
+  remove_output_votes(0);
+  const auto has_pending_segment = [&] {
+    OutputVoteCollector collector(context_, peers_[0]);
+    collector.add_unsigned_segments();
+    return collector.has_pending_fetched_segment(now);
+  };
+  EXPECT_TRUE(has_pending_segment());
+  ASSERT_TRUE(std::filesystem::remove(get_output_path(0, 1, ".digests")));
+  EXPECT_FALSE(has_pending_segment());
 }
 
 TEST_F(OutputRepairerTest, ToleratesADamagedList) {
