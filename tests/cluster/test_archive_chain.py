@@ -281,6 +281,60 @@ def test_valid_entries_of_an_unlinked_void_file_stay_readable(cluster: Cluster, 
     result = cluster.run_command("tail", "--archive", archive, "--json")
     assert_failure(result, 1, f"lacks index {len(valid_entries) + 1}")
     assert parse_entries(result.stdout) == valid_entries
+    result = cluster.run_command("verify", "--archive", archive)
+    assert result.returncode == 1, result
+    assert f"indexes {len(valid_entries) + 1} to " in result.stdout + result.stderr, result
+
+
+def test_a_damaged_void_file_hides_no_entry_of_an_overlapping_file(cluster: Cluster,
+                                                                   tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    archive.mkdir()
+    cluster.start(segment_bytes=64 << 20)
+    # Only replica 0 closes a segment, so its second one overlaps the first of replica 1.
+    cluster.stop_nodes("replica-0")
+    cluster.set_setting("segment_bytes", 400 << 10)
+    cluster.start_nodes("replica-0")
+    cluster.wait_for_full_view()
+    cluster.set_setting("segment_bytes", 64 << 20)
+    while len(list_segments(cluster, "replica-0")) < 2:
+        cluster.commit_orders(5, payload_size=4000)
+        wait_until_durable(cluster)
+    cluster.commit_orders(2)
+    wait_until_durable(cluster)
+    intact_entries = cluster.read_log(1)
+    shutil.copy(list_segments(cluster, "replica-1")[0], archive)
+    cluster.commit_orders(2)
+    wait_until_durable(cluster)
+    valid_entries = cluster.read_log(2)
+    cluster.stop_nodes("replica-2")
+    commit_unbatched_orders(cluster, 5, 100)
+    cluster.wait_for_entry(cluster.get_last_acknowledged_index())
+    cluster.stop_nodes(*reversed(list(cluster.nodes)))
+    _, void_segment = list_segments(cluster, "replica-0")
+    assert parse_first_index(void_segment) < len(intact_entries)
+    flip_bit(Path(shutil.copy(void_segment, archive)), 4096 + 20)
+    for node in ("replica-0", "replica-1"):
+        shutil.rmtree(cluster.get_data_directory(node))
+    cluster.read_output("recover", "--confirm")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    for segment_count in (2, 3):
+        cluster.commit_orders(1, firm=1)
+        cluster.read_output("close-day")
+        wait_until(lambda: len(list_segments(cluster, "replica-0")) == segment_count,
+                   "replica 0 has closed its segment")
+    cluster.stop_nodes(*reversed(NODES))
+    # The first entries of generation 2 are then in no file.
+    first_segment = list_segments(cluster, "replica-0")[0]
+    restore_archive(cluster, archive)
+    cluster.start_nodes("replica-0")
+    cluster.get_replica_status(0)
+    cluster.stop_nodes("replica-0")
+    result = cluster.run_command("tail", "--archive", first_segment.parent, "--json")
+    assert_failure(result, 1, f"lacks index {len(valid_entries) + 1}")
+    assert parse_entries(result.stdout) == valid_entries
+    assert not list(first_segment.parent.glob(f"{first_segment.stem}*.void"))
 
 
 def test_a_read_error_does_not_damage_a_segment_with_void_entries(cluster: Cluster,

@@ -39,10 +39,14 @@ std::optional<Damage> find_damage(const Archive& archive, const SegmentFile& seg
 
 // `previous` is the selected segment before `segment`, and is not linked to it.
 std::string describe_gap(const SegmentFile& previous, const SegmentFile& segment) {
-  if (segment.id.first_index <= previous.tip->next_index) {
+  const auto valid_tip = previous.has_other_history()
+                             ? read_segment_tip(previous.path, *previous.last_batch_number)
+                             : std::nullopt;
+  const protocol::LogIndex next_index = valid_tip.value_or(*previous.tip).next_index;
+  if (segment.id.first_index <= next_index) {
     return "it does not continue the chain of " + previous.path.filename().string();
   }
-  return fmt::format("indexes {} to {} are missing before it", get_value(previous.tip->next_index),
+  return fmt::format("indexes {} to {} are missing before it", get_value(next_index),
                      get_value(segment.id.first_index) - 1);
 }
 

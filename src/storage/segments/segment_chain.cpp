@@ -216,7 +216,10 @@ void select_valid_prefixes(std::span<SegmentFile> files, const FirstVoidIndexes&
         continue;
       }
       previous->is_linked = is_linked.has_value();
-      previous->last_batch_number = std::min(*previous->last_batch_number, parent_number);
+      // `previous` keeps a matching overlap, because those blocks of `file` may be damaged.
+      if (compare_files(previous, &file, *previous->last_batch_number) == false) {
+        previous->last_batch_number = parent_number;
+      }
     }
     file.is_selected = true;
     file.last_batch_number = batch_number;
