@@ -32,21 +32,32 @@ ArchiveGaps::ArchiveGaps(const Options& options, const ArchiveRecord& record)
   });
 }
 
-std::optional<LogTip> ArchiveGaps::find_last_end(const LogTip& log_start) const {
+bool ArchiveGaps::is_unfilled_end(const LogTip& end) const {
+  const auto found = ends_.find(end.position.batch_number);
+  return found != ends_.end() && found->second == end && !is_filled(end);
+}
+
+std::vector<LogTip> ArchiveGaps::list_unfilled_ends(const LogTip& log_start) const {
+  std::vector<LogTip> ends;
   for (const auto& [batch_number, end] : ends_) {
-    if (batch_number <= log_start.position.batch_number && !is_filled(end)) return end;
+    if (batch_number <= log_start.position.batch_number && !is_filled(end)) ends.push_back(end);
   }
-  return std::nullopt;
+  return ends;
 }
 
 void ArchiveGaps::add_end(const LogTip& end) {
-  if (ends_.emplace(end.position.batch_number, end).second) write_ends();
+  if (!ends_.contains(end.position.batch_number)) set_end(end);
 }
 
-void ArchiveGaps::replace_end(const LogTip& old_end, const LogTip& new_end) {
-  ends_.erase(old_end.position.batch_number);
-  ends_[new_end.position.batch_number] = new_end;
+void ArchiveGaps::set_end(const LogTip& end) {
+  ends_[end.position.batch_number] = end;
   write_ends();
+}
+
+void ArchiveGaps::retry_failed_write() try {
+  if (has_unwritten_ends_) write_ends();
+} catch (const std::system_error&) {
+  // The next call tries again.
 }
 
 bool ArchiveGaps::is_filled(const LogTip& end) const {
@@ -55,6 +66,7 @@ bool ArchiveGaps::is_filled(const LogTip& end) const {
 }
 
 void ArchiveGaps::write_ends() {
+  has_unwritten_ends_ = true;
   ByteVector ends;
   for (const auto& [batch_number, end] : ends_) {
     if (!is_filled(end)) protocol::append_value(ends, end);
@@ -62,6 +74,7 @@ void ArchiveGaps::write_ends() {
   replace_file_durably(
       get_gap_path(*options_),
       encode_envelope(EnvelopeType::kArchiveGaps, GapFile{options_->owner.cluster, ends}));
+  has_unwritten_ends_ = false;
 }
 
 }  // namespace slotlog::storage

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "protocol/position.h"
 #include "storage/maintenance/archive_record.h"
@@ -14,12 +15,17 @@ class ArchiveGaps {
   // The references must outlive this object.
   ArchiveGaps(const Options& options, const ArchiveRecord& record);
 
-  // The highest end, up to `log_start`, whose last entry is not archived.
-  [[nodiscard]] std::optional<protocol::LogTip> find_last_end(
+  // Whether `end` is recorded, and its last entry is not archived.
+  [[nodiscard]] bool is_unfilled_end(const protocol::LogTip& end) const;
+  // Such ends up to `log_start`, highest first.
+  [[nodiscard]] std::vector<protocol::LogTip> list_unfilled_ends(
       const protocol::LogTip& log_start) const;
   // These are durable. If they throw, as on a full disk, this object has the change nevertheless.
+  // An end stays until its last entry is archived. Only set_end() replaces one of the same batch.
   void add_end(const protocol::LogTip& end);
-  void replace_end(const protocol::LogTip& old_end, const protocol::LogTip& new_end);
+  void set_end(const protocol::LogTip& end);
+  // Does nothing unless the latest write failed. Ignores another failure.
+  void retry_failed_write();
 
  private:
   [[nodiscard]] bool is_filled(const protocol::LogTip& end) const;
@@ -29,6 +35,7 @@ class ArchiveGaps {
   const ArchiveRecord* record_;
   // By batch number.
   std::map<std::uint64_t, protocol::LogTip, std::greater<>> ends_;
+  bool has_unwritten_ends_ = false;
 };
 
 }  // namespace slotlog::storage

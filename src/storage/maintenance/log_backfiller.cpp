@@ -96,17 +96,25 @@ void LogBackfiller::suspend_backfill() {
 std::optional<LogTip> LogBackfiller::find_range_end() {
   const bool extends_log =
       catalog_->get_log_start() == log_start_ && trimmer_->needs_older_segments(now_);
-  return extends_log ? log_start_ : find_archive_gap_end();
+  if (extends_log) return log_start_;
+  const std::vector<LogTip> ends = trimmer_->list_missing_range_ends(now_);
+  if (ends.empty()) return std::nullopt;
+  return std::ranges::count(ends, range_end_) != 0 ? range_end_ : ends.front();
 }
 
-std::optional<LogTip> LogBackfiller::find_archive_gap_end() const {
-  return trimmer_->get_archive_gaps().find_last_end(catalog_->get_log_start());
+// Peers are likeliest to have the highest gap, so it gets every second probe. It may be permanent.
+void LogBackfiller::select_probed_gap() {
+  const std::vector<LogTip> ends = trimmer_->list_missing_range_ends(now_);
+  if (ends.empty()) return;
+  const bool is_highest = ++probe_count_ % 2 == 1 || ends.size() == 1;
+  range_end_ = ends[is_highest ? 0 : 1 + probe_count_ / 2 % (ends.size() - 1)];
 }
 
 // A peer may return, or get older entries through its own backfill, a restore or an upgrade.
 void LogBackfiller::probe_peers(const Send& send) try {
   if (now_ < probe_time_ + kProbeInterval) return;
   probe_time_ = now_;
+  select_probed_gap();
   const auto end = find_range_end();
   is_probe_outstanding_ = end.has_value();
   if (!end) return;
@@ -124,8 +132,8 @@ void LogBackfiller::poll_backfill(MonotonicTime now, const Send& send) {
   restart_for_new_limit(now);
   if (!is_pending_) return probe_peers(send);
   // A gap in the archive may be permanent, so a silent peer must not keep it pending.
-  if (!is_extending_log() &&
-      (range_end_ != find_archive_gap_end() || now >= progress_time_ + kProgressTimeout)) {
+  if (!is_extending_log() && (!trimmer_->get_archive_gaps().is_unfilled_end(range_end_) ||
+                              now >= progress_time_ + kProgressTimeout)) {
     return suspend_backfill();
   }
   if (attempt_start_time_ && !is_local_only() &&
@@ -312,7 +320,8 @@ void LogBackfiller::add_segment() {
 
 void LogBackfiller::set_range_end(const LogTip& end) {
   if (!is_extending_log()) {
-    return trimmer_->get_archive_gaps().replace_end(std::exchange(range_end_, end), end);
+    range_end_ = end;
+    return trimmer_->get_archive_gaps().set_end(end);
   }
   write_log_start(options_->data_directory, end);
   catalog_->set_log_start(end);

@@ -43,9 +43,9 @@ class LogBackfiller {
   void restart_for_new_limit(MonotonicTime now);
   void resume_backfill(MonotonicTime now);
   void suspend_backfill();
-  // Nothing if no older entry is needed.
+  // Nothing if no older entry is needed. Among the archive's gaps, it prefers `range_end_`.
   std::optional<protocol::LogTip> find_range_end();
-  [[nodiscard]] std::optional<protocol::LogTip> find_archive_gap_end() const;
+  void select_probed_gap();
   [[nodiscard]] bool is_extending_log() const { return range_end_ == catalog_->get_log_start(); }
   void probe_peers(const Send& send);
   // Nothing unless it can start a range that ends at `range_end_`.
@@ -60,7 +60,7 @@ class LogBackfiller {
   void start_rewrite(const protocol::LogTip& begin, const Send& send);
   void append_records(ByteSpan records, const Send& send);
   void add_segment();
-  // Durably moves the log's start, or the end of the archive's gap.
+  // Durably moves the log's start, or records the end of what remains of the archive's gap.
   void set_range_end(const protocol::LogTip& end);
   void end_attempt();
   void abandon_attempt(std::string_view reason);
@@ -104,6 +104,7 @@ class LogBackfiller {
   MonotonicTime retry_time_{};
   MonotonicTime probe_time_ = now_;
   bool is_probe_outstanding_ = false;
+  std::size_t probe_count_ = 0;
   ByteVector message_buffer_;
 };
 

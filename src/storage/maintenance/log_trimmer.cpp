@@ -67,6 +67,8 @@ SegmentArchiver::State LogTrimmer::advance_retention(MonotonicTime now) {
   } else {
     due_time_ = now + kCheckInterval;
   }
+  // On a full disk, the removal has freed the space for it.
+  gaps_.retry_failed_write();
   set_error({});
   return State::kIdle;
 }
@@ -82,6 +84,18 @@ bool LogTrimmer::needs_older_segments(MonotonicTime now) {
   if (index > get_limit()) return true;
   policy_.update_segments(now);
   return !policy_.has_log_start_expired(now) || has_archive_gap_at_start();
+}
+
+std::vector<protocol::LogTip> LogTrimmer::list_missing_range_ends(MonotonicTime now) {
+  std::vector<protocol::LogTip> ends = gaps_.list_unfilled_ends(catalog_->get_log_start());
+  if (!ends.empty()) policy_.update_segments(now);
+  std::erase_if(ends, [&](const protocol::LogTip& end) {
+    const SegmentId end_id = make_segment_id(end);
+    return std::ranges::any_of(policy_.get_segments(), [&](const ClosedSegment& segment) {
+      return segment.id < end_id && end_id <= segment.end;
+    });
+  });
+  return ends;
 }
 
 // A replica with its original log has trimmed every earlier entry itself.

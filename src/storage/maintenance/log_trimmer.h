@@ -45,6 +45,9 @@ class LogTrimmer {
   // Whether the entry before the log's start is within the retention limits, may be needed by the
   // engine, or may be missing from this replica's archive. Blocks on the disk.
   bool needs_older_segments(MonotonicTime now);
+  // The unfilled ends of the archive's gaps whose last entry is in no segment file, highest first.
+  // Blocks on the disk.
+  std::vector<protocol::LogTip> list_missing_range_ends(MonotonicTime now);
   // Whether the expired segments take more space than holds may keep. Blocks on the disk.
   bool exceeds_hold_limit(MonotonicTime now);
   ArchiveGaps& get_archive_gaps() { return gaps_; }

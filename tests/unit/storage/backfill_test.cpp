@@ -102,6 +102,18 @@ class Backfill : public testing::Test {
     EXPECT_GT(get_archived_range().first, log.get_tip(20).next_index);
   }
 
+  // Requires the whole log. These segments expire unrepaired, while the peers are silent.
+  void expire_damaged_segments(std::initializer_list<std::size_t> segment_indexes) {
+    replace_file_durably(get_original_log_marker_path(replicas[0].options.data_directory), {});
+    for (const std::size_t index : segment_indexes) {
+      flip_bit(replicas[0].list_segment_paths()[index], kBlockAlignment + 20);
+    }
+    filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return false; };
+    start_archiving_log();
+    run_until([&] { return get_archived_range().last >= log.get_tip(kBatchCount).next_index; });
+    ASSERT_GT(get_archived_range().first, LogIndex{1});
+  }
+
   std::filesystem::path get_archive_path() {
     return replicas[0].options.data_directory / "archive";
   }
@@ -337,12 +349,64 @@ TEST_F(Backfill, FetchesADamagedSegmentBeforeArchivedEntries) {
 
 TEST_F(Backfill, FetchesASegmentOfTheOriginalLogThatExpiredUnrepaired) {
   run_backfill();
-  replace_file_durably(get_original_log_marker_path(replicas[0].options.data_directory), {});
-  flip_bit(replicas[0].list_segment_paths()[1], kBlockAlignment + 20);
-  filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return false; };
-  start_archiving_log();
-  run_until([&] { return get_archived_range().last >= log.get_tip(kBatchCount).next_index; });
-  ASSERT_GT(get_archived_range().first, LogIndex{1});
+  expire_damaged_segments({1});
+  filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return true; };
+  expect_whole_archive();
+}
+
+TEST_F(Backfill, RefetchesAFetchedSegmentThatIsLostBeforeItIsArchived) {
+  run_backfill();
+  expire_damaged_segments({1});
+  const std::filesystem::path& directory = replicas[0].options.data_directory;
+  const auto has_segments_before_start = [&] {
+    return list_segments(directory).front() < make_segment_id(read_log_start(directory));
+  };
+  const std::string command = std::exchange(replicas[0].options.retention.archive_command, "false");
+  replicas[0].start();
+  int record_response_count = 0;
+  filter_response = [&](std::size_t, std::uint64_t batch_number, ByteVector&) {
+    record_response_count += batch_number != 0 ? 1 : 0;
+    return true;
+  };
+  run_until([&] { return has_segments_before_start() && !get_storage().is_backfilling(); });
+  // A segment that awaits archive_command is not fetched again, also after a restart.
+  record_response_count = 0;
+  replicas[0].start();
+  for (int step = 0; step < 400; ++step) run_step();
+  EXPECT_EQ(record_response_count, 0);
+  while (has_segments_before_start()) {
+    std::filesystem::remove(replicas[0].list_segment_paths().front());
+  }
+  replicas[0].options.retention.archive_command = command;
+  replicas[0].start();
+  expect_whole_archive();
+}
+
+TEST_F(Backfill, PermanentArchiveGapDoesNotBlockAnOlderGap) {
+  run_backfill();
+  const auto ids = list_segments(replicas[0].options.data_directory);
+  expire_damaged_segments({1, ids.size() - 3});
+  filter_response = [&](std::size_t, std::uint64_t batch_number, ByteVector& records) {
+    const auto begin = batch_number == 0 ? decode_value<LogTip>(records) : std::nullopt;
+    return !begin || make_segment_id(*begin) < ids[2];
+  };
+  run_until([&] {
+    return ArchiveRecord(replicas[0].options, LogIndex{1})
+        .contains_range({LogIndex{1}, ids[2].first_index});
+  });
+  ASSERT_GT(get_archived_range().first, ids[2].first_index);
+  filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return true; };
+  expect_whole_archive();
+}
+
+TEST_F(Backfill, RetriesAFailedWriteOfTheArchiveGaps) {
+  run_backfill();
+  const auto temporary_path = replicas[0].options.data_directory / "archive-gaps.tmp";
+  std::filesystem::create_directories(temporary_path / "child");
+  expire_damaged_segments({1});
+  std::filesystem::remove_all(temporary_path);
+  run_until([&] { return exists(replicas[0].options.data_directory / "archive-gaps"); });
+  replicas[0].start();
   filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return true; };
   expect_whole_archive();
 }
