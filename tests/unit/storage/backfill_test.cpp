@@ -399,6 +399,23 @@ TEST_F(Backfill, PermanentArchiveGapDoesNotBlockAnOlderGap) {
   expect_whole_archive();
 }
 
+// Expected to fail: only memory had the gap's end.
+TEST_F(Backfill, RestartBeforeAnyWriteOfTheArchiveGapsFetchesTheGap) {
+  run_backfill();
+  const auto temporary_path = replicas[0].options.data_directory / "archive-gaps.tmp";
+  std::filesystem::create_directories(temporary_path / "child");
+  expire_damaged_segments({1});
+  replicas[0].start();
+  std::filesystem::remove_all(temporary_path);
+  bool has_requested_records = false;
+  filter_response = [&](std::size_t, std::uint64_t batch_number, ByteVector&) {
+    has_requested_records |= batch_number != 0;
+    return true;
+  };
+  for (int step = 0; step < 400; ++step) run_step();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_requested_records), "has_requested_records");
+}
+
 TEST_F(Backfill, RetriesAFailedWriteOfTheArchiveGaps) {
   run_backfill();
   const auto temporary_path = replicas[0].options.data_directory / "archive-gaps.tmp";
