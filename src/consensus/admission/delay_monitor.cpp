@@ -110,9 +110,11 @@ std::span<const SessionSlot> DelayMonitor::finish_samples(Duration commit_wait) 
 
 // A firm chooses when its order reaches each member, so it can have every order voted just before
 // the sample is due. Without other firms' samples, only a slow block is evidence against a member.
+// A liar can add `max_commit_wait` to each order, so pauses raise that only up to `min_timeout`.
 bool DelayMonitor::is_firm_delay(const Scores& scores) const {
-  return !scores.is_signed && commit_wait_ < context_.delay_threshold &&
-         firm_samples_.has_single_firm();
+  const Duration max_commit_wait =
+      std::min(context_.delay_threshold, context_.settings.min_timeout);
+  return !scores.is_signed && commit_wait_ < max_commit_wait && firm_samples_.has_single_firm();
 }
 
 // Clients stop sending when nothing commits, so a late sample covers the time until a commit.

@@ -688,6 +688,21 @@ TEST_P(LatencyBound, LiarIsReplacedOnAHostThatWithholdsCycles) {
   EXPECT_AT_MOST(result.longest_gap, 150ms);
 }
 
+// Pauses raise the delay threshold above the commit time of a block, but not that of an order.
+TEST_P(LatencyBound, SlowLeaderOfTheOnlyFirmIsReplacedOnAHostThatWithholdsCycles) {
+  parameters_.correct_client_count = 1;
+  parameters_.order_interval = 2ms;
+  for (parameters_.seed = 1; parameters_.seed <= 8; ++parameters_.seed) {
+    start_cluster(kLeader, {"stall-under-timeout"});
+    start_load();
+    steal_cycles(20);
+    cluster_->run_for(1s);
+    get_replica(kLeader).start_misbehaving();
+    cluster_->run_for(2s);
+    EXPECT_AT_MOST(measure_load(1s).median, kMinTimeout) << ", seed " << parameters_.seed;
+  }
+}
+
 TEST_P(LatencyBound, TimeoutFallsAgainWhenThePausesEnd) {
   start_cluster();
   start_load();
