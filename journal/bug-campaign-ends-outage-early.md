@@ -10,7 +10,7 @@ process has about 100 `Client` objects. Their 1,800 links took 1.3 s to open on 
 refuses, as documented. The limit was thus the harness's own delay: refusals 3 s after the restart passed if the engines were slow.
 The load also ended with the outage, so later refusals could not be seen.
 
-**Fix.** A firm that has yet to reconnect may continue its refusals past the outage's end, but none may begin. All refusals must end within
+**Fix.** A firm that is refusing at the outage's end may continue to, but none may begin. All refusals must end within
 1 s after the harness has seen a full view, however long the engines take, and the load runs for 1.25 s after the outage. So the check permits
 one kind of refusal that the old one reported, and reports later ones that it permitted or could not see. The latency limit is
 unchanged, and now also covers the orders after the outage.
