@@ -8,8 +8,7 @@ their logins were rejected.
 **Cause.** An engine charges signature checks to the firm whose key dialed the link, which for a gateway is the first firm that logged in. It read
 nothing from that firm's links while the budget was used up, and the older links took each refill.
 
-**Fix.** A link is read if it has not been charged for 100 ms. Links that have carried another firm's stream have a separate budget.
-
-**Cost.** A firm with two firms' keys gets two budgets per key.
+**Fix.** A link gets one check per 100 ms without budget. A separate budget for links with several firms was
+[incomplete, and has been replaced](bug-dialer-opens-delay-other-firms.md).
 
 **Test.** `test_readers_of_the_first_firm_do_not_stall_other_firms`.

@@ -10,6 +10,8 @@ namespace {
 using namespace protocol;
 
 constexpr std::size_t kRequestsPerPass = 16;
+// Twice the streams that a firm may have. A link with this many is not read.
+constexpr std::size_t kMaxQueuedOpens = 512;
 constexpr Duration kHeartbeatInterval = Duration(kEngineStallTimeout) / 8;
 // A record takes responses until it has this size, so the last one may add a whole chunk.
 constexpr std::size_t kFullRecordBytes = 32 * 1024;
@@ -22,8 +24,11 @@ static_assert(ring::get_record_footprint(2 * (kFullRecordBytes + kMaxOutputChunk
 std::size_t FirmLink::run_pass(MonotonicTime now, MonotonicTime key_time, EngineState state,
                                ring::ReadBuffer& read_buffer) {
   // During the replay after a start, keys are valid that later entries make void.
-  const std::size_t request_count =
-      key_time == MonotonicTime{} ? 0 : read_requests(now, read_buffer);
+  std::size_t request_count = 0;
+  if (key_time != MonotonicTime{}) {
+    request_count = read_requests(now, read_buffer);
+    request_count += open_queued_streams(now);
+  }
   return request_count + send_responses(now, key_time, state);
 }
 
@@ -56,6 +61,7 @@ bool FirmLink::has_skipped_gap() const {
 std::size_t FirmLink::read_requests(MonotonicTime now, ring::ReadBuffer& read_buffer) {
   std::size_t request_count = 0;
   for (; request_count < kRequestsPerPass && link_->has_input(); ++request_count) {
+    if (queued_open_count_ >= kMaxQueuedOpens) break;
     if (!gate_->may_send_requests(owner_firm_, usage_, now)) break;
     const std::optional<ByteSpan> record = link_->receive(read_buffer);
     check_lost_requests();
@@ -66,6 +72,23 @@ std::size_t FirmLink::read_requests(MonotonicTime now, ring::ReadBuffer& read_bu
     }
   }
   return request_count;
+}
+
+std::size_t FirmLink::open_queued_streams(MonotonicTime now) {
+  std::size_t open_count = 0;
+  for (auto& [firm, queue] : open_queues_) {
+    while (open_count < kRequestsPerPass && !queue.requests.empty() &&
+           (now >= queue.deadline || gate_->has_budget(firm, now)) &&
+           gate_->may_send_requests(owner_firm_, usage_, now)) {
+      open_stream(queue.requests.front(), now);
+      queue.requests.pop_front();
+      queue.deadline = now + StreamGate::kGuaranteedOpenInterval;
+      ++open_count;
+    }
+  }
+  queued_open_count_ -= open_count;
+  std::erase_if(open_queues_, [](const auto& entry) { return entry.second.requests.empty(); });
+  return open_count;
 }
 
 void FirmLink::check_lost_requests() {
@@ -81,10 +104,22 @@ void FirmLink::refuse_message() {
 }
 
 void FirmLink::handle_request(const OpenOutput& request, MonotonicTime now) {
+  if (request.from_sequence == 0) return refuse_message();
+  const std::uint32_t firm = get_value(request.firm);
+  if (!open_queues_.contains(firm)) {
+    if (gate_->has_budget(firm, now)) return open_stream(request, now);
+    open_queues_[firm].deadline = now + StreamGate::kGuaranteedOpenInterval;
+  }
+  auto& requests = open_queues_[firm].requests;
+  if (std::ranges::count(requests, request.stream_id, &OpenOutput::stream_id) != 0) return;
+  requests.push_back(request);
+  ++queued_open_count_;
+}
+
+void FirmLink::open_stream(const OpenOutput& request, MonotonicTime now) {
   const auto position = std::ranges::lower_bound(streams_, request.stream_id, {}, &Stream::id);
   // A reader repeats the request for a refused stream.
   if (position != streams_.end() && position->id == request.stream_id) return;
-  if (request.from_sequence == 0) return refuse_message();
   if (streams_.size() >= kMaxOutputStreamsPerLink) {
     is_broken_ = true;
     return;
@@ -116,6 +151,11 @@ void FirmLink::handle_request(const OutputCredit& credit, MonotonicTime /*now*/)
 void FirmLink::handle_request(const CloseOutput& request, MonotonicTime /*now*/) {
   const auto stream = find_stream(request.stream_id);
   if (stream != streams_.end()) streams_.erase(stream);
+  for (auto& [firm, queue] : open_queues_) {
+    queued_open_count_ -= std::erase_if(queue.requests, [&](const OpenOutput& queued) {
+      return queued.stream_id == request.stream_id;
+    });
+  }
 }
 
 void FirmLink::handle_request(const RingCredit& credit, MonotonicTime /*now*/) {

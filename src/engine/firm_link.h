@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -51,7 +53,17 @@ class FirmLink {
     MonotonicTime refusal_time{};
   };
 
+  // One firm's requests that wait for its budget, in order of arrival.
+  struct OpenQueue {
+    std::deque<protocol::OpenOutput> requests;
+    // When the first request is checked even without budget.
+    MonotonicTime deadline{};
+  };
+
   std::size_t read_requests(MonotonicTime now, ring::ReadBuffer& read_buffer);
+  // Returns the work count.
+  std::size_t open_queued_streams(MonotonicTime now);
+  void open_stream(const protocol::OpenOutput& request, MonotonicTime now);
   void check_lost_requests();
   void refuse_message();
   void handle_request(const protocol::OpenOutput& request, MonotonicTime now);
@@ -71,8 +83,8 @@ class FirmLink {
   StreamGate* gate_;
   // The dialer's. The link has its own, to notice the loss of a request.
   ring::RefusalCounters* refusals_;
-  // The firm that is charged for the requests: the dialer, and after its key becomes void, the firm
-  // of a stream.
+  // The firm that is charged for invalid signatures: the dialer, and after its key becomes void,
+  // the firm of a stream.
   std::uint32_t owner_firm_;
   crypto::PublicKey owner_key_;
   StreamGate::LinkUsage usage_;
@@ -81,6 +93,9 @@ class FirmLink {
   MonotonicTime heartbeat_time_{};
   // In order of id.
   std::vector<Stream> streams_;
+  // By firm. The link is read meanwhile, so a firm without budget delays no other firm on it.
+  std::map<std::uint32_t, OpenQueue> open_queues_;
+  std::size_t queued_open_count_ = 0;
   // Where the next pass starts, so that all streams get their turn.
   std::size_t next_stream_index_ = 0;
   // In ring bytes.

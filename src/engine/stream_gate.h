@@ -14,21 +14,26 @@ class StreamGate {
   // Held for as long as the stream is open. It counts against the firm's streams.
   using Permit = std::shared_ptr<const crypto::PublicKey>;
 
+  // A link that is over a budget still gets one signature check per interval, so that other links
+  // cannot starve it.
+  static constexpr Duration kGuaranteedOpenInterval = std::chrono::milliseconds(100);
+
   // What the gate records about one link's requests.
   struct LinkUsage {
-    // Another firm than the link's own has had a stream. Such links have a budget of their own.
-    bool has_other_firms = false;
-    MonotonicTime last_charge_time = MonotonicTime::min();
+    MonotonicTime last_failure_time = MonotonicTime::min();
   };
 
   // `context` must outlive the gate.
   explicit StreamGate(const Context& context) : context_(&context) {}
 
-  // False while `link_firm` has used up its share of time for signature checks, unless it has not
-  // been charged for this link lately.
+  // False while `firm` has used up its share of time for signature checks.
+  [[nodiscard]] bool has_budget(std::uint32_t firm, MonotonicTime now) const;
+  // False while failed checks alone have used up the share of `link_firm`, unless this link has had
+  // none lately.
   [[nodiscard]] bool may_send_requests(std::uint32_t link_firm, const LinkUsage& usage,
                                        MonotonicTime now) const;
-  // Returns null for a refusal. The time is charged to `link_firm`, which authenticated the link.
+  // Returns null for a refusal. The time is charged to `request.firm` if the signature is valid,
+  // and otherwise to `link_firm`, which authenticated the link.
   [[nodiscard]] Permit admit_stream(const protocol::OpenOutput& request, std::uint32_t link_firm,
                                     LinkUsage& usage, ByteSpan channel_binding, MonotonicTime now);
   // False once the firm is revoked or has another key.
@@ -38,8 +43,9 @@ class StreamGate {
   const Context* context_;
   // Per firm. Each stream holds a copy, so use_count() counts them.
   std::map<std::uint32_t, Permit> permits_;
-  // Per firm and `has_other_firms`, the end of the time that was charged for its requests.
-  std::map<std::pair<std::uint32_t, bool>, MonotonicTime> charge_end_times_;
+  // Per firm, the end of the time that was charged for all its checks, and for the failed ones.
+  std::map<std::uint32_t, MonotonicTime> charge_end_times_;
+  std::map<std::uint32_t, MonotonicTime> failure_charge_end_times_;
 };
 
 }  // namespace slotlog::engine

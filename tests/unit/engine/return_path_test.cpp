@@ -189,6 +189,40 @@ TEST_F(ReturnPathTest, AFirmHasABoundedNumberOfStreams) {
   wait_for_status(reader_->open_stream({.firm = 1}), OutputStreamStatus::kOpen);
 }
 
+// The last link is like a gateway's: dialed by firm 0, and then used for firm 1.
+TEST_F(ReturnPathTest, AbandonedOpensOfAFirmWithoutBudgetDelayNoOtherFirm) {
+  start_engines();
+  std::vector<std::unique_ptr<link::Link>> links;
+  while (links.size() < 60) links.push_back(connect_firm(0));
+  // Checking all these signatures would take 96 s of firm 0's budget.
+  constexpr std::uint64_t kOpenCount = 4000;
+  ByteVector buffer;
+  for (const auto& link : links) {
+    const crypto::Signature signature = sign_request(0, FirmId{0}, *link);
+    for (std::uint64_t id = 0; id < kOpenCount; ++id) {
+      link->send(encode_message<OutputRequest>(OpenOutput{id, FirmId{0}, 1, signature}, buffer));
+      link->send(encode_message<OutputRequest>(CloseOutput{id}, buffer));
+    }
+    link->flush();
+  }
+  link::Link& link = *links.back();
+  std::uint64_t stream_id = kOpenCount;
+  ring::ReadBuffer read_buffer(link::kMaxRecordBytes);
+  for (const std::uint32_t firm : {1U, 0U}) {
+    cluster_.send_message<OutputRequest>(
+        link, OpenOutput{++stream_id, FirmId{firm}, 1, sign_request(firm, FirmId{firm}, link)});
+    bool is_open = false;
+    run_until([&] {
+      visit_list<ByteSpan>(link.receive(read_buffer).value_or(ByteSpan()), [&](ByteSpan bytes) {
+        const OutputResponse response = decode_message<OutputResponse>(bytes).value();
+        const auto* chunk = std::get_if<OutputChunk>(&response);
+        is_open |= chunk != nullptr && chunk->stream_id == stream_id;
+      });
+      return is_open;
+    });
+  }
+}
+
 TEST_F(ReturnPathTest, AStallEndsBesideAReplicaThatRestartsWithTheEarlierRelease) {
   start_engine(0);
   start_engine(1);
