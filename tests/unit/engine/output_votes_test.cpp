@@ -216,6 +216,12 @@ class FaultyOutputPeerTest : public OutputVotesTest {
       send_response(link, OutputVote{.segment = {.first_index = read->first_index}});
     }
     if (const auto* read = std::get_if<OutputBlockRead>(&request)) {
+      if (read->max_index == LogIndex{300} && omitted_answer_count_ != 0)
+        has_pass_restarted_ = true;
+      if (get_value(read->max_index) < min_answered_index_) {
+        ++omitted_answer_count_;
+        return;
+      }
       ByteVector bytes = copier_.copy_block(*read);
       if (read->slice_first_index == LogIndex{} && !bytes.empty()) bytes.at(100) ^= std::byte{1};
       send_response(link, OutputBlockCopy{*read, bytes});
@@ -266,6 +272,11 @@ class FaultyOutputPeerTest : public OutputVotesTest {
 
   bool sends_offer_ = true;
   bool answers_requests_ = true;
+  // Requests for blocks below this index get no answer.
+  std::uint64_t min_answered_index_ = 0;
+  int omitted_answer_count_ = 0;
+  // The newest segment was requested after such a request.
+  bool has_pass_restarted_ = false;
   std::uint64_t status_report_count_ = 0;
   // The first indexes of the segments whose vote engine 2 has requested.
   std::set<std::uint64_t> vote_request_indexes_;
@@ -287,6 +298,17 @@ TEST_F(FaultyOutputPeerTest, ARestartedEngineLagsUntilItHasRequestedMissingVotes
   hosts_[2].engine.reset();
   EXPECT_THAT(vote_request_indexes_, ElementsAre(1, 101, 201));
   expect_signed_output();
+}
+
+// Expected to fail: after a timeout, the fetcher again requests the unsigned segments that it
+// skipped.
+TEST_F(FaultyOutputPeerTest, AFetchContinuesBelowSkippedSegmentsAfterATimeout) {
+  remove_output_votes(0);
+  min_answered_index_ = 300;
+  std::filesystem::remove_all(get_engine_directory(2) / "output");
+  start_engine(2);
+  serve_until([&] { return has_pass_restarted_ || omitted_answer_count_ >= 40; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_pass_restarted_), "has_pass_restarted_");
 }
 
 TEST_F(FaultyOutputPeerTest, AnOmittedOfferHidesNoFetch) {
