@@ -22,3 +22,8 @@ session numbers. Its figures are medians of samples every 20 s.
 |---|---|---|---|---|
 | Before | 94.5 | 99.9 | 110.1 | 111.0 |
 | After | 93.1 | 94.1 | 94.8 | 95.1 |
+
+At `06c5800`, `run_soak.py --rate 100000 --duration 1700 --fault-interval 10` committed 173 million orders through 142 faults on eight cores, with no
+refusal or divergence. Engine 0 grew 1.02 times. The run failed two other checks: in the last quarter, from the moment at which other work began on its
+cores, the median latency rose from 0.3 to 13 ms, and replica 0 grew from 884 to 1,124 MiB. The cause of that growth was not examined. An earlier run
+at 150,000 orders/s, on shared cores, fell behind and ran out of session numbers.

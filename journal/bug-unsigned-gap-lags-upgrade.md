@@ -10,4 +10,7 @@ whole directory for each request. A skipped segment does not extend the pass's d
 
 **Open.** No fix was tried. That deadline keeps a faulty peer from preventing the later passes, so a fix must keep each pass's position instead of extending it.
 
+The same test saw a related case once. An upgraded engine with 3,307 segments of 0.3.0 restarted after it had computed their digests. It took them for fetched
+segments and requested their votes, so it lagged for over 30 s after each peer's upgrade. That case has no test of its own.
+
 **Test.** `FaultyOutputPeerTest.AFetchContinuesBelowSkippedSegmentsAfterATimeout`, expected to fail, shows the restart.

@@ -13,6 +13,7 @@ alternated between the two commits on a 32-core virtual machine, after one warm-
 | 0.5M orders/s, loopback network | `7f06a6d` | 144, 134, 117 | 146, 121, 107 |
 | 1.5M orders/s, loopback network | `7f06a6d` | 202, 181, 163 | 198, 153, 149 |
 | 1.5M orders/s, shared memory | `d2a0332` | 17.5, 15.8, 17.0 | 17.8, 17.5, 16.5 |
+| 1.5M orders/s, shared memory | `fd8ed57` | 14.4, 14.3, 13.1 | 14.9, 13.1, 13.2 |
 
 In the first runs of the two rows of `24b9f6d`, the machine's cores waited for the host's for a total of 29 s (0.3.0) and 65 s,
 against under 7 s in the other runs. Apart from those, the ranges of the two versions overlap.
