@@ -34,12 +34,12 @@ void PairSelector::record_pair(ReplicaId partner) {
   const Settings& settings = context_.settings;
   const MonotonicTime now = context_.get_time();
   Duration interval{};
-  if (latest_pair_ && latest_pair_->partner == partner &&
-      now - latest_pair_->seal_time < kRenewalMemoryFactor * settings.max_timeout) {
+  const bool is_renewal = latest_pair_ && latest_pair_->partner == partner;
+  if (is_renewal && now - latest_pair_->seal_time < kRenewalMemoryFactor * settings.max_timeout) {
     interval = std::min(std::max(2 * latest_pair_->renewal_interval, settings.min_timeout),
                         settings.max_timeout / 2);
   }
-  latest_pair_ = {partner, now, interval};
+  latest_pair_ = {partner, now, interval, is_renewal};
 }
 
 // The view continues meanwhile, and commits if its members let it.
@@ -68,10 +68,13 @@ void PairSelector::advance_selection() {
 }
 
 // Each replica may have chosen the next one, so that no two agree. One that suspects nobody then
-// accepts the offer that it holds after a retry timeout.
+// accepts the offer that it holds after a retry timeout. It renews a pair only once in that way,
+// because a liar could repeat the offer, and the third replica can end the cycle too.
 Duration PairSelector::get_request_timeout() const {
-  const bool has_other_offer =
-      requests_.find_offer(get_third_replica(context_.get_id(), *partner_)) != nullptr;
+  const ReplicaId other = get_third_replica(context_.get_id(), *partner_);
+  const bool is_renewed =
+      latest_pair_ && latest_pair_->partner == other && latest_pair_->is_renewal;
+  const bool has_other_offer = !is_renewed && requests_.find_offer(other) != nullptr;
   return has_other_offer && !has_suspect_ ? context_.timeout : context_.failure_timeout;
 }
 

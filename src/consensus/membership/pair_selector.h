@@ -35,6 +35,8 @@ class PairSelector {
     MonotonicTime seal_time;
     // The least time from `seal_time` to a request for another view with `partner`.
     Duration renewal_interval{};
+    // The previous pair had the same partner.
+    bool is_renewal = false;
   };
 
   void record_pair(ReplicaId partner);

@@ -42,6 +42,19 @@ TEST_F(PairSelection, ReplicaThatSuspectsNobodyAcceptsAnOfferBeforeTheFailureTim
   EXPECT_EQ(get_status().view, kLaterMemberView);
 }
 
+// The other peer may still wait for the liar, and would otherwise never get its turn.
+TEST_F(PairSelection, SecondRenewalOfAPairWaitsForTheFailureTimeout) {
+  start_in_view(kMemberView);
+  show_seal(kLaterMemberView);
+  const View offered_view = find_next_view(kLaterMemberView, kLiar, kTested);
+  receive_offer(kLiar, offered_view);
+  answer_pings(get_status().timeout / 2);
+  EXPECT_EQ(get_status().view, kLaterMemberView);
+  receive_offer(kLiar, find_next_view(offered_view, kLiar, kTested));
+  answer_pings(get_status().timeout);
+  EXPECT_GT(get_status().view, offered_view);
+}
+
 // The peer can seal that view with the earlier request, and a higher request would end it.
 TEST_F(PairSelection, OfferThatAnswersARequestOfAnEarlierViewIsAccepted) {
   const View first_view = find_next_view(View{}, kTested, kOtherPeer);
