@@ -27,3 +27,6 @@ At `06c5800`, `run_soak.py --rate 100000 --duration 1700 --fault-interval 10` co
 refusal or divergence. Engine 0 grew 1.02 times. The run failed two other checks: in the last quarter, from the moment at which other work began on its
 cores, the median latency rose from 0.3 to 13 ms, and replica 0 grew from 884 to 1,124 MiB. The cause of that growth was not examined. An earlier run
 at 150,000 orders/s, on shared cores, fell behind and ran out of session numbers.
+
+The same command at `d88b14b`, with eight cores to itself, passed every check through 142 faults. Engine 0 grew 1.01 times, replica 0 stayed at 863 MiB,
+and the longest gap between commits was 238 ms. No soak ran at the full rate.
