@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -31,6 +32,12 @@ class OutputWriter {
 
  protected:
   ~OutputWriter() = default;
+};
+
+// A closed range.
+struct RulesVersions {
+  std::uint32_t lowest = 0;
+  std::uint32_t highest = 0;
 };
 
 // The application. Its state and its output must be a function of the entries alone: it takes the
@@ -56,6 +63,17 @@ class StateMachine {
   virtual bool upgrade_state(std::uint32_t /*version*/, std::span<const std::byte> /*bytes*/) {
     return false;
   }
+
+  // The rules versions that this program implements. A log starts with version 0, and `slotlog
+  // set-rules` changes it. The engine throws InputError at the first entry of any other version.
+  [[nodiscard]] virtual RulesVersions get_rules_versions() const { return {}; }
+  // The version for the entries that follow. Called before the first entry after a start or a
+  // restore, and before each AdminAction::kSetRules. Snapshots store the version.
+  virtual void set_rules_version(std::uint32_t /*version*/) {}
+
+  // Whether apply_entry() answers an EntryKind::kHaltedOrder. Orders commit during a halt only if
+  // two engines have declared this. Constant for a program.
+  [[nodiscard]] virtual bool answers_halted_orders() const { return false; }
 };
 
 struct EngineOptions {
@@ -74,6 +92,13 @@ struct EngineOptions {
   std::uint64_t output_retention_bytes = std::uint64_t{16} << 30;
   // Receives one line of text per notable event, on a thread of its own. May be empty.
   std::function<void(std::string_view)> report_event;
+  // A snapshot also follows once the entries since the previous one have this many bytes. The
+  // replica keeps the log from the second newest snapshot on. Equal on all engines. 0 selects a
+  // value from the retention settings in cluster.toml.
+  std::uint64_t snapshot_interval_bytes = 0;
+  // Whatever determines the rules besides the program's files, such as a table that it loads. It is
+  // part of the build hash, so a change is checked like a new build.
+  std::string rules_configuration;
 };
 
 // Counters start at zero with the process.
