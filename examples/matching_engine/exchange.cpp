@@ -78,6 +78,7 @@ void Exchange::apply_entry(const slotlog::Entry& entry, slotlog::OutputWriter& o
     case EntryKind::kAdministration:
       return handle_command(entry);
     case EntryKind::kTick:
+    case EntryKind::kHaltedOrder:
       return;
   }
 }

@@ -32,6 +32,18 @@ enum class AdminAction : std::uint8_t {
   kCloseDay,
   // Carries a message to the engines: see get_operator_message().
   kSendMessage,
+  // Every engine takes a snapshot after this entry.
+  kTakeSnapshot,
+  // `subject` is the engines' rules version from this entry on.
+  kSetRules,
+  // `key` is the hash of an engine build that may continue where its replay cannot be checked.
+  kAcceptBuild,
+  // Corrects the log's time.
+  kCorrectTime,
+  // `key` is the public key to which the gateway users' password hashes are encrypted.
+  kSetGatewayKey,
+  kSetGatewayUser,
+  kRemoveGatewayUser,
 };
 
 // A message of kSendMessage has 1 to kMaxOperatorMessageSize bytes.

@@ -45,8 +45,12 @@ enum class EntryKind : std::uint8_t {
   kSessionDisconnect,
   // An operator's command. It belongs to no session.
   kAdministration,
-  // Advances the log's time, because an engine's timer was due. It belongs to no session.
+  // Advances the log's time, because an engine's timer was due or it logged a record. It belongs to
+  // no session.
   kTick,
+  // An order that committed during a halt. It occurs only if the engines have declared that they
+  // answer such orders.
+  kHaltedOrder,
 };
 
 struct Entry {
@@ -61,10 +65,12 @@ struct Entry {
   // A release before 0.3.0 committed it, so an engine answered it by that release's rules. An
   // Engine clears this for the entries that it has since replayed under 0.3.0.
   bool is_legacy = false;
-  // Empty unless `kind` is kOrder.
+  // Empty unless `kind` is kOrder or kHaltedOrder.
   std::span<const std::byte> payload;
   // Empty unless `kind` is kAdministration: the command with its operator's signature.
   std::span<const std::byte> signed_command;
+  // Empty unless `kind` is kTick: what an engine has stated about its program or its state.
+  std::span<const std::byte> engine_record;
 };
 
 // Nothing unless `entry.kind` is kAdministration.

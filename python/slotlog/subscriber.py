@@ -28,6 +28,7 @@ class EntryKind(ExtensibleEnum):
     SESSION_DISCONNECT = 3
     ADMINISTRATION = 4
     TICK = 5
+    HALTED_ORDER = 6
 
 
 # Calling an enumeration costs more than the rest of an entry.

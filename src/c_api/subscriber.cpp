@@ -30,6 +30,8 @@ SlotlogEntryKind convert_kind(EntryKind kind) {
       return SLOTLOG_ENTRY_ADMINISTRATION;
     case EntryKind::kTick:
       return SLOTLOG_ENTRY_TICK;
+    case EntryKind::kHaltedOrder:
+      return SLOTLOG_ENTRY_HALTED_ORDER;
   }
   throw std::logic_error("invalid EntryKind");
 }

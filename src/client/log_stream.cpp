@@ -34,7 +34,8 @@ Entry make_entry(const protocol::Order& order, std::uint64_t index,
           .kind = static_cast<EntryKind>(order.type),
           .is_legacy = header.block_count == 0,
           .payload = order.type == EntryType::kOrder ? order.payload : ByteSpan(),
-          .signed_command = order.type == EntryType::kAdministration ? order.payload : ByteSpan()};
+          .signed_command = order.type == EntryType::kAdministration ? order.payload : ByteSpan(),
+          .engine_record = order.type == EntryType::kTick ? order.payload : ByteSpan()};
 }
 
 }  // namespace

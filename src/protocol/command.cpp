@@ -3,22 +3,31 @@
 namespace slotlog {
 
 std::string_view get_action_name(AdminAction action) {
-  constexpr std::array<std::string_view, 15> kNames{"add_firm",
-                                                    "suspend_firm",
-                                                    "resume_firm",
-                                                    "revoke_firm",
-                                                    "set_rate_limit",
-                                                    "rotate_firm_key",
-                                                    "rotate_subscriber_key",
-                                                    "rotate_operator_key",
-                                                    "hand_over",
-                                                    "retire_replica_key",
-                                                    "begin_halt",
-                                                    "halt",
-                                                    "resume",
-                                                    "close_day",
-                                                    "send_message"};
-  static_assert(kNames.size() == protocol::get_value(AdminAction::kSendMessage) + 1);
+  constexpr std::array kNames{
+      "add_firm",
+      "suspend_firm",
+      "resume_firm",
+      "revoke_firm",
+      "set_rate_limit",
+      "rotate_firm_key",
+      "rotate_subscriber_key",
+      "rotate_operator_key",
+      "hand_over",
+      "retire_replica_key",
+      "begin_halt",
+      "halt",
+      "resume",
+      "close_day",
+      "send_message",
+      "take_snapshot",
+      "set_rules",
+      "accept_build",
+      "correct_time",
+      "set_gateway_key",
+      "set_gateway_user",
+      "remove_gateway_user",
+  };
+  static_assert(kNames.size() == protocol::get_value(protocol::kLastAction) + 1);
   return kNames.at(protocol::get_value(action));
 }
 

@@ -20,6 +20,8 @@ struct SignedCommand {
 
 static_assert(get_encoded_size(SignedCommand{}) == kSignedCommandSize);
 
+inline constexpr AdminAction kLastAction = AdminAction::kRemoveGatewayUser;
+
 // Whether the subject of `action` is a firm.
 constexpr bool has_firm_subject(AdminAction action) {
   return action <= AdminAction::kRotateFirmKey;
@@ -28,7 +30,8 @@ constexpr bool has_firm_subject(AdminAction action) {
 constexpr bool is_valid(const SignedCommand& signed_command) {
   const AdminCommand& command = signed_command.command;
   if (command.action >= AdminAction::kBeginHalt) {
-    return command.action <= AdminAction::kSendMessage && command.subject == 0;
+    return command.action <= kLastAction &&
+           (command.subject == 0 || command.action == AdminAction::kSetRules);
   }
   return command.subject <
          (command.action >= AdminAction::kHandOver ? kReplicaCount : kMaxFirmCount);

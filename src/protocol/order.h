@@ -19,7 +19,8 @@ enum class EntryType : std::uint8_t {
   // The events. A disconnect is numbered with the session's next sequence, and has no payload.
   kSessionDisconnect = 3,
   // The entries of kCommandSession, numbered together from 1. A command's payload is that of
-  // encode_command_payload(). A tick has none: it only gives the log a later timestamp.
+  // encode_command_payload(). A tick gives the log a later timestamp. Its payload is empty, or
+  // that of encode_record_payload().
   kAdministration = 4,
   kTick = 5,
 };
@@ -36,6 +37,7 @@ constexpr std::uint64_t get_event_number(std::uint64_t sequence) { return sequen
 // Generation 0 of slot 0, which no client can open.
 inline constexpr SessionId kCommandSession{};
 inline constexpr std::size_t kSignedCommandSize = 117;
+inline constexpr std::size_t kMaxEngineRecordSize = 256;
 
 inline constexpr std::size_t kSessionNonceSize = 16;
 
@@ -65,7 +67,8 @@ constexpr bool is_valid(const Order& order) {
              order.payload.size() >= kSignedCommandSize &&
              order.payload.size() <= kSignedCommandSize + kMaxOperatorMessageSize;
     case EntryType::kTick:
-      return is_event(order.sequence) && order.session == kCommandSession && order.payload.empty();
+      return is_event(order.sequence) && order.session == kCommandSession &&
+             order.payload.size() <= kMaxEngineRecordSize;
     default:
       return false;
   }

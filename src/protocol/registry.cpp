@@ -17,8 +17,8 @@ struct EncodedRegistry {
   ByteSpan retired_keys;
 };
 
-// Follows EncodedRegistry unless it has the default value. Certificates and snapshots cover a
-// registry's bytes, so a log without these entries must keep its encoding.
+// Follows EncodedRegistry unless it has the default value and no section follows. Certificates and
+// snapshots cover a registry's bytes, so a log without these entries must keep its encoding.
 struct EncodedExtension {
   TradingDay day;
   std::uint64_t tick_count = 0;
@@ -26,17 +26,47 @@ struct EncodedExtension {
   bool operator==(const EncodedExtension&) const = default;
 };
 
+// One follows EncodedExtension for each section that does not have its default value.
+struct EncodedSection {
+  std::uint8_t tag = 0;
+  ByteSpan bytes;
+};
+
+template <class Value>
+ByteVector encode_part(const Value& value) {
+  ByteVector bytes;
+  append_value(bytes, value);
+  return bytes;
+}
+
 template <class Key, class Value>
-ByteVector encode_map(const std::map<Key, Value>& map) {
+ByteVector encode_part(const std::map<Key, Value>& map) {
   ByteVector bytes;
   for (const auto& [key, value] : map) append_value(bytes, EncodedItem<Key, Value>{key, value});
   return bytes;
 }
 
+template <class Key>
+ByteVector encode_part(const std::set<Key>& set) {
+  ByteVector bytes;
+  for (const Key& key : set) append_value(bytes, key);
+  return bytes;
+}
+
+template <class Value>
+bool decode_part(ByteSpan bytes, Value& value) {
+  return read_value(bytes, value) && bytes.empty();
+}
+
 template <class Key, class Value>
-bool decode_map(ByteSpan bytes, std::map<Key, Value>& map) {
+bool decode_part(ByteSpan bytes, std::map<Key, Value>& map) {
   return visit_list<EncodedItem<Key, Value>>(
       bytes, [&](const auto& item) { map.emplace(item.key, item.value); });
+}
+
+template <class Key>
+bool decode_part(ByteSpan bytes, std::set<Key>& set) {
+  return visit_list<Key>(bytes, [&](const Key& key) { set.insert(key); });
 }
 
 void update_firm(FirmRecord& record, const AdminCommand& command, LogIndex index) {
@@ -107,32 +137,45 @@ std::string_view find_firm_conflict(const AdminCommand& command, const FirmRecor
   return {};
 }
 
+// A section is a fixed-size value, or a map or set of them.
+template <class Self, class Visitor>
+void Registry::visit_sections(Self& registry, const Visitor& visitor) {
+  visitor(1, registry.engine_ledger_);
+}
+
 std::optional<Registry> Registry::decode_registry(ByteSpan bytes) {
   EncodedRegistry encoded;
-  if (!read_value(bytes, encoded)) return std::nullopt;
-  const auto extension = bytes.empty() ? EncodedExtension{} : decode_value<EncodedExtension>(bytes);
-  if (!extension) return std::nullopt;
+  EncodedExtension extension;
+  if (!read_value(bytes, encoded) || (!bytes.empty() && !read_value(bytes, extension))) return {};
   Registry registry;
-  registry.day_ = extension->day;
-  registry.tick_count_ = extension->tick_count;
+  registry.day_ = extension.day;
+  registry.tick_count_ = extension.tick_count;
   registry.last_command_ = encoded.last_command;
   registry.last_index_ = encoded.last_index;
-  const bool is_decoded =
-      decode_map(encoded.firms, registry.firms_) && decode_map(encoded.keys, registry.keys_) &&
-      visit_list<crypto::PublicKey>(encoded.retired_keys, [&](const crypto::PublicKey& key) {
-        registry.retired_keys_.insert(key);
-      });
+  bool is_decoded = decode_part(encoded.firms, registry.firms_) &&
+                    decode_part(encoded.keys, registry.keys_) &&
+                    decode_part(encoded.retired_keys, registry.retired_keys_);
+  for (EncodedSection section; is_decoded && !bytes.empty();) {
+    if (!read_value(bytes, section)) return std::nullopt;
+    is_decoded = false;
+    visit_sections(registry, [&](std::uint8_t tag, auto& value) {
+      if (tag == section.tag) is_decoded = decode_part(section.bytes, value);
+    });
+  }
   return is_decoded ? std::optional(std::move(registry)) : std::nullopt;
 }
 
 ByteVector Registry::encode_registry() const {
-  ByteVector retired_keys;
-  for (const crypto::PublicKey& key : retired_keys_) append_value(retired_keys, key);
+  ByteVector sections;
+  visit_sections(*this, [&]<class Value>(std::uint8_t tag, const Value& value) {
+    if (value != Value{}) append_value(sections, EncodedSection{tag, encode_part(value)});
+  });
   ByteVector bytes;
-  append_value(bytes, EncodedRegistry{last_command_, last_index_, encode_map(firms_),
-                                      encode_map(keys_), retired_keys});
+  append_value(bytes, EncodedRegistry{last_command_, last_index_, encode_part(firms_),
+                                      encode_part(keys_), encode_part(retired_keys_)});
   const EncodedExtension extension{day_, tick_count_};
-  if (extension != EncodedExtension{}) append_value(bytes, extension);
+  if (extension != EncodedExtension{} || !sections.empty()) append_value(bytes, extension);
+  bytes.insert(bytes.end(), sections.begin(), sections.end());
   return bytes;
 }
 
@@ -143,13 +186,19 @@ void Registry::apply_command(const SignedCommand& signed_command, LogIndex index
   if (has_firm_subject(command.action))
     update_firm(firms_[FirmId{command.subject}], command, index);
   if (const auto owner = find_key_owner(command)) keys_[*owner] = command.key;
-  if (command.action == AdminAction::kRetireReplicaKey) retired_keys_.insert(command.key);
+  if (command.action == AdminAction::kRetireReplicaKey) {
+    retired_keys_.insert(command.key);
+    engine_ledger_.retire_engine(static_cast<ReplicaId>(command.subject));
+  }
   update_day(day_, command.action, index);
 }
 
 void Registry::apply_entry(const Order& entry, LogIndex index) {
   if (entry.type == EntryType::kTick) {
     ++tick_count_;
+    if (const auto record = decode_record_payload(entry.payload)) {
+      engine_ledger_.apply_record(*record, index);
+    }
   } else if (const auto request = decode_command_payload(entry.payload)) {
     apply_command(request->signed_command, index);
   }

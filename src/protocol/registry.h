@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "protocol/command.h"
+#include "protocol/engine_ledger.h"
 
 namespace slotlog::protocol {
 
@@ -80,6 +81,7 @@ class Registry {
   [[nodiscard]] std::uint64_t get_entry_count() const { return get_command_count() + tick_count_; }
   [[nodiscard]] const TradingDay& get_day() const { return day_; }
   [[nodiscard]] bool is_halted() const { return day_.state == TradingState::kHalted; }
+  [[nodiscard]] const EngineLedger& get_engine_ledger() const { return engine_ledger_; }
   [[nodiscard]] const SignedCommand& get_last_command() const { return last_command_; }
   [[nodiscard]] LogIndex get_last_index() const { return last_index_; }
   [[nodiscard]] FirmRecord get_firm(FirmId firm) const;
@@ -92,6 +94,10 @@ class Registry {
   bool operator==(const Registry&) const = default;
 
  private:
+  // Calls `visitor` with the stored tag and the value of each section of `registry`.
+  template <class Self, class Visitor>
+  static void visit_sections(Self& registry, const Visitor& visitor);
+
   SignedCommand last_command_;
   LogIndex last_index_{};
   TradingDay day_;
@@ -99,6 +105,7 @@ class Registry {
   std::map<FirmId, FirmRecord> firms_;
   std::map<KeyOwner, crypto::PublicKey> keys_;
   std::set<crypto::PublicKey> retired_keys_;
+  EngineLedger engine_ledger_;
 };
 
 }  // namespace slotlog::protocol

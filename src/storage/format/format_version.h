@@ -8,7 +8,7 @@ namespace slotlog::storage {
 // The version of everything that replicas, memory nodes and engines store. A release that stores
 // anything differently raises it: a structure, an entry kind or a command. Each process durably
 // writes this version to a file that earlier releases read first, before it stores anything else.
-inline constexpr std::uint32_t kFormatVersion = 2;
+inline constexpr std::uint32_t kFormatVersion = 3;
 inline constexpr std::uint32_t kOldestFormatVersion = 1;
 
 // Throws InputError unless this program reads `version`. `subject` names the data.

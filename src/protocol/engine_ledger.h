@@ -1,0 +1,99 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "protocol/codec.h"
+#include "protocol/order.h"
+
+// What the engines state in the log. A record is the payload of an EntryType::kTick, so a state
+// machine needs no knowledge of it. It has no signature: a replica votes only for a record that it
+// received from the replica of that engine.
+namespace slotlog::protocol {
+
+// Names an object that any source may deliver.
+struct ObjectDigest {
+  std::uint64_t size = 0;
+  Digest digest{};
+
+  bool operator==(const ObjectDigest&) const = default;
+};
+
+// The program that an engine runs.
+struct EngineDeclaration {
+  Digest build_hash{};
+  std::uint32_t lowest_rules_version = 0;
+  std::uint32_t highest_rules_version = 0;
+  std::uint32_t state_version = 0;
+  std::uint64_t snapshot_interval = 0;
+  std::uint64_t snapshot_interval_bytes = 0;
+  bool answers_halted_orders = false;
+
+  bool operator==(const EngineDeclaration&) const = default;
+};
+
+// An engine's state, and all its output, after the entry at `index`.
+struct EngineDigest {
+  LogIndex index{};
+  ObjectDigest snapshot;
+  ObjectDigest output;
+
+  bool operator==(const EngineDigest&) const = default;
+};
+
+using EngineRecord = std::variant<EngineDeclaration, EngineDigest>;
+
+struct AttributedRecord {
+  ReplicaId engine{};
+  EngineRecord record;
+
+  bool operator==(const AttributedRecord&) const = default;
+};
+
+// The engine's id, then the record as a message.
+ByteVector encode_record_payload(const AttributedRecord& record);
+std::optional<AttributedRecord> decode_record_payload(ByteSpan payload);
+
+// Two engines have logged `digest`, the second of them at `log_index`.
+struct EngineCertificate {
+  EngineDigest digest;
+  LogIndex log_index{};
+
+  bool operator==(const EngineCertificate&) const = default;
+};
+
+// The records of a log prefix that still matter. An unused element has a log index of 0.
+struct EngineLedger {
+  static constexpr std::size_t kDigestCount = 8;
+  static constexpr std::size_t kCertificateCount = 4;
+
+  struct Engine {
+    EngineDeclaration declaration;
+    LogIndex declaration_index{};
+    // Of its latest record.
+    LogIndex record_index{};
+    // Newest first.
+    std::array<EngineDigest, kDigestCount> digests{};
+
+    bool operator==(const Engine&) const = default;
+  };
+
+  // False for the engine's current declaration, and for a digest at or below its latest one or the
+  // newest certificate. So a repeated record is logged once, and an index has one certificate.
+  [[nodiscard]] bool is_new(const AttributedRecord& record) const;
+  // `record` is the committed entry at `index`.
+  void apply_record(const AttributedRecord& record, LogIndex index);
+  // Discards the digests of a replaced host, which must not count beside those of the next liar.
+  void retire_engine(ReplicaId engine) { engines[engine].digests = {}; }
+
+  // Whether two engines have declared that they answer halted orders.
+  [[nodiscard]] bool answers_halted_orders() const;
+
+  bool operator==(const EngineLedger&) const = default;
+
+  PerReplica<Engine> engines;
+  // Newest first.
+  std::array<EngineCertificate, kCertificateCount> certificates{};
+};
+
+}  // namespace slotlog::protocol
