@@ -67,5 +67,7 @@ def test_released_cluster_continues(cluster: Cluster, archive_name: str) -> None
     assert not Record(released.sessions + cluster.get_sessions(), streams,
                       {engine.name: read_engine_states(engine.stdout_path) for engine in engines},
                       {0: read_output_messages(reader.stdout_path)}).find_violations()
+    delivered = released.outputs.get(0, [])
+    assert read_output_messages(reader.stdout_path)[:len(delivered)] == delivered
     check_registry(cluster)
     wait_until_verified(cluster)

@@ -1,6 +1,7 @@
 """The archives in tests/cluster/fixtures: cluster directories that a released version wrote."""
 
 import hashlib
+import json
 import shutil
 import tarfile
 from pathlib import Path
@@ -11,6 +12,23 @@ from harness.process import Process
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
 SNAPSHOT_INTERVAL = 100
+# The releases whose archives have two closed days, gateway users, `archive/N` and `standby`.
+# Commit 6403a968 also calls itself 0.3.0, and stores more.
+TWO_DAY_VERSIONS = ("0.3.0", "0.3.0-6403a968")
+# By name, the firm and the session number. The user GONE had number 7 of firm 2, and was removed;
+# only 6403a968 keeps that number reserved.
+GATEWAY_USERS = {"ACME": (0, 7), "ACME2": (0, 5), "BOLT": (1, 7)}
+
+
+def format_archive_command(cluster: Cluster) -> str:
+    return f'cp "$1" {cluster.directory}/archive/$2/'
+
+
+def read_passwords(cluster: Cluster) -> dict[str, str]:
+    """By name, the passwords of GATEWAY_USERS and of GONE in the extracted archive."""
+    passwords: dict[str, str] = json.loads(
+        (cluster.directory / "record/passwords.json").read_text())
+    return passwords
 
 
 def extract_fixture(cluster: Cluster, archive_name: str) -> None:
@@ -18,6 +36,8 @@ def extract_fixture(cluster: Cluster, archive_name: str) -> None:
     with tarfile.open(FIXTURE_DIRECTORY / archive_name) as archive:
         archive.extractall(cluster.directory)
     cluster.register_cluster_id()
+    if (cluster.directory / "archive").exists():
+        cluster.set_setting("archive_command", format_archive_command(cluster))
     cluster.directory_hash = hashlib.sha256(bytes(cluster.directory.resolve())).hexdigest()[:8]
     prefix = f"/dev/shm/slotlog-{cluster.read_config()['cluster_id']}-{cluster.directory_hash}"
     for path in cluster.directory.glob("*.shm"):
