@@ -13,17 +13,17 @@ namespace {
 using namespace protocol;
 
 constexpr Duration kRepeatInterval = std::chrono::milliseconds(20);
-constexpr std::uint64_t kAnswerFlags = kUnconfirmedAnswerFlag | kRecoveringAnswerFlag;
 
 // A recovering replica may have lost a command that a lagging one lacks. Its answer counts only if
 // no replica is intact, as after a power loss.
 bool are_unanimous(const RegistryAnswer& first, const RegistryAnswer& second,
                    const RegistryAnswer& third) {
   const auto equals_first = [&](const RegistryAnswer& other) {
-    return other.state == first.state &&
-           ((other.request_id ^ first.request_id) & kRecoveringAnswerFlag) == 0;
+    return other.state == first.state && other.freshness != Freshness::kVotePending &&
+           (other.freshness == Freshness::kRecovering) ==
+               (first.freshness == Freshness::kRecovering);
   };
-  return equals_first(second) && equals_first(third);
+  return equals_first(first) && equals_first(second) && equals_first(third);
 }
 
 // A liar can repeat an unconfirmed answer, so that needs all three replicas. Replicas may have
@@ -35,7 +35,7 @@ std::optional<RegistryAnswer> find_agreement(const Answers& answers) {
     const auto& second = answers.values[(index + 1) % kReplicaCount];
     const auto& third = answers.values[(index + 2) % kReplicaCount];
     if (!first || !second || first->state != second->state) continue;
-    if (((first->request_id | second->request_id) & kUnconfirmedAnswerFlag) == 0 ||
+    if ((first->freshness == Freshness::kCurrent && second->freshness == Freshness::kCurrent) ||
         (third && are_unanimous(*first, *second, *third))) {
       return std::ranges::min(*first, *second, {}, &RegistryAnswer::firm_capacity);
     }
@@ -116,7 +116,7 @@ std::size_t OperatorLinks::poll_channel(Channel& channel, Answers& answers) {
   if (!record) return 0;
   const auto response = decode_message<OperatorResponse>(*record);
   const auto* answer = response ? std::get_if<RegistryAnswer>(&*response) : nullptr;
-  if (answer != nullptr && (answer->request_id & ~kAnswerFlags) == request_id_) {
+  if (answer != nullptr && answer->request_id == request_id_) {
     answers[channel.replica] = *answer;
   }
   return 1;

@@ -43,7 +43,7 @@ class OperatorLinks {
   link::Poller poller_;
   std::deque<Channel> channels_;
   ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
-  std::uint64_t request_id_ = protocol::kConfirmingQueryFlag;
+  std::uint64_t request_id_ = 0;
 };
 
 }  // namespace slotlog::admin

@@ -19,7 +19,7 @@ BatchQuorum::BatchQuorum(const config::ClusterConfig& config, std::uint32_t subs
   sources_.reserve(kReplicaCount);
   for (const ReplicaId id : kReplicaIds) {
     sources_.emplace_back(quorum_config, credentials, id, next_index, poller,
-                          /*has_large_window=*/true);
+                          client::LogSource::Options{.is_durable = true, .has_large_window = true});
     sources_.back().enable_progress_queries();
   }
 }
@@ -31,7 +31,6 @@ bool BatchQuorum::poll_records(MonotonicTime now, ByteVector& records) {
     client::LogSource& source = sources_[replica];
     has_input |= !source.poll_entries(now).empty();
     unmatched_[replica] = source.get_stream().get_batches();
-    update_send_time(replica, now);
     discard_old_batches(replica);
     client::skip_if_behind(source, next_index_);
   }
@@ -52,35 +51,11 @@ bool BatchQuorum::poll_records(MonotonicTime now, ByteVector& records) {
 
 void BatchQuorum::check_start() const { client::check_quorum_start(sources_, next_index_); }
 
-void BatchQuorum::update_send_time(std::size_t replica, MonotonicTime now) {
-  SendTimeEstimator& estimator = send_times_[replica];
-  if (!sources_[replica].is_connected()) {
-    estimator.handle_disconnection(now);
-  } else if (unmatched_[replica].empty()) {
-    estimator.handle_heartbeat(sources_[replica].get_data_time());
-  } else {
-    estimator.handle_batch(convert_log_time(unmatched_[replica].back().header.timestamp_ns, now),
-                           now);
-  }
-}
-
-CommitReports BatchQuorum::list_reports() const {
+CommitReports BatchQuorum::list_confirmed_reports() const {
   CommitReports reports;
   for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
-    const auto send_time = send_times_[replica].get_send_time();
-    const auto index = sources_[replica].get_stream().get_committed_index();
-    if (send_time && index) reports[replica] = {*send_time, *index};
-  }
-  return reports;
-}
-
-CommitReports BatchQuorum::list_confirmed_reports() const {
-  CommitReports reports = list_reports();
-  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
     const std::optional<ProgressAnswer>& answer = sources_[replica].get_progress();
-    if (!reports[replica] || !answer) continue;
-    reports[replica].reset();
-    if (answer->caught_up_time_ns == 0) continue;
+    if (!sources_[replica].is_connected() || !answer || answer->caught_up_time_ns == 0) continue;
     reports[replica] = {MonotonicTime(Duration(answer->caught_up_time_ns)),
                         get_value(answer->committed_index)};
   }

@@ -5,7 +5,8 @@
 
 namespace slotlog::audit {
 
-// Reads all replicas, and yields a batch record once two of them have sent the same bytes.
+// Reads all replicas, and yields a batch record once two of them have the same bytes on their
+// disks.
 class BatchQuorum {
  public:
   // The first record is the one that holds `next_index`. `poller` must outlive this object.
@@ -21,20 +22,17 @@ class BatchQuorum {
 
   // The second highest that the replicas have reported.
   [[nodiscard]] std::optional<std::uint64_t> get_committed_index() const;
-  // What each replica can show of the cluster's commits. One of 0.3.0 only has its own report.
+  // What each replica can show of the cluster's commits.
   [[nodiscard]] CommitReports list_confirmed_reports() const;
   [[nodiscard]] std::size_t count_connected_replicas() const;
 
  private:
-  [[nodiscard]] CommitReports list_reports() const;
-  void update_send_time(std::size_t replica, MonotonicTime now);
   void discard_old_batches(std::size_t replica);
   [[nodiscard]] const protocol::BatchRecord* find_agreed_batch() const;
 
   std::vector<client::LogSource> sources_;
   // Per replica, the batches of its last poll that are not yet matched.
   std::array<std::span<const protocol::BatchRecord>, protocol::kReplicaCount> unmatched_;
-  std::array<SendTimeEstimator, protocol::kReplicaCount> send_times_;
   std::uint64_t next_index_;
 };
 

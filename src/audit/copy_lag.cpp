@@ -3,31 +3,11 @@
 #include "client/second_highest.h"
 
 namespace slotlog::audit {
-namespace {
-
-// Half of a stream's heartbeat interval. Heartbeats that were queued arrive closer together.
-constexpr Duration kMinHeartbeatSpacing = std::chrono::milliseconds(50);
-// Bounds the error that one retransmitted heartbeat causes.
-constexpr Duration kMaxAdvancePerHeartbeat = std::chrono::milliseconds(500);
-
-}  // namespace
 
 MonotonicTime convert_log_time(std::uint64_t timestamp_ns, MonotonicTime now) {
   const auto wall_time_ns = static_cast<std::uint64_t>(
       std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count());
   return now - std::chrono::nanoseconds(wall_time_ns - std::min(wall_time_ns, timestamp_ns));
-}
-
-void SendTimeEstimator::handle_batch(MonotonicTime batch_time, MonotonicTime arrival_time) {
-  send_time_ = std::max(send_time_, batch_time);
-  arrival_time_ = arrival_time;
-}
-
-void SendTimeEstimator::handle_heartbeat(MonotonicTime arrival_time) {
-  if (arrival_time - arrival_time_ >= kMinHeartbeatSpacing) {
-    send_time_ = std::min(arrival_time_, send_time_ + kMaxAdvancePerHeartbeat);
-  }
-  arrival_time_ = std::max(arrival_time_, arrival_time);
 }
 
 void CopyProgress::add_reports(const CommitReports& reports, std::uint64_t durable_index) {

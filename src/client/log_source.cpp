@@ -42,11 +42,11 @@ config::ClusterConfig choose_quorum_transport(config::ClusterConfig config) {
 
 LogSource::LogSource(const config::ClusterConfig& config, const link::Credentials& credentials,
                      protocol::ReplicaId replica, std::uint64_t from_index, link::Poller& poller,
-                     bool has_large_window)
+                     const Options& options)
     : replica_(replica),
       channel_(config, credentials, replica,
-               has_large_window ? LinkSharing::kManyFirms : LinkSharing::kNone, poller),
-      stream_(from_index, get_window_bytes(has_large_window)),
+               options.has_large_window ? LinkSharing::kManyFirms : LinkSharing::kNone, poller),
+      stream_(from_index, get_window_bytes(options.has_large_window), options.is_durable),
       messages_(kBytesPerPoll + link::kMaxRecordBytes),
       entries_(messages_.size() / protocol::kOrderHeaderSize) {}
 
@@ -56,14 +56,8 @@ void LogSource::send_request(link::Link& link, const Request& request) {
   link.flush();
 }
 
-void LogSource::enable_progress_queries() {
-  stream_.request_progress();
-  next_progress_query_time_ = {};
-}
-
-// A replica of 0.3.0 would count the query as malformed.
 void LogSource::query_progress(link::Link& link, MonotonicTime now) {
-  if (!has_link_answered_ || first_index_ || now < next_progress_query_time_) return;
+  if (first_index_ || now < next_progress_query_time_) return;
   next_progress_query_time_ = now + kProgressQueryInterval;
   send_request(link,
                protocol::ProgressQuery{static_cast<std::uint64_t>(now.time_since_epoch().count())});
@@ -74,7 +68,6 @@ std::span<const Entry> LogSource::poll_entries(MonotonicTime now) {
   stream_.clear_batches();
   if (is_connected() && channel_.is_link_outdated()) channel_.drop_link();
   if (channel_.adopt_link()) {
-    has_link_answered_ = false;
     stream_.restart_stream();
     restart_time_ = now;
   }
@@ -153,7 +146,6 @@ void LogSource::handle_message(const protocol::LogData& data, MonotonicTime now)
   if (result == LogStream::Result::kMalformed) channel_.count_malformed_message();
   if (result == LogStream::Result::kIgnored) return;
   if (result == LogStream::Result::kAccepted) {
-    if (!has_link_answered_) progress_.reset();
     data_time_ = now;
     restart_time_ = now + kSilenceTimeout;
   } else {
@@ -167,7 +159,6 @@ void LogSource::handle_message(const protocol::ProgressAnswer& answer, Monotonic
   progress_ = answer;
   progress_->caught_up_time_ns =
       std::min<std::uint64_t>(answer.caught_up_time_ns, now.time_since_epoch().count());
-  has_link_answered_ = true;
 }
 
 void LogSource::handle_message(const protocol::LogError& error, MonotonicTime /*now*/) {

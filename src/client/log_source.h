@@ -22,13 +22,19 @@ class LogSource {
     std::string message;
   };
 
+  struct Options {
+    // See protocol::Subscribe.
+    bool is_durable = false;
+    bool has_large_window = false;
+  };
+
   // `poller` must outlive the source.
   LogSource(const config::ClusterConfig& config, const link::Credentials& credentials,
             protocol::ReplicaId replica, std::uint64_t from_index, link::Poller& poller,
-            bool has_large_window = false);
+            const Options& options);
 
   // Before the first poll. The polls then keep get_progress() recent.
-  void enable_progress_queries();
+  void enable_progress_queries() { next_progress_query_time_ = {}; }
   // The result is valid until the next call.
   std::span<const Entry> poll_entries(MonotonicTime now);
   // Continues at `index` with a new stream.
@@ -64,8 +70,6 @@ class LogSource {
   ReplicaChannel channel_;
   LogStream stream_;
   std::optional<protocol::ProgressAnswer> progress_;
-  // Whether `progress_` came over the present link. A replica of 0.3.0 sends data without it.
-  bool has_link_answered_ = false;
   MonotonicTime next_progress_query_time_ = MonotonicTime::max();
   MonotonicTime subscription_time_{};
   MonotonicTime data_time_{};

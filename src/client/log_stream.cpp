@@ -9,10 +9,7 @@ namespace slotlog::client {
 namespace {
 
 using protocol::EntryType;
-
-constexpr std::uint64_t kIndexFlags = protocol::kUnconfirmedIndexFlag |
-                                      protocol::kPendingVoteIndexFlag |
-                                      protocol::kRecoveringIndexFlag;
+using protocol::Freshness;
 
 static_assert(protocol::get_value(EntryKind::kOrder) == get_value(EntryType::kOrder) &&
               protocol::get_value(EntryKind::kSessionOpen) == get_value(EntryType::kSessionOpen) &&
@@ -68,12 +65,12 @@ LogStream::Result LogStream::handle_data(const protocol::LogData& data,
   if (data.stream_id != stream_id_) return Result::kIgnored;
   if (data.stream_offset != stream_offset_) return Result::kLost;
   stream_offset_ += data.records.size();
-  const std::uint64_t flags = get_value(data.committed_index) & kIndexFlags;
-  const std::uint64_t index = get_value(data.committed_index) & ~kIndexFlags;
+  const std::uint64_t index = get_value(data.committed_index);
   committed_index_ = std::max(committed_index_.value_or(0), index);
-  auto& report = (flags & protocol::kRecoveringIndexFlag) != 0 ? recovering_report_ : first_report_;
-  if (!report && (flags & protocol::kPendingVoteIndexFlag) == 0) report = index;
-  if (!confirmed_index_ && flags == 0) confirmed_index_ = index;
+  durable_index_ = data.durable_index;
+  auto& report = data.freshness == Freshness::kRecovering ? recovering_report_ : first_report_;
+  if (!report && data.freshness != Freshness::kVotePending) report = index;
+  if (!confirmed_index_ && data.freshness == Freshness::kCurrent) confirmed_index_ = index;
   for (ByteSpan records = data.records; !records.empty();) {
     if (!read_batch(records, entries)) return Result::kMalformed;
   }

@@ -18,8 +18,8 @@ namespace slotlog::client {
 class LogStream {
  public:
   // The replica may be `window_bytes` of records, plus one message, ahead of the subscriber.
-  LogStream(std::uint64_t from_index, std::uint64_t window_bytes)
-      : next_index_(from_index), window_bytes_(window_bytes) {}
+  LogStream(std::uint64_t from_index, std::uint64_t window_bytes, bool is_durable = false)
+      : next_index_(from_index), window_bytes_(window_bytes), is_durable_(is_durable) {}
 
   enum class Result {
     kAccepted,
@@ -32,7 +32,7 @@ class LogStream {
   protocol::Subscribe restart_stream();
   // The request for the current stream. Repeating it discards nothing that is in transit.
   [[nodiscard]] protocol::Subscribe get_subscription() const {
-    return {stream_id_, protocol::LogIndex{next_index_}, byte_limit_};
+    return {stream_id_, protocol::LogIndex{next_index_}, byte_limit_, is_durable_};
   }
   // Appends the message's new entries, which point into it. A malformed message may still yield
   // the valid entries before its defect.
@@ -42,7 +42,6 @@ class LogStream {
     next_index_ = index;
     restart_stream();
   }
-  void request_progress() { stream_id_ |= protocol::kProgressStreamFlag; }
   void clear_committed_index() {
     committed_index_ = first_report_ = recovering_report_ = confirmed_index_ = std::nullopt;
   }
@@ -58,13 +57,17 @@ class LogStream {
   [[nodiscard]] std::optional<std::uint64_t> get_committed_index() const {
     return committed_index_;
   }
+  // The replica's latest report of its own disk.
+  [[nodiscard]] std::optional<protocol::LogIndex> get_durable_index() const {
+    return durable_index_;
+  }
   // The first index since clear_committed_index() that covered the votes of an intact replica.
   [[nodiscard]] std::optional<std::uint64_t> get_first_report() const { return first_report_; }
-  // The first of those that came without kUnconfirmedIndexFlag.
+  // The first of those that was Freshness::kCurrent.
   [[nodiscard]] std::optional<std::uint64_t> get_confirmed_index() const {
     return confirmed_index_;
   }
-  // The first index that came with kRecoveringIndexFlag.
+  // The first index that was Freshness::kRecovering.
   [[nodiscard]] std::optional<std::uint64_t> get_recovering_report() const {
     return recovering_report_;
   }
@@ -74,10 +77,12 @@ class LogStream {
 
   std::uint64_t next_index_;
   std::uint64_t window_bytes_;
-  std::uint64_t stream_id_ = protocol::kConfirmingStreamFlag;
+  bool is_durable_;
+  std::uint64_t stream_id_ = 0;
   std::uint64_t stream_offset_ = 0;
   std::uint64_t byte_limit_ = 0;
   std::optional<std::uint64_t> committed_index_;
+  std::optional<protocol::LogIndex> durable_index_;
   std::optional<std::uint64_t> first_report_;
   std::optional<std::uint64_t> recovering_report_;
   std::optional<std::uint64_t> confirmed_index_;

@@ -34,7 +34,7 @@ std::unique_ptr<LogFollower> create_follower(const config::ClusterConfig& config
   config::check_identity(config, {link::Role::kReplica, options.replica});
   const link::Credentials credentials = config::load_credentials(config, identity);
   const auto create_source = [&](protocol::ReplicaId replica) {
-    return LogSource(config, credentials, replica, options.from_index, poller);
+    return LogSource(config, credentials, replica, options.from_index, poller, {});
   };
   if (!options.requires_two_replicas) {
     return std::make_unique<client::TrustingFollower>(

@@ -70,12 +70,8 @@ std::optional<LogIndex> LegacySearch::scan_entries(Duration timeout) {
 }
 
 bool LegacySearch::has_scanned_log() const {
-  if (const std::optional<ProgressAnswer> progress = feed_->get_progress()) {
-    return progress->caught_up_time_ns != 0 &&
-           scanned_index_ >= get_value(progress->committed_index);
-  }
-  const std::uint64_t committed_index = feed_->get_committed_index().value_or(0);
-  return committed_index != 0 && scanned_index_ >= committed_index;
+  const ProgressAnswer progress = feed_->get_progress().value_or(ProgressAnswer{});
+  return progress.caught_up_time_ns != 0 && scanned_index_ >= get_value(progress.committed_index);
 }
 
 }  // namespace slotlog::engine

@@ -54,13 +54,8 @@ void LogFeed::end_subscription() {
   subscription_.reset();
 }
 
-MonotonicTime LogFeed::get_data_time() const {
-  MonotonicTime time{};
-  if (!subscription_) return time;
-  for (const client::LogSource& source : subscription_->get_follower().get_sources()) {
-    time = std::max(time, source.get_data_time());
-  }
-  return time;
+std::optional<protocol::LogIndex> LogFeed::get_durable_index() const {
+  return subscription_ ? get_local_source().get_stream().get_durable_index() : std::nullopt;
 }
 
 std::optional<protocol::ProgressAnswer> LogFeed::get_progress() const {

@@ -23,9 +23,8 @@ class LogFeed {
   [[nodiscard]] std::optional<std::uint64_t> get_committed_index() const;
   // The highest index that any subscription has shown to be committed.
   [[nodiscard]] std::uint64_t get_highest_reported_index() const;
-  // When a replica last sent entries or a heartbeat.
-  [[nodiscard]] MonotonicTime get_data_time() const;
-  // The latest answer of the engine's replica. A replica of 0.3.0 sends none.
+  // These two are the latest reports of the engine's replica.
+  [[nodiscard]] std::optional<protocol::LogIndex> get_durable_index() const;
   [[nodiscard]] std::optional<protocol::ProgressAnswer> get_progress() const;
   // To the engine's replica. It may be lost.
   void send_request(const protocol::SubscriberRequest& request);

@@ -19,16 +19,6 @@ void StatusReporter::report_progress(MonotonicTime now) {
   report_time_ = now + kReportInterval;
   Progress& progress = context_->progress;
   progress.set_marks(state_->list_marks());
-  if (state_->get_index() >= target_index_) {
-    // A replica that sends its log without a ProgressAnswer cannot tell whether it is behind.
-    if (!feed_->get_progress() && feed_->get_data_time() != MonotonicTime{}) {
-      progress.set_caught_up_time(std::max(target_time_, progress.get_caught_up_time()));
-    }
-    if (const std::optional<std::uint64_t> committed_index = feed_->get_committed_index()) {
-      target_index_ = *committed_index;
-      target_time_ = std::max(target_time_, feed_->get_data_time());
-    }
-  }
   EngineState state = progress.get_state(now);
   // The snapshot thread raises it after it sets the two flags, and lowers it before it clears them.
   std::uint8_t peer_count = progress.get_peer_count();
@@ -52,7 +42,7 @@ void StatusReporter::report_progress(MonotonicTime now) {
 void StatusReporter::track_replica_progress() {
   Progress& progress = context_->progress;
   const std::optional<ProgressAnswer> answer = feed_->get_progress();
-  if (answer) progress.set_durable_index(answer->durable_index);
+  if (const auto index = feed_->get_durable_index()) progress.set_durable_index(*index);
   if (state_->get_index() < get_value(target_progress_.committed_index)) return;
   const MonotonicTime time{Duration(target_progress_.caught_up_time_ns)};
   if (time > progress.get_caught_up_time()) progress.set_caught_up_time(time);

@@ -29,9 +29,6 @@ class StatusReporter {
   const SnapshotManager* snapshots_;
   LogFeed* feed_;
   MonotonicTime report_time_{};
-  // The replica's committed index at `target_time_`, which the state has yet to reach.
-  std::uint64_t target_index_ = 0;
-  MonotonicTime target_time_ = MonotonicTime::min();
   // The answer whose committed index the state has yet to reach.
   protocol::ProgressAnswer target_progress_;
   // The first source of the next send_refusals().

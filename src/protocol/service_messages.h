@@ -10,24 +10,19 @@
 // Messages on subscriber and operator links.
 namespace slotlog::protocol {
 
-// In a `stream_id`: the subscriber understands kUnconfirmedIndexFlag. Version 0.3.0 sets neither.
-inline constexpr std::uint64_t kConfirmingStreamFlag = std::uint64_t{1} << 63;
-// In LogData::committed_index: the replica cannot show that it has all that the cluster had
-// committed when the link opened.
-inline constexpr std::uint64_t kUnconfirmedIndexFlag = std::uint64_t{1} << 63;
-// Beside it: the index may be below what the replica itself had voted for then.
-inline constexpr std::uint64_t kPendingVoteIndexFlag = std::uint64_t{1} << 62;
-// Beside it: the replica is recovering.
-inline constexpr std::uint64_t kRecoveringIndexFlag = std::uint64_t{1} << 61;
-// In a `stream_id`: asks for a ProgressAnswer before the stream, as an engine gets.
-inline constexpr std::uint64_t kProgressStreamFlag = std::uint64_t{1} << 62;
-// In a query's `request_id`: the operator understands kUnconfirmedAnswerFlag. Version 0.3.0 only
-// copies the id to its answer.
-inline constexpr std::uint64_t kConfirmingQueryFlag = std::uint64_t{1} << 63;
-// In RegistryAnswer::request_id: means the same as kUnconfirmedIndexFlag.
-inline constexpr std::uint64_t kUnconfirmedAnswerFlag = std::uint64_t{1} << 62;
-// Beside kUnconfirmedAnswerFlag: the replica is recovering.
-inline constexpr std::uint64_t kRecoveringAnswerFlag = std::uint64_t{1} << 61;
+// What a replica can show about the state that it reports, as of the time when the link opened.
+enum class Freshness : std::uint8_t {
+  // It includes all that the cluster had committed.
+  kCurrent,
+  // It includes all that this replica had voted for.
+  kVotesCommitted,
+  // The same, but the replica is recovering, so it may have lost votes.
+  kRecovering,
+  // It may lack a batch that this replica had voted for.
+  kVotePending,
+};
+
+constexpr bool is_valid(Freshness freshness) { return freshness <= Freshness::kVotePending; }
 
 // Starts a stream at the batch that holds `from_index`, and ends the link's previous stream. A
 // subscriber that lost a message subscribes again with a new `stream_id`. With the id of the
@@ -36,6 +31,8 @@ struct Subscribe {
   std::uint64_t stream_id = 0;
   LogIndex from_index{};
   std::uint64_t byte_limit = 0;
+  // The replica sends a batch only once its own disk has it.
+  bool is_durable = false;
 };
 
 // The replica sends LogData while the stream's total record bytes are below `byte_limit`.
@@ -97,13 +94,17 @@ using SubscriberRequest = std::variant<Subscribe, Credit, ExtractQuery, TimerDue
                                        ProgressQuery, LegacyBoundary, EngineRefusals>;
 
 // Whole batch records, at most kMaxBatchRecordSize bytes. Sent without records at the start of a
-// stream and periodically while it is idle.
+// stream, periodically while it is idle, and to an engine when the disk has more of its entries.
 struct LogData {
   std::uint64_t stream_id = 0;
   // The total record bytes of the stream before this message.
   std::uint64_t stream_offset = 0;
   LogIndex committed_index{};
   ByteSpan records;
+  // The last entry on this replica's disk.
+  LogIndex durable_index{};
+  // Of `committed_index`.
+  Freshness freshness = Freshness::kCurrent;
 };
 
 // Ends a stream whose next entry is trimmed.
@@ -127,14 +128,11 @@ struct ExtractAnswer {
   crypto::Signature signature{};
 };
 
-// Also precedes an engine's stream, so the engine recognizes a replica of 0.3.0, which sends none.
 struct ProgressAnswer {
   // On the clock of the query. The cluster had committed nothing above `committed_index` at this
   // time. It is 0 until the replica has caught up after its start.
   std::uint64_t caught_up_time_ns = 0;
   LogIndex committed_index{};
-  // Of this replica's disk.
-  LogIndex durable_index{};
 };
 
 using SubscriberResponse = std::variant<LogData, LogError, ExtractAnswer, ProgressAnswer>;
@@ -143,8 +141,7 @@ struct StatusRequest {
   std::uint64_t request_id = 0;
 };
 
-// Asks a replica for a RegistryAnswer about `owner`. Without kConfirmingQueryFlag, it answers this
-// and a RetiredKeyQuery only once it has all that the cluster had committed when the link opened.
+// Asks a replica for a RegistryAnswer about `owner`.
 struct RegistryQuery {
   std::uint64_t request_id = 0;
   KeyOwner owner;
@@ -190,6 +187,9 @@ struct RegistryAnswer {
   std::uint64_t request_id = 0;
   RegistryState state;
   std::uint32_t firm_capacity = 0;
+  // The last entry on this replica's disk.
+  LogIndex durable_index{};
+  Freshness freshness = Freshness::kCurrent;
 };
 
 using OperatorResponse = std::variant<StatusResponse, RegistryAnswer>;

@@ -93,7 +93,7 @@ class Replica {
   ThreadSet threads_;
   LinkRegistry registry_;
   Channels channels_;
-  EngineMonitor engine_{id_, channels_, shared_status_};
+  EngineMonitor engine_{id_, channels_};
   KeyStore keys_;
   protocol::Authenticator authenticator_;
 
@@ -133,11 +133,11 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
       log_service_(storage_, channels_),
       extract_signer_(storage_, config.get_cluster_id(), keys_),
       delivery_(storage_, channels_.delivery, channels_.registry, channels_.catch_up,
-                extract_signer_, engine_),
+                shared_status_, extract_signer_, engine_),
       maintenance_(id, config.settings.checkpoint_interval_bytes, authenticator_, storage_,
                    channels_, shared_status_),
-      writer_(storage_, channels_.writer, shared_status_),
-      operator_(channels_, keys_,
+      writer_(storage_, channels_, shared_status_),
+      operator_(channels_, keys_, shared_status_,
                 [this] {
                   StatusReport report = collect_status();
                   report.metrics_url = metrics_server_.get_url();

@@ -8,6 +8,13 @@ constexpr Duration kFirstReportTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
+protocol::Freshness CatchUpMonitor::get_freshness(MonotonicTime time) const {
+  using enum protocol::Freshness;
+  if (get_caught_up_time() >= time) return kCurrent;
+  if (votes_committed_time_.load() < time) return kVotePending;
+  return is_recovering_.load() ? kRecovering : kVotesCommitted;
+}
+
 void CatchUpMonitor::track_votes(const consensus::Status& status, MonotonicTime now) {
   const std::uint64_t committed = status.committed.position.batch_number;
   if (!pending_vote_ ||

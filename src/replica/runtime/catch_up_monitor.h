@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "consensus/state/status.h"
+#include "protocol/service_messages.h"
 
 namespace slotlog::replica {
 
@@ -24,13 +25,9 @@ class CatchUpMonitor {
   [[nodiscard]] bool is_catching_up() const {
     return get_caught_up_time() == MonotonicTime::min() && may_lack_batches_.load();
   }
-  // Any thread. The replica has committed all that it had voted for at this time. An acknowledged
-  // entry is among a member's votes, but its commit may be pending, or erased by a crash.
-  [[nodiscard]] MonotonicTime get_votes_committed_time() const {
-    return votes_committed_time_.load();
-  }
-  // Any thread.
-  [[nodiscard]] bool is_recovering() const { return is_recovering_.load(); }
+  // Any thread. What get_committed_index() includes of the state at `time`. An acknowledged entry
+  // is among a member's votes, but its commit may be pending, or erased by a crash.
+  [[nodiscard]] protocol::Freshness get_freshness(MonotonicTime time) const;
 
  private:
   // One instant on both clocks. The TimerClock omits pauses, so converting a later timer time with
@@ -51,6 +48,7 @@ class CatchUpMonitor {
   std::atomic<MonotonicTime> caught_up_time_ = MonotonicTime::min();
   std::atomic<protocol::LogIndex> committed_index_{};
   std::atomic<bool> may_lack_batches_ = true;
+  // The replica has committed all that it had voted for at this time.
   std::atomic<MonotonicTime> votes_committed_time_ = MonotonicTime::min();
   std::atomic<bool> is_recovering_ = true;
 };

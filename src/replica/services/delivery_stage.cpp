@@ -22,7 +22,7 @@ std::size_t DeliveryStage::update_subscribers() {
   while (LinkLease link = channel_->subscriber_links.take_lease()) {
     subscribers_.emplace_back(std::move(link),
                               StreamReader(storage_->create_reader(), history_thread_), *registry_,
-                              *catch_up_, *extract_signer_, *engine_);
+                              *catch_up_, *status_, *extract_signer_, *engine_);
     ++change_count;
   }
   if (change_count != 0) channel_->has_subscribers.store(!subscribers_.empty());

@@ -14,11 +14,12 @@ class DeliveryStage final : public Stage {
   // The references must outlive this object.
   DeliveryStage(const storage::ReplicaStorage& storage, DeliveryChannel& channel,
                 const SharedRegistry& registry, const CatchUpMonitor& catch_up,
-                ExtractSigner& extract_signer, EngineMonitor& engine)
+                const SharedStatus& status, ExtractSigner& extract_signer, EngineMonitor& engine)
       : storage_(&storage),
         channel_(&channel),
         registry_(&registry),
         catch_up_(&catch_up),
+        status_(&status),
         extract_signer_(&extract_signer),
         engine_(&engine) {}
 
@@ -34,6 +35,7 @@ class DeliveryStage final : public Stage {
   DeliveryChannel* channel_;
   const SharedRegistry* registry_;
   const CatchUpMonitor* catch_up_;
+  const SharedStatus* status_;
   ExtractSigner* extract_signer_;
   EngineMonitor* engine_;
   HistoryThread history_thread_;

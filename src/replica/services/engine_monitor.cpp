@@ -57,7 +57,7 @@ void EngineMonitor::handle_closed_link(const link::PeerIdentity& peer) {
 
 // The time is read before the index, so that the index is at least as recent.
 ProgressAnswer EngineMonitor::answer_query(const ProgressQuery& query) const {
-  ProgressAnswer answer{.durable_index = status_->get_durable_index()};
+  ProgressAnswer answer;
   if (const MonotonicTime time = catch_up_->get_caught_up_time(); time != MonotonicTime::min()) {
     const auto age_ns = static_cast<std::uint64_t>((MonotonicTime::clock::now() - time).count());
     answer.caught_up_time_ns = query.time_ns - std::min(query.time_ns, age_ns);

@@ -8,7 +8,6 @@
 #include "link/identity.h"
 #include "protocol/service_messages.h"
 #include "replica/runtime/channels.h"
-#include "replica/status/shared_status.h"
 #include "replica/status/source_counts.h"
 
 namespace slotlog::replica {
@@ -26,11 +25,10 @@ struct EngineSummary {
 class EngineMonitor {
  public:
   // The references must outlive this object.
-  EngineMonitor(protocol::ReplicaId id, Channels& channels, const SharedStatus& status)
+  EngineMonitor(protocol::ReplicaId id, Channels& channels)
       : engine_{link::Role::kEngine, get_value(id)},
         ordering_(&channels.ordering),
-        catch_up_(&channels.catch_up),
-        status_(&status) {}
+        catch_up_(&channels.catch_up) {}
 
   // Delivery thread. They ignore any other `peer`.
   void handle_request(const link::PeerIdentity& peer, const protocol::TimerDue& request);
@@ -50,7 +48,6 @@ class EngineMonitor {
   link::PeerIdentity engine_;
   OrderingChannel* ordering_;
   const CatchUpMonitor* catch_up_;
-  const SharedStatus* status_;
   mutable std::mutex mutex_;
   EngineSummary summary_;
   MonotonicTime expiry_time_ = MonotonicTime::min();

@@ -12,11 +12,6 @@ namespace {
 
 constexpr std::size_t kEventsPerPass = 64;
 
-// A liar could repeat an outdated answer to these, and the operator would then believe it.
-template <class Request>
-constexpr bool kReadsLatestState =
-    std::is_same_v<Request, RegistryQuery> || std::is_same_v<Request, RetiredKeyQuery>;
-
 }  // namespace
 
 std::size_t OperatorStage::run_pass(MonotonicTime /*now*/) {
@@ -35,48 +30,37 @@ std::size_t OperatorStage::answer_request(const Connection& connection) {
   link::Link& link = *connection.link;
   const std::optional<ByteSpan> record = link.receive(read_buffer_);
   if (!record) return 0;
-  const bool is_current = catch_up_->get_caught_up_time() >= connection.open_time;
-  const bool is_decoded =
-      dispatch_message<OperatorRequest>(*record, [&]<class Request>(Request request) {
-        if constexpr (kReadsLatestState<Request>) {
-          if (!is_current) {
-            if ((request.request_id & kConfirmingQueryFlag) == 0 ||
-                catch_up_->get_votes_committed_time() < connection.open_time) {
-              return;
-            }
-            request.request_id |= kUnconfirmedAnswerFlag;
-            if (catch_up_->is_recovering()) request.request_id |= kRecoveringAnswerFlag;
-          }
-        }
-        this->handle_request(link, request);
-      });
+  const bool is_decoded = dispatch_message<OperatorRequest>(
+      *record, [&](const auto& request) { this->handle_request(connection, request); });
   if (!is_decoded) link.count_malformed_message();
   link.flush();
   return 1;
 }
 
-void OperatorStage::handle_request(link::Link& link, const StatusRequest& request) {
+void OperatorStage::handle_request(const Connection& connection, const StatusRequest& request) {
+  link::Link& link = *connection.link;
   const std::size_t max_size = link.get_max_send_bytes() - 1 - get_encoded_size(StatusResponse{});
   const std::string json = format_status_json(collect_report_(), max_size);
   link.send(encode_message<OperatorResponse>(
       StatusResponse{request.request_id, std::as_bytes(std::span(json))}, buffer_));
 }
 
-void OperatorStage::handle_request(link::Link& link, const RegistryQuery& query) {
-  link.send(encode_message<OperatorResponse>(keys_->answer_query(query), buffer_));
+// The freshness is read before the registry, so that the state is at least as recent. The state as
+// of a numbered command cannot be outdated.
+template <class Query>
+void OperatorStage::handle_request(const Connection& connection, const Query& query) {
+  const Freshness freshness = std::is_same_v<Query, CommandQuery>
+                                  ? Freshness::kCurrent
+                                  : catch_up_->get_freshness(connection.open_time);
+  std::optional<RegistryAnswer> answer = keys_->answer_query(query);
+  if (!answer) return;
+  answer->durable_index = status_->get_durable_index();
+  answer->freshness = freshness;
+  connection.link->send(encode_message<OperatorResponse>(*answer, buffer_));
 }
 
-void OperatorStage::handle_request(link::Link& link, const CommandQuery& query) {
-  if (const auto answer = keys_->answer_query(query)) {
-    link.send(encode_message<OperatorResponse>(*answer, buffer_));
-  }
-}
-
-void OperatorStage::handle_request(link::Link& link, const RetiredKeyQuery& query) {
-  link.send(encode_message<OperatorResponse>(keys_->answer_query(query), buffer_));
-}
-
-void OperatorStage::handle_request(link::Link& /*link*/, const CommandRequest& request) {
+void OperatorStage::handle_request(const Connection& /*connection*/,
+                                   const CommandRequest& request) {
   if (command_lane_->commands.push_value(request)) command_lane_->poller->wake();
 }
 

@@ -15,12 +15,13 @@ namespace slotlog::replica {
 class OperatorStage final : public Stage {
  public:
   // The references must outlive this object.
-  OperatorStage(Channels& channels, const KeyStore& keys,
+  OperatorStage(Channels& channels, const KeyStore& keys, const SharedStatus& status,
                 std::function<StatusReport()> collect_report)
       : channel_(&channels.control),
         command_lane_(channels.lanes.front().get()),
         catch_up_(&channels.catch_up),
         keys_(&keys),
+        status_(&status),
         collect_report_(std::move(collect_report)) {}
 
   std::size_t run_pass(MonotonicTime now) override;
@@ -32,17 +33,17 @@ class OperatorStage final : public Stage {
   };
 
   std::size_t answer_request(const Connection& connection);
-  void handle_request(link::Link& link, const protocol::StatusRequest& request);
-  void handle_request(link::Link& link, const protocol::RegistryQuery& query);
-  void handle_request(link::Link& link, const protocol::CommandQuery& query);
-  void handle_request(link::Link& link, const protocol::RetiredKeyQuery& query);
-  void handle_request(link::Link& link, const protocol::CommandRequest& request);
+  void handle_request(const Connection& connection, const protocol::StatusRequest& request);
+  void handle_request(const Connection& connection, const protocol::CommandRequest& request);
+  template <class Query>
+  void handle_request(const Connection& connection, const Query& query);
   std::size_t log_events();
 
   ControlChannel* channel_;
   LaneChannel* command_lane_;
   const CatchUpMonitor* catch_up_;
   const KeyStore* keys_;
+  const SharedStatus* status_;
   std::function<StatusReport()> collect_report_;
   std::vector<Connection> connections_;
   ring::ReadBuffer read_buffer_{2 * kMaxOperatorMessageSize};

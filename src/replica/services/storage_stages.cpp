@@ -31,7 +31,11 @@ std::size_t WriterStage::run_pass(MonotonicTime now) {
   if (now < next_poll_time_ && !is_woken) return 0;
   channel_->note_poll();
   const Duration delay = storage_->poll_writer();
-  shared_status_->publish_durable_index(storage_->get_durable_index());
+  if (const auto index = storage_->get_durable_index();
+      index != shared_status_->get_durable_index()) {
+    shared_status_->publish_durable_index(index);
+    if (delivery_->has_subscribers.load()) delivery_->poller->wake();
+  }
   is_idle_ = delay != Duration::zero() && channel_->is_idle();
   next_poll_time_ =
       std::chrono::steady_clock::now() + (is_idle_ ? std::max(delay, kIdlePollInterval) : delay);

@@ -28,8 +28,11 @@ class SyncStage final : public Stage {
 // Moves committed batches from the write-ahead buffer to segments.
 class WriterStage final : public Stage {
  public:
-  WriterStage(storage::ReplicaStorage& storage, WriterChannel& channel, SharedStatus& shared_status)
-      : storage_(&storage), channel_(&channel), shared_status_(&shared_status) {}
+  WriterStage(storage::ReplicaStorage& storage, Channels& channels, SharedStatus& shared_status)
+      : storage_(&storage),
+        channel_(&channels.writer),
+        delivery_(&channels.delivery),
+        shared_status_(&shared_status) {}
 
   std::size_t run_pass(MonotonicTime now) override;
   [[nodiscard]] MonotonicTime get_next_deadline() const override { return next_poll_time_; }
@@ -37,6 +40,7 @@ class WriterStage final : public Stage {
  private:
   storage::ReplicaStorage* storage_;
   WriterChannel* channel_;
+  DeliveryChannel* delivery_;
   SharedStatus* shared_status_;
   bool is_idle_ = false;
   MonotonicTime next_poll_time_{};

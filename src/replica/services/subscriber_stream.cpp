@@ -17,6 +17,16 @@ constexpr Duration kDiskPollInterval = std::chrono::microseconds(100);
 constexpr Duration kDelayPerEntry = std::chrono::microseconds(2);
 constexpr Duration kMaxDelay = std::chrono::microseconds(25);
 
+// The leading batches of `records` that end at or below `last_index`.
+ByteSpan take_records_through(ByteSpan records, LogIndex last_index) {
+  std::size_t size = 0;
+  for (ByteSpan remaining = records; const auto record = read_batch_record(remaining);) {
+    if (get_last_index(get_tip(record->header)) > last_index) break;
+    size += record->bytes.size();
+  }
+  return records.first(size);
+}
+
 }  // namespace
 
 std::size_t SubscriberStream::run_pass(MonotonicTime now, ring::ReadBuffer& read_buffer) {
@@ -28,8 +38,9 @@ std::size_t SubscriberStream::run_pass(MonotonicTime now, ring::ReadBuffer& read
   // A stream's first message has no records.
   const bool is_new = cursor_->heartbeat_time == MonotonicTime{};
   const ByteSpan records = is_new ? ByteSpan() : read_records(*cursor_, now);
-  if (records.empty() && (now < cursor_->heartbeat_time || end_trimmed_stream(*cursor_))) {
-    return work_count;
+  if (records.empty()) {
+    const bool is_due = now >= cursor_->heartbeat_time || is_durable_report_due(*cursor_);
+    if (!is_due || end_trimmed_stream(*cursor_)) return work_count;
   }
   // It follows the read, so a replaced key gets no batch after the one that replaced it.
   if (close_void_link()) return 1;
@@ -60,11 +71,9 @@ void SubscriberStream::handle_request(const Subscribe& request) {
     return handle_request(Credit{request.stream_id, request.byte_limit});
   }
   cursor_ = Cursor{.stream_id = request.stream_id,
+                   .is_durable = request.is_durable,
                    .next_index = std::max(request.from_index, LogIndex{1}),
                    .byte_limit = request.byte_limit};
-  if (get_peer().role == link::Role::kEngine || (request.stream_id & kProgressStreamFlag) != 0) {
-    handle_request(ProgressQuery{});
-  }
 }
 
 void SubscriberStream::handle_request(const Credit& credit) {
@@ -98,14 +107,17 @@ bool SubscriberStream::close_void_link() {
 ByteSpan SubscriberStream::read_records(Cursor& cursor, MonotonicTime now) {
   if (now < cursor.resume_time.value_or(now)) return {};
   cursor.resume_time.reset();
-  if (cursor.sent_bytes >= cursor.byte_limit || reader_.get_committed_index() < cursor.next_index) {
-    return {};
-  }
+  if (cursor.sent_bytes >= cursor.byte_limit) return {};
+  const LogIndex last_index =
+      cursor.is_durable ? status_->get_durable_index() : reader_.get_committed_index();
+  if (last_index < cursor.next_index) return {};
   const auto records = reader_.read_records(cursor.next_index, cursor.next_batch_number);
   if (!records) {
     cursor.resume_time = now + kDiskPollInterval;
   } else if (records->empty()) {
     cursor.resume_time = cursor.heartbeat_time;
+  } else if (cursor.is_durable) {
+    return take_records_through(*records, last_index);
   }
   return records.value_or(ByteSpan());
 }
@@ -120,25 +132,33 @@ bool SubscriberStream::end_trimmed_stream(const Cursor& cursor) {
   return true;
 }
 
-// With a buffer on a disk, the reader's index follows the core's after a sync.
-LogIndex SubscriberStream::make_reported_index(const Cursor& cursor) {
-  if (!confirmed_index_ && catch_up_->get_caught_up_time() >= open_time_) {
-    confirmed_index_ = catch_up_->get_committed_index();
+// An engine's durable output waits for this report. Only entries that were sent cause one, so the
+// reports cannot overrun an engine that does not poll.
+bool SubscriberStream::is_durable_report_due(const Cursor& cursor) const {
+  return get_peer().role == link::Role::kEngine &&
+         get_value(cursor.durable_index) + 1 < get_value(cursor.next_index) &&
+         cursor.durable_index < status_->get_durable_index();
+}
+
+// With a buffer on a disk, the reader's `committed_index` follows the core's after a sync.
+Freshness SubscriberStream::get_freshness(LogIndex committed_index) {
+  if (confirmed_index_ && committed_index >= *confirmed_index_) return Freshness::kCurrent;
+  const Freshness freshness = catch_up_->get_freshness(open_time_);
+  if (freshness == Freshness::kVotePending) return freshness;
+  const LogIndex core_index = catch_up_->get_committed_index();
+  if (!voted_index_) voted_index_ = core_index;
+  if (freshness != Freshness::kCurrent) {
+    return committed_index >= *voted_index_ ? freshness : Freshness::kVotePending;
   }
-  const LogIndex index = reader_.get_committed_index();
-  const bool is_confirmed = confirmed_index_ && index >= *confirmed_index_;
-  if (is_confirmed || (cursor.stream_id & kConfirmingStreamFlag) == 0) return index;
-  if (!voted_index_ && catch_up_->get_votes_committed_time() >= open_time_) {
-    voted_index_ = catch_up_->get_committed_index();
-  }
-  std::uint64_t flags = kUnconfirmedIndexFlag;
-  if (!voted_index_ || index < *voted_index_) flags |= kPendingVoteIndexFlag;
-  if (catch_up_->is_recovering()) flags |= kRecoveringIndexFlag;
-  return LogIndex{get_value(index) | flags};
+  if (!confirmed_index_) confirmed_index_ = core_index;
+  return committed_index >= *confirmed_index_ ? freshness : Freshness::kVotePending;
 }
 
 void SubscriberStream::send_records(Cursor& cursor, ByteSpan records, MonotonicTime now) {
-  const LogData data{cursor.stream_id, cursor.sent_bytes, make_reported_index(cursor), records};
+  cursor.durable_index = status_->get_durable_index();
+  const LogIndex committed_index = reader_.get_committed_index();
+  const LogData data{cursor.stream_id, cursor.sent_bytes,    committed_index,
+                     records,          cursor.durable_index, get_freshness(committed_index)};
   link_->send(encode_message<SubscriberResponse>(data, buffer_));
   link_->flush();
   cursor.sent_bytes += records.size();

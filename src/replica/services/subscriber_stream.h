@@ -9,6 +9,7 @@
 #include "replica/services/engine_monitor.h"
 #include "replica/services/extract_signer.h"
 #include "replica/services/stream_reader.h"
+#include "replica/status/shared_status.h"
 
 namespace slotlog::replica {
 
@@ -17,12 +18,13 @@ namespace slotlog::replica {
 class SubscriberStream {
  public:
   SubscriberStream(LinkLease link, StreamReader reader, const SharedRegistry& registry,
-                   const CatchUpMonitor& catch_up, ExtractSigner& extract_signer,
-                   EngineMonitor& engine)
+                   const CatchUpMonitor& catch_up, const SharedStatus& status,
+                   ExtractSigner& extract_signer, EngineMonitor& engine)
       : link_(std::move(link)),
         reader_(std::move(reader)),
         registry_(&registry),
         catch_up_(&catch_up),
+        status_(&status),
         extract_signer_(&extract_signer),
         engine_(&engine) {}
 
@@ -37,7 +39,10 @@ class SubscriberStream {
  private:
   struct Cursor {
     std::uint64_t stream_id = 0;
+    bool is_durable = false;
     protocol::LogIndex next_index{};
+    // That of the last LogData.
+    protocol::LogIndex durable_index{};
     // Unknown until the stream's first index is committed.
     std::optional<std::uint64_t> next_batch_number;
     std::uint64_t sent_bytes = 0;
@@ -69,8 +74,8 @@ class SubscriberStream {
   bool close_void_link();
   // Returns whether the next entry is trimmed, in which case it has sent a LogError.
   bool end_trimmed_stream(const Cursor& cursor);
-  // LogData::committed_index.
-  [[nodiscard]] protocol::LogIndex make_reported_index(const Cursor& cursor);
+  [[nodiscard]] bool is_durable_report_due(const Cursor& cursor) const;
+  [[nodiscard]] protocol::Freshness get_freshness(protocol::LogIndex committed_index);
   void send_records(Cursor& cursor, ByteSpan records, MonotonicTime now);
 
   LinkLease link_;
@@ -79,6 +84,7 @@ class SubscriberStream {
   // The latest registry in which the link's key was valid.
   RegistryPointer checked_registry_;
   const CatchUpMonitor* catch_up_;
+  const SharedStatus* status_;
   MonotonicTime open_time_ = MonotonicTime::clock::now();
   // The cluster had committed nothing above it at `open_time_`.
   std::optional<protocol::LogIndex> confirmed_index_;

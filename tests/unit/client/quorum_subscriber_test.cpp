@@ -24,8 +24,7 @@ struct ServedLog {
   bool is_silent = false;
   // The replica reports this many committed entries beyond `last_index`.
   std::uint64_t unsent_count = 0;
-  bool is_confirmed = true;
-  std::uint64_t additional_flags = 0;
+  Freshness freshness = Freshness::kCurrent;
 };
 
 ByteVector make_record(std::uint64_t index, Falsified falsified) {
@@ -61,9 +60,11 @@ class QuorumSubscriberTest : public testing::Test {
     for (auto index = get_value(request.from_index); index <= log.last_index; ++index) {
       std::ranges::copy(make_record(index, log.falsified), std::back_inserter(records));
     }
-    const LogIndex report{(log.last_index + log.unsent_count) |
-                          (log.is_confirmed ? 0 : kUnconfirmedIndexFlag | log.additional_flags)};
-    cluster_.send_message<SubscriberResponse>(link, LogData{request.stream_id, 0, report, records});
+    cluster_.send_message<SubscriberResponse>(
+        link, LogData{.stream_id = request.stream_id,
+                      .committed_index = LogIndex{log.last_index + log.unsent_count},
+                      .records = records,
+                      .freshness = log.freshness});
   }
 
   template <class Condition>
@@ -134,7 +135,7 @@ TEST_F(QuorumSubscriberTest, LowerOfTwoReportsIsNotTheCommittedIndex) {
 
 TEST_F(QuorumSubscriberTest, LiarAndLaggingReplicaDoNotLowerTheCommittedIndex) {
   logs_[1].last_index = logs_[2].last_index = kEntryCount / 2;
-  logs_[1].is_confirmed = false;
+  logs_[1].freshness = Freshness::kVotesCommitted;
   read_until(
       [&] { return std::ranges::min(answer_counts_) > 0 && last_index_ == kEntryCount / 2; });
   EXPECT_TRUE(subscriber_.wait(10ms).empty());
@@ -147,24 +148,24 @@ TEST_F(QuorumSubscriberTest, LiarAndLaggingReplicaDoNotLowerTheCommittedIndex) {
 }
 
 TEST_F(QuorumSubscriberTest, ThreeEqualReportsNeedNoConfirmation) {
-  logs_.fill({.is_confirmed = false});
+  logs_.fill({.freshness = Freshness::kVotesCommitted});
   read_until([&] { return subscriber_.get_committed_index().has_value(); });
   EXPECT_EQ(subscriber_.get_committed_index(), kEntryCount);
 }
 
 class IncompleteReportTest : public QuorumSubscriberTest,
-                             public testing::WithParamInterface<std::uint64_t> {};
+                             public testing::WithParamInterface<Freshness> {};
 
 TEST_P(IncompleteReportTest, DoesNotCompleteTwoUnconfirmedReports) {
-  logs_.fill({.is_confirmed = false});
-  logs_[1].additional_flags = GetParam();
+  logs_.fill({.freshness = Freshness::kVotesCommitted});
+  logs_[1].freshness = GetParam();
   read_until([&] { return std::ranges::min(answer_counts_) > 0 && last_index_ == kEntryCount; });
   EXPECT_TRUE(subscriber_.wait(10ms).empty());
   EXPECT_EQ(subscriber_.get_committed_index(), std::nullopt);
 }
 
-INSTANTIATE_TEST_SUITE_P(Flags, IncompleteReportTest,
-                         testing::Values(kPendingVoteIndexFlag, kRecoveringIndexFlag));
+INSTANTIATE_TEST_SUITE_P(Reports, IncompleteReportTest,
+                         testing::Values(Freshness::kVotePending, Freshness::kRecovering));
 
 // Replica 0 has sent false entries, and replica 1 will send the same.
 class SuccessiveLiarsTest : public QuorumSubscriberTest {

@@ -145,7 +145,7 @@ void EngineTest::expect_equal_states() {
 void EngineTest::handle_request(link::Link& link, ByteSpan bytes) {
   const SubscriberRequest request = decode_message<SubscriberRequest>(bytes).value();
   if (const auto* subscribe = std::get_if<Subscribe>(&request)) {
-    cursors_[link.get_channel_binding()] = {*subscribe, 0, ProgressQuery{}};
+    cursors_[link.get_channel_binding()] = {.request = *subscribe};
   } else if (const auto* query = std::get_if<ProgressQuery>(&request)) {
     const auto cursor = cursors_.find(link.get_channel_binding());
     if (cursor != cursors_.end()) cursor->second.pending_query = *query;
@@ -163,12 +163,11 @@ void EngineTest::handle_request(link::Link& link, ByteSpan bytes) {
 void EngineTest::serve_log(link::Link& link, const Host& host) {
   const auto cursor = cursors_.find(link.get_channel_binding());
   if (cursor == cursors_.end()) return;
-  auto& [request, sent_bytes, pending_query] = cursor->second;
+  auto& [request, sent_bytes, pending_query, reported_durable_index] = cursor->second;
   if (const auto query = std::exchange(pending_query, std::nullopt);
       query && host.answers_progress_queries) {
     cluster_.send_message<SubscriberResponse>(
-        link,
-        ProgressAnswer{query->time_ns, LogIndex{last_index_}, LogIndex{host.max_durable_index}});
+        link, ProgressAnswer{query->time_ns, LogIndex{last_index_}});
   }
   if (get_value(request.from_index) < host.first_index) {
     cluster_.send_message<SubscriberResponse>(
@@ -177,6 +176,14 @@ void EngineTest::serve_log(link::Link& link, const Host& host) {
     cursors_.erase(cursor);
     return;
   }
+  const std::uint64_t durable_index = std::min(last_index_, host.max_durable_index);
+  const auto send_records = [&](ByteSpan records) {
+    cluster_.send_message<SubscriberResponse>(
+        link, LogData{request.stream_id, sent_bytes, LogIndex{last_index_}, records,
+                      LogIndex{durable_index}});
+    sent_bytes += records.size();
+    reported_durable_index = durable_index;
+  };
   for (std::uint64_t index = get_value(request.from_index);
        index <= std::min(last_index_, host.max_sent_index); ++index) {
     const FirmId firm{static_cast<std::uint32_t>(index % kActiveFirmCount)};
@@ -185,11 +192,10 @@ void EngineTest::serve_log(link::Link& link, const Host& host) {
                       payload};
     const ByteVector record = make_batch_record({.next_index = LogIndex{index}}, index,
                                                 std::array{order}, std::array{BlockOrderCount{1}});
-    cluster_.send_message<SubscriberResponse>(
-        link, LogData{request.stream_id, sent_bytes, LogIndex{last_index_}, record});
-    sent_bytes += record.size();
+    send_records(record);
     request.from_index = LogIndex{index + 1};
   }
+  if (reported_durable_index != durable_index) send_records({});
 }
 
 void EngineTest::check_message(const OutputMessage& message) {

@@ -49,7 +49,6 @@ class EngineTest : public testing::Test {
     // Without this, its engine does not read the trimmed entries from the other replicas.
     bool reports_first_index = false;
     bool is_replica_silent = false;
-    // False for a replica of 0.3.0.
     bool answers_progress_queries = true;
     // The replica's disk has no entry above this.
     std::uint64_t max_durable_index = UINT64_MAX;
@@ -109,6 +108,7 @@ class EngineTest : public testing::Test {
     protocol::Subscribe request;
     std::uint64_t sent_bytes = 0;
     std::optional<protocol::ProgressQuery> pending_query;
+    std::optional<std::uint64_t> reported_durable_index;
   };
 
   void handle_request(link::Link& link, ByteSpan bytes);

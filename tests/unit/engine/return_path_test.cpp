@@ -223,19 +223,15 @@ TEST_F(ReturnPathTest, AbandonedOpensOfAFirmWithoutBudgetDelayNoOtherFirm) {
   }
 }
 
-TEST_F(ReturnPathTest, AStallEndsBesideAReplicaThatRestartsWithTheEarlierRelease) {
+TEST_F(ReturnPathTest, AnEngineStallsWhileItsReplicaShowsNoProgress) {
   start_engine(0);
   start_engine(1);
   commit_up_to(20);
   read_to_end(reader_->open_stream({.firm = 0}));
   hosts_[0].answers_progress_queries = false;
   run_until([&] { return reader_->is_stalled(); });
-  cluster_.close_links(ReplicaId{0});
-  run_until([&] {
-    // The mock replicas send no heartbeats.
-    last_index_ = std::max(last_index_, get_status(0).applied_index + 1);
-    return !reader_->is_stalled();
-  });
+  hosts_[0].answers_progress_queries = true;
+  run_until([&] { return !reader_->is_stalled(); });
 }
 
 TEST_F(ReturnPathTest, RefusesInvalidArguments) {
