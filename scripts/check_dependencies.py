@@ -15,17 +15,19 @@ DEPENDENCIES: dict[str, list[str]] = {
     "crypto": ["base"],
     "link": ["ring", "crypto"],
     "protocol": ["crypto"],
-    "consensus": ["protocol"],
-    "storage": ["protocol"],
+    "fetch": ["protocol"],
+    "consensus": ["fetch"],
+    "storage": ["fetch"],
     "config": ["link", "storage"],
     "memnode": ["config"],
+    "migrate": ["memnode"],
     "client": ["config"],
     "c_api": [],
-    "engine": ["client"],
+    "engine": ["client", "migrate"],
     "gateway": ["client"],
     "audit": ["client"],
-    "replica": ["config", "consensus", "storage"],
-    "admin": ["memnode", "storage"],
+    "replica": ["consensus", "migrate"],
+    "admin": ["migrate"],
     "bench": ["admin", "client"],
     "cli": ["audit", "bench", "gateway", "replica"],
 }
@@ -50,7 +52,7 @@ CONSENSUS_DEPENDENCIES: dict[str, list[str]] = {
 }
 
 # A simulator drives these directories, so they must have no I/O, threads or clock of their own.
-DETERMINISTIC_DIRECTORIES = ("consensus", "protocol")
+DETERMINISTIC_DIRECTORIES = ("consensus", "fetch", "protocol")
 NONDETERMINISM = re.compile(
     r"#include <(thread|mutex|filesystem|fstream|iostream|unistd\.h|sys/.*|spdlog/.*)>"
     r"|_clock::now|random_device|fill_random")
