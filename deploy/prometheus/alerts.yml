@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: A replica does not answer
 
+      - alert: SlotlogReplicaNotScraped
+        expr: count by (job) (up{job=~"slotlog.*"}) < 3 or absent(up{job=~"slotlog.*"})
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A replica is no target of Prometheus, so its problems raise no alert
+
       - alert: SlotlogReplicaExcluded
         expr: slotlog_state{state="member"} == 0
         for: 2m
@@ -53,6 +60,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A memory node answers no replica
+
+      - alert: SlotlogMemnodeUnheard
+        expr: >-
+          slotlog_memnode_up == 0
+          and on (job, memnode) max by (job, memnode) (slotlog_memnode_up) == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: A running memory node does not answer this replica, which a failover may need
 
       - alert: SlotlogMemnodeQuorumLost
         expr: sum without (memnode) (slotlog_memnode_up) < 2
@@ -113,6 +129,13 @@ groups:
         annotations:
           summary: Many committed entries are only in memory
 
+      - alert: SlotlogBackfillUnfinished
+        expr: slotlog_backfilling == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A replica still lacks entries that its peers retain
+
       - alert: SlotlogRetentionFailing
         expr: slotlog_retention_error == 1
         for: 1m
@@ -134,10 +157,21 @@ groups:
         annotations:
           summary: An engine is down, behind the log or different from its peers
 
+      # A replica without an engine has no engine series.
+      - alert: SlotlogEngineAbsent
+        expr: >-
+          (up == 1 unless on (job, instance) slotlog_engine_state)
+          and on (job) last_over_time(slotlog_engine_state[1h])
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: A replica has no engine, although the cluster has engines
+
       - alert: SlotlogEngineIsolated
         expr: >-
-          slotlog_engine_peers < 2
-          and on (job) sum by (job) (slotlog_engine_state{engine_state="running"}) == 3
+          (slotlog_engine_peers
+            and on (job, instance) slotlog_engine_state{engine_state="running"} == 1)
+          < on (job) group_left () sum by (job) (slotlog_engine_state{engine_state="running"}) - 1
         for: 30s
         labels: {severity: warning}
         annotations:

@@ -427,3 +427,101 @@ tests:
           - exp_labels: {job: slotlog, instance: b, severity: warning}
             exp_annotations:
               summary: Some sessions do not reach this replica, so another's failure would refuse them
+
+  - interval: 30s
+    input_series:
+      - series: 'up{job="slotlog", instance="a"}'
+        values: 1x30
+      - series: 'up{job="slotlog", instance="b"}'
+        values: 1x30
+      - series: 'up{job="slotlog", instance="c"}'
+        values: 1x10 stale
+    alert_rule_test:
+      - {eval_time: 5m, alertname: SlotlogReplicaNotScraped}
+      - eval_time: 14m
+        alertname: SlotlogReplicaNotScraped
+        exp_alerts:
+          - exp_labels: {job: slotlog, severity: warning}
+            exp_annotations:
+              summary: A replica is no target of Prometheus, so its problems raise no alert
+
+  - interval: 30s
+    input_series:
+      - series: 'slotlog_memnode_up{job="slotlog", instance="a", memnode="1"}'
+        values: 1x30
+      - series: 'slotlog_memnode_up{job="slotlog", instance="b", memnode="1"}'
+        values: 1x10 0x19
+    alert_rule_test:
+      - {eval_time: 5m, alertname: SlotlogMemnodeUnheard}
+      - eval_time: 14m
+        alertname: SlotlogMemnodeUnheard
+        exp_alerts:
+          - exp_labels: {job: slotlog, instance: b, memnode: "1", severity: warning}
+            exp_annotations:
+              summary: A running memory node does not answer this replica, which a failover may need
+
+  - interval: 30s
+    input_series:
+      - series: 'slotlog_backfilling{job="slotlog", instance="a"}'
+        values: 0x10 1x19
+    alert_rule_test:
+      - {eval_time: 5m, alertname: SlotlogBackfillUnfinished}
+      - eval_time: 14m
+        alertname: SlotlogBackfillUnfinished
+        exp_alerts:
+          - exp_labels: {job: slotlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: A replica still lacks entries that its peers retain
+
+  - interval: 30s
+    input_series:
+      - series: 'up{job="slotlog", instance="a"}'
+        values: 1x30
+      - series: 'up{job="slotlog", instance="b"}'
+        values: 1x30
+      - series: 'slotlog_engine_state{job="slotlog", instance="a", engine_state="running"}'
+        values: 1x30
+      - series: 'slotlog_engine_state{job="slotlog", instance="b", engine_state="running"}'
+        values: 1x10 stale
+    alert_rule_test:
+      - {eval_time: 5m, alertname: SlotlogEngineAbsent}
+      - eval_time: 14m
+        alertname: SlotlogEngineAbsent
+        exp_alerts:
+          - exp_labels: {job: slotlog, instance: b, severity: warning}
+            exp_annotations:
+              summary: A replica has no engine, although the cluster has engines
+
+  # The only engine is lost with its host.
+  - interval: 30s
+    input_series:
+      - series: 'up{job="slotlog", instance="a"}'
+        values: 1x30
+      - series: 'slotlog_engine_state{job="slotlog", instance="a", engine_state="running"}'
+        values: 1x10 stale
+    alert_rule_test:
+      - {eval_time: 5m, alertname: SlotlogEngineAbsent}
+      - eval_time: 14m
+        alertname: SlotlogEngineAbsent
+        exp_alerts:
+          - exp_labels: {job: slotlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: A replica has no engine, although the cluster has engines
+
+  # The third engine is absent, and the other two do not reach each other.
+  - interval: 30s
+    input_series:
+      - series: 'slotlog_engine_state{job="slotlog", instance="a", engine_state="running"}'
+        values: 1x30
+      - series: 'slotlog_engine_state{job="slotlog", instance="b", engine_state="running"}'
+        values: 1x30
+      - series: 'slotlog_engine_peers{job="slotlog", instance="a"}'
+        values: 1x10 0x19
+    alert_rule_test:
+      - {eval_time: 5m, alertname: SlotlogEngineIsolated}
+      - eval_time: 14m
+        alertname: SlotlogEngineIsolated
+        exp_alerts:
+          - exp_labels: {job: slotlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: An engine does not hear from a running peer, which its snapshots may need

@@ -133,6 +133,8 @@ void add_storage_metrics(const storage::StorageStatus& storage, MetricsText& met
                      storage.damaged_segment_count);
   metrics.add_metric("repaired_segments_total", "Segments repaired from peers since the start.",
                      storage.repaired_segment_count);
+  metrics.add_metric("backfilling", "Whether the replica fetches entries before its log's start.",
+                     storage.is_backfilling ? 1 : 0);
 }
 
 void add_disk_metrics(const storage::StorageStatus& storage, MetricsText& metrics) {
