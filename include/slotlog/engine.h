@@ -84,8 +84,8 @@ struct EngineOptions {
   std::uint32_t replica = 0;
   // Ignored: an engine reads the log with its own key.
   std::uint32_t subscriber_id = 0;
-  // A snapshot follows each log index that is a multiple of this, and each close of a day. Equal on
-  // all engines.
+  // A snapshot follows each log index that is a multiple of this, each close of a day and each
+  // `slotlog snapshot`. The engines log their values, and all use the median from there on.
   std::uint64_t snapshot_interval = 10'000'000;
   // Stored output is deleted, oldest first, while it exceeds this. The output since the snapshot
   // before the latest one is always kept.
@@ -93,8 +93,7 @@ struct EngineOptions {
   // Receives one line of text per notable event, on a thread of its own. May be empty.
   std::function<void(std::string_view)> report_event;
   // A snapshot also follows once the entries since the previous one have this many bytes. The
-  // replica keeps the log from the second newest snapshot on. Equal on all engines. 0 selects a
-  // value from the retention settings in cluster.toml.
+  // median applies here too. 0 selects 8 times checkpoint_interval_bytes, and at least 16 MiB.
   std::uint64_t snapshot_interval_bytes = 0;
   // Whatever determines the rules besides the program's files, such as a table that it loads. It is
   // part of the build hash, so a change is checked like a new build.

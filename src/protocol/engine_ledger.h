@@ -28,6 +28,11 @@ struct EngineDeclaration {
   std::uint64_t snapshot_interval = 0;
   std::uint64_t snapshot_interval_bytes = 0;
   bool answers_halted_orders = false;
+  // The EngineLedger::acceptance_index when the engine started. It serves nothing past a later one.
+  LogIndex acceptance_index{};
+  // The engine clears Entry::is_legacy above this index.
+  bool has_last_legacy_index = false;
+  LogIndex last_legacy_index{};
 
   bool operator==(const EngineDeclaration&) const = default;
 };
@@ -94,6 +99,11 @@ struct EngineLedger {
   PerReplica<Engine> engines;
   // Newest first.
   std::array<EngineCertificate, kCertificateCount> certificates{};
+  // Of the latest AdminAction::kSetRules.
+  std::uint32_t rules_version = 0;
+  // Of the latest AdminAction::kAcceptBuild.
+  Digest accepted_build_hash{};
+  LogIndex acceptance_index{};
 };
 
 }  // namespace slotlog::protocol

@@ -141,6 +141,7 @@ std::string_view find_firm_conflict(const AdminCommand& command, const FirmRecor
 template <class Self, class Visitor>
 void Registry::visit_sections(Self& registry, const Visitor& visitor) {
   visitor(1, registry.engine_ledger_);
+  visitor(8, registry.void_output_);
 }
 
 std::optional<Registry> Registry::decode_registry(ByteSpan bytes) {
@@ -189,6 +190,12 @@ void Registry::apply_command(const SignedCommand& signed_command, LogIndex index
   if (command.action == AdminAction::kRetireReplicaKey) {
     retired_keys_.insert(command.key);
     engine_ledger_.retire_engine(static_cast<ReplicaId>(command.subject));
+  }
+  if (command.action == AdminAction::kSetRules) engine_ledger_.rules_version = command.subject;
+  if (command.action == AdminAction::kAcceptBuild) {
+    engine_ledger_.accepted_build_hash = command.key;
+    engine_ledger_.acceptance_index = index;
+    void_output_[index] = LogIndex{get_value(engine_ledger_.certificates[0].digest.index) + 1};
   }
   update_day(day_, command.action, index);
 }

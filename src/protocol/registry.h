@@ -82,6 +82,8 @@ class Registry {
   [[nodiscard]] const TradingDay& get_day() const { return day_; }
   [[nodiscard]] bool is_halted() const { return day_.state == TradingState::kHalted; }
   [[nodiscard]] const EngineLedger& get_engine_ledger() const { return engine_ledger_; }
+  // By the index of each AdminAction::kAcceptBuild, the first index whose output it made void.
+  [[nodiscard]] const std::map<LogIndex, LogIndex>& get_void_output() const { return void_output_; }
   [[nodiscard]] const SignedCommand& get_last_command() const { return last_command_; }
   [[nodiscard]] LogIndex get_last_index() const { return last_index_; }
   [[nodiscard]] FirmRecord get_firm(FirmId firm) const;
@@ -106,6 +108,7 @@ class Registry {
   std::map<KeyOwner, crypto::PublicKey> keys_;
   std::set<crypto::PublicKey> retired_keys_;
   EngineLedger engine_ledger_;
+  std::map<LogIndex, LogIndex> void_output_;
 };
 
 }  // namespace slotlog::protocol

@@ -1,0 +1,53 @@
+#include "engine/snapshot_schedule.h"
+
+#include <algorithm>
+
+namespace slotlog::engine {
+namespace {
+
+using namespace protocol;
+
+constexpr std::uint64_t kCheckpointsPerSnapshot = 8;
+constexpr std::uint64_t kMinChosenIntervalBytes = 16 * kMebibyte;
+
+std::uint64_t find_median(const EngineLedger& ledger, std::uint64_t EngineDeclaration::*field,
+                          std::uint64_t default_value) {
+  std::array<std::uint64_t, kReplicaCount> values{};
+  std::ranges::transform(ledger.engines.values, values.begin(), [&](const auto& engine) {
+    return engine.declaration.*field == 0 ? default_value : engine.declaration.*field;
+  });
+  std::ranges::sort(values);
+  return values[1];
+}
+
+}  // namespace
+
+SnapshotIntervals get_snapshot_intervals(const EngineLedger& ledger) {
+  constexpr SnapshotIntervals kDefaults;
+  return {find_median(ledger, &EngineDeclaration::snapshot_interval, kDefaults.entry_count),
+          find_median(ledger, &EngineDeclaration::snapshot_interval_bytes, kDefaults.byte_count)};
+}
+
+std::uint64_t choose_snapshot_interval_bytes(const config::Settings& settings) {
+  return std::max(kMinChosenIntervalBytes,
+                  kCheckpointsPerSnapshot * settings.checkpoint_interval_bytes);
+}
+
+void SnapshotSchedule::restart_schedule(std::uint64_t index, const EngineLedger& ledger) {
+  byte_count_ = 0;
+  update_intervals(index, ledger);
+}
+
+bool SnapshotSchedule::requests_snapshot(const Entry& entry) {
+  const std::optional<AdminCommand> command = decode_command(entry);
+  return command && (command->action == AdminAction::kCloseDay ||
+                     command->action == AdminAction::kTakeSnapshot ||
+                     command->action == AdminAction::kAcceptBuild);
+}
+
+void SnapshotSchedule::update_intervals(std::uint64_t index, const EngineLedger& ledger) {
+  intervals_ = get_snapshot_intervals(ledger);
+  next_multiple_ = index - index % intervals_.entry_count + intervals_.entry_count;
+}
+
+}  // namespace slotlog::engine

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "config/settings.h"
+#include "protocol/engine_ledger.h"
+#include "slotlog/subscriber.h"
+
+namespace slotlog::engine {
+
+// The defaults apply to an engine without a declaration. They are part of the log's format.
+struct SnapshotIntervals {
+  std::uint64_t entry_count = 10'000'000;
+  std::uint64_t byte_count = std::uint64_t{1} << 30;
+};
+
+// The median of the three engines' declarations, so that no single engine chooses a value.
+[[nodiscard]] SnapshotIntervals get_snapshot_intervals(const protocol::EngineLedger& ledger);
+// What an engine declares if EngineOptions::snapshot_interval_bytes is 0.
+[[nodiscard]] std::uint64_t choose_snapshot_interval_bytes(const config::Settings& settings);
+
+// Decides after which entries the engines take a snapshot. That depends only on the log.
+class SnapshotSchedule {
+ public:
+  // The state is that of a snapshot at `index`, or the initial one at index 0. `ledger` is as of
+  // that index.
+  void restart_schedule(std::uint64_t index, const protocol::EngineLedger& ledger);
+
+  // Whether a snapshot follows `entry`, which is the next one.
+  [[nodiscard]] bool needs_snapshot(const Entry& entry) const {
+    // Otherwise the digests of one snapshot could cause the next.
+    if (!entry.engine_record.empty()) return entry.index == next_multiple_ && byte_count_ != 0;
+    return entry.index == next_multiple_ ||
+           byte_count_ + count_bytes(entry) >= intervals_.byte_count ||
+           (entry.kind == EntryKind::kAdministration && requests_snapshot(entry));
+  }
+  // `entry` was applied, and no snapshot follows it. `ledger` includes it.
+  void add_entry(const Entry& entry, const protocol::EngineLedger& ledger) {
+    if (!entry.engine_record.empty()) return update_intervals(entry.index, ledger);
+    byte_count_ += count_bytes(entry);
+  }
+
+ private:
+  // About the size of an entry's header in a segment.
+  static constexpr std::uint64_t kEntryOverheadBytes = 64;
+
+  static std::uint64_t count_bytes(const Entry& entry) {
+    return kEntryOverheadBytes + entry.payload.size() + entry.signed_command.size();
+  }
+  static bool requests_snapshot(const Entry& entry);
+  void update_intervals(std::uint64_t index, const protocol::EngineLedger& ledger);
+
+  SnapshotIntervals intervals_;
+  std::uint64_t next_multiple_ = intervals_.entry_count;
+  // Of the entries since the latest snapshot, without the engines' records.
+  std::uint64_t byte_count_ = 0;
+};
+
+}  // namespace slotlog::engine
