@@ -48,7 +48,7 @@ struct TimerDue {
 
 // What an engine tells its replica periodically.
 struct EngineReport {
-  static constexpr std::size_t kMaxErrorSize = 256;
+  static constexpr std::size_t kMaxErrorSize = 640;
 
   EngineState state = EngineState::kUnreachable;
   LogIndex applied_index{};
@@ -58,7 +58,10 @@ struct EngineReport {
   // How many of the other two engines it hears from.
   std::uint8_t peer_count = 0;
   std::uint64_t divergence_count = 0;
-  // The exception's text if the state is kFailed.
+  // Of the engine's files.
+  std::uint64_t snapshot_bytes = 0;
+  std::uint64_t output_bytes = 0;
+  // The exception's text if the state is kFailed, or else what the engine waits for.
   ByteSpan error;
 };
 
