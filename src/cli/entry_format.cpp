@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 
 #include "base/hex.h"
+#include "protocol/engine_ledger.h"
 
 namespace slotlog::cli {
 namespace {
@@ -12,8 +13,9 @@ constexpr std::uint64_t kNanosecondsPerSecond = 1'000'000'000;
 constexpr std::size_t kMaxFieldsLength = 256;
 
 std::string_view get_kind_name(EntryKind kind) {
-  constexpr std::array<std::string_view, 6> kNames{
-      "order", "session_open", "session_close", "session_disconnect", "administration", "tick"};
+  constexpr std::array<std::string_view, 7> kNames{
+      "order",          "session_open", "session_close", "session_disconnect",
+      "administration", "tick",         "halted_order"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
@@ -40,17 +42,43 @@ void append_command(fmt::memory_buffer& text, const Entry& entry, bool is_json) 
   }
 }
 
+std::string format_record(const protocol::EngineDeclaration& declaration, bool is_json) {
+  return fmt::format(fmt::runtime(is_json ? R"("build": "{}")" : "build={}"),
+                     encode_hex(declaration.build_hash));
+}
+
+std::string format_record(const protocol::EngineDigest& digest, bool is_json) {
+  return fmt::format(
+      fmt::runtime(is_json
+                       ? R"("snapshot_index": {}, "snapshot_digest": "{}", "output_digest": "{}")"
+                       : "snapshot_index={} snapshot_digest={} output_digest={}"),
+      protocol::get_value(digest.index), encode_hex(digest.snapshot.digest),
+      encode_hex(digest.output.digest));
+}
+
+// Empty for a tick without a record.
+std::string format_record_fields(const Entry& entry, bool is_json) {
+  const auto record = protocol::decode_record_payload(entry.engine_record);
+  if (!record) return {};
+  return fmt::format(
+      fmt::runtime(is_json ? R"(, "engine": {}, {})" : " engine={} {}"),
+      protocol::get_value(record->engine),
+      std::visit([&](const auto& held) { return format_record(held, is_json); }, record->record));
+}
+
 void append_tick(fmt::memory_buffer& text, const Entry& entry, bool is_json) {
+  const std::string fields = format_record_fields(entry, is_json);
   if (is_json) {
     fmt::format_to(fmt::appender(text),
                    R"({{"index": {}, "type": "{}", "timestamp_ns": {}, "firm": null, )"
-                   R"("sequence": {}}})"
+                   R"("sequence": {}{}}})"
                    "\n",
-                   entry.index, get_kind_name(entry.kind), entry.timestamp_ns, entry.sequence);
+                   entry.index, get_kind_name(entry.kind), entry.timestamp_ns, entry.sequence,
+                   fields);
   } else {
-    fmt::format_to(fmt::appender(text), "{} {}.{:09} {}\n", entry.index,
+    fmt::format_to(fmt::appender(text), "{} {}.{:09} {}{}\n", entry.index,
                    entry.timestamp_ns / kNanosecondsPerSecond,
-                   entry.timestamp_ns % kNanosecondsPerSecond, get_kind_name(entry.kind));
+                   entry.timestamp_ns % kNanosecondsPerSecond, get_kind_name(entry.kind), fields);
   }
 }
 
@@ -67,7 +95,7 @@ void append_json(fmt::memory_buffer& text, const Entry& entry) {
                                  R"("session": {}, "generation": {}, "sequence": {})"),
                      entry.index, get_kind_name(entry.kind), entry.timestamp_ns, entry.session.firm,
                      entry.session.number, entry.session.generation, entry.sequence);
-  if (entry.kind == EntryKind::kOrder) {
+  if (!entry.payload.empty()) {
     end = fmt::format_to(end, FMT_COMPILE(R"(, "payload_hex": ")"));
     encode_hex(entry.payload, end);
     end += 2 * entry.payload.size();

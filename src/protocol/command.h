@@ -58,9 +58,12 @@ bool is_valid(const CommandRequest& request);
 ByteVector encode_command_payload(const CommandRequest& request);
 std::optional<CommandRequest> decode_command_payload(ByteSpan payload);
 
-// Asks a peer to admit an EntryType::kTick as this entry of kCommandSession.
+// Asks a peer to admit an EntryType::kTick.
 struct TickRequest {
+  // The entry of kCommandSession that a tick without a record shall be.
   std::uint64_t entry_number = 0;
+  // Unless empty, an encoded EngineRecord of the sender's engine, which may take any entry number.
+  ByteSpan record{};
 };
 
 }  // namespace slotlog::protocol

@@ -93,8 +93,21 @@ constexpr bool is_valid(const EngineRefusals& refusals) {
 // that is not repeated for this long, and only then accepts another from that subscriber.
 inline constexpr std::chrono::seconds kExtractQueryTimeout{3};
 
-using SubscriberRequest = std::variant<Subscribe, Credit, ExtractQuery, TimerDue, EngineReport,
-                                       ProgressQuery, LegacyBoundary, EngineRefusals>;
+// Asks for an EngineLedgerAnswer. It needs no subscription.
+struct EngineLedgerQuery {
+  std::uint64_t request_id = 0;
+};
+
+// From an engine to its own replica, which has it logged. The engine repeats it while
+// EngineLedger::is_new() holds. The replica ignores it while an earlier record is pending.
+struct RecordSubmission {
+  // An encoded EngineRecord.
+  ByteSpan record;
+};
+
+using SubscriberRequest =
+    std::variant<Subscribe, Credit, ExtractQuery, TimerDue, EngineReport, ProgressQuery,
+                 LegacyBoundary, EngineRefusals, EngineLedgerQuery, RecordSubmission>;
 
 // Whole batch records, at most kMaxBatchRecordSize bytes. Sent without records at the start of a
 // stream, periodically while it is idle, and to an engine when the disk has more of its entries.
@@ -138,7 +151,16 @@ struct ProgressAnswer {
   LogIndex committed_index{};
 };
 
-using SubscriberResponse = std::variant<LogData, LogError, ExtractAnswer, ProgressAnswer>;
+struct EngineLedgerAnswer {
+  std::uint64_t request_id = 0;
+  Freshness freshness = Freshness::kCurrent;
+  // The last entry on this replica's disk.
+  LogIndex durable_index{};
+  EngineLedger ledger;
+};
+
+using SubscriberResponse =
+    std::variant<LogData, LogError, ExtractAnswer, ProgressAnswer, EngineLedgerAnswer>;
 
 struct StatusRequest {
   std::uint64_t request_id = 0;

@@ -9,6 +9,8 @@ constexpr int kLifetimeInTimeouts = 8;
 constexpr Duration kMinTickInterval = std::chrono::milliseconds(1);
 // In failure timeouts, on a follower.
 constexpr int kCensorshipTimeoutCount = 8;
+// The other two engines' records, a command, and an entry that was already in the pipeline.
+constexpr int kMaxEntriesBeforeRecord = 4;
 
 }  // namespace
 
@@ -63,9 +65,23 @@ void OperatorCommands::hold_command(const Received& received) {
 
 void OperatorCommands::add_peer_tick(ReplicaId source, const TickRequest& request) {
   if (!is_active()) return;
-  requested_ticks_[source] = request.entry_number;
   follow_log();
+  if (request.record.empty()) {
+    requested_ticks_[source] = request.entry_number;
+  } else if (const auto record = decode_message<EngineRecord>(request.record)) {
+    records_.add_record(source, *record);
+  } else {
+    context_.report_invalid(source);
+  }
   hold_requested_tick();
+}
+
+void OperatorCommands::add_own_record(const EngineRecord& record) {
+  if (!is_active()) return;
+  follow_log();
+  if (!records_.add_record(context_.get_id(), record)) return;
+  preceding_entry_allowance_ = kMaxEntriesBeforeRecord;
+  start_timer();
 }
 
 void OperatorCommands::add_own_tick() {
@@ -75,6 +91,7 @@ void OperatorCommands::add_own_tick() {
 }
 
 void OperatorCommands::start_view() {
+  preceding_entry_allowance_ = kMaxEntriesBeforeRecord;
   timer_start_time_ = context_.get_time();
   context_.status.has_inherited_command = is_timer_running_;
 }
@@ -88,17 +105,27 @@ void OperatorCommands::start_timer() {
 
 // A tick may have taken the entry number under which a command was held.
 void OperatorCommands::follow_log() {
+  records_.remove_resolved_records();
   if (std::exchange(entry_number_, get_next_entry_number()) == get_next_entry_number()) return;
   entry_time_ = context_.get_time();
   context_.status.has_inherited_command = false;
+  records_.release_records();
+  if (records_.has_record(context_.get_id()) && preceding_entry_allowance_ > 0) {
+    --preceding_entry_allowance_;
+    timer_start_time_ = entry_time_;
+  }
   for (const Received& received : received_.values) {
     if (received.is_valid && is_current(received)) hold_command(received);
   }
 }
 
+// A record goes first, because it also serves as the tick.
 void OperatorCommands::hold_requested_tick() {
+  MonotonicTime due_time = entry_time_ + kMinTickInterval;
+  records_.hold_records(entry_number_, due_time);
+  if (records_.has_records()) due_time += context_.timeout;
   for (std::uint64_t& number : requested_ticks_.values) {
-    if (number != entry_number_ || !context_.clock.is_due(entry_time_ + kMinTickInterval)) continue;
+    if (number != entry_number_ || !context_.clock.is_due(due_time)) continue;
     admission_.add_derived_entry(
         {kCommandSession, make_event_sequence(std::exchange(number, 0)), EntryType::kTick});
   }
@@ -114,10 +141,11 @@ bool OperatorCommands::forward_own_requests() {
   }
   if (has_tick) {
     requested_ticks_[context_.get_id()] = own_tick_number_;
-    hold_requested_tick();
     context_.send_to_peers(TickRequest{own_tick_number_});
   }
-  return has_command || has_tick;
+  const bool has_record = records_.forward_own_record();
+  hold_requested_tick();
+  return has_command || has_tick || has_record;
 }
 
 void OperatorCommands::advance_commands() {

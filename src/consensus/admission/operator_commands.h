@@ -1,25 +1,26 @@
 #pragma once
 
-#include "consensus/admission/admission.h"
+#include "consensus/admission/engine_records.h"
 
 namespace slotlog::consensus {
 
 // Admits the entries of kCommandSession: the operators' commands and the engines' ticks. A replica
 // holds command n only while its committed log has n - 1, so every member checks it against the
-// same keys, and it cannot commit twice. A tick changes nothing, so any replica may ask for one.
+// same keys, and it cannot commit twice. Any replica may ask for a tick, also with a record of its
+// engine.
 //
 // A replica forwards what it got from an operator or from its engine, and suspects censorship if
 // that does not commit. It keeps one command per source, which bounds the source's verifications.
 class OperatorCommands {
  public:
   OperatorCommands(LaneContext& context, Admission& admission)
-      : context_(context), admission_(admission) {}
+      : context_(context), admission_(admission), records_(context, admission) {}
 
   // `source` is this replica's own id for an operator's link.
   void add_command(ReplicaId source, const CommandRequest& request);
   void add_peer_tick(ReplicaId source, const TickRequest& request);
-  // Does nothing unless `applied_index` is the end of the committed log.
   void add_own_tick();
+  void add_own_record(const EngineRecord& record);
   void start_view();
   void advance_commands();
 
@@ -47,6 +48,9 @@ class OperatorCommands {
   LaneContext& context_;
   Admission& admission_;
 
+  EngineRecords records_;
+  // How many entries may still precede this replica's record without counting as its censorship.
+  int preceding_entry_allowance_ = 0;
   PerReplica<Received> received_;
   // The entry number for which each source has asked for a tick; 0 once that is held.
   PerReplica<std::uint64_t> requested_ticks_;

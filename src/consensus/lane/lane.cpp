@@ -43,6 +43,10 @@ void Lane::handle_command(const CommandRequest& request) {
   components_->commands.add_command(components_->context.get_id(), request);
 }
 
+void Lane::handle_engine_record(const EngineRecord& record) {
+  components_->commands.add_own_record(record);
+}
+
 void Lane::handle_verification(VerificationId id, std::span<const Digest> order_digests,
                                std::uint64_t command_count) {
   components_->resends.handle_verification(id, order_digests, command_count);

@@ -117,12 +117,16 @@ void Ledger::collect_commands(const DigestedBatch& batch) {
 // under the new revision.
 void Ledger::apply_commands() {
   const std::uint64_t command_count = registry_.get_command_count();
-  visit_list<CommitCommand>(commands_, [this](const CommitCommand& command) {
+  bool has_record = false;
+  visit_list<CommitCommand>(commands_, [&](const CommitCommand& command) {
     registry_.apply_entry(command.entry, command.index);
+    has_record |= !command.entry.payload.empty();
   });
   if (registry_.get_command_count() != command_count) {
     context_.environment.publish_registry(registry_);
     lanes_.suspend_lanes();
+  } else if (has_record) {
+    context_.environment.publish_engine_ledger(registry_.get_engine_ledger());
   }
   lanes_.send_committed_entries();
   visit_list<CommitCommand>(commands_,

@@ -45,6 +45,8 @@ class Environment {
   // The committed registry, at construction and after each change. On return, the Authenticator
   // verifies with its keys.
   virtual void publish_registry(const protocol::Registry& registry) = 0;
+  // After an engine's record, which changes no other part of the registry.
+  virtual void publish_engine_ledger(const protocol::EngineLedger& /*ledger*/) {}
 
   // A change of view or state, for the operator's log.
   virtual void report_event(std::string_view text) = 0;

@@ -90,6 +90,8 @@ std::size_t LaneStage::run_maintenance() {
   return peer_links_.update_links(channel_->peer_links) + ingress_.maintain_links(now_) +
          channel_->commands.consume_values<CommandRequest>(
              1, [this](const CommandRequest& request) { lane_->handle_command(request); }) +
+         channel_->engine_records.consume_messages<EngineRecord>(
+             1, [this](const auto& record) { lane_->handle_engine_record(record); }) +
          channel_->orders_verdicts.consume_values<OrdersVerdict>(
              consensus::kMaxOutstandingVerifications, [this](const OrdersVerdict& verdict) {
                lane_->handle_verification(verdict.id,

@@ -46,6 +46,10 @@ void OutputRouter::forward_to_log_service(ReplicaId source, ByteSpan message) {
   has_log_service_input_ |= channels_->get_peer_channel(source).log_requests.push_bytes(message);
 }
 
+void OutputRouter::publish_engine_ledger(const EngineLedger& ledger) {
+  channels_->registry.publish_engine_ledger(ledger);
+}
+
 void OutputRouter::publish_registry(const Registry& registry) {
   channels_->registry.publish_registry(registry);
   channels_->control.poller->wake();

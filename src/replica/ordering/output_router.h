@@ -23,6 +23,7 @@ class OutputRouter final : public consensus::Environment {
   void request_signature_job(const consensus::SignatureJob& job) override;
   void forward_to_log_service(protocol::ReplicaId source, ByteSpan message) override;
   void publish_registry(const protocol::Registry& registry) override;
+  void publish_engine_ledger(const protocol::EngineLedger& ledger) override;
   void report_event(std::string_view text) override;
 
   // Flushes the links and wakes each stage that has new input.

@@ -35,6 +35,7 @@ LaneChannel::LaneChannel(link::Poller& lane_poller)
       inputs(kLaneInputQueue),
       reports(kLaneReportQueue),
       commands(kCommandQueue),
+      engine_records(kCommandQueue),
       attach_checks(kAttachQueue),
       attach_verdicts(kAttachQueue),
       orders_checks(kOrdersCheckQueue),

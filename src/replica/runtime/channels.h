@@ -62,6 +62,7 @@ struct LaneChannel {
   MessageQueue inputs;           // From the ordering stage.
   MessageQueue reports;          // To the ordering stage.
   MessageQueue commands;         // From the control stage.
+  MessageQueue engine_records;   // From the delivery stage.
   MessageQueue attach_checks;    // To the verifier.
   MessageQueue attach_verdicts;  // From the verifier.
   MessageQueue orders_checks;    // To the verifier.

@@ -11,12 +11,23 @@ void SharedRegistry::publish_registry(const Registry& registry) {
   {
     const std::lock_guard lock(mutex_);
     registry_.swap(copy);
+    engine_ledger_ = registry.get_engine_ledger();
     if (recent_commands_.size() == kMaxRecentCommandCount) recent_commands_.pop_front();
     recent_commands_.push_back({.last_command = registry.get_last_command(),
                                 .last_index = registry.get_last_index(),
                                 .day = registry.get_day()});
   }
   command_count_.store(registry.get_command_count(), std::memory_order_release);
+}
+
+void SharedRegistry::publish_engine_ledger(const EngineLedger& ledger) {
+  const std::lock_guard lock(mutex_);
+  engine_ledger_ = ledger;
+}
+
+EngineLedger SharedRegistry::get_engine_ledger() const {
+  const std::lock_guard lock(mutex_);
+  return engine_ledger_;
 }
 
 RegistryPointer SharedRegistry::get_registry() const {

@@ -17,7 +17,10 @@ using RegistryPointer = std::shared_ptr<const protocol::Registry>;
 class SharedRegistry {
  public:
   void publish_registry(const protocol::Registry& registry);
+  void publish_engine_ledger(const protocol::EngineLedger& ledger);
+  // Its engine ledger is that of its last command.
   [[nodiscard]] RegistryPointer get_registry() const;
+  [[nodiscard]] protocol::EngineLedger get_engine_ledger() const;
   // The state after a recently published command, without an owner's record and key.
   [[nodiscard]] std::optional<protocol::RegistryState> find_command(std::uint64_t number) const;
   // Whether get_registry() would return a later one. One load.
@@ -30,6 +33,7 @@ class SharedRegistry {
   alignas(ring::kLineSize) std::atomic<std::uint64_t> command_count_ = 0;
   alignas(ring::kLineSize) mutable std::mutex mutex_;
   RegistryPointer registry_ = std::make_shared<const protocol::Registry>();
+  protocol::EngineLedger engine_ledger_;
   std::deque<protocol::RegistryState> recent_commands_;
 };
 

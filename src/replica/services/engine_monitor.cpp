@@ -10,6 +10,14 @@ void EngineMonitor::handle_request(const link::PeerIdentity& peer, const TimerDu
   }
 }
 
+void EngineMonitor::handle_request(const link::PeerIdentity& peer,
+                                   const RecordSubmission& submission) {
+  if (peer == engine_ && !submission.record.empty() &&
+      command_lane_->engine_records.push_bytes(submission.record)) {
+    command_lane_->poller->wake();
+  }
+}
+
 void EngineMonitor::handle_request(const link::PeerIdentity& peer, const EngineReport& report) {
   if (peer != engine_) return;
   const std::lock_guard lock(mutex_);

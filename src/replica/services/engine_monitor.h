@@ -28,10 +28,12 @@ class EngineMonitor {
   EngineMonitor(protocol::ReplicaId id, Channels& channels)
       : engine_{link::Role::kEngine, get_value(id)},
         ordering_(&channels.ordering),
+        command_lane_(channels.lanes.front().get()),
         catch_up_(&channels.catch_up) {}
 
   // Delivery thread. They ignore any other `peer`.
   void handle_request(const link::PeerIdentity& peer, const protocol::TimerDue& request);
+  void handle_request(const link::PeerIdentity& peer, const protocol::RecordSubmission& submission);
   void handle_request(const link::PeerIdentity& peer, const protocol::EngineReport& report);
   void handle_request(const link::PeerIdentity& peer, const protocol::LegacyBoundary& boundary);
   void handle_request(const link::PeerIdentity& peer, const protocol::EngineRefusals& refusals);
@@ -47,6 +49,7 @@ class EngineMonitor {
  private:
   link::PeerIdentity engine_;
   OrderingChannel* ordering_;
+  LaneChannel* command_lane_;
   const CatchUpMonitor* catch_up_;
   mutable std::mutex mutex_;
   EngineSummary summary_;

@@ -60,6 +60,17 @@ class SubscriberStream {
   void handle_request(const protocol::TimerDue& request) {
     engine_->handle_request(get_peer(), request);
   }
+  void handle_request(const protocol::EngineLedgerQuery& query) {
+    const protocol::EngineLedgerAnswer answer{
+        query.request_id, catch_up_->get_freshness(open_time_), status_->get_durable_index(),
+        registry_->get_engine_ledger()};
+    if (close_void_link()) return;
+    link_->send(protocol::encode_message<protocol::SubscriberResponse>(answer, buffer_));
+    link_->flush();
+  }
+  void handle_request(const protocol::RecordSubmission& submission) {
+    engine_->handle_request(get_peer(), submission);
+  }
   void handle_request(const protocol::EngineReport& report) {
     engine_->handle_request(get_peer(), report);
   }

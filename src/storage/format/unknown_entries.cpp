@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "protocol/command.h"
+#include "protocol/engine_ledger.h"
 
 namespace slotlog::storage {
 namespace {
@@ -21,8 +22,12 @@ struct UncheckedOrder {
 static_assert(get_encoded_size(UncheckedOrder{}) == kOrderHeaderSize);
 
 bool is_known(const Order& order) {
-  return is_valid(order) && (order.type != EntryType::kAdministration ||
-                             decode_command_payload(order.payload).has_value());
+  if (!is_valid(order)) return false;
+  if (order.type == EntryType::kAdministration) {
+    return decode_command_payload(order.payload).has_value();
+  }
+  return order.type != EntryType::kTick || order.payload.empty() ||
+         decode_record_payload(order.payload).has_value();
 }
 
 }  // namespace

@@ -83,6 +83,12 @@ void FaultInjector::pause_client() {
 void FaultInjector::issue_command() {
   using enum AdminAction;
   Operator& administrator = cluster_.administrator;
+  if (cluster_.engines.is_finished()) {
+    cluster_.engines.queue_records(
+        random_.draw_chance(50)
+            ? protocol::EngineRecord(cluster_.engines.make_digest())
+            : protocol::EngineDeclaration{.answers_halted_orders = random_.draw_chance(70)});
+  }
   if (!administrator.is_finished()) return;
   const AdminAction action = random_.draw_element(std::array{
       kSuspendFirm, kSetRateLimit, kRotateFirmKey, kRotateOperatorKey, kHandOver, kHalt});

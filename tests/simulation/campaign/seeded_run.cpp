@@ -64,6 +64,7 @@ class SeededRun {
 
   void commit_final_orders() {
     wait_until("every command commits", [&] { return cluster_.administrator.is_finished(); });
+    wait_until("every engine's record commits", [&] { return cluster_.engines.is_finished(); });
     cluster_.set_remaining_orders(kFinalOrderCount);
     wait_until("every order commits", [&] { return cluster_.are_clients_finished(); });
     const std::uint64_t batch_count = cluster_.world.checker.get_batch_count();

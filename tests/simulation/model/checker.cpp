@@ -104,6 +104,7 @@ void Checker::append_entry(const Order& order, const Digest& digest) {
     check_sequence(order);
   }
   if (order.type == EntryType::kAdministration) events_.check_command(order, index);
+  if (order.type == EntryType::kTick) events_.check_tick(order, index, byzantine_replica_);
   entries_.push_back({{order.session, order.sequence, digest, index}, order.payload, order.type});
 }
 

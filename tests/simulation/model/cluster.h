@@ -1,6 +1,7 @@
 #pragma once
 
 #include "simulation/model/correct_client.h"
+#include "simulation/model/engines.h"
 #include "simulation/model/faulty_client.h"
 #include "simulation/model/memnode_process.h"
 #include "simulation/model/operator.h"
@@ -40,6 +41,7 @@ struct Cluster {
   std::deque<FaultyClient> faulty_clients;
   std::unique_ptr<ReplicaProcess> twin;
   Operator administrator{world, replicas};
+  Engines engines{world, replicas};
 };
 
 }  // namespace slotlog::simulation

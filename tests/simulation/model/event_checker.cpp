@@ -17,6 +17,10 @@ void EventChecker::record_heartbeat(ReplicaId replica, SessionSlot slot) {
   }
 }
 
+void EventChecker::record_engine_submission(const AttributedRecord& record) {
+  submitted_records_.insert(encode_record_payload(record));
+}
+
 void EventChecker::record_entry(const Order& order) {
   const bool is_active = registry_.get_firm(get_firm(order.session)).status == FirmStatus::kActive;
   if ((order.type != EntryType::kSessionClose && !is_active) ||
@@ -49,6 +53,17 @@ void EventChecker::check_close(SessionId session) {
   if (!slots_[get_slot(session)].is_void) {
     throw Violation("P3: {} was closed without a command", format_session(session));
   }
+}
+
+void EventChecker::check_tick(const Order& entry, LogIndex index, std::optional<ReplicaId> liar) {
+  const std::optional<AttributedRecord> record = decode_record_payload(entry.payload);
+  if (!entry.payload.empty() &&
+      (!record || !registry_.get_engine_ledger().is_new(*record) ||
+       (record->engine != liar && !submitted_records_.contains(encode_record_payload(*record))))) {
+    throw Violation("P3: the record at index {} is repeated, or its engine never sent it",
+                    get_value(index));
+  }
+  registry_.apply_entry(entry, index);
 }
 
 void EventChecker::check_command(const Order& entry, LogIndex index) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/registry.h"
 #include "simulation/model/scheduler.h"
@@ -14,6 +15,7 @@ class EventChecker {
       : scheduler_(scheduler), disconnect_timeout_(disconnect_timeout) {}
 
   void record_heartbeat(protocol::ReplicaId replica, protocol::SessionSlot slot);
+  void record_engine_submission(const protocol::AttributedRecord& record);
   // An open, order or close has committed.
   void record_entry(const protocol::Order& order);
 
@@ -22,6 +24,9 @@ class EventChecker {
   // The firm has lost its key or been inactive since the session's open.
   void check_close(protocol::SessionId session);
   void check_command(const protocol::Order& entry, protocol::LogIndex index);
+  // Its record, if it has one, is that of `liar`, or is new and was sent by its engine.
+  void check_tick(const protocol::Order& entry, protocol::LogIndex index,
+                  std::optional<protocol::ReplicaId> liar);
 
   [[nodiscard]] const protocol::Registry& get_registry() const { return registry_; }
 
@@ -41,6 +46,7 @@ class EventChecker {
   const Scheduler& scheduler_;
   const Duration disconnect_timeout_;
   std::map<protocol::SessionSlot, SlotRecord> slots_;
+  std::set<ByteVector> submitted_records_;
   protocol::Registry registry_;
 };
 

@@ -35,6 +35,11 @@ void ReplicaProcess::LaneThread::receive_command(const SignedCommand& command) {
   request_pass();
 }
 
+void ReplicaProcess::LaneThread::receive_engine_record(const EngineRecord& record) {
+  engine_record_ = record;
+  request_pass();
+}
+
 void ReplicaProcess::LaneThread::schedule_pass(MonotonicTime time) {
   const Duration max_delay = world_.parameters.max_pass_delay;
   time = std::max(time, process_.get_time());
@@ -58,6 +63,7 @@ void ReplicaProcess::LaneThread::run_pass() {
     lane_.handle_verification(id, order_digests, command_count);
   }
   if (const auto command = std::exchange(command_, {})) lane_.handle_command({*command});
+  if (const auto record = std::exchange(engine_record_, {})) lane_.handle_engine_record(*record);
   lane_.finish_pass();
   schedule_pass(core_inputs_.empty() ? lane_.get_next_deadline() : process_.get_time());
 }

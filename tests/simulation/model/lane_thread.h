@@ -17,6 +17,7 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
   void receive_message(Envelope envelope);
   void receive_core_input(ByteSpan input);
   void receive_command(const protocol::SignedCommand& command);
+  void receive_engine_record(const protocol::EngineRecord& record);
   [[nodiscard]] bool has_backlog() const { return core_inputs_.size() > kBacklogThreshold; }
   void request_pass() { schedule_pass(process_.get_time()); }
 
@@ -66,6 +67,7 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
   std::deque<Envelope> inbox_;
   std::deque<ByteVector> core_inputs_;
   std::optional<protocol::SignedCommand> command_;
+  std::optional<protocol::EngineRecord> engine_record_;
   std::vector<Verification> verifications_;
   std::size_t outstanding_verification_count_ = 0;
   std::set<protocol::SessionSlot> attached_slots_;

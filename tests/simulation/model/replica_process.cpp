@@ -65,6 +65,10 @@ void ReplicaProcess::receive_command(const SignedCommand& command) {
   if (is_running()) memory_->lanes.front()->receive_command(command);
 }
 
+void ReplicaProcess::receive_engine_record(const EngineRecord& record) {
+  if (is_running()) memory_->lanes.front()->receive_engine_record(record);
+}
+
 void ReplicaProcess::receive_due_timer(LogIndex applied_index) {
   if (!is_running()) return;
   memory_->due_timer = applied_index;

@@ -45,6 +45,7 @@ class ReplicaProcess final : public Process,
   [[nodiscard]] std::uint64_t get_installation_count() const { return installation_count_; }
   // Takes a message from an operator's link, which loses it unless the process is running.
   void receive_command(const protocol::SignedCommand& command);
+  void receive_engine_record(const protocol::EngineRecord& record);
   void receive_due_timer(protocol::LogIndex applied_index);
 
   // The next pass reports that the link to `peer` has closed, if the process is running.

@@ -68,6 +68,9 @@ class InterceptedEnvironment : public consensus::Environment, private Outputs {
   void publish_registry(const protocol::Registry& registry) override {
     target_.publish_registry(registry);
   }
+  void publish_engine_ledger(const protocol::EngineLedger& ledger) override {
+    target_.publish_engine_ledger(ledger);
+  }
   void report_event(std::string_view text) override { target_.report_event(text); }
 
  protected:

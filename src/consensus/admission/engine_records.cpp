@@ -1,0 +1,64 @@
+#include "consensus/admission/engine_records.h"
+
+namespace slotlog::consensus {
+
+bool EngineRecords::add_record(ReplicaId source, const EngineRecord& record) {
+  const AttributedRecord attributed{source, record};
+  std::optional<PendingRecord>& pending = pending_[source];
+  if (!get_ledger().is_new(attributed) || (pending && pending->record != attributed)) return false;
+  const bool is_absent = !pending;
+  pending = {attributed, get_ledger().engines[source].record_index,
+             source == context_.get_id() ? MonotonicTime::max()
+                                         : context_.get_time() + 2 * context_.failure_timeout};
+  return is_absent;
+}
+
+void EngineRecords::remove_resolved_records() {
+  for (std::optional<PendingRecord>& pending : pending_.values) {
+    if (pending &&
+        (!get_ledger().is_new(pending->record) || context_.get_time() > pending->expiry_time ||
+         get_ledger().engines[pending->record.engine].record_index != pending->previous_index)) {
+      pending.reset();
+    }
+  }
+}
+
+void EngineRecords::release_records() {
+  for (std::optional<PendingRecord>& pending : pending_.values) {
+    if (pending) pending->is_held = false;
+  }
+}
+
+bool EngineRecords::has_records() const {
+  return std::ranges::any_of(kReplicaIds, [this](ReplicaId id) { return has_record(id); });
+}
+
+bool EngineRecords::has_precedence(const PendingRecord& pending) const {
+  return std::ranges::none_of(pending_.values, [&](const std::optional<PendingRecord>& other) {
+    return other && other->previous_index < pending.previous_index;
+  });
+}
+
+void EngineRecords::hold_records(std::uint64_t entry_number, MonotonicTime due_time) {
+  for (std::optional<PendingRecord>& pending : pending_.values) {
+    if (!pending || pending->is_held ||
+        !context_.clock.is_due(has_precedence(*pending) ? due_time : due_time + context_.timeout)) {
+      continue;
+    }
+    pending->is_held = true;
+    admission_.add_derived_entry({kCommandSession, make_event_sequence(entry_number),
+                                  EntryType::kTick, encode_record_payload(pending->record)});
+  }
+}
+
+bool EngineRecords::forward_own_record() {
+  std::optional<PendingRecord>& own = pending_[context_.get_id()];
+  if (!own) return false;
+  own->is_held = false;
+  ByteVector buffer;
+  context_.send_to_peers(
+      TickRequest{.record = encode_message<EngineRecord>(own->record.record, buffer)});
+  return true;
+}
+
+}  // namespace slotlog::consensus
