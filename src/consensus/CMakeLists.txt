@@ -1,1 +1,1 @@
-slotlog_add_library(consensus slotlog_protocol)
+slotlog_add_library(consensus slotlog_fetch)

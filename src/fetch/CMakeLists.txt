@@ -1,0 +1,1 @@
+slotlog_add_library(fetch slotlog_protocol)

@@ -1,0 +1,30 @@
+#include "fetch/download.h"
+
+#include "base/assertion.h"
+
+namespace slotlog::fetch {
+
+ByteVector DigestDownload::take_bytes() {
+  SLOTLOG_ASSERT(get_outcome() == Outcome::kVerified);
+  return std::move(bytes_);
+}
+
+Download::Verdict DigestDownload::append_bytes(ByteSpan bytes, bool is_last) {
+  if (!write_) {
+    bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
+  } else if (!bytes.empty()) {
+    write_(received_size_, bytes);
+  }
+  digest_.add_bytes(bytes);
+  received_size_ += bytes.size();
+  if (!is_last) return Verdict::kIncomplete;
+  return digest_.finish_digest() == name_.digest ? Verdict::kVerified : Verdict::kRefuted;
+}
+
+void DigestDownload::discard_bytes() {
+  received_size_ = 0;
+  digest_ = {};
+  bytes_.clear();
+}
+
+}  // namespace slotlog::fetch

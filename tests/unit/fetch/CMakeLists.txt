@@ -1,0 +1,1 @@
+slotlog_add_unit_test(fetch slotlog_fetch)
