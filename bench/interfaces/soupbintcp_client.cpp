@@ -16,8 +16,8 @@ constexpr std::size_t kMaxBufferedBytes = std::size_t{64} * 1024;
 
 SoupBinTcpClient::SoupBinTcpClient(const std::filesystem::path& cluster_directory,
                                    std::uint32_t firm, std::uint16_t port)
-    : peer_{link::start_tcp_connect(link::resolve_endpoint({"127.0.0.1", port}))},
-      reader_(peer_.socket.get()) {
+    : socket_(link::start_tcp_connect(link::resolve_endpoint({"127.0.0.1", port}))),
+      reader_(socket_.get()) {
   const std::string name = std::to_string(firm);
   const gateway::UserStore users(cluster_directory);
   const File lock = users.lock_directory();
@@ -27,13 +27,13 @@ SoupBinTcpClient::SoupBinTcpClient(const std::filesystem::path& cluster_director
 }
 
 bool SoupBinTcpClient::queue_order(ByteSpan payload) {
-  if (output_.size() >= kMaxBufferedBytes) return false;
+  if (!is_logged_in_ || output_.size() >= kMaxBufferedBytes) return false;
   append_packet(output_, gateway::PacketType::kUnsequencedData, payload);
   return true;
 }
 
 void SoupBinTcpClient::send_output() {
-  if (has_output() && !gateway::send_output(peer_, output_)) {
+  if (has_output() && !gateway::send_output(socket_.get(), output_)) {
     throw_system_error("send to the gateway");
   }
 }

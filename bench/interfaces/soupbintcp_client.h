@@ -14,11 +14,11 @@ class SoupBinTcpClient {
   SoupBinTcpClient(const std::filesystem::path& cluster_directory, std::uint32_t firm,
                    std::uint16_t port);
 
-  [[nodiscard]] int get_socket() const { return peer_.socket.get(); }
+  [[nodiscard]] int get_socket() const { return socket_.get(); }
   [[nodiscard]] bool is_logged_in() const { return is_logged_in_; }
   [[nodiscard]] bool has_output() const { return !output_.empty(); }
 
-  // Returns false under back pressure.
+  // Returns false under back pressure, and before Login Accepted.
   bool queue_order(ByteSpan payload);
   void send_output();
 
@@ -37,7 +37,7 @@ class SoupBinTcpClient {
  private:
   void receive_input();
 
-  gateway::Peer peer_;
+  FileDescriptor socket_;
   gateway::PacketReader reader_;
   ByteVector output_;
   bool is_logged_in_ = false;

@@ -18,6 +18,9 @@ using Need = InputConnection::Need;
 constexpr int kSocketBufferBytes = 256 * 1024;
 // How long a shutdown waits for the sessions' close entries to commit.
 constexpr Duration kShutdownTimeout = std::chrono::seconds(2);
+// How long it then waits for clients to receive their remaining output.
+constexpr Duration kShutdownDrainTimeout = std::chrono::seconds(5);
+constexpr const char* kConnectionLimitReason = "the gateway has too many connections";
 
 // After a recovery the replicas reject every session of this process. Its exit lets a supervisor
 // start one with the new cluster.toml.
@@ -110,7 +113,10 @@ void Gateway::accept_connection(MonotonicTime now) {
   auto [socket, source] = listener_.accept_connection();
   may_accept_ = socket.is_open();
   if (!may_accept_) return;
-  if (entries_.size() >= context_.options.max_connection_count && !evict_connection()) return;
+  if (entries_.size() >= context_.options.max_connection_count && !evict_connection()) {
+    Peer(std::move(socket), source, context_.drainer).end_output({}, kConnectionLimitReason, {});
+    return;
+  }
   Entry& entry = entries_.emplace_back(
       Entry{InputConnection(context_, std::move(socket), std::move(source), now)});
   if (!epoll_.add_descriptor(entry.connection.get_socket(), EPOLLIN | EPOLLRDHUP | EPOLLET,
@@ -119,8 +125,7 @@ void Gateway::accept_connection(MonotonicTime now) {
   }
 }
 
-// Closes the oldest connection of the largest group: a source's unauthenticated connections, or a
-// user's queued logins.
+// Closes the oldest unauthenticated connection of the source that has the most.
 bool Gateway::evict_connection() {
   struct Candidates {
     InputConnection* oldest = nullptr;
@@ -129,14 +134,13 @@ bool Gateway::evict_connection() {
   std::unordered_map<std::string_view, Candidates> candidates_by_source;
   Candidates largest;
   for (auto& [connection, is_scheduled] : entries_) {
-    if (connection.get_slot() && !connection.is_closed() && !connection.is_queued()) continue;
-    Candidates& candidates = candidates_by_source[connection.is_queued() ? connection.get_username()
-                                                                         : connection.get_source()];
+    if (connection.get_slot() && !connection.is_closed()) continue;
+    Candidates& candidates = candidates_by_source[connection.get_source()];
     if (candidates.count++ == 0) candidates.oldest = &connection;
     if (candidates.count > largest.count) largest = candidates;
   }
   if (largest.count == 0) return false;
-  largest.oldest->close_connection("the gateway has too many connections");
+  largest.oldest->close_connection(kConnectionLimitReason);
   remove_closed_connections();
   return true;
 }
@@ -173,7 +177,7 @@ void Gateway::remove_closed_connections() {
   std::erase_if(scheduled_entries_,
                 [](const Entry* entry) { return entry->connection.is_closed(); });
   entries_.remove_if([&](const Entry& entry) {
-    // The output thread may keep the socket open for a while.
+    // The drainer keeps the socket open for a while.
     if (entry.connection.is_closed()) epoll_.remove_descriptor(entry.connection.get_socket());
     return entry.connection.is_closed();
   });
@@ -188,6 +192,8 @@ void Gateway::close_sessions() {
     context_.client.wait(kTimerInterval);
     context_.sessions.release_ended_sessions();
   }
+  context_.output.stop_thread();
+  context_.drainer.wait_for_delivery(Clock::now() + kShutdownDrainTimeout);
 }
 
 }  // namespace slotlog::gateway

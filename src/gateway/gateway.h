@@ -9,8 +9,8 @@
 
 namespace slotlog::gateway {
 
-// A SoupBinTCP 3.00 server. The caller's thread accepts connections and submits their orders; two
-// more threads verify passwords and send output.
+// A SoupBinTCP 3.00 server. The caller's thread accepts connections and submits their orders; three
+// more threads verify passwords, send output and close sockets.
 class Gateway {
  public:
   // Listens. Throws InputError for an invalid cluster.toml, and std::system_error.
@@ -32,7 +32,7 @@ class Gateway {
   // Returns the number of events, which is limited per call.
   std::size_t poll_sockets();
   void accept_connection(MonotonicTime now);
-  // Returns false if every connection has authenticated and none is queued.
+  // Returns false if every connection has authenticated.
   bool evict_connection();
   std::vector<InputConnection*> find_connections(const SessionSlot& slot,
                                                  const std::string& username);

@@ -20,6 +20,7 @@ struct InputContext {
 
   GatewayOptions options;
   SessionNames session_names;
+  SocketDrainer drainer{options};
   Client client;
   SessionPool sessions{client};
   LoginVerifier verifier;
@@ -27,7 +28,6 @@ struct InputContext {
   // The open connections that have authenticated for a slot or as a user.
   std::function<std::vector<InputConnection*>(const SessionSlot&, const std::string& username)>
       find_connections;
-  std::uint64_t login_count = 0;
   // A connection has closed whose session the replicas had rejected.
   bool has_rejected_session = false;
 };
@@ -51,18 +51,18 @@ class InputConnection {
   // Handles at most one read's worth of input.
   Need run_step(MonotonicTime now);
   void handle_timer(MonotonicTime now);
-  // Tells `reason` to the client, and closes the session after its outstanding orders.
-  void close_connection(const std::string& reason, std::optional<RejectCode> reject_code = {});
+  // Tells `reason` to the client, and closes the session after its outstanding orders. A Login
+  // Request without an answer gets `reject_code`.
+  void close_connection(const std::string& reason,
+                        RejectCode reject_code = RejectCode::kSessionNotAvailable);
 
-  [[nodiscard]] int get_socket() const { return peer_->socket.get(); }
+  [[nodiscard]] int get_socket() const { return peer_->get_socket(); }
   [[nodiscard]] const std::string& get_source() const { return source_; }
   // Nothing until the password has been verified.
   [[nodiscard]] const std::optional<SessionSlot>& get_slot() const { return slot_; }
   // In upper case. Empty until the password has been verified.
   [[nodiscard]] const std::string& get_username() const { return username_; }
   [[nodiscard]] std::uint64_t get_consumed_bytes() const { return reader_.get_consumed_bytes(); }
-  // Whether the login waits for an earlier connection of its user.
-  [[nodiscard]] bool is_queued() const { return predecessor_.has_value(); }
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
 
  private:
@@ -71,32 +71,23 @@ class InputConnection {
     kVerifyingPassword,
     kAwaitingSlot,
     kOpeningSession,
-    // The replicas date the latest close of a day.
-    kQueryingTimes,
     // From here on, only the output thread writes to the socket.
     kOpeningOutput,
     kActive,
+    // A halt has refused an order. The client is told once the session has ended, so that none of
+    // its orders commits after that.
+    kAbortingSession,
     kClosed,
   };
 
-  [[nodiscard]] bool is_reading() const {
-    return state_ == State::kAwaitingRequest || state_ == State::kActive;
-  }
+  [[nodiscard]] bool is_reading() const { return state_ <= State::kActive; }
 
   void handle_hang_up();
-  void handle_early_close();
-  void send_probe(std::string_view text);
-  // Returns whether the login may continue.
-  bool confirm_open_socket();
-  void advance_login();
+  void advance_state();
   void handle_verified_password();
-  void replace_earlier_connections(const SessionSlot& slot, const std::string& username);
-  void find_predecessor();
   void open_session();
-  // Rejects the login and returns false unless the session is open.
-  bool confirm_open_session();
-  void query_times();
   void start_output();
+  void abort_halted_session();
   // Requires a session. The connection stays open.
   void close_session();
 
@@ -105,8 +96,6 @@ class InputConnection {
   bool handle_packet(const Packet& packet);
   void handle_login_request(ByteSpan payload);
   bool submit_order(ByteSpan payload);
-  // Returns whether the next order may be discarded.
-  bool confirm_halt();
   [[nodiscard]] std::string explain_refusal() const;
 
   InputContext* context_;
@@ -114,25 +103,16 @@ class InputConnection {
   std::string source_;
   PacketReader reader_;
   State state_ = State::kAwaitingRequest;
-  // False if the client's FIN preceded the session's opening. The client may be waiting for the
-  // answer, or may have logged in elsewhere since.
-  bool may_supersede_ = true;
-  bool has_probed_backlog_ = false;
   bool is_hung_up_ = false;
   bool is_back_pressured_ = false;
-  // The present halt has refused an order.
-  bool is_halted_ = false;
-  // The input up to this offset had arrived before the latest Client::query_halt().
-  std::uint64_t halt_query_offset_ = 0;
-  bool has_halt_query_expired_ = false;
+  // At the latest timer, trading was halted and the session had outstanding orders.
+  bool has_blocked_orders_ = false;
+  bool has_discarded_order_ = false;
   // Restarts the idle timeout or the order timeout at the end of the step.
   bool has_progressed_ = false;
   // For packets that carry no order.
   RateLimiter packet_limiter_;
   MonotonicTime step_time_;
-  MonotonicTime accept_time_;
-  // The Login Request had arrived by then.
-  MonotonicTime request_time_;
   MonotonicTime login_deadline_;
   MonotonicTime last_progress_time_;
   // The time since then, counted in timer intervals, so that it omits the gateway's own pauses.
@@ -142,10 +122,6 @@ class InputConnection {
   std::string requested_session_name_;
   std::optional<SessionSlot> slot_;
   std::string username_;
-  // Numbers the authenticated logins.
-  std::uint64_t login_number_ = 0;
-  // The user's latest earlier connection that will end by itself. The login waits for that.
-  std::optional<std::weak_ptr<const Peer>> predecessor_;
   std::optional<SessionHandle> session_;
 };
 

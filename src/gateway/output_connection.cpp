@@ -1,7 +1,6 @@
 #include "gateway/output_connection.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 
@@ -71,7 +70,6 @@ void OutputConnection::advance_login(MonotonicTime now) try {
   spdlog::info("{}: logged in at sequence {} of day {}", peer_->name, request_.sequence,
                day_number_);
   state_ = State::kActive;
-  peer_->day_number = day_number_;
   peer_->is_accepted.store(true, std::memory_order_release);
   last_send_time_ = now;
   append_login_accepted(buffer_, request_.session_names->get_name(day_number_), request_.sequence);
@@ -84,13 +82,9 @@ void OutputConnection::advance_login(MonotonicTime now) try {
 
 // The previous day's session stays readable, for a client that missed its end.
 void OutputConnection::select_day(const OutputDay& current_day, std::uint64_t last_sequence) {
-  std::string name = request_.session_name;
-  if (name.empty()) {
-    if (current_day.number < request_.arrival_day_number) return;
-    name = request_.session_names->get_name(request_.arrival_day_number);
-  }
   const std::string current_name = request_.session_names->get_name(current_day.number);
-  const bool is_current = name == current_name;
+  const std::string& name = request_.session_name;
+  const bool is_current = name.empty() || name == current_name;
   if (!is_current && (current_day.number == 1 ||
                       name != request_.session_names->get_name(current_day.number - 1))) {
     return close_connection("the current session is " + current_name);
@@ -148,21 +142,20 @@ bool OutputConnection::append_message(const OutputMessage& message) {
 
 void OutputConnection::end_session() {
   spdlog::info("{}: the session of day {} has ended", peer_->name, day_number_);
-  peer_->is_day_closed.store(true);
   append_notice();
   append_packet(buffer_, PacketType::kEndOfSession);
-  state_ = State::kEnded;
+  peer_->end_output(std::exchange(buffer_, {}));
+  state_ = State::kClosed;
+  set_paused(true);
 }
 
 void OutputConnection::send_packets(MonotonicTime now) {
-  const std::optional<std::size_t> sent_size = send_output(*peer_, buffer_);
+  if (is_closed()) return;
+  const std::optional<std::size_t> sent_size = send_output(peer_->get_socket(), buffer_);
   if (!sent_size) return close_connection("the connection failed");
   if (*sent_size > 0) last_send_time_ = now;
-  // Shutting down both directions would answer the client's next packet with a reset, which
-  // discards the output that it has not received yet.
-  if (state_ == State::kEnded && buffer_.empty()) ::shutdown(peer_->socket.get(), SHUT_WR);
   // The buffer therefore holds at most 8 KiB and the messages of one poll.
-  set_paused(!buffer_.empty() || state_ == State::kEnded);
+  set_paused(!buffer_.empty());
 }
 
 void OutputConnection::set_paused(bool is_paused) {
@@ -179,14 +172,13 @@ void OutputConnection::handle_timer(MonotonicTime now) {
   if (state_ == State::kActive &&
       (status == OutputStreamStatus::kNotRetained || status == OutputStreamStatus::kRejected)) {
     close_connection(reader_->explain_status(stream_));
-  } else if (!buffer_.empty() || state_ == State::kEnded) {
+  } else if (!buffer_.empty()) {
     // A client that drains the socket's buffer is still reading.
-    const std::size_t queued_bytes = get_queued_bytes(*peer_);
+    const std::size_t queued_bytes = get_queued_bytes(peer_->get_socket());
     if (std::exchange(queued_bytes_, queued_bytes) > queued_bytes) last_send_time_ = now;
     // The last send may have been a heartbeat interval before the socket became full.
     if (now - last_send_time_ > options_->idle_timeout + kHeartbeatInterval) {
-      close_connection(buffer_.empty() ? "the session has ended"
-                                       : "the client read nothing for the idle timeout");
+      close_connection("the client read nothing for the idle timeout");
     }
   } else {
     append_control_packets(now);
@@ -216,8 +208,9 @@ void OutputConnection::close_connection(std::string_view reason) {
   spdlog::info("{}: {}: {}", peer_->name, is_logging_in() ? "login rejected" : "disconnected",
                reason);
   if (state_ == State::kActive) append_notice();
-  disconnect_peer(*peer_, std::exchange(buffer_, {}), reason,
-                  is_logging_in() ? std::optional(RejectCode::kSessionNotAvailable) : std::nullopt);
+  peer_->end_output(
+      std::exchange(buffer_, {}), reason,
+      is_logging_in() ? std::optional(RejectCode::kSessionNotAvailable) : std::nullopt);
   state_ = State::kClosed;
   set_paused(true);
 }

@@ -20,8 +20,6 @@ struct OutputRequest {
   // As in LoginRequest.
   std::uint64_t sequence = 0;
   std::string session_name;
-  // The day in which the request arrived, which a blank `session_name` means.
-  std::uint32_t arrival_day_number = 1;
   const SessionNames* session_names = nullptr;
   std::uint64_t cluster_generation = 1;
   MonotonicTime login_deadline;
@@ -61,8 +59,6 @@ class OutputConnection {
     kFindingDay,
     kOpeningStream,
     kActive,
-    // End of Session has been appended. The client then closes the connection.
-    kEnded,
     kClosed,
   };
 

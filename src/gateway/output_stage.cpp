@@ -17,14 +17,15 @@ constexpr std::size_t kUrgentOutputBytes = 8192;
 
 }  // namespace
 
-OutputStage::OutputStage(const GatewayOptions& options, std::function<void()> on_accepted)
+OutputStage::OutputStage(const GatewayOptions& options, std::function<void()> on_login_answered)
     : options_(&options),
-      on_accepted_(std::move(on_accepted)),
+      on_login_answered_(std::move(on_login_answered)),
       reader_({.cluster_directory = options.cluster_directory}),
       thread_(std::async(std::launch::async, &OutputStage::run_passes, this)) {}
 
-OutputStage::~OutputStage() {
+void OutputStage::stop_thread() {
   post_task([this] { is_stopping_ = true; });
+  if (thread_.valid()) thread_.wait();
 }
 
 void OutputStage::start_output(std::shared_ptr<Peer> peer, OutputRequest request) {
@@ -76,7 +77,7 @@ void OutputStage::add_connection(const std::shared_ptr<Peer>& peer, const Output
     logins_.push_back(&entry.first->second);
   } catch (const std::runtime_error& error) {
     spdlog::error("{}: {}", peer->name, error.what());
-    disconnect_peer(*peer, {}, kOutputFailureReason, RejectCode::kSessionNotAvailable);
+    peer->end_output({}, kOutputFailureReason, RejectCode::kSessionNotAvailable);
   }
 }
 
@@ -122,7 +123,7 @@ void OutputStage::advance_logins(MonotonicTime now) {
     if (connection->is_logging_in()) return false;
     connections_by_stream_.emplace(connection->get_stream(), connection);
     if (connection->has_unsent_output()) blocked_connections_.push_back(connection);
-    on_accepted_();
+    on_login_answered_();
     return true;
   });
 }

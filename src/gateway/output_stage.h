@@ -15,11 +15,10 @@ namespace slotlog::gateway {
 // functions are for the input thread.
 class OutputStage {
  public:
-  // `options` must outlive the stage. `on_accepted` runs on the stage's thread after it has set a
-  // Peer::is_accepted.
-  OutputStage(const GatewayOptions& options, std::function<void()> on_accepted);
-  // Handles the remaining requests first.
-  ~OutputStage();
+  // `options` must outlive the stage. `on_login_answered` runs on the stage's thread after it has
+  // accepted or rejected a login.
+  OutputStage(const GatewayOptions& options, std::function<void()> on_login_answered);
+  ~OutputStage() { stop_thread(); }
 
   void start_output(std::shared_ptr<Peer> peer, OutputRequest request);
   // Call it once after each start_output(). Tells `reason` to a client that is still connected.
@@ -28,6 +27,8 @@ class OutputStage {
   void send_notice(std::shared_ptr<Peer> peer, std::string text);
   // Throws the exception that has ended the thread, if any.
   void check_thread();
+  // Handles the remaining requests first.
+  void stop_thread();
 
  private:
   void post_task(std::function<void()> task);
@@ -41,7 +42,7 @@ class OutputStage {
   void handle_timers(MonotonicTime now);
 
   const GatewayOptions* options_;
-  std::function<void()> on_accepted_;
+  std::function<void()> on_login_answered_;
   OutputReader reader_;
 
   std::mutex mutex_;

@@ -31,25 +31,20 @@ bool PacketReader::has_final_packet() {
 }
 
 bool PacketReader::find_final_packet(std::size_t unconsumed_bytes) {
-  constexpr std::array kContinuingTypes{PacketType::kLoginRequest, PacketType::kUnsequencedData,
-                                        PacketType::kClientHeartbeat, PacketType::kDebug};
+  constexpr std::array kContinuingTypes{PacketType::kUnsequencedData, PacketType::kClientHeartbeat,
+                                        PacketType::kDebug};
   ByteVector input(buffer_.get() + begin_, buffer_.get() + end_);
   const std::size_t buffered_size = input.size();
   input.resize(unconsumed_bytes);
   const ssize_t size =
       ::recv(socket_, input.data() + buffered_size, input.size() - buffered_size, MSG_PEEK);
   input.resize(buffered_size + std::max<ssize_t>(size, 0));
-  has_order_ = false;
-  bool has_login = has_consumed_login_;
   for (ByteSpan rest = input;;) {
     const auto result = parse_packet(rest);
     const auto* packet = std::get_if<Packet>(&result);
     if (packet == nullptr) return std::holds_alternative<InvalidPacketLength>(result);
     if (std::ranges::count(kContinuingTypes, packet->type) == 0) return true;
-    if (packet->type == PacketType::kLoginRequest && std::exchange(has_login, true)) return true;
-    const bool is_order = packet->type == PacketType::kUnsequencedData;
-    if (is_order && packet->payload.empty()) return true;
-    has_order_ |= is_order;
+    if (packet->type == PacketType::kUnsequencedData && packet->payload.empty()) return true;
     rest = rest.subspan(kPacketHeaderSize + packet->payload.size());
   }
 }

@@ -15,14 +15,10 @@ class PacketReader {
   void handle_events(std::uint32_t epoll_events);
   // Whether receive_input() could make progress.
   [[nodiscard]] bool is_readable() const { return is_readable_; }
-  // Whether the end of the input has arrived, possibly behind unread packets.
-  [[nodiscard]] bool has_peer_closed() const { return has_peer_closed_; }
   // Whether a packet that ends the connection has arrived, possibly only in the socket: a Logout
   // Request, a second Login Request, an empty order, an invalid length or a type that clients do
-  // not send.
+  // not send. Requires that the Login Request has been consumed.
   [[nodiscard]] bool has_final_packet();
-  // Whether an order preceded that packet when it was found. Requires has_final_packet().
-  [[nodiscard]] bool has_order_before_final_packet() const { return has_order_; }
   [[nodiscard]] std::size_t count_unconsumed_bytes() const;
   // One read. Call it only if peek_packet() is incomplete. Returns false at the end of the input.
   [[nodiscard]] bool receive_input();
@@ -32,7 +28,6 @@ class PacketReader {
     return parse_packet({buffer_.get() + begin_, end_ - begin_});
   }
   void consume_packet(const Packet& packet) {
-    has_consumed_login_ |= packet.type == PacketType::kLoginRequest;
     begin_ += kPacketHeaderSize + packet.payload.size();
     consumed_bytes_ += kPacketHeaderSize + packet.payload.size();
   }
@@ -47,8 +42,6 @@ class PacketReader {
   bool is_readable_ = false;
   bool has_peer_closed_ = false;
   bool has_final_packet_ = false;
-  bool has_order_ = false;
-  bool has_consumed_login_ = false;
   // The end of the input at the last search for that packet.
   std::uint64_t searched_bytes_ = 0;
   // Uninitialized, so that a connection occupies only the pages that its input has reached.

@@ -142,11 +142,14 @@ def test_protocol_violation_ends_only_its_connection(cluster: Cluster) -> None:
             (format_packet(b"U", b"order"), "unexpected packet type 0x55 before the login"),
             (format_packet(b"L", b"short"), "malformed Login Request"),
             (format_packet(b"R") * 5000, "too many heartbeats"),
-            (login + format_packet(b"+", b"text") * 5000, "too many heartbeats or debug packets"),
-            (login + login, "unexpected packet type 0x4c after the login"),
-            (login + format_packet(b"U"), "empty order"),
-            (login + format_packet(b"U", bytes(4097)), "the packet length is 4098")):
+            (login + format_packet(b"+", b"text") * 5000, "too many heartbeats or debug packets")):
         assert expected_reason in gateway.connect(data).read_disconnection()[1]
+    for data, expected_reason in ((login, "unexpected packet type 0x4c after the login"),
+                                  (format_packet(b"U"), "empty order"),
+                                  (format_packet(b"U", bytes(4097)), "the packet length is 4098")):
+        connection = gateway.log_in(firm=1)
+        connection.socket.sendall(data)
+        assert expected_reason in connection.read_disconnection()[1]
     correct.send_orders(*make_orders(1, 1))
     assert get_token(correct.read_messages(1)[0]) == 1
     assert list_entry_types(cluster).count("order") <= 1
@@ -156,11 +159,14 @@ def test_protocol_violation_ends_only_its_connection(cluster: Cluster) -> None:
 def test_fragmented_and_pipelined_input_commits_in_order(cluster: Cluster) -> None:
     gateway = start_gateway(cluster)
     payloads = [bytes([size % 251]) * size for size in (1, 4096, 2, *range(3000, 3300))]
-    data = b"".join([format_packet(b"+", b"hello"), format_login(*gateway.get_credentials(firm=2)),
-                     format_packet(b"R"), *(format_packet(b"U", payload) for payload in payloads)])
+    login = format_packet(b"+", b"hello") + format_login(*gateway.get_credentials(firm=2))
+    data = b"".join(format_packet(b"U", payload) for payload in payloads)
     connection = gateway.connect()
-    for offset in range(100):
-        connection.socket.sendall(data[offset:offset + 1])
+    for value in login + format_packet(b"R"):
+        connection.socket.sendall(bytes([value]))
+    connection.read_acceptance()
+    for value in data[:100]:
+        connection.socket.sendall(bytes([value]))
     connection.socket.sendall(data[100:] + b"\0\x20Utruncated")
     connection.socket.shutdown(socket.SHUT_WR)
     assert connection.read_disconnection() == ("", "the client closed the connection")

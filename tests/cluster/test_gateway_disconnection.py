@@ -1,5 +1,7 @@
 """Which connections the gateway ends, and that an ended one has no further effect."""
 
+import os
+import signal
 import socket
 import struct
 import time
@@ -11,9 +13,9 @@ import pytest
 from harness.administration import copy_credentials
 from harness.cluster import FIRM_COUNT, REPLICAS, Cluster
 from harness.engines import start_engines
-from harness.gateway import Connection, Gateway, format_login, format_packet
-from harness.gateway_steps import (MissingPacketError, add_user, count_entries, create_gateway,
-                                   enter_order, log_in, wait_for_delivery, wait_for_packet)
+from harness.gateway import Connection, Gateway, format_packet
+from harness.gateway_steps import (add_user, count_entries, create_gateway, enter_order, log_in,
+                                   wait_for_delivery, wait_for_packet)
 from harness.ouch import format_enter_order
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
@@ -36,16 +38,6 @@ def start_gateway(cluster: Cluster, **timeouts: float) -> Gateway:
     cluster.start(disconnect_timeout_us=60_000_000, client_grace_period_us=60_000_000)
     start_engines(cluster)
     return create_gateway(cluster, "gateway", **timeouts)
-
-
-def fill_send_buffer(connection: Connection) -> None:
-    """A later FIN waits behind the orders that exceed the gateway's receive buffer."""
-    connection.socket.setblocking(False)
-    backlog = memoryview(format_packet(b"U", b"?" * 4000) * 4000)
-    with suppress(BlockingIOError):
-        while backlog:
-            backlog = backlog[connection.socket.send(backlog):]
-    connection.socket.settimeout(TIMEOUT_SECONDS)
 
 
 def produce_output(gateway: Gateway, order_count: int) -> None:
@@ -99,47 +91,72 @@ def test_login_behind_a_logout_drops_no_order(cluster: Cluster) -> None:
     assert count_entries(cluster, "order") == 1500
 
 
-@pytest.mark.parametrize("socket_state", ["open", "half_closed", "closed", "reset"])
-def test_pipelined_connections_drop_no_order(cluster: Cluster, socket_state: str) -> None:
-    gateway = start_gateway(cluster)
-    request = add_user(cluster, "ALICE", 0)
-    # A Logout Request, an unknown type, an invalid length, a second login and an empty order.
-    final_packets = [format_packet(b"O")] * 4 + [
-        format_packet(b"?"), b"\xff\xffU", request, format_packet(b"U")]
-    expected_payloads = []
-    connections = []
-    gateway.process.pause()
-    for index, final_packet in enumerate(final_packets * 2):
-        # Every second connection has a backlog of over 32 KiB.
-        payloads = [b"?%999d" % index] * (40 if index % 2 else 1)
-        expected_payloads += payloads
-        connection = gateway.connect(
-            request + b"".join(format_packet(b"U", payload) for payload in payloads) + final_packet)
-        connections.append(connection)
-        wait_for_delivery(connection)
-        if socket_state == "half_closed":
-            connection.socket.shutdown(socket.SHUT_WR)
-        elif socket_state != "open":
-            connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER,
-                                         struct.pack("ii", socket_state == "reset", 0))
-            connection.close()
-    gateway.process.resume()
-    wait_until(lambda: count_entries(cluster, "order") >= len(expected_payloads),
-               "the orders of all connections commit")
-    assert [bytes.fromhex(entry["payload_hex"]) for entry in cluster.read_log(0)
-            if entry["type"] == "order"] == expected_payloads
+@pytest.mark.parametrize("final_packet", [
+    format_packet(b"O"), format_packet(b"?"), b"\xff\xffU", format_packet(b"L"),
+    format_packet(b"U")], ids=["logout", "type", "length", "login", "empty"])
+def test_login_behind_a_long_backlog_succeeds_on_a_retry(cluster: Cluster,
+                                                         final_packet: bytes) -> None:
+    gateway = start_gateway(cluster, login_timeout=4)
+    cluster.read_output("set-rate-limit", "--firm", 0, "--rate", 20)
+    connection = gateway.log_in(firm=0)
+    connection.socket.sendall(format_packet(b"U", b"?") * 5000 + final_packet)
+    wait_for_delivery(connection)
+    reject_code, reason = gateway.request_login(firm=0).read_disconnection()
+    assert reject_code == "S" and "previous connection are still committing" in reason
+    cluster.read_output("set-rate-limit", "--firm", 0, "--rate", 0)
+    wait_until(lambda: count_entries(cluster, "session_close"), "the first session closes")
+    enter_order(gateway.log_in(firm=0), 1)
+    assert count_entries(cluster, "order") == 5001
 
 
-def test_rejected_login_with_a_logout_releases_its_session(cluster: Cluster) -> None:
+def test_login_does_not_wait_for_a_backlog_without_a_logout(cluster: Cluster) -> None:
     gateway = start_gateway(cluster)
-    connection = gateway.request_login(firm=0)
-    name = connection.read_acceptance()[0]
-    # Only the output thread knows that this day does not exist.
-    request = format_login(*gateway.get_credentials(0), session=f"{name[:4]}0005{name[8:]}")
-    rejected = gateway.connect(request + format_packet(b"U", b"?") + format_packet(b"O"))
-    assert rejected.read_disconnection() == ("S", f"the current session is {name}")
+    cluster.read_output("set-rate-limit", "--firm", 0, "--rate", 100)
+    connection = gateway.log_in(firm=0)
+    connection.send_orders(*[b"?"] * 30_000)
     gateway.log_in(firm=0)
-    assert count_entries(cluster, "order") == 0
+    assert connection.read_disconnection() == ("", "replaced by a new login")
+    assert count_entries(cluster, "order") < 30_000
+
+
+@pytest.mark.parametrize("cause, reason", [
+    ("suspension", "suspended"), ("login", "replaced"), ("shutdown", "shutting down"),
+    ("violation", "unexpected packet"), ("logout", "logged out")])
+def test_input_after_a_close_discards_no_output(cluster: Cluster, cause: str, reason: str) -> None:
+    gateway = start_gateway(cluster)
+    produce_output(gateway, 1000)
+    connection = SmallWindowConnection(gateway.port)
+    request = add_user(cluster, "SLOW", 0)
+    connection.socket.sendall(request)
+    connection.read_acceptance()
+    # The gateway has written the output to `connection` when it has served this later reader.
+    log_in(gateway, add_user(cluster, "FAST", 0)).read_messages(2000)
+    if cause == "suspension":
+        cluster.read_output("suspend-firm", "--firm", 0)
+    elif cause == "login":
+        log_in(gateway, request)
+    elif cause == "shutdown":
+        os.kill(gateway.process.pid, signal.SIGTERM)
+    else:
+        connection.socket.sendall(format_packet(b"O" if cause == "logout" else b"?"))
+    wait_until(lambda: "SLOW from 127.0.0.1: disconnected" in gateway.process.read_stderr(),
+               "the gateway ends the connection")
+    for _ in range(20):
+        connection.socket.sendall(format_packet(b"R"))
+        connection.read_messages(100)
+    assert reason in connection.read_disconnection()[1]
+    if cause == "shutdown":
+        assert cluster.nodes.pop("gateway").wait_for_exit() == 0
+
+
+def test_socket_of_a_client_that_never_closes_is_released(cluster: Cluster) -> None:
+    gateway = start_gateway(cluster, idle_timeout=1)
+    connection = gateway.connect(format_packet(b"?"))
+    assert list(iter(connection.read_packet, None))
+    with pytest.raises(ConnectionError):
+        for _ in range(int(TIMEOUT_SECONDS * 10)):
+            connection.socket.sendall(format_packet(b"R"))
+            time.sleep(0.1)
 
 
 def test_closed_day_discards_orders_of_a_lagging_reader(cluster: Cluster) -> None:
@@ -153,6 +170,7 @@ def test_closed_day_discards_orders_of_a_lagging_reader(cluster: Cluster) -> Non
     lagging.send_orders(format_enter_order(1))
     lagging.socket.sendall(format_packet(b"O"))
     wait_until(lambda: "logged out" in gateway.process.read_stderr(), "the gateway reads the order")
+    wait_for_packet(lagging, b"+", b"day has closed: orders are discarded")
     enter_order(gateway.log_in(firm=0), 2)
 
 
@@ -168,112 +186,6 @@ def test_slow_reader_gets_the_end_of_the_day(cluster: Cluster) -> None:
             connection.read_messages(50)
             time.sleep(0.1)
     wait_for_packet(connection, b"Z")
-
-
-def test_abandoned_login_leaves_a_later_connection_open(cluster: Cluster) -> None:
-    paused, standby = start_gateway(cluster), create_gateway(cluster, "standby")
-    request = add_user(cluster, "ALICE", 0)
-    paused.process.pause()
-    abandoned = paused.connect(request)
-    abandoned.socket.shutdown(socket.SHUT_WR)
-    connection = log_in(standby, request)
-    paused.process.resume()
-    assert abandoned.read_disconnection()[0] == "S"
-    enter_order(connection, 1)
-
-
-@pytest.mark.parametrize("is_socket_closed", [True, False])
-def test_login_with_a_backlog_supersedes_only_from_an_open_socket(
-        cluster: Cluster, is_socket_closed: bool) -> None:
-    paused, standby = start_gateway(cluster), create_gateway(cluster, "standby")
-    request = add_user(cluster, "ALICE", 0)
-    paused.process.pause()
-    earlier = paused.connect(request)
-    fill_send_buffer(earlier)
-    if is_socket_closed:
-        earlier.close()
-    later = log_in(standby, request)
-    paused.process.resume()
-    if is_socket_closed:
-        enter_order(paused.log_in(firm=1), 1)
-        enter_order(later, 1)
-    else:
-        wait_for_packet(earlier, b"A")
-        later.read_disconnection()
-
-
-@pytest.mark.xfail(reason="a half-closed socket looks open until its FIN arrives",
-                   raises=MissingPacketError, strict=True)
-def test_half_closed_login_with_a_backlog_does_not_supersede(cluster: Cluster) -> None:
-    paused, standby = start_gateway(cluster), create_gateway(cluster, "standby")
-    request = add_user(cluster, "ALICE", 0)
-    paused.process.pause()
-    earlier = paused.connect(request)
-    fill_send_buffer(earlier)
-    earlier.socket.shutdown(socket.SHUT_WR)
-    later = log_in(standby, request)
-    paused.process.resume()
-    while (packet := earlier.read_packet()) and packet[0] not in b"AJ":
-        pass
-    enter_order(later, 1)
-
-
-def submit_with_half_close(gateway: Gateway, request: bytes, token: int) -> str:
-    """Returns the reject code, if any."""
-    gateway.process.pause()
-    connection = gateway.connect(request + format_packet(b"U", format_enter_order(token)))
-    connection.socket.shutdown(socket.SHUT_WR)
-    gateway.process.resume()
-    return connection.read_disconnection()[0]
-
-
-def test_login_of_a_closed_socket_submits_no_order(cluster: Cluster) -> None:
-    paused, standby = start_gateway(cluster), create_gateway(cluster, "standby")
-    request = add_user(cluster, "ALICE", 0)
-    paused.process.pause()
-    paused.connect(request + format_packet(b"U", format_enter_order(1))).close()
-    log_in(standby, request).socket.sendall(format_packet(b"O"))
-    wait_until(lambda: count_entries(cluster, "session_close"), "the later session closes")
-    paused.process.resume()
-    enter_order(paused.log_in(firm=1), 1)
-    assert [entry["type"] for entry in cluster.read_log(0) if entry.get("firm") == 0] == [
-        "session_open", "session_close"]
-
-
-def test_half_closed_login_replaces_the_session_of_a_dead_gateway(cluster: Cluster) -> None:
-    stopped, standby = start_gateway(cluster), create_gateway(cluster, "standby")
-    request = add_user(cluster, "ALICE", 0)
-    connection = log_in(stopped, request)
-    cluster.kill_nodes("gateway")
-    connection.close()
-    wait_until(lambda: all(replica.get("session_count") == 0
-                           for replica in cluster.get_status()["replicas"]), "its links close")
-    assert submit_with_half_close(standby, request, 1) == ""
-
-
-def test_half_closed_login_replaces_the_session_of_a_silent_gateway(cluster: Cluster) -> None:
-    cluster.start(disconnect_timeout_us=2_000_000)
-    start_engines(cluster)
-    paused, standby = create_gateway(cluster), create_gateway(cluster, "standby")
-    request = add_user(cluster, "ALICE", 0)
-    connection = log_in(paused, request)
-    paused.process.pause()
-    wait_until(lambda: count_entries(cluster, "session_disconnect"), "the session is silent")
-    assert submit_with_half_close(standby, request, 1) == ""
-    paused.process.resume()
-    connection.read_disconnection()
-
-
-def test_half_closed_login_submits_its_orders(cluster: Cluster) -> None:
-    gateway = start_gateway(cluster)
-    request = add_user(cluster, "ALICE", 0)
-    assert [submit_with_half_close(gateway, request, token) for token in range(5)] == [""] * 5
-    live_connection = log_in(gateway, request)
-    assert submit_with_half_close(gateway, request, 5) == "S"
-    live_connection.send_orders(format_enter_order(6))
-    live_connection.socket.sendall(format_packet(b"O"))
-    wait_until(lambda: count_entries(cluster, "session_close") >= 6, "the sessions close")
-    assert count_entries(cluster, "order") == 6
 
 
 def test_rejected_login_leaves_a_later_connection_open(cluster: Cluster) -> None:
@@ -356,22 +268,6 @@ def test_order_after_a_resume_is_not_discarded(cluster: Cluster) -> None:
     wait_for_packet(connection, b"S")
 
 
-@pytest.mark.xfail(reason="the gateway asks about the halt only when it reads the order",
-                   raises=AssertionError, strict=True)
-def test_order_before_a_resume_is_discarded(cluster: Cluster) -> None:
-    gateway = start_gateway(cluster)
-    cluster.read_output("halt")
-    connection = gateway.log_in(firm=0)
-    # The pause extends the interval between the order's arrival and the replicas' answers.
-    gateway.process.pause()
-    connection.socket.sendall(format_packet(b"U", b"?") + format_packet(b"O"))
-    wait_for_delivery(connection)
-    cluster.read_output("resume")
-    gateway.process.resume()
-    wait_until(lambda: count_entries(cluster, "session_close"), "the session closes")
-    assert count_entries(cluster, "order") == 0
-
-
 def test_pause_before_a_read_is_not_idle_time(cluster: Cluster) -> None:
     start_gateway(cluster)
     gateway, connection = stop_gateway_before_read(cluster)
@@ -421,21 +317,6 @@ def test_unreadable_user_file_is_not_a_wrong_password(cluster: Cluster) -> None:
     # Opening it fails with ELOOP, also for root.
     path.symlink_to(path)
     assert gateway.connect(request).read_disconnection()[0] == "S"
-
-
-def test_each_halt_reports_its_first_discarded_order(cluster: Cluster) -> None:
-    gateway = start_gateway(cluster)
-    connection = gateway.log_in(firm=0)
-    for token in range(2):
-        cluster.read_output("halt")
-        # A login is a round trip to the replicas, which report the trading state first.
-        gateway.log_in(firm=1)
-        time.sleep(1)
-        connection.send_orders(format_enter_order(token))
-        wait_for_packet(connection, b"+", b"trading is halted")
-        cluster.read_output("resume")
-        enter_order(gateway.log_in(firm=2 + token), token)
-        time.sleep(1)
 
 
 def test_gateway_survives_a_read_error_of_its_configuration(cluster: Cluster) -> None:

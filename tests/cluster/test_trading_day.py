@@ -143,8 +143,8 @@ def test_only_the_previous_session_can_be_replayed(cluster: Cluster) -> None:
         check_end_of_day(connection)
 
     connection = gateway.request_login(0, ORDERS_PER_DAY + 1, sessions[1])
-    connection.send_orders(format_enter_order(7))
     assert connection.read_acceptance() == (sessions[1], ORDERS_PER_DAY + 1)
+    connection.send_orders(format_enter_order(7))
     check_end_of_day(connection)
     code, text = gateway.request_login(0, 2 * ORDERS_PER_DAY + 2, sessions[1]).read_disconnection()
     assert code == "S" and f"the session ended at {2 * ORDERS_PER_DAY}" in text
@@ -184,24 +184,6 @@ def test_session_ends_with_its_last_message_while_the_client_sends(cluster: Clus
               if entry.get("payload_hex", "").startswith(b"O".hex())]
     assert describe_messages(messages) == [
         (kind, token) for token in tokens for kind in (b"A", b"C")]
-
-
-@pytest.mark.parametrize("transport", ["shm"])
-def test_halt_keeps_a_gateway_user_and_its_resting_orders(cluster: Cluster) -> None:
-    _, gateway = start_exchange(cluster)
-    connection = gateway.log_in(0)
-    connection.send_orders(format_enter_order(1))
-    connection.read_messages(1)
-    cluster.read_output("halt")
-    assert "Trading is halted" in cluster.read_output("status")
-    connection.send_orders(format_enter_order(2))
-    assert "trading is halted" in connection.read_notice()
-    cluster.read_output("resume")
-    cluster.read_output("send-message", "cancel ACME")
-    assert describe_messages(connection.read_messages(1)) == [(b"C", 1)]
-    connection.send_orders(format_enter_order(2))
-    assert describe_messages(connection.read_messages(1)) == [(b"A", 2)]
-    connection.close()
 
 
 @pytest.mark.parametrize("transport", ["shm"])

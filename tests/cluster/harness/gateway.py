@@ -2,6 +2,7 @@
 
 import socket
 import struct
+import time
 from pathlib import Path
 
 from harness.cluster import Cluster
@@ -67,7 +68,11 @@ class Connection:
 
     def read_disconnection(self) -> tuple[str, str]:
         """Reads to the end. Returns the reject code, if any, and the text of the Debug packet."""
-        payloads = dict(iter(self.read_packet, None))
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        payloads = {}
+        for packet_type, payload in iter(self.read_packet, None):
+            assert time.monotonic() < deadline, "the gateway has not closed the connection"
+            payloads[packet_type] = payload
         self.close()
         return payloads.get(b"J", b"").decode(), payloads.get(b"+", b"").decode()
 

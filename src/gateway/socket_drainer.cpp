@@ -1,0 +1,78 @@
+#include "gateway/socket_drainer.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "gateway/peer.h"
+
+namespace slotlog::gateway {
+
+SocketDrainer::SocketDrainer(const GatewayOptions& options)
+    : options_(&options),
+      thread_([this](const std::stop_token& stop_token) { run_passes(stop_token); }) {}
+
+void SocketDrainer::add_socket(FileDescriptor socket, ByteVector unsent_output) {
+  const std::lock_guard lock(mutex_);
+  new_sockets_.push_back({std::move(socket), std::move(unsent_output)});
+  is_output_delivered_ = false;
+  has_changed_.notify_all();
+}
+
+void SocketDrainer::wait_for_delivery(MonotonicTime deadline) {
+  std::unique_lock lock(mutex_);
+  has_changed_.wait_until(lock, deadline, [this] { return is_output_delivered_; });
+}
+
+bool SocketDrainer::run_step(DrainingSocket& entry) const {
+  constexpr std::size_t kMaxDiscardedBytes = 1 << 20;
+  const int socket = entry.socket.get();
+  if (!entry.unsent_output.empty() && !send_output(socket, entry.unsent_output)) return true;
+  if (entry.unsent_output.empty() && !std::exchange(entry.is_half_closed, true)) {
+    ::shutdown(socket, SHUT_WR);
+  }
+  // With MSG_TRUNC, TCP discards the bytes and does not access the buffer.
+  const ssize_t size = ::recv(socket, nullptr, kMaxDiscardedBytes, MSG_TRUNC);
+  if (size < 0 ? errno != EAGAIN : size == 0 && entry.is_half_closed) return true;
+  const MonotonicTime now = MonotonicTime::clock::now();
+  const std::size_t undelivered_bytes = entry.unsent_output.size() + get_queued_bytes(socket);
+  if (std::exchange(entry.undelivered_bytes, undelivered_bytes) > undelivered_bytes) {
+    entry.last_progress_time = now;
+  }
+  return now - entry.last_progress_time > options_->idle_timeout;
+}
+
+void SocketDrainer::run_passes(const std::stop_token& stop_token) {
+  const auto is_delivered = [](const DrainingSocket& entry) {
+    return entry.undelivered_bytes == 0;
+  };
+  const auto is_finished = [this](DrainingSocket& entry) { return run_step(entry); };
+  // Oldest first.
+  std::list<DrainingSocket> sockets;
+  MonotonicTime next_pass_time{};
+  while (!stop_token.stop_requested()) {
+    std::list<DrainingSocket> new_sockets;
+    {
+      std::unique_lock lock(mutex_);
+      is_output_delivered_ = new_sockets_.empty() && std::ranges::all_of(sockets, is_delivered);
+      has_changed_.notify_all();
+      has_changed_.wait_until(lock, stop_token, next_pass_time,
+                              [this] { return !new_sockets_.empty(); });
+      new_sockets.swap(new_sockets_);
+    }
+    if (const MonotonicTime now = MonotonicTime::clock::now(); now >= next_pass_time) {
+      next_pass_time = now + kTimerInterval;
+      sockets.remove_if(is_finished);
+    }
+    new_sockets.remove_if(is_finished);
+    sockets.splice(sockets.end(), new_sockets);
+    // A flood of short connections must not displace a client that is still reading.
+    while (sockets.size() > options_->max_connection_count) {
+      const auto delivered = std::ranges::find_if(sockets, is_delivered);
+      sockets.erase(delivered == sockets.end() ? sockets.begin() : delivered);
+    }
+  }
+}
+
+}  // namespace slotlog::gateway
