@@ -23,6 +23,12 @@ constexpr double kDiskBytesPerOrder = 170;
 // A replica that catches up writes faster than orders arrive.
 constexpr double kWriteRateMargin = 1.5;
 constexpr double kTradingDaySeconds = 6.5 * 3600;
+// An engine keeps the log from its second newest certified snapshot on, while it takes the next.
+constexpr double kHeldSnapshotIntervals = 3;
+// Those of the current and the previous day.
+constexpr double kOutputDayCount = 2;
+// Three uncertified ones, and four certified ones while the replica's disk lags.
+constexpr double kMaxSnapshotCount = 7;
 // The ordering thread, and one core for the ingress and storage threads.
 constexpr double kMinCoresPerReplica = 2;
 constexpr double kOrdersPerAdditionalCore = 300'000;
@@ -44,8 +50,12 @@ std::string format_size(Number byte_count) {
 
 class Preflight {
  public:
-  Preflight(const config::ClusterConfig& config, double rate)
-      : config_(config), settings_(config.settings), rate_(rate), nodes_(list_local_nodes(config)) {
+  Preflight(const config::ClusterConfig& config, const PreflightOptions& options)
+      : config_(config),
+        settings_(config.settings),
+        options_(options),
+        rate_(options.rate),
+        nodes_(list_local_nodes(config)) {
     std::ranges::copy_if(nodes_, std::back_inserter(replicas_),
                          [](const auto& node) { return node.role == link::Role::kReplica; });
   }
@@ -60,6 +70,7 @@ class Preflight {
       // The estimates assume that all local logs are on this volume.
       const auto directory = find_fullest_log_directory();
       check_disk_space(directory);
+      if (options_.has_engines) check_engine_space(directory);
       check_disk_speed(directory);
     }
     return std::move(checks_);
@@ -176,9 +187,52 @@ class Preflight {
     const double retained_bytes = limit_value(
         rate_ * kDiskBytesPerOrder * limit_value(kTradingDaySeconds, settings_.retention_seconds),
         settings_.retention_bytes);
+    const auto interval_bytes = static_cast<double>(options_.snapshot_interval_bytes != 0
+                                                        ? options_.snapshot_interval_bytes
+                                                        : settings_.get_snapshot_interval_bytes());
+    const double held_bytes = options_.has_engines ? kHeldSnapshotIntervals * interval_bytes : 0;
     const auto untrimmable_bytes =
         static_cast<double>(2 * (settings_.segment_bytes + settings_.checkpoint_interval_bytes));
-    return std::min(day_bytes, retained_bytes + untrimmable_bytes);
+    return std::min(day_bytes, std::max(retained_bytes, held_bytes) + untrimmable_bytes);
+  }
+
+  [[nodiscard]] double estimate_log_growth(const std::filesystem::path& directory) const {
+    const double reused_bytes =
+        settings_.has_retention() ? static_cast<double>(sum_file_sizes(directory)) : 0;
+    return get_replica_count() * std::max(0.0, estimate_log_bytes() - reused_bytes);
+  }
+
+  [[nodiscard]] double get_output_rate() const {
+    return rate_ * static_cast<double>(options_.output_bytes_per_order);
+  }
+
+  [[nodiscard]] std::filesystem::path get_engine_directory(
+      const link::PeerIdentity& replica) const {
+    return config::get_engine_directory(config_, static_cast<protocol::ReplicaId>(replica.id));
+  }
+
+  // The estimate assumes that all local engines are on the fullest one's volume.
+  void check_engine_space(const std::filesystem::path& log_directory) {
+    const auto directory =
+        get_engine_directory(std::ranges::min(replicas_, {}, [this](const auto& replica) {
+          return count_available_log_bytes(get_engine_directory(replica));
+        }));
+    const double output_bytes = kOutputDayCount * kTradingDaySeconds * get_output_rate();
+    const double snapshot_bytes = kMaxSnapshotCount * static_cast<double>(options_.snapshot_bytes);
+    const double growth = std::max(
+        0.0, output_bytes + snapshot_bytes - static_cast<double>(sum_file_sizes(directory)));
+    auto available = static_cast<double>(count_available_log_bytes(directory));
+    const bool shares_volume = is_same_volume(directory, log_directory);
+    if (shares_volume) {
+      available -= std::min(available, estimate_log_growth(log_directory) +
+                                           static_cast<double>(settings_.disk_reserve_bytes));
+    }
+    add_check("engine space", available >= get_replica_count() * growth, CheckResult::kWarning,
+              fmt::format("{} has {} available{}; each local engine keeps {} of output for two "
+                          "days and {} of snapshots",
+                          directory.string(), format_size(available),
+                          shares_volume ? " beside the logs" : "", format_size(output_bytes),
+                          format_size(snapshot_bytes)));
   }
 
   void check_disk_space(const std::filesystem::path& directory) {
@@ -191,9 +245,7 @@ class Preflight {
                                    format_size(settings_.disk_reserve_bytes)));
     }
     const bool has_retention = settings_.has_retention();
-    const double reused_bytes = has_retention ? static_cast<double>(sum_file_sizes(directory)) : 0;
-    const double required =
-        get_replica_count() * std::max(0.0, estimate_log_bytes() - reused_bytes);
+    const double required = estimate_log_growth(directory);
     add_check("disk space",
               static_cast<double>(available - settings_.disk_reserve_bytes) >= required,
               CheckResult::kWarning,
@@ -206,11 +258,14 @@ class Preflight {
   }
 
   void check_disk_speed(const std::filesystem::path& directory) {
-    const double required = get_replica_count() * rate_ * kDiskBytesPerOrder * kWriteRateMargin;
+    const bool has_output =
+        options_.has_engines && is_same_volume(get_engine_directory(replicas_.front()), directory);
+    const double required = get_replica_count() * kWriteRateMargin *
+                            (rate_ * kDiskBytesPerOrder + (has_output ? get_output_rate() : 0));
     try {
       const double rate = measure_write_rate(directory);
       add_check("disk speed", rate >= required, CheckResult::kWarning,
-                fmt::format("{}/s of synced writes; the local logs need {}/s", format_size(rate),
+                fmt::format("{}/s of synced writes; the local nodes need {}/s", format_size(rate),
                             format_size(required)));
     } catch (const std::system_error& error) {
       add_check("disk speed", false, CheckResult::kFailure, error.what());
@@ -219,6 +274,7 @@ class Preflight {
 
   const config::ClusterConfig& config_;
   const config::Settings& settings_;
+  PreflightOptions options_;
   double rate_;
   std::vector<link::PeerIdentity> nodes_;
   std::vector<link::PeerIdentity> replicas_;
@@ -227,8 +283,9 @@ class Preflight {
 
 }  // namespace
 
-std::vector<PreflightCheck> run_preflight_checks(const config::ClusterConfig& config, double rate) {
-  return Preflight(config, rate).run_checks();
+std::vector<PreflightCheck> run_preflight_checks(const config::ClusterConfig& config,
+                                                 const PreflightOptions& options) {
+  return Preflight(config, options).run_checks();
 }
 
 }  // namespace slotlog::admin

@@ -22,10 +22,19 @@ struct PreflightCheck {
   std::string detail;
 };
 
-// Checks this host for the nodes of `config` that are local, at `rate` orders per second of the
-// standard workload. It writes and removes one temporary file on the disk. Throws InputError if no
-// node is local.
+// The planned load: orders of the standard workload, and by default the example's output.
+struct PreflightOptions {
+  double rate = 1'500'000;
+  bool has_engines = true;
+  std::uint64_t output_bytes_per_order = 140;
+  std::uint64_t snapshot_bytes = 64 * kMebibyte;
+  // As in EngineOptions.
+  std::uint64_t snapshot_interval_bytes = 0;
+};
+
+// Checks this host for the nodes of `config` that are local. It writes and removes one temporary
+// file on the disk. Throws InputError if no node is local.
 [[nodiscard]] std::vector<PreflightCheck> run_preflight_checks(const config::ClusterConfig& config,
-                                                               double rate);
+                                                               const PreflightOptions& options);
 
 }  // namespace slotlog::admin

@@ -70,6 +70,22 @@ std::string format_halt(const Json& replicas) {
   return has_state("halting") ? " A halt has begun, but orders can still commit." : "";
 }
 
+// What takes the space of a disk that is low on it.
+std::string format_disk_use(const Json& replica, const Json& engine) {
+  const Json level = get_field(replica, "disk_level");
+  if (level != "low" && level != "full") return {};
+  std::string text = fmt::format("{}: its segments have {} bytes", format_name("replica", replica),
+                                 get_number(replica, "segment_bytes"));
+  if (!get_field(replica, "retention_limit_index").is_null()) {
+    text += fmt::format(
+        "; its engine has {} bytes of snapshots and {} of output, and keeps the log after index {} "
+        "until two later snapshots (`slotlog snapshot`)",
+        get_number(engine, "snapshot_bytes"), get_number(engine, "output_bytes"),
+        get_number(replica, "retention_limit_index"));
+  }
+  return text + "\n";
+}
+
 // A node's reason for not serving, its storage problems, and each source from which it refused a
 // record.
 std::string format_notes(std::string_view role, const Json& node) {
@@ -106,7 +122,10 @@ std::string format_status_table(const Json& status) {
   std::string notes;
   for (const Json& replica : status["replicas"]) {
     rows.push_back(make_replica_row(replica));
-    notes += format_notes("replica", replica);
+    const Json& engines = status["engines"];
+    const std::uint64_t id = get_number(replica, "id");
+    notes += format_notes("replica", replica) +
+             format_disk_use(replica, id < engines.size() ? engines[id] : Json::object());
   }
   for (const Json& memnode : status["memnodes"]) {
     rows.push_back(make_memnode_row(memnode));

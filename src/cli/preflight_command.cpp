@@ -15,7 +15,18 @@ class PreflightCommand final : public Command {
  public:
   void add_options(OptionParser& parser) override {
     parser.add_cluster_directory(directory_);
-    parser.add_option("--rate", rate_, "The planned orders per second").set_range(1, 1e9);
+    parser.add_option("--rate", options_.rate, "The planned orders per second").set_range(1, 1e9);
+    parser.add_flag("--no-engines", lacks_engines_, "No engine will run beside the replicas");
+    parser
+        .add_option("--output-per-order", options_.output_bytes_per_order,
+                    "The engine's output for one order, with 12 bytes per message")
+        .accept_size_units();
+    parser.add_option("--snapshot-size", options_.snapshot_bytes, "The size of the engine's state")
+        .accept_size_units();
+    parser
+        .add_option("--snapshot-interval-bytes", options_.snapshot_interval_bytes,
+                    "The engines' snapshot_interval_bytes; 0 for their default")
+        .accept_size_units();
     parser.add_flag("--strict", is_strict_, "Exit with status 1 on a warning too");
     parser.set_footer(
         "Checks this host for the nodes that `slotlog up DIR` would run. Exits with 1 if one of "
@@ -25,9 +36,10 @@ class PreflightCommand final : public Command {
 
   ExitCode run() override {
     constexpr std::array kResultNames{"ok", "warning", "FAILURE"};
+    options_.has_engines = !lacks_engines_;
     CheckResult worst = CheckResult::kOk;
     for (const auto& [name, result, detail] :
-         admin::run_preflight_checks(config::load_cluster_config(directory_), rate_)) {
+         admin::run_preflight_checks(config::load_cluster_config(directory_), options_)) {
       fmt::print("{:8} {:14} {}\n", kResultNames.at(protocol::get_value(result)), name, detail);
       worst = std::max(worst, result);
     }
@@ -37,7 +49,8 @@ class PreflightCommand final : public Command {
 
  private:
   std::filesystem::path directory_;
-  double rate_ = 1'500'000;
+  admin::PreflightOptions options_;
+  bool lacks_engines_ = false;
   bool is_strict_ = false;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -70,6 +71,10 @@ struct Settings {
 
   [[nodiscard]] bool has_retention() const {
     return retention_bytes != 0 || retention_seconds != 0;
+  }
+  // What an engine declares unless it sets EngineOptions::snapshot_interval_bytes.
+  [[nodiscard]] std::uint64_t get_snapshot_interval_bytes() const {
+    return std::max(16 * kMebibyte, 8 * checkpoint_interval_bytes);
   }
   bool operator==(const Settings&) const = default;
 };

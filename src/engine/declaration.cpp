@@ -9,7 +9,6 @@
 #include <set>
 
 #include "base/file_io.h"
-#include "engine/snapshot_schedule.h"
 
 namespace slotlog::engine {
 namespace {
@@ -76,7 +75,7 @@ protocol::EngineDeclaration make_declaration(const EngineOptions& options,
       .snapshot_interval = options.snapshot_interval,
       .snapshot_interval_bytes = options.snapshot_interval_bytes != 0
                                      ? options.snapshot_interval_bytes
-                                     : choose_snapshot_interval_bytes(settings),
+                                     : settings.get_snapshot_interval_bytes(),
       .answers_halted_orders = state_machine.answers_halted_orders()};
 
   static const crypto::Digest kExecutableDigest = hash_file("/proc/self/exe");

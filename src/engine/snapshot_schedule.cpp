@@ -7,9 +7,6 @@ namespace {
 
 using namespace protocol;
 
-constexpr std::uint64_t kCheckpointsPerSnapshot = 8;
-constexpr std::uint64_t kMinChosenIntervalBytes = 16 * kMebibyte;
-
 std::uint64_t find_median(const EngineLedger& ledger, std::uint64_t EngineDeclaration::*field,
                           std::uint64_t default_value) {
   std::array<std::uint64_t, kReplicaCount> values{};
@@ -26,11 +23,6 @@ SnapshotIntervals get_snapshot_intervals(const EngineLedger& ledger) {
   constexpr SnapshotIntervals kDefaults;
   return {find_median(ledger, &EngineDeclaration::snapshot_interval, kDefaults.entry_count),
           find_median(ledger, &EngineDeclaration::snapshot_interval_bytes, kDefaults.byte_count)};
-}
-
-std::uint64_t choose_snapshot_interval_bytes(const config::Settings& settings) {
-  return std::max(kMinChosenIntervalBytes,
-                  kCheckpointsPerSnapshot * settings.checkpoint_interval_bytes);
 }
 
 void SnapshotSchedule::restart_schedule(std::uint64_t index, const EngineLedger& ledger) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "config/settings.h"
 #include "protocol/engine_ledger.h"
 #include "slotlog/subscriber.h"
 
@@ -14,8 +13,6 @@ struct SnapshotIntervals {
 
 // The median of the three engines' declarations, so that no single engine chooses a value.
 [[nodiscard]] SnapshotIntervals get_snapshot_intervals(const protocol::EngineLedger& ledger);
-// What an engine declares if EngineOptions::snapshot_interval_bytes is 0.
-[[nodiscard]] std::uint64_t choose_snapshot_interval_bytes(const config::Settings& settings);
 
 // Decides after which entries the engines take a snapshot. That depends only on the log.
 class SnapshotSchedule {

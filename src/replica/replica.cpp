@@ -258,7 +258,7 @@ StatusReport Replica::collect_status() const {
   StatusReport report = collect_report(id_, shared_status_, registry_, storage_);
   report.health =
       health_.collect_report(links_.list_missing_links(), std::chrono::steady_clock::now());
-  report.day = channels_.registry.get_registry()->get_day();
+  report.registry = channels_.registry.get_registry();
   report.engine = engine_.get_summary(report.storage.retention.limit != storage::kNoRetentionLimit);
   return report;
 }

@@ -1,11 +1,13 @@
 """The alert rules, evaluated on what the replicas of a running cluster emit."""
 
 import re
+import shutil
 import time
 
 import pytest
 
 from harness.cluster import REPLICA_IDS, Cluster
+from harness.engines import start_engines
 from harness.load import run_checked_load
 from harness.metrics import AlertRecorder, read_metric, scrape_metrics
 from harness.tracing import freeze_thread
@@ -78,3 +80,17 @@ def test_a_lost_spare_fires(cluster: Cluster) -> None:
         wait_until(lambda: read_metric(cluster, 2, "slotlog_disk_stalled"), "the disk has stalled")
         assert recorder.list_alerts() == {"SlotlogSettingsDiffer", "SlotlogFileLost",
                                           "SlotlogDiskError"}
+
+
+def test_a_reinstalled_host_without_its_engine_fires(cluster: Cluster) -> None:
+    recorder = start_recording(cluster)
+    engines = start_engines(cluster)
+    wait_until(lambda: len(cluster.get_status()["engines"]) == 3, "an engine reports")
+    cluster.wait_until_healthy()
+    assert recorder.list_alerts() == set()
+    engines[2].terminate()
+    cluster.stop_nodes("replica-2")
+    shutil.rmtree(cluster.directory / "replica-2" / "engine")
+    cluster.start_nodes("replica-2")
+    cluster.wait_until_healthy("--ignore", "engines")
+    assert recorder.list_alerts() == {"SlotlogEngineAbsent"}

@@ -84,6 +84,20 @@ def test_preflight_passes_a_small_cluster_and_warns_about_a_high_rate(cluster: C
         assert re.search(f"^warning +{name}", result.stdout, re.MULTILINE), result.stdout
 
 
+def test_preflight_counts_what_the_engines_hold(cluster: Cluster) -> None:
+    def list_warnings(*arguments: object) -> list[str]:
+        report = cluster.read_output("preflight", *arguments)
+        return re.findall(r"^warning +(\w+ space) .* available", report, re.MULTILINE)
+
+    cluster.initialize(retention_bytes=1 << 20, disk_reserve_bytes=1 << 20)
+    assert list_warnings("--rate", 1, "--snapshot-size", "1MiB") == []
+    assert list_warnings("--rate", 1, "--snapshot-size", "1024TiB") == ["engine space"]
+    assert list_warnings("--rate", 1e9) == ["engine space"]
+    long_interval = ["--rate", 1e9, "--snapshot-interval-bytes", "1024TiB"]
+    assert "disk space" in list_warnings(*long_interval)
+    assert list_warnings(*long_interval, "--no-engines") == []
+
+
 @pytest.mark.parametrize("key, name", [("write_ahead_buffer_bytes", "shared memory"),
                                        ("disk_reserve_bytes", "disk space")])
 def test_preflight_fails_without_space(cluster: Cluster, key: str, name: str) -> None:

@@ -75,10 +75,13 @@ ProgressAnswer EngineMonitor::answer_query(const ProgressQuery& query) const {
 }
 
 std::optional<EngineSummary> EngineMonitor::get_summary(bool has_files) const {
+  const EngineLedger::Engine logged =
+      registry_->get_engine_ledger().engines[static_cast<ReplicaId>(engine_.id)];
   const std::lock_guard lock(mutex_);
-  const MonotonicTime now = MonotonicTime::clock::now();
-  if (now < expiry_time_) return summary_;
   EngineSummary summary = summary_;
+  if (logged.declaration_index != LogIndex{}) summary.declaration = logged.declaration;
+  const MonotonicTime now = MonotonicTime::clock::now();
+  if (now < expiry_time_) return summary;
   if (now < refusal_expiry_time_) {
     summary.report.state = EngineState::kLagging;
     summary.report.applied_index = LogIndex{get_value(refused_index_) - 1};
@@ -87,6 +90,7 @@ std::optional<EngineSummary> EngineMonitor::get_summary(bool has_files) const {
     return std::nullopt;
   } else if (summary.report.state != EngineState::kFailed) {
     summary.report.state = EngineState::kUnreachable;
+    summary.error.clear();
   }
   summary.report.peer_count = 0;
   return summary;

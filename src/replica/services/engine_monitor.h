@@ -16,6 +16,8 @@ struct EngineSummary {
   // Its `error` is empty.
   protocol::EngineReport report;
   std::string error;
+  // The latest in the log.
+  std::optional<protocol::EngineDeclaration> declaration;
   std::optional<protocol::LogIndex> last_legacy_index;
   SourceCounts refused_slots;
   SourceCounts refused_messages;
@@ -29,6 +31,7 @@ class EngineMonitor {
       : engine_{link::Role::kEngine, get_value(id)},
         ordering_(&channels.ordering),
         command_lane_(channels.lanes.front().get()),
+        registry_(&channels.registry),
         catch_up_(&channels.catch_up) {}
 
   // Delivery thread. They ignore any other `peer`.
@@ -50,6 +53,7 @@ class EngineMonitor {
   link::PeerIdentity engine_;
   OrderingChannel* ordering_;
   LaneChannel* command_lane_;
+  const SharedRegistry* registry_;
   const CatchUpMonitor* catch_up_;
   mutable std::mutex mutex_;
   EngineSummary summary_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/hex.h"
 #include "protocol/view.h"
 #include "replica/status/status_report.h"
 
@@ -75,6 +76,7 @@ std::string describe_clock_problems(const consensus::ClockStatus& clock) {
 
 Json make_summary_json(const StatusReport& report) {
   const consensus::Status& core = report.core;
+  const storage::RetentionStatus& retention = report.storage.retention;
   Json members = Json::array();
   Json suspicions = Json::object();
   for (const protocol::ReplicaId replica : protocol::kReplicaIds) {
@@ -83,39 +85,44 @@ Json make_summary_json(const StatusReport& report) {
     suspicions[link::format_identity({link::Role::kReplica, get_value(replica)})] =
         core.peers[replica].suspicions;
   }
-  return {{"id", get_value(report.id)},
-          {"state", get_membership_name(core.membership)},
-          {"view", get_value(core.view)},
-          {"leader", get_value(get_leader(core.view))},
-          {"members", members},
-          {"path", get_path_name(core.path)},
-          {"live", core.is_live},
-          {"reason", core.unavailable_reason},
-          {"first_index", get_value(report.storage.first_index)},
-          {"committed_index", get_value(report.storage.committed_index)},
-          {"durable_index", get_value(report.storage.durable_index)},
-          {"committed_batch_count", core.committed.position.batch_number},
-          {"lag_batch_count", core.lag_batch_count},
-          {"view_change_count", core.view_change_count},
-          {"retraction_count", core.retraction_count},
-          {"failure_timeout_us", core.timeout / std::chrono::microseconds(1)},
-          {"suspicions", suspicions},
-          {"clock_warning", describe_clock_problems(core.clock)},
-          {"invalid_client_signatures", core.invalid_client_signatures},
-          {"disk_error", report.storage.disk_error},
-          {"disk_level", get_disk_level_name(report.storage.disk_space.level)},
-          {"disk_headroom_bytes", report.storage.disk_space.headroom_bytes},
-          {"retention_error", report.storage.retention.error},
-          {"damaged_segment_count", report.storage.damaged_segment_count},
-          {"repaired_segment_count", report.storage.repaired_segment_count},
-          {"metrics_url", report.metrics_url}};
+  return {
+      {"id", get_value(report.id)},
+      {"state", get_membership_name(core.membership)},
+      {"view", get_value(core.view)},
+      {"leader", get_value(get_leader(core.view))},
+      {"members", members},
+      {"path", get_path_name(core.path)},
+      {"live", core.is_live},
+      {"reason", core.unavailable_reason},
+      {"first_index", get_value(report.storage.first_index)},
+      {"committed_index", get_value(report.storage.committed_index)},
+      {"durable_index", get_value(report.storage.durable_index)},
+      {"committed_batch_count", core.committed.position.batch_number},
+      {"lag_batch_count", core.lag_batch_count},
+      {"view_change_count", core.view_change_count},
+      {"retraction_count", core.retraction_count},
+      {"failure_timeout_us", core.timeout / std::chrono::microseconds(1)},
+      {"suspicions", suspicions},
+      {"clock_warning", describe_clock_problems(core.clock)},
+      {"invalid_client_signatures", core.invalid_client_signatures},
+      {"disk_error", report.storage.disk_error},
+      {"disk_level", get_disk_level_name(report.storage.disk_space.level)},
+      {"disk_headroom_bytes", report.storage.disk_space.headroom_bytes},
+      {"segment_bytes", retention.segment_bytes},
+      {"retention_limit_index",
+       retention.limit == storage::kNoRetentionLimit ? Json() : Json(get_value(retention.limit))},
+      {"retention_error", retention.error},
+      {"damaged_segment_count", report.storage.damaged_segment_count},
+      {"repaired_segment_count", report.storage.repaired_segment_count},
+      {"metrics_url", report.metrics_url}};
 }
 
 Json make_day_json(const StatusReport& report) {
   const storage::RetentionStatus& retention = report.storage.retention;
   const std::optional<storage::ArchivedRange>& archived = retention.archived_range;
-  return {{"day", report.day.number},
-          {"trading", get_state_name(report.day.state)},
+  const protocol::TradingDay& day = report.registry->get_day();
+  return {{"day", day.number},
+          {"trading", get_state_name(day.state)},
           {"certified_index", get_value(report.storage.certified_index)},
           {"sealed_index", get_value(retention.sealed_index)},
           {"archived_first_index", archived ? Json(get_value(archived->first)) : Json()},
@@ -123,17 +130,39 @@ Json make_day_json(const StatusReport& report) {
           {"closed_day_first_index", get_value(retention.closed_day_first_index)}};
 }
 
+Json make_rules_json(const protocol::Registry& registry) {
+  Json json{{"rules_version", registry.get_engine_ledger().rules_version}};
+  if (const auto& voids = registry.get_void_output(); !voids.empty()) {
+    json["build_acceptance_index"] = get_value(voids.rbegin()->first);
+    json["first_void_output_index"] = get_value(voids.rbegin()->second);
+  }
+  return json;
+}
+
+Json make_declaration_json(const protocol::EngineDeclaration& declaration) {
+  return {{"build_hash", encode_hex(declaration.build_hash)},
+          {"lowest_rules_version", declaration.lowest_rules_version},
+          {"highest_rules_version", declaration.highest_rules_version},
+          {"answers_halted_orders", declaration.answers_halted_orders},
+          {"snapshot_interval", declaration.snapshot_interval},
+          {"snapshot_interval_bytes", declaration.snapshot_interval_bytes}};
+}
+
 Json make_engine_json(const EngineSummary& engine) {
   const protocol::EngineReport& report = engine.report;
-  return {{"state", get_engine_state_name(report.state)},
-          {"reason", engine.error},
-          {"applied_index", get_value(report.applied_index)},
-          {"snapshot_index", get_value(report.snapshot_index)},
-          {"state_version", report.state_version},
-          {"peer_count", report.peer_count},
-          {"divergence_count", report.divergence_count},
-          {"last_legacy_index",
-           engine.last_legacy_index ? Json(get_value(*engine.last_legacy_index)) : Json()}};
+  Json json{{"state", get_engine_state_name(report.state)},
+            {"reason", engine.error},
+            {"applied_index", get_value(report.applied_index)},
+            {"snapshot_index", get_value(report.snapshot_index)},
+            {"state_version", report.state_version},
+            {"peer_count", report.peer_count},
+            {"divergence_count", report.divergence_count},
+            {"snapshot_bytes", report.snapshot_bytes},
+            {"output_bytes", report.output_bytes},
+            {"last_legacy_index",
+             engine.last_legacy_index ? Json(get_value(*engine.last_legacy_index)) : Json()}};
+  if (engine.declaration) json.update(make_declaration_json(*engine.declaration));
+  return json;
 }
 
 Json make_health_json(const StatusReport& report) {
@@ -162,6 +191,7 @@ std::string format_status_json(const StatusReport& report, std::size_t max_size)
   Json json = make_summary_json(report);
   json.update(make_health_json(report));
   json.update(make_day_json(report));
+  json.update(make_rules_json(*report.registry));
   if (report.engine) json["engine"] = make_engine_json(*report.engine);
   for (std::size_t limit = source_count;; limit /= 2) {
     std::size_t omitted_count = add_refusals(report, limit, json);

@@ -161,8 +161,11 @@ void add_retention_metrics(const storage::RetentionStatus& retention, MetricsTex
 }
 
 void add_day_metrics(const StatusReport& report, MetricsText& metrics) {
-  metrics.add_metric("day", "The number of the trading day.", report.day.number);
-  metrics.add_states("trading", "Whether an operator has halted trading.", report.day.state,
+  const protocol::TradingDay& day = report.registry->get_day();
+  metrics.add_metric("rules_version", "The engines' rules version.",
+                     report.registry->get_engine_ledger().rules_version);
+  metrics.add_metric("day", "The number of the trading day.", day.number);
+  metrics.add_states("trading", "Whether an operator has halted trading.", day.state,
                      protocol::TradingState::kHalted, protocol::get_state_name);
   metrics.add_metric("certified_index", "The last entry of the newest certified checkpoint.",
                      get_value(report.storage.certified_index));
@@ -179,6 +182,10 @@ void add_engine_metrics(const protocol::EngineReport& engine, MetricsText& metri
                      get_value(engine.applied_index));
   metrics.add_metric("engine_snapshot_index", "The engine's newest accepted snapshot.",
                      get_value(engine.snapshot_index));
+  metrics.add_metric("engine_snapshot_bytes", "The size of the engine's stored snapshots.",
+                     engine.snapshot_bytes);
+  metrics.add_metric("engine_output_bytes", "The size of the engine's stored output.",
+                     engine.output_bytes);
   metrics.add_metric("engine_state_version", "The application's version of its state.",
                      engine.state_version);
   metrics.add_metric("engine_peers", "The other engines that the engine hears from.",

@@ -23,7 +23,7 @@ struct StatusReport {
   // Valid records whose message was refused.
   SourceCounts refused_messages;
   HealthReport health;
-  protocol::TradingDay day;
+  RegistryPointer registry = std::make_shared<const protocol::Registry>();
   std::optional<EngineSummary> engine;
 };
 
