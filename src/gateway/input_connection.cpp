@@ -59,11 +59,15 @@ InputConnection::Need InputConnection::run_step(MonotonicTime now) {
   return is_logging_in ? Need::kClientEvent : Need::kSocketEvent;
 }
 
+bool InputConnection::is_logging_out() {
+  return state_ <= State::kActive && peer_->is_accepted.load() && reader_.has_final_packet();
+}
+
 // A client that closes its socket behind a Logout Request answers the next output with a reset. Any
 // other client may have died, and its unread orders would delay the session's close.
 void InputConnection::handle_hang_up() {
+  if (is_logging_out()) return;
   if (state_ == State::kActive) {
-    if (reader_.has_final_packet()) return;
     if (const std::size_t size = reader_.count_unconsumed_bytes(); size != 0) {
       spdlog::warn("{}: dropping {} bytes of input without a Logout Request", peer_->name, size);
     }
@@ -113,8 +117,7 @@ void InputConnection::handle_verified_password() {
   const std::string username = convert_to_upper_case(request.username);
   for (InputConnection* earlier : context_->find_connections(*check->slot, username)) {
     // The orders before a Logout Request are submitted. This login waits for that session's end.
-    if (earlier->state_ == State::kActive && earlier->reader_.has_final_packet()) continue;
-    earlier->close_connection("replaced by a new login");
+    if (!earlier->is_logging_out()) earlier->close_connection("replaced by a new login");
   }
   username_ = username;
   slot_ = check->slot;

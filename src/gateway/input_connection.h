@@ -81,6 +81,8 @@ class InputConnection {
   };
 
   [[nodiscard]] bool is_reading() const { return state_ <= State::kActive; }
+  // Whether the login was accepted, and a Logout Request or another final packet has arrived.
+  [[nodiscard]] bool is_logging_out();
 
   void handle_hang_up();
   void advance_state();
