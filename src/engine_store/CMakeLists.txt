@@ -1,0 +1,1 @@
+slotlog_add_library(engine_store slotlog_config slotlog_storage)

@@ -1,0 +1,139 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/file_io.h"
+#include "protocol/engine_ledger.h"
+
+// The files of an engine's directory. A certificate names a snapshot and the newest SegmentIndex by
+// their SHA-256. That index names the previous one and a table for each firm, and a table names the
+// firm's blocks. All of these bytes depend only on the log, so any source can supply them.
+namespace slotlog::engine {
+
+using protocol::ObjectDigest;
+
+// A block is consecutive OutputRecords of one firm. It is sent as one chunk.
+inline constexpr std::size_t kMaxBlockBytes = 32 * 1024;
+
+enum class FileKind : std::uint8_t {
+  // The bytes of ReplicatedState::save_snapshot().
+  kSnapshot,
+  // An encoded SegmentIndex.
+  kIndex,
+  // A segment's blocks, then its tables, then padding.
+  kOutput,
+};
+
+// A block, or a table, which is a list of the Extents of one firm's blocks in order of sequence.
+struct Extent {
+  std::uint32_t firm = 0;
+  std::uint64_t first_sequence = 0;
+  std::uint64_t end_sequence = 0;
+  // In the segment's kOutput file.
+  std::uint64_t offset = 0;
+  ObjectDigest object;
+};
+
+// A segment is the output of the entries between two snapshots. Without output there is none.
+struct SegmentName {
+  std::uint64_t first_index = 0;
+  std::uint64_t last_index = 0;
+  std::uint64_t output_size = 0;
+  // Of its encoded SegmentIndex.
+  ObjectDigest index;
+
+  bool operator==(const SegmentName&) const = default;
+};
+
+struct SegmentIndex {
+  SegmentName name;
+  // An imported segment is in no chain, and has its blocks in order of firm and sequence.
+  bool is_imported = false;
+  // Empty at the start of the chain.
+  SegmentName previous;
+  // In order of firm.
+  std::vector<Extent> tables;
+};
+
+struct StoredSnapshot {
+  protocol::EngineDigest digest;
+  // The entry that certified it; 0 while none has.
+  protocol::LogIndex certificate_index{};
+  // False while its file is being fetched.
+  bool is_complete = false;
+
+  [[nodiscard]] std::uint64_t get_index() const { return get_value(digest.index); }
+  [[nodiscard]] bool is_certified() const { return certificate_index != protocol::LogIndex{}; }
+};
+
+struct StoredSegment {
+  SegmentName name;
+  // False while its files are being fetched or repaired.
+  bool is_complete = false;
+};
+
+// What a directory holds. A file that it does not list is used only if its digest is certified.
+struct Manifest {
+  protocol::ClusterId cluster;
+  // The listed segments that end at or below this index are certified.
+  std::uint64_t certified_index = 0;
+  // Retention has deleted the output up to this index.
+  std::uint64_t trimmed_index = 0;
+  // The directory is from an earlier release, so its chain does not start at index 1.
+  bool is_migrated = false;
+  // Both are in ascending order. Segments do not overlap.
+  std::vector<StoredSnapshot> snapshots;
+  std::vector<StoredSegment> segments;
+};
+
+[[nodiscard]] ObjectDigest compute_object_digest(ByteSpan bytes);
+
+template <class Value>
+[[nodiscard]] ByteVector encode_list(const std::vector<Value>& values) {
+  ByteVector bytes;
+  for (const Value& value : values) protocol::append_value(bytes, value);
+  return bytes;
+}
+
+// Ends at the first malformed value.
+template <class Value>
+[[nodiscard]] std::vector<Value> decode_list(ByteSpan bytes) {
+  std::vector<Value> values;
+  protocol::visit_list<Value>(bytes, [&](const Value& value) { values.push_back(value); });
+  return values;
+}
+
+// It does not read `index.name.index`, which is the digest of the result.
+[[nodiscard]] ByteVector encode_segment_index(const SegmentIndex& index);
+[[nodiscard]] std::optional<SegmentIndex> decode_segment_index(ByteSpan bytes);
+
+// The functions below block. They return nothing for a missing or damaged file, and throw
+// std::system_error for any other failure. `directory` is an engine's directory.
+
+// `index` is that of the snapshot, or the first of the segment.
+[[nodiscard]] std::filesystem::path get_file_path(const std::filesystem::path& directory,
+                                                  FileKind kind, std::uint64_t index);
+// In ascending order. It includes the files that the manifest does not list.
+[[nodiscard]] std::vector<std::uint64_t> list_files(const std::filesystem::path& directory,
+                                                    FileKind kind);
+[[nodiscard]] std::optional<ByteVector> read_object(const std::filesystem::path& path,
+                                                    std::uint64_t offset,
+                                                    const ObjectDigest& object);
+[[nodiscard]] std::optional<ByteVector> read_snapshot(const std::filesystem::path& directory,
+                                                      const protocol::EngineDigest& digest);
+// The caller compares the result's name with the expected one.
+[[nodiscard]] std::optional<SegmentIndex> read_segment_index(const std::filesystem::path& path);
+
+[[nodiscard]] std::filesystem::path get_manifest_path(const std::filesystem::path& directory);
+// Throws InputError for a manifest of a later release.
+[[nodiscard]] std::optional<Manifest> read_manifest(const std::filesystem::path& directory);
+void write_manifest(const std::filesystem::path& directory, const Manifest& manifest);
+
+// Earlier releases read a header of this size from each snapshot, and delete a file without one.
+inline constexpr std::size_t kOldSnapshotHeaderSize = 218;
+// Writes such a header as snapshot 0. They read it first, and stop at its format version.
+void write_format_marker(const std::filesystem::path& directory);
+
+}  // namespace slotlog::engine

@@ -1,0 +1,110 @@
+#include "engine_store/segment_writer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "protocol/engine_messages.h"
+
+namespace slotlog::engine {
+namespace {
+
+constexpr std::size_t kWriteSize = 1024 * 1024;
+
+std::filesystem::path make_temporary_path(const std::filesystem::path& directory,
+                                          std::uint64_t first_index) {
+  static std::atomic<std::uint64_t> file_count = 0;
+  return get_file_path(directory, FileKind::kOutput, first_index)
+      .replace_extension(fmt::format("{}.new", ++file_count));
+}
+
+}  // namespace
+
+SegmentWriter::SegmentWriter(const std::filesystem::path& directory, std::uint64_t first_index)
+    : path_(make_temporary_path(directory, first_index)), first_index_(first_index) {}
+
+Extent SegmentWriter::append_block(std::uint32_t firm, const OutputBlock& block) {
+  return blocks_.emplace_back(
+      append_extent({firm, block.first_sequence, block.end_sequence}, block.records));
+}
+
+Extent SegmentWriter::append_extent(Extent extent, ByteSpan bytes) {
+  extent.offset = buffer_offset_ + buffer_size_;
+  extent.object = compute_object_digest(bytes);
+  const std::size_t end = storage::align_up(buffer_size_ + bytes.size(), kDirectIoAlignment);
+  if (end > buffer_.size()) buffer_.resize(end);
+  copy_bytes(bytes, buffer_.data() + buffer_size_);
+  buffer_size_ += bytes.size();
+  return extent;
+}
+
+WrittenSegment SegmentWriter::append_tables(std::uint64_t last_index, bool is_imported,
+                                            const SegmentName& previous) {
+  SegmentIndex index{{first_index_, last_index}, is_imported, previous, {}};
+  std::ranges::stable_sort(blocks_, {}, &Extent::firm);
+  for (auto first = blocks_.begin(); first != blocks_.end();) {
+    const auto end = std::ranges::upper_bound(blocks_, first->firm, {}, &Extent::firm);
+    index.tables.push_back(
+        append_extent({first->firm, first->first_sequence, std::prev(end)->end_sequence},
+                      encode_list(std::vector(first, end))));
+    first = end;
+  }
+  has_tables_ = true;
+  index.name.output_size = buffer_offset_ + buffer_size_;
+  index.name.index = compute_object_digest(encode_segment_index(index));
+  return {std::move(index), path_};
+}
+
+bool SegmentWriter::is_buffer_full() const { return buffer_size_ >= kWriteSize; }
+
+// Keeps the last partial page, which the next write repeats.
+void SegmentWriter::write_buffer() {
+  if (blocks_.empty()) return;
+  const std::size_t end = storage::align_up(buffer_size_, kDirectIoAlignment);
+  std::fill_n(buffer_.data() + buffer_size_, end - buffer_size_, std::byte{});
+  const File file(path_, O_WRONLY | O_CREAT | O_DIRECT);
+  file.write_at(buffer_offset_, ByteSpan(buffer_).first(end));
+  if (has_tables_) file.sync_data();
+  const std::size_t full_page_bytes = storage::align_down(buffer_size_, kDirectIoAlignment);
+  buffer_offset_ += full_page_bytes;
+  buffer_size_ -= full_page_bytes;
+  std::memmove(buffer_.data(), buffer_.data() + full_page_bytes, buffer_size_);
+}
+
+WrittenSegment write_imported_segment(const std::filesystem::path& directory,
+                                      std::uint64_t first_index, std::uint64_t last_index,
+                                      std::span<const Extent> blocks,
+                                      const BlockLoader& load_block) {
+  SegmentWriter writer(directory, first_index);
+  std::uint32_t open_firm = 0;
+  OutputBlock open_block;
+  const auto seal_block = [&] {
+    if (!open_block.records.empty()) writer.append_block(open_firm, open_block);
+    open_block.records.clear();
+    if (writer.is_buffer_full()) writer.write_buffer();
+  };
+  for (std::size_t number = 0; number < blocks.size(); ++number) {
+    const Extent& block = blocks[number];
+    const ByteVector records = load_block(number).value_or(ByteVector());
+    std::uint64_t next_sequence = block.first_sequence;
+    protocol::visit_list<protocol::OutputRecord>(records, [&](const auto& record) {
+      const std::uint64_t sequence = next_sequence++;
+      if (get_value(record.index) < first_index || get_value(record.index) > last_index) return;
+      if (block.firm != open_firm || sequence != open_block.end_sequence ||
+          open_block.records.size() + protocol::get_encoded_size(record) > kMaxBlockBytes) {
+        seal_block();
+        open_firm = block.firm;
+        open_block.first_sequence = sequence;
+      }
+      protocol::append_value(open_block.records, record);
+      open_block.end_sequence = sequence + 1;
+    });
+  }
+  seal_block();
+  WrittenSegment segment = writer.append_tables(last_index, true, {});
+  writer.write_buffer();
+  return segment;
+}
+
+}  // namespace slotlog::engine

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+
+#include "engine_store/file_format.h"
+#include "storage/format/aligned_buffer.h"
+
+namespace slotlog::engine {
+
+struct OutputBlock {
+  std::uint64_t first_sequence = 1;
+  std::uint64_t end_sequence = 1;
+  // Encoded OutputRecords.
+  ByteVector records;
+};
+
+// A segment whose synced kOutput file awaits EngineStore::add_segments().
+struct WrittenSegment {
+  SegmentIndex index;
+  std::filesystem::path path;
+};
+
+// Writes one segment's kOutput file. Only write_buffer() uses the disk, and it can be repeated
+// after a std::system_error.
+class SegmentWriter {
+ public:
+  // The file gets a temporary name in the engine directory `directory`.
+  SegmentWriter(const std::filesystem::path& directory, std::uint64_t first_index);
+
+  Extent append_block(std::uint32_t firm, const OutputBlock& block);
+  // Ends the segment. It has no tables, and no file, if it has no blocks.
+  [[nodiscard]] WrittenSegment append_tables(std::uint64_t last_index, bool is_imported,
+                                             const SegmentName& previous);
+  [[nodiscard]] bool is_buffer_full() const;
+  // After append_tables() it also syncs the file.
+  void write_buffer();
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  Extent append_extent(Extent extent, ByteSpan bytes);
+
+  std::filesystem::path path_;
+  std::uint64_t first_index_;
+  std::vector<Extent> blocks_;
+  bool has_tables_ = false;
+  // The end of the file from an aligned offset on is the first `buffer_size_` bytes of `buffer_`.
+  std::uint64_t buffer_offset_ = 0;
+  std::size_t buffer_size_ = 0;
+  storage::AlignedBuffer buffer_;
+};
+
+// Returns nothing for a damaged block.
+using BlockLoader = std::function<std::optional<ByteVector>(std::size_t block_number)>;
+
+// Writes the messages of the entries `first_index` to `last_index` as an imported segment, whose
+// bytes depend only on those messages. `blocks` is in order of firm and sequence.
+[[nodiscard]] WrittenSegment write_imported_segment(const std::filesystem::path& directory,
+                                                    std::uint64_t first_index,
+                                                    std::uint64_t last_index,
+                                                    std::span<const Extent> blocks,
+                                                    const BlockLoader& load_block);
+
+}  // namespace slotlog::engine

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "engine_store/segment_writer.h"
+#include "protocol/engine_messages.h"
+
+namespace slotlog::engine {
+
+// The table that one reader of a firm's output used last.
+struct TableCache {
+  ObjectDigest table;
+  std::vector<Extent> blocks;
+};
+
+// The indexes of a directory's listed segments, through which it finds a firm's messages.
+// Thread-safe.
+class StoredOutput {
+ public:
+  struct BlockRead {
+    // It has no records if the messages from its first to its end sequence are damaged.
+    OutputBlock block;
+    // The first index of its segment.
+    std::uint64_t segment = 0;
+  };
+
+  // It starts without segments.
+  explicit StoredOutput(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  void add_index(std::shared_ptr<const SegmentIndex> index);
+  void remove_index(std::uint64_t first_index);
+  [[nodiscard]] std::shared_ptr<const SegmentIndex> find_index(std::uint64_t first_index) const;
+  [[nodiscard]] std::shared_ptr<const SegmentIndex> find_index(const ObjectDigest& digest) const;
+
+  // The firm's first block that ends above `sequence`, among the segments that end below
+  // `end_index`. It blocks, and throws std::system_error for a failure other than damage.
+  [[nodiscard]] std::optional<BlockRead> read_block(std::uint32_t firm, std::uint64_t sequence,
+                                                    std::uint64_t end_index,
+                                                    TableCache& cache) const;
+
+ private:
+  std::filesystem::path directory_;
+  mutable std::mutex mutex_;
+  // By first index.
+  std::map<std::uint64_t, std::shared_ptr<const SegmentIndex>> indexes_;
+};
+
+// Reads the messages of a directory that no process changes.
+class MessageReader {
+ public:
+  // Throws InputError if `directory` has no valid manifest.
+  explicit MessageReader(const std::filesystem::path& directory);
+
+  // Nothing if that message is not stored or is damaged. The result is valid until the next call
+  // for the firm. Ascending sequences read each block once.
+  [[nodiscard]] std::optional<protocol::OutputRecord> find_message(std::uint32_t firm,
+                                                                   std::uint64_t sequence);
+
+ private:
+  struct Firm {
+    TableCache table;
+    OutputBlock block;
+    std::vector<protocol::OutputRecord> records;
+  };
+
+  StoredOutput output_;
+  std::map<std::uint32_t, Firm> firms_;
+};
+
+// Reads the tables of a segment, and then its blocks in file order.
+class SegmentScan {
+ public:
+  struct Part {
+    Extent extent;
+    bool is_table = false;
+  };
+
+  explicit SegmentScan(const SegmentIndex& index);
+
+  // Nothing at the end, and while blocks remain that follow a table which has not been added.
+  [[nodiscard]] std::optional<Part> take_part();
+  // Call it for each table of take_part(), with no bytes for one that cannot be read.
+  void add_table(ByteSpan bytes);
+
+ private:
+  // Both are in reverse order.
+  std::vector<Extent> tables_;
+  std::vector<Extent> blocks_;
+  std::size_t awaited_table_count_;
+};
+
+// Reads everything that the manifest of `directory` lists, and returns the files that are missing
+// or damaged.
+[[nodiscard]] std::vector<std::filesystem::path> list_damaged_files(
+    const std::filesystem::path& directory);
+
+}  // namespace slotlog::engine
