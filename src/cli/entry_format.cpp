@@ -56,6 +56,11 @@ std::string format_record(const protocol::EngineDigest& digest, bool is_json) {
       encode_hex(digest.output.digest));
 }
 
+std::string format_record(const protocol::EngineImport& imported, bool is_json) {
+  return fmt::format(fmt::runtime(is_json ? R"("imported_output": "{}")" : "imported_output={}"),
+                     encode_hex(imported.agreed.digest));
+}
+
 // Empty for a tick without a record.
 std::string format_record_fields(const Entry& entry, bool is_json) {
   const auto record = protocol::decode_record_payload(entry.engine_record);

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "engine/indexed_files.h"
+#include "engine_store/indexed_files.h"
 
 namespace slotlog::engine {
 

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "base/whole_file.h"
-#include "engine/indexed_files.h"
+#include "engine_store/indexed_files.h"
 #include "protocol/engine_messages.h"
 #include "storage/format/checksum.h"
 #include "storage/format/envelope.h"

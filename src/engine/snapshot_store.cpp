@@ -8,9 +8,9 @@
 #include "base/file_io.h"
 #include "base/whole_file.h"
 #include "config/layout.h"
-#include "engine/indexed_files.h"
 #include "engine/output_files.h"
 #include "engine/replicated_state.h"
+#include "engine_store/indexed_files.h"
 #include "storage/format/envelope.h"
 #include "storage/maintenance/retention_limit.h"
 

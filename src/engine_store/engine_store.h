@@ -36,7 +36,8 @@ class EngineStore {
   // Stores a snapshot that this engine has taken. It replaces the uncertified ones from its index
   // on, and no certified one with other bytes.
   void add_snapshot(const protocol::EngineDigest& digest, ByteSpan bytes);
-  // This engine has computed the same digest, so the output that it stored up to there is certified.
+  // This engine has computed the same digest, so the output that it stored up to there is
+  // certified.
   void confirm_snapshot(const protocol::EngineCertificate& certificate);
   // Lists a snapshot as incomplete, in place of any other with its index.
   void expect_snapshot(const protocol::EngineCertificate& certificate);

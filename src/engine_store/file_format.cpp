@@ -95,7 +95,7 @@ std::optional<SegmentIndex> read_segment_index(const std::filesystem::path& path
 }
 
 std::filesystem::path get_manifest_path(const std::filesystem::path& directory) {
-  return directory / "manifest";
+  return directory / "contents";
 }
 
 std::optional<Manifest> read_manifest(const std::filesystem::path& directory) {

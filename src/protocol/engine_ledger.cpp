@@ -5,8 +5,8 @@
 namespace slotlog::protocol {
 namespace {
 
-static_assert(2 + std::max(get_encoded_size(EngineDeclaration{}),
-                           get_encoded_size(EngineDigest{})) <=
+static_assert(2 + std::max({get_encoded_size(EngineDeclaration{}), get_encoded_size(EngineDigest{}),
+                            get_encoded_size(EngineImport{})}) <=
               kMaxEngineRecordSize);
 
 // Drops the last element.
@@ -35,7 +35,12 @@ std::optional<AttributedRecord> decode_record_payload(ByteSpan payload) {
 bool EngineLedger::is_new(const AttributedRecord& record) const {
   const Engine& engine = engines[record.engine];
   if (const auto* digest = std::get_if<EngineDigest>(&record.record)) {
-    return digest->index > std::max(engine.digests[0].index, certificates[0].digest.index);
+    return digest->index > std::max(engine.digests[0].index, certificates[0].digest.index) &&
+           digest->index >= import_index;
+  }
+  if (const auto* imported = std::get_if<EngineImport>(&record.record)) {
+    return *imported != engine.latest_import && imported->base == imported_output &&
+           (import_index != LogIndex{} || certificates[0].log_index == LogIndex{});
   }
   return engine.declaration_index == LogIndex{} ||
          engine.declaration != std::get<EngineDeclaration>(record.record);
@@ -45,6 +50,17 @@ void EngineLedger::apply_record(const AttributedRecord& record, LogIndex index) 
   Engine& engine = engines[record.engine];
   engine.record_index = index;
   if (!is_new(record)) return;
+  if (const auto* imported = std::get_if<EngineImport>(&record.record)) {
+    if (import_index == LogIndex{}) import_index = index;
+    engine.latest_import = *imported;
+    for (const ReplicaId peer : list_peers(record.engine)) {
+      const EngineImport& other = engines[peer].latest_import;
+      if (other.base == imported->base && other.agreed == imported->agreed) {
+        imported_output = imported->agreed;
+      }
+    }
+    return;
+  }
   const auto* digest = std::get_if<EngineDigest>(&record.record);
   if (digest == nullptr) {
     engine.declaration = std::get<EngineDeclaration>(record.record);

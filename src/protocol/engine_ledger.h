@@ -46,7 +46,20 @@ struct EngineDigest {
   bool operator==(const EngineDigest&) const = default;
 };
 
-using EngineRecord = std::variant<EngineDeclaration, EngineDigest>;
+// Certifies the output up to EngineLedger::import_index, which no EngineDigest covers, because
+// engines of earlier releases stored different parts of it. Each object is a list of segments.
+struct EngineImport {
+  // The EngineLedger::imported_output that the other two extend.
+  ObjectDigest base;
+  // The engine's segments that `base` lacks.
+  ObjectDigest held;
+  // `base`, and the segments that two engines hold.
+  ObjectDigest agreed;
+
+  bool operator==(const EngineImport&) const = default;
+};
+
+using EngineRecord = std::variant<EngineDeclaration, EngineDigest, EngineImport>;
 
 struct AttributedRecord {
   ReplicaId engine{};
@@ -79,17 +92,22 @@ struct EngineLedger {
     LogIndex record_index{};
     // Newest first.
     std::array<EngineDigest, kDigestCount> digests{};
+    EngineImport latest_import;
 
     bool operator==(const Engine&) const = default;
   };
 
   // False for the engine's current declaration, and for a digest at or below its latest one or the
   // newest certificate. So a repeated record is logged once, and an index has one certificate.
+  // The first import precedes all certificates, and voids the digests below it.
   [[nodiscard]] bool is_new(const AttributedRecord& record) const;
   // `record` is the committed entry at `index`.
   void apply_record(const AttributedRecord& record, LogIndex index);
   // Discards the digests of a replaced host, which must not count beside those of the next liar.
-  void retire_engine(ReplicaId engine) { engines[engine].digests = {}; }
+  void retire_engine(ReplicaId engine) {
+    engines[engine].digests = {};
+    engines[engine].latest_import = {};
+  }
 
   // Whether two engines have declared that they answer halted orders.
   [[nodiscard]] bool answers_halted_orders() const;
@@ -99,6 +117,10 @@ struct EngineLedger {
   PerReplica<Engine> engines;
   // Newest first.
   std::array<EngineCertificate, kCertificateCount> certificates{};
+  // Of the first EngineImport. The engines take a snapshot there, and start a new chain of output.
+  LogIndex import_index{};
+  // The latest EngineImport::agreed of two engines.
+  ObjectDigest imported_output;
   // Of the latest AdminAction::kSetRules.
   std::uint32_t rules_version = 0;
   // Of the latest AdminAction::kAcceptBuild.

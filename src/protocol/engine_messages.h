@@ -213,6 +213,19 @@ using SnapshotRequest =
 using SnapshotResponse = std::variant<SnapshotStatus, SnapshotChunk, LegacyBoundary,
                                       OutputBlockCopy, OutputRangeCopy, OutputOffer, OutputVote>;
 
+// A list of an engine's latest OutputMarks, oldest first. It is also the link's heartbeat.
+struct PeerMarks {
+  ByteSpan marks;
+};
+
+// An encoded fetch::Message.
+struct PeerFetch {
+  ByteSpan message;
+};
+
+// Between an engine and a peer or standby that has dialed it.
+using PeerMessage = std::variant<PeerMarks, PeerFetch>;
+
 ByteVector make_output_statement(FirmId firm, ByteSpan channel_binding);
 ByteVector make_segment_statement(const ClusterId& cluster, const OutputDescriptor& segment);
 ByteVector make_snapshot_statement(const ClusterId& cluster, const SnapshotDescriptor& snapshot);

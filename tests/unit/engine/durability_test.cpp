@@ -1,8 +1,8 @@
 #include <fstream>
 
 #include "config/layout.h"
-#include "engine/indexed_files.h"
 #include "engine/output_files.h"
+#include "engine_store/indexed_files.h"
 #include "unit/engine/engine_fixture.h"
 
 namespace slotlog::engine {

@@ -4,7 +4,7 @@
 #include "config/config_file.h"
 #include "config/key_file.h"
 #include "config/layout.h"
-#include "engine/indexed_files.h"
+#include "engine_store/indexed_files.h"
 
 namespace slotlog::engine {
 

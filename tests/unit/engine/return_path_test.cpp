@@ -1,5 +1,5 @@
 #include "config/link_setup.h"
-#include "engine/indexed_files.h"
+#include "engine_store/indexed_files.h"
 #include "link/handshake/connector.h"
 #include "protocol/engine_messages.h"
 #include "unit/engine/engine_fixture.h"

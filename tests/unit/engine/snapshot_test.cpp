@@ -4,8 +4,8 @@
 #include "config/config_file.h"
 #include "config/layout.h"
 #include "config/link_setup.h"
-#include "engine/indexed_files.h"
 #include "engine/snapshot_server.h"
+#include "engine_store/indexed_files.h"
 #include "link/handshake/connector.h"
 #include "unit/engine/engine_fixture.h"
 

@@ -47,6 +47,39 @@ TEST_F(EngineLedgerTest, DigestOfAFutureIndexBlocksNoLaterOne) {
   EXPECT_EQ(get_newest_certificate().digest, make_digest(10));
 }
 
+TEST_F(EngineLedgerTest, TwoEqualImportsCertifyTheirList) {
+  const EngineLedger& ledger = registry_.get_engine_ledger();
+  const ObjectDigest first{.size = 1};
+  const ObjectDigest second{.size = 2};
+  const LogIndex import_index = log_record(0, EngineImport{.held = first, .agreed = first});
+  log_record(1, EngineImport{.held = first, .agreed = second});
+  EXPECT_EQ(ledger.imported_output, ObjectDigest{});
+  log_record(2, EngineImport{.held = second, .agreed = second});
+  EXPECT_EQ(ledger.imported_output, second);
+  // A liar cannot return to the list of an engine that has stopped.
+  log_record(2, EngineImport{.held = first, .agreed = first});
+  log_record(2, EngineImport{.base = second, .held = first, .agreed = first});
+  EXPECT_EQ(ledger.imported_output, second);
+  EXPECT_EQ(ledger.import_index, import_index);
+}
+
+TEST_F(EngineLedgerTest, NoChainOfOutputSpansTheFirstImport) {
+  log_record(0, make_digest(10));
+  const LogIndex import_index = log_record(2, EngineImport{.held = {.size = 1}});
+  log_record(1, make_digest(10));
+  EXPECT_EQ(get_newest_certificate(), EngineCertificate{});
+  for (const ReplicaId engine : list_peers(ReplicaId{2}))
+    log_record(get_value(engine), make_digest(get_value(import_index)));
+  EXPECT_EQ(get_newest_certificate().digest.index, import_index);
+}
+
+TEST_F(EngineLedgerTest, NoImportFollowsACertificate) {
+  for (const ReplicaId engine : list_peers(ReplicaId{2}))
+    log_record(get_value(engine), make_digest(10));
+  log_record(2, EngineImport{.held = {.size = 1}});
+  EXPECT_EQ(registry_.get_engine_ledger().import_index, LogIndex{});
+}
+
 TEST_F(EngineLedgerTest, RetiredKeyVoidsDigestsButNoCertificate) {
   log_record(0, make_digest(10));
   log_record(1, make_digest(10));
