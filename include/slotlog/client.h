@@ -34,6 +34,9 @@ struct SessionOptions {
   // If false and the number has an open session, that one is unaffected, and the new one ends as
   // kSuperseded. The new session has its own links.
   bool may_supersede = true;
+  // Unless 0, the session opens only in this trading day, and none of its orders commits after that
+  // day's close. It then ends as kDayClosed. The first day is 1.
+  std::uint32_t trading_day = 0;
 };
 
 // open_session() returns the lowest handle, from 0, that the Client does not use.
@@ -49,6 +52,8 @@ enum class SessionStatus : std::uint8_t {
   // Two replicas rejected the firm, its key or the cluster generation, or an operator suspended or
   // revoked the firm.
   kRejected,
+  // The day of SessionOptions::trading_day has closed.
+  kDayClosed,
 };
 
 // Only kAccepted sends the order. After any other status it will never commit.
@@ -60,11 +65,12 @@ enum class SubmitStatus : std::uint8_t {
   // Two replicas count as down: after the grace period (80 ms) if links closed or an outage is
   // reported, and after 1 s of silence or of a view change. A new Client waits up to 5 s for them.
   kUnavailable,
-  // The session is closing, closed, superseded or rejected.
+  // The session is closing or has ended.
   kSessionEnded,
   kEmptyOrder,
   kOversizedOrder,
-  // An operator has halted trading. The session stays open, and the resume ends wait().
+  // An operator has halted trading, and the engines do not answer halted orders. The session stays
+  // open, and the resume ends wait().
   kHalted,
 };
 
@@ -73,7 +79,7 @@ enum class SubmitStatus : std::uint8_t {
 // Each accepted order gets one outcome, in its session's submission order.
 struct Outcome {
   SessionHandle session{};
-  // False means unknown: the session was superseded or rejected before the order was resolved.
+  // False means unknown: the session ended before the order was resolved.
   bool is_committed = false;
   // The orders of a session have sequences 1, 2, 3, ...
   std::uint64_t sequence = 0;
@@ -151,22 +157,6 @@ class Client {
   // orders, it opens and closes the session number's next generation. Their outcomes are unknown,
   // and none of them commits after that open.
   void abort_session(SessionHandle session);
-  // Once the trading day `day_number` has closed, the replicas refuse the session's orders as in a
-  // halt that never ends. Does nothing unless the session is open. Throws InputError for day 0.
-  void set_last_day(SessionHandle session, std::uint32_t day_number);
-  // kHalted rests on the replicas' latest reports, which may precede a resume. This asks them
-  // again. Beyond 1,000 queries per second, it does nothing and returns false.
-  [[nodiscard]] bool query_halt(SessionHandle session);
-  // Whether two replicas have answered the latest query_halt() with a halt.
-  [[nodiscard]] bool is_halt_confirmed(SessionHandle session) const;
-  // Asks the replicas for the result of find_day_number(). Each answer ends wait(). Repeat it until
-  // that function returns a value. Does nothing unless the session is open.
-  void query_times(SessionHandle session);
-  // The trading day at the past time `time`, once two replicas agree. A time before the previous
-  // day also yields the previous day. A close within the query's delay after `time` counts as
-  // earlier, as does one that precedes a replica's start.
-  [[nodiscard]] std::optional<std::uint32_t> find_day_number(
-      SessionHandle session, std::chrono::steady_clock::time_point time) const;
   // Frees an ended session's memory and its handle. Throws InputError if it has not ended.
   void release_session(SessionHandle session);
 
@@ -203,6 +193,8 @@ class Client {
   // engines may have cancelled the session's resting orders there. The session remains open. A
   // change ends wait().
   [[nodiscard]] std::uint64_t get_disconnect_index(SessionHandle session) const;
+  // The latest trading day that two replicas have reported to the session; 0 before their reports.
+  [[nodiscard]] std::uint32_t get_trading_day(SessionHandle session) const;
   // Whether an order of an earlier session committed. Throws InputError unless `session` has
   // opened with SessionOptions::fetches_history.
   [[nodiscard]] OrderResolution resolve_order(SessionHandle session,

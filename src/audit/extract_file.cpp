@@ -24,11 +24,11 @@ constexpr std::size_t kMaxLineLength = 4 * kMaxPayloadSize;
 // The same as a line of `slotlog tail --json`, but fixed by kExtractVersion.
 std::string format_order(const ExtractedOrder& order) {
   return fmt::format(
-      R"({{"index": {}, "type": "order", "timestamp_ns": {}, "firm": {}, "session": {}, )"
+      R"({{"index": {}, "type": "{}", "timestamp_ns": {}, "firm": {}, "session": {}, )"
       R"("generation": {}, "sequence": {}, "payload_hex": "{}"}})",
-      get_value(order.index), order.timestamp_ns, get_value(get_firm(order.session)),
-      get_session_number(get_slot(order.session)), get_generation(order.session), order.sequence,
-      encode_hex(order.payload));
+      get_value(order.index), order.is_halted ? "halted_order" : "order", order.timestamp_ns,
+      get_value(get_firm(order.session)), get_session_number(get_slot(order.session)),
+      get_generation(order.session), order.sequence, encode_hex(order.payload));
 }
 
 std::string format_proof(const ExtractProof& proof) {
@@ -72,9 +72,12 @@ ExtractedOrder parse_order(const Json& json, ByteVector& payload) {
   const SessionSlot slot =
       make_session_slot(static_cast<FirmId>(parse_number(json, "firm")),
                         static_cast<std::uint32_t>(parse_number(json, "session")));
-  return {LogIndex{parse_number(json, "index")}, parse_number(json, "timestamp_ns"),
-          make_session_id(slot, parse_number(json, "generation")), parse_number(json, "sequence"),
-          payload};
+  return {LogIndex{parse_number(json, "index")},
+          parse_number(json, "timestamp_ns"),
+          make_session_id(slot, parse_number(json, "generation")),
+          parse_number(json, "sequence"),
+          payload,
+          json.at("type") == "halted_order"};
 }
 
 ExtractProof parse_proof(const Json& json) {

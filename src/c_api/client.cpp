@@ -53,6 +53,7 @@ SlotlogSessionStatus convert_status(SessionStatus status) {
     case SessionStatus::kSuperseded:
       return SLOTLOG_SESSION_SUPERSEDED;
     case SessionStatus::kRejected:
+    case SessionStatus::kDayClosed:  // No session of the C API names a day.
       return SLOTLOG_SESSION_REJECTED;
   }
   throw std::logic_error("invalid SessionStatus");

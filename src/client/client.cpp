@@ -61,28 +61,6 @@ void Client::abort_session(SessionHandle session) {
   implementation_->close_session(session);
 }
 
-void Client::set_last_day(SessionHandle session, std::uint32_t day_number) {
-  if (day_number == 0) throw InputError("day_number is 0, but the first trading day is 1");
-  implementation_->get_linked_session(session).get_session().set_last_day(day_number);
-}
-
-bool Client::query_halt(SessionHandle session) {
-  const MonotonicTime now = MonotonicTime::clock::now();
-  return implementation_->get_linked_session(session).get_session().query_halt(now);
-}
-
-bool Client::is_halt_confirmed(SessionHandle session) const {
-  return implementation_->get_linked_session(session).get_session().is_halt_confirmed();
-}
-
-void Client::query_times(SessionHandle session) { implementation_->query_times(session); }
-
-std::optional<std::uint32_t> Client::find_day_number(SessionHandle session,
-                                                     MonotonicTime time) const {
-  return implementation_->get_linked_session(session).get_session().get_reports().find_day_number(
-      time);
-}
-
 void Client::release_session(SessionHandle session) { implementation_->release_session(session); }
 
 SubmitStatus Client::submit(SessionHandle session, std::span<const std::byte> payload,
@@ -121,6 +99,9 @@ std::string Client::explain_refusal(SessionHandle session) const {
     return fmt::format("an operator has {} firm {}", get_status_name(reports.get_firm_status()),
                        identity.firm);
   }
+  const client::Session& state = linked.get_session();
+  if (state.has_day_closed())
+    return fmt::format("trading day {} has closed", state.get_named_day());
   if (status == SessionStatus::kClosing || status == SessionStatus::kClosed) {
     return "the session was closed";
   }
@@ -143,11 +124,15 @@ std::string Client::explain_refusal(SessionHandle session) const {
     return fmt::format("{} ({})", describe_status(SubmitStatus::kUnavailable),
                        describe_replicas(get_statistics()));
   }
-  const client::Session& state = linked.get_session();
   if (state.is_rate_limited()) {
     return fmt::format("back pressure: firm {} is at its rate limit", identity.firm);
   }
   if (status == SessionStatus::kOpening) {
+    if (const std::uint32_t day = reports.get_day_number();
+        day != 0 && day < state.get_named_day()) {
+      return fmt::format("trading day {} has not begun: the current day is {}",
+                         state.get_named_day(), day);
+    }
     return "the session's open has not committed" +
            (is_available() ? ""
                            : fmt::format(": fewer than two replicas are ready ({})",
@@ -175,6 +160,10 @@ std::uint64_t Client::get_disconnect_index(SessionHandle session) const {
                        .get_session()
                        .get_reports()
                        .get_disconnect_index());
+}
+
+std::uint32_t Client::get_trading_day(SessionHandle session) const {
+  return implementation_->get_linked_session(session).get_session().get_reports().get_day_number();
 }
 
 OrderResolution Client::resolve_order(SessionHandle session, const StoredOrder& order) const {

@@ -64,7 +64,7 @@ SessionHandle Client::Implementation::open_session(const SessionOptions& options
   LinkGroup& group = choose_group(credentials, shares_links_ && options.may_supersede);
   sessions_[index] = std::allocate_shared<LinkedSession>(
       std::pmr::polymorphic_allocator<>(&session_memory_), context_, group, handle, credentials,
-      std::move(number_lock), options.fetches_history);
+      std::move(number_lock), options);
   if (!options.may_supersede) sessions_[index]->get_session().forbid_superseding();
   group.add_session(*sessions_[index]);
   polled_groups_.reserve(groups_.capacity());
@@ -123,15 +123,6 @@ void Client::Implementation::close_session(SessionHandle handle) {
   LinkedSession& linked = get_linked_session(handle);
   linked.get_session().request_close();
   linked.publish_status();
-  linked.get_group().begin_transition();
-  schedule_polling(linked.get_group());
-}
-
-void Client::Implementation::query_times(SessionHandle handle) {
-  LinkedSession& linked = get_linked_session(handle);
-  linked.get_session().query_times(MonotonicTime::clock::now());
-  // The query's delay is the error of its answer.
-  linked.get_group().flush_links();
   linked.get_group().begin_transition();
   schedule_polling(linked.get_group());
 }

@@ -20,7 +20,6 @@ class Client::Implementation {
 
   SessionHandle open_session(const SessionOptions& options);
   void close_session(SessionHandle handle);
-  void query_times(SessionHandle handle);
   void release_session(SessionHandle handle);
   SubmitStatus submit_order(SessionHandle handle, ByteSpan payload, std::uint64_t user_data);
   void flush_links();

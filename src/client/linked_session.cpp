@@ -32,7 +32,7 @@ Duration get_heartbeat_interval(const config::Settings& settings) {
 
 LinkedSession::LinkedSession(ClientContext& context, LinkGroup& group, SessionHandle handle,
                              const link::Credentials& credentials, SessionNumberLock number_lock,
-                             bool fetches_history)
+                             const SessionOptions& options)
     : context_(&context),
       group_(&group),
       handle_(handle),
@@ -42,8 +42,9 @@ LinkedSession::LinkedSession(ClientContext& context, LinkGroup& group, SessionHa
       credentials_(std::make_unique<const link::Credentials>(credentials)),
       keyring_(make_signing_keyring(credentials.secret_key)),
       authenticator_(make_authenticator(credentials, *keyring_)),
-      session_({slot_, generate_nonce(), fetches_history,
-                get_heartbeat_interval(context.config.settings), context.order_pool},
+      session_({slot_, generate_nonce(), options.fetches_history,
+                get_heartbeat_interval(context.config.settings), context.order_pool,
+                options.trading_day},
                *authenticator_, context.resend_policy, *this) {}
 
 void LinkedSession::publish_status() {

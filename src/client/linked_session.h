@@ -18,7 +18,7 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   // `credentials` are those of the session's firm. `context` and `group` must outlive this object.
   LinkedSession(ClientContext& context, LinkGroup& group, SessionHandle handle,
                 const link::Credentials& credentials, SessionNumberLock number_lock,
-                bool fetches_history);
+                const SessionOptions& options);
   LinkedSession(const LinkedSession&) = delete;
   LinkedSession& operator=(const LinkedSession&) = delete;
 

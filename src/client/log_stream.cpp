@@ -21,6 +21,11 @@ static_assert(protocol::get_value(EntryKind::kOrder) == get_value(EntryType::kOr
                   get_value(EntryType::kAdministration) &&
               protocol::get_value(EntryKind::kTick) == get_value(EntryType::kTick));
 
+EntryKind get_kind(EntryType type, const protocol::BatchHeader& header) {
+  if (type == EntryType::kOrder && header.is_halted) return EntryKind::kHaltedOrder;
+  return is_open(type) ? EntryKind::kSessionOpen : static_cast<EntryKind>(type);
+}
+
 Entry make_entry(const protocol::Order& order, std::uint64_t index,
                  const protocol::BatchHeader& header) {
   return {.index = index,
@@ -28,7 +33,7 @@ Entry make_entry(const protocol::Order& order, std::uint64_t index,
           .session = make_identity(order.session),
           .sequence = protocol::get_event_number(order.sequence) -
                       (order.type == EntryType::kSessionDisconnect ? 1 : 0),
-          .kind = static_cast<EntryKind>(order.type),
+          .kind = get_kind(order.type, header),
           .is_legacy = header.block_count == 0,
           .payload = order.type == EntryType::kOrder ? order.payload : ByteSpan(),
           .signed_command = order.type == EntryType::kAdministration ? order.payload : ByteSpan(),

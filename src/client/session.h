@@ -3,7 +3,6 @@
 #include <optional>
 #include <vector>
 
-#include "base/rate_limiter.h"
 #include "client/order_pacer.h"
 #include "client/order_window.h"
 #include "client/resend_policy.h"
@@ -67,6 +66,8 @@ struct SessionParameters {
   Duration heartbeat_interval{};
   // Shared by the sessions of one thread. If null, the session has its own.
   std::shared_ptr<OrderPool> order_pool{};
+  // See SessionOptions::trading_day.
+  std::uint32_t trading_day = 0;
 };
 
 // The client's side of one session, with no I/O, threads or clock. It acts only on what two
@@ -124,10 +125,6 @@ class Session {
   void request_close();
   // Call before request_close(). A resend timeout during a halt then supersedes the session.
   void request_abort();
-  void set_last_day(std::uint32_t day_number);
-  [[nodiscard]] bool query_halt(MonotonicTime now);
-  [[nodiscard]] bool is_halt_confirmed() const;
-  void query_times(MonotonicTime now);
   // Ends the session as kRejected.
   void reject_session();
 
@@ -143,8 +140,12 @@ class Session {
   [[nodiscard]] protocol::SessionId get_id() const;
   [[nodiscard]] std::size_t get_outstanding_count() const { return outstanding_count_; }
   [[nodiscard]] const SessionReports& get_reports() const { return reports_; }
-  // Rises with each disconnect entry, halt, resume and awaited answer to query_times(), and
-  // whenever a rate limit stops causing back pressure.
+  [[nodiscard]] std::uint32_t get_named_day() const { return parameters_.trading_day; }
+  [[nodiscard]] bool has_day_closed() const {
+    return get_named_day() != 0 && reports_.get_day_number() > get_named_day();
+  }
+  // Rises with each disconnect entry, halt and resume, and whenever a rate limit stops causing back
+  // pressure.
   [[nodiscard]] std::uint32_t get_notice_count() const { return notice_count_; }
   [[nodiscard]] bool is_rate_limited() const { return !pacer_.has_allowance(); }
   [[nodiscard]] bool fetches_history() const { return parameters_.fetches_history; }
@@ -162,6 +163,7 @@ class Session {
     kClosed,
     kSuperseded,
     kRejected,
+    kDayClosed,
   };
   enum class Binding : std::uint8_t { kDisconnected, kRequested, kAttached, kLost, kRejected };
 
@@ -198,8 +200,8 @@ class Session {
   void attach_replica(protocol::ReplicaId replica);
   [[nodiscard]] bool has_lost_attachment(protocol::ReplicaId replica,
                                          const protocol::SessionState& state) const;
-  void send_query(protocol::ReplicaId replica, bool is_halt_query = false);
-  void send_queries(bool is_halt_query = false);
+  void send_query(protocol::ReplicaId replica);
+  void send_queries();
   // Whether it is still asking if another client has the slot.
   [[nodiscard]] bool is_probing() const { return !may_supersede_ && phase_ == Phase::kQuerying; }
   void schedule_probe(MonotonicTime now);
@@ -211,13 +213,14 @@ class Session {
   void handle_committed_open(MonotonicTime now);
   void handle_history(protocol::ReplicaId replica, ByteSpan history);
   void send_close_if_requested();
+  // The replicas have closed the session, or will.
+  void end_void_session() { end_session(has_day_closed() ? Phase::kDayClosed : Phase::kRejected); }
   void end_session(Phase phase);
 
   // session_liveness.cpp
   void handle_report(protocol::ReplicaId replica, const protocol::SessionState& state,
                      MonotonicTime now);
   void schedule_first_heartbeat(MonotonicTime now);
-  void schedule_next_heartbeat(MonotonicTime now);
   void handle_liveness_timers(MonotonicTime now);
   [[nodiscard]] bool is_close_digest(const protocol::Acknowledgment& acknowledgment) const;
 
@@ -226,8 +229,9 @@ class Session {
   ResendPolicy* policy_;
   Phase phase_ = Phase::kQuerying;
   bool is_close_requested_ = false;
-  // The firm is suspended or revoked. The session ends once its orders are resolved.
-  bool is_firm_inactive_ = false;
+  // The firm is suspended or revoked, or the named day has closed. The session ends once its orders
+  // are resolved.
+  bool is_void_ = false;
   bool is_halted_ = false;
   // Two replicas have reported a delay, so orders are signed without a timeout.
   bool is_delayed_ = false;
@@ -254,14 +258,6 @@ class Session {
   std::uint64_t opened_generation_ = 0;
   unsigned probe_count_ = 0;
   MonotonicTime last_probe_time_{};
-  // Sent with each query except that of query_halt(), and so on each new link.
-  std::optional<protocol::SessionDay> last_day_;
-  RateLimiter halt_query_limiter_;
-  MonotonicTime halt_query_time_{};
-  std::uint64_t halt_query_id_ = 0;
-  // The replica has reported a halt in an answer with that id.
-  protocol::PerReplica<bool> has_confirmed_halt_;
-  protocol::PerReplica<bool> are_times_pending_;
   bool is_abort_requested_ = false;
   bool may_supersede_ = true;
   bool defers_next_attach_ = false;

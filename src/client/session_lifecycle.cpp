@@ -18,9 +18,6 @@ using protocol::ReplicaId;
 // The probe backoff is forgotten after this long without a probe. Until then, two processes that
 // keep taking the slot from each other do so ever less often, and one completes its open.
 constexpr Duration kProbeBackoffLifetime = 4 * ResendPolicy::kMaxTimeout;
-// A replica drops a slot's halt queries beyond 1,000 per second.
-constexpr Duration kHaltQueryCost = std::chrono::milliseconds(1);
-constexpr Duration kHaltQueryBurst = 64 * kHaltQueryCost;
 
 template <class Message>
 void send_message(SessionEnvironment& environment, ReplicaId replica, const Message& message) {
@@ -43,7 +40,8 @@ SessionStatus Session::get_status() const {
   if (phase_ == Phase::kClosed) return SessionStatus::kClosed;
   if (phase_ == Phase::kSuperseded) return SessionStatus::kSuperseded;
   if (phase_ == Phase::kRejected) return SessionStatus::kRejected;
-  if (is_close_requested_ || is_firm_inactive_) return SessionStatus::kClosing;
+  if (phase_ == Phase::kDayClosed) return SessionStatus::kDayClosed;
+  if (is_close_requested_ || is_void_) return SessionStatus::kClosing;
   return phase_ == Phase::kOpen ? SessionStatus::kOpen : SessionStatus::kOpening;
 }
 
@@ -76,7 +74,6 @@ void Session::handle_disconnect(ReplicaId replica) {
   forget_prepared_orders(replica);
   next_generations_[replica] = 0;
   has_foreign_open_[replica] = false;
-  has_confirmed_halt_[replica] = false;
   history_digests_[replica].reset();
   is_history_pending_[replica] = false;
   delay_report_times_[replica] = {};
@@ -94,26 +91,23 @@ void Session::attach_replica(ReplicaId replica) {
   }
 }
 
-void Session::send_query(ReplicaId replica, bool is_halt_query) {
-  if (!is_halt_query && last_day_) send_message(*environment_, replica, *last_day_);
+void Session::send_query(ReplicaId replica) {
   // A successor takes the acknowledgments along with the slot, and an inactive or halted firm's
   // resends get none. The history replaces them.
   const bool is_ending =
-      outstanding_count_ > 0 && (bindings_[replica] == Binding::kLost || is_firm_inactive_);
+      outstanding_count_ > 0 && (bindings_[replica] == Binding::kLost || is_void_);
   const bool needs_history =
       phase_ == Phase::kFetchingHistory || (outstanding_count_ > 0 && is_halted_);
   // A history has up to 14 KiB, so one per timeout would exceed the rate of a slow link.
-  const bool includes_history =
-      !is_halt_query && (is_ending || (needs_history && !is_history_pending_[replica]));
+  const bool includes_history = is_ending || (needs_history && !is_history_pending_[replica]);
   is_history_pending_[replica] |= includes_history;
-  const protocol::SessionQueryOptions options{is_probing(), last_day_.has_value(), halt_query_id_};
   send_message(*environment_, replica,
-               protocol::SessionQuery{parameters_.slot, includes_history, {options}});
+               protocol::SessionQuery{parameters_.slot, includes_history, is_probing()});
 }
 
-void Session::send_queries(bool is_halt_query) {
+void Session::send_queries() {
   for (const ReplicaId replica : kReplicaIds) {
-    if (bindings_[replica] != Binding::kDisconnected) send_query(replica, is_halt_query);
+    if (bindings_[replica] != Binding::kDisconnected) send_query(replica);
   }
 }
 
@@ -166,10 +160,7 @@ void Session::handle_response(ReplicaId replica, const protocol::SessionState& s
   is_history_pending_[replica] = false;
   next_generations_[replica] =
       std::max(next_generations_[replica], get_generation(state.session) + 1);
-  is_slot_open_[replica] = state.is_open && !state.query_result.value.is_abandoned;
-  if (state.is_halted && state.query_result.value.request_id == halt_query_id_) {
-    has_confirmed_halt_[replica] = true;
-  }
+  is_slot_open_[replica] = state.is_open && !state.is_abandoned;
   if (phase_ == Phase::kFetchingHistory && state.session == get_id()) {
     if (state.has_history) handle_history(replica, state.history);
   } else if (outstanding_count_ > 0) {
@@ -237,7 +228,10 @@ void Session::start_generation(std::uint64_t generation) {
   window_.restart(protocol::make_session_id(parameters_.slot, generation));
   digested_count_ = 0;
   has_foreign_open_ = {};
-  send_entry(EntryType::kSessionOpen, parameters_.nonce, 0);
+  if (get_named_day() == 0) return send_entry(EntryType::kSessionOpen, parameters_.nonce, 0);
+  ByteVector payload;
+  protocol::append_value(payload, protocol::DayOpenPayload{parameters_.nonce, get_named_day()});
+  send_entry(EntryType::kDaySessionOpen, payload, 0);
 }
 
 void Session::handle_foreign_open(ReplicaId replica) {
@@ -280,37 +274,6 @@ void Session::request_abort() {
   is_abort_requested_ = true;
   // Cancels the backoff of orders that have already timed out.
   if (is_halted_ && outstanding_count_ > 0 && resend_count_ > 0) resend_deadline_ = {};
-}
-
-void Session::set_last_day(std::uint32_t day_number) {
-  if (phase_ != Phase::kOpen) return;
-  last_day_ = {get_id(), day_number};
-  send_queries();
-}
-
-bool Session::query_halt(MonotonicTime now) {
-  if (!halt_query_limiter_.try_charge(now, kHaltQueryCost, kHaltQueryBurst)) return false;
-  ++halt_query_id_;
-  halt_query_time_ = now;
-  has_confirmed_halt_ = {};
-  send_queries(/*is_halt_query=*/true);
-  if (heartbeat_deadline_ != MonotonicTime::max()) schedule_next_heartbeat(now);
-  return true;
-}
-
-bool Session::is_halt_confirmed() const { return get_quorum_value(has_confirmed_halt_); }
-
-void Session::query_times(MonotonicTime now) {
-  if (phase_ != Phase::kOpen) return;
-  const protocol::SessionQueryOptions options{
-      .has_last_day = last_day_.has_value(),
-      .client_time_ns = static_cast<std::uint64_t>(now.time_since_epoch().count())};
-  for (const ReplicaId replica : kReplicaIds) {
-    if (bindings_[replica] == Binding::kDisconnected) continue;
-    are_times_pending_[replica] = true;
-    send_message(*environment_, replica,
-                 protocol::SessionQuery{parameters_.slot, false, {options}});
-  }
 }
 
 void Session::send_close_if_requested() {

@@ -11,24 +11,20 @@ void Session::handle_report(ReplicaId replica, const SessionState& state, Monoto
   const LogIndex disconnect_index = reports_.get_disconnect_index();
   reports_.add_report(replica, state, get_id());
   if (reports_.get_disconnect_index() != disconnect_index) ++notice_count_;
-  if (state.query_result.value.times.day_number != 0 &&
-      std::exchange(are_times_pending_[replica], false)) {
-    ++notice_count_;
-  }
   if (state.is_delayed) handle_delay_report(replica, now);
   pacer_.set_interval(reports_.get_order_interval(), now);
-  is_firm_inactive_ = reports_.get_firm_status() != FirmStatus::kActive;
+  is_void_ = reports_.get_firm_status() != FirmStatus::kActive || has_day_closed();
   if (std::exchange(is_halted_, reports_.is_halted()) != reports_.is_halted()) {
     ++notice_count_;
     if (!is_halted_) restart_timers(now);
   }
 
   const std::uint64_t close_sequence = reports_.get_close_sequence();
-  if (close_sequence != 0 && window_.get_first_sequence() >= close_sequence) {
-    end_session(phase_ == Phase::kClosing && outstanding_count_ == 0 ? Phase::kClosed
-                                                                     : Phase::kRejected);
-  } else if (is_firm_inactive_ && outstanding_count_ == 0) {
-    end_session(Phase::kRejected);
+  const bool is_closed = close_sequence != 0 && window_.get_first_sequence() >= close_sequence;
+  if (is_closed && phase_ == Phase::kClosing && outstanding_count_ == 0) {
+    end_session(Phase::kClosed);
+  } else if (is_closed || (is_void_ && outstanding_count_ == 0)) {
+    end_void_session();
   }
 }
 
@@ -39,19 +35,9 @@ void Session::schedule_first_heartbeat(MonotonicTime now) {
       now + parameters_.heartbeat_interval * std::to_integer<int>(parameters_.nonce[0]) / 256;
 }
 
-// A heartbeat repeats an unanswered query_halt(), so it then follows an exponential backoff.
-void Session::schedule_next_heartbeat(MonotonicTime now) {
-  constexpr Duration kMinBackoff = std::chrono::milliseconds(50);
-  Duration interval = parameters_.heartbeat_interval;
-  if (is_halted_ && halt_query_id_ != 0 && !is_halt_confirmed()) {
-    interval = std::min(interval, std::max(kMinBackoff, now - halt_query_time_));
-  }
-  heartbeat_deadline_ = now + interval;
-}
-
 void Session::handle_liveness_timers(MonotonicTime now) {
   if (now >= heartbeat_deadline_) {
-    schedule_next_heartbeat(now);
+    heartbeat_deadline_ = now + parameters_.heartbeat_interval;
     send_queries();
   }
   if (now >= pacer_.get_deadline()) {

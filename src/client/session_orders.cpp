@@ -29,7 +29,7 @@ constexpr std::uint32_t kMinDelayedSignatureCount = 32;
 SubmitStatus Session::check_order(std::size_t payload_size) const {
   if (payload_size == 0) return SubmitStatus::kEmptyOrder;
   if (payload_size > kMaxOrderSize) return SubmitStatus::kOversizedOrder;
-  if (is_close_requested_ || is_firm_inactive_ || has_ended()) return SubmitStatus::kSessionEnded;
+  if (is_close_requested_ || is_void_ || has_ended()) return SubmitStatus::kSessionEnded;
   if (is_halted_) return SubmitStatus::kHalted;
   return phase_ == Phase::kOpen && window_.has_capacity(payload_size) && pacer_.has_allowance()
              ? SubmitStatus::kAccepted
@@ -75,7 +75,7 @@ PendingOrder* Session::match_acknowledgment(ReplicaId replica,
   digest_new_orders(now);
   PendingOrder& order = window_.get_pending(offset);
   if (acknowledgment.digest == order.digest) return &order;
-  if (order.type == EntryType::kSessionOpen) {
+  if (is_open(order.type)) {
     handle_foreign_open(replica);
   } else if (!is_close_digest(acknowledgment)) {
     environment_->count_false_acknowledgment(replica);
@@ -202,10 +202,10 @@ void Session::commit_oldest_entry(LogIndex index, MonotonicTime now) {
           ? MonotonicTime::max()
           : std::max(window_.get_pending(0).send_time, last_resend_time_) + policy_->get_timeout();
 
-  if (type == EntryType::kSessionOpen) handle_committed_open(now);
+  if (is_open(type)) handle_committed_open(now);
   if (type == EntryType::kSessionClose) end_session(Phase::kClosed);
   if (is_close_requested_) send_close_if_requested();
-  if (is_firm_inactive_ && outstanding_count_ == 0) reject_session();
+  if (is_void_ && outstanding_count_ == 0 && !has_ended()) end_void_session();
 }
 
 void Session::pop_oldest_entry(LogIndex index) {
@@ -245,7 +245,7 @@ void Session::handle_resend_timeout(MonotonicTime now) {
     return;
   }
   // The close is queued behind orders that the halt refuses. An open is not.
-  if (is_abort_requested_ && is_halted_ && outstanding_count_ > 0) {
+  if (is_abort_requested_ && is_halted_ && !is_void_ && outstanding_count_ > 0) {
     start_generation(opened_generation_ + 1);
     return;
   }
@@ -344,12 +344,10 @@ void Session::resend_signed(protocol::PerReplica<bool> is_skipped) {
     digests.push_back(window_.get_pending(offset).digest);
     protocol::append_value(orders, window_.get_order(offset));
   }
-  const protocol::TrailingField<std::uint32_t> last_day{last_day_ ? last_day_->day_number : 0};
   const ByteSpan message = protocol::encode_message<protocol::ClientRequest>(
       protocol::SignedOrders{window_.get_session(), window_.get_first_sequence(),
                              static_cast<std::uint32_t>(digests.size()), orders,
-                             authenticator_->sign_orders(digests, last_day), protocol::LogIndex{},
-                             last_day},
+                             authenticator_->sign_orders(digests)},
       buffer);
   for (const ReplicaId replica : kReplicaIds) {
     if (bindings_[replica] == Binding::kDisconnected || is_skipped[replica]) continue;

@@ -1,7 +1,5 @@
 #include "client/session_reports.h"
 
-#include <utility>
-
 #include "client/availability.h"
 
 namespace slotlog::client {
@@ -18,10 +16,9 @@ void SessionReports::add_report(ReplicaId replica, const SessionState& state,
   is_halted_ = find_agreed_value(halts_).value_or(is_halted_);
   order_intervals_ns_[replica] = state.order_interval_ns;
   update_order_interval();
+  day_numbers_[replica] = state.day_number;
+  day_number_ = std::max(day_number_, get_quorum_value(day_numbers_));
   if (state.session != own_session || get_generation(own_session) == 0) return;
-  if (const SessionTimes& times = state.query_result.value.times; times.day_number != 0) {
-    times_[replica] = times;
-  }
   disconnect_indexes_[replica] = state.disconnect_index;
   disconnect_index_ = std::max(disconnect_index_, find_agreed_value(disconnect_indexes_));
   if (!state.is_open) close_sequences_[replica] = state.next_sequence - 1;
@@ -34,18 +31,7 @@ void SessionReports::forget_replica(ReplicaId replica) {
   disconnect_indexes_[replica] = {};
   order_intervals_ns_[replica].reset();
   close_sequences_[replica] = 0;
-  times_[replica] = {};
-}
-
-std::optional<std::uint32_t> SessionReports::find_day_number(MonotonicTime time) const {
-  PerReplica<std::optional<std::uint32_t>> day_numbers;
-  for (const ReplicaId replica : kReplicaIds) {
-    const SessionTimes& times = times_[replica];
-    if (times.day_number == 0) continue;
-    const bool precedes_day = std::cmp_less(time.time_since_epoch().count(), times.day_start_ns);
-    day_numbers[replica] = times.day_number - (precedes_day ? 1 : 0);
-  }
-  return find_agreed_value(day_numbers);
+  day_numbers_[replica] = 0;
 }
 
 // It rises or falls only as far as two reports agree, so neither a liar nor a lost link moves it.

@@ -20,8 +20,7 @@ class SessionReports {
   [[nodiscard]] Duration get_order_interval() const { return order_interval_; }
   // The sequence of the session's close entry; 0 while it is open.
   [[nodiscard]] std::uint64_t get_close_sequence() const { return close_sequence_; }
-  // See Client::find_day_number().
-  [[nodiscard]] std::optional<std::uint32_t> find_day_number(MonotonicTime time) const;
+  [[nodiscard]] std::uint32_t get_day_number() const { return day_number_; }
 
  private:
   void update_order_interval();
@@ -36,7 +35,8 @@ class SessionReports {
   Duration order_interval_{};
   protocol::PerReplica<std::optional<std::uint64_t>> order_intervals_ns_;
   protocol::PerReplica<std::uint64_t> close_sequences_;
-  protocol::PerReplica<protocol::SessionTimes> times_;
+  std::uint32_t day_number_ = 0;
+  protocol::PerReplica<std::uint32_t> day_numbers_;
 };
 
 }  // namespace slotlog::client

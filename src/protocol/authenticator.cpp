@@ -19,10 +19,9 @@ ByteVector encode_statement(Domain domain, const ClusterId& cluster, const Field
   return statement;
 }
 
-ByteVector encode_orders_statement(const ClusterId& cluster, std::span<const Digest> digests,
-                                   TrailingField<std::uint32_t> last_day) {
+ByteVector encode_orders_statement(const ClusterId& cluster, std::span<const Digest> digests) {
   return encode_statement(Domain::kSignedOrders, cluster,
-                          crypto::compute_digest({std::as_bytes(digests)}), last_day);
+                          crypto::compute_digest({std::as_bytes(digests)}));
 }
 
 ByteVector encode_command_statement(const ClusterId& cluster, const SignedCommand& command) {
@@ -134,17 +133,15 @@ bool Authenticator::verify_with_current_keys(const PositionCertificate& certific
   });
 }
 
-Signature Authenticator::sign_orders(std::span<const Digest> order_digests,
-                                     TrailingField<std::uint32_t> last_day) const {
-  return keyring_->sign_statement(encode_orders_statement(cluster_, order_digests, last_day));
+Signature Authenticator::sign_orders(std::span<const Digest> order_digests) const {
+  return keyring_->sign_statement(encode_orders_statement(cluster_, order_digests));
 }
 
 std::optional<std::vector<Digest>> Authenticator::verify_orders(const SignedOrders& message) const {
   std::vector<Digest> digests;
   visit_list<Order>(message.orders,
                     [&](const Order& order) { digests.push_back(compute_order_digest(order)); });
-  if (!keyring_->verify_firm(get_firm(message.session),
-                             encode_orders_statement(cluster_, digests, message.last_day),
+  if (!keyring_->verify_firm(get_firm(message.session), encode_orders_statement(cluster_, digests),
                              message.signature)) {
     return std::nullopt;
   }

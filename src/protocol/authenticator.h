@@ -88,8 +88,7 @@ class Authenticator {
   [[nodiscard]] bool verify_with_current_keys(const PositionCertificate& certificate) const;
 
   // Signs consecutive orders of one session, given their digests in sequence order.
-  [[nodiscard]] Signature sign_orders(std::span<const Digest> order_digests,
-                                      TrailingField<std::uint32_t> last_day = {}) const;
+  [[nodiscard]] Signature sign_orders(std::span<const Digest> order_digests) const;
   // Returns the digests of the orders if the session's firm signed them.
   [[nodiscard]] std::optional<std::vector<Digest>> verify_orders(const SignedOrders& message) const;
 

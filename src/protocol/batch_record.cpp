@@ -32,8 +32,8 @@ std::optional<Position> find_position(const DigestedBatch& batch, const Position
     block_digests.push_back(compute_block_digest(remaining.first(count)));
   }
   if (!remaining.empty()) return std::nullopt;
-  return compute_position(parent, header.timestamp_ns,
-                          {block_digests.data(), block_digests.size()});
+  return compute_position(parent, header.timestamp_ns, {block_digests.data(), block_digests.size()},
+                          header.is_halted);
 }
 
 }  // namespace
@@ -54,8 +54,9 @@ Digest compute_block_digest(std::span<const Digest> order_digests) {
 }
 
 Position compute_position(const Position& parent, std::uint64_t timestamp_ns,
-                          std::span<const Digest> block_digests) {
-  return hash_position(Domain::kChainOfBlocks, parent, timestamp_ns, block_digests);
+                          std::span<const Digest> block_digests, bool is_halted) {
+  return hash_position(is_halted ? Domain::kChainOfHaltedBlocks : Domain::kChainOfBlocks, parent,
+                       timestamp_ns, block_digests);
 }
 
 bool is_child_of(const DigestedBatch& batch, const Position& parent) {

@@ -16,7 +16,10 @@ struct BatchHeader {
   // Includes the header.
   std::uint32_t record_size = 0;
   std::uint16_t order_count = 0;
-  std::uint16_t block_count = 0;
+  std::uint8_t block_count = 0;
+  // The batch lies between a halt and its resume. A reader that starts here needs no earlier entry
+  // to know that, and the digests of orders and blocks do not depend on it.
+  bool is_halted = false;
   Position position;
   LogIndex first_index{};
   std::uint64_t timestamp_ns = 0;
@@ -34,6 +37,7 @@ constexpr std::size_t get_orders_offset(std::size_t block_count) {
 constexpr bool is_valid(const BatchHeader& header) {
   return header.order_count > 0 && header.order_count <= kMaxBatchOrderCount &&
          header.block_count <= kMaxBatchBlockCount &&
+         (header.block_count > 0 || !header.is_halted) &&
          header.record_size >=
              get_orders_offset(header.block_count) + header.order_count * kOrderHeaderSize &&
          header.record_size <= kMaxBatchRecordSize;
@@ -47,10 +51,12 @@ constexpr LogTip get_tip(const BatchHeader& header) {
 // The header of the batch at `position`, which follows `parent`.
 constexpr BatchHeader make_batch_header(const LogTip& parent, const Position& position,
                                         std::uint64_t timestamp_ns, std::size_t order_count,
-                                        std::size_t block_count, std::size_t record_size) {
+                                        std::size_t block_count, std::size_t record_size,
+                                        bool is_halted = false) {
   return {static_cast<std::uint32_t>(record_size),
           static_cast<std::uint16_t>(order_count),
-          static_cast<std::uint16_t>(block_count),
+          static_cast<std::uint8_t>(block_count),
+          is_halted,
           position,
           parent.next_index,
           timestamp_ns};
@@ -85,7 +91,7 @@ Digest compute_block_digest(std::span<const Digest> order_digests);
 
 // The position of the batch with these blocks that follows `parent`.
 Position compute_position(const Position& parent, std::uint64_t timestamp_ns,
-                          std::span<const Digest> block_digests);
+                          std::span<const Digest> block_digests, bool is_halted = false);
 
 // Whether the position in the header of `batch` is that of its contents after `parent`.
 [[nodiscard]] bool is_child_of(const DigestedBatch& batch, const Position& parent);

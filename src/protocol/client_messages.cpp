@@ -19,11 +19,4 @@ bool is_valid(const SignedOrders& message) {
          order_count <= kSessionWindow && payload_bytes <= kSessionWindowBytes;
 }
 
-bool has_order_entry(const SignedOrders& message) {
-  bool has_order = false;
-  visit_list<Order>(message.orders,
-                    [&](const Order& entry) { has_order |= entry.type == EntryType::kOrder; });
-  return has_order;
-}
-
 }  // namespace slotlog::protocol

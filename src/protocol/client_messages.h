@@ -21,43 +21,12 @@ struct Detach {
   SessionSlot slot{};
 };
 
-struct SessionQueryOptions {
-  // The sender is not the session's client. The query is no heartbeat, and asks for `is_abandoned`.
-  bool is_probe = false;
-  // The answer has `is_halted` once the day of the session's SessionDay has closed.
-  bool has_last_day = false;
-  std::uint64_t request_id = 0;
-  // Unless 0, the sender's monotonic time. The query then asks for SessionTimes.
-  std::uint64_t client_time_ns = 0;
-
-  bool operator==(const SessionQueryOptions&) const = default;
-};
-
-// The answer to a query with `client_time_ns`.
-struct SessionTimes {
-  // The current trading day, or 0 if the query has no `client_time_ns`.
-  std::uint32_t day_number = 0;
-  // The query's `client_time_ns` minus the time since the replica committed the latest close. The
-  // query's delay makes it earlier. It is 0 if the close precedes the replica's start.
-  std::uint64_t day_start_ns = 0;
-
-  bool operator==(const SessionTimes&) const = default;
-};
-
-struct SessionQueryResult {
-  // The session has no link to this replica, or is silent beyond the disconnect timeout.
-  bool is_abandoned = false;
-  std::uint64_t request_id = 0;
-  SessionTimes times{};
-
-  bool operator==(const SessionQueryResult&) const = default;
-};
-
 // Asks for a SessionState. It is also the session's heartbeat.
 struct SessionQuery {
   SessionSlot slot{};
   bool includes_history = false;
-  TrailingField<SessionQueryOptions> options;
+  // The sender is not the session's client. The query is no heartbeat, and asks for `is_abandoned`.
+  bool is_probe = false;
 };
 
 // A resend of all of a session's unacknowledged orders, which replicas forward to each other.
@@ -71,22 +40,11 @@ struct SignedOrders {
   crypto::Signature signature{};
   // The FirmRecord::revision under which a replica accepted the signature. Ignored from a client.
   LogIndex firm_revision{};
-  // Unless 0, every replica ignores the orders once this trading day has closed. It is signed.
-  TrailingField<std::uint32_t> last_day;
 };
 
 bool is_valid(const SignedOrders& message);
-// False if the valid `message` has only an open or a close.
-bool has_order_entry(const SignedOrders& message);
 
-// After the close of the trading day `day_number`, the replica drops the session's pending orders
-// and refuses its unsigned ones.
-struct SessionDay {
-  SessionId session{};
-  std::uint32_t day_number = 0;
-};
-
-using ClientRequest = std::variant<Order, SignedOrders, Attach, Detach, SessionQuery, SessionDay>;
+using ClientRequest = std::variant<Order, SignedOrders, Attach, Detach, SessionQuery>;
 
 // kWrongLane: the slot's firm and the link's firm are in different lanes.
 enum class AttachStatus : std::uint8_t {
@@ -125,7 +83,11 @@ struct SessionState {
   bool is_halted = false;
   // The firm's orders keep waiting for another replica, so the client should sign them at once.
   bool is_delayed = false;
-  TrailingField<SessionQueryResult> query_result;
+  // Only for a probe: the session has no link to this replica, or is silent beyond the disconnect
+  // timeout.
+  bool is_abandoned = false;
+  // The current trading day.
+  std::uint32_t day_number = 1;
 };
 
 // Sent periodically on each firm link, and when `is_live` changes.

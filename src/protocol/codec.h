@@ -21,21 +21,7 @@ namespace slotlog::protocol {
 
 static_assert(std::endian::native == std::endian::little);
 
-// The last field of a message, which is omitted while it has its default value. So a message that
-// does not use it keeps its encoding. It cannot be part of a list's element.
-template <class Value>
-struct TrailingField {
-  Value value{};
-
-  [[nodiscard]] constexpr bool is_present() const { return value != Value{}; }
-};
-
 namespace detail {
-
-template <class Value>
-inline constexpr bool kIsTrailing = false;
-template <class Value>
-inline constexpr bool kIsTrailing<TrailingField<Value>> = true;
 
 template <class Value>
 inline constexpr bool kIsArray = false;
@@ -72,8 +58,6 @@ template <class Value>
     return sizeof(Value);
   } else if constexpr (std::is_same_v<Value, ByteSpan>) {
     return sizeof(std::uint32_t) + value.size();
-  } else if constexpr (detail::kIsTrailing<Value>) {
-    return value.is_present() ? get_encoded_size(value.value) : 0;
   } else {
     std::size_t size = 0;
     detail::visit_fields(value, [&](const auto& field) { size += get_encoded_size(field); });
@@ -91,8 +75,6 @@ template <class Value>
     output = write_value(output, static_cast<std::uint32_t>(value.size()));
     copy_bytes(value, output);
     return output + value.size();
-  } else if constexpr (detail::kIsTrailing<Value>) {
-    return value.is_present() ? write_value(output, value.value) : output;
   } else {
     detail::visit_fields(value, [&](const auto& field) { output = write_value(output, field); });
     return output;
@@ -123,11 +105,6 @@ struct Decoder {
       value = {cursor, size};
       cursor += size;
       spare_size -= size;
-    } else if constexpr (kIsTrailing<Value>) {
-      value = {};
-      if (spare_size < get_encoded_size(value.value)) return true;
-      spare_size -= get_encoded_size(value.value);
-      return read_field(value.value) && value.is_present();
     } else if constexpr (kIsArray<Value>) {
       for (auto& element : value) {
         if (!read_field(element)) return false;

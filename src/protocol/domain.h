@@ -16,6 +16,7 @@ enum class Domain : std::uint8_t {
   kAttach = 7,
   kBlock = 8,
   kChainOfBlocks = 9,
+  kChainOfHaltedBlocks = 10,
   kReadOutput = 16,
   kSnapshot = 17,
   kOutputSegment = 18,

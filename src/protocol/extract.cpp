@@ -3,6 +3,17 @@
 #include "protocol/domain.h"
 
 namespace slotlog::protocol {
+namespace {
+
+struct HashedOrder {
+  LogIndex index{};
+  std::uint64_t timestamp_ns = 0;
+  SessionId session{};
+  std::uint64_t sequence = 0;
+  ByteSpan payload;
+};
+
+}  // namespace
 
 bool is_selected(const ExtractedOrder& order, const ExtractQuery& query) {
   return get_firm(order.session) == query.firm && order.index > query.after_index &&
@@ -17,7 +28,10 @@ ExtractHasher::ExtractHasher() {
 
 void ExtractHasher::add_order(const ExtractedOrder& order) {
   buffer_.clear();
-  append_value(buffer_, order);
+  // No order has index 0, and an extract without halted orders keeps its digest.
+  if (order.is_halted) append_value(buffer_, LogIndex{});
+  append_value(buffer_, HashedOrder{order.index, order.timestamp_ns, order.session, order.sequence,
+                                    order.payload});
   builder_.add_bytes(buffer_);
   ++order_count_;
 }
@@ -35,7 +49,7 @@ std::optional<ExtractClaim> ExtractScanner::add_batch(const BatchRecord& record)
   std::uint64_t index = get_value(header.first_index);
   visit_list<Order>(record.get_orders(), [&](const Order& entry) {
     const ExtractedOrder order{LogIndex{index++}, header.timestamp_ns, entry.session,
-                               entry.sequence, entry.payload};
+                               entry.sequence,    entry.payload,       header.is_halted};
     if (entry.type == EntryType::kOrder && is_selected(order, claim_.query)) {
       hasher_.add_order(order);
     }

@@ -47,6 +47,7 @@ struct ExtractedOrder {
   SessionId session{};
   std::uint64_t sequence = 0;
   ByteSpan payload;
+  bool is_halted = false;
 };
 
 [[nodiscard]] bool is_selected(const ExtractedOrder& order, const ExtractQuery& query);

@@ -23,7 +23,14 @@ enum class EntryType : std::uint8_t {
   // that of encode_record_payload().
   kAdministration = 4,
   kTick = 5,
+  // An open whose nonce is followed by the number of a trading day. It commits only in that day,
+  // and no order of its session follows that day's close.
+  kDaySessionOpen = 6,
 };
+
+constexpr bool is_open(EntryType type) {
+  return type == EntryType::kSessionOpen || type == EntryType::kDaySessionOpen;
+}
 
 // An event is an entry that each replica derives for itself, and then admits like an order. Its
 // sequence is a number with this flag, so it displaces no entry of a client and lies outside every
@@ -40,6 +47,12 @@ inline constexpr std::size_t kSignedCommandSize = 117;
 inline constexpr std::size_t kMaxEngineRecordSize = 256;
 
 inline constexpr std::size_t kSessionNonceSize = 16;
+
+// The payload of an EntryType::kDaySessionOpen.
+struct DayOpenPayload {
+  std::array<std::byte, kSessionNonceSize> nonce{};
+  std::uint32_t day_number = 0;
+};
 
 // One log entry as a client submits it. The entries of a session have sequences 0, 1, 2, ...
 struct Order {
@@ -58,6 +71,8 @@ constexpr bool is_valid(const Order& order) {
   switch (order.type) {
     case EntryType::kSessionOpen:
       return order.sequence == 0 && order.payload.size() == kSessionNonceSize;
+    case EntryType::kDaySessionOpen:
+      return order.sequence == 0 && order.payload.size() == sizeof(DayOpenPayload);
     case EntryType::kSessionClose:
       return order.sequence > 0 && order.payload.empty();
     case EntryType::kSessionDisconnect:

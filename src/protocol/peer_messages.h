@@ -88,6 +88,8 @@ struct Propose {
   ByteSpan ranges;
   ByteSpan block_digests;
   std::uint64_t attempt = 0;
+  // BatchHeader::is_halted.
+  bool is_halted = false;
 };
 
 constexpr bool is_valid(const Propose& propose) {

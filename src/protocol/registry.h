@@ -81,6 +81,12 @@ class Registry {
   [[nodiscard]] std::uint64_t get_entry_count() const { return get_command_count() + tick_count_; }
   [[nodiscard]] const TradingDay& get_day() const { return day_; }
   [[nodiscard]] bool is_halted() const { return day_.state == TradingState::kHalted; }
+  // Whether the replicas refuse orders.
+  [[nodiscard]] bool refuses_orders() const { return is_halted() && refuses_new_orders(); }
+  // Whether clients do, which begins earlier.
+  [[nodiscard]] bool refuses_new_orders() const {
+    return day_.state != TradingState::kOpen && !engine_ledger_.answers_halted_orders();
+  }
   [[nodiscard]] const EngineLedger& get_engine_ledger() const { return engine_ledger_; }
   // By the index of each AdminAction::kAcceptBuild, the first index whose output it made void.
   [[nodiscard]] const std::map<LogIndex, LogIndex>& get_void_output() const { return void_output_; }

@@ -7,9 +7,11 @@
 namespace slotlog::protocol {
 namespace {
 
-// Certificates cover a table's bytes, so a table without events stays in the first format.
+// Certificates cover a table's bytes, so a table stays in the first format that can hold it.
 constexpr std::uint32_t kFormatWithoutEvents = 1;
 constexpr std::uint32_t kFormatWithEvents = 2;
+// EncodedEvents is followed by a list of the slots whose session named a day.
+constexpr std::uint32_t kFormatWithDays = 3;
 
 struct EncodedHeader {
   std::uint32_t format_version = 0;
@@ -17,7 +19,7 @@ struct EncodedHeader {
   std::uint64_t log_size = 0;
 };
 
-// Follows the header in kFormatWithEvents.
+// Follows the header from kFormatWithEvents on.
 struct EncodedEvents {
   ByteSpan registry;
   ByteSpan disconnects;
@@ -55,11 +57,12 @@ void SessionTable::throw_unknown_firm(FirmId firm) const {
 std::optional<SessionTable> SessionTable::decode_table(ByteSpan bytes, std::uint32_t firm_count) {
   EncodedHeader header;
   if (!read_value(bytes, header) || header.format_version < kFormatWithoutEvents ||
-      header.format_version > kFormatWithEvents) {
+      header.format_version > kFormatWithDays) {
     return {};
   }
   SessionTable table(firm_count);
-  if (header.format_version == kFormatWithEvents && !table.decode_events(bytes)) return {};
+  if (header.format_version >= kFormatWithEvents && !table.decode_events(bytes)) return {};
+  if (header.format_version >= kFormatWithDays && !table.decode_day_slots(bytes)) return {};
   table.tip_ = header.tip;
   table.log_size_ = header.log_size;
   for (EncodedSlot encoded; !bytes.empty();) {
@@ -107,6 +110,25 @@ bool SessionTable::decode_events(ByteSpan& bytes) {
   return true;
 }
 
+bool SessionTable::decode_day_slots(ByteSpan& bytes) {
+  ByteSpan slots;
+  if (!read_value(bytes, slots)) return false;
+  for (SessionSlot slot{}; !slots.empty();) {
+    if (!read_value(slots, slot) || !has_slot(slot)) return false;
+    events_[slot].names_day = true;
+  }
+  return true;
+}
+
+ByteVector SessionTable::encode_day_slots() const {
+  ByteVector bytes;
+  for (std::uint32_t index = 0; index < get_slot_count(); ++index) {
+    const SessionSlot slot{index};
+    if (cursors_[slot].generation != 0 && events_[slot].names_day) append_value(bytes, slot);
+  }
+  return bytes;
+}
+
 ByteVector SessionTable::encode_disconnects() const {
   ByteVector bytes;
   for (std::uint32_t index = 0; index < get_slot_count(); ++index) {
@@ -120,11 +142,16 @@ ByteVector SessionTable::encode_disconnects() const {
 
 ByteVector SessionTable::encode_table() const {
   const ByteVector disconnects = encode_disconnects();
-  const bool has_events = !disconnects.empty() || registry_.get_entry_count() > 0;
+  const ByteVector day_slots = encode_day_slots();
+  std::uint32_t format = kFormatWithoutEvents;
+  if (!disconnects.empty() || registry_.get_entry_count() > 0) format = kFormatWithEvents;
+  if (!day_slots.empty()) format = kFormatWithDays;
   ByteVector bytes;
-  append_value(
-      bytes, EncodedHeader{has_events ? kFormatWithEvents : kFormatWithoutEvents, tip_, log_size_});
-  if (has_events) append_value(bytes, EncodedEvents{registry_.encode_registry(), disconnects});
+  append_value(bytes, EncodedHeader{format, tip_, log_size_});
+  if (format >= kFormatWithEvents) {
+    append_value(bytes, EncodedEvents{registry_.encode_registry(), disconnects});
+  }
+  if (format >= kFormatWithDays) append_value(bytes, ByteSpan(day_slots));
   for (std::uint32_t index = 0; index < get_slot_count(); ++index) {
     const SessionSlot slot{index};
     const SessionCursor& cursor = cursors_[slot];
@@ -160,8 +187,9 @@ SessionTable SessionTable::copy_lane(LaneId lane, std::uint32_t lane_count) cons
 
 void SessionTable::apply_other_entry(Order order, Acknowledgment acknowledgment) {
   SessionEvents& events = events_[get_slot(order.session)];
-  if (order.type == EntryType::kSessionOpen) {
+  if (is_open(order.type)) {
     events.open = acknowledgment;
+    events.names_day = order.type == EntryType::kDaySessionOpen;
     events.disconnect_index = {};
   } else if (order.type == EntryType::kSessionClose) {
     events.close = acknowledgment;

@@ -49,6 +49,11 @@ class SessionTable {
   [[nodiscard]] LogIndex get_disconnect_index(SessionSlot slot) const {
     return events_[slot].disconnect_index;
   }
+  // Whether the open of the slot's session named a day that has closed.
+  [[nodiscard]] bool is_expired(SessionSlot slot) const {
+    return events_[slot].names_day &&
+           get_open_index(slot) < registry_.get_day().previous_close_index;
+  }
   // Rises by one with each order and open that is applied to `slot`, in any generation.
   [[nodiscard]] std::uint64_t get_commit_count(SessionSlot slot) const {
     return histories_[slot].order_count + cursors_[slot].generation;
@@ -91,6 +96,7 @@ class SessionTable {
     Acknowledgment open;
     Acknowledgment close;
     LogIndex disconnect_index{};
+    bool names_day = false;
   };
 
   struct History {
@@ -115,7 +121,9 @@ class SessionTable {
   // By value, so that the caller's copies do not have to be in memory.
   [[gnu::noinline]] void apply_other_entry(Order order, Acknowledgment acknowledgment);
   [[nodiscard]] ByteVector encode_disconnects() const;
+  [[nodiscard]] ByteVector encode_day_slots() const;
   [[nodiscard]] bool decode_events(ByteSpan& bytes);
+  [[nodiscard]] bool decode_day_slots(ByteSpan& bytes);
   [[noreturn]] void throw_unknown_firm(FirmId firm) const;
 
   static void append_order(History& history, const Acknowledgment& acknowledgment) {

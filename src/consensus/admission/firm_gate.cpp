@@ -37,10 +37,10 @@ bool charge_unless_overdrawn(RateLimiter& limiter, MonotonicTime now, Duration c
 
 }  // namespace
 
-void FirmGate::apply_registry() {
-  is_halted_ = context_.table.get_registry().is_halted();
-  day_number_ = context_.table.get_registry().get_day().number;
-  has_restrictions_ = is_halted_ || lowest_last_day_ < day_number_;
+void FirmGate::apply_registry(bool has_expired_session) {
+  is_halted_ = context_.table.get_registry().refuses_orders();
+  has_expired_session_ = has_expired_session;
+  has_restrictions_ = is_halted_ || has_expired_session;
   for (const auto& [firm, record] : context_.table.get_registry().get_firms()) {
     if (get_value(firm) >= restrictions_.size()) continue;
     std::unique_ptr<Restriction>& restriction = restrictions_[get_value(firm)];
@@ -58,25 +58,25 @@ void FirmGate::apply_registry() {
   }
 }
 
-void FirmGate::set_last_day(const SessionDay& day) {
-  SessionDay& stored = last_days_[get_slot(day.session)];
-  if (get_generation(day.session) < get_generation(stored.session)) return;
-  stored = day;
-  lowest_last_day_ = std::min(lowest_last_day_, day.day_number);
-  has_restrictions_ |= lowest_last_day_ < day_number_;
+bool FirmGate::is_refused(const Order& entry) const {
+  const SessionTable& table = context_.table;
+  if (entry.type == EntryType::kDaySessionOpen) {
+    return decode_value<DayOpenPayload>(entry.payload).value().day_number !=
+           table.get_registry().get_day().number;
+  }
+  const SessionSlot slot = get_slot(entry.session);
+  return entry.type == EntryType::kOrder &&
+         (is_halted_ || (has_expired_session_ && table.has_slot(slot) && table.is_expired(slot) &&
+                         get_generation(entry.session) == table.get_cursor(slot).generation));
 }
 
-bool FirmGate::is_halted(SessionId session) const {
-  if (is_halted_ || lowest_last_day_ >= day_number_) return is_halted_;
-  if (!last_days_.has_slot(get_slot(session)) || get_generation(session) == 0) return false;
-  const SessionDay& day = last_days_[get_slot(session)];
-  return day.session == session && day.day_number < day_number_;
-}
-
-bool FirmGate::has_just_expired(SessionSlot slot) const {
-  const SessionDay& day = last_days_[slot];
-  return day.day_number + std::uint64_t{1} == day_number_ &&
-         get_generation(day.session) >= context_.table.get_cursor(slot).generation;
+// Only the first entry of a resend can be an open.
+bool FirmGate::is_refused(const SignedOrders& resend) const {
+  if (!is_halted_ && !has_expired_session_ && resend.first_sequence != 0) return false;
+  bool has_refused_entry = false;
+  visit_list<Order>(resend.orders,
+                    [&](const Order& entry) { has_refused_entry |= is_refused(entry); });
+  return has_refused_entry;
 }
 
 FirmGate::Restriction* FirmGate::find_restriction(FirmId firm) const {

@@ -13,32 +13,24 @@ namespace slotlog::consensus {
 class FirmGate {
  public:
   FirmGate(const LaneContext& context, const PendingOrders& pending)
-      : context_(context),
-        pending_(pending),
-        restrictions_(context.table.get_firm_count()),
-        last_days_(context.table.get_firm_count()) {}
+      : context_(context), pending_(pending), restrictions_(context.table.get_firm_count()) {}
 
-  // Call whenever the committed registry has changed.
-  void apply_registry();
-  // Requires a slot of this lane.
-  void set_last_day(const SessionDay& day);
+  // Call whenever the committed registry has changed, and once the expired sessions have closed.
+  void apply_registry(bool has_expired_session);
 
-  // Whether to accept a client's entry. A halt refuses orders, but no open or close.
+  // Whether to accept a client's entry.
   [[nodiscard]] bool admit_entry(const Order& entry) {
-    return !has_restrictions_ || (!(is_halted(entry.session) && entry.type == EntryType::kOrder) &&
-                                  check_restriction(entry));
+    if (!has_restrictions_ && entry.type == EntryType::kOrder) [[likely]] {
+      return true;
+    }
+    return !is_refused(entry) && check_restriction(entry);
   }
+  // Whether a halt refuses orders. It refuses no open or close.
   [[nodiscard]] bool is_halted() const { return is_halted_; }
-  // Also true once the session's last day has closed. Accepts any session id.
-  [[nodiscard]] bool is_halted(SessionId session) const;
-  // Whether the day that closed last was the last day of the slot's session.
-  [[nodiscard]] bool has_just_expired(SessionSlot slot) const;
-  // Whether a halt or the end of its last day refuses the resend. It then neither commits nor
-  // counts as censored. All replicas must agree on that, so it does not depend on set_last_day().
-  [[nodiscard]] bool is_halted(const SignedOrders& resend) const {
-    const std::uint32_t last_day = resend.last_day.value;
-    return (is_halted_ || (last_day != 0 && last_day < day_number_)) && has_order_entry(resend);
-  }
+  // Whether a halt refuses the entry, or it belongs to another day than the current one. It then
+  // neither commits nor counts as censored. Accepts any session id.
+  [[nodiscard]] bool is_refused(const Order& entry) const;
+  [[nodiscard]] bool is_refused(const SignedOrders& resend) const;
   // Whether to verify a resend from `source`: a peer, or the client under this replica's own id.
   [[nodiscard]] bool admit_resend(ReplicaId source, const SignedOrders& resend);
   // Call before the verified resend's orders are held.
@@ -89,14 +81,11 @@ class FirmGate {
   const LaneContext& context_;
   const PendingOrders& pending_;
   bool has_restrictions_ = false;
+  // An open session has outlived its day. Orders need no lookup otherwise.
+  bool has_expired_session_ = false;
   bool is_halted_ = false;
   // Indexed by firm; null for an active firm without a limit.
   std::vector<std::unique_ptr<Restriction>> restrictions_;
-  std::uint64_t day_number_ = 0;
-  // Of each slot's highest generation that has sent one.
-  SlotMap<SessionDay> last_days_;
-  // Of all SessionDays so far. Orders need no lookup until that day has closed.
-  std::uint32_t lowest_last_day_ = UINT32_MAX;
 };
 
 }  // namespace slotlog::consensus

@@ -20,6 +20,18 @@ Order make_disconnect(SessionSlot slot, const SessionCursor& cursor) {
 
 }  // namespace
 
+void SessionMonitor::apply_registry() {
+  may_have_void_sessions_ = true;
+  expired_sessions_.clear();
+  const SessionTable& table = context_.table;
+  for (std::uint32_t index = 0; index < table.get_slot_count(); ++index) {
+    const SessionSlot slot{index};
+    if (table.get_cursor(slot).is_open && table.is_expired(slot)) {
+      expired_sessions_.push_back(make_session_id(slot, table.get_cursor(slot).generation));
+    }
+  }
+}
+
 void SessionMonitor::note_heartbeat(SessionSlot slot) {
   Activity& activity = activity_[slot];
   if (std::exchange(activity.silent_scan_count, 0) > kScansPerTimeout) {
@@ -116,6 +128,9 @@ void SessionMonitor::advance_scans() {
     unscanned_count_ = activity_.get_slot_count();
   }
   if (unscanned_count_ > 0) continue_silence_scan();
+  if (has_expired_session() && context_.clock.fire_timer(last_expiry_time_, context_.timeout)) {
+    close_expired_sessions();
+  }
 
   const auto& firms = context_.table.get_registry().get_firms();
   if (!firms.empty() &&
@@ -158,11 +173,24 @@ bool SessionMonitor::close_void_sessions(FirmId firm, const FirmRecord& record) 
     if (cursor.is_open &&
         (record.status != FirmStatus::kActive || table.get_open_index(slot) < record.revision)) {
       has_void_session = true;
-      admission_.add_derived_entry({make_session_id(slot, cursor.generation), cursor.next_sequence,
-                                    EntryType::kSessionClose});
+      derive_close(slot);
     }
   }
   return has_void_session;
+}
+
+void SessionMonitor::close_expired_sessions() {
+  std::erase_if(expired_sessions_, [this](SessionId session) {
+    const SessionCursor& cursor = context_.table.get_cursor(get_slot(session));
+    return !cursor.is_open || cursor.generation != get_generation(session);
+  });
+  for (const SessionId session : expired_sessions_) derive_close(get_slot(session));
+}
+
+void SessionMonitor::derive_close(SessionSlot slot) {
+  const SessionCursor& cursor = context_.table.get_cursor(slot);
+  admission_.add_derived_entry(
+      {make_session_id(slot, cursor.generation), cursor.next_sequence, EntryType::kSessionClose});
 }
 
 }  // namespace slotlog::consensus

@@ -9,8 +9,8 @@ namespace slotlog::consensus {
 
 // Derives the entries that a session's client does not send: a disconnect once the client has been
 // silent towards this replica for the timeout or has not replaced a closed link, and a close once a
-// command has voided the session. Either commits only when every member has derived it, and a
-// heartbeat withdraws a disconnect.
+// command has voided the session or closed its day. Either commits only when every member has
+// derived it, and a heartbeat withdraws a disconnect.
 //
 // Silence is counted in scans, so a replica's own pause adds at most one. A session is heard when
 // it queries or commits, so an order costs nothing here.
@@ -30,7 +30,9 @@ class SessionMonitor {
   // See SessionState::is_abandoned.
   [[nodiscard]] bool is_abandoned(SessionSlot slot) const;
   // Call whenever the committed registry has changed.
-  void apply_registry() { may_have_void_sessions_ = true; }
+  void apply_registry();
+  // Whether a session whose day has closed is still open.
+  [[nodiscard]] bool has_expired_session() const { return !expired_sessions_.empty(); }
   void advance_scans();
 
  private:
@@ -52,6 +54,8 @@ class SessionMonitor {
   void check_silence(SessionSlot slot);
   // Returns whether the firm has a void session that is open.
   bool close_void_sessions(FirmId firm, const FirmRecord& record);
+  void close_expired_sessions();
+  void derive_close(SessionSlot slot);
 
   LaneContext& context_;
   Admission& admission_;
@@ -66,6 +70,8 @@ class SessionMonitor {
   MonotonicTime last_scan_time_;
   bool may_have_void_sessions_ = false;
   MonotonicTime last_close_time_;
+  std::vector<SessionId> expired_sessions_;
+  MonotonicTime last_expiry_time_;
 };
 
 }  // namespace slotlog::consensus

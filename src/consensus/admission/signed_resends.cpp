@@ -19,7 +19,6 @@ std::uint64_t get_last_sequence(const SignedOrders& message) {
 // Covers every field: is_valid() derives the others from `orders`.
 bool is_same_resend(const SignedOrders& first, const SignedOrders& second) {
   return first.signature == second.signature && first.firm_revision == second.firm_revision &&
-         first.last_day.value == second.last_day.value &&
          std::ranges::equal(first.orders, second.orders);
 }
 
@@ -29,7 +28,7 @@ bool SignedResends::is_resolved(const SignedOrders& message) const {
   const SessionTable& table = context_.table;
   const FirmRecord firm = table.get_registry().get_firm(get_firm(message.session));
   return firm.status != FirmStatus::kActive || firm.revision != message.firm_revision ||
-         gate_.is_halted(message) ||
+         gate_.is_refused(message) ||
          table.get_cursor(get_slot(message.session))
              .is_resolved(message.session, get_last_sequence(message));
 }
@@ -129,10 +128,6 @@ void SignedResends::handle_verification(VerificationId id, std::span<const Diges
   if (!charge_resend(resend)) return;
   resend->verification_time = context_.get_time() - resend->request_time;
   resend->order_digests.assign(order_digests.begin(), order_digests.end());
-  // The close must drop these orders even if the client's SessionDay has not reached this replica.
-  if (resend->message.last_day.is_present()) {
-    gate_.set_last_day({resend->message.session, resend->message.last_day.value});
-  }
   hold_orders(*resend);
   schedule_slot(get_slot(resend->message.session));
 }
@@ -238,8 +233,6 @@ void SignedResends::advance_timed_resend(TimedResend& timed) {
   const bool is_first = timed.forward_time == MonotonicTime{};
   if (context_.clock.fire_timer(timed.forward_time, 2 * context_.timeout)) {
     for (const ReplicaId peer : context_.peers) {
-      // The timer runs regardless, so a liar gains nothing from claiming that release.
-      if (message.last_day.is_present() && context_.legacy_peer_mask[get_value(peer)]) continue;
       if (is_first || !context_.environment.has_send_backlog(peer)) {
         context_.send_message(peer, message);
       }

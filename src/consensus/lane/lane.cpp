@@ -31,10 +31,6 @@ void Lane::handle_session_query(const SessionQuery& query) {
   components_->answer_session_query(query);
 }
 
-void Lane::handle_session_day(const SessionDay& day) {
-  if (components_->context.has_slot(get_slot(day.session))) components_->gate.set_last_day(day);
-}
-
 void Lane::handle_link_loss(std::span<const SessionSlot> slots, bool is_key_void) {
   components_->sessions.note_link_loss(slots, is_key_void);
 }

@@ -28,7 +28,6 @@ class Lane {
   virtual void handle_order(const protocol::Order& order, const protocol::Digest& digest);
   virtual void handle_signed_orders(const protocol::SignedOrders& orders);
   void handle_session_query(const protocol::SessionQuery& query);
-  void handle_session_day(const protocol::SessionDay& day);
   // The link that `slots` were attached to has closed. `is_key_void` says that a command has
   // replaced or revoked the link's key, after which the replica closes it.
   void handle_link_loss(std::span<const protocol::SessionSlot> slots, bool is_key_void);

@@ -73,7 +73,6 @@ void Lane::Components::handle_input(const CoreState& state) {
   context.timeout = Duration(state.timeout_ns);
   context.failure_timeout = Duration(state.failure_timeout_ns);
   context.delay_threshold = Duration(state.delay_threshold_ns);
-  context.legacy_peer_mask = state.legacy_peer_mask;
   if (is_new_view || previous_phase == Phase::kStarting) {
     context.attempt = 0;
     direct_firms.revoke_all_firms();
@@ -106,19 +105,23 @@ void Lane::Components::handle_input(const ResumeBlocks& input) {
 
 void Lane::Components::handle_input(const CommitCommand& input) {
   const Registry& registry = context.table.get_registry();
-  const TradingState previous_state = registry.get_day().state;
+  const auto get_reported_state = [&] {
+    return std::pair(registry.refuses_new_orders(), registry.get_day().number);
+  };
+  const auto previous_state = get_reported_state();
   context.table.apply_command(input.entry, input.index);
-  if (input.entry.type != EntryType::kAdministration) return;
-  apply_registry();
-  remove_void_entries();
-  direct_firms.revoke_all_firms();
-  echoes.restart_echoes();
-  const AdminCommand& command = registry.get_last_command().command;
-  if (command.action == AdminAction::kCloseDay && context.phase != Phase::kStarting) {
-    context.commit_times.record_close_day(context.clock.get_real_time());
+  if (input.entry.type == EntryType::kAdministration) {
+    apply_registry();
+    remove_void_entries();
+    direct_firms.revoke_all_firms();
+    echoes.restart_echoes();
+    const AdminCommand& command = registry.get_last_command().command;
+    if (has_firm_subject(command.action)) send_firm_states(FirmId{command.subject});
+  } else if (gate.is_halted() != registry.refuses_orders()) {
+    // An engine's declaration suspends no lane, so the orders that are held may still commit.
+    gate.apply_registry(sessions.has_expired_session());
   }
-  if (has_firm_subject(command.action)) send_firm_states(FirmId{command.subject});
-  if (registry.get_day().state == previous_state) return;
+  if (get_reported_state() == previous_state) return;
   for (std::uint32_t index = 0; index < context.table.get_slot_count(); ++index) {
     if (sessions.has_client(SessionSlot{index})) send_session_state({SessionSlot{index}});
   }
@@ -129,24 +132,28 @@ void Lane::Components::handle_input(const RepeatEchoes& input) {
 }
 
 void Lane::Components::apply_registry() {
-  gate.apply_registry();
   sessions.apply_registry();
+  gate.apply_registry(sessions.has_expired_session());
 }
 
 // No block from before a command follows it in the log, and no echo from before it counts, so a
 // follower may drop what it has echoed.
 void Lane::Components::remove_void_entries() {
   const Registry& registry = context.table.get_registry();
-  const bool is_halt = registry.get_last_command().command.action == AdminAction::kHalt;
+  const AdminAction action = registry.get_last_command().command.action;
+  const bool is_halt = action == AdminAction::kHalt && registry.refuses_orders();
   if (is_halt) resends.discard_resends();
   for (std::uint32_t index = 0; index < context.table.get_firm_count(); ++index) {
     if (is_halt || registry.get_firm(FirmId{index}).revision == registry.get_last_index()) {
       pending.remove_firm(FirmId{index});
     }
   }
-  if (registry.get_last_command().command.action != AdminAction::kCloseDay) return;
-  for (std::uint32_t index = 0; index < context.table.get_slot_count(); ++index) {
-    if (gate.has_just_expired(SessionSlot{index})) pending.remove_slot(SessionSlot{index});
+  if (action != AdminAction::kCloseDay) return;
+  for (auto slot = pending.find_occupied_slot(0); slot;
+       slot = pending.find_occupied_slot(get_value(*slot) + 1)) {
+    const SessionId session = make_session_id(*slot, context.table.get_cursor(*slot).generation);
+    pending.remove_day_entries(
+        *slot, context.table.is_expired(*slot) ? std::optional(session) : std::nullopt);
   }
 }
 
@@ -158,8 +165,7 @@ void Lane::Components::add_client_resend(const SignedOrders& orders) {
 }
 
 void Lane::Components::answer_session_query(const SessionQuery& query) {
-  if (context.has_slot(query.slot) && !query.options.value.is_probe)
-    sessions.note_heartbeat(query.slot);
+  if (context.has_slot(query.slot) && !query.is_probe) sessions.note_heartbeat(query.slot);
   send_session_state(query);
 }
 
@@ -171,20 +177,14 @@ void Lane::Components::send_session_state(const SessionQuery& query, bool is_del
   const ByteVector history =
       query.includes_history ? table.encode_history(query.slot) : ByteVector{};
   const SessionId session = make_session_id(query.slot, cursor.generation);
-  const SessionQueryOptions& options = query.options.value;
-  const bool is_halted = table.get_registry().get_day().state != TradingState::kOpen ||
-                         (options.has_last_day && gate.is_halted(session));
-  const SessionQueryResult result{
-      options.is_probe && sessions.is_abandoned(query.slot), options.request_id,
-      context.commit_times.get_session_times(table.get_registry().get_day().number,
-                                             context.clock.get_real_time(),
-                                             options.client_time_ns)};
+  const Registry& registry = table.get_registry();
   context.environment.send_session_state(
       {session, cursor.next_sequence, cursor.is_open, history,
-       table.get_disconnect_index(query.slot),
-       table.get_registry().get_firm(get_firm(query.slot)).status,
-       gate.get_order_interval_ns(query.slot), query.includes_history, is_halted, is_delayed,
-       TrailingField<SessionQueryResult>{result}});
+       table.get_disconnect_index(query.slot), registry.get_firm(get_firm(query.slot)).status,
+       gate.get_order_interval_ns(query.slot), query.includes_history,
+       registry.refuses_new_orders(), is_delayed,
+       query.is_probe && sessions.is_abandoned(query.slot),
+       static_cast<std::uint32_t>(registry.get_day().number)});
 }
 
 void Lane::Components::send_firm_states(FirmId firm) {
@@ -215,7 +215,9 @@ void Lane::Components::run_timers() {
   if (context.is_leader()) proposer.repeat_stalled_blocks();
   if (!context.is_leader()) follower.check_uncommitted_disconnects();
   commands.advance_commands();
+  const bool had_expired_session = sessions.has_expired_session();
   sessions.advance_scans();
+  if (had_expired_session && !sessions.has_expired_session()) gate.apply_registry(false);
   resends.advance_resends();
   for (const SessionSlot slot : delays.finish_samples(log.get_commit_wait())) {
     send_session_state({slot}, /*is_delayed=*/true);

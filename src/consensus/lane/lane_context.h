@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "consensus/lane/commit_times.h"
 #include "consensus/lane/lane_environment.h"
 #include "consensus/shared/basic_context.h"
 
@@ -73,7 +72,6 @@ struct LaneContext : BasicContext<LaneContext> {
   // The current input committed an open, close or disconnect of these, which changes their
   // sessions' shares of a rate limit.
   std::vector<FirmId> firms_with_session_changes;
-  CommitTimes commit_times;
 };
 
 }  // namespace slotlog::consensus

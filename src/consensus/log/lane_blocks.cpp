@@ -108,15 +108,19 @@ Propose LaneBlocks::choose_cut(std::uint64_t timestamp_ns) {
       block_digests_.push_back(lane.reports[offset].digest);
     }
   }
-  return {
-      context_.get_view(), *tip_, timestamp_ns, ranges_, std::as_bytes(std::span(block_digests_)),
-      context_.attempt};
+  return {context_.get_view(),
+          *tip_,
+          timestamp_ns,
+          ranges_,
+          std::as_bytes(std::span(block_digests_)),
+          context_.attempt,
+          is_halted_};
 }
 
 // A cut takes every block since the previous one, once. Otherwise a lying leader could skip or
 // repeat a session's orders.
 LaneBlocks::CutState LaneBlocks::collect_blocks(const Propose& cut) {
-  if (!is_next_cut(cut)) return CutState::kInvalid;
+  if (!is_next_cut(cut) || cut.is_halted != is_halted_) return CutState::kInvalid;
   clear_cut(cut_);
   const std::span<const Digest> digests = crypto::cast_to_digests(cut.block_digests);
   ByteSpan ranges = cut.ranges;

@@ -29,6 +29,8 @@ class LaneBlocks {
 
   explicit LaneBlocks(Context& context) : context_(context), lanes_(context.settings.lane_count) {}
 
+  // The committed state. No cut follows an uncommitted command, so it is that of the next cut.
+  void set_halted(bool is_halted) { is_halted_ = is_halted; }
   void add_report(LaneId lane, const BlockReport& report);
 
   [[nodiscard]] bool is_current_run(std::uint64_t run_number) const {
@@ -96,6 +98,7 @@ class LaneBlocks {
   Context& context_;
   std::vector<LaneState> lanes_;
   std::uint64_t run_number_ = 0;
+  bool is_halted_ = false;
   std::optional<Position> tip_;
   std::size_t uncut_count_ = 0;
   bool has_entries_ = false;

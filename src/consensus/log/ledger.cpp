@@ -10,6 +10,7 @@ Ledger::Ledger(Context& context, LaneBlocks& lanes, const SessionTable& table)
       log_size_(table.get_log_size()),
       registry_(table.get_registry()) {
   context_.environment.publish_registry(registry_);
+  lanes_.set_halted(registry_.is_halted());
 }
 
 bool Ledger::is_store_full() const {
@@ -43,11 +44,11 @@ std::optional<LogTip> Ledger::append_cut(const Propose& cut) {
   SLOTLOG_ASSERT(parent != nullptr);
   const LogIndex first_index = parent->next_index;
   const LaneBlocks::Cut& content = lanes_.get_cut();
-  const Position position =
-      compute_position(cut.parent, cut.timestamp_ns, crypto::cast_to_digests(cut.block_digests));
+  const Position position = compute_position(
+      cut.parent, cut.timestamp_ns, crypto::cast_to_digests(cut.block_digests), cut.is_halted);
   const BatchHeader header =
       make_batch_header(*parent, position, cut.timestamp_ns, content.order_count,
-                        content.blocks.size(), content.record_size);
+                        content.blocks.size(), content.record_size, cut.is_halted);
   const bool is_new = !tree_.contains(position);
   if (is_new) {
     const auto handle =
@@ -125,6 +126,7 @@ void Ledger::apply_commands() {
   if (registry_.get_command_count() != command_count) {
     context_.environment.publish_registry(registry_);
     lanes_.suspend_lanes();
+    lanes_.set_halted(registry_.is_halted());
   } else if (has_record) {
     context_.environment.publish_engine_ledger(registry_.get_engine_ledger());
   }

@@ -241,13 +241,18 @@ bool PendingOrders::remove_resolved(const SessionCursor& committed, SessionId se
 
 void PendingOrders::remove_firm(FirmId firm) {
   for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
-    remove_slot(make_session_slot(firm, number));
+    const SessionSlot slot = make_session_slot(firm, number);
+    remove_from_table(slots_[slot], [](const PendingOrder& version) {
+      return !is_event(version.descriptor.sequence);
+    });
+    update_occupancy(slot, slots_[slot]);
   }
 }
 
-void PendingOrders::remove_slot(SessionSlot slot) {
-  remove_from_table(slots_[slot], [](const PendingOrder& version) {
-    return !is_event(version.descriptor.sequence);
+void PendingOrders::remove_day_entries(SessionSlot slot, std::optional<SessionId> expired_session) {
+  remove_from_table(slots_[slot], [&](const PendingOrder& version) {
+    return version.type == EntryType::kDaySessionOpen ||
+           (version.type == EntryType::kOrder && version.descriptor.session == expired_session);
   });
   update_occupancy(slot, slots_[slot]);
 }

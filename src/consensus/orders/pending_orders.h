@@ -64,9 +64,11 @@ class PendingOrders {
   bool remove_resolved(const protocol::SessionCursor& committed, protocol::SessionId session,
                        std::uint64_t sequence);
 
-  // They remove all versions, events aside. No block may name them afterwards.
+  // Removes all versions, events aside. No block may name them afterwards.
   void remove_firm(protocol::FirmId firm);
-  void remove_slot(protocol::SessionSlot slot);
+  // Removes the opens that name a day, and the orders of `expired_session` if it has a value.
+  void remove_day_entries(protocol::SessionSlot slot,
+                          std::optional<protocol::SessionId> expired_session);
 
   // Forgets every received echo, every expired version, and every event: one that still
   // applies is added again.

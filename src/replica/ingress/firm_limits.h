@@ -38,11 +38,6 @@ class FirmLimits {
     return slots_[slot].requests.try_charge(now, kRequestCost, kRequestBurst);
   }
 
-  // For a SessionQuery with a request id or a time, and no history: a further 1,000 per second.
-  [[nodiscard]] bool admit_halt_query(protocol::SessionSlot slot, MonotonicTime now) {
-    return slots_[slot].halt_queries.try_charge(now, kOrderCost, kRequestBurst);
-  }
-
   // For the records of a link that has lost `slot`. Those that were in flight are not waste.
   [[nodiscard]] bool admit_late_record(protocol::SessionSlot slot, Duration work,
                                        MonotonicTime now) {
@@ -81,7 +76,6 @@ class FirmLimits {
   struct Slot {
     RateLimiter orders;
     RateLimiter requests;
-    RateLimiter halt_queries;
     RateLimiter late_records;
     // At the last refund.
     std::uint64_t commit_count = 0;

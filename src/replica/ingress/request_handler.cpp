@@ -12,15 +12,6 @@ bool has_proved_key(const Connection& connection, SessionSlot slot) {
   return get_firm(slot) == connection.firm || connection.proved_slots.contains(slot);
 }
 
-// The lane's clock shows `pass_time`, which after a stall precedes the query's arrival.
-SessionQuery backdate_query(SessionQuery query, MonotonicTime pass_time) {
-  if (std::uint64_t& time_ns = query.options.value.client_time_ns; time_ns != 0) {
-    const Duration pass_duration = MonotonicTime::clock::now() - pass_time;
-    time_ns -= std::min<std::uint64_t>(pass_duration.count(), time_ns);
-  }
-  return query;
-}
-
 }  // namespace
 
 RequestHandler::RequestHandler(LaneId lane_id, consensus::Lane& lane, Channels& channels,
@@ -87,27 +78,13 @@ void RequestHandler::handle_request(Connection& connection, const SignedOrders& 
 
 // A superseded process may still ask, and so learns its outcomes without taking the slot back.
 void RequestHandler::handle_request(Connection& connection, const SessionQuery& query) {
-  const SessionQueryOptions& options = query.options.value;
-  const bool is_halt_query =
-      (options.request_id != 0 || options.client_time_ns != 0) && !query.includes_history;
   if (!has_proved_key(connection, query.slot)) {
     drop_record(connection, DropReason::kUnattached);
-  } else if ((is_halt_query && limits_->admit_halt_query(query.slot, now_)) ||
-             check_request_rate(connection, query.slot)) {
+  } else if (check_request_rate(connection, query.slot)) {
     connections_->requester = &connection;
-    lane_->handle_session_query(backdate_query(query, now_));
+    lane_->handle_session_query(query);
     connections_->requester = nullptr;
   }
-}
-
-void RequestHandler::handle_request(Connection& connection, const SessionDay& day) {
-  const SessionSlot slot = get_slot(day.session);
-  if (!has_proved_key(connection, slot) || !slots_->has_slot(slot)) {
-    return drop_record(connection, DropReason::kUnattached);
-  }
-  lane_->handle_session_day(day);
-  // It applies above the request rate too, because the orders behind it may be admitted.
-  static_cast<void>(check_request_rate(connection, slot));
 }
 
 void RequestHandler::handle_request(Connection& connection, const Attach& attach) {

@@ -49,7 +49,6 @@ class RequestHandler {
   void handle_request(Connection& connection, const protocol::Attach& attach);
   void handle_request(Connection& connection, const protocol::Detach& detach);
   void handle_request(Connection& connection, const protocol::SessionQuery& query);
-  void handle_request(Connection& connection, const protocol::SessionDay& day);
 
   [[nodiscard]] bool admit_verification(Connection& connection, protocol::FirmId firm);
   void attach_slot(Connection& connection, protocol::SessionSlot slot);

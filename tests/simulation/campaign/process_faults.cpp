@@ -100,6 +100,12 @@ void FaultInjector::issue_command() {
   administrator.queue_command(
       {action, subject, /*rate_limit=*/20, random_.draw_bytes<crypto::PublicKey>()});
   if (action == kSuspendFirm) administrator.queue_command({kResumeFirm, subject});
+  if (action == kHalt || action == kRotateOperatorKey) {
+    CorrectClient& client = cluster_.clients[random_.draw_below(cluster_.clients.size())];
+    client.enable_day_sessions();
+    client.close_session();
+    administrator.queue_command({kCloseDay});
+  }
   if (action == kHalt) administrator.queue_command({kResume});
   if (action == kSetRateLimit) administrator.queue_command({kSetRateLimit, subject});
 }

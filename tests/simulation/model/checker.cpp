@@ -84,6 +84,7 @@ void Checker::append_batch(const BatchPointer& batch) {
   if (holders.size() < 2) {
     throw Violation("P4: batch {} committed on one replica alone", format_position(position));
   }
+  events_.check_batch(record.header);
   batches_.push_back(batch);
   auto digest = digests.begin();
   visit_list<Order>(record.get_orders(),
@@ -141,10 +142,9 @@ void Checker::check_sequence(const Order& order) {
   const std::uint64_t generation = get_generation(order.session);
   const bool is_disconnect = order.type == EntryType::kSessionDisconnect;
   const std::uint64_t sequence = is_disconnect ? get_event_number(order.sequence) : order.sequence;
-  const bool is_next =
-      order.type == EntryType::kSessionOpen
-          ? generation > slot.generation
-          : slot.is_open && generation == slot.generation && sequence == slot.sequence + 1;
+  const bool is_next = is_open(order.type) ? generation > slot.generation
+                                           : slot.is_open && generation == slot.generation &&
+                                                 sequence == slot.sequence + 1;
   if (!is_next) {
     throw Violation("P2: order {}/{} is a duplicate or follows a gap (generation {}, sequence {})",
                     format_session(order.session), order.sequence, slot.generation, slot.sequence);

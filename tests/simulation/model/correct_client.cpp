@@ -64,6 +64,10 @@ void CorrectClient::open_session() {
   // As in Client, a session sends heartbeats even if the replicas log no disconnects.
   const Duration timeout = world_.parameters.settings.disconnect_timeout;
   parameters.heartbeat_interval = timeout == Duration{} ? std::chrono::seconds(1) : timeout / 5;
+  if (names_day_) {
+    parameters.trading_day =
+        static_cast<std::uint32_t>(world_.events.get_registry().get_day().number);
+  }
   client::SessionEnvironment& environment = *this;
   memory_->session =
       std::make_unique<client::Session>(parameters, authenticator_, memory_->policy, environment);

@@ -15,6 +15,8 @@ class CorrectClient final : public Process, private client::SessionEnvironment {
   // The client submits this many more orders, at random intervals, and then stops.
   void set_remaining_orders(std::uint64_t order_count);
   void close_session();
+  // Its later sessions name the current trading day.
+  void enable_day_sessions() { names_day_ = true; }
   void handle_replica_start(protocol::ReplicaId replica);
 
   // Whether it has submitted all orders, and knows the outcome of those of its current session.
@@ -62,6 +64,7 @@ class CorrectClient final : public Process, private client::SessionEnvironment {
   void count_false_acknowledgment(protocol::ReplicaId /*replica*/) override {}
 
   const protocol::SessionSlot slot_ = make_session_slot(protocol::FirmId{address_.index}, 0);
+  bool names_day_ = false;
   std::uint64_t remaining_order_count_ = 0;
   std::uint64_t committed_count_ = 0;
   std::vector<Duration> latencies_;

@@ -28,7 +28,8 @@ EngineDigest Engines::make_digest() const {
 
 bool Engines::is_finished() const {
   return std::ranges::all_of(kReplicaIds, [this](ReplicaId engine) {
-    return records_[engine].empty() || replicas_[get_value(engine)].is_byzantine();
+    const ReplicaProcess& replica = replicas_[get_value(engine)];
+    return records_[engine].empty() || replica.is_byzantine() || !replica.is_running();
   });
 }
 

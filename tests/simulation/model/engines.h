@@ -17,7 +17,7 @@ class Engines {
   void queue_records(const protocol::EngineRecord& record);
   // The digest of all correct engines at the end of the committed log.
   [[nodiscard]] protocol::EngineDigest make_digest() const;
-  // Whether the records of the engines of correct replicas are logged or obsolete.
+  // Whether the records of the engines of running, correct replicas are logged or obsolete.
   [[nodiscard]] bool is_finished() const;
 
  private:

@@ -23,15 +23,27 @@ void EventChecker::record_engine_submission(const AttributedRecord& record) {
 
 void EventChecker::record_entry(const Order& order) {
   const bool is_active = registry_.get_firm(get_firm(order.session)).status == FirmStatus::kActive;
-  if ((order.type != EntryType::kSessionClose && !is_active) ||
-      (order.type == EntryType::kOrder && registry_.is_halted())) {
+  SlotRecord& slot = slots_[get_slot(order.session)];
+  if (is_open(order.type)) {
+    slot.is_void = false;
+    slot.day_number =
+        decode_value<DayOpenPayload>(order.payload).value_or(DayOpenPayload{}).day_number;
+  }
+  const bool is_refused =
+      !is_active || (slot.day_number != 0 && slot.day_number != registry_.get_day().number) ||
+      (order.type == EntryType::kOrder && registry_.is_halted() && !admits_halted_orders_);
+  if (order.type != EntryType::kSessionClose && is_refused) {
     throw Violation("P3: entry {}/{} follows a command that refuses it",
                     format_session(order.session), order.sequence);
   }
-  SlotRecord& slot = slots_[get_slot(order.session)];
   slot.last_entry_time = scheduler_.get_time();
   slot.is_disconnected = false;
-  if (order.type == EntryType::kSessionOpen) slot.is_void = false;
+}
+
+void EventChecker::check_batch(const BatchHeader& header) const {
+  if (header.is_halted != registry_.is_halted()) {
+    throw Violation("P2: batch {} has a false mark of a halt", header.position.batch_number);
+  }
 }
 
 void EventChecker::check_disconnect(SessionId session, std::optional<ReplicaId> liar) {
@@ -64,6 +76,7 @@ void EventChecker::check_tick(const Order& entry, LogIndex index, std::optional<
                     get_value(index));
   }
   registry_.apply_entry(entry, index);
+  admits_halted_orders_ |= registry_.get_engine_ledger().answers_halted_orders();
 }
 
 void EventChecker::check_command(const Order& entry, LogIndex index) {
@@ -77,7 +90,11 @@ void EventChecker::check_command(const Order& entry, LogIndex index) {
   const bool voids_sessions = command.action == AdminAction::kSuspendFirm ||
                               command.action == AdminAction::kRevokeFirm ||
                               command.action == AdminAction::kRotateFirmKey;
+  if (command.action == AdminAction::kHalt) {
+    admits_halted_orders_ = registry_.get_engine_ledger().answers_halted_orders();
+  }
   for (auto& [slot, record] : slots_) {
+    record.is_void |= command.action == AdminAction::kCloseDay && record.day_number != 0;
     record.is_void |= voids_sessions && get_firm(slot) == FirmId{command.subject};
   }
 }

@@ -99,10 +99,6 @@ void ReplicaProcess::LaneThread::handle_request(Address client, const Detach& de
   if (is_attached(client, detach.slot)) attached_slots_.erase(detach.slot);
 }
 
-void ReplicaProcess::LaneThread::handle_request(Address client, const SessionDay& day) {
-  if (make_address(get_firm(day.session)) == client) lane_.handle_session_day(day);
-}
-
 // As in a real lane, a query needs the firm's key but no attachment.
 void ReplicaProcess::LaneThread::handle_request(Address client, const SessionQuery& query) {
   if (make_address(get_firm(query.slot)) != client) return;

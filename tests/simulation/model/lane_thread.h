@@ -38,7 +38,6 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
   void handle_request(Address client, const protocol::Attach& attach);
   void handle_request(Address client, const protocol::Detach& detach);
   void handle_request(Address client, const protocol::SessionQuery& query);
-  void handle_request(Address client, const protocol::SessionDay& day);
   [[nodiscard]] bool is_attached(Address client, protocol::SessionSlot slot) const;
 
   template <class Response>

@@ -1,10 +1,8 @@
 // Disconnect entries and operators' commands. The checker refuses any that lacks its cause.
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 #include <set>
 
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/firm_scenario.h"
 
 namespace slotlog::simulation {
 namespace {
@@ -12,36 +10,11 @@ namespace {
 using enum AdminAction;
 
 constexpr Duration kDisconnectTimeout = 20ms;
-constexpr FirmId kFirm{0};
 
-// A resend under the firm's first key. The result points into `buffer`.
-SignedOrders sign_entry(const Order& entry, ByteVector& buffer,
-                        TrailingField<std::uint32_t> last_day = {}) {
-  append_value(buffer, entry);
-  const KeyedHashKeyring keyring(make_address(kFirm));
-  const Digest digest = compute_order_digest(entry);
-  return {entry.session,
-          entry.sequence,
-          1,
-          buffer,
-          Authenticator(kClusterId, keyring).sign_orders({&digest, 1}, last_day),
-          LogIndex{},
-          last_day};
-}
-
-class Administration : public Scenario {
+class Administration : public FirmScenario {
  protected:
   Administration() { parameters_.settings.disconnect_timeout = kDisconnectTimeout; }
 
-  CorrectClient& get_client() { return cluster_->clients[get_value(kFirm)]; }
-  const Registry& get_registry() { return cluster_->world.events.get_registry(); }
-
-  std::size_t count_type(EntryType type) {
-    return std::ranges::count(cluster_->world.checker.get_entries(), type, &Checker::Entry::type);
-  }
-  void wait_for_count(EntryType type, std::size_t count) {
-    wait_until("the log has the entry", [&] { return count_type(type) >= count; });
-  }
   void drop_client_messages(const std::function<bool(const Envelope&)>& predicate) {
     get_network().set_filter([predicate](const Envelope& envelope) {
       return envelope.source != make_address(kFirm) || !predicate(envelope);
@@ -68,24 +41,6 @@ class Administration : public Scenario {
     cluster_->world.checker.record_submission(entry);
     send_request(entry, replicas);
     return entry;
-  }
-  Order make_next_order() {
-    static constexpr std::array<std::byte, 1> kPayload{};
-    Checker& checker = cluster_->world.checker;
-    const SessionId session = get_client().get_session().get_id();
-    const Order order{session, checker.get_slot_state(get_slot(session)).sequence + 1,
-                      EntryType::kOrder, kPayload};
-    checker.record_submission(order);
-    return order;
-  }
-  // Gives the replicas what the firm's link could carry.
-  void send_request(const ClientRequest& request,
-                    std::span<const ReplicaId> replicas = kReplicaIds) {
-    ByteVector bytes;
-    encode_message<ClientRequest>(request, bytes);
-    for (const ReplicaId replica : replicas) {
-      get_network().deliver_message({make_address(kFirm), make_address(replica), bytes});
-    }
   }
 };
 
@@ -302,132 +257,6 @@ TEST_P(Administration, HaltRefusesOrdersAndSignedResendsWithoutAViewChange) {
 
   commit_command({kResume});
   commit_orders(20);
-  EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
-}
-
-// Only two replicas get the order, so it stays pending for as long as the view is full.
-TEST_P(Administration, CloseDropsPendingOrdersOnlyOfSessionsThatEndWithTheDay) {
-  for (const std::uint32_t last_day : {1, 2}) {
-    start_cluster();
-    const Order order = make_next_order();
-    send_request(SessionDay{order.session, last_day});
-    send_request(order, std::array{kLeader, kFollower});
-    get_client().pause_process();
-    commit_command({kCloseDay});
-    const std::size_t order_count = count_type(EntryType::kOrder);
-    get_replica(kOtherFollower).kill_process();
-    cluster_->run_for(200ms);
-    EXPECT_EQ(count_type(EntryType::kOrder), order_count + last_day - 1);
-  }
-}
-
-// Only the resend names the day, as at a replica that has no link to the client.
-TEST_P(Administration, CloseDropsPendingOrdersOfAnExpiredResend) {
-  for (const std::uint32_t last_day : {1, 2}) {
-    start_cluster();
-    const Order order = make_next_order();
-    const std::size_t order_count = count_type(EntryType::kOrder);
-    std::set<Address> forwarders;
-    drop_messages<SignedOrders>([&](const Envelope& envelope, const SignedOrders&) {
-      forwarders.insert(envelope.source);
-      return true;
-    });
-    ByteVector buffer;
-    send_request(sign_entry(order, buffer, {last_day}), std::array{kLeader, kFollower});
-    get_client().pause_process();
-    wait_until("both have verified the resend", [&] { return forwarders.size() == 2; });
-    commit_command({kCloseDay});
-    ASSERT_EQ(count_type(EntryType::kOrder), order_count);
-    get_replica(kOtherFollower).kill_process();
-    cluster_->run_for(200ms);
-    EXPECT_EQ(count_type(EntryType::kOrder), order_count + last_day - 1);
-  }
-}
-
-TEST_P(Administration, FirmCannotFrameAReplicaWithAnotherLastDay) {
-  start_cluster();
-  get_client().pause_process();
-  const std::uint64_t view_change_count = cluster_->count_view_changes();
-  // The valid copy has to arrive while the invalid one awaits its verification.
-  for (int attempt = 0; attempt < 10; ++attempt) {
-    ByteVector buffer;
-    SignedOrders resend = sign_entry(make_next_order(), buffer);
-    resend.firm_revision = get_registry().get_firm(kFirm).revision;
-    resend.last_day = {1000};
-    send_request(resend, std::array{kLeader});
-    cluster_->run_for(attempt * 10us);
-    resend.last_day = {};
-    send_as(kFollower, kLeader, resend);
-    cluster_->run_for(250ms);
-    ASSERT_EQ(cluster_->count_view_changes(), view_change_count);
-  }
-}
-
-// The last check is expected to fail: the peer lacks an order that only a resend has carried.
-TEST_P(Administration, PeerOfTheEarlierReleaseGetsNoLastDay) {
-  start_cluster();
-  get_client().pause_process();
-  PerReplica<bool> has_received_last_day;
-  get_network().set_filter([&](const Envelope& sent) {
-    if (!sent.source.is_replica() || !sent.destination.is_replica()) return true;
-    const auto source = static_cast<ReplicaId>(sent.source.index);
-    const auto destination = static_cast<ReplicaId>(sent.destination.index);
-    bool is_delivered = true;
-    std::ignore = dispatch_message<PeerMessage>(sent.bytes, [&]<class Message>(Message message) {
-      if constexpr (std::is_same_v<Message, SignedOrders>) {
-        has_received_last_day[destination] |= message.last_day.is_present();
-      } else if constexpr (std::is_same_v<Message, Ping> || std::is_same_v<Message, Pong>) {
-        // Clears the bits in the pings of kOtherFollower, and restores them in the answers.
-        const bool has_bits = message.state.ping_time_ns >= kLastDaySupportBits;
-        is_delivered = std::is_same_v<Message, Ping> ? source != kOtherFollower || !has_bits
-                                                     : destination != kOtherFollower || has_bits;
-        message.state.ping_time_ns ^= kLastDaySupportBits;
-        if (!is_delivered) send_as(source, destination, message);
-      }
-    });
-    return is_delivered;
-  });
-  cluster_->run_for(200ms);
-  const std::uint64_t view_change_count = cluster_->count_view_changes();
-  const std::size_t order_count = count_type(EntryType::kOrder);
-  ByteVector buffer;
-  send_request(make_next_order(), std::array{kOtherFollower});
-  send_request(sign_entry(make_next_order(), buffer, {1}), std::array{kFollower});
-  cluster_->run_for(500ms);
-  EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
-
-  buffer.clear();
-  send_request(sign_entry(make_next_order(), buffer, {1}), std::array{kFollower});
-  cluster_->run_for(1s);
-  EXPECT_EQ(count_type(EntryType::kOrder), order_count + 2);
-  EXPECT_TRUE(has_received_last_day[kLeader]);
-  EXPECT_FALSE(has_received_last_day[kOtherFollower]);
-  const bool has_kept_view = cluster_->count_view_changes() == view_change_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_kept_view), "has_kept_view");
-}
-
-TEST_P(Administration, SignedResendExpiresWithItsLastDay) {
-  start_cluster();
-  const std::uint64_t view_change_count = cluster_->count_view_changes();
-  commit_command({kCloseDay});
-  wait_for_replication();
-  get_client().pause_process();
-  const Order order = make_next_order();
-  const std::size_t order_count = count_type(EntryType::kOrder);
-  ByteVector buffer;
-  SignedOrders resend = sign_entry(order, buffer, {1});
-  // A liar that changes the day invalidates the signature.
-  for (const std::uint32_t last_day : {1, 0, 2}) {
-    resend.last_day = {last_day};
-    send_request(resend);
-    cluster_->run_for(500ms);
-    ASSERT_EQ(count_type(EntryType::kOrder), order_count) << last_day;
-  }
-  // A day that only one replica knows must not make it a censor.
-  send_request(SessionDay{order.session, 1}, std::array{kFollower});
-  buffer.clear();
-  send_request(sign_entry(order, buffer, {2}));
-  wait_for_count(EntryType::kOrder, order_count + 1);
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
 }
 

@@ -1,18 +1,13 @@
 // The engines' records in the log. The checker refuses one that its engine has not sent.
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/firm_scenario.h"
 
 namespace slotlog::simulation {
 namespace {
 
-class EngineRecords : public Scenario {
+class EngineRecords : public FirmScenario {
  protected:
-  const EngineLedger& get_ledger() {
-    return cluster_->world.events.get_registry().get_engine_ledger();
-  }
-  std::size_t count_ticks() {
-    return std::ranges::count(cluster_->world.checker.get_entries(), EntryType::kTick,
-                              &Checker::Entry::type);
-  }
+  const EngineLedger& get_ledger() { return get_registry().get_engine_ledger(); }
+  std::size_t count_ticks() { return count_type(EntryType::kTick); }
   void wait_for_records() {
     wait_until("the records commit", [&] { return cluster_->engines.is_finished(); });
   }

@@ -53,8 +53,9 @@ class LaneRules : public ScriptedPeers {
   Position send_cut(const Position& parent, BlockRange range, const std::vector<Digest>& digests) {
     ByteVector ranges;
     append_value(ranges, range);
-    receive_message(kLiar, Propose{view_, parent, 1, ranges, std::as_bytes(std::span(digests))});
-    return compute_position(parent, 1, digests);
+    receive_message(
+        kLiar, Propose{view_, parent, 1, ranges, std::as_bytes(std::span(digests)), 0, is_halted_});
+    return compute_position(parent, 1, digests, is_halted_);
   }
 
   void commit_position(const Position& position) {
@@ -72,6 +73,7 @@ class LaneRules : public ScriptedPeers {
 
   View view_ = kMemberView;
   std::uint64_t command_count_ = 0;
+  bool is_halted_ = false;
 
  private:
   ByteVector command_payload_;
@@ -84,6 +86,13 @@ TEST_F(LaneRules, CutWaitsForAllOfItsBlocks) {
   expect_vote({});
   send_block(1, {kSecondOrder});
   expect_vote(position);
+}
+
+TEST_F(LaneRules, CutWithAFalseMarkOfAHaltIsRefused) {
+  start_member();
+  is_halted_ = true;
+  send_cut({}, {0, 1}, {send_block(0, {kOpen, kFirstOrder})});
+  expect_refusal();
 }
 
 TEST_F(LaneRules, CutThatSkipsABlockIsRefused) {

@@ -79,12 +79,6 @@ TEST_P(ClientTest, SmallOrdersDoNotOvertakeALargeOneOnAFullLink) {
   EXPECT_EQ(client_.submit(sessions.back(), kPayload), SubmitStatus::kBackPressure);
 }
 
-TEST_P(ClientTest, RefusesALastDayOfZero) {
-  const SessionHandle session = open_session(0);
-  EXPECT_THROW(client_.set_last_day(session, 0), InputError);
-  commit_order(session);
-}
-
 TEST_P(ClientTest, ReusesTheHandleOfAReleasedSession) {
   SessionHandle session = open_session(0);
   const SessionHandle other_session = open_session(1);

@@ -62,8 +62,7 @@ void FakeReplicas::handle_message(ReplicaId replica, LinkId link, const SessionQ
                        .next_sequence = cursor.next_sequence,
                        .is_open = cursor.is_open,
                        .history = history,
-                       .has_history = query.includes_history,
-                       .query_result = {{.request_id = query.options.value.request_id}}});
+                       .has_history = query.includes_history});
 }
 
 bool FakeReplicas::commit_next_candidate() {

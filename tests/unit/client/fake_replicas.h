@@ -45,8 +45,6 @@ class FakeReplicas {
   void handle_message(protocol::ReplicaId replica, LinkId link, const protocol::Detach& detach);
   void handle_message(protocol::ReplicaId replica, LinkId link,
                       const protocol::SessionQuery& query);
-  void handle_message(protocol::ReplicaId /*replica*/, LinkId /*link*/,
-                      const protocol::SessionDay& /*day*/) {}
   [[nodiscard]] bool is_attached(protocol::ReplicaId replica, LinkId link,
                                  protocol::SessionSlot slot) const;
   bool commit_next_candidate();

@@ -162,47 +162,6 @@ TEST_F(SessionTest, CloseBeforeTheAttachResultDetaches) {
   EXPECT_EQ(std::ranges::count_if(process.requests, is_detach), 3);
 }
 
-class HaltedSessionTest : public SessionTest {
- protected:
-  HaltedSessionTest() {
-    heartbeat_interval_ = 1s;
-    filter_response_ = [](ReplicaId, ClientResponse& response) {
-      if (auto* state = std::get_if<SessionState>(&response)) state->is_halted = true;
-      return true;
-    };
-  }
-};
-
-TEST_F(HaltedSessionTest, HaltQueriesStayWithinTheRequestRate) {
-  Session& session = open_process().session;
-  session.set_last_day(1);
-  replica::FirmLimits limits(1);
-  int dropped_count = 0;
-  filter_request_ = [&](const Message& message) {
-    dropped_count += message.replica == ReplicaId{0} && !limits.admit_halt_query(kSlot, now_);
-    return true;
-  };
-  int query_count = 0;
-  for (int step = 0; step < 2000; ++step) {
-    query_count += session.query_halt(now_);
-    run_for(1ms);
-    ASSERT_TRUE(session.is_halt_confirmed());
-  }
-  EXPECT_EQ(query_count, 2000);
-  EXPECT_EQ(dropped_count, 0);
-}
-
-TEST_F(HaltedSessionTest, LostHaltQueryIsRepeatedBeforeTheHeartbeatInterval) {
-  Session& session = open_process().session;
-  filter_request_ = [](const Message&) { return false; };
-  ASSERT_TRUE(session.query_halt(now_));
-  run_for(60ms);
-  EXPECT_FALSE(session.is_halt_confirmed());
-  filter_request_ = [](const Message&) { return true; };
-  run_for(50ms);
-  EXPECT_TRUE(session.is_halt_confirmed());
-}
-
 TEST_F(SessionTest, HistoryIsNotRequestedAgainBeforeAResponse) {
   int history_count = 0;
   bool is_link_stalled = false;

@@ -62,18 +62,6 @@ TEST(CodecTest, BoundsThePayloadSize) {
   }
 }
 
-TEST(CodecTest, TrailingFieldHasOneEncodingPerValue) {
-  EXPECT_EQ(encode_hex(encode_copy<ClientRequest>(SessionQuery{SessionSlot{3}})), "040300000000");
-  const SessionQueryOptions options{.is_probe = true};
-  ByteVector bytes = encode_copy<ClientRequest>(SessionQuery{SessionSlot{3}, false, {options}});
-  EXPECT_EQ(encode_hex(bytes), "040300000000010000000000000000000000000000000000");
-  EXPECT_EQ(std::get<SessionQuery>(decode_message<ClientRequest>(bytes).value()).options.value,
-            options);
-  EXPECT_FALSE(decode_message<ClientRequest>(ByteSpan(bytes).first(bytes.size() - 1)));
-  bytes[6] = std::byte{0};
-  EXPECT_FALSE(decode_message<ClientRequest>(bytes));
-}
-
 TEST(CodecTest, SignedOrdersMustBeConsecutiveInOneSession) {
   const auto is_accepted = [](const Order& second, std::uint32_t order_count) {
     ByteVector orders;

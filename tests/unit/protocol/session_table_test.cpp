@@ -87,6 +87,18 @@ void commit_command(SessionTable& table, const AdminCommand& command) {
                {kCommandSession, make_event_sequence(number), EntryType::kAdministration, payload});
 }
 
+TEST(SessionTableTest, OnlyASessionThatNamedItsDayExpiresAlsoInADecodedTable) {
+  SessionTable table = make_table(1);
+  commit_command(table, {AdminAction::kCloseDay});
+  EXPECT_FALSE(table.is_expired(kSlot));
+  commit_order(table,
+               {kSecond, 0, EntryType::kDaySessionOpen, get_test_payload(sizeof(DayOpenPayload))});
+  EXPECT_FALSE(table.is_expired(kSlot));
+  SessionTable decoded = SessionTable::decode_table(table.encode_table(), kFirmCount).value();
+  commit_command(decoded, {AdminAction::kCloseDay});
+  EXPECT_TRUE(decoded.is_expired(kSlot));
+}
+
 TEST(SessionTableTest, DisconnectTakesNoSequenceAndOccursOncePerEntry) {
   SessionTable table = make_table(2);
   commit_order(table, {kFirst, make_event_sequence(3), EntryType::kSessionDisconnect});

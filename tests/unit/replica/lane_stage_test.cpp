@@ -247,20 +247,6 @@ TEST_F(LaneStageTest, OrdersInFlightOfLostSlotsDoNotPauseTheLink) {
   EXPECT_THAT(take_sequences(), ElementsAre(1));
 }
 
-TEST_F(LaneStageTest, AdmitsOneHaltQueryPerMillisecond) {
-  const auto link = connect_firm(1);
-  const SessionQuery query{kSlot, false, {{.request_id = 1}}};
-  for (const Duration interval : {1ms, 0ms}) {
-    for (int count = 0; count < 500; ++count) {
-      send_request(*link, query);
-      now_ += interval;
-      run_until_idle();
-    }
-    EXPECT_EQ(shared_status_.get_drop_count(FirmId{1}, DropReason::kRateLimited) == 0,
-              interval == 1ms);
-  }
-}
-
 class TwoLaneStageTest : public LaneStageTest {
  protected:
   TwoLaneStageTest() : LaneStageTest(2) {}

@@ -51,7 +51,8 @@ inline ByteSpan* find_descriptors(protocol::PeerMessage& message) {
 
 inline protocol::Position compute_proposed_position(const protocol::Propose& propose) {
   return protocol::compute_position(propose.parent, propose.timestamp_ns,
-                                    crypto::cast_to_digests(propose.block_digests));
+                                    crypto::cast_to_digests(propose.block_digests),
+                                    propose.is_halted);
 }
 
 }  // namespace slotlog::adversary
