@@ -19,6 +19,9 @@ namespace slotlog {
 struct OutputReaderOptions {
   // Holds cluster.toml and the key file of each firm whose output is read.
   std::filesystem::path cluster_directory;
+  // Delivers a message, or reports a new day, only once two replicas' disks have its log entry. A
+  // power loss on all replicas then makes neither void.
+  bool is_durable = false;
 };
 
 struct OutputStreamOptions {
@@ -100,7 +103,7 @@ class OutputReader {
   // The sequence of the next message that the stream delivers.
   [[nodiscard]] std::uint64_t get_next_sequence(OutputStreamHandle stream) const;
   // The highest sequence that two engines have reported as produced; 0 for a firm without output,
-  // and nothing while the stream is opening.
+  // and nothing while the stream is opening. It does not wait for `is_durable`.
   [[nodiscard]] std::optional<std::uint64_t> get_last_sequence(OutputStreamHandle stream) const;
   // The generation in cluster.toml at construction.
   [[nodiscard]] std::uint64_t get_cluster_generation() const;
@@ -108,6 +111,7 @@ class OutputReader {
   [[nodiscard]] std::optional<OutputDay> get_day(OutputStreamHandle stream) const;
   // True while the reader has streams and, for a second or more, fewer than two engines have been
   // running: the others are down, behind the log, or differ. Orders may commit and get no answer.
+  // With `is_durable`, also while a message has waited that long for a disk that makes no progress.
   [[nodiscard]] bool is_stalled() const;
   // Each engine's state, as text for a user. Empty unless is_stalled().
   [[nodiscard]] std::string explain_stall() const;

@@ -190,6 +190,8 @@ typedef struct SlotlogSubscriber SlotlogSubscriber;
 
 /* In place of a replica id: reads all three, and delivers only entries that two of them sent. */
 #define SLOTLOG_TWO_REPLICAS UINT32_MAX
+/* The same, and only once both have the entry on their disks: SubscriberOptions::is_durable. */
+#define SLOTLOG_TWO_DISKS (UINT32_MAX - 1)
 
 /* Skip the entries of a kind that you do not know. */
 typedef enum SlotlogEntryKind {
@@ -294,6 +296,9 @@ typedef struct SlotlogOutputMessage {
 
 SlotlogResult slotlog_output_reader_create(const char* cluster_directory,
                                            SlotlogOutputReader** reader);
+/* The same with OutputReaderOptions::is_durable: a message waits until two disks have its entry. */
+SlotlogResult slotlog_output_reader_create_durable(const char* cluster_directory,
+                                                   SlotlogOutputReader** reader);
 /* Accepts null. */
 void slotlog_output_reader_destroy(SlotlogOutputReader* reader);
 

@@ -32,6 +32,9 @@ struct SubscriberOptions {
   // The get_cluster_generation() under which the caller read the entries before `from_index`; by
   // default 1. If `slotlog recover` has since replaced any, the constructor throws RecoveryError.
   std::optional<std::uint64_t> from_generation;
+  // Implies `requires_two_replicas`, and delivers an entry only once two replicas' disks have it. A
+  // power loss on all replicas then makes no delivered entry void.
+  bool is_durable = false;
 };
 
 enum class EntryKind : std::uint8_t {

@@ -9,6 +9,7 @@ from slotlog._library import (ExtensibleEnum, PathArgument, check_unsigned, copy
 from slotlog._native_object import NativeObject, hold_lock
 
 _create = declare_function("output_reader_create", c_char_p, c_void_p)
+_create_durable = declare_function("output_reader_create_durable", c_char_p, c_void_p)
 _destroy = declare_function("output_reader_destroy", c_void_p)
 _open_stream = declare_function("output_reader_resume_stream", c_void_p, c_uint32, c_uint64,
                                 c_uint64, c_uint64, c_void_p)
@@ -62,8 +63,10 @@ def _check_stream(stream: Stream) -> int:
 class OutputReader(NativeObject[OutputMessage]):
     """Each stream delivers its firm's messages once, in sequence, when two engines sent them."""
 
-    def __init__(self, cluster_directory: PathArgument) -> None:
-        super().__init__(_create, _destroy, "QQQPII", encode_directory(cluster_directory))
+    def __init__(self, cluster_directory: PathArgument, *, is_durable: bool = False) -> None:
+        """With `is_durable`, a message waits until two replicas' disks have its log entry."""
+        super().__init__(_create_durable if is_durable else _create, _destroy, "QQQPII",
+                         encode_directory(cluster_directory))
 
     def _convert_results(self, elements: Iterator[tuple[Any, ...]]) -> list[OutputMessage]:
         return [OutputMessage(stream, firm, sequence, index, copy_bytes(address, size))

@@ -11,6 +11,7 @@ from slotlog._library import (ExtensibleEnum, PathArgument, check_unsigned, copy
 from slotlog._native_object import NativeObject, hold_lock
 
 _TWO_REPLICAS = 0xFFFFFFFF
+_TWO_DISKS = 0xFFFFFFFE
 
 _create = declare_function("subscriber_resume", c_char_p, c_uint32, c_uint64, c_uint64, c_uint32,
                            c_void_p)
@@ -79,14 +80,16 @@ class Subscriber(NativeObject[Entry]):
 
     def __init__(self, cluster_directory: PathArgument, *, replica: int = 0, from_index: int = 1,
                  subscriber_id: int = 0, requires_two_replicas: bool = False,
-                 from_generation: int | None = None) -> None:
+                 from_generation: int | None = None, is_durable: bool = False) -> None:
         """With `requires_two_replicas`, it delivers only entries that two replicas sent.
+
+        With `is_durable`, it delivers an entry only once two replicas have it on their disks.
 
         Raises RecoveryError if an entry before `from_index` was replaced after the cluster
         generation `from_generation`, by default 1.
         """
         super().__init__(_create, _destroy, "QQIIQQPIi", encode_directory(cluster_directory),
-                         _TWO_REPLICAS if requires_two_replicas
+                         _TWO_DISKS if is_durable else _TWO_REPLICAS if requires_two_replicas
                          else check_unsigned("replica", replica, 31),
                          check_unsigned("from_index", from_index, 64),
                          encode_optional("from_generation", from_generation),

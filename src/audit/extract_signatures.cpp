@@ -73,7 +73,8 @@ class SignatureSource {
       state_ = "is signing another extract for this subscriber";
       if (std::exchange(busy_index_, answer.index) != answer.index) progress_time_ = now;
     } else if (answer.state == ExtractState::kScanning) {
-      state_ = fmt::format("cannot read index {}", get_value(answer.index));
+      state_ =
+          fmt::format("cannot read index {}, or has not synced the range", get_value(answer.index));
       if (answer.index > next_index_) progress_time_ = now;
       next_index_ = std::max(next_index_, answer.index);
     } else if (answer.state == ExtractState::kTrimmed) {

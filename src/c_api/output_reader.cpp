@@ -42,15 +42,26 @@ SlotlogOutputMessage convert_message(const OutputMessage& message) {
           .firm = message.firm};
 }
 
+SlotlogResult create_reader(const char* cluster_directory, bool is_durable,
+                            SlotlogOutputReader** reader) {
+  return run_guarded([&] {
+    SlotlogOutputReader*& output = dereference_argument(reader, "reader");
+    output = new SlotlogOutputReader{OutputReader(
+        {.cluster_directory = &dereference_argument(cluster_directory, "cluster_directory"),
+         .is_durable = is_durable})};
+  });
+}
+
 }  // namespace
 
 SlotlogResult slotlog_output_reader_create(const char* cluster_directory,
                                            SlotlogOutputReader** reader) {
-  return run_guarded([&] {
-    SlotlogOutputReader*& output = dereference_argument(reader, "reader");
-    output = new SlotlogOutputReader{OutputReader(
-        {.cluster_directory = &dereference_argument(cluster_directory, "cluster_directory")})};
-  });
+  return create_reader(cluster_directory, /*is_durable=*/false, reader);
+}
+
+SlotlogResult slotlog_output_reader_create_durable(const char* cluster_directory,
+                                                   SlotlogOutputReader** reader) {
+  return create_reader(cluster_directory, /*is_durable=*/true, reader);
 }
 
 void slotlog_output_reader_destroy(SlotlogOutputReader* reader) { delete reader; }

@@ -28,7 +28,8 @@ void EngineChannel::send_open(Slot& slot) {
   const FirmId firm{stream.get_firm()};
   send_request(OpenOutput{
       stream.get_id(), firm, stream.get_next_sequence(),
-      slot.firm_key.sign_message(make_output_statement(firm, link->get_channel_binding()))});
+      slot.firm_key.sign_message(make_output_statement(firm, link->get_channel_binding())),
+      is_durable_});
 }
 
 void EngineChannel::close_stream(const OutputStream& stream) {
@@ -147,7 +148,8 @@ std::size_t EngineChannel::read_responses(link::Link& link) {
   }
   if (!is_intact || (is_closed && record_count == 0)) {
     channel_->drop_link();
-    // The copies of a replaced liar would vote beside those of the next one.
+    // The reports of a replaced liar would vote beside those of the next one.
+    durable_index_ = {};
     streams_->visit_active_slots([this](Slot& slot) { slot.stream.reset_copy(engine_); });
   } else if (consumed_bytes_ >= credited_bytes_ + kOutputRingBytes / 4) {
     credited_bytes_ = consumed_bytes_;
@@ -184,6 +186,7 @@ bool EngineChannel::handle_response(const OutputRefusal& refusal) {
 
 bool EngineChannel::handle_response(const OutputHeartbeat& heartbeat) {
   engine_state_ = heartbeat.state;
+  durable_index_ = heartbeat.durable_index;
   return true;
 }
 

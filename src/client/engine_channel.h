@@ -17,8 +17,12 @@ class EngineChannel {
  public:
   // The references must outlive the channel.
   EngineChannel(std::shared_ptr<config::LiveConfig> config, protocol::ReplicaId engine,
-                OutputStreamTable& streams, link::Poller& poller)
-      : config_(std::move(config)), engine_(engine), streams_(&streams), poller_(&poller) {}
+                OutputStreamTable& streams, link::Poller& poller, bool is_durable)
+      : config_(std::move(config)),
+        engine_(engine),
+        streams_(&streams),
+        poller_(&poller),
+        is_durable_(is_durable) {}
 
   // The first stream's firm authenticates the link.
   void open_stream(OutputStreamTable::Slot& slot);
@@ -38,6 +42,8 @@ class EngineChannel {
     const bool is_heard = is_connected() && now - protocol::kEngineStallTimeout < response_time_;
     return is_heard ? engine_state_ : protocol::EngineState::kUnreachable;
   }
+  // Of the engine's replica, as reported on the present link.
+  [[nodiscard]] protocol::LogIndex get_durable_index() const { return durable_index_; }
   [[nodiscard]] EngineStatistics get_statistics() const;
 
  private:
@@ -67,6 +73,8 @@ class EngineChannel {
   protocol::ReplicaId engine_;
   OutputStreamTable* streams_;
   link::Poller* poller_;
+  bool is_durable_;
+  protocol::LogIndex durable_index_{};
   std::optional<ReplicaChannel> channel_;
   MonotonicTime retry_time_{};
   ReopenQueue reopen_queue_;

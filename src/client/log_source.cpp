@@ -47,6 +47,7 @@ LogSource::LogSource(const config::ClusterConfig& config, const link::Credential
       channel_(config, credentials, replica,
                options.has_large_window ? LinkSharing::kManyFirms : LinkSharing::kNone, poller),
       stream_(from_index, get_window_bytes(options.has_large_window), options.is_durable),
+      next_demand_time_(options.demands_syncs ? MonotonicTime{} : MonotonicTime::max()),
       messages_(kBytesPerPoll + link::kMaxRecordBytes),
       entries_(messages_.size() / protocol::kOrderHeaderSize) {}
 
@@ -56,7 +57,11 @@ void LogSource::send_request(link::Link& link, const Request& request) {
   link.flush();
 }
 
-void LogSource::query_progress(link::Link& link, MonotonicTime now) {
+void LogSource::send_periodic_requests(link::Link& link, MonotonicTime now) {
+  if (now >= next_demand_time_) {
+    next_demand_time_ = now + Duration(protocol::SyncDemand::kDuration) / 4;
+    send_request(link, protocol::SyncDemand{});
+  }
   if (first_index_ || now < next_progress_query_time_) return;
   next_progress_query_time_ = now + kProgressQueryInterval;
   send_request(link,
@@ -75,7 +80,7 @@ std::span<const Entry> LogSource::poll_entries(MonotonicTime now) {
   if (link == nullptr) return {};
   const bool is_closed = link->is_closed();
   has_unread_input_ = !first_index_ && read_messages(*link, now);
-  if (!is_closed) query_progress(*link, now);
+  if (!is_closed) send_periodic_requests(*link, now);
   if (is_closed && !has_unread_input_) {
     channel_.drop_link();
   } else if (first_index_) {

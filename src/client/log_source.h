@@ -25,6 +25,8 @@ class LogSource {
   struct Options {
     // See protocol::Subscribe.
     bool is_durable = false;
+    // See protocol::SyncDemand.
+    bool demands_syncs = false;
     bool has_large_window = false;
   };
 
@@ -69,7 +71,7 @@ class LogSource {
   void handle_message(const protocol::EngineLedgerAnswer& answer, MonotonicTime /*now*/) {
     ledger_answer_ = answer;
   }
-  void query_progress(link::Link& link, MonotonicTime now);
+  void send_periodic_requests(link::Link& link, MonotonicTime now);
   template <class Request>
   void send_request(link::Link& link, const Request& request);
 
@@ -79,6 +81,7 @@ class LogSource {
   std::optional<protocol::ProgressAnswer> progress_;
   std::optional<protocol::EngineLedgerAnswer> ledger_answer_;
   MonotonicTime next_progress_query_time_ = MonotonicTime::max();
+  MonotonicTime next_demand_time_;
   MonotonicTime subscription_time_{};
   MonotonicTime data_time_{};
   // When to subscribe again, unless valid data arrives first.

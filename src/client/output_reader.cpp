@@ -6,6 +6,7 @@
 
 #include "client/engine_channel.h"
 #include "client/resumption.h"
+#include "client/second_highest.h"
 #include "config/config_file.h"
 #include "config/key_file.h"
 #include "link/polling_loop.h"
@@ -31,9 +32,10 @@ class OutputReader::Implementation {
   explicit Implementation(const OutputReaderOptions& options)
       : config_(std::make_shared<config::LiveConfig>(
             config::load_cluster_config(options.cluster_directory))),
-        polling_loop_(poller_, {.mode = config_->get_config()->settings.idle_mode}) {
+        polling_loop_(poller_, {.mode = config_->get_config()->settings.idle_mode}),
+        max_index_(options.is_durable ? protocol::LogIndex{} : OutputStream::kNoIndexLimit) {
     for (const protocol::ReplicaId engine : protocol::kReplicaIds) {
-      channels_.emplace_back(config_, engine, streams_, poller_);
+      channels_.emplace_back(config_, engine, streams_, poller_, options.is_durable);
     }
   }
 
@@ -114,16 +116,36 @@ class OutputReader::Implementation {
       parts.push_back(fmt::format("engine-{} is {}", parts.size(),
                                   get_engine_state_name(channel.get_engine_state(pass_time_))));
     }
+    if (is_held_back_) {
+      parts.push_back(
+          fmt::format("two disks have the log only through index {}", get_value(max_index_)));
+    }
     return fmt::to_string(fmt::join(parts, ", "));
   }
 
  private:
-  void update_stall(MonotonicTime now) {
+  // Returns whether it has advanced.
+  bool update_watermark() {
+    const protocol::LogIndex index = client::get_second_highest(
+        std::array{channels_[0].get_durable_index(), channels_[1].get_durable_index(),
+                   channels_[2].get_durable_index()});
+    if (index <= max_index_) return false;
+    max_index_ = index;
+    if (std::exchange(is_held_back_, false)) {
+      streams_.visit_active_slots([this](OutputStreamTable::Slot& slot) {
+        if (slot.stream.is_held_back()) streams_.mark_changed(slot);
+      });
+    }
+    return true;
+  }
+
+  void update_stall(MonotonicTime now, bool waits_for_disk) {
     pass_time_ = now;
     const auto is_running = [now](const EngineChannel& channel) {
       return channel.get_engine_state(now) == protocol::EngineState::kRunning;
     };
-    if (streams_.get_stream_count() == 0 || std::ranges::count_if(channels_, is_running) >= 2) {
+    if (streams_.get_stream_count() == 0 ||
+        (std::ranges::count_if(channels_, is_running) >= 2 && !waits_for_disk)) {
       stall_time_ = MonotonicTime::max();
     } else {
       stall_time_ = std::min(stall_time_, now + kStallGracePeriod);
@@ -141,9 +163,10 @@ class OutputReader::Implementation {
     for (EngineChannel& channel : channels_) {
       work_count += channel.poll_channel(now, serving_count < 2);
     }
+    const bool has_watermark_advanced = update_watermark();
     for (OutputStreamTable::Slot* slot : streams_.get_changed_slots()) advance_stream(slot->stream);
     streams_.clear_changes();
-    update_stall(now);
+    update_stall(now, is_held_back_ && !has_watermark_advanced);
     for (EngineChannel& channel : channels_) channel.flush();
     return work_count;
   }
@@ -151,7 +174,8 @@ class OutputReader::Implementation {
   void advance_stream(OutputStream& stream) {
     const OutputStreamStatus status = stream.get_status();
     const std::optional<OutputDay> day = stream.get_day();
-    stream.accept_messages(messages_, false_counts_);
+    stream.accept_messages(messages_, false_counts_, max_index_);
+    is_held_back_ |= stream.is_held_back();
     has_status_changed_ |= stream.get_status() != status || stream.get_day() != day;
     for (EngineChannel& channel : channels_) channel.send_credit(stream);
   }
@@ -159,6 +183,10 @@ class OutputReader::Implementation {
   std::shared_ptr<config::LiveConfig> config_;
   link::Poller poller_;
   link::PollingLoop polling_loop_;
+  // In the durable mode, the watermark: the highest index that two engines' replicas have synced.
+  protocol::LogIndex max_index_;
+  // Whether a stream has had to wait for the present `max_index_`.
+  bool is_held_back_ = false;
   OutputStreamTable streams_;
   std::vector<EngineChannel> channels_;
   OutputStream::FalseCounts false_counts_;

@@ -64,7 +64,7 @@ bool OutputStream::handle_chunk(ReplicaId engine, const OutputChunk& chunk) {
   copy.expected_messages.compact_buffer();
   copy.is_refused = false;
   copy.last_sequence = chunk.last_sequence;
-  copy.current_day = chunk.current_day;
+  copy.current_day = {chunk.current_day, chunk.day_start_index};
   copy.end_sequence = chunk.first_sequence;
   copy.received_bytes += chunk.records.size();
   return visit_list<OutputRecord>(chunk.records, [&](const OutputRecord& record) {
@@ -84,18 +84,20 @@ void OutputStream::handle_refusal(ReplicaId engine) {
   copies_[engine].is_refused = true;
 }
 
-void OutputStream::accept_messages(std::vector<OutputMessage>& messages,
-                                   FalseCounts& false_counts) {
+void OutputStream::accept_messages(std::vector<OutputMessage>& messages, FalseCounts& false_counts,
+                                   LogIndex max_index) {
   for (const ReplicaId engine : kReplicaIds) {
     false_counts[engine] += std::exchange(copies_[engine].false_count, 0);
   }
+  is_held_back_ = false;
   if (has_ended()) return;
-  while (!is_paused_ && accept_message(messages, false_counts)) {
+  while (!is_paused_ && accept_message(messages, false_counts, max_index)) {
   }
-  update_status();
+  update_status(max_index);
 }
 
-bool OutputStream::accept_message(std::vector<OutputMessage>& messages, FalseCounts& false_counts) {
+bool OutputStream::accept_message(std::vector<OutputMessage>& messages, FalseCounts& false_counts,
+                                  LogIndex max_index) {
   PerReplica<std::optional<Message>> candidates;
   for (const ReplicaId engine : kReplicaIds) {
     const std::optional<Message> message = copies_[engine].messages.peek_message();
@@ -106,6 +108,8 @@ bool OutputStream::accept_message(std::vector<OutputMessage>& messages, FalseCou
   if (!is_first_agreed && !are_equal(second, third)) return false;
 
   const std::optional<Message>& agreed = is_first_agreed ? first : second;
+  is_held_back_ = agreed->record.index > max_index;
+  if (is_held_back_) return false;
   const bool has_three_copies = first && second && third;
   messages.push_back({handle_, firm_, next_sequence_++, get_value(agreed->record.index),
                       agreed->record.payload, agreed->day});
@@ -125,7 +129,7 @@ bool OutputStream::accept_message(std::vector<OutputMessage>& messages, FalseCou
   return true;
 }
 
-void OutputStream::update_status() {
+void OutputStream::update_status(LogIndex max_index) {
   const auto& [first, second, third] = copies_.values;
   last_sequence_ = std::max(last_sequence_,
                             get_second_highest(std::array{first.last_sequence, second.last_sequence,
@@ -149,9 +153,15 @@ void OutputStream::update_status() {
   }
   // A new day ends OutputReader::wait(), whose caller expects a stream that has opened.
   if (status_ == OutputStreamStatus::kOpening) return;
-  const std::optional<OutputDay> day = find_agreed_value(PerReplica<std::optional<OutputDay>>{
+  const auto agreed = find_agreed_value(PerReplica<decltype(Copy::current_day)>{
       {first.current_day, second.current_day, third.current_day}});
-  if (day && (!day_ || day->number > day_->number)) day_ = day;
+  if (!agreed) return;
+  const auto& [day, start_index] = *agreed;
+  if (start_index > max_index) {
+    is_held_back_ = true;
+  } else if (!day_ || day.number > day_->number) {
+    day_ = day;
+  }
 }
 
 std::optional<OutputCredit> OutputStream::take_credit(ReplicaId engine) {

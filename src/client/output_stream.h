@@ -13,6 +13,7 @@ namespace slotlog::client {
 class OutputStream {
  public:
   using FalseCounts = protocol::PerReplica<std::uint64_t>;
+  static constexpr protocol::LogIndex kNoIndexLimit{UINT64_MAX};
 
   OutputStream(OutputStreamHandle handle, const OutputStreamOptions& options)
       : handle_(handle), firm_(options.firm), next_sequence_(options.from_sequence) {}
@@ -27,8 +28,11 @@ class OutputStream {
   }
 
   // Appends the messages that two engines agree on, and updates the status. Their payloads are
-  // valid until the next handle_chunk().
-  void accept_messages(std::vector<OutputMessage>& messages, FalseCounts& false_counts);
+  // valid until the next handle_chunk(). Messages and days of entries above `max_index` wait.
+  void accept_messages(std::vector<OutputMessage>& messages, FalseCounts& false_counts,
+                       protocol::LogIndex max_index = kNoIndexLimit);
+  // Whether the last accept_messages() held back an agreed message or day for its `max_index`.
+  [[nodiscard]] bool is_held_back() const { return is_held_back_; }
   // Returns a request once a quarter of the window has been consumed.
   [[nodiscard]] std::optional<protocol::OutputCredit> take_credit(protocol::ReplicaId engine);
 
@@ -74,7 +78,8 @@ class OutputStream {
     // The engine sends nothing below this any more.
     std::uint64_t end_sequence = 0;
     std::optional<std::uint64_t> last_sequence;
-    std::optional<OutputDay> current_day;
+    // With its OutputChunk::day_start_index.
+    std::optional<std::pair<OutputDay, protocol::LogIndex>> current_day;
     // In bytes of OutputRecords.
     std::uint64_t received_bytes = 0;
     std::uint64_t consumed_bytes = 0;
@@ -84,13 +89,15 @@ class OutputStream {
     void compare_late_message(const Message& message);
   };
 
-  bool accept_message(std::vector<OutputMessage>& messages, FalseCounts& false_counts);
-  void update_status();
+  bool accept_message(std::vector<OutputMessage>& messages, FalseCounts& false_counts,
+                      protocol::LogIndex max_index);
+  void update_status(protocol::LogIndex max_index);
 
   OutputStreamHandle handle_;
   std::uint32_t firm_;
   OutputStreamStatus status_ = OutputStreamStatus::kOpening;
   bool is_paused_ = false;
+  bool is_held_back_ = false;
   std::uint64_t next_sequence_;
   std::optional<std::uint64_t> last_sequence_;
   std::optional<OutputDay> day_;

@@ -17,9 +17,13 @@ using client::LogFollower;
 using client::LogSource;
 using Clock = std::chrono::steady_clock;
 
+bool reads_quorum(const SubscriberOptions& options) {
+  return options.requires_two_replicas || options.is_durable;
+}
+
 config::ClusterConfig load_config(const SubscriberOptions& options) {
   const config::ClusterConfig config = config::load_cluster_config(options.cluster_directory);
-  return options.requires_two_replicas ? client::choose_quorum_transport(config) : config;
+  return reads_quorum(options) ? client::choose_quorum_transport(config) : config;
 }
 
 std::unique_ptr<LogFollower> create_follower(const config::ClusterConfig& config,
@@ -34,9 +38,10 @@ std::unique_ptr<LogFollower> create_follower(const config::ClusterConfig& config
   config::check_identity(config, {link::Role::kReplica, options.replica});
   const link::Credentials credentials = config::load_credentials(config, identity);
   const auto create_source = [&](protocol::ReplicaId replica) {
-    return LogSource(config, credentials, replica, options.from_index, poller, {});
+    return LogSource(config, credentials, replica, options.from_index, poller,
+                     {.is_durable = options.is_durable, .demands_syncs = options.is_durable});
   };
-  if (!options.requires_two_replicas) {
+  if (!reads_quorum(options)) {
     return std::make_unique<client::TrustingFollower>(
         create_source(static_cast<protocol::ReplicaId>(options.replica)));
   }
@@ -55,6 +60,7 @@ Subscription::Subscription(const SubscriberOptions& options, const link::PeerIde
 Subscription::Subscription(const config::ClusterConfig& config, const SubscriberOptions& options,
                            const link::PeerIdentity& identity)
     : cluster_generation_(config.generation),
+      is_engine_(identity.role == link::Role::kEngine),
       polling_loop_(poller_, {.mode = config.settings.idle_mode}),
       follower_(create_follower(config, options, identity, poller_)) {}
 
@@ -65,11 +71,14 @@ std::span<const Entry> Subscription::poll_entries(MonotonicTime now) {
 
 std::span<const Entry> Subscription::wait_for_entries(Duration timeout) {
   const std::optional<std::uint64_t> committed_index = follower_->get_committed_index();
+  const LogStream& first_stream = follower_->get_sources().front().get_stream();
+  const auto durable_index = first_stream.get_durable_index();
   std::span<const Entry> entries;
   const auto run_pass = [&]() -> link::PassResult {
     const MonotonicTime now = Clock::now();
     entries = poll_entries(now);
-    if (!entries.empty() || follower_->get_committed_index() != committed_index) {
+    if (!entries.empty() || follower_->get_committed_index() != committed_index ||
+        (is_engine_ && first_stream.get_durable_index() != durable_index)) {
       return {.time = now, .has_event = true};
     }
     const MonotonicTime timer = follower_->get_next_deadline(now);

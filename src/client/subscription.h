@@ -12,6 +12,7 @@ class Subscription {
   Subscription(const SubscriberOptions& options, const link::PeerIdentity& identity);
 
   std::span<const Entry> poll_entries(MonotonicTime now);
+  // For an engine, it also returns when the replica reports another durable index.
   std::span<const Entry> wait_for_entries(Duration timeout);
 
   [[nodiscard]] const LogFollower& get_follower() const { return *follower_; }
@@ -22,6 +23,7 @@ class Subscription {
                const link::PeerIdentity& identity);
 
   std::uint64_t cluster_generation_;
+  bool is_engine_;
   link::Poller poller_;
   link::PollingLoop polling_loop_;
   std::unique_ptr<LogFollower> follower_;

@@ -21,15 +21,15 @@ static_assert(ring::get_record_footprint(2 * (kFullRecordBytes + kMaxOutputChunk
 
 }  // namespace
 
-std::size_t FirmLink::run_pass(MonotonicTime now, MonotonicTime key_time, EngineState state,
-                               ring::ReadBuffer& read_buffer) {
+std::size_t FirmLink::run_pass(MonotonicTime now, MonotonicTime key_time,
+                               const OutputHeartbeat& heartbeat, ring::ReadBuffer& read_buffer) {
   // During the replay after a start, keys are valid that later entries make void.
   std::size_t request_count = 0;
   if (key_time != MonotonicTime{}) {
     request_count = read_requests(now, read_buffer);
     request_count += open_queued_streams(now);
   }
-  return request_count + send_responses(now, key_time, state);
+  return request_count + send_responses(now, key_time, heartbeat);
 }
 
 void FirmLink::check_keys() {
@@ -105,6 +105,7 @@ void FirmLink::refuse_message() {
 
 void FirmLink::handle_request(const OpenOutput& request, MonotonicTime now) {
   if (request.from_sequence == 0) return refuse_message();
+  is_durable_ |= request.is_durable;
   const std::uint32_t firm = get_value(request.firm);
   if (!open_queues_.contains(firm)) {
     if (gate_->has_budget(firm, now)) return open_stream(request, now);
@@ -175,7 +176,8 @@ void FirmLink::append_response(const Response& response) {
 }
 
 // A heartbeat is not work: it must not keep an idle thread spinning.
-std::size_t FirmLink::send_responses(MonotonicTime now, MonotonicTime key_time, EngineState state) {
+std::size_t FirmLink::send_responses(MonotonicTime now, MonotonicTime key_time,
+                                     const OutputHeartbeat& heartbeat) {
   if (sent_bytes_ > consumed_bytes_ + kMaxUnreadRingBytes) return 0;
   record_.clear();
   for (std::size_t count = streams_.size(); count > 0 && record_.size() < kFullRecordBytes;
@@ -193,9 +195,12 @@ std::size_t FirmLink::send_responses(MonotonicTime now, MonotonicTime key_time, 
     }
   }
   const std::size_t work_count = record_.empty() ? 0 : 1;
-  if (std::exchange(sent_state_, state) != state || now >= heartbeat_time_) {
+  const bool releases_output =
+      sent_heartbeat_.durable_index < std::min(awaited_index_, heartbeat.durable_index);
+  if (releases_output || sent_heartbeat_.state != heartbeat.state || now >= heartbeat_time_) {
     heartbeat_time_ = now + kHeartbeatInterval;
-    append_response(OutputHeartbeat{state});
+    sent_heartbeat_ = heartbeat;
+    append_response(heartbeat);
   }
   if (record_.empty()) return 0;
   link_->send(record_);
@@ -221,6 +226,14 @@ void FirmLink::append_chunk(Stream& stream) {
   if (cursor.next_sequence == stream.sent_sequence && !needs_report) return;
   stream.sent_last_sequence = last_sequence;
   chunk.stream_id = stream.id;
+  const std::vector<std::uint64_t>& close_indexes = history_->get_days().close_indexes;
+  if (!close_indexes.empty()) chunk.day_start_index = LogIndex{close_indexes.back()};
+  if (is_durable_) {
+    awaited_index_ = std::max(awaited_index_, chunk.day_start_index);
+    visit_list<OutputRecord>(chunk.records, [this](const OutputRecord& record) {
+      awaited_index_ = std::max(awaited_index_, record.index);
+    });
+  }
   append_response(chunk);
   stream.sent_bytes += chunk.records.size();
   stream.sent_sequence = cursor.next_sequence;

@@ -27,14 +27,15 @@ class FirmLink {
 
   // Reads a few requests and sends at most one ring record. Returns the work count. `key_time` is
   // Progress::get_caught_up_time().
-  std::size_t run_pass(MonotonicTime now, MonotonicTime key_time, protocol::EngineState state,
-                       ring::ReadBuffer& read_buffer);
+  std::size_t run_pass(MonotonicTime now, MonotonicTime key_time,
+                       const protocol::OutputHeartbeat& heartbeat, ring::ReadBuffer& read_buffer);
   // Ends each stream whose firm has been revoked or has a new key, and the link if it has no valid
   // key left. Admits each deferred stream whose key has become valid.
   void check_keys();
   // A link that lost a request or carried an invalid one is closed too, and its reader redials.
   [[nodiscard]] bool has_ended() const { return is_broken_ || link_->is_closed(); }
   [[nodiscard]] bool has_skipped_gap() const;
+  [[nodiscard]] bool is_durable() const { return is_durable_; }
 
  private:
   struct Stream {
@@ -72,7 +73,7 @@ class FirmLink {
   void handle_request(const protocol::RingCredit& credit, MonotonicTime now);
   [[nodiscard]] std::vector<Stream>::iterator find_stream(std::uint64_t id);
   std::size_t send_responses(MonotonicTime now, MonotonicTime key_time,
-                             protocol::EngineState state);
+                             const protocol::OutputHeartbeat& heartbeat);
   void admit_deferred_request(Stream& stream, MonotonicTime now);
   void append_chunk(Stream& stream);
   template <class Response>
@@ -89,7 +90,10 @@ class FirmLink {
   crypto::PublicKey owner_key_;
   StreamGate::LinkUsage usage_;
   bool is_broken_ = false;
-  protocol::EngineState sent_state_ = protocol::EngineState::kUnreachable;
+  bool is_durable_ = false;
+  // The reader of a durable link holds back chunks until the durable index has reached this.
+  protocol::LogIndex awaited_index_{};
+  protocol::OutputHeartbeat sent_heartbeat_;
   MonotonicTime heartbeat_time_{};
   // In order of id.
   std::vector<Stream> streams_;

@@ -49,7 +49,9 @@ OutputService::OutputService(Context& context, PeerLinkHandler on_peer_link)
       gate_(context),
       listener_(context.get_credentials(), make_listener_options(context, poller_)),
       thread_("engine-output", poller_, context.config.settings.idle_mode, kMaxSleep,
-              std::bind_front(&OutputService::run_pass, this)) {}
+              std::bind_front(&OutputService::run_pass, this)) {
+  context.progress.set_durable_listener([this] { poller_.wake(); });
+}
 
 void OutputService::push_command(OutputCommand command) {
   commands_.push_value(std::move(command));
@@ -74,8 +76,13 @@ std::size_t OutputService::run_pass(MonotonicTime now) {
   // It precedes the check of the keys, so that they are at least as recent.
   const MonotonicTime key_time = context_->progress.get_caught_up_time();
   work_count += update_links();
-  const protocol::EngineState state = context_->progress.get_state(now);
-  for (FirmLink& link : links_) work_count += link.run_pass(now, key_time, state, read_buffer_);
+  Progress& progress = context_->progress;
+  const bool has_durable_readers = std::ranges::any_of(links_, &FirmLink::is_durable);
+  if (has_durable_readers != progress.has_durable_readers())
+    progress.set_durable_readers(has_durable_readers);
+  const protocol::OutputHeartbeat heartbeat{
+      progress.get_state(now), progress.get_durable_index().value_or(protocol::LogIndex{})};
+  for (FirmLink& link : links_) work_count += link.run_pass(now, key_time, heartbeat, read_buffer_);
   return work_count;
 }
 

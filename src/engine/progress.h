@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -28,9 +29,16 @@ class Progress {
   // From the applying thread: it has applied all that the cluster had committed at `time`.
   void set_caught_up_time(MonotonicTime time) { caught_up_time_.store(time); }
   void set_durable_index(protocol::LogIndex index) {
-    const std::lock_guard lock(mutex_);
-    durable_index_ = index;
+    if (durable_index_.load() == index) return;
+    durable_index_.store(index);
+    if (has_durable_readers()) on_durable_index_();
   }
+  // From the output thread. `listener` is set before the first entry is applied.
+  void set_durable_listener(std::function<void()> listener) {
+    on_durable_index_ = std::move(listener);
+  }
+  void set_durable_readers(bool has_readers) { has_durable_readers_.store(has_readers); }
+  [[nodiscard]] bool has_durable_readers() const { return has_durable_readers_.load(); }
   void set_marks(std::vector<protocol::OutputMark> marks) {
     const std::lock_guard lock(mutex_);
     marks_ = std::move(marks);
@@ -66,8 +74,8 @@ class Progress {
   [[nodiscard]] MonotonicTime get_caught_up_time() const { return caught_up_time_.load(); }
   // Of the engine's replica; nothing before its first report.
   [[nodiscard]] std::optional<protocol::LogIndex> get_durable_index() const {
-    const std::lock_guard lock(mutex_);
-    return durable_index_;
+    const protocol::LogIndex index = durable_index_.load();
+    return index == kUnknownIndex ? std::nullopt : std::optional(index);
   }
   [[nodiscard]] std::uint8_t get_peer_count() const { return peer_count_.load(); }
   [[nodiscard]] protocol::EngineState get_state(MonotonicTime now) const {
@@ -79,12 +87,16 @@ class Progress {
   }
 
  private:
+  static constexpr protocol::LogIndex kUnknownIndex{UINT64_MAX};
+
+  std::atomic<protocol::LogIndex> durable_index_ = kUnknownIndex;
+  std::atomic<bool> has_durable_readers_ = false;
+  std::function<void()> on_durable_index_;
   std::atomic<MonotonicTime> caught_up_time_{};
   std::atomic<std::uint8_t> peer_count_ = 0;
   std::atomic<bool> is_diverged_ = false;
   mutable std::mutex mutex_;
   std::vector<protocol::OutputMark> marks_;
-  std::optional<protocol::LogIndex> durable_index_;
   std::optional<protocol::LogIndex> last_legacy_index_;
   PeerBoundaries peer_boundaries_;
 };

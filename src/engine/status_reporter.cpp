@@ -35,6 +35,7 @@ void StatusReporter::report_progress(MonotonicTime now) {
   if (const auto index = progress.get_last_legacy_index())
     feed_->send_request(LegacyBoundary{*index});
   send_refusals();
+  if (progress.has_durable_readers()) feed_->send_request(SyncDemand{});
   send_report(state, peer_count, {});
   feed_->send_request(ProgressQuery{static_cast<std::uint64_t>(now.time_since_epoch().count())});
 }

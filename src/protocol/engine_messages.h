@@ -39,6 +39,8 @@ struct OpenOutput {
   FirmId firm{};
   std::uint64_t from_sequence = 1;
   crypto::Signature signature{};
+  // The reader waits for OutputHeartbeat::durable_index.
+  bool is_durable = false;
 };
 
 // The reader has disposed of `consumed_bytes` of the stream's records, and needs none below
@@ -71,6 +73,8 @@ struct OutputChunk {
   // The trading day of the records.
   std::uint32_t day = 1;
   OutputDay current_day;
+  // The close that began `current_day`; 0 on day 1.
+  LogIndex day_start_index{};
 };
 
 // Ends a stream: the signature is not the firm's, or the firm has too many streams.
@@ -78,9 +82,12 @@ struct OutputRefusal {
   std::uint64_t stream_id = 0;
 };
 
-// Sent periodically, and when `state` changes.
+// Sent periodically, when `state` changes, and when `durable_index` passes more of what the link's
+// durable streams have sent.
 struct OutputHeartbeat {
   EngineState state = EngineState::kUnreachable;
+  // The last entry on the disk of the engine's replica.
+  LogIndex durable_index{};
 };
 
 // A ring record is a list of these, each as a ByteSpan.

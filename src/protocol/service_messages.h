@@ -105,9 +105,15 @@ struct RecordSubmission {
   ByteSpan record;
 };
 
+// From a durable subscriber, or an engine with durable readers. For kDuration, the replica syncs
+// its segments more often.
+struct SyncDemand {
+  static constexpr std::chrono::seconds kDuration{1};
+};
+
 using SubscriberRequest =
     std::variant<Subscribe, Credit, ExtractQuery, TimerDue, EngineReport, ProgressQuery,
-                 LegacyBoundary, EngineRefusals, EngineLedgerQuery, RecordSubmission>;
+                 LegacyBoundary, EngineRefusals, EngineLedgerQuery, RecordSubmission, SyncDemand>;
 
 // Whole batch records, at most kMaxBatchRecordSize bytes. Sent without records at the start of a
 // stream, periodically while it is idle, and to an engine when the disk has more of its entries.

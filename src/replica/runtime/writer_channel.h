@@ -25,11 +25,18 @@ class WriterChannel {
   // While true, the next commit wakes the writer stage.
   [[nodiscard]] bool is_idle() const { return state_.load() == State::kIdle; }
 
+  // Delivery stage: readers wait for the disk until `time`.
+  void demand_syncs_until(MonotonicTime time) { demand_end_time_.store(time); }
+  [[nodiscard]] bool has_sync_demand(MonotonicTime now) const {
+    return now < demand_end_time_.load();
+  }
+
  private:
   enum class State : std::uint8_t { kActive, kPolled, kIdle };
 
   link::Poller* poller_;
   std::atomic<State> state_ = State::kActive;
+  std::atomic<MonotonicTime> demand_end_time_{};
 };
 
 }  // namespace slotlog::replica

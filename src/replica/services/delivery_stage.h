@@ -12,13 +12,10 @@ namespace slotlog::replica {
 class DeliveryStage final : public Stage {
  public:
   // The references must outlive this object.
-  DeliveryStage(const storage::ReplicaStorage& storage, DeliveryChannel& channel,
-                const SharedRegistry& registry, const CatchUpMonitor& catch_up,
+  DeliveryStage(const storage::ReplicaStorage& storage, Channels& channels,
                 const SharedStatus& status, ExtractSigner& extract_signer, EngineMonitor& engine)
       : storage_(&storage),
-        channel_(&channel),
-        registry_(&registry),
-        catch_up_(&catch_up),
+        channels_(&channels),
         status_(&status),
         extract_signer_(&extract_signer),
         engine_(&engine) {}
@@ -32,9 +29,7 @@ class DeliveryStage final : public Stage {
   std::size_t update_subscribers();
 
   const storage::ReplicaStorage* storage_;
-  DeliveryChannel* channel_;
-  const SharedRegistry* registry_;
-  const CatchUpMonitor* catch_up_;
+  Channels* channels_;
   const SharedStatus* status_;
   ExtractSigner* extract_signer_;
   EngineMonitor* engine_;

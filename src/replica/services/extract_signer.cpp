@@ -12,7 +12,7 @@ using namespace protocol;
 
 namespace {
 
-// While the next batch is not committed, or awaits its repair.
+// While the range is not on the disk, or the next batch awaits its repair.
 constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
 constexpr int kNiceValue = 10;
 
@@ -61,8 +61,10 @@ ExtractAnswer ExtractSigner::scan_log(Scan& scan, const ExtractQuery& query) try
   while (MonotonicTime::clock::now() < scan.expiry_time.load()) {
     if (!batch_number) batch_number = reader->find_batch_number(scan.next_index);
     ByteSpan records;
-    if (batch_number)
+    // A signature states that this disk has the range, so no recovery can make the extract void.
+    if (batch_number && storage_->get_durable_index() >= query.last_index) {
       records = reader->read_batches(*batch_number, UINT64_MAX, kMaxBatchRecordSize);
+    }
     if (records.empty()) {
       const LogIndex first_index = reader->get_first_index();
       if (scan.next_index < first_index) return {ExtractState::kTrimmed, first_index, {query}};

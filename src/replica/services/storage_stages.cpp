@@ -5,6 +5,9 @@ namespace {
 
 constexpr std::size_t kBatchesPerPass = 4096;
 constexpr std::size_t kRequestsPerPass = 8;
+// While readers wait for the disk, a sync starts every 1 ms, or as soon as the last one has ended.
+// Each sync pads the log to 4 KiB, so this bounds the padding to 4 MB/s.
+constexpr int kDemandedSyncSpeedup = 5;
 constexpr Duration kBusyPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kIdlePollInterval = consensus::Checkpointer::kResendInterval;
 
@@ -39,6 +42,8 @@ std::size_t WriterStage::run_pass(MonotonicTime now) {
   is_idle_ = delay != Duration::zero() && channel_->is_idle();
   next_poll_time_ =
       std::chrono::steady_clock::now() + (is_idle_ ? std::max(delay, kIdlePollInterval) : delay);
+  if (!is_idle_ && channel_->has_sync_demand(now))
+    next_poll_time_ = now + delay / kDemandedSyncSpeedup;
   return delay == Duration::zero() ? 1 : 0;
 }
 

@@ -19,12 +19,13 @@ class SubscriberStream {
  public:
   SubscriberStream(LinkLease link, StreamReader reader, const SharedRegistry& registry,
                    const CatchUpMonitor& catch_up, const SharedStatus& status,
-                   ExtractSigner& extract_signer, EngineMonitor& engine)
+                   WriterChannel& writer, ExtractSigner& extract_signer, EngineMonitor& engine)
       : link_(std::move(link)),
         reader_(std::move(reader)),
         registry_(&registry),
         catch_up_(&catch_up),
         status_(&status),
+        writer_(&writer),
         extract_signer_(&extract_signer),
         engine_(&engine) {}
 
@@ -57,6 +58,9 @@ class SubscriberStream {
   void handle_request(const protocol::Credit& credit);
   void handle_request(const protocol::ExtractQuery& query);
   void handle_request(const protocol::ProgressQuery& query);
+  void handle_request(const protocol::SyncDemand& /*demand*/) {
+    writer_->demand_syncs_until(MonotonicTime::clock::now() + protocol::SyncDemand::kDuration);
+  }
   void handle_request(const protocol::TimerDue& request) {
     engine_->handle_request(get_peer(), request);
   }
@@ -96,6 +100,7 @@ class SubscriberStream {
   RegistryPointer checked_registry_;
   const CatchUpMonitor* catch_up_;
   const SharedStatus* status_;
+  WriterChannel* writer_;
   MonotonicTime open_time_ = MonotonicTime::clock::now();
   // The cluster had committed nothing above it at `open_time_`.
   std::optional<protocol::LogIndex> confirmed_index_;
