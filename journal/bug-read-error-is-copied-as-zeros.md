@@ -8,7 +8,5 @@
 - **Fix:** A failed page counts as damage only while its neighbors are readable. Otherwise the copy fails, unless the
   original stays in use. Requiring any readable page was not enough, because the page cache can supply one. An import
   fails after any read error, and can be repeated. A larger permanent defect now needs the operator.
-- **Open:** One page that fails only during an export counts as damage. The export sees the same errors as for a bad
-  sector, which it must pass. It warns, and the host keeps its files. A case of
-  `test_page_that_is_unreadable_only_during_an_export` is expected to fail.
+- **Later:** One page that fails only during an export still counted as damage. The excerpt is now marked; see `archive-manifest.md`.
 - **Test:** `test_read_outage_fails_a_copy_for_a_recovery`.

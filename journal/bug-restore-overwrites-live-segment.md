@@ -5,8 +5,8 @@
 - **Cause:** The copy had the name of the live segment, and `cp` overwrote it while no slotlog process ran.
 - **Fix:** Every segment is archived under a unique name, and a start prefers the whole file. The link with that name is
   now in `segments/`, because it cannot cross volumes. Files that 0.3.0 archived keep their names, and need `cp -n`.
-- **Test:** `test_restoring_an_interrupted_copy_keeps_the_live_segment` in `tests/cluster/test_archive_chain.py`. Its
-  case with `cp -f` and a name of 0.3.0 is expected to fail.
+- **Test:** `test_restoring_an_interrupted_copy_keeps_the_live_segment` in `tests/cluster/test_archive_chain.py`.
+- **Later:** `slotlog restore` replaced the copy by hand; see `archive-manifest.md`.
 
 No slotlog process runs during the copy, so only the files themselves could resist it. Four protections were tried with GNU `cp`
 on a plain file. The table shows whether its contents survived under any name:

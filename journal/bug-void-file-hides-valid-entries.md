@@ -6,6 +6,5 @@
 - **Cause:** Only a link to the next file showed where a file's valid entries end.
 - **Fix:** Without a link, the first void index in `cluster.toml` shows it. Readers return the entries before it, and
   fail at the gap. A restore keeps them in a segment before the log's start.
-- **Limit:** The file is still left out, and kept as `.void` by a restore, if it is damaged at its end or at that index, or if another
-  file of the log starts within its valid entries. `tail` without `DIR` knows no void index, and starts after it.
+- **Later:** A damaged or overlapped file was still left out. `archive-manifest.md` has the fix that replaced this one.
 - **Test:** `test_valid_entries_of_an_unlinked_void_file_stay_readable` in `tests/cluster/test_archive_chain.py`.

@@ -11,7 +11,9 @@
 #include "base/whole_file.h"
 #include "config/config_file.h"
 #include "config/layout.h"
+#include "config/storage_options.h"
 #include "storage/offline/firm_capacity.h"
+#include "storage/offline/log_excerpt.h"
 
 namespace slotlog::admin {
 namespace {
@@ -47,6 +49,19 @@ std::string find_uncollected_directory(const config::ClusterConfig& config,
             ? ". If --import refused on another host, use that host's cluster.toml here. "
               "Otherwise, if the replica never started anywhere, name the log to keep with --source"
             : "");
+  }
+  return {};
+}
+
+// An unread page looks like damage, but may hold entries that the plan would give up.
+std::string find_unread_pages(const config::ClusterConfig& config) {
+  for (const storage::Options& options : config::make_storage_options(config).values) {
+    if (!exists(storage::get_unread_pages_path(options.data_directory))) continue;
+    return fmt::format(
+        "the export of replica-{} could not read some pages, so it is unknown whether that replica "
+        "has more entries; export again, to a new directory. If the read error persists, add "
+        "--truncate-at-damage to count those pages as damaged",
+        get_value(options.owner.replica));
   }
   return {};
 }
@@ -212,6 +227,9 @@ std::string ClusterRecovery::find_problem() const {
         "the log of replica-{} starts after another ends, and no signed checkpoint proves it; copy "
         "the replicas' directories in full, or name the log to keep with --source",
         get_value(plan.source));
+  }
+  if ((plan.missing_batch_number || !plan.is_lossless) && !options_.truncates_at_damage) {
+    if (std::string problem = find_unread_pages(config_); !problem.empty()) return problem;
   }
   if (plan.missing_batch_number && !plan.is_truncated) {
     return fmt::format("batch {} is damaged on every replica; restore its segment from a backup{}",

@@ -1,5 +1,7 @@
 #include "audit/batch_quorum.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "client/quorum_follower.h"
@@ -94,6 +96,15 @@ MonotonicTime BatchQuorum::get_next_deadline(MonotonicTime now) const {
 
 std::optional<std::uint64_t> BatchQuorum::get_committed_index() const {
   return client::get_second_highest(client::list_committed_indexes(sources_));
+}
+
+std::string BatchQuorum::describe_connect_failures() const {
+  std::vector<std::string> messages;
+  for (const client::LogSource& source : sources_) {
+    const auto failure = source.get_channel().get_connect_failure();
+    if (failure) messages.push_back(client::describe_failure(*failure));
+  }
+  return fmt::to_string(fmt::join(messages, "; "));
 }
 
 std::size_t BatchQuorum::count_connected_replicas() const {

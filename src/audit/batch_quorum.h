@@ -25,6 +25,8 @@ class BatchQuorum {
   // What each replica can show of the cluster's commits.
   [[nodiscard]] CommitReports list_confirmed_reports() const;
   [[nodiscard]] std::size_t count_connected_replicas() const;
+  // Why replicas are not connected; empty if no attempt has failed.
+  [[nodiscard]] std::string describe_connect_failures() const;
 
  private:
   void discard_old_batches(std::size_t replica);

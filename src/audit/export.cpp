@@ -146,9 +146,8 @@ ExtractProof export_from_replicas(const config::ClusterConfig& config,
 ExtractProof export_from_archive(const config::ClusterConfig& config, const ExportOptions& options,
                                  const std::filesystem::path& archive_path) {
   const auto keys = load_replica_keys(config);
-  storage::Archive archive(archive_path);
+  storage::Archive archive(archive_path, config::list_first_void_indexes(config));
   config::check_archive(config, archive.get_cluster(), archive.get_tip(), archive_path);
-  archive.set_first_void_indexes(config::list_first_void_indexes(config));
   ExtractWriter writer(options.output_path);
   const auto history = open_archive_history(archive);
   ExtractProof proof{config.get_cluster_id(), find_range(*history, options)};

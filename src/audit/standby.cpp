@@ -22,8 +22,17 @@ using Clock = std::chrono::steady_clock;
 // Each write is synced, and padded to 4 KiB.
 constexpr Duration kWriteInterval = std::chrono::milliseconds(5);
 constexpr Duration kReportInterval = std::chrono::milliseconds(100);
+constexpr Duration kWarningInterval = std::chrono::seconds(10);
 // Beyond this, the records wait on the replicas.
 constexpr std::size_t kMaxPendingBytes = std::size_t{16} << 20;
+
+storage::Options make_copy_options(const config::ClusterConfig& config,
+                                   const std::filesystem::path& directory) {
+  storage::Options options = config::make_storage_options(config, ReplicaId{0});
+  options.data_directory = directory;
+  options.report_event = [](std::string_view text) { spdlog::warn("{}", text); };
+  return options;
+}
 
 // Changes nothing in a directory that is not a copy of this cluster's log.
 File lock_output_directory(const config::ClusterConfig& config,
@@ -44,17 +53,12 @@ File lock_output_directory(const config::ClusterConfig& config,
                              : std::vector<storage::ArchivedSegment>();
   if (list.size() > 1 || (!list.empty() && file_size(list[0].path) >= storage::kBlockAlignment)) {
     const storage::Archive archive(directory);
+    archive.check_cluster_name(config.cluster_id);
+    // A copy that cannot be continued still learns which of its entries are void.
+    storage::write_copy_manifest(make_copy_options(config, directory), {});
     config::check_archive(config, archive.get_cluster(), archive.get_tip(), directory);
   }
   return lock;
-}
-
-storage::Options make_copy_options(const config::ClusterConfig& config,
-                                   const std::filesystem::path& directory) {
-  storage::Options options = config::make_storage_options(config, ReplicaId{0});
-  options.data_directory = directory;
-  options.report_event = [](std::string_view text) { spdlog::warn("{}", text); };
-  return options;
 }
 
 // Receives on the caller's thread, while another one verifies and writes what came before.
@@ -91,6 +95,7 @@ class Standby {
     finish_write();
     start_write(Clock::now());
     finish_write();
+    copy_.update_manifest();
     report_status(Clock::now());
   }
 
@@ -168,7 +173,16 @@ class Standby {
         std::max(Duration::zero(), now - progress_.get_complete_time().value_or(tip_time_));
     status_.committed_index = std::max(status_.committed_index, status_.durable_index);
     options_->report_status(status_);
+    report_connect_failures(now);
     report_time_ = now + kReportInterval;
+  }
+
+  void report_connect_failures(MonotonicTime now) {
+    if (now < warning_time_) return;
+    const std::string failures = quorum_->describe_connect_failures();
+    if (failures.empty()) return;
+    spdlog::warn("connected to {} of 3 replicas: {}", status_.connected_replica_count, failures);
+    warning_time_ = now + kWarningInterval;
   }
 
   const config::ClusterConfig* config_;
@@ -188,6 +202,7 @@ class Standby {
   MonotonicTime tip_time_ = Clock::now();
   MonotonicTime report_time_;
   MonotonicTime write_time_;
+  MonotonicTime warning_time_;
 
   // These two belong to the writing thread while `write_` is valid.
   storage::LogCopy copy_;

@@ -60,6 +60,8 @@ class TailCommand final : public Command {
         .add_option("--timeout", timeout_,
                     "Without --follow, fail if the replica sends nothing for this long")
         .set_range(0.001, 1e6);
+    parser.add_flag("--include-void", includes_void_,
+                    "With --archive, also print last entries that a recovery replaced");
     parser.set_footer("Example: slotlog tail demo --replica 0 --follow");
   }
 
@@ -69,6 +71,7 @@ class TailCommand final : public Command {
       print_archive();
       return ExitCode::kSuccess;
     }
+    if (includes_void_) throw InputError("--include-void requires --archive");
     if (options_.cluster_directory.empty()) throw InputError("DIR is required");
     if (!replica_ && !options_.requires_two_replicas) {
       throw InputError("--replica is required, unless --quorum or --archive is given");
@@ -110,16 +113,36 @@ class TailCommand final : public Command {
     return history.find_first_index(*range_.since_ns, from_index_.value_or(1));
   }
 
+  static void report_archive_limits(const storage::Archive& archive, bool has_config) {
+    const storage::ArchiveManifest& manifest = archive.get_manifest();
+    const std::string path = archive.get_directory();
+    if (!has_config && (manifest.parts.empty() || !manifest.damaged_paths.empty())) {
+      spdlog::warn(
+          "{} has no undamaged manifest, so it is unknown whether a recovery replaced any of its "
+          "entries; give DIR to check that",
+          path);
+    }
+    const storage::ArchivedRange listed = archive.find_listed_range();
+    if (!listed.is_empty() && listed.first < archive.get_start().next_index) {
+      spdlog::warn("{} lacks the indexes {} to {}, which its manifest lists", path,
+                   get_value(listed.first), get_value(get_last_index(archive.get_start())));
+    }
+  }
+
   void print_archive() {
     if (from_index_ == 0) throw InputError("--from is 0, but the log starts at index 1");
     const std::filesystem::path replica_path =
         *archive_path_ / fmt::format("replica-{}", replica_.value_or(0));
-    storage::Archive archive(replica_ && exists(replica_path) ? replica_path : *archive_path_);
+    std::optional<config::ClusterConfig> config;
     if (!options_.cluster_directory.empty()) {
-      const config::ClusterConfig config = config::load_cluster_config(options_.cluster_directory);
-      archive.check_cluster_name(config.cluster_id);
-      archive.set_first_void_indexes(config::list_first_void_indexes(config));
+      config = config::load_cluster_config(options_.cluster_directory);
     }
+    storage::Archive archive(
+        replica_ && exists(replica_path) ? replica_path : *archive_path_,
+        config ? config::list_first_void_indexes(*config) : storage::FirstVoidIndexes{});
+    if (config) archive.check_cluster_name(config->cluster_id);
+    report_archive_limits(archive, config.has_value());
+    if (includes_void_) archive.include_void_entries();
     const auto history = audit::open_archive_history(archive);
     try {
       history->visit_entries(find_first_index(*history), [this](std::span<const Entry> entries) {
@@ -205,6 +228,7 @@ class TailCommand final : public Command {
   std::optional<std::filesystem::path> archive_path_;
   bool has_printed_ = false;
   bool follows_ = false;
+  bool includes_void_ = false;
   bool prints_json_ = false;
   Duration timeout_ = std::chrono::seconds(10);
   MonotonicTime progress_time_;

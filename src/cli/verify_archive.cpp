@@ -28,14 +28,33 @@ Json compare_with_replicas(storage::Archive& archive, const config::ClusterConfi
   return comparisons;
 }
 
-// The highest index for which the archive_command of a replica in `config` has succeeded.
-std::uint64_t read_archived_index(const config::ClusterConfig& config) {
-  protocol::LogIndex index{};
-  for (const storage::Options& options : config::make_storage_options(config).values) {
+// By replica, the highest index for which its archive_command has succeeded.
+protocol::PerReplica<protocol::LogIndex> read_archived_indexes(
+    const std::optional<config::ClusterConfig>& config) {
+  protocol::PerReplica<protocol::LogIndex> indexes{};
+  if (!config) return indexes;
+  for (const storage::Options& options : config::make_storage_options(*config).values) {
     const storage::ArchiveRecord record(options, protocol::LogIndex{1});
-    index = std::max(index, record.find_last_range(protocol::LogIndex{UINT64_MAX}).last);
+    indexes[options.owner.replica] = record.find_last_range(protocol::LogIndex{UINT64_MAX}).last;
   }
-  return get_value(index);
+  return indexes;
+}
+
+// Null if the archive has no manifest.
+Json describe_manifest(const storage::Archive& archive) {
+  const std::vector<storage::ManifestPart>& parts = archive.get_manifest().parts;
+  if (parts.empty()) return nullptr;
+  std::size_t file_count = 0;
+  for (const storage::ManifestPart& part : parts) file_count += part.files.size();
+  Json void_indexes = Json::array();
+  for (const auto& [generation, index] : parts.back().first_void_indexes) {
+    if (generation == parts.back().writer.cluster.generation) continue;
+    void_indexes.push_back({{"generation", generation}, {"first_void_index", get_value(index)}});
+  }
+  return {{"cluster", encode_hex(parts.back().writer.cluster.name)},
+          {"generation", parts.back().writer.cluster.generation},
+          {"void_ranges", void_indexes},
+          {"file_count", file_count}};
 }
 
 void print_text(const Json& report) {
@@ -55,7 +74,14 @@ void print_text(const Json& report) {
                comparison["equal"].get<bool>() ? "equals" : "DIFFERS from",
                get_text(comparison["replica"]), get_text(comparison["last_index"]));
   }
+  for (const Json& range : report["missing_ranges"]) {
+    fmt::print("lacks the archived indexes {} to {}\n", get_text(range["first_index"]),
+               get_text(range["last_index"]));
+  }
   if (!report["verified"].get<bool>()) return fmt::print("verification failed\n");
+  if (report["manifest"].is_null()) {
+    fmt::print("no manifest: it is unknown whether first or last files are missing\n");
+  }
   const std::string omission = report["archived_index"] > report["last_index"]
                                    ? fmt::format(", but lacks the archived indexes {} to {}",
                                                  report["last_index"].get<std::uint64_t>() + 1,
@@ -69,34 +95,45 @@ void print_text(const Json& report) {
 
 ExitCode run_archive_verification(const std::filesystem::path& path,
                                   const std::optional<config::ClusterConfig>& config,
-                                  std::size_t thread_count, bool prints_json) {
-  // It is read first, because a running replica may archive further segments.
-  const std::uint64_t archived_index = config ? read_archived_index(*config) : 0;
-  storage::Archive archive(path);
-  if (config) {
-    archive.check_cluster_name(config->cluster_id);
-    archive.set_first_void_indexes(config::list_first_void_indexes(*config));
-  }
-  storage::ReplicaVerification result = storage::verify_archive(archive, thread_count);
+                                  const ArchiveVerificationOptions& options) {
+  // They are read first, because a running replica may archive further segments.
+  const auto archived_indexes = read_archived_indexes(config);
+  storage::Archive archive(
+      path, config ? config::list_first_void_indexes(*config) : storage::FirstVoidIndexes{});
+  if (config) archive.check_cluster_name(config->cluster_id);
+  const std::vector<storage::ManifestPart>& parts = archive.get_manifest().parts;
+  const protocol::LogIndex archived_index = parts.empty() || archive.may_grow()
+                                                ? std::ranges::max(archived_indexes.values)
+                                                : archived_indexes[parts.back().writer.replica];
+  const auto missing_ranges = storage::find_missing_day_ranges(archive, archived_index);
+  storage::ReplicaVerification result = storage::verify_archive(archive, options.thread_count);
+  std::ranges::copy(storage::check_listed_files(archive), std::back_inserter(result.damage));
   const Json comparisons =
       config ? compare_with_replicas(archive, *config, result.damage) : Json::array();
   const bool has_passed = result.damage.empty() &&
+                          (missing_ranges.empty() || options.allows_partial_days) &&
                           std::all_of(comparisons.begin(), comparisons.end(),
                                       [](const Json& entry) { return entry["equal"] == true; });
   Json report{{"verified", has_passed},
               {"path", archive.get_directory().string()},
               {"first_index", get_value(result.start.next_index)},
               {"last_index", get_value(get_last_index(result.tip))},
-              {"archived_index", archived_index},
+              {"archived_index", get_value(archived_index)},
               {"chain_digest", encode_hex(result.tip.position.digest)},
               {"segment_count", result.segment_count},
+              {"manifest", describe_manifest(archive)},
+              {"missing_ranges", Json::array()},
               {"damage", Json::array()},
               {"comparisons", comparisons}};
   for (const storage::Damage& damage : result.damage) {
     report["damage"].push_back(
         {{"path", damage.path.string()}, {"offset", damage.offset}, {"reason", damage.reason}});
   }
-  if (prints_json) {
+  for (const storage::ArchivedRange& range : missing_ranges) {
+    report["missing_ranges"].push_back(
+        {{"first_index", get_value(range.first)}, {"last_index", get_value(range.last)}});
+  }
+  if (options.prints_json) {
     fmt::print("{}\n", report.dump(-1, ' ', false, Json::error_handler_t::replace));
   } else {
     print_text(report);

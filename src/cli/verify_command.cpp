@@ -122,6 +122,8 @@ class VerifyCommand final : public Command {
                     "Check these segments instead, and compare them with the replicas in DIR. "
                     "Without a cluster directory, give PATH as DIR")
         .set_value_name("PATH");
+    parser.add_flag("--partial", allows_partial_days_,
+                    "Accept an archive that was split within a trading day");
     parser.add_flag("--json", prints_json_, "Print one JSON object");
     parser.set_footer(
         "Reads the data directories under DIR; the cluster may be running. Exits with 1 if a file "
@@ -130,13 +132,15 @@ class VerifyCommand final : public Command {
   }
 
   ExitCode run() override {
+    const ArchiveVerificationOptions archive_options{thread_count_, prints_json_,
+                                                     allows_partial_days_};
     if (archive_path_) {
       return run_archive_verification(*archive_path_, config::load_cluster_config(directory_),
-                                      thread_count_, prints_json_);
+                                      archive_options);
     }
     if (!exists(config::get_config_path(directory_)) &&
         storage::find_segment_directory(directory_)) {
-      return run_archive_verification(directory_, std::nullopt, thread_count_, prints_json_);
+      return run_archive_verification(directory_, std::nullopt, archive_options);
     }
     const config::ClusterConfig config = config::load_cluster_config(directory_);
     // It signs nothing, so any key serves as its own.
@@ -159,6 +163,7 @@ class VerifyCommand final : public Command {
   std::optional<std::filesystem::path> archive_path_;
   std::uint32_t thread_count_ = static_cast<std::uint32_t>(count_available_cores());
   bool prints_json_ = false;
+  bool allows_partial_days_ = false;
 };
 
 const bool kIsRegistered =

@@ -11,7 +11,7 @@
 #include "storage/offline/generation.h"
 #include "storage/segments/changed_segments.h"
 #include "storage/segments/log_start.h"
-#include "storage/segments/segment_adoption.h"
+#include "storage/segments/segment_check.h"
 
 namespace slotlog::storage {
 namespace {
@@ -57,7 +57,7 @@ void select_log(const Options& options) {
                           fmt::format("is not of generation {}", options.owner.cluster.generation));
   }
   finish_installation(options.data_directory);
-  adopt_archived_segments(options);
+  check_segments(options);
   if (can_replay_log(options)) return;
   mark_recovering(options, read_disk_state(options.data_directory));
   move_log_aside(options, "is trimmed and has no valid session table");

@@ -13,9 +13,10 @@ from harness.audit import (SMALL_SEGMENTS, assert_failure, commit_mixed_orders, 
                            format_time, parse_entries, read_entries, start_archiving_cluster,
                            wait_until_trimmed)
 from harness.checker import Entry
-from harness.cluster import NODES, Cluster
+from harness.cluster import NODES, REPLICAS, Cluster
 from harness.standby import read_report, start_standby, wait_until_copied
-from harness.storage import flip_bit, hash_stored_files, list_segments, wait_until_durable
+from harness.storage import (flip_bit, hash_stored_files, list_segments, make_fault_prefix,
+                             wait_until_durable)
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
@@ -33,11 +34,14 @@ def copy_with_unique_names(segments: list[Path], directory: Path, salt: int = 0)
         shutil.copy(segment, directory / f"{segment.stem}-{last_index:020}-{salt:08x}.segment")
 
 
-def restore_archive(cluster: Cluster, archive: Path) -> None:
+def restore_archive(cluster: Cluster, archive: Path) -> subprocess.CompletedProcess[str]:
     """Requires that replica 0 is stopped."""
-    directory = cluster.get_data_directory("replica-0") / "segments"
-    shutil.copytree(archive, directory, dirs_exist_ok=True)
-    (directory / "start").unlink()
+    return cluster.run_command("restore", "--replica", 0, "--archive", archive)
+
+
+def run_without_cluster(cluster: Cluster, *arguments: object) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([cluster.program, *map(str, arguments)], capture_output=True, text=True,
+                          check=False)
 
 
 def assert_successor_ends_at(cluster: Cluster, copy: Path, index: int) -> None:
@@ -139,7 +143,7 @@ def commit_unbatched_orders(cluster: Cluster, order_count: int, payload_size: in
 def archive_void_orders(cluster: Cluster, archive: Path, checkpoint_copy: Path | None = None,
                         unbatched_order_count: int = 0) -> list[Entry]:
     """Archives replica 0's log, recovers from a shorter one and returns the void entries."""
-    cluster.start(**SMALL_SEGMENTS)
+    cluster.start(archive_command="true", **SMALL_SEGMENTS)
     commit_mixed_orders(cluster, 3)
     valid_count = len(cluster.read_log(2))
     cluster.stop_nodes("replica-2")
@@ -186,9 +190,7 @@ def test_void_entries_do_not_hide_a_gap_from_a_search(cluster: Cluster, tmp_path
     assert_failure(cluster.run_command("tail", *since), 1, str(archive))
     assert_failure(cluster.run_command("export", *since, "--firm", 0, "--output",
                                        tmp_path / "extract.jsonl"), 1, str(archive))
-    result = subprocess.run([cluster.bin_directory / "slotlog", "tail", *map(str, since)],
-                            capture_output=True, text=True, check=False)
-    assert_failure(result, 1, str(archive))
+    assert_failure(run_without_cluster(cluster, "tail", *since), 1, str(archive))
     index = parse_first_index(segments[0])
     assert read_entries(cluster, *since, "--from", index)[0] == log[index - 1]
 
@@ -234,28 +236,41 @@ def test_a_restored_replica_serves_no_void_entry(cluster: Cluster, tmp_path: Pat
     for segment in [path for path in list_segments(cluster, "replica-0")
                     if parse_first_index(path) < first_void_index][:-1]:
         segment.unlink()
-    restore_archive(cluster, tmp_path / "archive")
+    assert restore_archive(cluster, tmp_path / "archive").returncode == 0
     assert json.loads(cluster.read_output("verify", "--json"))["replicas"][0][
         "last_index"] == len(log)
     cluster.start_nodes("replica-0")
     assert cluster.read_log(0) == log
-    assert list(cluster.get_data_directory("replica-0").glob("segments/*.void"))
 
 
-@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("defect", ["none", "damaged_end", "damaged_void_index", "overlap"])
 def test_valid_entries_of_an_unlinked_void_file_stay_readable(cluster: Cluster, tmp_path: Path,
-                                                              is_restored: bool) -> None:
+                                                              defect: str) -> None:
     archive = tmp_path / "archive"
     archive.mkdir()
     cluster.start(segment_bytes=64 << 20)
-    cluster.commit_orders(100)
-    wait_until_durable(cluster)
+    # Only replica 1 closes segments, so they start within the first one of replica 0.
+    cluster.stop_nodes("replica-1")
+    cluster.set_setting("segment_bytes", 16 << 10)
+    cluster.start_nodes("replica-1")
+    cluster.wait_for_full_view()
+    cluster.set_setting("segment_bytes", 64 << 20)
+    while len(list_segments(cluster, "replica-1")) < 4:
+        cluster.commit_orders(5, payload_size=4000)
+        wait_until_durable(cluster)
+    if defect == "overlap":
+        shutil.copy(list_segments(cluster, "replica-1")[1], archive)
     valid_entries = cluster.read_log(2)
+    valid_size = list_segments(cluster, "replica-0")[0].stat().st_size
     cluster.stop_nodes("replica-2")
     commit_unbatched_orders(cluster, 50, 100)
     cluster.wait_for_entry(cluster.get_last_acknowledged_index())
     cluster.stop_nodes(*reversed(list(cluster.nodes)))
-    shutil.copy(list_segments(cluster, "replica-0")[0], archive)
+    void_path = Path(shutil.copy(list_segments(cluster, "replica-0")[0], archive))
+    if defect == "damaged_end":
+        os.truncate(void_path, void_path.stat().st_size - 100)
+    elif defect == "damaged_void_index":
+        flip_bit(void_path, valid_size + 200)
     for node in ("replica-0", "replica-1"):
         shutil.rmtree(cluster.get_data_directory(node))
     cluster.read_output("recover", "--confirm")
@@ -268,22 +283,13 @@ def test_valid_entries_of_an_unlinked_void_file_stay_readable(cluster: Cluster, 
                    "replica 0 has closed its segment")
     cluster.stop_nodes(*reversed(NODES))
     # The first entries of generation 2 are then in no file.
-    segments = list_segments(cluster, "replica-0")
-    if is_restored:
-        restore_archive(cluster, archive)
-        cluster.start_nodes("replica-0")
-        cluster.get_replica_status(0)
-        cluster.stop_nodes("replica-0")
-        archive = segments[0].parent
-        assert list(archive.glob("*.void"))
-    else:
-        shutil.copy(segments[1], archive)
+    shutil.copy(list_segments(cluster, "replica-0")[1], archive)
     result = cluster.run_command("tail", "--archive", archive, "--json")
     assert_failure(result, 1, f"lacks index {len(valid_entries) + 1}")
     assert parse_entries(result.stdout) == valid_entries
     result = cluster.run_command("verify", "--archive", archive)
-    assert result.returncode == 1, result
-    assert f"indexes {len(valid_entries) + 1} to " in result.stdout + result.stderr, result
+    assert_failure(result, 1, void_path.name if defect.startswith("damaged")
+                   else f"indexes {len(valid_entries) + 1} to ")
 
 
 def test_a_damaged_void_file_hides_no_entry_of_an_overlapping_file(cluster: Cluster,
@@ -326,15 +332,10 @@ def test_a_damaged_void_file_hides_no_entry_of_an_overlapping_file(cluster: Clus
                    "replica 0 has closed its segment")
     cluster.stop_nodes(*reversed(NODES))
     # The first entries of generation 2 are then in no file.
-    first_segment = list_segments(cluster, "replica-0")[0]
-    restore_archive(cluster, archive)
-    cluster.start_nodes("replica-0")
-    cluster.get_replica_status(0)
-    cluster.stop_nodes("replica-0")
-    result = cluster.run_command("tail", "--archive", first_segment.parent, "--json")
+    shutil.copy(list_segments(cluster, "replica-0")[1], archive)
+    result = cluster.run_command("tail", "--archive", archive, "--json")
     assert_failure(result, 1, f"lacks index {len(valid_entries) + 1}")
     assert parse_entries(result.stdout) == valid_entries
-    assert not list(first_segment.parent.glob(f"{first_segment.stem}*.void"))
 
 
 def test_a_read_error_does_not_damage_a_segment_with_void_entries(cluster: Cluster,
@@ -360,16 +361,19 @@ def test_a_read_error_does_not_damage_a_segment_with_void_entries(cluster: Clust
     log = cluster.read_log(0)
     cluster.stop_nodes(*reversed(NODES))
     path = list_segments(cluster, "replica-0")[0]
+    (tmp_path / "archive").mkdir()
+    path = path.rename(tmp_path / "archive" / path.name)
     path.write_bytes(contents)
-    path.with_name("start").unlink(missing_ok=True)
     os.link(path, tmp_path / "link")
-    cluster.start_preloaded_node("replica-0", "file_faults", SLOTLOG_UNREADABLE_FILES=path,
-                                 SLOTLOG_READ_ERRNO=errno.EIO, SLOTLOG_UNREADABLE_OFFSET=5000)
-    replica = cluster.nodes.pop("replica-0")
-    wait_until(lambda: not replica.is_running() or "kept the batches" in replica.read_stderr(),
-               "the start has read the file")
-    replica.terminate()
-    assert path.read_bytes()[:8192] == contents[:8192]
+    hashes = hash_stored_files(cluster)
+    cluster.command_prefix = make_fault_prefix(
+        cluster, f"SLOTLOG_UNREADABLE_FILES={path}", f"SLOTLOG_READ_ERRNO={errno.EIO}",
+        "SLOTLOG_UNREADABLE_OFFSET=5000")
+    process = cluster.start_command("restore", "--replica", 0, "--archive", path.parent)
+    assert process.wait_for_exit() == 1 and "were not restored" in process.read_stderr()
+    cluster.command_prefix = []
+    assert hash_stored_files(cluster) == hashes
+    assert restore_archive(cluster, path.parent).returncode == 0
     cluster.start_nodes("replica-0")
     assert cluster.read_log(0) == log
 
@@ -406,6 +410,9 @@ def test_a_replica_refuses_the_archive_of_another_cluster(cluster: Cluster, tmp_
     shutil.rmtree(cluster.directory)
     write_log()
     directory = cluster.get_data_directory("replica-0") / "segments"
+    hashes = hash_stored_files(cluster)
+    assert_failure(restore_archive(cluster, tmp_path), 2, "another cluster")
+    assert hash_stored_files(cluster) == hashes
     shutil.copy(foreign_segment, directory)
     if removes_start:
         (directory / "start").unlink()
@@ -453,9 +460,9 @@ def test_a_restored_log_starts_after_the_last_missing_segment(cluster: Cluster, 
     wait_until_trimmed(cluster, 1500)
     cluster.stop_nodes("replica-0")
     archive = tmp_path / "archive" / "replica-0"
-    segments = sorted(archive.iterdir())
+    segments = sorted(archive.glob("*.segment"))
     segments[missing_position].unlink()
-    restore_archive(cluster, archive)
+    assert restore_archive(cluster, archive).returncode == missing_position
     cluster.set_setting("retention_bytes", 0)
     cluster.start_nodes("replica-0")
     first_index = parse_first_index(segments[missing_position + 1])
@@ -471,10 +478,11 @@ def test_a_cut_file_does_not_hide_a_missing_segment(cluster: Cluster, tmp_path: 
     wait_until_trimmed(cluster, 1500)
     cluster.stop_nodes("replica-0")
     archive = tmp_path / "archive" / "replica-0"
-    segments = sorted(archive.iterdir())
+    segments = sorted(archive.glob("*.segment"))
     os.truncate(segments[0], cut_size)
     segments[1].unlink()
-    restore_archive(cluster, archive)
+    assert_failure(restore_archive(cluster, archive), 1,
+                   f"to {parse_first_index(segments[2]) - 1} were not restored")
     cluster.set_setting("retention_bytes", 0)
     cluster.start_nodes("replica-0")
     assert cluster.get_replica_status(0)["first_index"] == parse_first_index(segments[2])
@@ -488,8 +496,14 @@ def test_a_restored_copy_repairs_the_live_segment(cluster: Cluster, tmp_path: Pa
     cluster.stop_nodes(*reversed(NODES))
     segments = list_segments(cluster, "replica-0")
     copy_with_unique_names(segments, tmp_path / "archive")
+    # Neither copy is whole.
     flip_bit(segments[0], 4096 + 200)
-    restore_archive(cluster, tmp_path / "archive")
+    flip_bit(min((tmp_path / "archive").iterdir()), segments[0].stat().st_size - 100)
+    contents = segments[0].read_bytes()
+    for segment_count in (1, 0):
+        assert json.loads(restore_archive(cluster, tmp_path / "archive").stdout) == {
+            "first_index": 1, "last_index": len(log), "segment_count": segment_count}
+    assert [path.read_bytes() for path in segments[0].parent.glob("*.replaced")] == [contents]
     cluster.start_nodes("replica-0")
     cluster.get_replica_status(0)
     assert read_entries(cluster, "--archive", segments[0].parent) == log
@@ -533,31 +547,94 @@ def archive_trading_day(cluster: Cluster, archive: Path) -> list[Entry]:
     return log
 
 
-def test_verify_names_the_indexes_of_a_missing_last_file(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("position", [0, -1])
+def test_verify_fails_for_a_missing_first_or_last_file(cluster: Cluster, tmp_path: Path,
+                                                       position: int) -> None:
     archive = tmp_path / "archive"
-    log = archive_trading_day(cluster, archive)
+    archive_trading_day(cluster, archive)
     assert "lacks" not in cluster.read_output("verify", "--archive", archive)
-    last_path = max(archive.iterdir())
-    last_path.unlink()
-    assert (f"lacks the archived indexes {parse_first_index(last_path)} to {len(log)}"
-            in cluster.read_output("verify", "--archive", archive))
+    path = sorted(archive.glob("*.segment"))[position]
+    path.unlink()
+    assert_failure(run_without_cluster(cluster, "verify", archive), 1, path.name)
+    result = run_without_cluster(cluster, "tail", "--archive", archive)
+    assert_failure(result, -position, "which its manifest lists")
+
+    sorted(archive.glob("*.manifest"))[position].unlink()
+    _, first_index, last_index, _ = path.stem.split("-")
+    assert_failure(cluster.run_command("verify", "--archive", archive), 1,
+                   f"lacks the archived indexes {int(first_index)} to {int(last_index)}")
+    cluster.read_output("verify", "--archive", archive, "--partial")
 
 
-@pytest.mark.parametrize("copy_option, has_ordinary_name", [
-    ("-f", False), ("-n", True), pytest.param("-f", True, marks=pytest.mark.xfail(
-        reason="0.3.0 archived files under the names of the live segments", strict=True))])
+def test_verify_accepts_an_archive_that_is_split_by_day(cluster: Cluster, tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    archive_trading_day(cluster, archive)
+    first_day = archive.rename(tmp_path / "first-day")
+    archive.mkdir()
+    cluster.start_nodes(*NODES)
+    commit_mixed_orders(cluster, 4)
+    index = json.loads(cluster.read_output("close-day"))["index"]
+    wait_until(lambda: cluster.get_replica_status(0)["archived_index"] >= index,
+               "replica 0 has archived the day")
+    for path in (first_day, archive):
+        assert "unknown" not in cluster.read_output("verify", "--archive", path)
+    flip_bit(min(archive.glob("*.manifest")), 30)
+    assert_failure(cluster.run_command("verify", "--archive", archive), 1, "checksum mismatch")
+    for path in archive.glob("*.manifest"):
+        path.unlink()
+    assert "unknown" in cluster.read_output("verify", "--archive", archive)
+    assert_failure(run_without_cluster(cluster, "tail", "--archive", archive), 0, "unknown")
+
+
+def test_tail_without_a_cluster_prints_no_void_entry(cluster: Cluster, tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    void_entries = archive_void_orders(cluster, archive)
+    cluster.set_setting("archive_command", f'test "$2" != 0 || cp "$1" {archive}/')
+    cluster.start_nodes(*NODES)
+    wait_until(lambda: "void_ranges" in run_without_cluster(
+        cluster, "verify", archive, "--json").stdout, "replica 0 has archived the recovery")
+    result = run_without_cluster(cluster, "tail", "--archive", archive, "--json")
+    assert_failure(result, 1, "a recovery replaced")
+    assert len(parse_entries(result.stdout)) == void_entries[0]["index"] - 1
+    assert_failure(run_without_cluster(cluster, "verify", archive), 1, "a recovery replaced")
+
+
+@pytest.mark.parametrize("has_ordinary_name", [False, True])
 def test_restoring_an_interrupted_copy_keeps_the_live_segment(
-        cluster: Cluster, tmp_path: Path, copy_option: str, has_ordinary_name: bool) -> None:
-    log = archive_trading_day(cluster, tmp_path / "archive")
-    segment, copy = list_segments(cluster, "replica-0")[0], min((tmp_path / "archive").iterdir())
+        cluster: Cluster, tmp_path: Path, has_ordinary_name: bool) -> None:
+    archive = tmp_path / "archive"
+    archive_trading_day(cluster, archive)
+    segment, copy = list_segments(cluster, "replica-0")[0], min(archive.glob("*.segment"))
     copy.write_bytes(copy.read_bytes()[:128 << 10])
     if has_ordinary_name:
-        copy = copy.rename(copy.with_name(segment.name))
-    subprocess.run(["cp", copy_option, copy, segment.parent], check=False)
-    (segment.parent / "start").unlink()
-    cluster.start_nodes("replica-0")
-    cluster.get_replica_status(0)
-    assert read_entries(cluster, "--archive", segment.parent) == log
+        copy.rename(copy.with_name(segment.name))
+    hashes = hash_stored_files(cluster)
+    assert restore_archive(cluster, archive).returncode == 0
+    assert hash_stored_files(cluster) == hashes
+
+
+@pytest.mark.parametrize("loss", ["last_segments", "disk"])
+def test_restore_returns_the_end_of_the_log_to_the_only_replica(cluster: Cluster, tmp_path: Path,
+                                                                loss: str) -> None:
+    log = archive_trading_day(cluster, tmp_path / "archive")
+    for path in list_segments(cluster, "replica-0")[-3:]:
+        path.unlink()
+    for node in REPLICAS[loss != "disk":]:
+        shutil.rmtree(cluster.get_data_directory(node))
+        cluster.get_data_directory(node).mkdir()
+    assert restore_archive(cluster, tmp_path / "archive").returncode == 0
+    cluster.read_output("recover", "--confirm")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    assert_failure(restore_archive(cluster, tmp_path / "archive"), 1, "running")
+    assert cluster.read_log(1)[:len(log)] == log
+
+
+def test_a_start_refuses_a_copied_archive_file(cluster: Cluster, tmp_path: Path) -> None:
+    archive_trading_day(cluster, tmp_path / "archive")
+    shutil.copy(min((tmp_path / "archive").glob("*.segment")),
+                cluster.get_data_directory("replica-0") / "segments")
+    assert_failure(cluster.run_command("replica", "--id", 0), 2, "slotlog restore")
 
 
 @pytest.mark.parametrize("segment_index", [0, -1])

@@ -11,15 +11,11 @@ import pytest
 
 from harness.audit import SMALL_SEGMENTS, commit_mixed_orders, read_entries
 from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
-from harness.storage import (block_epoch_sync, flip_bit, list_segments, wait_until_durable,
-                             wait_until_joining_thread)
+from harness.storage import (block_epoch_sync, flip_bit, list_segments, make_fault_prefix,
+                             wait_until_durable, wait_until_joining_thread)
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["network"])
-
-
-def make_fault_prefix(cluster: Cluster, *assignments: str) -> list[str]:
-    return ["env", f"LD_PRELOAD={cluster.bin_directory}/file_faults.so", *assignments]
 
 
 def test_init_syncs_the_key_directory(cluster: Cluster) -> None:
@@ -248,13 +244,7 @@ def test_failed_import_removes_no_entry(cluster: Cluster, fault: str,
     cluster.check_promises()
 
 
-class FalseDamageError(AssertionError):
-    """`recover` reported damage in a batch that is readable on its host."""
-
-
-@pytest.mark.parametrize("repeats_export", [True, pytest.param(False, marks=pytest.mark.xfail(
-    reason="an export cannot tell a passing read error from a bad sector", raises=FalseDamageError,
-    strict=True))])
+@pytest.mark.parametrize("repeats_export", [True, False])
 def test_page_that_is_unreadable_only_during_an_export(cluster: Cluster,
                                                        repeats_export: bool) -> None:
     cluster.command_prefix = prepare_unreadable_sector(cluster, 0)
@@ -264,13 +254,15 @@ def test_page_that_is_unreadable_only_during_an_export(cluster: Cluster,
     process = cluster.start_command("recover", "--export", directory)
     assert process.wait_for_exit() == 0 and "export again" in process.read_stderr()
     cluster.command_prefix = []
+    result = cluster.run_command("recover", "--confirm", directory=directory)
+    assert result.returncode == 1 and "replica-0 could not read some pages" in result.stderr
+    assert "damaged on every replica" not in result.stderr
     if repeats_export:
         shutil.rmtree(directory)
         cluster.read_output("recover", "--export", directory)
-    result = cluster.run_command("recover", "--confirm", directory=directory)
-    if "damaged on every replica" in result.stderr:
-        raise FalseDamageError(result.stderr)
-    assert result.returncode == 0, result.stderr
+    result = cluster.run_command("recover", "--confirm", directory=directory,
+                                 *([] if repeats_export else ["--truncate-at-damage"]))
+    assert result.returncode == 0 and ("Discarded" in result.stdout) != repeats_export, result
 
 
 def test_unreadable_sector_hides_no_earlier_block(cluster: Cluster) -> None:

@@ -288,10 +288,10 @@ def test_recover_does_not_ignore_segments_with_archive_names(cluster: Cluster) -
     for path in list_segments(cluster, "replica-0"):
         path.rename(path.with_stem(f"{path.stem}-{0:020}-0000abcd"))
     result = cluster.run_command("recover", "--confirm")
-    assert result.returncode == 1 and "start replica 0 and stop it" in result.stderr
-    cluster.start_nodes("replica-0")
-    cluster.get_replica_status(0)
-    stop_cluster(cluster)
+    assert result.returncode == 2 and "slotlog restore" in result.stderr
+    archive = (cluster.get_data_directory("replica-0") / "segments").rename(
+        cluster.directory.parent / "archive")
+    cluster.read_output("restore", "--replica", 0, "--archive", archive)
     recover_cluster(cluster, uses_export=False)
     start_cluster(cluster)
     cluster.check_promises()

@@ -84,7 +84,7 @@ def test_replacing_disks_in_turn_keeps_the_retained_log(cluster: Cluster, tmp_pa
         close_index = close_day(cluster)["index"]
         merged = tmp_path / "merged"
         for replica_id in REPLICA_IDS:
-            for path in (tmp_path / f"archive-{replica_id}").iterdir():
+            for path in (tmp_path / f"archive-{replica_id}").glob("*.segment"):
                 (merged / str(replica_id) / path.stem).mkdir(parents=True)
                 shutil.copy(path, merged / str(replica_id) / path.stem)
         indexes = {json.loads(line)["index"] for path in merged.glob("*/*") for line in

@@ -195,11 +195,10 @@ def check_restored_archives(cluster: Cluster, tmp_path: Path,
     cluster.stop_nodes(*reversed(NODES))
     config_path = cluster.directory / "cluster.toml"
     config_path.write_text(config_path.read_text().replace("retention_bytes =", "# "))
-    for replica_id, node in enumerate(REPLICAS):
-        segment_directory = cluster.get_data_directory(node) / "segments"
-        subprocess.run(["cp", "-n", *(tmp_path / f"archive-{replica_id}").iterdir(),
-                        segment_directory], check=True)
-        (segment_directory / "start").unlink()
+    for replica_id in REPLICA_IDS:
+        result = cluster.run_command("restore", "--replica", replica_id, "--archive",
+                                     tmp_path / f"archive-{replica_id}")
+        assert result.returncode == 0 or replica_id in wiped_ids, result.stderr
     cluster.start_nodes(*NODES)
     wait_until(lambda: all(cluster.get_replica_status(replica_id)["first_index"] == 1
                            for replica_id in wiped_ids), "each wiped replica has filled its gaps")

@@ -131,9 +131,24 @@ def test_a_copy_with_entries_that_a_recovery_replaced_is_kept(cluster: Cluster,
                    "a recovery replaced")
     assert_failure(cluster.run_command("tail", "--archive", tmp_path / "copy"), 1,
                    "a recovery replaced")
-    tail = cluster.start_process(
-        "tail", [cluster.program, "tail", "--archive", tmp_path / "copy", "--json"])
+    command = [cluster.program, "tail", "--archive", tmp_path / "copy", "--json"]
+    tail = cluster.start_process("tail", command)
+    assert tail.wait_for_exit() == 1 and "a recovery replaced" in tail.read_stderr()
+    tail = cluster.start_process("tail-void", [*command, "--include-void"])
     assert tail.wait_for_exit() == 0 and parse_entries(tail.read_stdout()) == log
+
+
+@ONLY_SHM
+def test_one_key_serves_31_standbys_and_a_refusal_is_reported(cluster: Cluster,
+                                                              tmp_path: Path) -> None:
+    cluster.start(subscriber_transport="network")
+    cluster.stop_nodes("replica-0")
+    cluster.commit_orders(1)
+    for standby in [start_standby(cluster, tmp_path / f"copy-{number}") for number in range(31)]:
+        wait_until_copied(cluster, standby)
+    standby = start_standby(cluster, tmp_path / "refused")
+    wait_until(lambda: "one key allows 31 readers" in standby.read_stderr(),
+               "the standby reports the refusal")
 
 
 def test_a_new_cluster_continues_the_copy(cluster: Cluster, tmp_path: Path) -> None:

@@ -134,16 +134,10 @@ def test_archives_are_read_and_verified_offline(cluster: Cluster, tmp_path: Path
     assert read_entries(cluster, "--archive", shared_archive) == log
     cluster.read_output("verify", "--archive", shared_archive)
 
-    shutil.rmtree(cluster.get_data_directory("replica-0"))
-    shutil.copytree(archive, cluster.get_data_directory("replica-0") / "segments")
-    report = json.loads(cluster.read_output("verify", "--json"))["replicas"][0]
-    assert report["last_index"] == len(entries) and report["signed_index"] > 0
-    cluster.read_output("verify")
-
     min(archive.iterdir()).unlink()
     later_entries = read_entries(cluster, "--archive", archive)
     assert later_entries == entries[later_entries[0]["index"] - 1:] != entries
-    cluster.read_output("verify", "--archive", archive)
+    assert_failure(cluster.run_command("verify", "--archive", archive), 1, "it is missing")
 
 
 @ONLY_SHM
@@ -153,7 +147,7 @@ def test_damage_and_gaps_in_an_archive_are_errors(cluster: Cluster, tmp_path: Pa
     for segment_index, damage in ((2, "remove"), (2, "flip"), (2, "cut"), (0, "header"),
                                   (-1, "flip"), (-1, "cut"), (-1, "end")):
         archive = shutil.copytree(original, tmp_path / f"{damage}{segment_index}")
-        path = sorted(archive.iterdir())[segment_index]
+        path = sorted(archive.glob("*.segment"))[segment_index]
         if damage == "remove":
             path.unlink()
         elif damage == "cut":

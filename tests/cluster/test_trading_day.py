@@ -56,7 +56,7 @@ def check_archive(cluster: Cluster, archive: Path, replica_id: int, close_index:
              if int(path.stem.split("-")[1]) <= close_index]
     assert sorted((path.stem, path.read_bytes()) for path in paths) == sorted(
         (path.stem.rsplit("-", 2)[0], path.read_bytes())
-        for path in (archive / str(replica_id)).iterdir())
+        for path in (archive / str(replica_id)).glob("*.segment"))
     cluster.read_output("verify", "--archive", archive / str(replica_id))
     output = cluster.read_output("tail", "--archive", archive / str(replica_id), "--json")
     entries = [json.loads(line) for line in output.splitlines()][:close_index]

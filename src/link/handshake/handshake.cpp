@@ -146,9 +146,10 @@ std::string Handshake::describe_refusal(FailureReason reason, const Preamble& pe
   switch (reason) {
     case FailureReason::kOutOfResources:
       return fmt::format(
-          "the peer has no memory or link quota left for {}; firm_link_memory_bytes limits all "
-          "firms together",
-          format_identity(identity));
+          "the peer has no memory or link quota left for {}; {}", format_identity(identity),
+          identity.role == Role::kSubscriber
+              ? "one key allows 31 readers, so add another with `slotlog add-subscriber`"
+              : "firm_link_memory_bytes limits all firms together");
     case FailureReason::kOtherVersion:
       return fmt::format("version mismatch: the peer uses {}; this process uses {}",
                          format_versions(peer), format_versions(make_preamble()));

@@ -27,6 +27,7 @@ struct ListenerOptions {
   // At this count, a new connection evicts the oldest one of the source that has the most.
   std::size_t max_pending_handshakes = 1024;
   // The quota of one identity, over its open links and the rings that it has left unread.
+  // A subscriber's rings have a fixed quota.
   std::size_t max_links_per_peer = 64;
   std::size_t max_ring_bytes_per_peer = std::size_t{512} << 20;
   // The memory of all firms' links, as PeerQuota counts it.

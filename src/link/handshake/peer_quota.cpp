@@ -7,6 +7,8 @@ namespace {
 
 // Both rings of a link to an engine.
 constexpr std::size_t kMaxFirstLinkRingBytes = 2 * kMebibyte;
+// Each reader that a subscriber's key allows may be a standby, which has the largest rings.
+constexpr std::size_t kMaxSubscriberRingBytes = 512 * kMebibyte;
 
 }  // namespace
 
@@ -16,7 +18,9 @@ std::shared_ptr<void> PeerQuota::reserve_link(const PeerIdentity& peer, std::siz
   const std::size_t firm_bytes = peer.role == Role::kFirm ? ring_bytes + kBytesPerLink : 0;
   const std::size_t extra_bytes =
       usage.link_count > 0 || ring_bytes > kMaxFirstLinkRingBytes ? firm_bytes : 0;
-  if (usage.link_count >= limit_.link_count || usage.ring_bytes + ring_bytes > limit_.ring_bytes ||
+  const std::size_t max_ring_bytes =
+      peer.role == Role::kSubscriber ? kMaxSubscriberRingBytes : limit_.ring_bytes;
+  if (usage.link_count >= limit_.link_count || usage.ring_bytes + ring_bytes > max_ring_bytes ||
       firm_bytes_ + firm_bytes > max_firm_bytes_ ||
       extra_firm_bytes_ + extra_bytes > max_firm_bytes_ / 2) {
     return nullptr;

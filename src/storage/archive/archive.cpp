@@ -27,17 +27,20 @@ std::optional<fs::path> find_segment_directory(const fs::path& path) {
   return std::nullopt;
 }
 
-Archive::Archive(const fs::path& path) {
-  const std::optional<fs::path> directory = find_segment_directory(path);
-  if (!directory) {
-    throw InputError(fmt::format(
-        "{} {}", path.string(), fs::is_directory(path) ? "has no segments" : "is not a directory"));
-  }
-  directory_ = *directory;
+fs::path get_archive_directory(const fs::path& path) {
+  if (const std::optional<fs::path> directory = find_segment_directory(path)) return *directory;
+  throw InputError(fmt::format("{} {}", path.string(),
+                               fs::is_directory(path) ? "has no segments" : "is not a directory"));
+}
+
+Archive::Archive(const fs::path& path, FirstVoidIndexes indexes)
+    : directory_(get_archive_directory(path)), first_void_indexes_(std::move(indexes)) {
   may_grow_ = directory_ != path;
+  // A part is written after its files, so it is read before them.
+  read_manifest();
   segments_ = read_segment_files(directory_);
   std::erase_if(segments_, [this](const SegmentFile& segment) { return is_trimmed(segment); });
-  link_segment_files(segments_);
+  link_segment_files(segments_, first_void_indexes_);
   find_end();
   for (const SegmentFile& segment : segments_) {
     if (segment.tip && segment.cluster.name != cluster_.name) {
@@ -45,13 +48,42 @@ Archive::Archive(const fs::path& path) {
     }
     if (segment.is_conflicting && !conflicting_segment_) conflicting_segment_ = segment;
   }
+  for (const ManifestPart& part : manifest_.parts) {
+    if (part.writer.cluster.name == cluster_.name) continue;
+    throw InputError(fmt::format("{} in {} belongs to another cluster than the segments",
+                                 make_manifest_part_name(part), path.string()));
+  }
   find_start();
 }
 
-void Archive::set_first_void_indexes(FirstVoidIndexes indexes) {
-  first_void_indexes_ = std::move(indexes);
-  select_valid_prefixes(segments_, first_void_indexes_);
-  find_start();
+void Archive::read_manifest() {
+  manifest_ = read_archive_manifest(may_grow_ ? std::vector{directory_, directory_.parent_path()}
+                                              : std::vector{directory_});
+  if (manifest_.parts.empty()) return;
+  const ManifestPart& newest = manifest_.parts.back();
+  if (first_void_indexes_.empty() ||
+      first_void_indexes_.begin()->first < newest.writer.cluster.generation) {
+    first_void_indexes_ = newest.first_void_indexes;
+  }
+}
+
+ArchivedRange Archive::get_valid_range(const ManifestPart& part, ArchivedRange range) const {
+  const LogIndex index = find_first_void_index(first_void_indexes_, part.writer.cluster.generation);
+  range.last = std::min(range.last, LogIndex{get_value(index) - 1});
+  return range;
+}
+
+ArchivedRange Archive::find_listed_range() const {
+  ArchivedRange listed;
+  for (const ManifestPart& part : manifest_.parts) {
+    for (const ListedFile& file : part.files) {
+      const ArchivedRange range = get_valid_range(part, file.range);
+      if (range.is_empty()) continue;
+      listed = {listed.is_empty() ? range.first : std::min(listed.first, range.first),
+                std::max(listed.last, range.last)};
+    }
+  }
+  return listed;
 }
 
 bool Archive::is_trimmed(const SegmentFile& segment) const {
@@ -79,6 +111,10 @@ void Archive::find_end() {
   }
   cluster_ = last->cluster;
   tip_ = *last->tip;
+  if (const LogIndex index = find_listed_range().last; index >= tip_.next_index) {
+    end_damage_ = fmt::format("{} lacks the indexes {} to {}, which its manifest lists",
+                              directory_.string(), get_value(tip_.next_index), get_value(index));
+  }
   for (const SegmentFile& segment : segments_) {
     if (!segment.damage_offset || segment.has_other_history() || (segment.is_cut && may_grow_))
       continue;

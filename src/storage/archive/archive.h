@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "storage/format/options.h"
+#include "storage/archive/archive_manifest.h"
 #include "storage/segments/segment_chain.h"
 #include "storage/segments/segment_reader.h"
 
@@ -11,16 +11,25 @@ namespace slotlog::storage {
 // The directory with the segments of `path`: an archive, a standby's copy, or a replica's directory
 // or data directory. Nothing if there are none.
 std::optional<std::filesystem::path> find_segment_directory(const std::filesystem::path& path);
+// The same, but throws InputError if there are none.
+std::filesystem::path get_archive_directory(const std::filesystem::path& path);
 
 // Reads the log that link_segment_files() finds in a directory, up to its end at construction. It
 // changes no file. Damage and missing segments throw std::runtime_error when a read meets them.
 class Archive {
  public:
-  // Throws InputError if `path` has no segments, or those of several clusters.
-  explicit Archive(const std::filesystem::path& path);
+  // visit_batches() throws at the first entry that a recovery may have replaced: by `indexes`, or
+  // by the manifest if that knows a later generation. Throws InputError if `path` has no segments,
+  // or the files of several clusters.
+  explicit Archive(const std::filesystem::path& path, FirstVoidIndexes indexes = {});
 
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   [[nodiscard]] const std::vector<SegmentFile>& get_segments() const { return segments_; }
+  [[nodiscard]] const ArchiveManifest& get_manifest() const { return manifest_; }
+  // Empty if neither the caller nor the manifest states them.
+  [[nodiscard]] const FirstVoidIndexes& get_first_void_indexes() const {
+    return first_void_indexes_;
+  }
   // A replica or a standby may be appending to the last segment.
   [[nodiscard]] bool may_grow() const { return may_grow_; }
   // With the generation that wrote the last valid block.
@@ -32,11 +41,15 @@ class Archive {
   // Throws InputError unless the segments are of the cluster `name`.
   void check_cluster_name(const protocol::ClusterName& name) const;
 
-  // Makes visit_batches() throw at the first entry that these recoveries may have replaced. It
-  // can lower get_start().
-  void set_first_void_indexes(FirstVoidIndexes indexes);
+  // Lets visit_batches() continue through the void entries of a history that the archive ends with.
+  void include_void_entries() { first_void_indexes_.clear(); }
 
-  // Nothing unless such a recovery replaced an entry of `segment` up to `tip`. The text continues
+  // The part of `range`, which `part` states, that no recovery has replaced.
+  [[nodiscard]] ArchivedRange get_valid_range(const ManifestPart& part, ArchivedRange range) const;
+  // From the lowest to the highest valid index of the segments that the manifest lists.
+  [[nodiscard]] ArchivedRange find_listed_range() const;
+
+  // Nothing unless a recovery replaced an entry of `segment` up to `tip`. The text continues
   // the segment's name.
   [[nodiscard]] std::optional<std::string> describe_void_entries(const SegmentFile& segment,
                                                                  const protocol::LogTip& tip) const;
@@ -54,6 +67,7 @@ class Archive {
   [[nodiscard]] bool is_trimmed(const SegmentFile& segment) const;
 
  private:
+  void read_manifest();
   void find_start();
   void find_end();
   // The first selected segment that starts after `target`; null if there is none.
@@ -65,6 +79,7 @@ class Archive {
   void check_history(const protocol::LogTip& tip) const;
 
   std::filesystem::path directory_;
+  ArchiveManifest manifest_;
   std::vector<SegmentFile> segments_;
   // The first segment with `is_conflicting`.
   std::optional<ArchivedSegment> conflicting_segment_;
@@ -73,7 +88,7 @@ class Archive {
   protocol::ClusterId cluster_;
   protocol::LogTip start_;
   protocol::LogTip tip_;
-  // Describes invalid bytes after `tip_`; empty if there are none.
+  // Describes invalid bytes or missing files after `tip_`; empty if there are none.
   std::string end_damage_;
   SegmentReader reader_;
   std::size_t open_segment_index_ = 0;

@@ -105,6 +105,48 @@ ReplicaVerification verify_archive(const Archive& archive, std::size_t thread_co
   return report;
 }
 
+std::vector<Damage> check_listed_files(const Archive& archive) {
+  std::vector<Damage> damage;
+  for (const std::filesystem::path& path : archive.get_manifest().damaged_paths) {
+    damage.push_back({path, 0, "checksum mismatch"});
+  }
+  for (const ManifestPart& part : archive.get_manifest().parts) {
+    for (const ListedFile& file : part.files) {
+      const std::filesystem::path path = archive.get_directory() / file.name;
+      const ArchivedRange range = archive.get_valid_range(part, file.range);
+      // A gap between the archive's ends is reported with the chain.
+      const bool is_needed = file.range.is_empty() ||
+                             (!range.is_empty() && (range.first < archive.get_start().next_index ||
+                                                    range.last >= archive.get_tip().next_index));
+      if (!exists(path) && is_needed) {
+        damage.push_back({path, 0, "the manifest lists it, but it is missing"});
+      } else if (exists(path) && file_size(path) != file.size) {
+        damage.push_back({path, std::min(file_size(path), file.size),
+                          fmt::format("the manifest states a size of {} bytes", file.size)});
+      }
+    }
+  }
+  return damage;
+}
+
+std::vector<ArchivedRange> find_missing_day_ranges(const Archive& archive,
+                                                   protocol::LogIndex archived_index) {
+  ArchivedRange before{archive.get_start().next_index, get_last_index(archive.get_start())};
+  ArchivedRange after{archive.get_tip().next_index, get_last_index(archive.get_tip())};
+  bool ends_day = archive.get_manifest().parts.empty() || archive.may_grow();
+  for (const ManifestPart& part : archive.get_manifest().parts) {
+    const ArchivedRange range = archive.get_valid_range(part, part.range);
+    if (range.is_empty()) continue;
+    before.first = std::min(before.first, range.first);
+    after.last = std::max(after.last, range.last);
+    ends_day |= part.ends_day && range.last == get_last_index(archive.get_tip());
+  }
+  if (!ends_day) after.last = std::max(after.last, archived_index);
+  std::vector<ArchivedRange> ranges{before, after};
+  std::erase_if(ranges, std::mem_fn(&ArchivedRange::is_empty));
+  return ranges;
+}
+
 std::optional<ArchiveComparison> compare_with_replica(Archive& archive,
                                                       const std::filesystem::path& data_directory) {
   std::optional<Archive> replica;

@@ -8,6 +8,15 @@ namespace slotlog::storage {
 // Recomputes every checksum and the chain, on `thread_count` threads. A gap is damage.
 ReplicaVerification verify_archive(const Archive& archive, std::size_t thread_count);
 
+// The files that the manifest lists and that are missing or have another size, and its own damaged
+// parts. A segment may be missing if other files have its entries.
+std::vector<Damage> check_listed_files(const Archive& archive);
+
+// The entries that the archive held of its first trading day, by its manifest, and that precede its
+// start. With `archived_index`, up to which its writer has archived, the same for its last day.
+std::vector<ArchivedRange> find_missing_day_ranges(const Archive& archive,
+                                                   protocol::LogIndex archived_index);
+
 struct ArchiveComparison {
   // The end of the shorter log, whose position covers every entry before it.
   protocol::LogIndex last_index{};

@@ -83,6 +83,21 @@ void preserve_damaged_segment(const SegmentFile& file, std::uint64_t valid_size)
 
 }  // namespace
 
+void write_copy_manifest(const Options& options, ArchivedRange range) {
+  ManifestPart part = make_manifest_part(options);
+  for (const ManifestPart& old : read_archive_manifest({options.data_directory}).parts) {
+    if (old.writer.cluster.generation > options.owner.cluster.generation) return;
+    const LogIndex void_index =
+        find_first_void_index(options.first_disputed_indexes, old.writer.cluster.generation);
+    const LogIndex last = std::min(old.range.last, LogIndex{get_value(void_index) - 1});
+    if (last < old.range.first) continue;
+    range = {range.is_empty() ? old.range.first : std::min(range.first, old.range.first),
+             std::max(range.last, last)};
+  }
+  part.range = range;
+  replace_file_durably(options.data_directory / "copy.manifest", encode_manifest_part(part));
+}
+
 LogCopy::LogCopy(Options options, std::uint64_t checkpoint_interval_bytes)
     : options_(std::move(options)),
       checkpoint_interval_bytes_(checkpoint_interval_bytes),
@@ -96,7 +111,7 @@ LogCopy::LogCopy(Options options, std::uint64_t checkpoint_interval_bytes)
 
 void LogCopy::restore_table() {
   Archive archive(options_.data_directory);
-  LogIndex first_index = archive.get_start().next_index;
+  LogIndex first_index = first_index_ = archive.get_start().next_index;
   const SegmentFile* previous = nullptr;
   for (const SegmentFile& file : archive.get_segments()) {
     if (!file.is_selected) continue;
@@ -177,12 +192,17 @@ void LogCopy::create_segment(const LogTip& parent) {
   const auto path = get_segment_path(options_.data_directory, make_segment_id(parent));
   if (std::filesystem::exists(path)) exclude_segment_file(path, "void");
   appender_.create_segment(path, parent);
-  has_segment_ = true;
+  has_segment_ = has_unlisted_segment_ = true;
 }
 
 bool LogCopy::is_restorable() const {
   return table_ && table_->get_tip().next_index <= appender_.get_tip().next_index && !has_gap_ &&
          damaged_segments_.empty();
+}
+
+void LogCopy::update_manifest() const {
+  if (has_segment_)
+    write_copy_manifest(options_, {first_index_, get_last_index(appender_.get_tip())});
 }
 
 void LogCopy::load_table(LogIndex first_index) {
@@ -196,6 +216,7 @@ std::optional<LogTip> LogCopy::get_tip() const {
 
 void LogCopy::start_after(const LogTip& parent) {
   SLOTLOG_ASSERT(!has_segment_);
+  first_index_ = parent.next_index;
   create_segment(parent);
   load_table(parent.next_index);
 }
@@ -231,6 +252,7 @@ void LogCopy::append_records(ByteSpan records) {
   }
   flush_batches();
   exclude_replaced_segments();
+  if (std::exchange(has_unlisted_segment_, false)) update_manifest();
 }
 
 void LogCopy::apply_to_table(const DigestedBatch& batch) {

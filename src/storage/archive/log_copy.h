@@ -1,11 +1,15 @@
 #pragma once
 
 #include "protocol/session_table.h"
-#include "storage/format/options.h"
+#include "storage/archive/archive_manifest.h"
 #include "storage/segments/segment_appender.h"
 #include "storage/segments/segment_chain.h"
 
 namespace slotlog::storage {
+
+// Durably replaces the manifest of a standby's copy, unless that is of a later generation. It
+// states `range` in addition to the entries that it stated before.
+void write_copy_manifest(const Options& options, ArchivedRange range);
 
 // Appends verified batches to the segments of a directory that no replica runs on, and stores the
 // session table at the replicas' checkpoints, so that a cluster can continue the log.
@@ -33,6 +37,8 @@ class LogCopy {
   void append_records(ByteSpan records);
 
   void flush_batches() { appender_.flush_records(); }
+  // Call it when nothing is staged.
+  void update_manifest() const;
 
  private:
   void continue_last_segment();
@@ -51,7 +57,10 @@ class LogCopy {
   Options options_;
   std::uint64_t checkpoint_interval_bytes_;
   SegmentAppender appender_;
+  // Of the oldest segment.
+  protocol::LogIndex first_index_{};
   bool has_segment_ = false;
+  bool has_unlisted_segment_ = false;
   bool has_gap_ = false;
   // The damaged segments that may have batches after the tip.
   std::vector<SegmentFile> damaged_segments_;

@@ -31,6 +31,7 @@ enum class EnvelopeType : std::uint32_t {
   kArchiveCursor = 0x4341'4C53,        // SLAC
   kArchiveRecord = 0x5241'4C53,        // SLAR
   kArchiveGaps = 0x4741'4C53,          // SLAG
+  kArchiveManifest = 0x4D41'4C53,      // SLAM
 };
 
 // Writes the header of `envelope`, whose body is in place.

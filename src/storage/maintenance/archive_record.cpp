@@ -15,6 +15,7 @@ struct RecordFile {
   ArchivedRange closed_day;
   // A list of ArchivedRange.
   ByteSpan ranges;
+  protocol::TrailingField<LogIndex> day_start_index;
 };
 
 // The file of releases up to 0.3.0: the latest archived segment.
@@ -44,7 +45,8 @@ LogIndex find_first_replaced_index(const Options& options, const protocol::Clust
   return find_first_void_index(options.first_disputed_indexes, writer.generation);
 }
 
-ArchiveRecord::ArchiveRecord(const Options& options, LogIndex first_index) : options_(&options) {
+ArchiveRecord::ArchiveRecord(const Options& options, LogIndex first_index)
+    : options_(&options), has_unlisted_recovery_(options.first_disputed_indexes.size() > 1) {
   const ByteVector bytes = read_checksummed_file(get_record_path(options)).value_or(ByteVector{});
   const auto record = decode_envelope<RecordFile>(EnvelopeType::kArchiveRecord, bytes);
   if (record) {
@@ -55,6 +57,8 @@ ArchiveRecord::ArchiveRecord(const Options& options, LogIndex first_index) : opt
          {LogIndex{get_value(record->closed_day.first) - 1}, record->closed_day.last}) {
       if (index < void_index) add_close_index(index);
     }
+    day_start_index_ = std::min(record->day_start_index.value, void_index);
+    has_unlisted_recovery_ &= record->cluster != options.owner.cluster;
     // A retained entry may be archived only in a file that also has void ones.
     if (record->cluster != options.owner.cluster) {
       indexes_ &= Interval::right_open(0, get_value(std::min(void_index, first_index)));
@@ -80,7 +84,27 @@ ArchivedRange ArchiveRecord::find_last_range(LogIndex end_index) const {
 
 void ArchiveRecord::add_range(const ArchivedRange& range) {
   indexes_.add(make_interval(range));
+  if (has_close(range)) {
+    day_start_index_ = std::max(day_start_index_, LogIndex{get_value(range.last) + 1});
+  }
+  has_unlisted_recovery_ = false;
   write_record();
+}
+
+bool ArchiveRecord::has_close(const ArchivedRange& range) const {
+  return icl::contains(make_interval(range), get_value(closed_day_.last)) ||
+         icl::contains(make_interval(range), get_value(closed_day_.first) - 1);
+}
+
+ManifestPart ArchiveRecord::describe_addition(const ArchivedRange& range) const {
+  ManifestPart part = make_manifest_part(*options_);
+  part.range = range;
+  part.ends_day = has_close(range);
+  const ArchivedRange earlier = find_last_range(range.first);
+  if (get_value(earlier.last) + 1 == get_value(range.first) && day_start_index_ <= range.first) {
+    part.range.first = std::max(earlier.first, day_start_index_);
+  }
+  return part;
 }
 
 void ArchiveRecord::convert_cursor_file() {
@@ -90,9 +114,11 @@ void ArchiveRecord::convert_cursor_file() {
 void ArchiveRecord::write_record() {
   ByteVector ranges;
   for (const Interval& interval : indexes_) protocol::append_value(ranges, make_range(interval));
-  replace_file_durably(get_record_path(*options_),
-                       encode_envelope(EnvelopeType::kArchiveRecord,
-                                       RecordFile{options_->owner.cluster, closed_day_, ranges}));
+  replace_file_durably(
+      get_record_path(*options_),
+      encode_envelope(
+          EnvelopeType::kArchiveRecord,
+          RecordFile{options_->owner.cluster, closed_day_, ranges, {day_start_index_}}));
   has_cursor_file_ = false;
 }
 

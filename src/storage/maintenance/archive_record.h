@@ -2,15 +2,9 @@
 
 #include <boost/icl/interval_set.hpp>
 
-#include "storage/format/options.h"
+#include "storage/archive/archive_manifest.h"
 
 namespace slotlog::storage {
-
-// The entries from `first` to `last`, both included. The default value is empty.
-struct ArchivedRange {
-  protocol::LogIndex first{1};
-  protocol::LogIndex last{};
-};
 
 // The first index at which the log of `writer` may differ from the current one.
 protocol::LogIndex find_first_replaced_index(const Options& options,
@@ -29,6 +23,10 @@ class ArchiveRecord {
   [[nodiscard]] ArchivedRange find_last_range(protocol::LogIndex end_index) const;
   // Durable. If it throws, as on a full disk, this object has the range nevertheless.
   void add_range(const ArchivedRange& range);
+  // The next part of the archive's manifest, for a segment with `range` that is about to be added.
+  [[nodiscard]] ManifestPart describe_addition(const ArchivedRange& range) const;
+  // Whether the archive's manifest may lack the latest recovery. Any add_range() ends that.
+  [[nodiscard]] bool has_unlisted_recovery() const { return has_unlisted_recovery_; }
   // The file of 0.3.0 covers the log from its start, so call this before that start is lowered.
   void convert_cursor_file();
 
@@ -39,11 +37,15 @@ class ArchiveRecord {
   [[nodiscard]] protocol::LogIndex get_closed_day_first_index() const { return closed_day_.first; }
 
  private:
+  [[nodiscard]] bool has_close(const ArchivedRange& range) const;
   void write_record();
 
   const Options* options_;
   boost::icl::interval_set<std::uint64_t> indexes_;
   ArchivedRange closed_day_;
+  // Follows the latest archived segment that has a close.
+  protocol::LogIndex day_start_index_{};
+  bool has_unlisted_recovery_;
   bool has_cursor_file_ = false;
 };
 

@@ -61,7 +61,8 @@ SegmentArchiver::State LogTrimmer::advance_retention(MonotonicTime now) {
     set_error({});
   }
   const std::optional<Removal> removal = plan_removal(now);
-  if (start_archiving(removal)) return archiver_.poll_archiving(now);
+  if (archiver_.start_listing_recovery() || start_archiving(removal))
+    return archiver_.poll_archiving(now);
   if (removal) {
     remove_segments(*removal);
   } else {

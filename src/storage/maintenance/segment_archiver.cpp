@@ -60,9 +60,17 @@ void SegmentArchiver::start_archiving(const ClosedSegment& segment, bool is_dama
   job_ = std::move(job);
 }
 
+bool SegmentArchiver::start_listing_recovery() {
+  if (options_->retention.archive_command.empty() || !record_->has_unlisted_recovery())
+    return false;
+  job_ = std::make_unique<Job>();
+  job_->part = make_manifest_part(*options_);
+  return true;
+}
+
 // A running command continues, because killing it could leave a partial file in the archive.
 void SegmentArchiver::invalidate_segments(SegmentId first_id) {
-  if (job_ && !job_->process) job_.reset();
+  if (job_ && !job_->process && !job_->part) job_.reset();
   if (job_ && job_->segment.id >= first_id) job_->is_stale = true;
   abandoned_segments_.erase(abandoned_segments_.lower_bound(first_id), abandoned_segments_.end());
 }
@@ -73,7 +81,8 @@ SegmentArchiver::State SegmentArchiver::poll_archiving(MonotonicTime now) {
     if (job_->scanner) return check_segment(now);
     return job_->process ? poll_command(now) : start_command(now);
   } catch (const std::runtime_error&) {
-    job_.reset();
+    if (job_) job_->process.reset();
+    if (job_ && !job_->part) job_.reset();
     throw;
   }
 }
@@ -106,8 +115,14 @@ SegmentArchiver::State SegmentArchiver::start_command(MonotonicTime now) {
   lock_deadline_ =
       is_locked ? MonotonicTime::max() : std::min(lock_deadline_, now + kArchiveTimeout);
   if (!is_locked && now < lock_deadline_) return State::kAwaitingCommand;
-  job_->process.emplace(options_->retention.archive_command, prepare_archive_path(),
-                        options_->owner.replica, std::move(lock));
+  clear_link_directory(*options_);
+  const std::optional<fs::path> input_path = job_->part ? write_manifest_part() : link_segment();
+  // Only the removal of an archived segment frees space. The next part lists it.
+  if (!input_path) return finish_job();
+  job_->input_path = *input_path;
+  if (!job_->part) job_->input_size = file_size(*input_path);
+  job_->process.emplace(options_->retention.archive_command, *input_path, options_->owner.replica,
+                        std::move(lock));
   job_->deadline = now + kArchiveTimeout;
   return State::kAwaitingCommand;
 }
@@ -117,12 +132,20 @@ SegmentArchiver::State SegmentArchiver::poll_command(MonotonicTime now) {
   if (!exit_status && now < job_->deadline) return State::kAwaitingCommand;
   job_->process.reset();
   clear_link_directory(*options_);
-  if (exit_status == 0) return finish_job();
-  throw std::runtime_error(
-      fmt::format("archive_command {} for {}",
-                  exit_status ? fmt::format("exited with status {}", *exit_status)
-                              : fmt::format("ran for {} minutes", kArchiveTimeout.count()),
-                  catalog_->get_path(job_->segment.id).string()));
+  if (exit_status != 0) {
+    throw std::runtime_error(fmt::format(
+        "archive_command {} for {}",
+        exit_status ? fmt::format("exited with status {}", *exit_status)
+                    : fmt::format("ran for {} minutes", kArchiveTimeout.count()),
+        (job_->part ? job_->input_path : catalog_->get_path(job_->segment.id)).string()));
+  }
+  if (job_->part) unlisted_files_.clear();
+  if (job_->part || job_->is_damaged) return finish_job();
+  const ArchivedRange range = get_range(job_->segment);
+  unlisted_files_.push_back({job_->input_path.filename(), job_->input_size, range});
+  job_->part = record_->describe_addition(range);
+  job_->part->files = unlisted_files_;
+  return start_command(now);
 }
 
 // If the disk is too full for the record, the next step is a removal, which frees space.
@@ -143,12 +166,19 @@ SegmentArchiver::State SegmentArchiver::finish_job() {
   return State::kIdle;
 }
 
-fs::path SegmentArchiver::prepare_archive_path() const {
+std::optional<fs::path> SegmentArchiver::write_manifest_part() const try {
+  const fs::path path = get_link_directory(*options_) / make_manifest_part_name(*job_->part);
+  File(path, O_WRONLY | O_CREAT | O_EXCL, 0644).write_at(0, encode_manifest_part(*job_->part));
+  return path;
+} catch (const std::system_error& error) {
+  if (error.code().value() != ENOSPC && error.code().value() != EDQUOT) throw;
+  return std::nullopt;
+}
+
+fs::path SegmentArchiver::link_segment() const {
   const SegmentId id = job_->segment.id;
   const fs::path path = catalog_->get_path(id);
-  const fs::path directory = get_link_directory(*options_);
-  clear_link_directory(*options_);
-  fs::path link_path = directory / make_unique_segment_name(path, id);
+  fs::path link_path = get_link_directory(*options_) / make_unique_segment_name(path, id);
   // The archive may have a copy from before the damage, with the same salt and last index.
   if (job_->is_damaged) link_path.replace_extension(".damaged.segment");
   fs::create_hard_link(path, link_path);

@@ -7,8 +7,9 @@
 
 namespace slotlog::storage {
 
-// Archives one closed segment at a time: checks its blocks, runs archive_command, and records its
-// entries. A crash before the last step repeats the command.
+// Runs one job at a time: checks a closed segment's blocks, runs archive_command for it and for a
+// part of the manifest that lists it, and records its entries. A crash before the last step repeats
+// the commands.
 class SegmentArchiver {
  public:
   enum class State : std::uint8_t { kIdle, kChecking, kAwaitingCommand };
@@ -23,9 +24,11 @@ class SegmentArchiver {
   // Requires !has_job(). With `is_damaged`, the command gets the file as it is, and its entries
   // do not count as archived.
   void start_archiving(const ClosedSegment& segment, bool is_damaged);
+  // Requires !has_job(). Starts a job without a segment if the manifest lacks a recovery.
+  bool start_listing_recovery();
   // Marks a segment of the log that fails the check as damaged, and runs no command for it. After
-  // an exception, as for a failed command, the state is State::kIdle. Blocks on the disk, but not
-  // on the command.
+  // an exception, as for a failed command, the job continues only if the archive has its segment.
+  // Blocks on the disk, but not on the command.
   State poll_archiving(MonotonicTime now);
   // Discards what was read from the files from `first_id` on, which may have been replaced.
   void invalidate_segments(SegmentId first_id);
@@ -36,6 +39,11 @@ class SegmentArchiver {
     bool is_damaged = false;
     // Another file may have taken the segment's id since the command started.
     bool is_stale = false;
+    // Set once the archive has the segment.
+    std::optional<ManifestPart> part;
+    // Of the running command.
+    std::filesystem::path input_path;
+    std::uint64_t input_size = 0;
     // Until the check ends.
     std::optional<SegmentScanner> scanner;
     std::optional<ArchiveProcess> process;
@@ -47,12 +55,16 @@ class SegmentArchiver {
   State poll_command(MonotonicTime now);
   State finish_job();
   // Returns a path of the segment whose file name no other segment of this replica has had.
-  [[nodiscard]] std::filesystem::path prepare_archive_path() const;
+  [[nodiscard]] std::filesystem::path link_segment() const;
+  // Nothing if the disk is full.
+  [[nodiscard]] std::optional<std::filesystem::path> write_manifest_part() const;
 
   const Options* options_;
   SegmentCatalog* catalog_;
   ArchiveRecord* record_;
   std::unique_ptr<Job> job_;
+  // The files that the next part of the manifest lists.
+  std::vector<ListedFile> unlisted_files_;
   // The damaged segments that are finished.
   std::set<SegmentId> abandoned_segments_;
   // Ends the wait for the processes of a killed command.

@@ -53,6 +53,18 @@ std::optional<protocol::ClusterId> read_segment_cluster(const Options& options,
   return header->cluster;
 }
 
+// A recovery that ignored such a file could give up its entries.
+void refuse_archived_files(const std::filesystem::path& directory) {
+  if (!std::filesystem::exists(directory)) return;
+  for (const ArchivedSegment& segment : list_archived_segments(directory)) {
+    if (!segment.has_unique_name()) continue;
+    throw InputError(fmt::format(
+        "{} is an archived file; move such files to another directory, and pass that to `slotlog "
+        "restore --archive`",
+        segment.path.string()));
+  }
+}
+
 // Without a state file, only the newest valid block can show the generation. A recovery continues
 // a segment of the previous one.
 bool has_current_segments(const Options& options) {
@@ -76,6 +88,7 @@ bool has_current_segments(const Options& options) {
 bool is_current_generation(const Options& options) {
   const std::filesystem::path& directory = options.data_directory;
   check_directory_owner(directory, make_directory_owner(options.owner));
+  refuse_archived_files(get_segment_directory(directory));
   const ReadErrorGuard guard;
   const auto state = read_disk_state(directory);
   if (state) check_owner(state->owner, options.owner, directory.string());
@@ -93,16 +106,6 @@ void check_segment_clusters(const Options& options, const SegmentCatalog& catalo
                             SegmentId last) {
   for (std::optional id = first; id && *id <= last; id = catalog.find_next_segment(*id)) {
     read_segment_cluster(options, catalog.get_path(*id));
-  }
-}
-
-void refuse_unadopted_segments(const Options& options) {
-  for (const ArchivedSegment& segment : list_segment_files(options.data_directory)) {
-    if (segment.path == get_segment_path(options.data_directory, segment.id)) continue;
-    throw std::runtime_error(
-        fmt::format("{} is a restored segment that is not part of the log yet; start replica {} "
-                    "and stop it with SIGTERM",
-                    segment.path.string(), get_value(options.owner.replica)));
   }
 }
 

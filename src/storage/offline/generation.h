@@ -7,7 +7,7 @@
 namespace slotlog::storage {
 
 // Whether the data directory holds state or a log of the configured generation. Throws InputError
-// for the files of another node or cluster, or of a later generation.
+// for the files of another node or cluster, or of a later generation, and for archived files.
 // Throws std::system_error if only unreadable files could make the result true.
 [[nodiscard]] bool is_current_generation(const Options& options);
 
@@ -16,9 +16,6 @@ namespace slotlog::storage {
 void check_segment_clusters(const Options& options, const SegmentCatalog& catalog, SegmentId first,
                             SegmentId last = {UINT64_MAX});
 
-// Throws if the data directory has a restored segment under its archive name, which only a start
-// adopts.
-void refuse_unadopted_segments(const Options& options);
 // Throws if a recovery would take a trimmed prefix for damage. A start writes the file again.
 void refuse_missing_log_start(const Options& options);
 

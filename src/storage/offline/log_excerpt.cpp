@@ -103,12 +103,15 @@ Options make_next_options(const Options& options, const fs::path& data_directory
 
 }  // namespace
 
+fs::path get_unread_pages_path(const fs::path& excerpt_directory) {
+  return excerpt_directory / "unread-pages";
+}
+
 void export_excerpt(const Options& options, const fs::path& target_directory) {
   const File lock = acquire_replica_lock(options);
   const fs::path& directory = options.data_directory;
   refuse_incomplete_import(options);
   static_cast<void>(is_current_generation(options));
-  refuse_unadopted_segments(options);
   refuse_missing_log_start(options);
   if (!options.is_buffer_on_disk && fs::exists(options.buffer_path) &&
       !fs::exists(get_shutdown_record_path(directory))) {
@@ -138,12 +141,15 @@ void export_excerpt(const Options& options, const fs::path& target_directory) {
                   ZeroedPages::kIsolated);
   }
   copy_file_durably(get_disk_state_path(directory), get_disk_state_path(excerpt_directory));
+  if (guard.has_read_error()) {
+    replace_file_durably(get_unread_pages_path(excerpt_directory), {});
+  }
   fs::rename(excerpt_directory, target_directory);
   sync_path(target_directory.parent_path());
   if (!guard.has_read_error()) return;
   options.report_event(fmt::format(
-      "warning: a read in {} failed, so {} may have damage that the original lacks; if `slotlog "
-      "recover` reports damage or a loss, export again, to a new directory",
+      "warning: a read in {} failed, so {} is marked as having unread pages; if `slotlog "
+      "recover` refuses it, export again, to a new directory",
       directory.string(), target_directory.string()));
 }
 

@@ -6,6 +6,10 @@
 // Operator recovery can run on three excerpts, so its cost does not grow with the log.
 namespace slotlog::storage {
 
+// An empty file that marks an excerpt in which zeros stand for pages that the export could not
+// read. Whether the replica has lost those pages is unknown.
+std::filesystem::path get_unread_pages_path(const std::filesystem::path& excerpt_directory);
+
 // Creates `excerpt_directory`. Throws if the replica is running, or has state only in shared
 // memory.
 void export_excerpt(const Options& options, const std::filesystem::path& target_directory);

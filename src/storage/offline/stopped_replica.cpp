@@ -32,7 +32,6 @@ StoppedReplica::StoppedReplica(Options options)
   }
   if (is_converted_) damage_ = "an interrupted recovery already converted it";
   const bool is_current = is_current_generation(make_file_options());
-  refuse_unadopted_segments(options_);
   refuse_missing_log_start(options_);
   if (!is_current) {
     damage_ = "it has no log of this generation";

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/segments/segment_chain.h"
+#include "storage/format/options.h"
 #include "storage/segments/segment_cursor.h"
 
 namespace slotlog::storage {
@@ -10,10 +10,7 @@ class TipReader {
  public:
   explicit TipReader(const std::filesystem::path& data_directory)
       : catalog_(data_directory), cursor_(catalog_, SegmentCursor::Validation::kChecksums) {}
-  // Also reads restored segments.
-  explicit TipReader(const Options& options) : TipReader(options.data_directory) {
-    linked_files_ = link_restored_log(options);
-  }
+  explicit TipReader(const Options& options) : TipReader(options.data_directory) {}
 
   // The lowest batch whose tip is known.
   [[nodiscard]] std::uint64_t get_start() const {
@@ -24,11 +21,6 @@ class TipReader {
   std::optional<protocol::LogTip> read_tip(std::uint64_t batch_number) {
     if (batch_number < get_start()) return std::nullopt;
     if (batch_number == get_start()) return catalog_.get_log_start();
-    for (const SegmentFile& file : linked_files_) {
-      if (file.is_selected && batch_number <= file.last_batch_number) {
-        return read_segment_tip(file.path, batch_number);
-      }
-    }
     ByteSpan records = cursor_.find_records({.batch_number = batch_number});
     const auto record = protocol::read_batch_record(records);
     return record ? std::optional(get_tip(record->header)) : std::nullopt;
@@ -37,8 +29,6 @@ class TipReader {
  private:
   SegmentCatalog catalog_;
   SegmentCursor cursor_;
-  // Empty unless there are restored segments, which the catalog does not list.
-  std::vector<SegmentFile> linked_files_;
 };
 
 }  // namespace slotlog::storage

@@ -30,8 +30,6 @@ constexpr auto kTableTimeout = std::chrono::seconds(3);
 struct SegmentTask {
   std::filesystem::path path;
   SegmentId id;
-  // It starts within the previous segment, whose chain has its parent position.
-  bool overlaps_previous = false;
   bool is_last = false;
   SegmentVerification result;
 };
@@ -91,24 +89,10 @@ CheckpointFiles check_checkpoint_files(const Options& options, ReplicaVerificati
   return files;
 }
 
-// Only segments of this cluster, as when an archive is put in a replica's place.
-bool is_copied_archive(const Options& options) {
-  const std::filesystem::path& directory = options.data_directory;
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    if (entry.path() != get_segment_directory(directory) && entry.path().filename() != "lost+found")
-      return false;
-  }
-  const std::vector<ArchivedSegment> segments = list_segment_files(directory);
-  SegmentReader reader;
-  if (!segments.empty()) reader.open_segment(segments.front().path);
-  const auto header = reader.read_header(0);
-  return header && header->cluster.name == options.owner.cluster.name;
-}
-
 void check_small_files(const Options& options, ReplicaVerification& report) {
   const std::filesystem::path& directory = options.data_directory;
   const auto state = read_disk_state(directory);
-  if (state ? state->owner != options.owner : !is_copied_archive(options)) {
+  if (!state || state->owner != options.owner) {
     report.damage.push_back(
         {get_disk_state_path(directory), 0,
          state ? "belongs to another cluster, generation or replica" : "missing or damaged"});
@@ -120,32 +104,14 @@ void check_small_files(const Options& options, ReplicaVerification& report) {
   }
 }
 
-// With restored segments, these are the files that a start would select, and the unreadable ones.
-std::vector<SegmentTask> list_segment_tasks(const Options& options) {
-  const std::filesystem::path& data_directory = options.data_directory;
-  std::vector<SegmentTask> tasks;
-  const std::vector<SegmentFile> files = link_restored_log(options);
-  if (files.empty()) {
-    for (const SegmentId id : list_segments(data_directory)) {
-      tasks.push_back({get_segment_path(data_directory, id), id});
-    }
-    return tasks;
-  }
-  bool is_linked = false;
-  for (const SegmentFile& file : files) {
-    if (!file.is_selected && file.tip && !file.is_conflicting) continue;
-    tasks.push_back({file.path, file.id, file.is_selected && is_linked});
-    is_linked = file.is_linked;
-  }
-  return tasks;
-}
-
 Snapshot take_snapshot(const Options& options) {
   Snapshot snapshot{read_shutdown_record(options.data_directory),
                     read_log_start(options.data_directory)};
   const SegmentId first = make_segment_id(snapshot.start);
-  snapshot.segments = list_segment_tasks(options);
-  std::erase_if(snapshot.segments, [&](const SegmentTask& task) { return task.id < first; });
+  for (const SegmentId id : list_segments(options.data_directory)) {
+    if (id >= first)
+      snapshot.segments.push_back({get_segment_path(options.data_directory, id), id});
+  }
   if (!snapshot.segments.empty()) snapshot.segments.back().is_last = true;
   return snapshot;
 }
@@ -170,8 +136,8 @@ void join_segments(const Options& options, Snapshot& snapshot, ReplicaVerificati
   const auto report_gap = [&](std::string reason) {
     if (end) report.damage.push_back({end->path, end->offset, std::move(reason)});
   };
-  for (const auto& [path, id, overlaps_previous, is_last, result] : snapshot.segments) {
-    if (result.parent && !overlaps_previous && !is_same_prefix(*result.parent, report.tip)) {
+  for (const auto& [path, id, is_last, result] : snapshot.segments) {
+    if (result.parent && !is_same_prefix(*result.parent, report.tip)) {
       report_gap(fmt::format("the log ends at batch {}, and {} does not continue it",
                              report.tip.position.batch_number, path.filename().string()));
     }
@@ -285,8 +251,7 @@ void check_checkpoints_exist(const PerReplica<Options>& replicas,
                              std::uint64_t checkpoint_interval_bytes, Verification& verification) {
   const auto needs_table = [&](ReplicaId id) {
     const ReplicaVerification& report = verification.replicas[id];
-    return (report.start != LogTip{} || report.records_size >= checkpoint_interval_bytes) &&
-           !is_copied_archive(replicas[id]);
+    return (report.start != LogTip{} || report.records_size >= checkpoint_interval_bytes);
   };
   const auto has_table = [&](ReplicaId id) {
     return verification.replicas[id].skip_reason.empty() &&

@@ -49,15 +49,23 @@ std::vector<ArchivedSegment> list_archived_segments(const fs::path& directory) {
 }
 
 std::vector<ArchivedSegment> list_segment_files(const fs::path& data_directory) {
-  const fs::path directory = get_segment_directory(data_directory);
-  return fs::exists(directory) ? list_archived_segments(directory) : std::vector<ArchivedSegment>{};
+  std::vector<ArchivedSegment> segments;
+  for (const SegmentId id : list_segments(data_directory)) {
+    segments.push_back({id, get_segment_path(data_directory, id)});
+  }
+  return segments;
 }
 
-fs::path exclude_segment_file(const fs::path& path, std::string_view suffix) {
+fs::path choose_excluded_path(const fs::path& path, std::string_view suffix) {
   fs::path target = fmt::format("{}.{}", path.string(), suffix);
   for (int number = 2; fs::exists(target); ++number) {
     target = fmt::format("{}.{}.{}", path.string(), number, suffix);
   }
+  return target;
+}
+
+fs::path exclude_segment_file(const fs::path& path, std::string_view suffix) {
+  fs::path target = choose_excluded_path(path, suffix);
   fs::rename(path, target);
   sync_path(path.parent_path());
   return target;

@@ -3,9 +3,8 @@
 #include "storage/segments/segment_format.h"
 
 // A replica that has lost state writes some batches again, in segments with other boundaries. Under
-// their own names these would replace longer ones in the archive, and a restored file would replace
-// a replica's segment. So each is archived under a unique name:
-// <first batch>-<first index>-<last index>-<suffix>.segment.
+// their own names these would replace longer ones in the archive. So each is archived under a
+// unique name: <first batch>-<first index>-<last index>-<suffix>.segment.
 namespace slotlog::storage {
 
 struct ArchivedSegment {
@@ -23,12 +22,16 @@ std::string make_unique_segment_name(const std::filesystem::path& path, SegmentI
 // The segments in `directory` with either kind of name, ordered by their first batches.
 std::vector<ArchivedSegment> list_archived_segments(const std::filesystem::path& directory);
 
+// An unused path that extends `path` and ends with "." and `suffix`.
+std::filesystem::path choose_excluded_path(const std::filesystem::path& path,
+                                           std::string_view suffix);
+
 // Durably appends "." and `suffix` to the name, so that nothing reads the file. It replaces no
 // other file, and returns the new path.
 std::filesystem::path exclude_segment_file(const std::filesystem::path& path,
                                            std::string_view suffix);
 
-// The segments of a replica, with either kind of name, in log order.
+// The segments of a replica, in log order.
 std::vector<ArchivedSegment> list_segment_files(const std::filesystem::path& data_directory);
 
 }  // namespace slotlog::storage

@@ -92,12 +92,11 @@ SegmentFile* find_last_file(const FileList& candidates) {
 }
 
 // Returns the selected files in log order.
-FileList select_files(FileList files, const SegmentPredicate& has_void_tip) {
+FileList select_files(FileList files) {
   std::ranges::stable_sort(files, std::greater(), get_tip_number);
   const auto find_unlinked_file = [&](const SegmentFile* successor) {
     FileList candidates;
     std::ranges::copy_if(files, std::back_inserter(candidates), [&](const SegmentFile* file) {
-      if (has_void_tip && has_void_tip(*file)) return false;
       return successor == nullptr ||
              (get_parent_number(file) < get_parent_number(successor) &&
               compare_files(successor, file, get_parent_number(successor)) != false);
@@ -145,17 +144,42 @@ void classify_file(SegmentFile* file, const FileList& selected) {
   }
 }
 
-// The last batch of `file` that ends before `index`. Nothing unless that batch and the one with
-// `index` are readable.
-std::optional<std::uint64_t> find_batch_before(const SegmentFile& file, protocol::LogIndex index) {
-  if (index <= file.id.first_index || index >= file.tip->next_index) return std::nullopt;
+// The last readable batch of `file` that ends before `index`.
+std::optional<LogTip> find_tip_before(const SegmentFile& file, protocol::LogIndex index) {
+  std::optional<LogTip> tip;
   SegmentReader reader;
   reader.open_segment(file.path);
-  const auto block = reader.find_block({.index = index}).block;
-  const auto header = block ? find_batch_header(*block, {.index = index}) : std::nullopt;
-  if (!header || header->position.batch_number == file.id.first_batch_number) return std::nullopt;
-  const std::uint64_t batch_number = header->position.batch_number - 1;
-  return reader.find_block({batch_number}).block ? std::optional(batch_number) : std::nullopt;
+  for (auto block = reader.find_valid_block(0); block && block->header.parent.next_index < index;
+       block = reader.find_valid_block(block->get_end_offset())) {
+    for (ByteSpan records = block->records;
+         const auto record = protocol::read_batch_record(records);) {
+      if (get_tip(record->header).next_index <= index) tip = get_tip(record->header);
+    }
+  }
+  return tip;
+}
+
+// Returns whether `file` now ends before its void entries.
+bool exclude_void_suffix(SegmentFile& file, const FirstVoidIndexes& indexes) {
+  const protocol::LogIndex index = find_first_void_index(indexes, file.cluster.generation);
+  if (file.is_conflicting || index >= file.tip->next_index) return false;
+  // Saves the scan of a file whose valid entries are all linked.
+  const auto linked_tip =
+      file.last_batch_number ? read_tip(&file, *file.last_batch_number) : std::nullopt;
+  if (linked_tip && linked_tip->next_index >= index) return false;
+  const std::optional<LogTip> tip = find_tip_before(file, index);
+  if (!tip || tip->position.batch_number <= file.last_batch_number) return false;
+  file = {{file.id, file.path}, file.parent, tip, file.cluster};
+  return true;
+}
+
+void link_files(const FileList& files) {
+  for (SegmentFile* file : files) {
+    file->last_batch_number.reset();
+    file->is_selected = file->is_linked = file->is_conflicting = false;
+  }
+  const FileList selected = select_files(files);
+  for (SegmentFile* file : files) classify_file(file, selected);
 }
 
 }  // namespace
@@ -188,60 +212,15 @@ std::vector<SegmentFile> read_segment_files(std::span<const ArchivedSegment> seg
   return files;
 }
 
-void link_segment_files(std::span<SegmentFile> files, const SegmentPredicate& has_void_tip) {
+void link_segment_files(std::span<SegmentFile> files, const FirstVoidIndexes& indexes) {
   FileList readable;
   for (SegmentFile& file : files) {
     if (file.tip) readable.push_back(&file);
   }
-  const FileList selected = select_files(readable, has_void_tip);
-  for (SegmentFile* file : readable) classify_file(file, selected);
-}
-
-void select_valid_prefixes(std::span<SegmentFile> files, const FirstVoidIndexes& indexes) {
-  for (SegmentFile& file : files) {
-    // After a file with a damaged end, a start would take the gap for damage that peers can repair.
-    if (file.is_selected || file.is_conflicting || file.damage_offset) continue;
-    const auto batch_number =
-        find_batch_before(file, find_first_void_index(indexes, file.cluster.generation));
-    if (!batch_number) continue;
-    SegmentFile* previous = nullptr;
-    for (SegmentFile& other : files) {
-      if (other.is_selected && get_parent_number(&other) <= *batch_number) previous = &other;
-    }
-    if (previous != nullptr) {
-      const std::uint64_t parent_number = get_parent_number(&file);
-      const std::optional<bool> is_linked = compare_files(previous, &file, parent_number);
-      if (previous->id.first_batch_number > parent_number ||
-          previous->last_batch_number >= batch_number || is_linked == false) {
-        continue;
-      }
-      previous->is_linked = is_linked.has_value();
-      // `previous` keeps a matching overlap, because those blocks of `file` may be damaged.
-      if (compare_files(previous, &file, *previous->last_batch_number) == false) {
-        previous->last_batch_number = parent_number;
-      }
-    }
-    file.is_selected = true;
-    file.last_batch_number = batch_number;
-    file.confirming_generation = file.cluster.generation;
-  }
-}
-
-bool ends_with_void_entry(const Options& options, const SegmentFile& file) {
-  const FirstVoidIndexes& indexes =
-      file.has_unique_name() ? options.first_disputed_indexes : options.first_void_indexes;
-  return find_first_void_index(indexes, file.cluster.generation) < file.tip->next_index;
-}
-
-std::vector<SegmentFile> link_restored_log(const Options& options) {
-  const std::filesystem::path& data_directory = options.data_directory;
-  if (std::ranges::none_of(list_segment_files(data_directory), &ArchivedSegment::has_unique_name)) {
-    return {};
-  }
-  std::vector<SegmentFile> files = read_segment_files(get_segment_directory(data_directory));
-  link_segment_files(files, std::bind_front(ends_with_void_entry, std::cref(options)));
-  select_valid_prefixes(files, options.first_disputed_indexes);
-  return files;
+  link_files(readable);
+  bool has_changed = false;
+  for (SegmentFile* file : readable) has_changed |= exclude_void_suffix(*file, indexes);
+  if (has_changed) link_files(readable);
 }
 
 }  // namespace slotlog::storage

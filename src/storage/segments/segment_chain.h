@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "storage/format/options.h"
 #include "storage/segments/archived_segments.h"
 
@@ -51,18 +49,9 @@ std::vector<SegmentFile> read_segment_files(const std::filesystem::path& directo
 std::vector<SegmentFile> read_segment_files(std::span<const ArchivedSegment> segments);
 
 // Follows the chain backwards from the highest tip that the newest generation does not contradict,
-// and does the same before each gap. No such tip is taken from a file with `has_void_tip`.
-using SegmentPredicate = std::function<bool(const SegmentFile&)>;
-void link_segment_files(std::span<SegmentFile> files, const SegmentPredicate& has_void_tip = {});
-
-// After link_segment_files(), selects the batches before the first void index in a file that links
-// to no successor, if no selected file has the last of them.
-void select_valid_prefixes(std::span<SegmentFile> files, const FirstVoidIndexes& indexes);
-
-// By the recoveries in `options`. A disputed entry of a restored file counts as void.
-bool ends_with_void_entry(const Options& options, const SegmentFile& file);
-
-// A replica's linked segment files if one of them still has its name from an archive; else nothing.
-std::vector<SegmentFile> link_restored_log(const Options& options);
+// and does the same before each gap. If that leaves out entries of a file that precede its
+// first void index in `indexes`, the file gets the last of those as its `tip` and is linked as
+// such.
+void link_segment_files(std::span<SegmentFile> files, const FirstVoidIndexes& indexes = {});
 
 }  // namespace slotlog::storage

@@ -72,3 +72,7 @@ def wait_until_joining_thread(replica: Process) -> None:
     """A replica's main thread otherwise waits in ppoll."""
     wait_until(lambda: "futex" in Path(f"/proc/{replica.pid}/wchan").read_text(),
                f"{replica.name} is stopping its threads")
+
+
+def make_fault_prefix(cluster: Cluster, *assignments: str) -> list[str]:
+    return ["env", f"LD_PRELOAD={cluster.bin_directory}/file_faults.so", *assignments]

@@ -139,7 +139,7 @@ TEST_F(Archiving, CursorOfAnEarlierReleaseIsContinued) {
   replica.start();
   close_day();
   EXPECT_EQ(get_archived_range().first, LogIndex{1});
-  EXPECT_EQ(std::distance(fs::directory_iterator(archive), {}), 1);
+  EXPECT_EQ(list_archived_segments(archive).size(), 1U);
 }
 
 }  // namespace
