@@ -15,8 +15,21 @@ struct RecordFile {
   ArchivedRange closed_day;
   // A list of ArchivedRange.
   ByteSpan ranges;
-  protocol::TrailingField<LogIndex> day_start_index;
+  LogIndex day_start_index{};
 };
+
+// Format 2 omits a `day_start_index` of 0. The result points into `body`.
+std::optional<RecordFile> decode_record(ByteSpan envelope, ByteVector& body) {
+  const std::optional<ByteSpan> stored = get_envelope_body(EnvelopeType::kArchiveRecord, envelope);
+  if (!stored) return std::nullopt;
+  body.assign(stored->begin(), stored->end());
+  body.resize(body.size() + sizeof(LogIndex));
+  RecordFile record;
+  if (ByteSpan input = body; !protocol::read_value(input, record)) {
+    refuse_envelope_body(EnvelopeType::kArchiveRecord);
+  }
+  return record;
+}
 
 // The file of releases up to 0.3.0: the latest archived segment.
 struct CursorFile {
@@ -48,7 +61,8 @@ LogIndex find_first_replaced_index(const Options& options, const protocol::Clust
 ArchiveRecord::ArchiveRecord(const Options& options, LogIndex first_index)
     : options_(&options), has_unlisted_recovery_(options.first_disputed_indexes.size() > 1) {
   const ByteVector bytes = read_checksummed_file(get_record_path(options)).value_or(ByteVector{});
-  const auto record = decode_envelope<RecordFile>(EnvelopeType::kArchiveRecord, bytes);
+  ByteVector body;
+  const std::optional<RecordFile> record = decode_record(bytes, body);
   if (record) {
     protocol::visit_list<ArchivedRange>(
         record->ranges, [&](const ArchivedRange& range) { indexes_.add(make_interval(range)); });
@@ -57,7 +71,7 @@ ArchiveRecord::ArchiveRecord(const Options& options, LogIndex first_index)
          {LogIndex{get_value(record->closed_day.first) - 1}, record->closed_day.last}) {
       if (index < void_index) add_close_index(index);
     }
-    day_start_index_ = std::min(record->day_start_index.value, void_index);
+    day_start_index_ = std::min(record->day_start_index, void_index);
     has_unlisted_recovery_ &= record->cluster != options.owner.cluster;
     // A retained entry may be archived only in a file that also has void ones.
     if (record->cluster != options.owner.cluster) {
@@ -116,9 +130,8 @@ void ArchiveRecord::write_record() {
   for (const Interval& interval : indexes_) protocol::append_value(ranges, make_range(interval));
   replace_file_durably(
       get_record_path(*options_),
-      encode_envelope(
-          EnvelopeType::kArchiveRecord,
-          RecordFile{options_->owner.cluster, closed_day_, ranges, {day_start_index_}}));
+      encode_envelope(EnvelopeType::kArchiveRecord,
+                      RecordFile{options_->owner.cluster, closed_day_, ranges, day_start_index_}));
   has_cursor_file_ = false;
 }
 
