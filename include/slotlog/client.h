@@ -27,12 +27,13 @@ struct ClientOptions {
 
 struct SessionOptions {
   std::uint32_t firm = 0;
-  // 0 to 7. By default, the lowest number that no process with the same key file uses.
+  // 0 to 7. By default, the lowest number that no other client uses, which can rise until the
+  // session has opened.
   std::optional<std::uint32_t> number;
   // Fetches what Client::resolve_order() and get_history() need before the session opens.
   bool fetches_history = false;
   // If false and the number has an open session, that one is unaffected, and the new one ends as
-  // kSuperseded. The new session has its own links.
+  // kSuperseded. Only an explicit `number` ever supersedes.
   bool may_supersede = true;
   // Unless 0, the session opens only in this trading day, and none of its orders commits after that
   // day's close. It then ends as kDayClosed. The first day is 1.

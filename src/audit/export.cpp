@@ -54,10 +54,13 @@ void write_orders(LogHistory& history, ExtractClaim& claim, ExtractWriter& write
         for (const Entry& entry : entries) {
           const SessionSlot slot =
               make_session_slot(FirmId{entry.session.firm}, entry.session.number);
-          const ExtractedOrder order{LogIndex{entry.index}, entry.timestamp_ns,
+          const ExtractedOrder order{LogIndex{entry.index},
+                                     entry.timestamp_ns,
                                      make_session_id(slot, entry.session.generation),
-                                     entry.sequence, entry.payload};
-          if (entry.kind != EntryKind::kOrder || !is_selected(order, claim.query)) continue;
+                                     entry.sequence,
+                                     entry.payload,
+                                     entry.kind == EntryKind::kHaltedOrder};
+          if (entry.payload.empty() || !is_selected(order, claim.query)) continue;
           hasher.add_order(order);
           writer.write_order(order);
         }

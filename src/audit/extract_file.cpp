@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "base/hex.h"
+#include "base/text_encoding.h"
 #include "base/whole_file.h"
 #include "config/timestamp.h"
 
@@ -103,6 +104,7 @@ ExtractProof parse_proof(const Json& json) {
 
 // Returns false if `line` is invalid.
 bool parse_line(std::string_view line, ExtractHasher& hasher, std::optional<ExtractProof>& proof) {
+  if (line.ends_with('\r')) line.remove_suffix(1);
   try {
     const Json json = Json::parse(line);
     if (json.at("type") == "proof") return format_proof(proof.emplace(parse_proof(json))) == line;
@@ -162,7 +164,9 @@ ExtractProof read_extract_file(const std::filesystem::path& path) {
   for (std::uint64_t number = 1; file.peek() != std::ifstream::traits_type::eof(); ++number) {
     // A line without a newline sets eofbit, and one that is too long failbit.
     if (proof || !file.getline(line.data(), std::ssize(line)).good() ||
-        !parse_line(std::string_view(line.data(), file.gcount() - 1), hasher, proof)) {
+        !parse_line(
+            skip_byte_order_mark(std::string_view(line.data(), file.gcount() - 1), path.string()),
+            hasher, proof)) {
       throw std::runtime_error(
           fmt::format("{}: line {} is not as `slotlog export` writes it", path.string(), number));
     }

@@ -105,7 +105,9 @@ bool create_directory_with_inherited_owner(const std::filesystem::path& path) {
 
 void copy_owner_and_mode(const std::filesystem::path& replaced_path, int descriptor) {
   struct stat status {};
-  if (!is_root() || ::stat(replaced_path.c_str(), &status) != 0) return;
+  if (::stat(replaced_path.c_str(), &status) != 0) return;
+  // Another user than root keeps the file, but may set one of its own groups.
+  if (!is_root()) status.st_uid = ::geteuid();
   if (!change_owner(descriptor, status) ||
       ::fchmod(descriptor, status.st_mode & ACCESSPERMS) != 0) {
     throw_system_error("copying the owner and mode of " + replaced_path.string());

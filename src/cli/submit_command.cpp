@@ -16,7 +16,7 @@ class SubmitCommand final : public Command {
         .set_range(0.001, 1e6);
     parser.add_option("--session", options_.session.number,
                       "Session number, 0 to 7; supersedes its current user. Default: the lowest "
-                      "that no process on this host uses");
+                      "that no other process uses");
     parser.set_footer(
         "Prints one JSON line per order: committed (with its index), refused (never sent) or\n"
         "unknown (sent, unresolved at the timeout).\n"

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/hex.h"
+#include "base/text_encoding.h"
 
 namespace slotlog::cli {
 namespace {
@@ -20,9 +21,7 @@ constexpr Duration kIdleWaitInterval = milliseconds(5);
 constexpr Duration kMaxCloseDuration = std::chrono::seconds(2);
 
 std::string_view trim_hex_line(std::string_view line) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   constexpr std::string_view kWhitespace = " \t\r";
-  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
   line.remove_prefix(std::min(line.find_first_not_of(kWhitespace), line.size()));
   return line.substr(0, line.find_last_not_of(kWhitespace) + 1);
 }
@@ -98,8 +97,12 @@ bool SubmitPipeline::submit_lines(MonotonicTime now) {
 }
 
 bool SubmitPipeline::parse_next_line() {
-  const std::optional<std::string_view> line = reader_.take_line();
+  std::optional<std::string_view> line = reader_.take_line();
   if (!line) return false;
+  // Concatenated files have a mark in a later line, which only in hexadecimal cannot be an order's.
+  if (report_.get_next_number() == 0 || (options_.is_hex && line->starts_with('\xEF'))) {
+    line = skip_byte_order_mark(*line, "stdin");
+  }
   const std::string_view text = options_.is_hex ? trim_hex_line(*line) : *line;
   const std::size_t size = options_.is_hex ? text.size() / 2 : text.size();
   std::string_view error;
@@ -127,6 +130,7 @@ bool SubmitPipeline::submit_payload(MonotonicTime now) {
   if (status == SubmitStatus::kAccepted) {
     report_.add_sent_order(now + options_.timeout);
     wait_start_time_ = now;
+    has_timed_out_ = false;
   } else {
     // An outage refuses the orders that arrive during it, but not one that was waiting before.
     is_payload_queued_ |= status == SubmitStatus::kBackPressure;
@@ -134,6 +138,7 @@ bool SubmitPipeline::submit_payload(MonotonicTime now) {
         status != SubmitStatus::kSessionEnded && status != SubmitStatus::kHalted &&
         (is_payload_queued_ || client_.get_status(*session_) == SessionStatus::kOpening);
     if (may_wait && now < wait_start_time_ + options_.timeout) return false;
+    has_timed_out_ |= may_wait;
     report_.add_refused_order(explain_refusal(status));
   }
   payload_.reset();
@@ -149,7 +154,7 @@ std::string SubmitPipeline::explain_refusal(SubmitStatus status) const {
 bool SubmitPipeline::read_input(Duration timeout) {
   if (reader_.read_input({})) return true;
   const bool has_read = timeout > Duration() && reader_.read_input(timeout);
-  wait_start_time_ = get_time();
+  if (!has_timed_out_) wait_start_time_ = get_time();
   return has_read;
 }
 

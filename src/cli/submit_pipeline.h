@@ -61,6 +61,8 @@ class SubmitPipeline {
   // The later of the last accepted order and the last time that stdin was empty. Lines that queue
   // behind a stalled session thus time out together.
   MonotonicTime wait_start_time_;
+  // A line has waited in vain since the last accepted order, so an empty stdin renews no timeout.
+  bool has_timed_out_ = false;
   Duration output_duration_{};
 };
 

@@ -106,6 +106,10 @@ std::string Client::explain_refusal(SessionHandle session) const {
     return "the session was closed";
   }
   if (status == SessionStatus::kSuperseded) {
+    if (!linked.get_options().number && identity.generation == 0) {
+      return fmt::format("other processes use all {} session numbers of firm {}",
+                         protocol::kSessionsPerFirm, identity.firm);
+    }
     return fmt::format("superseded: another process opened session number {} of firm {}",
                        identity.number, identity.firm);
   }

@@ -42,6 +42,8 @@ struct ClientContext {
   // The results of the current pass.
   std::vector<Outcome> outcomes;
   std::size_t status_change_count = 0;
+  // The sessions whose automatic number another client has.
+  std::vector<SessionHandle> colliding_sessions;
 };
 
 }  // namespace slotlog::client

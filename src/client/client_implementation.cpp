@@ -60,17 +60,37 @@ SessionHandle Client::Implementation::open_session(const SessionOptions& options
   const std::size_t index = std::ranges::find_if(sessions_, std::logical_not()) - sessions_.begin();
   if (index == sessions_.size()) sessions_.emplace_back();
   const auto handle = static_cast<SessionHandle>(index);
-  // Only the link's own firm may query a slot without attaching to it.
-  LinkGroup& group = choose_group(credentials, shares_links_ && options.may_supersede);
-  sessions_[index] = std::allocate_shared<LinkedSession>(
-      std::pmr::polymorphic_allocator<>(&session_memory_), context_, group, handle, credentials,
-      std::move(number_lock), options);
-  if (!options.may_supersede) sessions_[index]->get_session().forbid_superseding();
-  group.add_session(*sessions_[index]);
+  start_session(handle, choose_group(credentials, shares_links_), credentials,
+                std::move(number_lock), options);
   polled_groups_.reserve(groups_.capacity());
   submitting_sessions_.reserve(sessions_.capacity());
-  schedule_polling(group);
   return handle;
+}
+
+void Client::Implementation::start_session(SessionHandle handle, LinkGroup& group,
+                                           const link::Credentials& credentials,
+                                           client::SessionNumberLock number_lock,
+                                           const SessionOptions& options) {
+  std::shared_ptr<LinkedSession>& linked = sessions_[protocol::get_value(handle)];
+  linked = std::allocate_shared<LinkedSession>(std::pmr::polymorphic_allocator<>(&session_memory_),
+                                               context_, group, handle, credentials,
+                                               std::move(number_lock), options);
+  group.add_session(*linked);
+  schedule_polling(group);
+}
+
+void Client::Implementation::try_next_number(SessionHandle handle) try {
+  const std::shared_ptr<LinkedSession> ended = sessions_[protocol::get_value(handle)];
+  const link::Credentials& credentials = ended->get_credentials();
+  client::SessionNumberSet skipped_numbers = list_session_numbers(get_firm(ended->get_slot()));
+  skipped_numbers |= (2U << get_session_number(ended->get_slot())) - 1;
+  client::SessionNumberLock number_lock(
+      config::get_key_path(context_.config.directory, credentials.identity), {}, skipped_numbers);
+  ended->get_group().remove_session(*ended);
+  start_session(handle, ended->get_group(), credentials, std::move(number_lock),
+                ended->get_options());
+} catch (const std::runtime_error&) {
+  // No number is free, or the key file is gone. The session stays superseded.
 }
 
 client::SessionNumberSet Client::Implementation::list_session_numbers(protocol::FirmId firm) const {
@@ -184,6 +204,8 @@ std::size_t Client::Implementation::run_pass(MonotonicTime now) {
   context_.poller.poll_network();
   work_count += poll_busy_groups(now);
   if (now >= next_maintenance_time_) work_count += maintain_due_groups(now);
+  for (const SessionHandle handle : context_.colliding_sessions) try_next_number(handle);
+  context_.colliding_sessions.clear();
   update_availability(now);
   backlog_limit_.record_outcomes(context_.outcomes.size(),
                                  context_.resend_policy.get_lowest_latency(), now);

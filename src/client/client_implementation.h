@@ -43,6 +43,11 @@ class Client::Implementation {
   std::size_t run_pass(MonotonicTime now);
   // The numbers of the sessions of `firm` that have not ended.
   [[nodiscard]] client::SessionNumberSet list_session_numbers(protocol::FirmId firm) const;
+  void start_session(SessionHandle handle, client::LinkGroup& group,
+                     const link::Credentials& credentials, client::SessionNumberLock number_lock,
+                     const SessionOptions& options);
+  // Replaces a session whose automatic number is in use.
+  void try_next_number(SessionHandle handle);
   void restart_connection_period();
   client::LinkGroup& choose_group(const link::Credentials& credentials, bool shares_links);
   void schedule_polling(client::LinkGroup& group);

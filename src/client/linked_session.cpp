@@ -28,6 +28,13 @@ Duration get_heartbeat_interval(const config::Settings& settings) {
   return interval == Duration{} ? kMaxInterval : std::min(interval, kMaxInterval);
 }
 
+// A restarted process should get the number of its predecessor, whose links may not have closed
+// yet. A history is useless under another number, so it also waits for a host that has crashed.
+Duration get_slot_timeout(const config::Settings& settings, const SessionOptions& options) {
+  return std::chrono::seconds(1) +
+         (options.fetches_history ? settings.disconnect_timeout : Duration{});
+}
+
 }  // namespace
 
 LinkedSession::LinkedSession(ClientContext& context, LinkGroup& group, SessionHandle handle,
@@ -45,7 +52,14 @@ LinkedSession::LinkedSession(ClientContext& context, LinkGroup& group, SessionHa
       session_({slot_, generate_nonce(), options.fetches_history,
                 get_heartbeat_interval(context.config.settings), context.order_pool,
                 options.trading_day},
-               *authenticator_, context.resend_policy, *this) {}
+               *authenticator_, context.resend_policy, *this),
+      options_(options) {
+  if (!options.number) {
+    session_.forbid_superseding(get_slot_timeout(context.config.settings, options));
+  } else if (!options.may_supersede) {
+    session_.forbid_superseding();
+  }
+}
 
 void LinkedSession::publish_status() {
   const SessionStatus status = session_.get_status();
@@ -86,8 +100,24 @@ link::SendProgress LinkedSession::get_send_progress(protocol::ReplicaId replica)
 }
 
 void LinkedSession::send_attach(protocol::ReplicaId replica) {
-  protocol::Attach attach{slot_};
-  if (get_value(get_firm(slot_)) != group_->get_channel(replica).get_dialer_id()) {
+  send_attach_message(replica, /*is_probe=*/false);
+}
+
+void LinkedSession::send_key_proof(protocol::ReplicaId replica) {
+  if (needs_key_proof(replica)) send_attach_message(replica, /*is_probe=*/true);
+}
+
+void LinkedSession::report_slot_in_use() {
+  if (!options_.number) context_->colliding_sessions.push_back(handle_);
+}
+
+bool LinkedSession::needs_key_proof(protocol::ReplicaId replica) const {
+  return get_value(get_firm(slot_)) != group_->get_channel(replica).get_dialer_id();
+}
+
+void LinkedSession::send_attach_message(protocol::ReplicaId replica, bool is_probe) {
+  protocol::Attach attach{.slot = slot_, .is_probe = is_probe};
+  if (needs_key_proof(replica)) {
     attach.signature = authenticator_->sign_attach(slot_, group_->get_channel_binding(replica));
   }
   ByteVector buffer;

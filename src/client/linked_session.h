@@ -47,6 +47,7 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   // Why the session was rejected. Empty for an unknown firm or a wrong key.
   [[nodiscard]] const std::string& get_rejection() const { return rejection_; }
   [[nodiscard]] const link::Credentials& get_credentials() const { return *credentials_; }
+  [[nodiscard]] const SessionOptions& get_options() const { return options_; }
 
  private:
   static constexpr std::size_t kHotBytes = 320;
@@ -55,8 +56,12 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   void send_order(protocol::PerReplica<bool> recipients, ByteSpan request) override;
   [[nodiscard]] link::SendProgress get_send_progress(protocol::ReplicaId replica) const override;
   void send_attach(protocol::ReplicaId replica) override;
+  void send_key_proof(protocol::ReplicaId replica) override;
+  void report_slot_in_use() override;
   void report_result(const OrderResult& result) override;
   void count_false_acknowledgment(protocol::ReplicaId replica) override;
+  [[nodiscard]] bool needs_key_proof(protocol::ReplicaId replica) const;
+  void send_attach_message(protocol::ReplicaId replica, bool is_probe);
 
   ClientContext* context_;
   LinkGroup* group_;
@@ -72,6 +77,7 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   std::unique_ptr<const protocol::Authenticator> authenticator_;
   Session session_;
   std::string rejection_;
+  SessionOptions options_;
 };
 
 }  // namespace slotlog::client

@@ -43,6 +43,10 @@ class SessionEnvironment {
   }
   // Sends an Attach for the session's slot, signed if the link requires it.
   virtual void send_attach(protocol::ReplicaId replica) = 0;
+  // Sends an Attach with `is_probe`, if the link requires the signature.
+  virtual void send_key_proof(protocol::ReplicaId /*replica*/) {}
+  // The session is about to end without having opened, because another client has its slot.
+  virtual void report_slot_in_use() {}
   // Called once per accepted order, in sequence order.
   virtual void report_result(const OrderResult& result) = 0;
   virtual void count_false_acknowledgment(protocol::ReplicaId replica) = 0;
@@ -120,8 +124,12 @@ class Session {
   void digest_new_orders(MonotonicTime now);
   [[nodiscard]] bool has_new_orders() const { return digested_count_ < window_.get_size(); }
 
-  // Call before handle_connect(). See SessionOptions::may_supersede.
-  void forbid_superseding() { may_supersede_ = false; }
+  // Call before handle_connect(). See SessionOptions::may_supersede. The session first waits for
+  // `slot_timeout`, in which the replicas may notice that the slot's client has ended.
+  void forbid_superseding(Duration slot_timeout = {}) {
+    may_supersede_ = false;
+    slot_timeout_ = slot_timeout;
+  }
   void request_close();
   // Call before request_close(). A resend timeout during a halt then supersedes the session.
   void request_abort();
@@ -260,6 +268,10 @@ class Session {
   MonotonicTime last_probe_time_{};
   bool is_abort_requested_ = false;
   bool may_supersede_ = true;
+  Duration slot_timeout_{};
+  // The first and the latest time at which a replica reported the slot as in use.
+  std::optional<MonotonicTime> first_use_report_time_;
+  MonotonicTime last_use_report_time_{};
   bool defers_next_attach_ = false;
   bool has_history_ = false;
   // The highest generation that each replica reported, plus 1. 0 before its first report.

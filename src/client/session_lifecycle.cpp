@@ -84,7 +84,11 @@ void Session::handle_disconnect(ReplicaId replica) {
 void Session::attach_replica(ReplicaId replica) {
   if (bindings_[replica] != Binding::kRejected) bindings_[replica] = Binding::kRequested;
   // An attachment takes the slot from its open session.
-  if (!is_probing()) environment_->send_attach(replica);
+  if (is_probing()) {
+    environment_->send_key_proof(replica);
+  } else {
+    environment_->send_attach(replica);
+  }
   send_query(replica);
   for (std::size_t offset = 0; offset < window_.get_size(); ++offset) {
     environment_->send_request(replica, window_.get_message(offset));
@@ -161,6 +165,10 @@ void Session::handle_response(ReplicaId replica, const protocol::SessionState& s
   next_generations_[replica] =
       std::max(next_generations_[replica], get_generation(state.session) + 1);
   is_slot_open_[replica] = state.is_open && !state.is_abandoned;
+  if (is_slot_open_[replica]) {
+    first_use_report_time_ = first_use_report_time_.value_or(now);
+    last_use_report_time_ = now;
+  }
   if (phase_ == Phase::kFetchingHistory && state.session == get_id()) {
     if (state.has_history) handle_history(replica, state.history);
   } else if (outstanding_count_ > 0) {
@@ -213,12 +221,20 @@ void Session::send_open_if_slot_is_free(std::uint64_t generation) {
     is_in_use[replica] = is_current && is_slot_open_[replica];
     is_free[replica] = is_current && !is_slot_open_[replica];
   }
-  if (get_quorum_value(is_in_use)) return end_session(Phase::kSuperseded);
+  if (get_quorum_value(is_in_use)) {
+    // An open that has lost against another one needs no timeout, because that client is alive.
+    if (is_probing() && last_use_report_time_ < first_use_report_time_.value() + slot_timeout_)
+      return;
+    if (opened_generation_ == 0) environment_->report_slot_in_use();
+    return end_session(Phase::kSuperseded);
+  }
   if (!get_quorum_value(is_free)) return;
   for (const ReplicaId replica : kReplicaIds) {
     if (bindings_[replica] == Binding::kRequested) environment_->send_attach(replica);
   }
   start_generation(generation);
+  // A replica reports to, and watches the link of, only a client that has sent more than probes.
+  send_queries();
 }
 
 void Session::start_generation(std::uint64_t generation) {

@@ -13,8 +13,8 @@ namespace slotlog::client {
 using SessionNumberSet = std::bitset<protocol::kSessionsPerFirm>;
 
 // Marks one session number as in use for every process that reads the same key file, until the
-// object is destroyed or its process dies. It only avoids collisions: the log's session table is
-// what makes them safe.
+// object is destroyed or its process dies. It only avoids collisions, which a session with an
+// automatic number would otherwise take a second to detect.
 class SessionNumberLock {
  public:
   // Takes `number` even if it is in use, or else the lowest free number outside `own_numbers`,

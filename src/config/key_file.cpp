@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "base/file_io.h"
 #include "base/hex.h"
+#include "base/text_encoding.h"
 #include "config/layout.h"
 
 namespace slotlog::config {
@@ -33,7 +34,9 @@ std::optional<crypto::SecretKey> try_read_key_file(const std::filesystem::path& 
         fmt::format("cannot read the secret key {}: {}", path.string(), std::strerror(errno)));
   }
   crypto::KeySeed seed;
-  if (format_name != kKeyFormat || !decode_hex(seed_text, seed)) return std::nullopt;
+  if (skip_byte_order_mark(format_name, path.string()) != kKeyFormat ||
+      !decode_hex(seed_text, seed))
+    return std::nullopt;
   return crypto::SecretKey(seed);
 }
 

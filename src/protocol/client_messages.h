@@ -15,6 +15,8 @@ namespace slotlog::protocol {
 struct Attach {
   SessionSlot slot{};
   crypto::Signature signature{};
+  // Only proves the key, so that the link may query the slot. A success has no answer.
+  bool is_probe = false;
 };
 
 struct Detach {

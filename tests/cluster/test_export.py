@@ -88,6 +88,8 @@ def test_every_alteration_is_detected(cluster: Cluster, tmp_path: Path) -> None:
         return b"".join(orders) + line.encode()
 
     assert alter_proof() == original
+    path.write_text(original.decode(), encoding="utf-8-sig", newline="\r\n")
+    assert verify_extract(cluster, path).returncode == 0
     line_lists: list[list[bytes]] = [
         [], orders, [proof], [*orders[1:], proof], [*orders[:-1], proof], [*orders[::-1], proof],
         [*orders, orders[-1], proof], [*orders, proof, orders[0]], [original[:-1]],

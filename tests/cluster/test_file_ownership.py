@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -9,8 +10,10 @@ import pytest
 
 from harness.cluster import NODES, Cluster
 from harness.storage import wait_until_durable
+from harness.waiting import TIMEOUT_SECONDS
 
 SERVICE_USER_ID = 65534
+READER_GROUP_ID = 65533
 
 pytestmark = [pytest.mark.parametrize("transport", ["shm"]),
               pytest.mark.skipif(os.geteuid() != 0, reason="needs root")]
@@ -91,6 +94,22 @@ def test_replaced_file_keeps_its_owner_and_mode(cluster: Cluster) -> None:
     assert cluster.read_config()["generation"] == 2
     status = config_path.stat()
     assert (status.st_uid, status.st_mode & 0o777) == (SERVICE_USER_ID, 0o640)
+
+
+def test_file_that_its_owner_replaces_keeps_its_mode_and_group(cluster: Cluster) -> None:
+    cluster.initialize()
+    give_to_service(list_files(cluster.directory))
+    config_path = cluster.directory / "cluster.toml"
+    os.chown(config_path, SERVICE_USER_ID, READER_GROUP_ID)
+    config_path.chmod(0o640)
+    # The capability only lets the user reach the program and the test's directory.
+    subprocess.run(["setpriv", f"--reuid={SERVICE_USER_ID}", f"--regid={SERVICE_USER_ID}",
+                    f"--groups={READER_GROUP_ID}", "--inh-caps=+dac_read_search",
+                    "--ambient-caps=+dac_read_search", cluster.program, "recover",
+                    cluster.directory, "--confirm"], check=True, timeout=TIMEOUT_SECONDS)
+    assert cluster.read_config()["generation"] == 2
+    status = config_path.stat()
+    assert (status.st_gid, status.st_mode & 0o777) == (READER_GROUP_ID, 0o640)
 
 
 def test_start_leaves_the_archiving_directory_to_the_service(cluster: Cluster) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 
 import pytest
 
@@ -43,6 +44,36 @@ def test_invalid_lines_are_refused_in_input_order(cluster: Cluster) -> None:
         "committed", "invalid", "invalid", "committed"]
     assert read_payloads(cluster, 5) == [b"first", b"x" * 4096, b" last ", b"\x00\xff", b"\n"]
     assert "firm-0/0 order \\x00\\xff\n" in cluster.read_output("tail", "--replica", 0)
+
+
+@on_shared_memory
+def test_byte_order_mark_is_no_part_of_an_order_or_a_key(cluster: Cluster) -> None:
+    cluster.start()
+    key_path = cluster.directory / "keys" / "firm-0.key"
+    key_text = key_path.read_text()
+    key_path.write_text(key_text, encoding="utf-8-sig", newline="\r\n")
+    assert submit_text(cluster, "\ufefffirst\r\n\ufeffsecond\r\n")[0] == 0
+
+    command = [cluster.program, "submit", str(cluster.directory), "--firm", "0"]
+    result = subprocess.run(command, input="third\r\n".encode("utf-16"), capture_output=True,
+                            timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 2 and b"UTF-16" in result.stderr
+    key_path.write_text(key_text, encoding="utf-16")
+    assert "UTF-16" in cluster.run_command("submit", "--firm", 0, stdin="fourth\n").stderr
+    assert read_payloads(cluster, 2) == [b"first", "\ufeffsecond".encode()]
+
+
+@on_shared_memory
+def test_refilled_pipe_renews_no_expired_timeout(cluster: Cluster) -> None:
+    cluster.initialize()
+    submitter = cluster.start_submitter(0, timeout_seconds=2)
+    # With a timeout for each line, the lines would outlast the test's own timeout.
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    for count in range(1, int(TIMEOUT_SECONDS) + 1):
+        submitter.send_orders(1)
+        wait_until(lambda: submitter.count_outcomes("refused") == count, "the line is refused")
+        assert time.monotonic() < deadline
+    assert submitter.finish() == 1
 
 
 @on_shared_memory

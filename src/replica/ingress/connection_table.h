@@ -32,6 +32,8 @@ struct Connection {
   MonotonicTime input_time{};
   // KeyRevocation::get_command_count() when the link's latest Attach went to the verifier.
   std::uint64_t attach_command_count = 0;
+  // Attach::is_probe of that check.
+  bool is_attach_probe = false;
   // Each slot that this link has proved the key of, and whether its client believes it attached.
   std::map<protocol::SessionSlot, bool> proved_slots;
   // The slots whose proof a revocation or a new key has voided.

@@ -95,7 +95,9 @@ void RequestHandler::handle_request(Connection& connection, const Attach& attach
     refuse_attach(connection, {attach.slot, AttachStatus::kWrongLane},
                   estimate_read_work(1, record_size_));
   } else if (has_proved_key(connection, attach.slot)) {
-    if (check_request_rate(connection, attach.slot)) attach_slot(connection, attach.slot);
+    if (check_request_rate(connection, attach.slot) && !attach.is_probe) {
+      attach_slot(connection, attach.slot);
+    }
   } else if (revocation_.is_revoked(get_firm(attach.slot))) {
     refuse_attach(connection, {attach.slot, AttachStatus::kWrongKey},
                   estimate_read_work(1, record_size_));
@@ -106,6 +108,7 @@ void RequestHandler::handle_request(Connection& connection, const Attach& attach
     // The link waits for the verdict, so that the requests behind the Attach count.
     connection.resume_time = MonotonicTime::max();
     connection.attach_command_count = revocation_.get_command_count();
+    connection.is_attach_probe = attach.is_probe;
     ++attach_check_count_;
     channel_->attach_checks.push_message<VerifierRequest>(
         AttachCheck{connection.id, attach, connection.link->get_channel_binding()});
@@ -141,7 +144,9 @@ std::size_t RequestHandler::handle_attach_verdicts() {
     const FirmId firm = get_firm(verdict.slot);
     if (verdict.is_valid) {
       connection->refused_firms.erase(firm);
-      return attach_slot(*connection, verdict.slot);
+      connection->proved_slots.try_emplace(verdict.slot, false);
+      if (!connection->is_attach_probe) attach_slot(*connection, verdict.slot);
+      return;
     }
     const bool is_first_failure = connection->refused_firms.try_emplace(firm).second;
     refuse_attach(*connection, {verdict.slot, AttachStatus::kWrongKey},

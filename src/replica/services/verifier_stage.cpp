@@ -23,7 +23,7 @@ void VerifierStage::verify_signature(LaneChannel& lane, const OrdersCheck& check
 }
 
 void VerifierStage::verify_signature(LaneChannel& lane, const AttachCheck& check) {
-  const auto& [slot, signature] = check.attach;
+  const auto& [slot, signature, is_probe] = check.attach;
   lane.attach_verdicts.push_value(
       AttachVerdict{check.requester, slot,
                     authenticator_->verify_attach(slot, check.channel_binding, signature)});

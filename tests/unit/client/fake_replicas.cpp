@@ -41,6 +41,7 @@ void FakeReplicas::handle_message(ReplicaId replica, LinkId link, const SignedOr
 }
 
 void FakeReplicas::handle_message(ReplicaId replica, LinkId link, const Attach& attach) {
+  if (attach.is_probe) return;
   const LinkId previous = links_[replica].try_emplace(attach.slot, link).first->second;
   if (previous != link) {
     sender_(replica, previous, AttachResult{attach.slot, AttachStatus::kSuperseded});
@@ -62,7 +63,8 @@ void FakeReplicas::handle_message(ReplicaId replica, LinkId link, const SessionQ
                        .next_sequence = cursor.next_sequence,
                        .is_open = cursor.is_open,
                        .history = history,
-                       .has_history = query.includes_history});
+                       .has_history = query.includes_history,
+                       .is_abandoned = query.is_probe && !links_[replica].contains(query.slot)});
 }
 
 bool FakeReplicas::commit_next_candidate() {

@@ -1,0 +1,59 @@
+"""An automatic session number never supersedes a live session."""
+
+import shutil
+
+import pytest
+
+from harness.administration import copy_credentials
+from harness.cluster import Cluster
+from harness.python_package import load_package, wait_for_status
+
+
+def list_opens(cluster: Cluster, firm: int) -> list[tuple[int, int]]:
+    return [(entry["session"], entry["generation"]) for entry in cluster.read_log(0)
+            if entry["type"] == "session_open" and entry["firm"] == firm]
+
+
+def replace_key_file(cluster: Cluster, firm: int) -> None:
+    path = cluster.directory / "keys" / f"firm-{firm}.key"
+    shutil.copy2(path, path.with_suffix(".copy")).rename(path)
+
+
+def test_replaced_key_file_supersedes_no_session(cluster: Cluster) -> None:
+    cluster.start()
+    submitters = []
+    for _ in range(3):
+        submitters.append(cluster.start_submitter(0))
+        submitters[-1].start_stream()
+        submitters[-1].wait_for_commits()
+        replace_key_file(cluster, 0)
+    assert [submitter.finish() for submitter in submitters] == [0] * 3
+    cluster.check_promises()
+    assert list_opens(cluster, 0) == [(0, 1), (1, 1), (2, 1)]
+
+
+@pytest.mark.parametrize("transport", ["network"])
+def test_shared_link_takes_no_number_of_another_host(cluster: Cluster,
+                                                     monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster.start(lane_count=1)
+    submitter = cluster.start_submitter(1, directory=copy_credentials(cluster))
+    submitter.start_stream()
+    submitter.wait_for_commits()
+    slotlog = load_package(cluster, monkeypatch)
+    with slotlog.Client(cluster.directory) as client:
+        for session in [client.open_session(firm) for firm in (0, 1)]:
+            wait_for_status(client, session, slotlog.SessionStatus.OPEN)
+        assert submitter.finish() == 0
+    cluster.check_promises()
+    assert list_opens(cluster, 1) == [(0, 1), (1, 1)]
+
+
+def test_restarted_process_gets_its_number_again(cluster: Cluster) -> None:
+    cluster.start()
+    for _ in range(3):
+        submitter = cluster.start_submitter(0)
+        submitter.start_stream()
+        submitter.wait_for_commits()
+        submitter.abort()
+    cluster.check_promises()
+    assert list_opens(cluster, 0) == [(0, 1), (0, 2), (0, 3)]
