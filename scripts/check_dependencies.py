@@ -27,7 +27,7 @@ DEPENDENCIES: dict[str, list[str]] = {
     "engine": ["migrate"],
     "gateway": ["client"],
     "audit": ["engine_store"],
-    "replica": ["consensus", "migrate"],
+    "replica": ["config", "consensus"],
     "admin": ["migrate"],
     "bench": ["admin", "client"],
     "cli": ["audit", "bench", "gateway", "replica"],

@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "config/config_file.h"
 #include "config/layout.h"
+#include "migrate/migration.h"
 #include "storage/format/state_files.h"
 #include "storage/offline/firm_capacity.h"
 #include "storage/offline/generation.h"
@@ -44,7 +45,7 @@ bool may_have_run(const config::ClusterConfig& config, const link::PeerIdentity&
     return !read_memnode_record(previous, id);
   }
   const std::filesystem::path directory = config::get_data_directory(config, node);
-  if (std::filesystem::exists(storage::get_import_marker_path(directory))) return false;
+  if (storage::has_incomplete_import(directory)) return false;
   const auto state = storage::read_disk_state(directory);
   return !state || (state->owner.cluster.generation >= config.generation &&
                     (state->epoch != protocol::Epoch{} || state->is_recovering));
@@ -93,6 +94,8 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
         "--confirm`",
         directory.string(), recovered.generation, config.directory.string(), config.generation));
   }
+  migrate::migrate_nodes(recovered);
+  migrate::migrate_nodes(config);
   const std::vector<File> memnode_locks = lock_memnodes(config);
   const bool has_equal_history =
       has_new_config && recovered.get_recovery_id() == config.get_recovery_id();

@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "config/config_file.h"
 #include "memnode/server.h"
+#include "migrate/migration.h"
 
 namespace slotlog::cli {
 namespace {
@@ -20,7 +21,10 @@ class MemnodeCommand final : public Command {
 
   ExitCode run() override {
     install_shutdown_handler();
-    memnode::Server server(config::load_cluster_config(directory_), protocol::kMemnodeIds.at(id_));
+    const config::ClusterConfig config = config::load_cluster_config(directory_);
+    const protocol::MemnodeId id = protocol::kMemnodeIds.at(id_);
+    migrate::migrate_memnode(config, id);
+    memnode::Server server(config, id);
     const std::jthread signal_thread([&](const std::stop_token& token) {
       // The thread also ends if the server throws.
       const std::stop_callback callback(token, &request_shutdown);

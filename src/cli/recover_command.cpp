@@ -5,6 +5,7 @@
 #include "admin/recovery_exchange.h"
 #include "cli/command.h"
 #include "config/config_file.h"
+#include "migrate/migration.h"
 
 namespace slotlog::cli {
 namespace {
@@ -46,13 +47,13 @@ class RecoverCommand final : public Command {
 
   ExitCode run() override {
     const config::ClusterConfig config = config::load_cluster_config(directory_);
-    if (export_directory_) {
-      admin::export_local_replicas(config, *export_directory_);
-    } else if (import_directory_) {
+    if (import_directory_) {
       admin::import_recovery(config, *import_directory_);
-    } else {
-      return recover_cluster(config);
+      return ExitCode::kSuccess;
     }
+    migrate::migrate_nodes(config);
+    if (!export_directory_) return recover_cluster(config);
+    admin::export_local_replicas(config, *export_directory_);
     return ExitCode::kSuccess;
   }
 

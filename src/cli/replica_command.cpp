@@ -1,6 +1,7 @@
 #include "base/shutdown_signal.h"
 #include "cli/command.h"
 #include "config/config_file.h"
+#include "migrate/migration.h"
 #include "replica/replica.h"
 
 namespace slotlog::cli {
@@ -22,8 +23,10 @@ class ReplicaCommand final : public Command {
 
   ExitCode run() override {
     install_shutdown_handler();
-    replica::run_replica(config::load_cluster_config(directory_),
-                         static_cast<protocol::ReplicaId>(id_), {}, pinned_cores_);
+    const config::ClusterConfig config = config::load_cluster_config(directory_);
+    const protocol::ReplicaId id = protocol::kReplicaIds.at(id_);
+    migrate::migrate_replica(config, id);
+    replica::run_replica(config, id, {}, pinned_cores_);
     return ExitCode::kSuccess;
   }
 

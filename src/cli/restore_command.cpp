@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "config/config_file.h"
 #include "config/storage_options.h"
+#include "migrate/migration.h"
 #include "storage/archive/log_restoration.h"
 
 namespace slotlog::cli {
@@ -25,8 +26,10 @@ class RestoreCommand final : public Command {
   }
 
   ExitCode run() override {
-    storage::Options options = config::make_storage_options(
-        config::load_cluster_config(directory_), static_cast<protocol::ReplicaId>(replica_));
+    const config::ClusterConfig config = config::load_cluster_config(directory_);
+    const protocol::ReplicaId id = protocol::kReplicaIds.at(replica_);
+    migrate::migrate_replica(config, id);
+    storage::Options options = config::make_storage_options(config, id);
     options.report_event = [](std::string_view text) { spdlog::info("{}", text); };
     const storage::RestorationReport report = storage::restore_log(options, archive_path_);
     fmt::print("{}\n", nlohmann::ordered_json{{"first_index", get_value(report.log.first)},

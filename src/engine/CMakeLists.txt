@@ -1,1 +1,1 @@
-slotlog_add_library(engine slotlog_client slotlog_engine_store)
+slotlog_add_library(engine slotlog_client slotlog_engine_store slotlog_migrate)

@@ -9,6 +9,7 @@
 #include "engine/legacy_search.h"
 #include "engine/status_reporter.h"
 #include "engine/timer_driver.h"
+#include "migrate/owner_file.h"
 
 namespace slotlog {
 namespace {
@@ -21,10 +22,11 @@ constexpr Duration kRestorePollInterval = std::chrono::milliseconds(20);
 constexpr Duration kBlockedPollInterval = std::chrono::microseconds(200);
 
 File lock_directory(const Context& context) {
-  storage::check_directory_owner(context.directory, context.get_directory_owner());
+  migrate::check_owner_file(context.directory, context.get_directory_owner());
   create_directories_durably(context.directory);
   File file(context.directory / "lock", O_RDWR | O_CREAT);
   lock_node_file(file, fmt::format("the engine of replica-{}", context.options.replica));
+  migrate::convert_owner_file(context.directory, context.get_directory_owner());
   return file;
 }
 

@@ -20,14 +20,12 @@ namespace {
 constexpr Duration kFlushInterval = std::chrono::milliseconds(5);
 constexpr Duration kDiskRetryInterval = std::chrono::milliseconds(100);
 
-File claim_data_directory(const Options& options) {
+File lock_data_directory(const Options& options) {
   if (options.buffer_bytes < kMinBufferBytes) {
     throw InputError(fmt::format("write_ahead_buffer_bytes is {}, below the minimum of {}",
                                  options.buffer_bytes, kMinBufferBytes));
   }
-  File lock = acquire_replica_lock(options);
-  select_log(options);
-  return lock;
+  return acquire_replica_lock(options);
 }
 
 // Once a backfill has lowered the log's start, only this explains a log that is ahead of the
@@ -65,7 +63,8 @@ class ReplicaStorage::Components {
  public:
   explicit Components(Options storage_options)
       : options(std::move(storage_options)),
-        lock(claim_data_directory(options)),
+        lock(lock_data_directory(options)),
+        links(options, catalog, select_log(options)),
         catalog(options.data_directory),
         files(open_replica_files(options, catalog)),
         writer(options, files.buffer->get_memory(), cursors, catalog, files.segment_end),
@@ -138,6 +137,7 @@ class ReplicaStorage::Components {
   BufferCursors cursors;
   Options options;
   File lock;
+  LinkRecorder links;
   SegmentCatalog catalog;
   Inspection files;
   SegmentWriter writer;
@@ -160,7 +160,14 @@ class ReplicaStorage::Components {
 };
 
 ReplicaStorage::ReplicaStorage(Options options)
-    : components_(std::make_unique<Components>(std::move(options))) {}
+    : components_(std::make_unique<Components>(options)) {
+  const RegionLayout& regions = components_->files.buffer->get_memory().get_header().regions;
+  if (options.is_buffer_on_disk || regions.lane_count >= options.lane_count) return;
+  // A buffer that outlived its process lacks a region for some lane, so it is replaced.
+  shut_down();
+  components_.reset();
+  components_ = std::make_unique<Components>(std::move(options));
+}
 
 ReplicaStorage::~ReplicaStorage() = default;
 
@@ -220,6 +227,7 @@ bool ReplicaStorage::poll_maintenance(MonotonicTime now, const Send& send) {
   }
   trimmer.get_policy().set_backfill_hold(components_->backfiller.is_advancing(now));
   const bool has_backlog = trimmer.poll_retention(now);
+  components_->links.poll_links();
   components_->repairer.poll_repair(now, send);
   components_->backfiller.poll_backfill(now, send);
   return has_backlog;

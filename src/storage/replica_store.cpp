@@ -25,18 +25,13 @@ void ReplicaStore::begin_epoch(protocol::Epoch epoch, bool is_recovering) {
     write_disk_state(options_->data_directory, disk_state_);
   });
   header_->set_epochs(epochs);
-  header_->enable_checksums();
   std::atomic_ref(header_->magic).store(kBufferMagic, std::memory_order_release);
   sync_buffer();
   options_->run_epoch_write(
       [&] { remove_file_durably(get_shutdown_record_path(options_->data_directory)); });
 }
 
-void ReplicaStore::confirm_epoch(protocol::Epoch epoch) {
-  BufferEpochs epochs = header_->epochs.get_value();
-  epochs.confirmed = epoch;
-  header_->set_epochs(epochs);
-}
+void ReplicaStore::confirm_epoch(protocol::Epoch /*epoch*/) {}
 
 void ReplicaStore::finish_recovery() {
   BufferEpochs epochs = header_->epochs.get_value();

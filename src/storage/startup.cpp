@@ -9,9 +9,7 @@
 #include "storage/format/order_digests.h"
 #include "storage/format/ownership.h"
 #include "storage/offline/generation.h"
-#include "storage/segments/changed_segments.h"
 #include "storage/segments/log_start.h"
-#include "storage/segments/segment_check.h"
 
 namespace slotlog::storage {
 namespace {
@@ -28,7 +26,7 @@ void create_buffer(const Options& options, Inspection& inspection) {
   BufferHeader& header = inspection.buffer->get_memory().get_header();
   header.set_tail({0, inspection.durable_tip.position.batch_number});
   if (const auto& record = inspection.shutdown_record) {
-    header.set_epochs({.current = record->epoch, .confirmed = record->epoch});
+    header.set_epochs({.current = record->epoch});
     header.set_view_record(record->view_record);
     header.set_vote_record(record->vote_record);
   }
@@ -48,39 +46,36 @@ void clear_protocol_state(const Inspection& inspection) {
 
 }  // namespace
 
-void select_log(const Options& options) {
+LinkFingerprints select_log(const Options& options) {
   refuse_incomplete_import(options);
   if (!is_current_generation(options)) {
     // Refuses a foreign or newer buffer before the log moves.
     BufferFile::open_existing(options);
-    return move_log_aside(options,
-                          fmt::format("is not of generation {}", options.owner.cluster.generation));
+    move_log_aside(options,
+                   fmt::format("is not of generation {}", options.owner.cluster.generation));
+    return {};
   }
   finish_installation(options.data_directory);
-  check_segments(options);
-  if (can_replay_log(options)) return;
+  LinkFingerprints fingerprints = check_segments(options);
+  if (can_replay_log(options)) return fingerprints;
   mark_recovering(options, read_disk_state(options.data_directory));
   move_log_aside(options, "is trimmed and has no valid session table");
+  return {};
 }
 
 void prepare_replica_files(const Options& options, Inspection& inspection) {
   check_generation_start(options, inspection);
   const bool is_damaged = !inspection.damage.empty();
-  // The state file is written first, because its format version makes an earlier release stop.
   if (is_damaged) {
     inspection.disk_state = mark_recovering(options, inspection.disk_state);
     inspection.shutdown_record.reset();
-  } else if (inspection.disk_state) {
-    write_disk_state(options.data_directory, *inspection.disk_state);
   }
   record_directory_owner(options.data_directory, make_directory_owner(options.owner));
   if (!inspection.buffer) create_buffer(options, inspection);
-  inspection.buffer->get_memory().get_header().format_version = kFormatVersion;
   detach_suffix(options, inspection);
   inspection.buffered_suffix = ByteVector();
   if (is_damaged) clear_protocol_state(inspection);
   write_log_start(options.data_directory, inspection.log_start);
-  mark_segments_checked(options.data_directory);
 }
 
 void restore_uncommitted_batches(const ShutdownRecord& record, protocol::Store& store) {

@@ -422,15 +422,7 @@ def test_a_replica_refuses_the_archive_of_another_cluster(cluster: Cluster, tmp_
     assert hash_stored_files(cluster) == hashes
 
 
-class UncheckedSegmentError(AssertionError):
-    """A replica started with a segment of another cluster."""
-
-
-@pytest.mark.parametrize("has_original_time", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="only its change time shows that a file was copied", raises=UncheckedSegmentError,
-    strict=True))])
-def test_a_start_checks_a_segment_that_was_copied_with_the_clock_set_back(
-        cluster: Cluster, has_original_time: bool) -> None:
+def test_a_start_checks_a_segment_that_was_copied_with_the_clock_set_back(cluster: Cluster) -> None:
     def write_first_segment() -> Path:
         cluster.start(**SMALL_SEGMENTS)
         for _ in range(2):
@@ -441,16 +433,10 @@ def test_a_start_checks_a_segment_that_was_copied_with_the_clock_set_back(
     foreign_contents = write_first_segment().read_bytes()
     shutil.rmtree(cluster.directory)
     path = write_first_segment()
-    change_time_ns = path.stat().st_ctime_ns - (0 if has_original_time else 3600 * 10**9)
+    status = path.stat()
     path.write_bytes(foreign_contents)
-    cluster.start_preloaded_node("replica-0", "file_faults", SLOTLOG_BACKDATED_FILES=path,
-                                 SLOTLOG_CHANGE_TIME_NS=change_time_ns)
-    replica = cluster.nodes.pop("replica-0")
-    wait_until(lambda: not replica.is_running() or "replica-0 started" in replica.read_stderr(),
-               "the replica starts or exits")
-    if "replica-0 started" in replica.read_stderr():
-        raise UncheckedSegmentError(path)
-    assert replica.wait_for_exit() == 2 and "another cluster" in replica.read_stderr()
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert_failure(cluster.run_command("replica", "--id", 0), 2, "another cluster")
 
 
 @pytest.mark.parametrize("missing_position", [0, 1])

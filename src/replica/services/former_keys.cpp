@@ -4,30 +4,27 @@
 #include <spdlog/spdlog.h>
 
 #include "base/errors.h"
-#include "base/hex.h"
-#include "base/whole_file.h"
 #include "config/layout.h"
+#include "storage/format/state_files.h"
 
 namespace slotlog::replica {
 namespace {
 
 using protocol::ReplicaId;
 
-std::filesystem::path get_mark_path(const config::ClusterConfig& config, ReplicaId id,
-                                    const crypto::PublicKey& key) {
-  return config::get_data_directory(config, {link::Role::kReplica, get_value(id)}) /
-         fmt::format("former-key.{}.{}", config.generation, encode_hex(key));
+std::filesystem::path get_directory(const config::ClusterConfig& config, ReplicaId id) {
+  return config::get_data_directory(config, {link::Role::kReplica, get_value(id)});
 }
 
 }  // namespace
 
 bool record_former_keys(const config::ClusterConfig& config, ReplicaId id, ReplicaId peer) try {
   for (const config::FormerReplicaKey& former : config.former_replica_keys) {
-    const std::filesystem::path path = get_mark_path(config, id, former.key);
-    if (former.replica == peer && !std::filesystem::exists(path)) replace_file_durably(path, {});
+    if (former.replica != peer) continue;
+    storage::add_former_key(get_directory(config, id), {config.generation, former.key});
   }
   return true;
-} catch (const std::system_error& error) {
+} catch (const std::runtime_error& error) {
   spdlog::warn("cannot record a former key of replica-{}: {}", get_value(peer), error.what());
   return false;
 }
@@ -35,7 +32,8 @@ bool record_former_keys(const config::ClusterConfig& config, ReplicaId id, Repli
 void refuse_former_keys(const config::ClusterConfig& config, ReplicaId id) {
   for (const ReplicaId peer : protocol::kReplicaIds) {
     const auto key = config.find_public_key({link::Role::kReplica, get_value(peer)});
-    if (!key || !std::filesystem::exists(get_mark_path(config, id, *key))) continue;
+    if (!key || !storage::has_former_key(get_directory(config, id), {config.generation, *key}))
+      continue;
     throw InputError(
         fmt::format("cluster.toml has the key of replica-{} from before `replace-node`; install "
                     "the current file",

@@ -74,7 +74,7 @@ std::unique_ptr<BufferFile> BufferFile::open_existing(const Options& options) {
   const BufferHeader& header = buffer->get_memory().get_header();
   if (header.magic == kBufferMagic) {
     check_format_version(header.format_version,
-                         "write-ahead buffer " + options.buffer_path.string());
+                         "write-ahead buffer " + options.buffer_path.string(), kFormatVersion);
   }
   if (!buffer->get_memory().has_valid_header()) return nullptr;
   check_owner(header.owner, options.owner, "write-ahead buffer " + options.buffer_path.string());
@@ -97,10 +97,7 @@ std::unique_ptr<BufferFile> BufferFile::create_empty(const Options& options) {
     buffer->file_.sync_data();
     sync_path(options.buffer_path.parent_path());
   }
-  buffer->get_memory().get_header() = {.format_version = kFormatVersion,
-                                       .owner = options.owner,
-                                       .capacity = capacity,
-                                       .regions = regions};
+  buffer->get_memory().get_header().initialize_fields(options.owner, capacity, regions);
   return buffer;
 }
 

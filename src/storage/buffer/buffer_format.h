@@ -7,6 +7,7 @@
 #include "storage/buffer/lane_regions.h"
 #include "storage/format/aligned_buffer.h"
 #include "storage/format/checksum.h"
+#include "storage/format/format_version.h"
 #include "storage/format/options.h"
 
 // The memory layout of the write-ahead buffer: a header, a circular sequence of entries, and the
@@ -50,8 +51,6 @@ class DoubleBuffered {
 
 struct BufferEpochs {
   protocol::Epoch current{};
-  // The last that two memory nodes held. Only releases up to 0.3.0 read it.
-  protocol::Epoch confirmed{};
   // Repeats the disk's mark, which restoring an old copy of the disk would remove.
   std::uint8_t is_recovering = 0;
 };
@@ -66,8 +65,6 @@ struct HeaderChecksums {
   SlotChecksums vote_record{};
   // Copies of the head, stored before and after it.
   std::array<std::uint64_t, 2> heads{};
-  // The checksums apply only in this epoch, because releases up to 0.3.0 do not update them.
-  protocol::Epoch epoch{};
   SlotChecksums tail{};
   SlotChecksums epochs{};
   SlotChecksums view_record{};
@@ -86,7 +83,7 @@ struct BufferHeader {
   // The end of the last published entry.
   alignas(kCacheLineSize) std::uint64_t head = 0;
   DoubleBuffered<protocol::VoteRecord> vote_record;
-  // A buffer on disk, or of format 1, has no regions.
+  // A buffer on disk has no regions.
   alignas(kCacheLineSize) RegionLayout regions;
   alignas(kCacheLineSize) HeaderChecksums checksums;
 
@@ -105,20 +102,23 @@ struct BufferHeader {
     std::atomic_signal_fence(std::memory_order_seq_cst);
   }
 
-  // Makes the checksums apply in the epoch of the last set_epochs().
-  void enable_checksums() {
-    set_view_record(view_record.get_value());
-    set_vote_record(vote_record.get_value());
-    set_tail(tail.get_value());
-    set_head(head);
-    std::atomic_ref(checksums.epoch).store(epochs.get_value().current, std::memory_order_release);
+  // Describes an empty buffer without the magic number.
+  void initialize_fields(const Owner& buffer_owner, std::uint64_t entry_capacity,
+                         const RegionLayout& region_layout) {
+    *this = {.format_version = kFormatVersion,
+             .owner = buffer_owner,
+             .capacity = entry_capacity,
+             .regions = region_layout};
+    set_epochs({});
+    set_view_record({});
+    set_vote_record({});
+    set_tail({});
   }
   [[nodiscard]] bool has_valid_checksums() const {
-    return checksums.epoch != epochs.get_value().current ||
-           (epochs.matches_checksum(checksums.epochs) && tail.matches_checksum(checksums.tail) &&
-            view_record.matches_checksum(checksums.view_record) &&
-            vote_record.matches_checksum(checksums.vote_record) &&
-            (head == checksums.heads[0] || head == checksums.heads[1]));
+    return epochs.matches_checksum(checksums.epochs) && tail.matches_checksum(checksums.tail) &&
+           view_record.matches_checksum(checksums.view_record) &&
+           vote_record.matches_checksum(checksums.vote_record) &&
+           (head == checksums.heads[0] || head == checksums.heads[1]);
   }
 };
 
@@ -148,7 +148,7 @@ constexpr std::uint64_t make_state_word(EntryState state, std::uint64_t sync_num
 inline constexpr unsigned kStateGuardShift = 48;
 
 // Takes the place of the sync number in shared memory. It repeats `state` in the word's top byte,
-// which is 0 on a disk and in the entries of releases up to 0.3.0.
+// which is 0 on a disk.
 constexpr std::uint64_t make_state_guard(EntryState state) {
   return (std::uint64_t{0xF0} ^ static_cast<std::uint8_t>(state)) << kStateGuardShift;
 }

@@ -9,79 +9,36 @@ namespace {
 
 // The largest write that every disk completes atomically.
 constexpr std::size_t kSectorSize = 512;
-constexpr std::size_t kExtensionOffset = kSectorSize / 2;
+static_assert(get_envelope_size(BufferRoot{}) <= kSectorSize);
 
 constexpr std::uint64_t get_view_slot_offset(std::uint64_t view_record_count) {
   return (1 + view_record_count % 2) * kDirectIoAlignment;
 }
 
-// The seed makes an entry of an earlier lap invalid.
+}  // namespace
+
 std::uint64_t compute_entry_checksum(std::uint64_t offset, Entry entry) {
   const ByteSpan bytes(entry.get_address(), entry.get_size());
   return compute_checksum(bytes.subspan(offsetof(EntryHeader, record_size)), offset);
 }
 
-// Distinguishes the entries of sync `sync_number` from valid ones that an interrupted sync of an
-// earlier start left at the same offsets.
-std::uint64_t extend_entries_checksum(std::uint64_t checksum, Entry entry,
-                                      std::uint64_t sync_number) {
-  const EntryHeader& header = entry.get_header();
-  const std::array<std::uint64_t, 2> words{
-      entry.get_sync_number() > sync_number ? 0 : header.state_word, header.checksum};
-  return compute_checksum(std::as_bytes(std::span(words)), checksum);
-}
-
-}  // namespace
-
 BufferMirror::BufferMirror(const File& file, BufferMemory memory)
-    : file_(&file), memory_(memory), page_(kDirectIoAlignment) {
-  static_assert(get_envelope_size(Root{}) + get_envelope_size(StateChecksums{}) <=
-                kExtensionOffset);
-  static_assert(kExtensionOffset + get_envelope_size(RootExtension{}) <= kSectorSize);
-}
+    : file_(&file), memory_(memory), page_(kDirectIoAlignment) {}
 
 bool BufferMirror::load_buffer() {
   // The previous process may have died between a write and its sync.
   file_->sync_data();
   const auto bytes = file_->try_read_at(0, memory_.get_bytes());
-  return bytes && bytes->size() == memory_.get_bytes().size() && load_roots() && load_header() &&
-         load_entries();
+  if (!bytes || bytes->size() != memory_.get_bytes().size()) return false;
+  const auto root = decode_leading_envelope<BufferRoot>(EnvelopeType::kBufferRoot, *bytes);
+  return root && apply_root(*root) == root->state_checksum;
 }
 
-bool BufferMirror::load_roots() {
-  const ByteSpan bytes = memory_.get_bytes();
-  const auto confirmed = decode_leading_envelope<Root>(EnvelopeType::kBufferRoot, bytes);
-  if (!confirmed) return false;
-  root_ = *confirmed;
-  if (get_envelope_version(bytes) == 1) return true;
-  const auto extension = decode_leading_envelope<RootExtension>(EnvelopeType::kBufferRootExtension,
-                                                                bytes.subspan(kExtensionOffset));
-  if (!extension) return false;
-  const ByteSpan checksum_bytes =
-      bytes.subspan(get_envelope_size(Root{}), get_envelope_size(StateChecksums{}));
-  const auto checksums =
-      decode_envelope<StateChecksums>(EnvelopeType::kBufferStates, checksum_bytes);
-  const auto is_zero = [](std::byte value) { return value == std::byte{0}; };
-  if (!checksums && !std::ranges::all_of(checksum_bytes, is_zero)) return false;
-  if (checksums) root_state_checksum_ = checksums->confirmed;
-  resolved_offset_ = extension->confirmed_resolved_offset;
-  if (has_tentative_entries(*extension)) {
-    root_ = extension->tentative;
-    resolved_offset_ = extension->tentative_resolved_offset;
-    if (checksums) root_state_checksum_ = checksums->tentative;
-  }
-  return true;
-}
-
-bool BufferMirror::has_tentative_entries(const RootExtension& extension) const {
-  const Root& tentative = extension.tentative;
-  std::uint64_t checksum = 0;
-  const auto check_entry = [&](std::uint64_t offset, Entry entry) {
-    checksum = extend_entries_checksum(checksum, entry, tentative.sync_number);
-    return entry.get_header().checksum == compute_entry_checksum(offset, entry);
-  };
-  return memory_.visit_entries(root_.head, tentative.head, check_entry) == tentative.head &&
-         checksum == extension.entries_checksum;
+std::optional<std::uint64_t> BufferMirror::apply_root(const BufferRoot& root) {
+  root_ = root;
+  if (!load_header() || !load_entries()) return std::nullopt;
+  // Not `state_checksum_`, because a recovering replica cuts the buffer before its first sync.
+  return StateChecksum().update_checksum(memory_, root_.resolved_offset);
 }
 
 bool BufferMirror::load_header() {
@@ -90,11 +47,9 @@ bool BufferMirror::load_header() {
       memory_.get_bytes().subspan(get_view_slot_offset(root_.view_record_count)));
   if (!view_record) return false;
   BufferHeader& header = memory_.get_header();
-  header = {.magic = kBufferMagic,
-            .format_version = kFormatVersion,
-            .owner = root_.owner,
-            .capacity = root_.capacity,
-            .head = root_.head};
+  header.initialize_fields(root_.owner, root_.capacity, {});
+  header.magic = kBufferMagic;
+  header.set_head(root_.head);
   header.set_epochs(root_.epochs);
   header.set_view_record(*view_record);
   header.set_tail(root_.tail);
@@ -108,15 +63,12 @@ bool BufferMirror::load_entries() {
       entry.set_state(EntryState::kUncommitted, 0);
       first_reverted_offset_ = std::min(first_reverted_offset_, offset);
     }
-    if (offset < resolved_offset_ && entry.get_state() == EntryState::kUncommitted) {
+    if (offset < root_.resolved_offset && entry.get_state() == EntryState::kUncommitted) {
       entry.set_state(EntryState::kCommitted, root_.sync_number);
     }
     return entry.get_header().checksum == compute_entry_checksum(offset, entry);
   };
-  if (memory_.visit_entries(root_.tail.offset, root_.head, load_entry) != root_.head) return false;
-  // Not `state_checksum_`, because a recovering replica cuts the buffer before its first sync.
-  return !root_state_checksum_ ||
-         root_state_checksum_ == StateChecksum().update_checksum(memory_, resolved_offset_);
+  return memory_.visit_entries(root_.tail.offset, root_.head, load_entry) == root_.head;
 }
 
 void BufferMirror::sync_buffer(std::uint64_t first_changed_offset, std::uint64_t resolved_offset) {
@@ -126,25 +78,25 @@ void BufferMirror::sync_buffer(std::uint64_t first_changed_offset, std::uint64_t
                std::min({first_changed_offset, first_reverted_offset_, root_.head}));
   // True of the first sync of each start.
   const bool has_view_changed = synced_view_version_ != header.view_record.get_version();
-  const Root root{root_.sync_number + 1,
+  BufferRoot root{root_.sync_number + 1,
                   header.owner,
                   header.capacity,
                   header.epochs.get_value(),
                   header.tail.get_value(),
                   header.head,
                   header.vote_record.get_value(),
-                  root_.view_record_count + (has_view_changed ? 1 : 0)};
+                  root_.view_record_count + (has_view_changed ? 1 : 0),
+                  resolved_offset};
   seal_entries();
   write_entries(first_offset);
   if (has_view_changed) write_view_record(root.view_record_count);
   file_->sync_data();
 
+  root.state_checksum = state_checksum_.update_checksum(memory_, resolved_offset);
   root_ = root;
-  resolved_offset_ = resolved_offset;
   synced_view_version_ = header.view_record.get_version();
   first_reverted_offset_ = UINT64_MAX;
-  write_root(state_checksum_.update_checksum(memory_, resolved_offset));
-  file_->sync_data();
+  write_root(root);
 }
 
 void BufferMirror::seal_entries() const {
@@ -183,15 +135,11 @@ void BufferMirror::write_view_record(std::uint64_t view_record_count) {
   file_->write_at(get_view_slot_offset(view_record_count), page_);
 }
 
-void BufferMirror::write_root(std::uint64_t state_checksum) {
+void BufferMirror::write_root(const BufferRoot& root) {
   std::ranges::fill(page_, std::byte{0});
-  write_envelope(EnvelopeType::kBufferRoot, root_, page_);
-  write_envelope(EnvelopeType::kBufferStates, StateChecksums{state_checksum, state_checksum},
-                 std::span(page_).subspan(get_envelope_size(root_)));
-  write_envelope(EnvelopeType::kBufferRootExtension,
-                 RootExtension{resolved_offset_, root_, resolved_offset_},
-                 std::span(page_).subspan(kExtensionOffset));
+  write_envelope(EnvelopeType::kBufferRoot, root, page_);
   file_->write_at(0, page_);
+  file_->sync_data();
 }
 
 }  // namespace slotlog::storage

@@ -14,9 +14,8 @@ namespace slotlog::storage {
 // thread's. Calls have the meaning of those of protocol::Store. Only sync_mirror() makes a system
 // call.
 //
-// A cut refers to its blocks in the buffer's regions. If the buffer lacks a region for each lane,
-// as on a disk, the lanes write to private memory and this class copies each cut's blocks to its
-// entry.
+// A cut refers to its blocks in the buffer's regions. A buffer on disk has none, so the lanes write
+// to private memory and this class copies each cut's blocks to its entry.
 class alignas(2 * kCacheLineSize) WriteAheadBuffer {
  public:
   // `memory` holds well-formed entries, whose last committed one ends the log at `committed`.

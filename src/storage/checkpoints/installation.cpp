@@ -30,7 +30,7 @@ void install_checkpoint(const Options& options, const protocol::CertifiedTable& 
   std::optional<std::uint64_t> journal_size;
   append_to_checkpoint_journal(directory, {&entry, 1}, journal_size);
   write_table_file(options, get_incoming_path(directory, table->get_tip()), checkpoint.table);
-  remove_file_durably(get_original_log_marker_path(directory));
+  clear_original_log(directory);
   // This write decides between the two logs.
   write_log_start(directory, table->get_tip());
   finish_installation(directory);

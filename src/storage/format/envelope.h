@@ -14,24 +14,23 @@ inline constexpr std::size_t kEnvelopeHeaderSize = 16;
 
 // Four ASCII characters on disk.
 enum class EnvelopeType : std::uint32_t {
-  kDiskState = 0x5453'4C53,            // SLST
-  kShutdownRecord = 0x4453'4C53,       // SLSD
-  kRecoveryInput = 0x4952'4C53,        // SLRI
-  kBlockHeader = 0x4B42'4C53,          // SLBK
-  kTable = 0x4254'4C53,                // SLTB
-  kCheckpoint = 0x5043'4C53,           // SLCP
-  kLogStart = 0x534C'4C53,             // SLLS
-  kBufferRoot = 0x5452'4C53,           // SLRT
-  kBufferRootExtension = 0x5852'4C53,  // SLRX
-  kBufferStates = 0x5342'4C53,         // SLBS
-  kBufferView = 0x5756'4C53,           // SLVW
-  kOutputIndex = 0x494F'4C53,          // SLOI
-  kSnapshotHeader = 0x4E53'4C53,       // SLSN
-  kEngineManifest = 0x4D45'4C53,       // SLEM
-  kArchiveCursor = 0x4341'4C53,        // SLAC
-  kArchiveRecord = 0x5241'4C53,        // SLAR
-  kArchiveGaps = 0x4741'4C53,          // SLAG
-  kArchiveManifest = 0x4D41'4C53,      // SLAM
+  kDiskState = 0x5453'4C53,        // SLST
+  kShutdownRecord = 0x4453'4C53,   // SLSD
+  kRecoveryInput = 0x4952'4C53,    // SLRI
+  kManifest = 0x464D'4C53,         // SLMF
+  kBlockHeader = 0x4B42'4C53,      // SLBK
+  kTable = 0x4254'4C53,            // SLTB
+  kCheckpoint = 0x5043'4C53,       // SLCP
+  kLogStart = 0x534C'4C53,         // SLLS
+  kBufferRoot = 0x5452'4C53,       // SLRT
+  kBufferView = 0x5756'4C53,       // SLVW
+  kOutputIndex = 0x494F'4C53,      // SLOI
+  kSnapshotHeader = 0x4E53'4C53,   // SLSN
+  kEngineManifest = 0x4D45'4C53,   // SLEM
+  kArchiveCursor = 0x4341'4C53,    // SLAC
+  kArchiveRecord = 0x5241'4C53,    // SLAR
+  kArchiveGaps = 0x4741'4C53,      // SLAG
+  kArchiveManifest = 0x4D41'4C53,  // SLAM
 };
 
 // Writes the header of `envelope`, whose body is in place.

@@ -6,12 +6,13 @@
 
 namespace slotlog::storage {
 
-void check_format_version(std::uint32_t version, std::string_view subject) {
-  if (version >= kOldestFormatVersion && version <= kFormatVersion) return;
+void check_format_version(std::uint32_t version, std::string_view subject,
+                          std::uint32_t oldest_version) {
+  if (version >= oldest_version && version <= kFormatVersion) return;
   throw InputError(fmt::format(
       "{} has format version {}, and this program reads versions {} to {}; run the release that "
       "wrote it",
-      subject, version, kOldestFormatVersion, kFormatVersion));
+      subject, version, oldest_version, kFormatVersion));
 }
 
 }  // namespace slotlog::storage

@@ -5,19 +5,17 @@
 #include <array>
 
 #include "base/errors.h"
-#include "base/file_io.h"
 #include "base/hex.h"
-#include "base/whole_file.h"
+#include "storage/format/manifest.h"
 
 namespace slotlog::storage {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kOwnerPrefix = "owner.";
 constexpr std::string_view kRemedy = "no file was changed; check which volume is mounted there";
 
-// They identify a directory that has no owner file yet: one of `init`, of `recover` or of format 1.
+// They identify a directory that has no manifest yet.
 constexpr std::array<std::pair<std::string_view, OwnerRole>, 4> kRoleFiles{
     {{"state", OwnerRole::kReplica},
      {"segments", OwnerRole::kReplica},
@@ -29,26 +27,29 @@ std::string_view get_role_name(OwnerRole role) {
   return kNames.at(static_cast<std::size_t>(role));
 }
 
-std::string format_owner(const DirectoryOwner& owner) {
+}  // namespace
+
+std::string format_directory_owner(const DirectoryOwner& owner) {
   return fmt::format("{}-{}.{}", get_role_name(owner.role), owner.id, encode_hex(owner.cluster));
 }
 
-}  // namespace
+void check_owner_name(const fs::path& directory, std::string_view stored,
+                      const DirectoryOwner& expected) {
+  const std::string expected_name = format_directory_owner(expected);
+  if (stored == expected_name) return;
+  throw InputError(
+      fmt::format("{} belongs to {}{}, expected {}; {}", directory.string(),
+                  stored.ends_with(encode_hex(expected.cluster)) ? "" : "another cluster: ", stored,
+                  expected_name, kRemedy));
+}
 
 DirectoryOwner make_directory_owner(const Owner& owner) {
   return {owner.cluster.name, OwnerRole::kReplica, get_value(owner.replica)};
 }
 
 void check_directory_owner(const fs::path& directory, const DirectoryOwner& owner) {
-  if (!fs::is_directory(directory)) return;
-  const std::string expected = format_owner(owner);
-  for (const auto& entry : fs::directory_iterator(directory)) {
-    const std::string name = entry.path().filename();
-    if (!name.starts_with(kOwnerPrefix) || name.substr(kOwnerPrefix.size()) == expected) continue;
-    throw InputError(
-        fmt::format("{} belongs to {}{}, expected {}; {}", directory.string(),
-                    name.ends_with(encode_hex(owner.cluster)) ? "" : "another cluster: ",
-                    name.substr(kOwnerPrefix.size()), expected, kRemedy));
+  if (const auto name = read_manifest_section(directory, ManifestSection::kOwner)) {
+    check_owner_name(directory, {reinterpret_cast<const char*>(name->data()), name->size()}, owner);
   }
   for (const auto& [name, role] : kRoleFiles) {
     if (role == owner.role || !fs::exists(directory / name)) continue;
@@ -59,11 +60,8 @@ void check_directory_owner(const fs::path& directory, const DirectoryOwner& owne
 }
 
 void record_directory_owner(const fs::path& directory, const DirectoryOwner& owner) {
-  const fs::path path = directory / fmt::format("{}{}", kOwnerPrefix, format_owner(owner));
-  if (fs::exists(path)) return;
-  create_directories_durably(directory);
-  File(path, O_WRONLY | O_CREAT, 0644).sync_data();
-  sync_path(directory);
+  const std::string name = format_directory_owner(owner);
+  write_manifest_section(directory, ManifestSection::kOwner, std::as_bytes(std::span(name)));
 }
 
 void check_cluster_name(const protocol::ClusterName& stored, const protocol::ClusterName& expected,

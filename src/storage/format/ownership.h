@@ -11,7 +11,7 @@ namespace slotlog::storage {
 
 enum class OwnerRole { kReplica, kMemnode, kEngine };
 
-// A directory records its owner as the name of an empty file, which no damaged sector can alter.
+// A directory records it in its manifest.
 struct DirectoryOwner {
   protocol::ClusterName cluster{};
   OwnerRole role{};
@@ -19,6 +19,12 @@ struct DirectoryOwner {
 };
 
 DirectoryOwner make_directory_owner(const Owner& owner);
+
+// "replica-0.<cluster id>"
+std::string format_directory_owner(const DirectoryOwner& owner);
+// Refuses `directory` unless `stored`, a result of format_directory_owner(), names `expected`.
+void check_owner_name(const std::filesystem::path& directory, std::string_view stored,
+                      const DirectoryOwner& expected);
 
 // Refuses a directory that records another owner, or that holds the files of another role.
 void check_directory_owner(const std::filesystem::path& directory, const DirectoryOwner& owner);

@@ -3,6 +3,7 @@
 #include "base/file_io.h"
 #include "base/whole_file.h"
 #include "storage/format/envelope.h"
+#include "storage/format/manifest.h"
 #include "storage/format/unknown_entries.h"
 
 namespace slotlog::storage {
@@ -17,6 +18,10 @@ struct EncodedShutdownRecord {
   ByteSpan uncommitted_batches;
 };
 
+ByteVector read_former_keys(const std::filesystem::path& data_directory) {
+  return read_manifest_section(data_directory, ManifestSection::kFormerKeys).value_or(ByteVector{});
+}
+
 }  // namespace
 
 std::filesystem::path get_disk_state_path(const std::filesystem::path& data_directory) {
@@ -30,13 +35,31 @@ std::optional<DiskState> read_disk_state(const std::filesystem::path& data_direc
 
 void write_disk_state(const std::filesystem::path& data_directory, const DiskState& state) {
   create_directories_durably(data_directory);
-  if (state.is_recovering) remove_file_durably(get_original_log_marker_path(data_directory));
+  if (state.is_recovering) clear_original_log(data_directory);
   replace_file_durably(get_disk_state_path(data_directory),
                        encode_envelope(EnvelopeType::kDiskState, state));
 }
 
-std::filesystem::path get_original_log_marker_path(const std::filesystem::path& data_directory) {
-  return data_directory / "original-log";
+bool has_original_log(const std::filesystem::path& data_directory) {
+  return read_manifest_section(data_directory, ManifestSection::kOriginalLog).has_value();
+}
+
+void clear_original_log(const std::filesystem::path& data_directory) {
+  remove_manifest_section(data_directory, ManifestSection::kOriginalLog);
+}
+
+bool has_former_key(const std::filesystem::path& data_directory, const FormerKey& key) {
+  bool is_found = false;
+  protocol::visit_list<FormerKey>(read_former_keys(data_directory),
+                                  [&](const FormerKey& stored) { is_found |= stored == key; });
+  return is_found;
+}
+
+void add_former_key(const std::filesystem::path& data_directory, const FormerKey& key) {
+  if (has_former_key(data_directory, key)) return;
+  ByteVector keys = read_former_keys(data_directory);
+  protocol::append_value(keys, key);
+  write_manifest_section(data_directory, ManifestSection::kFormerKeys, keys);
 }
 
 std::filesystem::path get_shutdown_record_path(const std::filesystem::path& data_directory) {

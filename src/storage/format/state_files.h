@@ -32,9 +32,23 @@ std::filesystem::path get_disk_state_path(const std::filesystem::path& data_dire
 std::optional<DiskState> read_disk_state(const std::filesystem::path& data_directory);
 void write_disk_state(const std::filesystem::path& data_directory, const DiskState& state);
 
-// An empty file that exists from `init` until the first state with `is_recovering`, installation or
-// backfill. While it does, this replica has written each batch of its log exactly once.
-std::filesystem::path get_original_log_marker_path(const std::filesystem::path& data_directory);
+// True from `init` until the first state with `is_recovering`, installation or backfill. Meanwhile
+// this replica has written each batch of its log exactly once.
+[[nodiscard]] bool has_original_log(const std::filesystem::path& data_directory);
+void clear_original_log(const std::filesystem::path& data_directory);
+
+// A peer's key from before `replace-node`, which cluster.toml must not have again.
+struct FormerKey {
+  std::uint64_t generation = 0;
+  crypto::PublicKey key{};
+
+  bool operator==(const FormerKey&) const = default;
+};
+
+[[nodiscard]] bool has_former_key(const std::filesystem::path& data_directory,
+                                  const FormerKey& key);
+// One thread at a time.
+void add_former_key(const std::filesystem::path& data_directory, const FormerKey& key);
 
 std::filesystem::path get_shutdown_record_path(const std::filesystem::path& data_directory);
 std::optional<ShutdownRecord> decode_shutdown_record(ByteSpan bytes);

@@ -302,7 +302,7 @@ void LogBackfiller::append_records(ByteSpan records, const Send& send) {
 void LogBackfiller::add_segment() {
   const auto [begin, end] = rewrite_->get_range();
   // This replica may have archived another segment under the same name.
-  remove_file_durably(get_original_log_marker_path(options_->data_directory));
+  clear_original_log(options_->data_directory);
   trimmer_->convert_archive_record();
   trimmer_->invalidate_segments(make_segment_id(begin));
   rewrite_->replace_segments();

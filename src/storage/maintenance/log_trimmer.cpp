@@ -103,8 +103,7 @@ std::vector<protocol::LogTip> LogTrimmer::list_missing_range_ends(MonotonicTime 
 bool LogTrimmer::has_archive_gap_at_start() const {
   const protocol::LogIndex index = get_last_index(catalog_->get_log_start());
   return !options_->retention.archive_command.empty() && index != protocol::LogIndex{} &&
-         !record_.contains_range({index, index}) &&
-         !fs::exists(get_original_log_marker_path(options_->data_directory));
+         !record_.contains_range({index, index}) && !has_original_log(options_->data_directory);
 }
 
 // No start replays the segments before the log's own, so they need no second table.

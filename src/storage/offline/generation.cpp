@@ -9,6 +9,7 @@
 #include "base/read_error_guard.h"
 #include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
+#include "storage/format/manifest.h"
 #include "storage/format/ownership.h"
 #include "storage/format/state_files.h"
 #include "storage/segments/archived_segments.h"
@@ -120,12 +121,12 @@ void refuse_missing_log_start(const Options& options) {
                   path.string(), get_value(options.owner.replica)));
 }
 
-std::filesystem::path get_import_marker_path(const std::filesystem::path& data_directory) {
-  return data_directory / "importing";
+bool has_incomplete_import(const std::filesystem::path& data_directory) {
+  return read_manifest_section(data_directory, ManifestSection::kIncompleteImport).has_value();
 }
 
 void refuse_incomplete_import(const Options& options) {
-  if (!std::filesystem::exists(get_import_marker_path(options.data_directory))) return;
+  if (!has_incomplete_import(options.data_directory)) return;
   throw InputError(
       fmt::format("`slotlog recover --import` was interrupted in {}; run it again, or replace that "
                   "directory by an empty one",

@@ -19,10 +19,10 @@ void check_segment_clusters(const Options& options, const SegmentCatalog& catalo
 // Throws if a recovery would take a trimmed prefix for damage. A start writes the file again.
 void refuse_missing_log_start(const Options& options);
 
-// An empty file that exists while `recover --import` changes the data directory. Meanwhile the
-// state file and the log may be of different generations.
-std::filesystem::path get_import_marker_path(const std::filesystem::path& data_directory);
-// Throws InputError if that file exists.
+// True while `recover --import` changes the data directory. Meanwhile the state file and the log
+// may be of different generations.
+[[nodiscard]] bool has_incomplete_import(const std::filesystem::path& data_directory);
+// Throws InputError if that is true.
 void refuse_incomplete_import(const Options& options);
 
 // Throws InputError if the replica has not started since a recovery, and that recovery kept another

@@ -8,6 +8,7 @@
 #include "base/read_error_guard.h"
 #include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
+#include "storage/format/manifest.h"
 #include "storage/format/replica_lock.h"
 #include "storage/format/state_files.h"
 #include "storage/maintenance/retention_limit.h"
@@ -166,7 +167,7 @@ ExcerptImport::ExcerptImport(Options options, fs::path excerpt_directory)
   // There is no input if the operator declared the replica lost.
   const auto input = read_recovery_input(excerpt_directory_, options_.owner);
   const bool has_imported = replica_.is_converted() &&
-                            !fs::exists(get_import_marker_path(options_.data_directory)) &&
+                            !has_incomplete_import(options_.data_directory) &&
                             !read_disk_state(options_.data_directory).value().is_recovering;
   is_complete_ = has_imported && claimed == kept;
   // Only a recovery that has seen the result of another one may replace it.
@@ -199,8 +200,7 @@ void ExcerptImport::replace_files(bool is_disputed) const {
       read_log_start(directory) == start
           ? replica_.is_converted() && start != LogTip{}
           : replica_.has_log() && replica_.get_committed_tip().next_index <= start.next_index;
-  create_directories_durably(directory);
-  replace_file_durably(get_import_marker_path(directory), {});
+  write_manifest_section(directory, ManifestSection::kIncompleteImport, {});
   if (!is_continued && (!precedes_start || is_disputed)) {
     move_log_aside(options_, "the kept log does not continue");
   }
@@ -225,7 +225,7 @@ void ExcerptImport::replace_files(bool is_disputed) const {
   }
   remove_file_durably(options_.buffer_path);
   write_disk_state(directory, {.owner = owner});
-  remove_file_durably(get_import_marker_path(directory));
+  remove_manifest_section(directory, ManifestSection::kIncompleteImport);
 }
 
 }  // namespace slotlog::storage

@@ -10,6 +10,7 @@
 #include "base/parallel.h"
 #include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
+#include "storage/format/manifest.h"
 #include "storage/format/state_files.h"
 #include "storage/offline/checkpoint_verification.h"
 #include "storage/offline/tip_reader.h"
@@ -99,6 +100,9 @@ void check_small_files(const Options& options, ReplicaVerification& report) {
   }
   check_file(get_shutdown_record_path(directory), report,
              [](ByteSpan bytes) { return decode_shutdown_record(bytes).has_value(); });
+  if (is_manifest_damaged(directory)) {
+    report.damage.push_back({get_manifest_path(directory), 0, "checksum mismatch"});
+  }
   if (is_log_start_damaged(directory)) {
     report.damage.push_back({get_log_start_path(directory), 0, "checksum mismatch"});
   }

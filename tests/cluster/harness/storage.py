@@ -2,6 +2,7 @@
 
 import hashlib
 import shutil
+import struct
 from pathlib import Path
 
 from harness.cluster import MEMNODES, Cluster
@@ -34,6 +35,19 @@ def hash_stored_files(cluster: Cluster) -> dict[Path, str]:
     """The SHA-256 of each file of the nodes and engines, shared memory included."""
     paths = [*cluster.directory.glob("*-[012]/**/*"), *cluster.list_shared_memory_files()]
     return {path: hashlib.sha256(path.read_bytes()).hexdigest() for path in paths if path.is_file()}
+
+
+def read_manifest(directory: Path) -> dict[int, bytes]:
+    """The sections of the first copy in a node's manifest, by their numbers."""
+    data = (directory / "manifest").read_bytes()
+    sections = {}
+    # The copy's size and its envelope precede them.
+    offset, end = 4 + 16, 4 + struct.unpack_from("<I", data)[0]
+    while offset < end:
+        number, size = struct.unpack_from("<II", data, offset)
+        offset += 8 + size
+        sections[number] = data[offset - size:offset]
+    return sections
 
 
 def wait_until_durable(cluster: Cluster) -> None:

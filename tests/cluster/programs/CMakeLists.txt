@@ -8,7 +8,7 @@ target_link_libraries(load_engine PRIVATE PkgConfig::xxhash)
 target_link_libraries(record_load PRIVATE slotlog_bench PkgConfig::xxhash)
 
 # Libraries for LD_PRELOAD, in bin/.
-foreach(library IN ITEMS file_faults offset_clock slow_reads stop_before_recv)
+foreach(library IN ITEMS file_faults kill_at_operation offset_clock slow_reads stop_before_recv)
   add_library(${library} MODULE ${library}.cpp)
   set_target_properties(${library} PROPERTIES PREFIX ""
                         LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

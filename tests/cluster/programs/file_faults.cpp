@@ -10,7 +10,6 @@
 //   SLOTLOG_FAILED_WRITES     pwrite fails with EIO while SLOTLOG_BLOCK_FILE exists.
 //   SLOTLOG_FAILED_LINKS      link fails with EPERM, as on a file system without hard links.
 //   SLOTLOG_NO_RENAME_FLAGS   If set, renameat2 with a flag fails with EINVAL, as on NFS.
-//   SLOTLOG_BACKDATED_FILES   lstat reports the change time SLOTLOG_CHANGE_TIME_NS.
 //   SLOTLOG_COPIED_SYNCS      A sync copies PATH to PATH.synced: what a power loss would leave.
 
 #include <fcntl.h>
@@ -116,17 +115,6 @@ extern "C" int renameat2(int source_directory, const char* source, int target_di
   }
   return static_cast<int>(
       syscall(SYS_renameat2, source_directory, source, target_directory, target, flags));
-}
-
-extern "C" int lstat(const char* path, struct stat* status) noexcept {
-  const int result = fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
-  const char* pattern = secure_getenv("SLOTLOG_BACKDATED_FILES");
-  const char* time_ns = secure_getenv("SLOTLOG_CHANGE_TIME_NS");
-  if (pattern != nullptr && time_ns != nullptr && fnmatch(pattern, path, 0) == 0) {
-    const auto time = std::ldiv(std::stol(time_ns), std::nano::den);
-    status->st_ctim = {time.quot, time.rem};
-  }
-  return result;
 }
 
 extern "C" int fsync(int descriptor) {

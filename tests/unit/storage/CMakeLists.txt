@@ -1,1 +1,1 @@
-slotlog_add_unit_test(storage slotlog_storage)
+slotlog_add_unit_test(storage slotlog_migrate)

@@ -7,6 +7,7 @@
 #include "protocol/peer_messages.h"
 #include "storage/archive/archive_verification.h"
 #include "storage/format/envelope.h"
+#include "storage/format/manifest.h"
 #include "storage/format/state_files.h"
 #include "storage/segments/log_start.h"
 #include "storage/segments/segment_verification.h"
@@ -104,7 +105,7 @@ class Backfill : public testing::Test {
 
   // Requires the whole log. These segments expire unrepaired, while the peers are silent.
   void expire_damaged_segments(std::initializer_list<std::size_t> segment_indexes) {
-    replace_file_durably(get_original_log_marker_path(replicas[0].options.data_directory), {});
+    write_manifest_section(replicas[0].options.data_directory, ManifestSection::kOriginalLog, {});
     for (const std::size_t index : segment_indexes) {
       flip_bit(replicas[0].list_segment_paths()[index], kBlockAlignment + 20);
     }

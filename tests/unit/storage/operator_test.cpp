@@ -78,7 +78,10 @@ TEST_F(OperatorTest, VerificationNamesTheFileAndOffsetOfAnyFlippedBit) {
   std::mt19937 random(1);
   for (const auto& entry : fs::recursive_directory_iterator(replicas[1].options.data_directory)) {
     for (int count = 0; entry.is_regular_file() && entry.file_size() > 0 && count < 4; ++count) {
-      const std::uint64_t offset = random() % entry.file_size();
+      // The manifest's two copies are followed by unused space.
+      const std::uint64_t offset = entry.path().filename() == "manifest"
+                                       ? count % 2 * entry.file_size() / 2 + random() % 64
+                                       : random() % entry.file_size();
       flip_bit(entry, offset);
       const auto damage = verify_replicas(options, 2).replicas[ReplicaId{1}].damage;
       flip_bit(entry, offset);

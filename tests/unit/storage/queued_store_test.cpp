@@ -5,7 +5,9 @@
 
 #include "base/file_io.h"
 #include "base/whole_file.h"
+#include "migrate/old_buffer.h"
 #include "storage/buffer/buffer_format.h"
+#include "storage/buffer/buffer_mirror.h"
 #include "storage/format/checksum.h"
 #include "storage/format/envelope.h"
 #include "unit/storage/test_replica.h"
@@ -21,7 +23,9 @@ struct ReleasedRoot {
   std::uint64_t sync_number = 0;
   Owner owner;
   std::uint64_t capacity = 0;
-  BufferEpochs epochs;
+  Epoch current_epoch{};
+  Epoch confirmed_epoch{};
+  std::uint8_t is_recovering = 0;
   BufferTail tail;
   std::uint64_t head = 0;
   VoteRecord vote_record;
@@ -34,6 +38,7 @@ struct ReleasedRootExtension {
   std::uint64_t entries_checksum = 0;
 };
 constexpr std::size_t kExtensionOffset = 256;
+constexpr auto kExtensionType = static_cast<EnvelopeType>(0x5852'4C53);
 
 class QueuedStoreTest : public testing::Test {
  protected:
@@ -81,7 +86,18 @@ class QueuedStoreTest : public testing::Test {
   void sync_with_tentative_root() {
     const fs::path& path = replica.options.buffer_path;
     const auto decode_root = [](ByteSpan bytes) {
-      return decode_leading_envelope<ReleasedRoot>(EnvelopeType::kBufferRoot, bytes).value();
+      const BufferRoot root =
+          decode_leading_envelope<BufferRoot>(EnvelopeType::kBufferRoot, bytes).value();
+      return ReleasedRoot{root.sync_number,
+                          root.owner,
+                          root.capacity,
+                          root.epochs.current,
+                          {},
+                          root.epochs.is_recovering,
+                          root.tail,
+                          root.head,
+                          root.vote_record,
+                          root.view_record_count};
     };
     ByteVector page(kDirectIoAlignment);
     write_envelope(EnvelopeType::kBufferRoot, decode_root(read_whole_file(path).value()), page);
@@ -90,7 +106,7 @@ class QueuedStoreTest : public testing::Test {
     const ByteVector bytes = read_whole_file(path).value();
     const ByteSpan entry_words =
         ByteSpan(bytes).subspan(kBufferHeaderSize, offsetof(EntryHeader, record_size));
-    write_envelope(EnvelopeType::kBufferRootExtension,
+    write_envelope(kExtensionType,
                    ReleasedRootExtension{.tentative = decode_root(bytes),
                                          .entries_checksum = compute_checksum(entry_words, 0)},
                    std::span(page).subspan(kExtensionOffset));
@@ -211,6 +227,7 @@ TEST_F(QueuedStoreTest, RootWithoutItsEntriesIsIgnored) {
 TEST_F(QueuedStoreTest, TentativeRootOfAnEarlierReleaseIsLoaded) {
   vote_for_batch(1, log);
   sync_with_tentative_root();
+  migrate::convert_old_buffer(replica.options);
   const StoredState& state = replica.start();
   EXPECT_EQ(state.damage, "");
   EXPECT_EQ(state.vote_record.voted.position, log.get_tip(1).position);
@@ -227,6 +244,7 @@ TEST_F(QueuedStoreTest, RootIsIgnoredOverTheValidEntriesOfAnEarlierInterruptedSy
   sync_with_tentative_root();
   File(replica.options.buffer_path, O_WRONLY)
       .write_at(kBufferHeaderSize, ByteSpan(synced).subspan(kBufferHeaderSize));
+  migrate::convert_old_buffer(replica.options);
   const StoredState& state = replica.start();
   EXPECT_EQ(state.damage, "");
   EXPECT_EQ(state.vote_record.voted.position, Position{});

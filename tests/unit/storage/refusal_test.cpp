@@ -1,16 +1,15 @@
 // Undamaged data that is foreign or not understood stops a start, and payloads are never structure.
 
-#include <sys/inotify.h>
-
-#include <thread>
-
+#include <fstream>
 #include <map>
 
 #include "base/errors.h"
 #include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/format/checksum.h"
+#include "storage/format/manifest.h"
 #include "storage/format/state_files.h"
+#include "storage/segments/segment_appender.h"
 #include "storage/segments/segment_reader.h"
 #include "unit/storage/test_replica.h"
 
@@ -80,23 +79,6 @@ class RefusalTest : public testing::Test {
   const SessionId session = make_session_id(SessionSlot{1}, 1);
   const Order unknown_order{session, 1000, kUnknownType, {}};
 };
-
-TEST_F(RefusalTest, StateHasTheNewFormatVersionBeforeAnyOtherWrite) {
-  replica.crash();
-  const fs::path path = get_disk_state_path(replica.options.data_directory);
-  ByteVector state = read_whole_file(path).value_or(ByteVector(kEnvelopeHeaderSize));
-  write_value(&state.at(kEnvelopeHeaderSize - sizeof(kOldestFormatVersion)), kOldestFormatVersion);
-  write_value(state.data(), compute_checksum(ByteSpan(state).subspan(sizeof(std::uint64_t))));
-  replace_file_durably(path, state);
-  std::vector<std::uint32_t> versions;
-  const SyncHook hook([&](const fs::path&) {
-    versions.push_back(get_envelope_version(read_whole_file(path).value_or(state)));
-    return 0;
-  });
-  EXPECT_EQ(replica.open_storage().damage, "");
-  EXPECT_THAT(versions,
-              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(kFormatVersion)));
-}
 
 TEST_F(RefusalTest, UnknownEntryKindInASegment) {
   replica.get_store().commit_batch(publish_order(unknown_order));
@@ -197,66 +179,64 @@ TEST_F(RefusalTest, ForeignSegmentIsNotRepaired) {
   EXPECT_EQ(read_whole_file(path), read_whole_file(other.list_segment_paths()[0]));
 }
 
-// File times advance in ticks of up to 10 ms.
-void wait_for_later_file_time() { std::this_thread::sleep_for(std::chrono::milliseconds(25)); }
+// Counts the bytes that the process has requested from files.
+std::uint64_t count_read_bytes() {
+  std::string key;
+  std::uint64_t byte_count = 0;
+  std::ifstream("/proc/self/io") >> key >> byte_count;
+  return byte_count;
+}
 
-TEST_F(RefusalTest, StartOpensOnlyTheOlderSegmentsThatChanged) {
+class ListedSegmentsTest : public RefusalTest {
+ protected:
+  static constexpr std::size_t kSegmentCount = 40;
+
+  void write_listed_segments() {
+    while (replica.list_segment_paths().size() < kSegmentCount) replica.write_blocks(4);
+    replica.write_checkpoint();
+    for (std::size_t count = 0; count < kSegmentCount; ++count) {
+      replica.get_storage().poll_maintenance({}, [](auto...) {});
+    }
+    replica.crash();
+  }
+
+  std::uint64_t measure_start_reads() {
+    const std::uint64_t initial_count = count_read_bytes();
+    EXPECT_EQ(replica.start().damage, "");
+    replica.crash();
+    return count_read_bytes() - initial_count;
+  }
+};
+
+TEST_F(ListedSegmentsTest, StartReadsOnlyTheEndsOfListedSegments) {
+  write_listed_segments();
+  const std::uint64_t listed_count = measure_start_reads();
+  remove_manifest_section(replica.options.data_directory, ManifestSection::kSegmentLinks);
+  EXPECT_GT(measure_start_reads(),
+            listed_count + kSegmentCount / 2 * replica.options.segment_bytes);
+}
+
+TEST_F(ListedSegmentsTest, ForeignSegmentWithTheSameSizeAndTimeIsRefused) {
   write_foreign_files();
-  while (replica.list_segment_paths().size() < 6) replica.write_blocks(20);
-  wait_for_later_file_time();
-  replica.write_checkpoint();
-  replica.crash();
-  const fs::path path = replica.list_segment_paths()[1];
-  const FileDescriptor watcher(::inotify_init1(IN_NONBLOCK));
-  ASSERT_GE(::inotify_add_watch(watcher.get(), path.c_str(), IN_OPEN), 0);
-  EXPECT_EQ(replica.start().damage, "");
-  std::array<char, sizeof(inotify_event)> event{};
-  EXPECT_EQ(::read(watcher.get(), event.data(), event.size()), -1);
-
-  wait_for_later_file_time();
-  fs::copy_file(other.list_segment_paths()[0], replica.list_segment_paths()[0],
-                fs::copy_options::overwrite_existing);
-  wait_for_later_file_time();
-  replica.write_blocks(1);
-  replica.write_checkpoint();
-  replica.shut_down();
+  write_listed_segments();
+  const fs::path path = replica.list_segment_paths()[0];
+  const auto write_time = fs::last_write_time(path);
+  File(path, O_WRONLY).write_at(0, read_whole_file(other.list_segment_paths()[0]).value());
+  fs::last_write_time(path, write_time);
   expect_refusal("belongs to another cluster");
 }
 
-TEST_F(RefusalTest, ChownDoesNotHideAForeignSegment) {
-  write_foreign_files();
-  while (replica.list_segment_paths().size() < 6) replica.write_blocks(20);
-  replica.write_checkpoint();
-  replica.shut_down();
-  wait_for_later_file_time();
-  fs::copy_file(other.list_segment_paths()[0], replica.list_segment_paths()[0],
-                fs::copy_options::overwrite_existing);
-  for (const std::string_view pattern : {"/segments/", "/checkpoints/", "/segments-checked."}) {
-    wait_for_later_file_time();
-    for (const auto& [path, contents] : read_files(replica.options.data_directory)) {
-      if (path.string().find(pattern) == std::string::npos) continue;
-      ASSERT_EQ(::chown(path.c_str(), ::getuid(), ::getgid()), 0);
-    }
-    expect_refusal("belongs to another cluster");
+TEST_F(ListedSegmentsTest, SegmentOfAnotherHistoryIsRefused) {
+  write_listed_segments();
+  TestLog other_log(8, 2000, 1);
+  const SegmentId second_id = list_segments(replica.options.data_directory)[1];
+  SegmentAppender appender(replica.options.owner.cluster);
+  appender.create_segment(replica.list_segment_paths()[0], {});
+  for (std::uint64_t number = 1; number < second_id.first_batch_number; ++number) {
+    appender.stage_record(other_log.get_batch(number).record);
   }
-}
-
-// The segments then appear to be written in log order between the mark and the newest table.
-TEST_F(RefusalTest, CopyOverAllFilesDoesNotHideAForeignSegment) {
-  write_foreign_files();
-  while (replica.list_segment_paths().size() < 6) replica.write_blocks(20);
-  replica.write_checkpoint();
-  replica.shut_down();
-  auto files = read_files(replica.options.data_directory);
-  files[replica.list_segment_paths()[0]] = read_whole_file(other.list_segment_paths()[0]).value();
-  for (const std::string_view pattern : {"/segments-checked.", "/segments/", "/checkpoints/"}) {
-    wait_for_later_file_time();
-    for (const auto& [path, contents] : files) {
-      if (path.string().find(pattern) == std::string::npos) continue;
-      File(path, O_WRONLY | O_TRUNC).write_at(0, contents);
-    }
-  }
-  expect_refusal("belongs to another cluster");
+  appender.flush_records();
+  expect_refusal("another history");
 }
 
 TEST_F(RefusalTest, DirectoryOfAnotherReplicaEvenWithADamagedState) {

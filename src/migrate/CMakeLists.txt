@@ -1,0 +1,1 @@
+slotlog_add_library(migrate slotlog_config slotlog_memnode slotlog_storage)
