@@ -15,6 +15,8 @@ CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 RUN_RATE ?= $(shell echo $$(( $(JOBS) >= 32 ? 1500000 : $(JOBS) * $(JOBS) * 1200 + 5000 )))
 
 PYTHON := /usr/bin/python3
+# `make build` does not require ccache.
+CONFIGURE_TESTS := cmake -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --preset
 SOURCE_DIRECTORIES := $(wildcard bench examples experiments include python scripts spec src tests tools)
 find_sources = $(sort $(shell find $(SOURCE_DIRECTORIES) -name '$(1)'))
 CXX_FILES = $(call find_sources,*.cpp) $(call find_sources,*.c) $(call find_sources,*.h)
@@ -27,7 +29,8 @@ export UBSAN_OPTIONS := print_stacktrace=1
 export TSAN_OPTIONS := halt_on_error=1:atexit_sleep_ms=0
 
 .PHONY: build run test lint tidy format test-release test-asan test-tsan fuzz model mutations clean \
-        test-rdma test-rdma-smoke campaign install package build-packages test-packages
+        test-rdma test-rdma-smoke campaign install package update-layouts \
+        build-packages test-packages
 
 build: build-packages
 	cmake --preset release
@@ -53,9 +56,13 @@ lint: test-packages
 	@$(PYTHON) -m mypy $(PYTHON_FILES)
 	shellcheck .ci/run $(call find_sources,*.sh)
 	$(PYTHON) scripts/check_dependencies.py
+	$(PYTHON) scripts/check_layouts.py -j $(JOBS)
+
+update-layouts: test-packages
+	$(PYTHON) scripts/check_layouts.py -j $(JOBS) --update
 
 tidy: test-packages
-	cmake --preset release
+	$(CONFIGURE_TESTS) release
 	@printf '%s\n' $(call find_sources,*.cpp) \
 	  | xargs -P $(JOBS) -n 1 clang-tidy -p build/release --quiet 2>&1 \
 	  | sed '/ warnings\? generated\.$$/d'
@@ -68,19 +75,19 @@ test-release: CLUSTER_TESTS :=
 test-asan test-tsan: CLUSTER_TESTS := -m smoke --stream-rate 100
 test-asan test-tsan: LAUNCHER = $(WITHOUT_ASLR)
 test-release test-asan test-tsan: test-%: test-packages
-	cmake --preset $*
+	$(CONFIGURE_TESTS) $*
 	cmake --build --preset $* -j $(JOBS)
 	$(LAUNCHER) ctest --preset $* -j $(JOBS)
 	$(LAUNCHER) $(PYTHON) -m pytest tests/cluster -n $(CLUSTER_JOBS) --bin-directory build/$*/bin $(CLUSTER_TESTS)
 
 test-rdma-smoke: GUEST_TESTS := -m smoke
 test-rdma test-rdma-smoke: test-packages
-	cmake --preset release
+	$(CONFIGURE_TESTS) release
 	cmake --build --preset release -j $(JOBS)
 	$(PYTHON) -m pytest tests/guest $(GUEST_TESTS)
 
 fuzz: test-packages
-	cmake --preset fuzz
+	$(CONFIGURE_TESTS) fuzz
 	cmake --build --preset fuzz -j $(JOBS)
 	printf '%s\n' $(basename $(notdir $(wildcard tests/fuzz/*_fuzzer.cpp))) \
 	  | xargs -P $(JOBS) -I {} $(WITHOUT_ASLR) scripts/run_fuzzer.sh build/fuzz/bin/{} $(FUZZ_SECONDS)
@@ -89,12 +96,12 @@ model: test-packages
 	$(PYTHON) spec/check -j $(JOBS)
 
 mutations: test-packages
-	cmake --preset release
+	$(CONFIGURE_TESTS) release
 	$(PYTHON) tests/simulation/check_mutations.py -j $(JOBS)
 	$(PYTHON) tests/unit/ring/check_ring_mutations.py
 
 campaign: test-packages
-	cmake --preset release
+	$(CONFIGURE_TESTS) release
 	cmake --build --preset release -j $(JOBS) \
 	  --target slotlog slotlog-adversary slotlog-faulty-client recording_engine record_output \
 	  load_engine record_load offset_clock
