@@ -10,4 +10,4 @@
   as in the test: `lstat` can then return the same for both files, and only a read tells them apart. That
   [makes a restart's time grow with the log](bug-start-reads-every-segment.md).
 - **Test:** `test_a_start_checks_a_segment_that_was_copied_with_the_clock_set_back` in
-  `tests/cluster/test_archive_chain.py`, whose open case is expected to fail.
+  `tests/cluster/test_archive_chain.py`, which passes since [the manifest](node-manifest.md) replaced the change times.

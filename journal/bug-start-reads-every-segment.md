@@ -7,7 +7,7 @@
   newest table. It checks all files if the others do not continue them, and in a copy of the directory.
 - **Limit:** A file with an ordinary name can go unchecked if the [wall clock was set back](bug-backdated-segment-is-not-checked.md).
   Listing and `lstat` still take one step per file.
-- **Test:** `RefusalTest.StartOpensOnlyTheOlderSegmentsThatChanged`.
+- **Later:** [The manifest](node-manifest.md) replaced the change times. `ListedSegmentsTest.StartReadsOnlyTheEndsOfListedSegments` bounds the reads.
 
 Medians of five starts after `kill -9`, until the threads run, with segments of 256 KiB, on a 32-vCPU virtual machine
 with a load average of 120:
