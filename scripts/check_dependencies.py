@@ -25,7 +25,7 @@ DEPENDENCIES: dict[str, list[str]] = {
     "migrate": ["engine_store", "memnode"],
     "c_api": [],
     "engine": ["migrate"],
-    "gateway": ["client"],
+    "gateway": ["admin", "client"],
     "audit": ["engine_store"],
     "replica": ["config", "consensus"],
     "admin": ["migrate"],

@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
-#include "gateway/user_store.h"
+#include "gateway/user_commands.h"
+#include "gateway/user_name.h"
 #include "link/os/socket.h"
 
 namespace slotlog::bench {
@@ -19,9 +20,10 @@ SoupBinTcpClient::SoupBinTcpClient(const std::filesystem::path& cluster_director
     : socket_(link::start_tcp_connect(link::resolve_endpoint({"127.0.0.1", port}))),
       reader_(socket_.get()) {
   const std::string name = std::to_string(firm);
-  const gateway::UserStore users(cluster_directory);
-  const File lock = users.lock_directory();
-  const std::string password = users.create_user(name, {firm, 0});
+  const std::string password = gateway::generate_password();
+  admin::OperatorClient client({.cluster_directory = cluster_directory});
+  gateway::set_user(client, {gateway::parse_user_name(name), protocol::FirmId{firm}, 0},
+                    crypto::hash_password(password));
   const std::string login = fmt::format("{:6}{:10}{:10}{:20}", name, password, "", 1);
   append_packet(output_, gateway::PacketType::kLoginRequest, std::as_bytes(std::span(login)));
 }

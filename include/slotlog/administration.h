@@ -40,8 +40,10 @@ enum class AdminAction : std::uint8_t {
   kAcceptBuild,
   // Corrects the log's time.
   kCorrectTime,
-  // `key` is the public key to which the gateway users' password hashes are encrypted.
+  // `key` is the public key to which the gateway users' password hashes are encrypted. If
+  // `subject` is 1, the command has no effect once the log has such a key.
   kSetGatewayKey,
+  // `key` is the digest of the change, which follows the command in the entry.
   kSetGatewayUser,
   kRemoveGatewayUser,
 };

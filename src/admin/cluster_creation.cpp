@@ -16,6 +16,7 @@
 #include "base/whole_file.h"
 #include "config/config_file.h"
 #include "config/key_file.h"
+#include "config/key_owner.h"
 #include "config/layout.h"
 #include "memnode/genesis.h"
 #include "protocol/depth_limit.h"
@@ -83,13 +84,16 @@ void assign_addresses(ClusterConfig& config, const ClusterPlan& plan) {
 using SecretKeys = std::vector<std::pair<link::PeerIdentity, crypto::SecretKey>>;
 
 // Generates the keys of each role that has no public key in `config`, and adds those.
-SecretKeys generate_keys(ClusterConfig& config, std::uint32_t firm_count) {
+SecretKeys generate_keys(ClusterConfig& config, const ClusterPlan& plan) {
+  const std::uint32_t firm_count = plan.firm_count;
   if (firm_count == 0 || firm_count > protocol::kMaxFirmCount) {
     throw InputError(
         fmt::format("firm count is {}, expected 1 to {}", firm_count, protocol::kMaxFirmCount));
   }
-  const std::array<std::uint32_t, link::kRoleCount> key_counts{kNodeCount, kNodeCount, firm_count,
-                                                               1,          1,          kNodeCount};
+  // A predecessor's log may have a gateway key that its cluster.toml lacks.
+  const std::uint32_t gateway_key_count = plan.predecessor ? 0 : 1;
+  const std::array<std::uint32_t, link::kRoleCount> key_counts{
+      kNodeCount, kNodeCount, firm_count, 1, 1, kNodeCount, gateway_key_count};
   SecretKeys secret_keys;
   for (std::size_t role = 0; role < link::kRoleCount; ++role) {
     if (!config.public_keys[role].empty()) continue;
@@ -136,9 +140,7 @@ ClusterConfig make_initial_config(const ClusterPlan& plan) {
     config.file_version.reset();
     config.replica_addresses = config.memnode_addresses = {};
     for (const Role role : config::kRoles) {
-      const bool is_client =
-          role == Role::kFirm || role == Role::kSubscriber || role == Role::kOperator;
-      if (!is_client) config.public_keys[protocol::get_value(role)].clear();
+      if (!config::find_key_owner({role, 0})) config.public_keys[protocol::get_value(role)].clear();
     }
     config.former_replica_keys.clear();
   } else {
@@ -180,7 +182,7 @@ ClusterConfig create_cluster(const fs::path& directory, const ClusterPlan& plan,
   check_directory_is_empty(directory);
   ClusterConfig config = make_initial_config(plan);
   if (config::uses_network(plan.settings)) assign_addresses(config, plan);
-  const SecretKeys secret_keys = generate_keys(config, plan.firm_count);
+  const SecretKeys secret_keys = generate_keys(config, plan);
   config::check_cluster_config(config);
 
   create_directories_durably(directory);

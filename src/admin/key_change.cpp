@@ -36,6 +36,10 @@ fs::path get_addition_marker_path(const config::ClusterConfig& config,
   return config::get_key_path(config.directory, identity).replace_extension(".adding");
 }
 
+bool has_former_keys(const link::PeerIdentity& identity) {
+  return identity.role == link::Role::kOperator || identity.role == link::Role::kGateway;
+}
+
 std::string get_former_key_prefix(const config::ClusterConfig& config,
                                   const link::PeerIdentity& identity) {
   return config::get_key_path(config.directory, identity).string() + ".former-";
@@ -75,12 +79,12 @@ crypto::PublicKey generate_unusable_key() {
 
 std::vector<crypto::SecretKey> read_former_keys(const config::ClusterConfig& config,
                                                 const link::PeerIdentity& identity) {
-  // Each key costs a handshake with every replica.
-  constexpr std::size_t kMaxKeyCount = 4;
+  // Each key of an operator costs a handshake with every replica.
+  const std::size_t max_key_count = identity.role == link::Role::kOperator ? 4 : SIZE_MAX;
   std::vector<crypto::SecretKey> keys;
-  if (identity.role != link::Role::kOperator) return keys;
+  if (!has_former_keys(identity)) return keys;
   for (const auto& [number, path] : list_former_key_files(config, identity)) {
-    if (keys.size() == kMaxKeyCount) break;
+    if (keys.size() == max_key_count) break;
     if (const auto key = config::try_read_key_file(path)) keys.push_back(*key);
   }
   return keys;
@@ -140,7 +144,7 @@ KeyChange::KeyChange(const fs::path& directory, const link::PeerIdentity& identi
   if (is_addition_) keys.emplace_back();
   if (is_addition_ && identity.role == link::Role::kFirm) config_.added_firms.insert(identity.id);
   config::check_identity(config_, identity);
-  if (!public_key && identity.role == link::Role::kOperator) {
+  if (!public_key && has_former_keys(identity)) {
     const fs::path path = config::get_key_path(config_.directory, identity);
     keeps_former_key_ = fs::exists(path) && config::try_read_key_file(path);
   }

@@ -36,7 +36,7 @@ class KeyChange {
   config::ClusterConfig config_;
   link::PeerIdentity identity_;
   bool is_addition_;
-  // Whether save_files() keeps the replaced key file of an operator as a former key.
+  // Whether save_files() keeps the replaced key file of an operator or the gateway as a former key.
   bool keeps_former_key_ = false;
   std::optional<crypto::SecretKey> generated_key_;
 };
@@ -64,7 +64,8 @@ crypto::SecretKey generate_key_file(const std::filesystem::path& path);
 [[nodiscard]] crypto::PublicKey generate_unusable_key();
 
 // The latest secret keys that rotations of the operator `identity` have replaced. A recovery that
-// makes those rotations void makes one of them valid again.
+// makes those rotations void makes one of them valid again. For the gateway, all
+// replaced keys, to which older password hashes are encrypted.
 [[nodiscard]] std::vector<crypto::SecretKey> read_former_keys(const config::ClusterConfig& config,
                                                               const link::PeerIdentity& identity);
 

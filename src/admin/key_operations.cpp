@@ -150,7 +150,7 @@ LogIndex rotate_key(OperatorClient& client, const link::PeerIdentity& identity,
 
   // Indexed by KeyRole.
   constexpr std::array kActions{AdminAction::kRotateFirmKey, AdminAction::kRotateSubscriberKey,
-                                AdminAction::kRotateOperatorKey};
+                                AdminAction::kRotateOperatorKey, AdminAction::kSetGatewayKey};
   const LogIndex index = client.commit_command({.action = kActions.at(get_value(owner->role)),
                                                 .subject = identity.id,
                                                 .key = change.get_public_key()});

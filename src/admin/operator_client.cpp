@@ -43,13 +43,13 @@ OperatorClient::OperatorClient(const OperatorOptions& options)
       timeout_(options.timeout),
       deadline_(Clock::now() + options.timeout),
       key_(read_operator_key(config_, get_identity())),
-      links_(std::in_place, config_, operator_id_, std::vector{key_}) {}
+      links_(std::in_place, config_, get_identity(), std::vector{key_}) {}
 
 void OperatorClient::add_next_key(const crypto::SecretKey& key) {
   if (config_.generation > 1) former_keys_ = read_former_keys(config_, get_identity());
   std::vector keys{key_, key};
   keys.insert(keys.end(), former_keys_.begin(), former_keys_.end());
-  links_.emplace(config_, operator_id_, keys);
+  links_.emplace(config_, get_identity(), keys);
 }
 
 RegistryAnswer OperatorClient::query_registry(const KeyOwner& owner) {

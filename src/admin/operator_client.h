@@ -46,6 +46,10 @@ class OperatorClient {
   AdminCommand query_command(std::uint64_t number) {
     return links_->query_command(number, deadline_).last_command.command;
   }
+  protocol::RegistryState query_gateway_user(const protocol::GatewayUserName& name,
+                                             protocol::FirmId firm) {
+    return links_->query_gateway_user({.name = name, .firm = firm}, deadline_);
+  }
   bool is_key_retired(const crypto::PublicKey& key) {
     return links_->is_key_retired(key, deadline_);
   }

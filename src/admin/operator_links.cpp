@@ -45,19 +45,18 @@ std::optional<RegistryAnswer> find_agreement(const Answers& answers) {
 
 }  // namespace
 
-OperatorLinks::OperatorLinks(const config::ClusterConfig& config, std::uint32_t operator_id,
+OperatorLinks::OperatorLinks(const config::ClusterConfig& config,
+                             const link::PeerIdentity& identity,
                              const std::vector<crypto::SecretKey>& keys) {
   for (const crypto::SecretKey& key : keys) {
-    const link::Credentials credentials =
-        config::make_credentials(config, {link::Role::kOperator, operator_id}, key);
+    const link::Credentials credentials = config::make_credentials(config, identity, key);
     for (const ReplicaId replica : kReplicaIds) {
       const link::PeerIdentity node{link::Role::kReplica, get_value(replica)};
-      channels_.push_back(
-          {replica,
-           {credentials,
-            {.endpoint = config::get_connect_endpoint(config, link::Role::kOperator, node),
-             .peer = node,
-             .on_attempt_finished = [this] { poller_.wake(); }}}});
+      channels_.push_back({replica,
+                           {credentials,
+                            {.endpoint = config::get_connect_endpoint(config, identity.role, node),
+                             .peer = node,
+                             .on_attempt_finished = [this] { poller_.wake(); }}}});
     }
   }
 }
@@ -82,6 +81,11 @@ RegistryState OperatorLinks::query_command(std::uint64_t number, MonotonicTime d
 
 bool OperatorLinks::is_key_retired(const crypto::PublicKey& key, MonotonicTime deadline) {
   return run_query(RetiredKeyQuery{++request_id_, key}, deadline).state.key == key;
+}
+
+RegistryState OperatorLinks::query_gateway_user(GatewayUserQuery query, MonotonicTime deadline) {
+  query.request_id = ++request_id_;
+  return run_query(query, deadline).state;
 }
 
 RegistryAnswer OperatorLinks::run_query(const OperatorRequest& query, MonotonicTime deadline) {

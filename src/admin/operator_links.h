@@ -9,12 +9,12 @@
 
 namespace slotlog::admin {
 
-// An operator's links to the three replicas. It believes only what two current ones, or all three,
-// answer.
+// An operator's or a gateway's links to the three replicas. It believes only what two current ones,
+// or all three, answer.
 class OperatorLinks {
  public:
   // Connects with each of `keys`. An operator that rotates its own key needs the old and the new.
-  OperatorLinks(const config::ClusterConfig& config, std::uint32_t operator_id,
+  OperatorLinks(const config::ClusterConfig& config, const link::PeerIdentity& identity,
                 const std::vector<crypto::SecretKey>& keys);
 
   // May be lost.
@@ -24,6 +24,10 @@ class OperatorLinks {
   // The same for the state after the committed command `number`, without an owner.
   protocol::RegistryState query_command(std::uint64_t number, MonotonicTime deadline);
   bool is_key_retired(const crypto::PublicKey& key, MonotonicTime deadline);
+  protocol::RegistryState query_gateway_user(protocol::GatewayUserQuery query,
+                                             MonotonicTime deadline);
+  // Whether two replicas refuse the key.
+  [[nodiscard]] bool is_refused() const;
 
  private:
   struct Channel {
@@ -37,7 +41,6 @@ class OperatorLinks {
                                      MonotonicTime deadline);
   // Returns a work count.
   std::size_t poll_channel(Channel& channel, Answers& answers);
-  [[nodiscard]] bool is_refused() const;
   [[nodiscard]] std::string describe_failures() const;
 
   link::Poller poller_;

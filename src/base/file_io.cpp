@@ -116,6 +116,12 @@ void File::sync_data() const {
   if (::fdatasync(descriptor_.get()) != 0) throw_error("fdatasync");
 }
 
+File File::lock_directory(const std::filesystem::path& path) {
+  File directory(path, O_RDONLY | O_DIRECTORY);
+  if (::flock(directory.get_descriptor(), LOCK_EX) != 0) directory.throw_error("locking");
+  return directory;
+}
+
 bool File::try_lock() const {
   if (::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return true;
   if (errno != EWOULDBLOCK) throw_error("flock");

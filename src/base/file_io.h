@@ -32,6 +32,9 @@ class File {
   // Returns nothing if `path` does not exist.
   static std::optional<File> open_existing(const std::filesystem::path& path, int flags);
 
+  // Waits for an exclusive flock on the directory `path`, which the result holds.
+  [[nodiscard]] static File lock_directory(const std::filesystem::path& path);
+
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::uint64_t get_size() const;

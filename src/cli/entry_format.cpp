@@ -3,6 +3,8 @@
 #include <fmt/compile.h>
 
 #include "base/hex.h"
+#include "gateway/user_name.h"
+#include "protocol/command.h"
 #include "protocol/engine_ledger.h"
 
 namespace slotlog::cli {
@@ -19,6 +21,20 @@ std::string_view get_kind_name(EntryKind kind) {
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
+// Empty unless `entry` changes a gateway user. The password hash is omitted.
+std::string format_gateway_user(const Entry& entry, bool is_json) {
+  const auto request = protocol::decode_command_payload(entry.signed_command).value();
+  if (!protocol::changes_gateway_user(request.signed_command.command.action)) return {};
+  const auto change = protocol::decode_value<protocol::GatewayUserChange>(request.message).value();
+  std::string text = fmt::format(fmt::runtime(is_json ? R"(, "user": "{}")" : " user={}"),
+                                 gateway::format_user_name(change.name));
+  if (request.signed_command.command.action == AdminAction::kSetGatewayUser) {
+    text += fmt::format(fmt::runtime(is_json ? R"(, "user_firm": {})" : " user_firm={}"),
+                        protocol::get_value(change.firm));
+  }
+  return text;
+}
+
 void append_command(fmt::memory_buffer& text, const Entry& entry, bool is_json) {
   const AdminCommand command = decode_command(entry).value();
   const std::string_view action = get_action_name(command.action);
@@ -32,13 +48,14 @@ void append_command(fmt::memory_buffer& text, const Entry& entry, bool is_json) 
         "\n",
         entry.index, get_kind_name(entry.kind), entry.timestamp_ns, entry.sequence, action,
         command.subject, command.rate_limit, key,
-        message.empty() ? "" : fmt::format(R"(, "payload_hex": "{}")", message));
+        message.empty() ? format_gateway_user(entry, is_json)
+                        : fmt::format(R"(, "payload_hex": "{}")", message));
   } else {
-    fmt::format_to(fmt::appender(text),
-                   "{} {}.{:09} operator {} subject={} rate_limit={} key={}{}\n", entry.index,
-                   entry.timestamp_ns / kNanosecondsPerSecond,
-                   entry.timestamp_ns % kNanosecondsPerSecond, action, command.subject,
-                   command.rate_limit, key, message.empty() ? "" : " message=" + message);
+    fmt::format_to(
+        fmt::appender(text), "{} {}.{:09} operator {} subject={} rate_limit={} key={}{}\n",
+        entry.index, entry.timestamp_ns / kNanosecondsPerSecond,
+        entry.timestamp_ns % kNanosecondsPerSecond, action, command.subject, command.rate_limit,
+        key, message.empty() ? format_gateway_user(entry, is_json) : " message=" + message);
   }
 }
 

@@ -4,10 +4,28 @@
 
 #include "base/shutdown_signal.h"
 #include "cli/command.h"
+#include "config/layout.h"
 #include "gateway/gateway.h"
+#include "gateway/user_import.h"
 
 namespace slotlog::cli {
 namespace {
+
+// Files remain only after an upgrade from a release before 0.4.
+void import_users(const std::filesystem::path& directory) {
+  if (gateway::list_user_files(directory).empty()) return;
+  if (!std::filesystem::exists(config::get_key_path(directory, {link::Role::kOperator, 0}))) {
+    spdlog::warn(
+        "{0}/gateway-users has files of an earlier release. Their users cannot log in until an "
+        "operator has run `slotlog import-gateway-users DIR {0}`",
+        directory.string());
+    return;
+  }
+  admin::OperatorClient client({.cluster_directory = directory});
+  const gateway::ImportResult result = gateway::import_user_files(client, directory);
+  spdlog::info("imported {} users from gateway-users/ into the log", result.user_count);
+  for (const std::string& error : result.errors) spdlog::error("{}", error);
+}
 
 class GatewayCommand final : public Command {
  public:
@@ -20,6 +38,8 @@ class GatewayCommand final : public Command {
     parser.add_option("--port", options_.endpoint.port, "The TCP port; 0 selects a free one");
     parser.add_option("--max-connections", options_.max_connection_count, "Open connections")
         .set_range(1, 4000);
+    parser.add_flag("--durable", options_.is_durable,
+                    "Send a message only once two replicas have its entry on disk");
     const auto add_timeout = [&](const std::string& name, Duration& value,
                                  const std::string& text) {
       parser.add_option(name, value, text).set_range(0.1, 1e6);
@@ -34,6 +54,7 @@ class GatewayCommand final : public Command {
   }
 
   ExitCode run() override {
+    import_users(options_.cluster_directory);
     install_shutdown_handler();
     gateway::Gateway gateway(options_);
     std::cout << "ready " << link::format_endpoint(gateway.get_endpoint()) << std::endl;

@@ -32,7 +32,8 @@ class GenerateKeyCommand final : public Command {
 
 class RotateKeyCommand final : public OperatorCommand {
   void add_own_options(OptionParser& parser) override {
-    parser.add_option("NAME", name_, "firm-N, subscriber-N, operator-N or engine-N").set_required();
+    parser.add_option("NAME", name_, "firm-N, subscriber-N, operator-N, engine-N or gateway-0")
+        .set_required();
     add_public_key_option(parser);
     parser.set_footer(
         "The replicas close the links, and a firm's sessions, that used the old key. Give the "
@@ -69,7 +70,8 @@ class AddSubscriberCommand final : public OperatorCommand {
 const bool kIsRegistered =
     register_command("generate-key", "Create a secret key file and print its public key",
                      std::make_unique<GenerateKeyCommand>()) &&
-    register_command("rotate-key", "Replace the key of a firm, subscriber, operator or engine",
+    register_command("rotate-key",
+                     "Replace the key of a firm, subscriber, operator, engine or the gateways",
                      std::make_unique<RotateKeyCommand>()) &&
     register_command("add-subscriber", "Add a subscriber key to a running cluster",
                      std::make_unique<AddSubscriberCommand>());

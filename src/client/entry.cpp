@@ -13,7 +13,9 @@ std::optional<AdminCommand> decode_command(const Entry& entry) {
 
 std::span<const std::byte> get_operator_message(const Entry& entry) {
   const auto decoded = protocol::decode_command_payload(entry.signed_command);
-  return decoded ? decoded->message : ByteSpan();
+  const bool is_message =
+      decoded && decoded->signed_command.command.action == AdminAction::kSendMessage;
+  return is_message ? decoded->message : ByteSpan();
 }
 
 }  // namespace slotlog

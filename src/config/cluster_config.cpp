@@ -135,6 +135,7 @@ const std::optional<link::NetworkEndpoint>& ClusterConfig::get_address(
 Transport ClusterConfig::get_transport(Role role) const {
   switch (role) {
     case Role::kFirm:
+    case Role::kGateway:
       return settings.firm_transport;
     case Role::kSubscriber:
     case Role::kEngine:
@@ -219,6 +220,9 @@ std::vector<link::PeerIdentity> list_identities(const ClusterConfig& config) {
 void check_identity(const ClusterConfig& config, const link::PeerIdentity& identity) {
   const std::size_t count = config.get_public_keys(identity.role).size();
   if (identity.id < count) return;
+  if (count == 0) {
+    throw InputError(fmt::format("cluster.toml has no {} key", link::get_role_name(identity.role)));
+  }
   throw InputError(fmt::format("unknown {0} {1}: this cluster has {0} ids 0 to {2}",
                                link::get_role_name(identity.role), identity.id, count - 1));
 }
@@ -235,6 +239,11 @@ void check_cluster_config(const ClusterConfig& config) {
   }
   check_settings(config.settings);
   for (const Role role : kRoles) {
+    // All gateways share one key. A cluster of an earlier release has none until it is needed.
+    if (role == Role::kGateway) {
+      check_key_count(config, role, 0, 1);
+      continue;
+    }
     const bool is_per_node = is_node(role) || role == Role::kEngine;
     check_key_count(config, role, is_per_node ? kNodeCount : 1,
                     is_per_node ? kNodeCount : protocol::kMaxFirmCount);

@@ -20,8 +20,8 @@ inline constexpr std::uint32_t kNodeCount = protocol::kReplicaCount;
 static_assert(kNodeCount == protocol::kMemnodeCount);
 
 inline constexpr std::array<link::Role, link::kRoleCount> kRoles{
-    link::Role::kReplica,    link::Role::kMemnode,  link::Role::kFirm,
-    link::Role::kSubscriber, link::Role::kOperator, link::Role::kEngine};
+    link::Role::kReplica,  link::Role::kMemnode, link::Role::kFirm,   link::Role::kSubscriber,
+    link::Role::kOperator, link::Role::kEngine,  link::Role::kGateway};
 
 using NodeAddresses = std::array<std::optional<link::NetworkEndpoint>, kNodeCount>;
 

@@ -41,6 +41,7 @@ std::string format_addresses(std::string_view key, const NodeAddresses& addresse
 }
 
 std::string format_public_keys(const ClusterConfig& config, link::Role role) {
+  if (config.get_public_keys(role).empty()) return {};
   std::string text = fmt::format("{}_keys = [\n", link::get_role_name(role));
   std::uint32_t id = 0;
   for (const crypto::PublicKey& key : config.get_public_keys(role)) {

@@ -1,2 +1,2 @@
-slotlog_add_library(gateway slotlog_client slotlog_config spdlog::spdlog)
+slotlog_add_library(gateway slotlog_admin slotlog_client slotlog_config spdlog::spdlog)
 target_link_libraries(slotlog_gateway PRIVATE tomlplusplus::tomlplusplus)

@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 
 #include "config/config_file.h"
+#include "gateway/user_name.h"
 
 namespace slotlog::gateway {
 namespace {
@@ -22,7 +23,7 @@ InputContext::InputContext(GatewayOptions gateway_options)
     : options(std::move(gateway_options)),
       session_names(config::load_cluster_config(options.cluster_directory)),
       client({.cluster_directory = options.cluster_directory}),
-      verifier(UserStore(options.cluster_directory), [this] { client.wake(); }),
+      verifier(config::load_cluster_config(options.cluster_directory), [this] { client.wake(); }),
       output(options, [this] { client.wake(); }) {}
 
 InputConnection::InputConnection(InputContext& context, FileDescriptor socket, std::string source,
@@ -63,6 +64,10 @@ bool InputConnection::is_logging_out() {
   return state_ <= State::kActive && peer_->is_accepted.load() && reader_.has_final_packet();
 }
 
+bool InputConnection::has_day_closed() const {
+  return context_->client.get_trading_day(*session_) > day_number_;
+}
+
 // A client that closes its socket behind a Logout Request answers the next output with a reset. Any
 // other client may have died, and its unread orders would delay the session's close.
 void InputConnection::handle_hang_up() {
@@ -95,11 +100,12 @@ void InputConnection::handle_verified_password() {
   const std::shared_ptr<const LoginCheck> check = std::move(login_check_);
   const LoginRequest& request = check->request;
   // The name is not yet trusted to be printable.
-  if (is_valid_username(request.username)) peer_->name = request.username + " from " + source_;
-  if (check->has_io_error) {
-    return close_connection("the gateway cannot read its user files");
+  if (try_parse_user_name(request.username)) peer_->name = request.username + " from " + source_;
+  if (!check->result) {
+    return close_connection("the gateway cannot look up the user; its log has the cause");
   }
-  if (!check->slot) {
+  const std::optional<SessionSlot>& slot = check->result->slot;
+  if (!slot) {
     return close_connection("wrong user name or password", RejectCode::kNotAuthorized);
   }
   if (!request.session_name.empty() &&
@@ -115,19 +121,20 @@ void InputConnection::handle_verified_password() {
         "after `slotlog recover`, a login at a sequence above 1 must name the session");
   }
   const std::string username = convert_to_upper_case(request.username);
-  for (InputConnection* earlier : context_->find_connections(*check->slot, username)) {
+  for (InputConnection* earlier : context_->find_connections(*slot, username)) {
     // The orders before a Logout Request are submitted. This login waits for that session's end.
     if (!earlier->is_logging_out()) earlier->close_connection("replaced by a new login");
   }
   username_ = username;
-  slot_ = check->slot;
+  slot_ = slot;
+  day_number_ = check->result->day_number;
   requested_sequence_ = request.sequence;
   requested_session_name_ = request.session_name;
   state_ = State::kAwaitingSlot;
 }
 
 void InputConnection::open_session() try {
-  session_ = context_->sessions.try_open_session(*slot_, username_);
+  session_ = context_->sessions.try_open_session(*slot_, username_, day_number_);
   if (session_) state_ = State::kOpeningSession;
 } catch (const std::runtime_error& error) {
   spdlog::error("{}: {}", peer_->name, error.what());
@@ -137,13 +144,26 @@ void InputConnection::open_session() try {
 void InputConnection::start_output() {
   const SessionStatus status = context_->client.get_status(*session_);
   if (status == SessionStatus::kOpening) return;
-  if (status != SessionStatus::kOpen) {
-    return close_connection(explain_refusal());
+  if (has_day_closed()) {
+    day_number_ = context_->client.get_trading_day(*session_);
+    close_session();
+    state_ = State::kAwaitingSlot;
+    return;
+  }
+  if (status != SessionStatus::kOpen) return close_connection(explain_refusal());
+  // The previous day's session stays readable, for a client that missed its end.
+  const std::string current_name = context_->session_names.get_name(day_number_);
+  reads_previous_day_ = !requested_session_name_.empty() && requested_session_name_ != current_name;
+  if (reads_previous_day_ &&
+      (day_number_ == 1 ||
+       requested_session_name_ != context_->session_names.get_name(day_number_ - 1))) {
+    return close_connection("the current session is " + current_name);
   }
   context_->output.start_output(peer_,
                                 {.firm = slot_->firm,
                                  .sequence = requested_sequence_,
-                                 .session_name = requested_session_name_,
+                                 .day_number = day_number_ - (reads_previous_day_ ? 1 : 0),
+                                 .is_day_closed = reads_previous_day_,
                                  .session_names = &context_->session_names,
                                  .cluster_generation = context_->client.get_cluster_generation(),
                                  .login_deadline = login_deadline_});
@@ -212,15 +232,9 @@ bool InputConnection::submit_order(ByteSpan payload) {
     close_connection(std::string(describe_status(SubmitStatus::kEmptyOrder)));
     return true;
   }
-  // Its answer would be in a session that the client does not read.
-  if (peer_->is_day_closed.load(std::memory_order_relaxed)) {
-    if (!std::exchange(has_discarded_order_, true)) {
-      context_->output.send_notice(peer_, "the session's day has closed: orders are discarded");
-    }
-    is_back_pressured_ = false;
-    return true;
-  }
-  const SubmitStatus status = context_->client.submit(*session_, payload);
+  Client& client = context_->client;
+  const SubmitStatus status =
+      reads_previous_day_ ? SubmitStatus::kSessionEnded : client.submit(*session_, payload);
   // The order timeout starts at an order's first attempt.
   has_progressed_ |= !is_back_pressured_;
   // The report of a resume may be unread, so kHalted counts only after another poll of the client.
@@ -231,7 +245,12 @@ bool InputConnection::submit_order(ByteSpan payload) {
   if (status == SubmitStatus::kHalted) {
     abort_halted_session();
   } else if (status != SubmitStatus::kAccepted) {
-    close_connection(explain_refusal());
+    // After a close, the connection continues until the client has the rest of the day's output.
+    if (!reads_previous_day_ && !has_day_closed()) {
+      close_connection(explain_refusal());
+    } else if (!std::exchange(has_discarded_order_, true)) {
+      context_->output.send_notice(peer_, "the session's day has closed: orders are discarded");
+    }
   }
   return true;
 }
@@ -243,6 +262,7 @@ void InputConnection::abort_halted_session() {
 }
 
 std::string InputConnection::explain_refusal() const {
+  if (!slot_) return "fewer than two replicas have answered the query for the user";
   if (!session_) {
     return "the orders of the user's previous connection are still committing: log in again";
   }
@@ -254,7 +274,9 @@ std::string InputConnection::explain_refusal() const {
 void InputConnection::handle_timer(MonotonicTime now) {
   if (state_ < State::kOpeningOutput) {
     if (now < login_deadline_) return;
-    return close_connection(slot_ ? "login timeout: " + explain_refusal() : "login timeout");
+    return close_connection(state_ == State::kAwaitingRequest
+                                ? "login timeout"
+                                : "login timeout: " + explain_refusal());
   }
   if (peer_->has_output_ended()) handle_hang_up();
   advance_state();
@@ -269,7 +291,7 @@ void InputConnection::handle_timer(MonotonicTime now) {
   const bool had_blocked_orders = std::exchange(
       has_blocked_orders_, client.get_outstanding_count(*session_) > 0 &&
                                explain_refusal() == describe_status(SubmitStatus::kHalted));
-  if (client.get_status(*session_) != SessionStatus::kOpen) {
+  if (client.get_status(*session_) != SessionStatus::kOpen && !has_day_closed()) {
     close_connection(explain_refusal());
   } else if (had_blocked_orders && has_blocked_orders_) {
     abort_halted_session();

@@ -83,6 +83,8 @@ class InputConnection {
   [[nodiscard]] bool is_reading() const { return state_ <= State::kActive; }
   // Whether the login was accepted, and a Logout Request or another final packet has arrived.
   [[nodiscard]] bool is_logging_out();
+  // Requires a session.
+  [[nodiscard]] bool has_day_closed() const;
 
   void handle_hang_up();
   void advance_state();
@@ -109,6 +111,7 @@ class InputConnection {
   bool is_back_pressured_ = false;
   // At the latest timer, trading was halted and the session had outstanding orders.
   bool has_blocked_orders_ = false;
+  bool reads_previous_day_ = false;
   bool has_discarded_order_ = false;
   // Restarts the idle timeout or the order timeout at the end of the step.
   bool has_progressed_ = false;
@@ -124,6 +127,8 @@ class InputConnection {
   std::string requested_session_name_;
   std::optional<SessionSlot> slot_;
   std::string username_;
+  // The trading day that the session's open entry names.
+  std::uint32_t day_number_ = 0;
   std::optional<SessionHandle> session_;
 };
 

@@ -68,11 +68,12 @@ void OutputConnection::advance_login(MonotonicTime now) try {
   // and accepting a wrong request would hide the messages before it.
   if (reader_->get_next_sequence(stream_) - 1 > std::max(last_sequence, sequence_offset_)) return;
   spdlog::info("{}: logged in at sequence {} of day {}", peer_->name, request_.sequence,
-               day_number_);
+               request_.day_number);
   state_ = State::kActive;
   peer_->is_accepted.store(true, std::memory_order_release);
   last_send_time_ = now;
-  append_login_accepted(buffer_, request_.session_names->get_name(day_number_), request_.sequence);
+  append_login_accepted(buffer_, request_.session_names->get_name(request_.day_number),
+                        request_.sequence);
   send_packets(now);
 } catch (const std::runtime_error& error) {
   // Each new stream reads the firm's key file again.
@@ -80,16 +81,10 @@ void OutputConnection::advance_login(MonotonicTime now) try {
   close_connection(kOutputFailureReason);
 }
 
-// The previous day's session stays readable, for a client that missed its end.
 void OutputConnection::select_day(const OutputDay& current_day, std::uint64_t last_sequence) {
-  const std::string current_name = request_.session_names->get_name(current_day.number);
-  const std::string& name = request_.session_name;
-  const bool is_current = name.empty() || name == current_name;
-  if (!is_current && (current_day.number == 1 ||
-                      name != request_.session_names->get_name(current_day.number - 1))) {
-    return close_connection("the current session is " + current_name);
-  }
-  day_number_ = current_day.number - (is_current ? 0 : 1);
+  // The engines may lag behind the replicas.
+  if (current_day.number < request_.day_number + (request_.is_day_closed ? 1 : 0)) return;
+  const bool is_current = current_day.number == request_.day_number;
   sequence_offset_ =
       (is_current ? current_day.first_sequence : current_day.previous_first_sequence) - 1;
   if (request_.sequence == 0) {
@@ -100,15 +95,14 @@ void OutputConnection::select_day(const OutputDay& current_day, std::uint64_t la
     request_.sequence = std::max(newest_sequence, sequence_offset_ + 1) - sequence_offset_;
   }
   if (!confirm_sequence(current_day)) return;
-  peer_->is_day_closed.store(!is_current);
   reopen_stream(std::min(request_.sequence, kUnreachedSequence) + sequence_offset_);
   state_ = State::kOpeningStream;
 }
 
 bool OutputConnection::confirm_sequence(const OutputDay& current_day) {
-  if (current_day.number <= day_number_) return true;
+  if (current_day.number <= request_.day_number) return true;
   const std::uint64_t message_count = current_day.first_sequence - 1 - sequence_offset_;
-  if (current_day.number > day_number_ + 1) {
+  if (current_day.number > request_.day_number + 1) {
     close_connection("the current session is " +
                      request_.session_names->get_name(current_day.number));
   } else if (request_.sequence - 1 > message_count) {
@@ -131,7 +125,7 @@ std::string OutputConnection::explain_login_delay() const {
 bool OutputConnection::append_message(const OutputMessage& message) {
   if (state_ != State::kActive) return false;
   const bool was_empty = buffer_.empty();
-  if (message.day == day_number_) {
+  if (message.day == request_.day_number) {
     *sent_sequence_ = std::max(*sent_sequence_, message.sequence);
     append_packet(buffer_, PacketType::kSequencedData, message.payload);
   } else {
@@ -141,7 +135,7 @@ bool OutputConnection::append_message(const OutputMessage& message) {
 }
 
 void OutputConnection::end_session() {
-  spdlog::info("{}: the session of day {} has ended", peer_->name, day_number_);
+  spdlog::info("{}: the session of day {} has ended", peer_->name, request_.day_number);
   append_notice();
   append_packet(buffer_, PacketType::kEndOfSession);
   peer_->end_output(std::exchange(buffer_, {}));
@@ -164,10 +158,6 @@ void OutputConnection::set_paused(bool is_paused) {
 }
 
 void OutputConnection::handle_timer(MonotonicTime now) {
-  // The client may be far from End of Session.
-  if (const auto day = reader_->get_day(stream_); day && day->number > day_number_) {
-    peer_->is_day_closed.store(true);
-  }
   const OutputStreamStatus status = reader_->get_status(stream_);
   if (state_ == State::kActive &&
       (status == OutputStreamStatus::kNotRetained || status == OutputStreamStatus::kRejected)) {
@@ -196,7 +186,8 @@ void OutputConnection::append_control_packets(MonotonicTime now) {
     append_debug_packet(buffer_, describe_stall(*reader_));
   }
   const OutputDay day = reader_->get_day(stream_).value_or(OutputDay{});
-  if (day.number > day_number_ && reader_->get_next_sequence(stream_) >= day.first_sequence) {
+  if (day.number > request_.day_number &&
+      reader_->get_next_sequence(stream_) >= day.first_sequence) {
     end_session();
   } else if (now - last_send_time_ >= kHeartbeatInterval) {
     append_packet(buffer_, PacketType::kServerHeartbeat);

@@ -19,7 +19,9 @@ struct OutputRequest {
   std::uint32_t firm = 0;
   // As in LoginRequest.
   std::uint64_t sequence = 0;
-  std::string session_name;
+  std::uint32_t day_number = 1;
+  // The replicas have reported the close of that day.
+  bool is_day_closed = false;
   const SessionNames* session_names = nullptr;
   std::uint64_t cluster_generation = 1;
   MonotonicTime login_deadline;
@@ -80,8 +82,7 @@ class OutputConnection {
   std::uint64_t* sent_sequence_;
   State state_ = State::kFindingDay;
   OutputStreamHandle stream_;
-  std::uint32_t day_number_ = 0;
-  // How many messages the firm had before that day. A SoupBinTCP sequence omits them.
+  // How many messages the firm had before the requested day. A SoupBinTCP sequence omits them.
   std::uint64_t sequence_offset_ = 0;
   // The login asked for sequence 0, and the stream starts at the most recent message.
   bool is_at_latest_message_ = false;

@@ -20,7 +20,7 @@ constexpr std::size_t kUrgentOutputBytes = 8192;
 OutputStage::OutputStage(const GatewayOptions& options, std::function<void()> on_login_answered)
     : options_(&options),
       on_login_answered_(std::move(on_login_answered)),
-      reader_({.cluster_directory = options.cluster_directory}),
+      reader_({.cluster_directory = options.cluster_directory, .is_durable = options.is_durable}),
       thread_(std::async(std::launch::async, &OutputStage::run_passes, this)) {}
 
 void OutputStage::stop_thread() {

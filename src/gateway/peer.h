@@ -33,7 +33,6 @@ class Peer {
   std::string name;
   // Set by the output thread before it sends Login Accepted.
   std::atomic<bool> is_accepted = false;
-  std::atomic<bool> is_day_closed = false;
 
  private:
   FileDescriptor socket_;

@@ -3,9 +3,11 @@
 namespace slotlog::gateway {
 
 std::optional<SessionHandle> SessionPool::try_open_session(const SessionSlot& slot,
-                                                           const std::string& username) {
+                                                           const std::string& username,
+                                                           std::uint32_t day_number) {
   if (has_session(slot) || usernames_.contains(username)) return std::nullopt;
-  const SessionHandle session = client_->open_session({.firm = slot.firm, .number = slot.number});
+  const SessionHandle session =
+      client_->open_session({.firm = slot.firm, .number = slot.number, .trading_day = day_number});
   sessions_.emplace(slot, UserSession{session, username});
   usernames_.insert(username);
   return session;

@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "gateway/user_store.h"
+#include "gateway/user_directory.h"
 #include "slotlog/client.h"
 
 namespace slotlog::gateway {
@@ -19,7 +19,8 @@ class SessionPool {
   // Returns nothing while `slot` or `username` has a session. Throws what Client::open_session()
   // throws.
   [[nodiscard]] std::optional<SessionHandle> try_open_session(const SessionSlot& slot,
-                                                              const std::string& username);
+                                                              const std::string& username,
+                                                              std::uint32_t day_number);
   // `slot` must have a session that was not closed before.
   void close_session(const SessionSlot& slot);
   void release_ended_sessions();

@@ -9,8 +9,8 @@
 namespace slotlog::link {
 
 std::string_view get_role_name(Role role) {
-  constexpr std::array<std::string_view, kRoleCount> kNames = {"replica",    "memnode",  "firm",
-                                                               "subscriber", "operator", "engine"};
+  constexpr std::array<std::string_view, kRoleCount> kNames = {
+      "replica", "memnode", "firm", "subscriber", "operator", "engine", "gateway"};
   return kNames.at(static_cast<std::size_t>(role));
 }
 

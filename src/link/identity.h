@@ -14,8 +14,16 @@
 
 namespace slotlog::link {
 
-enum class Role : std::uint8_t { kReplica, kMemnode, kFirm, kSubscriber, kOperator, kEngine };
-inline constexpr std::size_t kRoleCount = 6;
+enum class Role : std::uint8_t {
+  kReplica,
+  kMemnode,
+  kFirm,
+  kSubscriber,
+  kOperator,
+  kEngine,
+  kGateway
+};
+inline constexpr std::size_t kRoleCount = 7;
 
 // The owner of one key. A link authenticates exactly one identity at each end.
 struct PeerIdentity {
@@ -26,7 +34,7 @@ struct PeerIdentity {
   auto operator<=>(const PeerIdentity&) const = default;
 };
 
-// "replica", "memnode", "firm", "subscriber", "operator" or "engine".
+// "replica", "memnode", "firm", "subscriber", "operator", "engine" or "gateway".
 [[nodiscard]] std::string_view get_role_name(Role role);
 // For example "firm-17".
 [[nodiscard]] std::string format_identity(const PeerIdentity& identity);

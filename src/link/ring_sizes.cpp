@@ -28,6 +28,7 @@ RingSizes choose_default_ring_sizes(const LinkRequest& request) {
       return {64 * kKibibyte, (request.carries_many_sessions ? 16 : 4) * kMebibyte};
     case Role::kMemnode:
     case Role::kOperator:
+    case Role::kGateway:
       break;
   }
   return {256 * kKibibyte, 256 * kKibibyte};

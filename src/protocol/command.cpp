@@ -1,5 +1,7 @@
 #include "protocol/command.h"
 
+#include "protocol/gateway_users.h"
+
 namespace slotlog {
 
 std::string_view get_action_name(AdminAction action) {
@@ -69,7 +71,11 @@ std::optional<LogIndex> find_last_legacy_index(const AdminCommand& command) {
 
 bool is_valid(const CommandRequest& request) {
   const AdminCommand& command = request.signed_command.command;
-  if (command.action != AdminAction::kSendMessage) return request.message.empty();
+  if (changes_gateway_user(command.action)) {
+    if (!decode_value<GatewayUserChange>(request.message)) return false;
+  } else if (command.action != AdminAction::kSendMessage) {
+    return request.message.empty();
+  }
   return !request.message.empty() && request.message.size() <= kMaxOperatorMessageSize &&
          crypto::compute_digest({request.message}) == command.key;
 }

@@ -27,8 +27,18 @@ constexpr bool has_firm_subject(AdminAction action) {
   return action <= AdminAction::kRotateFirmKey;
 }
 
+// The `subject` of a kSetGatewayKey that has no effect if the log has a gateway key. Two hosts may
+// each generate the first key of an upgraded cluster.
+inline constexpr std::uint32_t kFirstGatewayKey = 1;
+
+// Whether the message of `action` is a GatewayUserChange.
+constexpr bool changes_gateway_user(AdminAction action) {
+  return action == AdminAction::kSetGatewayUser || action == AdminAction::kRemoveGatewayUser;
+}
+
 constexpr bool is_valid(const SignedCommand& signed_command) {
   const AdminCommand& command = signed_command.command;
+  if (command.action == AdminAction::kSetGatewayKey) return command.subject <= kFirstGatewayKey;
   if (command.action >= AdminAction::kBeginHalt) {
     return command.action <= kLastAction &&
            (command.subject == 0 || command.action == AdminAction::kSetRules);
@@ -48,7 +58,8 @@ std::optional<LogIndex> find_last_legacy_index(const AdminCommand& command);
 // A command on its way to the log.
 struct CommandRequest {
   SignedCommand signed_command;
-  // Empty unless the action is kSendMessage. The signature covers its digest.
+  // Empty unless the action is kSendMessage or changes a gateway user. The signature covers its
+  // digest.
   ByteSpan message{};
 };
 

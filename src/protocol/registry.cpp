@@ -125,6 +125,8 @@ std::optional<KeyOwner> find_key_owner(const AdminCommand& command) {
       return KeyOwner{KeyRole::kSubscriber, command.subject};
     case AdminAction::kRotateOperatorKey:
       return KeyOwner{KeyRole::kOperator, command.subject};
+    case AdminAction::kSetGatewayKey:
+      return KeyOwner{KeyRole::kGateway, 0};
     default:
       return std::nullopt;
   }
@@ -141,6 +143,8 @@ std::string_view find_firm_conflict(const AdminCommand& command, const FirmRecor
 template <class Self, class Visitor>
 void Registry::visit_sections(Self& registry, const Visitor& visitor) {
   visitor(1, registry.engine_ledger_);
+  visitor(6, registry.gateway_users_.users);
+  visitor(7, registry.gateway_users_.sessions);
   visitor(8, registry.void_output_);
 }
 
@@ -186,7 +190,11 @@ void Registry::apply_command(const SignedCommand& signed_command, LogIndex index
   const AdminCommand& command = signed_command.command;
   if (has_firm_subject(command.action))
     update_firm(firms_[FirmId{command.subject}], command, index);
-  if (const auto owner = find_key_owner(command)) keys_[*owner] = command.key;
+  if (const auto owner = find_key_owner(command)) {
+    const bool keeps_logged_key =
+        owner->role == KeyRole::kGateway && command.subject == kFirstGatewayKey;
+    if (!keeps_logged_key || !keys_.contains(*owner)) keys_[*owner] = command.key;
+  }
   if (command.action == AdminAction::kRetireReplicaKey) {
     retired_keys_.insert(command.key);
     engine_ledger_.retire_engine(static_cast<ReplicaId>(command.subject));
@@ -208,6 +216,11 @@ void Registry::apply_entry(const Order& entry, LogIndex index) {
     }
   } else if (const auto request = decode_command_payload(entry.payload)) {
     apply_command(request->signed_command, index);
+    if (const AdminAction action = request->signed_command.command.action;
+        changes_gateway_user(action)) {
+      gateway_users_.apply_change(action,
+                                  decode_value<GatewayUserChange>(request->message).value());
+    }
   }
 }
 

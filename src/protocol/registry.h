@@ -6,6 +6,7 @@
 
 #include "protocol/command.h"
 #include "protocol/engine_ledger.h"
+#include "protocol/gateway_users.h"
 
 namespace slotlog::protocol {
 
@@ -46,9 +47,9 @@ struct TradingDay {
   bool operator==(const TradingDay&) const = default;
 };
 
-enum class KeyRole : std::uint8_t { kFirm, kSubscriber, kOperator };
+enum class KeyRole : std::uint8_t { kFirm, kSubscriber, kOperator, kGateway };
 
-constexpr bool is_valid(KeyRole role) { return role <= KeyRole::kOperator; }
+constexpr bool is_valid(KeyRole role) { return role <= KeyRole::kGateway; }
 
 struct KeyOwner {
   KeyRole role = KeyRole::kFirm;
@@ -90,6 +91,8 @@ class Registry {
   [[nodiscard]] const EngineLedger& get_engine_ledger() const { return engine_ledger_; }
   // By the index of each AdminAction::kAcceptBuild, the first index whose output it made void.
   [[nodiscard]] const std::map<LogIndex, LogIndex>& get_void_output() const { return void_output_; }
+  // Only apply_entry() changes them.
+  [[nodiscard]] const GatewayUsers& get_gateway_users() const { return gateway_users_; }
   [[nodiscard]] const SignedCommand& get_last_command() const { return last_command_; }
   [[nodiscard]] LogIndex get_last_index() const { return last_index_; }
   [[nodiscard]] FirmRecord get_firm(FirmId firm) const;
@@ -114,6 +117,7 @@ class Registry {
   std::map<KeyOwner, crypto::PublicKey> keys_;
   std::set<crypto::PublicKey> retired_keys_;
   EngineLedger engine_ledger_;
+  GatewayUsers gateway_users_;
   std::map<LogIndex, LogIndex> void_output_;
 };
 

@@ -191,9 +191,20 @@ struct RetiredKeyQuery {
   crypto::PublicKey key{};
 };
 
+// Asks for a RegistryAnswer with the gateway key, the user `name` and the sessions of `firm`. It is
+// the only request that a gateway may send.
+struct GatewayUserQuery {
+  std::uint64_t request_id = 0;
+  // If it exceeds the link's earlier values, the Freshness of all further answers refers to this
+  // query's arrival instead of the link's opening.
+  std::uint64_t round = 0;
+  GatewayUserName name{};
+  FirmId firm{};
+};
+
 // A CommandRequest has no answer. Its sender repeats it until two replicas report it committed.
-using OperatorRequest =
-    std::variant<StatusRequest, RegistryQuery, CommandRequest, CommandQuery, RetiredKeyQuery>;
+using OperatorRequest = std::variant<StatusRequest, RegistryQuery, CommandRequest, CommandQuery,
+                                     RetiredKeyQuery, GatewayUserQuery>;
 
 // `json` is the node's element of the output of `slotlog status --json`.
 struct StatusResponse {
@@ -210,6 +221,9 @@ struct RegistryState {
   // The owner's key; zero if it has none.
   crypto::PublicKey key{};
   TradingDay day;
+  // In the answer to a GatewayUserQuery.
+  GatewayUser gateway_user;
+  GatewaySessions gateway_sessions{};
 
   bool operator==(const RegistryState&) const = default;
 };

@@ -5,7 +5,6 @@ import signal
 import socket
 import struct
 import time
-import tomllib
 from contextlib import suppress
 
 import pytest
@@ -279,23 +278,16 @@ def test_pause_before_a_read_is_not_idle_time(cluster: Cluster) -> None:
     enter_order(connection, 1)
 
 
-def test_concurrently_added_users_get_different_sessions(cluster: Cluster) -> None:
-    cluster.initialize()
-    commands = [cluster.start_command("gateway-user", f"U{index}", "--firm", index // 8)
-                for index in range(32)]
-    assert [command.wait_for_exit() for command in commands] == [0] * 32
-    users = [tomllib.loads(path.read_text())
-             for path in (cluster.directory / "gateway-users").glob("*.toml")]
-    assert len({(user["firm"], user["session"]) for user in users}) == 32
-
-
 def test_login_ends_the_connection_with_the_previous_session_number(cluster: Cluster) -> None:
     gateway = start_gateway(cluster)
     earlier = log_in(gateway, add_user(cluster, "ALICE", 0))
     enter_order(earlier, 1)
-    log_in(gateway, add_user(cluster, "alice", 0, "--session", 3))
-    assert cluster.wait_for_entry(3)["type"] == "session_close"
+    later = log_in(gateway, add_user(cluster, "alice", 0, "--session", 3))
+    wait_until(lambda: count_entries(cluster, "session_open") == 2, "the replica has the open")
+    assert [entry["type"] for entry in cluster.read_log(0) if entry.get("firm") == 0] == [
+        "session_open", "order", "session_close", "session_open"]
     wait_for_packet(earlier, b"+", b"replaced by a new login")
+    later.close()
 
 
 def test_new_user_does_not_inherit_the_account_of_a_removed_one(cluster: Cluster) -> None:
@@ -307,16 +299,6 @@ def test_new_user_does_not_inherit_the_account_of_a_removed_one(cluster: Cluster
     enter_order(added, 1)
     removed.read_messages(1)
     enter_order(removed, 2)
-
-
-def test_unreadable_user_file_is_not_a_wrong_password(cluster: Cluster) -> None:
-    gateway = start_gateway(cluster)
-    request = add_user(cluster, "ALICE", 0)
-    path = cluster.directory / "gateway-users" / "ALICE.toml"
-    path.unlink()
-    # Opening it fails with ELOOP, also for root.
-    path.symlink_to(path)
-    assert gateway.connect(request).read_disconnection()[0] == "S"
 
 
 def test_gateway_survives_a_read_error_of_its_configuration(cluster: Cluster) -> None:

@@ -44,7 +44,6 @@ def test_order_that_a_halt_blocks_in_flight_ends_the_connection(cluster: Cluster
     start_engines(cluster, "echo_engine")
     config = cluster.read_config()
     directory = copy_credentials(cluster)
-    (directory / "gateway-users").symlink_to(cluster.directory / "gateway-users")
     path = directory / "cluster.toml"
     path.write_text(re.sub(r"127\.0\.0\.1(?=:\d)", PROXY_HOST, path.read_text()))
     is_forwarding = threading.Event()

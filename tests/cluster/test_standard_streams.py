@@ -26,6 +26,8 @@ def test_a_lost_result_is_a_failure(cluster: Cluster, redirection: str) -> None:
     cluster.initialize()
     for arguments in ('status "$1"', 'verify "$1" --json', 'generate-key "$1"/new.key',
                       'gateway-user "$1" ACME --firm 0'):
+        if arguments.startswith("gateway-user"):
+            cluster.start_nodes(*NODES)
         result = run_shell_command(cluster, f"{arguments} {redirection}")
         assert result.returncode == 1 and "write to stdout" in result.stderr, result
 

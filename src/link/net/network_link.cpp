@@ -54,7 +54,8 @@ NetworkLink::NetworkLink(Connection::Handle connection, const LinkParameters& pa
                make_link_geometry(parameters.inbound_ring_bytes), get_reader(),
                get_delivered_range()),
       may_open_datagram_path_(options.use_datagrams && get_peer().role != Role::kSubscriber &&
-                              get_peer().role != Role::kOperator),
+                              get_peer().role != Role::kOperator &&
+                              get_peer().role != Role::kGateway),
       accepts_bundles_(options.accepts_bundles && can_be_bundled(parameters)),
       has_small_rings_(std::min(parameters.inbound_ring_bytes, parameters.outbound_ring_bytes) <
                        kMinNodeRingBytes),

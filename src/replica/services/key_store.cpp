@@ -57,15 +57,26 @@ link::Credentials KeyStore::make_credentials(ReplicaId id) const {
   return credentials;
 }
 
-RegistryAnswer KeyStore::answer_query(const RegistryQuery& query) const {
-  const RegistryPointer registry = shared_registry_->get_registry();
+RegistryAnswer KeyStore::make_answer(const RegistryQuery& query, const Registry& registry) const {
   return {query.request_id,
-          {registry->get_last_command(), registry->get_last_index(),
-           registry->get_firm(FirmId{query.owner.id}),
-           config::find_latest_key(config_->get_initial_config(), *registry, query.owner)
+          {registry.get_last_command(), registry.get_last_index(),
+           registry.get_firm(FirmId{query.owner.id}),
+           config::find_latest_key(config_->get_initial_config(), registry, query.owner)
                .value_or(crypto::PublicKey{}),
-           registry->get_day()},
+           registry.get_day()},
           config_->get_initial_config().get_firm_capacity()};
+}
+
+RegistryAnswer KeyStore::answer_query(const RegistryQuery& query) const {
+  return make_answer(query, *shared_registry_->get_registry());
+}
+
+RegistryAnswer KeyStore::answer_query(const GatewayUserQuery& query) const {
+  const RegistryPointer registry = shared_registry_->get_registry();
+  RegistryAnswer answer = make_answer({query.request_id, {KeyRole::kGateway, 0}}, *registry);
+  answer.state.gateway_user = registry->get_gateway_users().get_user(query.name);
+  answer.state.gateway_sessions = registry->get_gateway_users().get_sessions(query.firm);
+  return answer;
 }
 
 std::optional<RegistryAnswer> KeyStore::answer_query(const CommandQuery& query) const {

@@ -26,8 +26,12 @@ class KeyStore final : public config::NodeKeyring {
   [[nodiscard]] std::optional<protocol::RegistryAnswer> answer_query(
       const protocol::CommandQuery& query) const;
   [[nodiscard]] protocol::RegistryAnswer answer_query(const protocol::RetiredKeyQuery& query) const;
+  [[nodiscard]] protocol::RegistryAnswer answer_query(
+      const protocol::GatewayUserQuery& query) const;
 
  private:
+  [[nodiscard]] protocol::RegistryAnswer make_answer(const protocol::RegistryQuery& query,
+                                                     const protocol::Registry& registry) const;
   [[nodiscard]] std::optional<crypto::PublicKey> find_valid_key(
       const link::PeerIdentity& identity) const;
   [[nodiscard]] bool verify_signer(const link::PeerIdentity& signer, ByteSpan statement,

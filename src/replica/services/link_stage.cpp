@@ -47,7 +47,7 @@ link::ListenerOptions make_listener_options(const config::ClusterConfig& config,
                                             const CatchUpMonitor& catch_up, link::Poller& poller) {
   return {.endpoints = config::prepare_listen_endpoints(config, identity),
           .allowed_roles = {Role::kReplica, Role::kFirm, Role::kSubscriber, Role::kOperator,
-                            Role::kEngine},
+                            Role::kEngine, Role::kGateway},
           .on_link_ready = [&poller] { poller.wake(); },
           .choose_ring_sizes = choose_ring_sizes,
           .get_key_time =
@@ -158,6 +158,7 @@ LinkInbox* LinkStage::choose_inbox(const link::Link& link) const {
     case Role::kEngine:
       return &channels_->delivery.subscriber_links;
     case Role::kOperator:
+    case Role::kGateway:
       return &channels_->control.operator_links;
     case Role::kFirm:
       break;

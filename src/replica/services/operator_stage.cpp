@@ -22,17 +22,25 @@ std::size_t OperatorStage::run_pass(MonotonicTime /*now*/) {
     connections_.push_back({std::move(link), MonotonicTime::clock::now()});
     ++work_count;
   }
-  for (const Connection& connection : connections_) work_count += answer_request(connection);
+  for (Connection& connection : connections_) work_count += answer_request(connection);
   return work_count;
 }
 
-std::size_t OperatorStage::answer_request(const Connection& connection) {
+std::size_t OperatorStage::answer_request(Connection& connection) {
   link::Link& link = *connection.link;
   const std::optional<ByteSpan> record = link.receive(read_buffer_);
   if (!record) return 0;
-  const bool is_decoded = dispatch_message<OperatorRequest>(
-      *record, [&](const auto& request) { this->handle_request(connection, request); });
-  if (!is_decoded) link.count_malformed_message();
+  const auto request = decode_message<OperatorRequest>(*record);
+  const auto* user_query = request ? std::get_if<GatewayUserQuery>(&*request) : nullptr;
+  if (!request || (link.get_peer().role == link::Role::kGateway && user_query == nullptr)) {
+    link.count_malformed_message();
+    return 1;
+  }
+  if (user_query != nullptr && user_query->round > connection.round) {
+    connection.round = user_query->round;
+    connection.open_time = MonotonicTime::clock::now();
+  }
+  std::visit([&](const auto& value) { this->handle_request(connection, value); }, *request);
   link.flush();
   return 1;
 }

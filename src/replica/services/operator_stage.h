@@ -9,7 +9,7 @@
 
 namespace slotlog::replica {
 
-// Answers operators, passes on their commands, and writes the ordering stage's events to the
+// Answers operators and gateways, passes on commands, and writes the ordering stage's events to the
 // process's log. It has no deadline, and relies on the periodic passes of a LinkStage on the same
 // thread.
 class OperatorStage final : public Stage {
@@ -29,10 +29,12 @@ class OperatorStage final : public Stage {
  private:
   struct Connection {
     LinkLease link;
+    // Or the arrival of the first GatewayUserQuery with `round`.
     MonotonicTime open_time;
+    std::uint64_t round = 0;
   };
 
-  std::size_t answer_request(const Connection& connection);
+  std::size_t answer_request(Connection& connection);
   void handle_request(const Connection& connection, const protocol::StatusRequest& request);
   void handle_request(const Connection& connection, const protocol::CommandRequest& request);
   template <class Query>

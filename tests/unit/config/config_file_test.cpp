@@ -21,6 +21,7 @@ ClusterConfig make_config() {
   for (auto& keys : config.public_keys) {
     for (std::uint32_t id = 0; id < kNodeCount; ++id) keys.push_back({std::byte{++key_count}});
   }
+  config.public_keys[static_cast<std::size_t>(link::Role::kGateway)].resize(1);
   return config;
 }
 

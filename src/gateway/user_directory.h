@@ -1,0 +1,48 @@
+#pragma once
+
+#include "admin/operator_links.h"
+#include "gateway/soupbintcp.h"
+
+namespace slotlog::gateway {
+
+// The session of the log in which a user's orders commit.
+struct SessionSlot {
+  std::uint32_t firm = 0;
+  std::uint32_t number = 0;
+
+  // NOLINTNEXTLINE(modernize-use-nullptr): a false positive of clang-tidy 14.
+  auto operator<=>(const SessionSlot&) const = default;
+};
+
+struct Authentication {
+  // Empty if the name or the password is wrong.
+  std::optional<SessionSlot> slot;
+  // The trading day at some time after the login's arrival.
+  std::uint32_t day_number = 1;
+};
+
+// Looks up the logged users at two current replicas. It keeps no copy, so a change applies to the
+// next login.
+class UserDirectory {
+ public:
+  explicit UserDirectory(config::ClusterConfig config) : config_(std::move(config)) {}
+
+  // The result reflects every command that had committed at `arrival_time`. It hashes the password
+  // whether or not the user exists. Returns nothing if two replicas have not answered by
+  // `deadline`. Throws if the gateway's key is unusable, or the user's file awaits its import.
+  [[nodiscard]] std::optional<Authentication> authenticate_user(const LoginRequest& request,
+                                                                MonotonicTime arrival_time,
+                                                                MonotonicTime deadline);
+  // Only authenticate_user() polls the links, so they must not stay open while it is not called.
+  void close_links() { links_.reset(); }
+
+ private:
+  config::ClusterConfig config_;
+  crypto::PublicKey link_key_{};
+  std::optional<admin::OperatorLinks> links_;
+  // See GatewayUserQuery::round. The logins that arrived before it began share a round.
+  std::uint64_t round_ = 0;
+  MonotonicTime round_time_{};
+};
+
+}  // namespace slotlog::gateway

@@ -1,0 +1,65 @@
+#include "protocol/gateway_users.h"
+
+#include <algorithm>
+#include <string_view>
+
+namespace slotlog::protocol {
+
+bool is_valid(const GatewayUserChange& change) {
+  const std::string_view name(reinterpret_cast<const char*>(change.name.data()),
+                              change.name.size());
+  const std::size_t size = name.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789");
+  return size != 0 && name.find_first_not_of('\0', size) == std::string_view::npos &&
+         get_value(change.firm) < kMaxFirmCount &&
+         (change.session_number < kSessionsPerFirm ||
+          (change.session_number == GatewayUserChange::kAnySession && !change.is_import));
+}
+
+std::optional<std::uint8_t> choose_session_number(const GatewaySessions& sessions,
+                                                  const GatewayUserChange& change) {
+  if (change.session_number != GatewayUserChange::kAnySession) {
+    const GatewaySession& session = sessions.at(change.session_number);
+    if (session.is_assigned && session.last_user != change.name) return std::nullopt;
+    return change.session_number;
+  }
+  const auto* present = std::ranges::find(sessions, GatewaySession{change.name, true});
+  if (present != sessions.end()) return static_cast<std::uint8_t>(present - sessions.begin());
+  // A Client selects the lowest free number.
+  for (std::uint8_t number = kSessionsPerFirm; number-- > 0;) {
+    const GatewayUserName& last_user = sessions[number].last_user;
+    if (last_user == GatewayUserName{} || last_user == change.name) return number;
+  }
+  return std::nullopt;
+}
+
+void GatewayUsers::apply_change(AdminAction action, const GatewayUserChange& change) {
+  const GatewayUser previous = get_user(change.name);
+  const auto release_session = [&] {
+    if (previous.is_active) sessions[previous.firm][previous.session_number].is_assigned = false;
+  };
+  if (action == AdminAction::kSetGatewayUser) {
+    const auto number = choose_session_number(get_sessions(change.firm), change);
+    if (!number || (change.is_import && users.contains(change.name))) return;
+    release_session();
+    sessions[change.firm][*number] = {change.name, true};
+    users[change.name] = {change.firm, *number, true, change.password_hash};
+  } else if (change.is_import) {
+    GatewaySession& session = sessions[change.firm][change.session_number];
+    if (session == GatewaySession{}) session.last_user = change.name;
+  } else if (previous.is_active) {
+    release_session();
+    users[change.name].is_active = false;
+  }
+}
+
+GatewayUser GatewayUsers::get_user(const GatewayUserName& name) const {
+  const auto found = users.find(name);
+  return found == users.end() ? GatewayUser{} : found->second;
+}
+
+GatewaySessions GatewayUsers::get_sessions(FirmId firm) const {
+  const auto found = sessions.find(firm);
+  return found == sessions.end() ? GatewaySessions{} : found->second;
+}
+
+}  // namespace slotlog::protocol
