@@ -99,7 +99,7 @@ class ChangeFirmCommand final : public OperatorCommand {
 
   Json run_operation(admin::OperatorClient& client) override {
     const bool is_revocation = command_.action == AdminAction::kRevokeFirm;
-    // After a void addition, a replica whose cluster.toml lacks kAddedFirmComment accepts the firm.
+    // After a void addition, a replica whose cluster.toml lacks it in `added_firms` accepts it.
     const protocol::KeyOwner owner{KeyRole::kFirm, command_.subject};
     if (!is_revocation || owner.id >= client.get_config().get_firm_count()) {
       client.query_known_owner(owner);

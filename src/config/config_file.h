@@ -9,9 +9,6 @@
 namespace slotlog::config {
 
 inline constexpr std::int64_t kConfigFormatVersion = 1;
-// Follows the key of each of ClusterConfig::added_firms. It is a comment because release 0.3.0
-// refuses a file with an unknown key, and its clients must keep reading this one.
-inline constexpr std::string_view kAddedFirmComment = " (valid only with its add-firm entry)";
 
 // Reads and validates `directory`/cluster.toml. Throws InputError naming the file, key and line.
 [[nodiscard]] ClusterConfig load_cluster_config(const std::filesystem::path& directory);

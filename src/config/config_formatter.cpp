@@ -45,9 +45,7 @@ std::string format_public_keys(const ClusterConfig& config, link::Role role) {
   std::string text = fmt::format("{}_keys = [\n", link::get_role_name(role));
   std::uint32_t id = 0;
   for (const crypto::PublicKey& key : config.get_public_keys(role)) {
-    const bool is_added = role == link::Role::kFirm && config.added_firms.contains(id);
-    text +=
-        fmt::format("  \"{}\", # {}{}\n", encode_hex(key), id++, is_added ? kAddedFirmComment : "");
+    text += fmt::format("  \"{}\", # {}\n", encode_hex(key), id++);
   }
   return text + "]\n";
 }
@@ -84,6 +82,11 @@ std::string format_cluster_config(const ClusterConfig& config) {
   text += format_addresses("memnode_addresses", config.memnode_addresses);
   text += "\n# Ed25519 public keys. The index in each array is the id.\n";
   for (const link::Role role : kRoles) text += format_public_keys(config, role);
+  if (!config.added_firms.empty()) {
+    text += fmt::format(
+        "# These firms' keys are valid only with their add-firm entries.\nadded_firms = [{}]\n",
+        fmt::join(config.added_firms, ", "));
+  }
   return text + format_former_keys(config.former_replica_keys);
 }
 

@@ -3,11 +3,11 @@
 
 #include <algorithm>
 #include <set>
-#include <sstream>
 
 #include "base/errors.h"
 #include "base/hex.h"
 #include "config/config_file.h"
+#include "config/released_config.h"
 #include "config/settings_table.h"
 
 namespace slotlog::config {
@@ -120,24 +120,16 @@ std::vector<crypto::PublicKey> read_public_keys(TableReader& reader, link::Role 
   return keys;
 }
 
-// The TOML parser drops comments. Each kAddedFirmComment marks the last key before it on its line.
-std::set<std::uint32_t> read_added_firms(std::string_view text,
-                                         const std::vector<crypto::PublicKey>& firm_keys) {
-  constexpr std::size_t kDigitCount = 2 * sizeof(crypto::PublicKey);
-  std::set<crypto::PublicKey> marked_keys;
-  std::istringstream lines{std::string(text)};
-  for (std::string line; std::getline(lines, line);) {
-    if (line.find(kAddedFirmComment) == std::string::npos) continue;
-    const std::size_t quote_offset = line.find_last_of("\"'", line.find('#'));
-    crypto::PublicKey key;
-    if (quote_offset != std::string::npos && quote_offset >= kDigitCount &&
-        decode_hex(line.substr(quote_offset - kDigitCount, kDigitCount), key)) {
-      marked_keys.insert(key);
-    }
-  }
+// It may name firms that `firm_keys` lacks.
+std::set<std::uint32_t> read_added_firms(TableReader& reader) {
+  constexpr std::string_view kKey = "added_firms";
   std::set<std::uint32_t> firms;
-  for (std::uint32_t firm = 0; firm < firm_keys.size(); ++firm) {
-    if (marked_keys.contains(firm_keys[firm])) firms.insert(firm);
+  const toml::node* node = reader.find_value(kKey);
+  if (node == nullptr) return firms;
+  if (!node->is_array()) refuse_value(kKey, *node, "an array of firm ids");
+  for (const toml::node& element : *node->as_array()) {
+    firms.insert(static_cast<std::uint32_t>(
+        read_integer({.key = kKey, .maximum = protocol::kMaxFirmCount - 1}, element)));
   }
   return firms;
 }
@@ -244,7 +236,8 @@ ClusterConfig parse_cluster_config(std::string_view text) {
     config.public_keys[static_cast<std::size_t>(role)] =
         is_shared ? config.get_public_keys(link::Role::kReplica) : read_public_keys(reader, role);
   }
-  config.added_firms = read_added_firms(text, config.get_public_keys(link::Role::kFirm));
+  config.added_firms = read_added_firms(reader);
+  config.added_firms.merge(find_commented_firms(text, config.get_public_keys(link::Role::kFirm)));
   config.former_replica_keys = read_former_keys(reader);
   reader.refuse_unknown_keys();
   check_cluster_config(config);

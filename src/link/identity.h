@@ -47,7 +47,7 @@ struct ClusterIdentity {
   std::uint64_t generation = 0;
   // The version of the messages that the records carry.
   std::uint32_t wire_version = 1;
-  // Distinguishes two recoveries that started `generation`. 0, as in release 0.3.0, matches any.
+  // Distinguishes two recoveries that started `generation`. 0, if it is unknown, matches any.
   std::uint64_t recovery_id = 0;
 };
 

@@ -113,9 +113,9 @@ def make_commands_void(cluster: Cluster) -> Iterator[None]:
     cluster.read_output("recover", "--confirm")
 
 
-@pytest.mark.parametrize("removed_text", ["line", "comment", "none"])
+@pytest.mark.parametrize("removed_text", ["line", "added_firms", "none"])
 def test_void_addition_is_repeated_with_its_id(cluster: Cluster, removed_text: str) -> None:
-    """`removed_text` is the part of the firm's line that the replicas' cluster.toml lacks."""
+    """`removed_text` is what the replicas' cluster.toml lacks: the firm's line, or that key."""
     cluster.start()
     with make_commands_void(cluster):
         cluster.read_output("add-firm", "--rate", 500)
@@ -123,8 +123,8 @@ def test_void_addition_is_repeated_with_its_id(cluster: Cluster, removed_text: s
     operator_directory = copy_credentials(cluster)
     if removed_text != "none":
         config_path = cluster.directory / "cluster.toml"
-        replacement = f'"{key}",' if removed_text == "comment" else ""
-        config_path.write_text(re.sub(f'"{key}".*', replacement, config_path.read_text()))
+        pattern = "added_firms.*" + (f'|"{key}".*' if removed_text == "line" else "")
+        config_path.write_text(re.sub(pattern, "", config_path.read_text()))
     cluster.start_nodes(*NODES)
 
     result = cluster.run_command("add-firm", directory=operator_directory)
@@ -190,6 +190,9 @@ def test_void_addition_and_revocation_leave_no_valid_key(cluster: Cluster) -> No
         cluster.read_output("add-firm")
         firm_directory = copy_credentials(cluster)
         cluster.read_output("revoke-firm", "--firm", FIRM_COUNT)
+    # A tool that generates the file from its values drops the comments.
+    path = cluster.directory / "cluster.toml"
+    path.write_text(re.sub("#.*", "", path.read_text()))
     cluster.start_nodes(*NODES)
     history = re.findall("^generation.*", (cluster.directory / "cluster.toml").read_text(), re.M)
     path = firm_directory / "cluster.toml"

@@ -2,9 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <regex>
+
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/errors.h"
+#include "base/hex.h"
 
 namespace slotlog::config {
 namespace {
@@ -68,11 +71,20 @@ TEST(ConfigFile, AcceptsFilesAsEditorsSaveThem) {
   }
 }
 
-TEST(ConfigFile, CommentMarksOnlyTheFirmKeyBeforeIt) {
+TEST(ConfigFile, AddedFirmsDoNotDependOnComments) {
   ClusterConfig config = make_config();
   config.added_firms = {1};
   const std::string text = format_cluster_config(config);
-  const std::string comment(kAddedFirmComment);
+  EXPECT_EQ(parse_cluster_config(std::regex_replace(text, std::regex("#.*"), "")), config);
+  EXPECT_THAT(get_parse_error("added_firms = [-1]\n" + make_text()), HasSubstr("added_firms"));
+}
+
+TEST(ConfigFile, CommentOfAnEarlierReleaseMarksOnlyTheFirmKeyBeforeIt) {
+  ClusterConfig config = make_config();
+  config.added_firms = {1};
+  const std::string comment = " (valid only with its add-firm entry)";
+  const std::string key = encode_hex(config.get_public_keys(link::Role::kFirm).at(1)) + "\", # 1";
+  const std::string text = replace_first_copy(make_text(), key, key + comment);
   for (const std::string& variant :
        {text, replace_all_copy(text, "\n", "\r\n"), replace_all_copy(text, "\"", "'"),
         replace_all_copy(text, " # 0\n", ""),
