@@ -8,13 +8,14 @@
 #include "config/settings_table.h"
 
 namespace slotlog::config {
-namespace {
 
 std::string quote_string(const std::string& text) {
   std::ostringstream output;
   output << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
   return output.str();
 }
+
+namespace {
 
 template <class Value>
 std::string format_setting(const SettingSpec& spec, const Value& value) {

@@ -2,6 +2,7 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
 #include <set>
 
 #include "base/errors.h"
@@ -206,6 +207,18 @@ toml::table parse_table(std::string_view text) {
   }
 }
 
+// Whether all of `value` is one TOML integer, or one TOML string with its quotes.
+bool is_literal(const std::string& value) {
+  if (value.find_first_not_of("0123456789_") == std::string::npos) return !value.empty();
+  try {
+    // Inside brackets, a comment that would hide the rest of a command is an error.
+    const toml::table table = toml::parse(fmt::format("v = [{}]", value));
+    return table["v"][0].is_string() && !table["v"][1] && value.back() == value.front();
+  } catch (const toml::parse_error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 ClusterConfig parse_cluster_config(std::string_view text) {
@@ -255,13 +268,11 @@ void apply_setting(Settings& settings, std::string_view assignment) {
   if (separator == std::string_view::npos) {
     throw InputError(fmt::format("setting '{}': expected KEY=VALUE", assignment));
   }
-  const std::string_view value = assignment.substr(separator + 1);
-  const bool is_bare_string =
-      value.find_first_not_of("0123456789_") != std::string_view::npos && !value.starts_with('"');
+  const std::string key = boost::trim_copy(std::string(assignment.substr(0, separator)));
+  const std::string value = boost::trim_copy(std::string(assignment.substr(separator + 1)));
   try {
-    TableReader reader(
-        parse_table(is_bare_string ? fmt::format("{}='{}'", assignment.substr(0, separator), value)
-                                   : std::string(assignment)));
+    TableReader reader(parse_table(fmt::format("{} = {}", quote_string(key),
+                                               is_literal(value) ? value : quote_string(value))));
     read_settings(reader, settings);
     reader.refuse_unknown_keys();
   } catch (const InputError& error) {

@@ -125,4 +125,7 @@ void visit_settings(SettingsType& settings, const Visitor& visit) {
         settings.client_grace_period);
 }
 
+// `text` as a TOML string.
+std::string quote_string(const std::string& text);
+
 }  // namespace slotlog::config

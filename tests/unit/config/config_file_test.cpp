@@ -61,6 +61,31 @@ TEST(ConfigFile, RoundTripsChangedSettingsAndAddresses) {
   EXPECT_EQ(parse_cluster_config(format_cluster_config(config)), config);
 }
 
+TEST(ConfigFile, StoresTheTextOfASettingAsGiven) {
+  for (const std::string command :
+       {R"(rsync -e 'ssh -p 22' "$1" backup:)", R"(cp "$1" archive/'#'1/)", R"("/a b/c" "$1")",
+        R"("/a b/c" # "$1")", R"(test "$2" = 1 && echo \n)", "true\nlane_count = 1", "true"}) {
+    Settings settings;
+    apply_setting(settings, "archive_command=" + command);
+    EXPECT_EQ(settings, Settings{.archive_command = command});
+  }
+}
+
+TEST(ConfigFile, AcceptsASettingAsTheFileSpellsIt) {
+  for (const char* assignment : {"socket_directory = /run/a", R"(socket_directory = "/run/a")",
+                                 "socket_directory='/run/a'", " socket_directory= /run/a "}) {
+    Settings settings;
+    apply_setting(settings, assignment);
+    EXPECT_EQ(settings.socket_directory, "/run/a") << assignment;
+  }
+  Settings settings;
+  apply_setting(settings, "lane_count = 2");
+  EXPECT_EQ(settings.lane_count, 2U);
+  for (const char* assignment : {"lane_count=", "lane_count=2 # 3", "lane_count=-1", "=1"}) {
+    EXPECT_THROW(apply_setting(settings, assignment), InputError) << assignment;
+  }
+}
+
 TEST(ConfigFile, AcceptsFilesAsEditorsSaveThem) {
   const std::string text = make_text();
   for (const std::string& variant :
