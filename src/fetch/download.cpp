@@ -3,6 +3,12 @@
 #include "base/assertion.h"
 
 namespace slotlog::fetch {
+namespace {
+
+// A reservation takes only address space, and saves the copies of a growing vector.
+constexpr std::uint64_t kMaxReservedBytes = 1024 * kMebibyte;
+
+}  // namespace
 
 ByteVector DigestDownload::take_bytes() {
   SLOTLOG_ASSERT(get_outcome() == Outcome::kVerified);
@@ -11,6 +17,7 @@ ByteVector DigestDownload::take_bytes() {
 
 Download::Verdict DigestDownload::append_bytes(ByteSpan bytes, bool is_last) {
   if (!write_) {
+    bytes_.reserve(std::min(max_size_, kMaxReservedBytes));
     bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
   } else if (!bytes.empty()) {
     write_(received_size_, bytes);

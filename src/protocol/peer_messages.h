@@ -231,16 +231,9 @@ struct CheckpointVoteReply {
   CheckpointVote vote;
 };
 
-// Asks for committed batches to replace a damaged segment.
-struct RepairRequest {
-  std::uint64_t first_batch_number = 0;
-  std::uint64_t last_batch_number = 0;
-};
-
-// Consecutive whole batch records from the requested first one. None if the sender lacks it.
-struct RepairResponse {
-  std::uint64_t first_batch_number = 0;
-  ByteSpan records;
+// A request or response of src/fetch, for a session table or a range of the log.
+struct ObjectMessage {
+  ByteSpan payload;
 };
 
 // A CheckpointQuery and its answer, for a replica that lost stored certificates or
@@ -256,6 +249,8 @@ struct CertificateRepairResponse {
 // Sent periodically: the first batch that the sender has not committed and checkpointed.
 struct LogProgress {
   std::uint64_t next_batch_number = 0;
+  // The checkpoint whose table the sender is downloading; 0 if there is none.
+  std::uint64_t table_batch_number = 0;
 };
 
 // Answers a LogProgress that precedes the sender's log. The log continues `certificate`.
@@ -264,27 +259,12 @@ struct CheckpointOffer {
   CheckpointCertificate certificate;
 };
 
-// Asks for the session table at `batch_number` from `offset` on. A receiver that is not sending
-// that table starts with its current one.
-struct TableRequest {
-  std::uint64_t batch_number = 0;
-  std::uint64_t offset = 0;
-};
-
-struct TableChunk {
-  CheckpointCertificate certificate;
-  std::uint64_t table_size = 0;
-  std::uint64_t offset = 0;
-  ByteSpan bytes;
-};
-
 using PeerMessage =
     std::variant<Echo, Propose, Vote, Prepared, Committed, Certify, Ping, Pong, SignedOrders,
                  ViewRequest, SealCertificate, ViewState, PositionCertificate, FetchRequest,
                  FetchResponse, PositionQuery, PositionAnswer, CheckpointVote, CheckpointQuery,
-                 CheckpointCertificate, CheckpointVoteReply, RepairRequest, RepairResponse,
-                 CertifyMark, CertificateRepairRequest, CertificateRepairResponse, LogProgress,
-                 CheckpointOffer, TableRequest, TableChunk, CommandRequest, TickRequest,
-                 ProposeBlock, DirectFirmSet, LateOrders, Retract>;
+                 CheckpointCertificate, CheckpointVoteReply, ObjectMessage, CertifyMark,
+                 CertificateRepairRequest, CertificateRepairResponse, LogProgress, CheckpointOffer,
+                 CommandRequest, TickRequest, ProposeBlock, DirectFirmSet, LateOrders, Retract>;
 
 }  // namespace slotlog::protocol

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "protocol/certificates.h"
 
 // The contract between checkpoint transfer and storage.
@@ -12,6 +13,7 @@ namespace slotlog::protocol {
 struct CertifiedTable {
   CheckpointCertificate certificate;
   ByteVector table;
+  Duration download_duration{};
 };
 
 // The base is the stored two-signature checkpoint that peers may install. The log holds every batch
@@ -23,8 +25,6 @@ class TransferStore {
   // Earlier batches are trimmed.
   [[nodiscard]] virtual std::uint64_t get_first_batch_number() const = 0;
   [[nodiscard]] virtual std::optional<CheckpointCertificate> find_base_certificate() const = 0;
-  // May block. Returns nothing if there is no base or its table is damaged.
-  virtual std::optional<CertifiedTable> load_base_table() = 0;
 
   // Postpones the trimming of `batch_number` and later batches, for a bounded time and size.
   // Replaces the previous hold of `peer`.

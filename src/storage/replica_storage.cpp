@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "storage/checkpoints/checkpoint_writer.h"
 #include "storage/checkpoints/installation.h"
+#include "storage/checkpoints/served_objects.h"
 #include "storage/checkpoints/transfer_files.h"
 #include "storage/format/replica_lock.h"
 #include "storage/maintenance/log_backfiller.h"
@@ -71,9 +72,15 @@ class ReplicaStorage::Components {
         store(options, files.disk_state.value(), *files.buffer, cursors, files.table.get_tip()),
         checkpoints(options, tables),
         disk(options),
-        repairer(options, catalog, writer, disk, create_reader()),
+        own_segments(options.data_directory, catalog),
+        fetcher(fetch::make_replica_sources(
+                    options.owner.replica,
+                    [this](protocol::ReplicaId peer, ByteSpan message) { send(peer, message); },
+                    own_segments),
+                std::chrono::steady_clock::now(), fetch::kReplicaSettings),
+        repairer(options, catalog, writer, disk, fetcher),
         trimmer(options, catalog, tables, disk),
-        backfiller(options, catalog, trimmer, disk),
+        backfiller(options, catalog, trimmer, disk, fetcher),
         transfer(options, catalog, tables, disk, trimmer.get_policy()) {
     load_checkpoints();
     if (files.shutdown_record) restore_uncommitted_batches(*files.shutdown_record, store);
@@ -148,6 +155,9 @@ class ReplicaStorage::Components {
   CheckpointJournal journal;
   CheckpointWriter checkpoints;
   DiskMonitor disk;
+  fetch::SendToPeer send = [](protocol::ReplicaId /*peer*/, ByteSpan /*message*/) {};
+  OwnSegmentObjects own_segments;
+  fetch::Fetcher fetcher;
   SegmentRepairer repairer;
   LogTrimmer trimmer;
   LogBackfiller backfiller;
@@ -218,8 +228,10 @@ Duration ReplicaStorage::poll_writer() {
   }
 }
 
+void ReplicaStorage::connect_peers(fetch::SendToPeer send) { components_->send = std::move(send); }
+
 // The trimmer comes first, so that the others abandon a range that was just trimmed.
-bool ReplicaStorage::poll_maintenance(MonotonicTime now, const Send& send) {
+bool ReplicaStorage::poll_maintenance(MonotonicTime now) {
   LogTrimmer& trimmer = components_->trimmer;
   const std::uint64_t repaired_count = components_->repairer.get_repaired_count();
   if (std::exchange(components_->repaired_count, repaired_count) != repaired_count) {
@@ -228,9 +240,9 @@ bool ReplicaStorage::poll_maintenance(MonotonicTime now, const Send& send) {
   trimmer.get_policy().set_backfill_hold(components_->backfiller.is_advancing(now));
   const bool has_backlog = trimmer.poll_retention(now);
   components_->links.poll_links();
-  components_->repairer.poll_repair(now, send);
-  components_->backfiller.poll_backfill(now, send);
-  return has_backlog;
+  components_->repairer.poll_repair(now);
+  components_->backfiller.poll_backfill(now);
+  return components_->fetcher.poll_downloads(now) || has_backlog;
 }
 
 void ReplicaStorage::close_day(protocol::LogIndex index) {
@@ -241,12 +253,7 @@ void ReplicaStorage::close_day(protocol::LogIndex index) {
   if (last_segment.first_index <= index) components_->writer.request_roll();
 }
 
-bool ReplicaStorage::handle_repair_message(protocol::ReplicaId source, ByteSpan message,
-                                           const Send& send) {
-  const auto decoded = protocol::decode_message<protocol::PeerMessage>(message);
-  return decoded && (components_->backfiller.handle_message(source, *decoded, send) ||
-                     components_->repairer.handle_message(source, *decoded, send));
-}
+fetch::Fetcher& ReplicaStorage::get_fetcher() { return components_->fetcher; }
 
 protocol::TransferStore& ReplicaStorage::get_transfer_store() { return components_->transfer; }
 
@@ -260,6 +267,10 @@ bool ReplicaStorage::is_installation_requested() const {
 
 std::unique_ptr<LogReader> ReplicaStorage::create_reader() const {
   return components_->create_reader();
+}
+
+std::unique_ptr<fetch::ObjectStore> ReplicaStorage::create_object_store() const {
+  return std::make_unique<ServedObjects>(components_->options.data_directory, components_->catalog);
 }
 
 protocol::CheckpointStore& ReplicaStorage::get_checkpoint_store() {

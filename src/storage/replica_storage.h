@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/time.h"
+#include "fetch/replica_objects.h"
 #include "protocol/checkpoint_store.h"
 #include "protocol/store.h"
 #include "protocol/transfer_store.h"
@@ -37,9 +38,6 @@ struct StorageStatus {
 // one thread of the caller, and groups may share a thread.
 class ReplicaStorage {
  public:
-  // Sends an encoded PeerMessage, which may be lost.
-  using Send = std::function<void(protocol::ReplicaId, ByteSpan)>;
-
   // Takes the lock, allocates the buffer, repairs a torn segment and replays the log from the
   // latest checkpoint. Throws if another copy runs, space is short, or the files are another's.
   explicit ReplicaStorage(Options options);
@@ -70,18 +68,22 @@ class ReplicaStorage {
   // zero while there is a backlog.
   Duration poll_writer();
 
+  // Precedes the maintenance thread, which calls `send`. Until then, messages to peers are lost.
+  void connect_peers(fetch::SendToPeer send);
   // Maintenance thread, such as the checkpointer's; blocks on the disk. Trims expired segments,
   // checks the others at a low rate, and fetches damaged and older ones. Call it at least every
   // 50 ms, and at once if it returns true.
-  bool poll_maintenance(MonotonicTime now, const Send& send);
+  bool poll_maintenance(MonotonicTime now);
   // Once the committed entry `index` is durable, closes its segment and archives up to there.
   void close_day(protocol::LogIndex index);
-  // Handles an encoded RepairRequest or RepairResponse. Returns false for any other message.
-  bool handle_repair_message(protocol::ReplicaId source, ByteSpan message, const Send& send);
+  // Its sources are the replicas. poll_maintenance() polls it, and the caller passes it responses.
+  fetch::Fetcher& get_fetcher();
   protocol::TransferStore& get_transfer_store();
 
   // Any thread. The results must not outlive this object.
   [[nodiscard]] std::unique_ptr<LogReader> create_reader() const;
+  // The session tables and the log, for one requester's fetch::Server.
+  [[nodiscard]] std::unique_ptr<fetch::ObjectStore> create_object_store() const;
   protocol::CheckpointStore& get_checkpoint_store();
   [[nodiscard]] StorageStatus get_status() const;
   [[nodiscard]] protocol::LogIndex get_durable_index() const;

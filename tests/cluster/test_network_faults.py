@@ -8,16 +8,10 @@ import pytest
 from harness.cluster import NODES, Cluster
 from harness.load import run_checked_load
 from harness.network import ALL_HOSTS, CLIENT_HOST, NODE_HOSTS, Network, get_address
+from harness.rejoining import start_nodes
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["network"])
-
-
-def start_nodes(cluster: Cluster, network: Network, *nodes: str) -> None:
-    for node in nodes:
-        cluster.command_prefix = network.get_command_prefix(int(node[-1]))
-        cluster.start_nodes(node)
-    cluster.command_prefix = network.get_command_prefix(CLIENT_HOST)
 
 
 def start_cluster(cluster: Cluster, network: Network, **settings: object) -> None:

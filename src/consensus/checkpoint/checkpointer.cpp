@@ -15,7 +15,7 @@ constexpr std::size_t kMaxResentVotes = 16;
 
 Checkpointer::Checkpointer(ReplicaId id, std::uint64_t interval_bytes,
                            const Authenticator& authenticator, CheckpointStore& store,
-                           StoredCheckpoints stored, SendToPeer send)
+                           StoredCheckpoints stored, fetch::SendToPeer send)
     : id_(id),
       interval_bytes_(interval_bytes),
       authenticator_(&authenticator),

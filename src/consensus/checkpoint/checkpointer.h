@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/time.h"
-#include "consensus/checkpoint/transfer_settings.h"
+#include "fetch/replica_objects.h"
 #include "protocol/authenticator.h"
 #include "protocol/checkpoint_store.h"
 #include "protocol/peer_messages.h"
@@ -25,7 +25,7 @@ class Checkpointer {
   // The references must outlive this object. All replicas use the same `interval_bytes`.
   Checkpointer(protocol::ReplicaId id, std::uint64_t interval_bytes,
                const protocol::Authenticator& authenticator, protocol::CheckpointStore& store,
-               protocol::StoredCheckpoints stored, SendToPeer send);
+               protocol::StoredCheckpoints stored, fetch::SendToPeer send);
 
   [[nodiscard]] std::uint64_t get_next_batch_number() const {
     return table_.get_tip().position.batch_number + 1;
@@ -70,7 +70,7 @@ class Checkpointer {
   std::uint64_t interval_bytes_;
   const protocol::Authenticator* authenticator_;
   protocol::CheckpointStore* store_;
-  SendToPeer send_;
+  fetch::SendToPeer send_;
   protocol::SessionTable table_;
   // Both are keyed by batch number. Each checkpoint is in exactly one.
   std::map<std::uint64_t, protocol::Checkpoint> uncertified_;

@@ -1,5 +1,6 @@
 #include "replica/runtime/channels.h"
 #include "consensus/shared/lane_messages.h"
+#include "fetch/replica_objects.h"
 
 namespace slotlog::replica {
 namespace {
@@ -14,6 +15,7 @@ constexpr MessageQueue::Geometry kSignatureQueue{8 * kKibibyte, 124};
 constexpr MessageQueue::Geometry kCommandQueue{8 * kKibibyte, 2 * kKibibyte};
 constexpr MessageQueue::Geometry kTimerQueue{2 * kKibibyte, 16};
 constexpr MessageQueue::Geometry kPeerDataQueue{kMebibyte, protocol::kMaxPeerMessageSize};
+constexpr MessageQueue::Geometry kObjectResponseQueue{4 * kMebibyte, protocol::kMaxPeerMessageSize};
 constexpr MessageQueue::Geometry kEventQueue{128 * kKibibyte, kKibibyte};
 
 constexpr bool can_hold_verifications(const MessageQueue::Geometry& geometry) {
@@ -22,6 +24,8 @@ constexpr bool can_hold_verifications(const MessageQueue::Geometry& geometry) {
 }
 static_assert(protocol::get_encoded_size(consensus::SignatureJob{}) <
               kSignatureQueue.max_message_size);
+static_assert(kObjectResponseQueue.capacity >=
+              fetch::kReplicaSettings.max_window_bytes + 2 * protocol::kMaxPeerMessageSize);
 static_assert(can_hold_verifications(kOrdersCheckQueue));
 static_assert(can_hold_verifications(kOrdersVerdictQueue));
 static_assert(protocol::get_encoded_size(AttachCheck{}) < kAttachQueue.max_message_size);
@@ -52,6 +56,7 @@ PeerChannel::PeerChannel(protocol::ReplicaId peer_id)
       received({2 * kMebibyte, kMaxReceivedMessageSize}),
       log_requests(kPeerDataQueue),
       maintenance_requests(kPeerDataQueue),
+      object_responses(kObjectResponseQueue),
       maintenance_messages(kPeerDataQueue) {}
 
 LogServiceChannel::LogServiceChannel(link::Poller& log_service_poller)

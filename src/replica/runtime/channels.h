@@ -103,6 +103,7 @@ struct PeerChannel {
   MessageQueue received;              // From the log service to the ordering stage.
   MessageQueue log_requests;          // From the ordering stage to the log service.
   MessageQueue maintenance_requests;  // From the log service to the maintenance stage.
+  MessageQueue object_responses;      // The same, but messages of src/fetch.
   MessageQueue maintenance_messages;  // From the maintenance stage to the log service.
 };
 

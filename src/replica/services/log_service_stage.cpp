@@ -22,6 +22,11 @@ LogServiceStage::LogServiceStage(const storage::ReplicaStorage& storage, Channel
   for (const PeerChannel& channel : channels.peers) {
     readers_[channel.peer] = storage.create_reader();
     hashers_[channel.peer].emplace(hashing_pool_, *channels.log_service.poller);
+    object_stores_[channel.peer] = storage.create_object_store();
+    object_servers_[channel.peer].emplace(
+        *object_stores_[channel.peer],
+        fetch::make_peer_sender(channel.peer,
+                                std::bind_front(&LogServiceStage::send_message, this)));
   }
 }
 
@@ -31,11 +36,30 @@ std::size_t LogServiceStage::run_pass(MonotonicTime now) {
   for (PeerChannel& channel : channels_->peers) {
     work_count += pass_hashed_responses(channel, now) + receive_from_peer(channel, now) +
                   send_to_peer(channel);
+    fetch::Server& server = *object_servers_[channel.peer];
+    work_count += server.serve_requests(now);
+    if (server.has_requests()) next_deadline_ = now + kRetryDelay;
   }
   return work_count;
 }
 
-// The core sees every message first, whichever link carried it.
+void LogServiceStage::send_message(protocol::ReplicaId peer, ByteSpan message) {
+  const LinkLease& link = links_.replicas[peer];
+  if (!link) return;
+  link->send(message);
+  link->flush();
+}
+
+bool LogServiceStage::route_object_message(PeerChannel& channel, ByteSpan message) {
+  const ByteSpan payload = fetch::unwrap_peer_message(message);
+  if (object_servers_[channel.peer]->handle_message(payload)) return true;
+  if (!protocol::decode_message<fetch::Message>(payload)) return false;
+  channel.object_responses.push_bytes(payload);
+  channels_->maintenance_poller->wake();
+  return true;
+}
+
+// The core sees every other message first, whichever link carried it.
 std::size_t LogServiceStage::receive_from_peer(PeerChannel& channel, MonotonicTime now) {
   const LinkLease& link = links_.replicas[channel.peer];
   ResponseHasher& hasher = *hashers_[channel.peer];
@@ -49,6 +73,7 @@ std::size_t LogServiceStage::receive_from_peer(PeerChannel& channel, MonotonicTi
       next_deadline_ = now + kRetryDelay;
       break;
     }
+    if (route_object_message(channel, *record)) continue;
     const auto decoded = protocol::decode_message<protocol::PeerMessage>(*record);
     if (const auto* response =
             decoded ? std::get_if<protocol::FetchResponse>(&*decoded) : nullptr) {
@@ -81,14 +106,10 @@ std::size_t LogServiceStage::send_to_peer(PeerChannel& channel) {
   const link::Link* previous_link = std::exchange(previous_links_[channel.peer], current_link);
   // A liar's queued requests would otherwise delay those of its successor.
   const bool has_link_ended = previous_link != nullptr && previous_link != current_link;
-  const auto send_message = [&link](ByteSpan message) {
-    if (!link) return;
-    link->send(message);
-    link->flush();
-  };
+  const auto send = [&](ByteSpan message) { send_message(channel.peer, message); };
   const auto serve_request = [&](ByteSpan request) {
     if ((has_link_ended || !link) && consensus::LogService::is_log_request(request)) return;
-    if (services_[channel.peer].serve_request(request, *readers_[channel.peer], send_message)) {
+    if (services_[channel.peer].serve_request(request, *readers_[channel.peer], send)) {
       return;
     }
     channel.maintenance_requests.push_bytes(request);
@@ -96,7 +117,7 @@ std::size_t LogServiceStage::send_to_peer(PeerChannel& channel) {
   };
   return channel.log_requests.consume_bytes(has_link_ended ? kMaxQueuedRequests : 1,
                                             serve_request) +
-         channel.maintenance_messages.consume_bytes(kMessagesPerPass, send_message);
+         channel.maintenance_messages.consume_bytes(kMessagesPerPass, send);
 }
 
 }  // namespace slotlog::replica

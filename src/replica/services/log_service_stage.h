@@ -1,6 +1,7 @@
 #pragma once
 
 #include "consensus/catch_up/log_service.h"
+#include "fetch/server.h"
 #include "replica/runtime/channels.h"
 #include "replica/runtime/node_links.h"
 #include "replica/runtime/stage_thread.h"
@@ -9,8 +10,9 @@
 
 namespace slotlog::replica {
 
-// Sends the committed log to peers that catch up, and receives it from them. It has its own link to
-// each peer, so bulk data never delays a vote. It may block on the disk.
+// Sends the committed log to peers that catch up, and receives it from them. It also answers their
+// fetchers. It has its own link to each peer, so bulk data never delays a vote. It may block on the
+// disk.
 class LogServiceStage final : public Stage {
  public:
   // The references must outlive this object.
@@ -24,6 +26,9 @@ class LogServiceStage final : public Stage {
   std::size_t receive_from_peer(PeerChannel& channel, MonotonicTime now);
   std::size_t pass_hashed_responses(PeerChannel& channel, MonotonicTime now);
   std::size_t send_to_peer(PeerChannel& channel);
+  // Returns false unless `message` is a request or response of src/fetch.
+  bool route_object_message(PeerChannel& channel, ByteSpan message);
+  void send_message(protocol::ReplicaId peer, ByteSpan message);
 
   Channels* channels_;
   boost::asio::thread_pool hashing_pool_;
@@ -33,6 +38,8 @@ class LogServiceStage final : public Stage {
   protocol::PerReplica<const link::Link*> previous_links_{};
   protocol::PerReplica<std::unique_ptr<storage::LogReader>> readers_;
   protocol::PerReplica<consensus::LogService> services_;
+  protocol::PerReplica<std::unique_ptr<fetch::ObjectStore>> object_stores_;
+  protocol::PerReplica<std::optional<fetch::Server>> object_servers_;
   ring::ReadBuffer read_buffer_{protocol::kMaxPeerMessageSize};
   MonotonicTime next_deadline_{};
 };

@@ -62,7 +62,9 @@ MaintenanceStage::MaintenanceStage(protocol::ReplicaId id, std::uint64_t checkpo
       checkpointer_(id, checkpoint_interval_bytes, authenticator, storage.get_checkpoint_store(),
                     storage.take_stored_checkpoints(), send_),
       transfer_(id, {}, checkpointer_.get_slot_count(), authenticator, storage.get_transfer_store(),
-                send_) {}
+                storage.get_fetcher(), send_) {
+  storage.connect_peers(send_);
+}
 
 std::size_t MaintenanceStage::run_pass(MonotonicTime now) {
   if (now >= next_poll_time_) {
@@ -81,20 +83,32 @@ std::size_t MaintenanceStage::run_pass(MonotonicTime now) {
       transfer_.run_timers(now, status.committed.position.batch_number + 1, status.fetch);
     }
     storage_->close_day(checkpointer_.get_day().previous_close_index);
-    if (storage_->poll_maintenance(now, send_)) next_poll_time_ = now;
+    if (storage_->poll_maintenance(now)) next_poll_time_ = now;
   }
   std::size_t request_count = 0;
-  for (PeerChannel& channel : channels_->peers) request_count += handle_requests(channel);
+  for (PeerChannel& channel : channels_->peers) {
+    request_count += handle_requests(channel) + handle_object_responses(channel);
+  }
   return request_count;
 }
 
 std::size_t MaintenanceStage::handle_requests(PeerChannel& channel) {
   return channel.maintenance_requests.consume_bytes(kRequestsPerPass, [&](ByteSpan request) {
     // `transfer_` is first, because it takes only the CertificateRepairResponse that it awaits.
-    if (!transfer_.handle_message(channel.peer, request) &&
-        !checkpointer_.handle_message(channel.peer, request)) {
-      storage_->handle_repair_message(channel.peer, request, send_);
+    if (!transfer_.handle_message(channel.peer, request)) {
+      checkpointer_.handle_message(channel.peer, request);
+    } else if (!storage_->get_fetcher().is_idle()) {
+      next_poll_time_ = {};
     }
+  });
+}
+
+// Each response gets its own time, because the fetcher's window follows the round trips.
+std::size_t MaintenanceStage::handle_object_responses(PeerChannel& channel) {
+  return channel.object_responses.consume_bytes(kRequestsPerPass, [&](ByteSpan response) {
+    // A download may have ended.
+    next_poll_time_ = std::chrono::steady_clock::now();
+    storage_->get_fetcher().handle_message(get_value(channel.peer), response, next_poll_time_);
   });
 }
 

@@ -58,13 +58,14 @@ class MaintenanceStage final : public Stage {
 
  private:
   std::size_t handle_requests(PeerChannel& channel);
+  std::size_t handle_object_responses(PeerChannel& channel);
   // Returns false if further committed batches wait for the checkpointer.
   bool follow_log(MonotonicTime now);
 
   storage::ReplicaStorage* storage_;
   Channels* channels_;
   const SharedStatus* shared_status_;
-  storage::ReplicaStorage::Send send_;
+  fetch::SendToPeer send_;
   std::unique_ptr<storage::LogReader> reader_;
   consensus::Checkpointer checkpointer_;
   consensus::CheckpointTransfer transfer_;

@@ -93,6 +93,11 @@ std::optional<SessionTable> decode_table_file(ByteSpan bytes, const Options& opt
                                get_checkpoint_directory(options.data_directory).string()));
 }
 
+ByteSpan read_encoded_table(const File& file, std::uint64_t offset, MutableByteSpan output) {
+  if (offset >= file.get_size()) return {};
+  return file.read_at(get_envelope_size(TableFile{}) + offset, output);
+}
+
 SessionTable load_newest_table(const Options& options, std::uint64_t last_batch_number) {
   const auto paths = list_table_files(options.data_directory);
   for (auto path = paths.rbegin(); path != paths.rend(); ++path) {

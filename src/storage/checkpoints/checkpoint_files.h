@@ -23,6 +23,8 @@ std::vector<std::filesystem::path> list_table_files(const std::filesystem::path&
 // cluster or is not understood.
 std::optional<ByteSpan> get_encoded_table(ByteSpan file_bytes, const Options& options);
 std::optional<protocol::SessionTable> decode_table_file(ByteSpan bytes, const Options& options);
+// Reads the encoded table of `file` from `offset` on, without checking it.
+ByteSpan read_encoded_table(const File& file, std::uint64_t offset, MutableByteSpan output);
 // The newest undamaged table up to `last_batch_number`, or that of the empty log.
 protocol::SessionTable load_newest_table(const Options& options,
                                          std::uint64_t last_batch_number = UINT64_MAX);

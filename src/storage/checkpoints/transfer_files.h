@@ -20,7 +20,6 @@ class TransferFiles final : public protocol::TransferStore {
   [[nodiscard]] std::uint64_t get_first_batch_number() const override;
   [[nodiscard]] std::optional<protocol::CheckpointCertificate> find_base_certificate()
       const override;
-  std::optional<protocol::CertifiedTable> load_base_table() override;
   void hold_batches(protocol::ReplicaId peer, std::uint64_t batch_number) override;
   void request_installation(protocol::CertifiedTable checkpoint) override;
 

@@ -2,36 +2,30 @@
 
 #include <atomic>
 
-#include "base/backoff.h"
-#include "protocol/peer_messages.h"
-#include "storage/replica_storage.h"
-#include "storage/segments/segment_cursor.h"
-#include "storage/segments/segment_rewrite.h"
+#include "storage/maintenance/log_trimmer.h"
+#include "storage/maintenance/range_query.h"
+#include "storage/segments/range_download.h"
 
 namespace slotlog::storage {
 
-// Extends the log backwards with the segments that the peers retain, as after a checkpoint
-// installation. A peer names the start of a range that ends at the log's start, and sends its
-// batches. They count only once their chain has reached that trusted position.
+// Extends the log backwards, as after a checkpoint installation. A peer, or this replica's own
+// older segments, name the start of a range that ends at the log's start. Its batches come from
+// any of them, and count only once their chain has reached that trusted position.
 //
 // If the log was trimmed after a gap in the archive, the ranges end at that gap instead. Their
 // segments stay before the log's start, where the trimmer archives and removes them.
-//
-// The peers take turns, one attempt each, and an attempt has a timeout and a size limit. So a
-// faulty peer only delays the backfill. After a failed attempt, this replica's own older segments
-// are tried, once for each range.
 class LogBackfiller {
  public:
-  using Send = ReplicaStorage::Send;
-
   // The references must outlive this object.
   LogBackfiller(const Options& options, SegmentCatalog& catalog, LogTrimmer& trimmer,
-                const DiskMonitor& disk);
+                const DiskMonitor& disk, fetch::Fetcher& fetcher)
+      : options_(&options),
+        catalog_(&catalog),
+        trimmer_(&trimmer),
+        disk_(&disk),
+        fetcher_(&fetcher) {}
 
-  void poll_backfill(MonotonicTime now, const Send& send);
-  // Returns false unless `message` is a range query, or a response about batches before the log.
-  bool handle_message(protocol::ReplicaId source, const protocol::PeerMessage& message,
-                      const Send& send);
+  void poll_backfill(MonotonicTime now);
 
   // True until retention needs no older entry, or no replica has one. True again once a peer offers
   // a needed entry. Thread-safe.
@@ -40,72 +34,61 @@ class LogBackfiller {
   [[nodiscard]] bool is_advancing(MonotonicTime now) const;
 
  private:
-  void restart_for_new_limit(MonotonicTime now);
-  void resume_backfill(MonotonicTime now);
+  void restart_for_new_limit();
+  void resume_backfill();
   void suspend_backfill();
   // Nothing if no older entry is needed. Among the archive's gaps, it prefers `range_end_`.
   std::optional<protocol::LogTip> find_range_end();
   void select_probed_gap();
   [[nodiscard]] bool is_extending_log() const { return range_end_ == catalog_->get_log_start(); }
-  void probe_peers(const Send& send);
-  // Nothing unless it can start a range that ends at `range_end_`.
-  [[nodiscard]] std::optional<protocol::LogTip> decode_range_begin(ByteSpan encoded_begin) const;
-  // The attempt reads only `local_catalog_`: both peers have nothing older, or one has failed.
-  [[nodiscard]] bool is_local_only() const;
-  void copy_local_records(const Send& send);
-  void start_attempt(const Send& send);
-  void handle_response(const protocol::RepairResponse& response, const Send& send);
-  void handle_range(ByteSpan encoded_begin, const Send& send);
-  void handle_unanswered_request(const Send& send);
-  void start_rewrite(const protocol::LogTip& begin, const Send& send);
-  void append_records(ByteSpan records, const Send& send);
+  void start_query();
+  void check_query();
+  // The replicas that have named a range.
+  [[nodiscard]] std::vector<protocol::ReplicaId> list_proposers() const;
+  void start_download();
+  [[nodiscard]] bool has_headroom() const;
+  void check_download();
   void add_segment();
   // Durably moves the log's start, or records the end of what remains of the archive's gap.
   void set_range_end(const protocol::LogTip& end);
-  void end_attempt();
+  void end_attempt(Duration retry_delay);
   void abandon_attempt(std::string_view reason);
-  void send_request(const Send& send);
 
   const Options* options_;
   SegmentCatalog* catalog_;
   LogTrimmer* trimmer_;
   const DiskMonitor* disk_;
-  // Includes the segments that an installation or an import left before the log's start. They
-  // supply the batches that a peer lacks, and are verified like a peer's.
-  SegmentCatalog local_catalog_;
-  SegmentCursor local_cursor_{local_catalog_, SegmentCursor::Validation::kChainByCaller};
+  fetch::Fetcher* fetcher_;
   // After trimming beyond it, only the archive's gaps are fetched.
-  protocol::LogTip log_start_;
+  protocol::LogTip log_start_ = catalog_->get_log_start();
   // The trusted end of the latest attempt or probe.
   protocol::LogTip range_end_ = log_start_;
   std::atomic<bool> is_pending_ = log_start_ != protocol::LogTip{};
   // The trimmer's limit at the latest restart_for_new_limit().
   protocol::LogIndex limit_ = trimmer_->get_limit();
-  // By each peer's latest answer.
-  protocol::PerReplica<bool> lacks_older_batches_;
-  protocol::PerReplica<std::string> reported_failures_;
 
-  // While set, `peer_` keeps its turn.
-  bool is_local_fallback_ = false;
-  // `range_end_` of the latest local fallback that failed.
-  std::optional<protocol::LogTip> failed_fallback_end_;
-  protocol::ReplicaId peer_;
-  // Nothing between attempts.
-  std::optional<MonotonicTime> attempt_start_time_;
-  // Doubles when it expires, so that a slow link succeeds in the end.
-  Backoff attempt_timeout_{std::chrono::seconds(10), std::chrono::hours(24)};
-  // Nothing until the peer has named the range.
-  std::optional<SegmentRewrite> rewrite_;
-  std::uint64_t received_byte_count_ = 0;
-  std::uint32_t unanswered_count_ = 0;
+  // An attempt is a query and then a download. A probe is a query while nothing is pending.
+  std::optional<RangeQuery> query_;
+  MonotonicTime query_time_{};
+  std::shared_ptr<RangeDownload> download_;
+  // The replicas that named the begin of the latest download, and of the latest added segment.
+  protocol::ReplicaId proposer_{};
+  protocol::ReplicaId previous_proposer_{};
+  // The replica with the fewest failed ranges names the next one, so a faulty one only delays it.
+  protocol::PerReplica<std::uint64_t> failure_counts_;
+  // No attempt waits for a replica that did not answer the previous query in time.
+  protocol::PerReplica<bool> is_late_;
+  // The end of the latest range that this replica's own segments named in vain.
+  std::optional<protocol::LogTip> failed_own_end_;
+  // Ends a slow download while another range is named. It doubles, so that a slow link succeeds.
+  Backoff download_timeout_{std::chrono::seconds(10), std::chrono::hours(24)};
   Backoff retry_interval_{std::chrono::milliseconds(200), std::chrono::milliseconds(1600)};
+  std::string reported_failure_;
   MonotonicTime now_ = std::chrono::steady_clock::now();
   MonotonicTime progress_time_ = now_;
   MonotonicTime retry_time_{};
-  MonotonicTime probe_time_ = now_;
-  bool is_probe_outstanding_ = false;
+  std::uint64_t received_byte_count_ = 0;
   std::size_t probe_count_ = 0;
-  ByteVector message_buffer_;
 };
 
 }  // namespace slotlog::storage

@@ -33,21 +33,32 @@ SegmentRewrite::~SegmentRewrite() {
 }
 
 bool SegmentRewrite::append_records(ByteSpan records) {
-  while (!records.empty() && !is_complete()) {
-    const auto record = protocol::read_batch_record(records);
-    if (!record || !verify_batch_record(*record, appender_.get_tip(), order_digests_)) return false;
-    const protocol::LogTip tip = protocol::get_tip(record->header);
-    const bool is_at_end = tip.position.batch_number >= range_.end.position.batch_number ||
-                           tip.next_index >= range_.end.next_index;
-    if (is_at_end && tip != range_.end) {
-      if (tip.position == range_.end.position && tip.next_index == range_.end.next_index) {
-        corrected_end_ = tip;
-      }
-      return false;
+  return protocol::verify_record_chain(records, order_digests_) &&
+         append_chain(records, order_digests_);
+}
+
+bool SegmentRewrite::append_chain(ByteSpan records,
+                                  std::span<const protocol::Digest> order_digests) {
+  bool is_first = true;
+  return protocol::visit_batches(records, order_digests, [&](const protocol::DigestedBatch& batch) {
+    return is_complete() || ((!std::exchange(is_first, false) ||
+                              verify_digested_batch(batch, appender_.get_tip())) &&
+                             append_record(batch.record));
+  });
+}
+
+bool SegmentRewrite::append_record(const protocol::BatchRecord& record) {
+  const protocol::LogTip tip = protocol::get_tip(record.header);
+  const bool is_at_end = tip.position.batch_number >= range_.end.position.batch_number ||
+                         tip.next_index >= range_.end.next_index;
+  if (is_at_end && tip != range_.end) {
+    if (tip.position == range_.end.position && tip.next_index == range_.end.next_index) {
+      corrected_end_ = tip;
     }
-    if (!appender_.has_staging_space()) appender_.flush_records();
-    appender_.stage_record(*record);
+    return false;
   }
+  if (!appender_.has_staging_space()) appender_.flush_records();
+  appender_.stage_record(record);
   return true;
 }
 

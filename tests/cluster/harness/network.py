@@ -67,9 +67,15 @@ class Network:
             run_ip(f"netns exec {self._get_namespace(name)} tc qdisc add dev {device} root tbf "
                    f"rate {megabits_per_second}mbit burst 16k latency 100ms")
 
-    def count_sent_bytes(self, host: int) -> int:
+    def _count_bytes(self, host: int, direction: str) -> int:
         command = ["ip", "-n", self._get_namespace(host), "-json", "-stats", "link", "show", "eth0"]
-        return int(json.loads(subprocess.check_output(command))[0]["stats64"]["tx"]["bytes"])
+        return int(json.loads(subprocess.check_output(command))[0]["stats64"][direction]["bytes"])
+
+    def count_sent_bytes(self, host: int) -> int:
+        return self._count_bytes(host, "tx")
+
+    def count_received_bytes(self, host: int) -> int:
+        return self._count_bytes(host, "rx")
 
     def block_direction(self, source: int, destination: int) -> None:
         self.drop_packets(destination, f"ip saddr {get_address(source)}")

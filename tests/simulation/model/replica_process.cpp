@@ -124,10 +124,19 @@ void ReplicaProcess::create_checkpoint_components() {
       id_, parameters.checkpoint_interval_bytes, authenticator_, *memory_->checkpoints,
       memory_->checkpoints->load_checkpoints(),
       [this](ReplicaId peer, ByteSpan message) { send_bytes(make_address(peer), message); });
+  const auto send = [this](ReplicaId peer, ByteSpan message) {
+    memory_->core->send_to_replica(peer, message);
+  };
+  for (const ReplicaId id : kReplicaIds) {
+    memory_->table_servers[id].emplace(memory_->tables[id].emplace(image_.disk),
+                                       fetch::make_peer_sender(id, send));
+  }
+  memory_->fetcher = std::make_unique<fetch::Fetcher>(
+      fetch::make_replica_sources(id_, send, *memory_->tables[id_]), get_time(),
+      parameters.fetch_settings);
   memory_->transfer = std::make_unique<consensus::CheckpointTransfer>(
       id_, parameters.transfer_settings, memory_->checkpointer->get_slot_count(), authenticator_,
-      *memory_->checkpoints,
-      [this](ReplicaId peer, ByteSpan message) { memory_->core->send_to_replica(peer, message); });
+      *memory_->checkpoints, *memory_->fetcher, send);
 }
 
 void ReplicaProcess::destroy_state() { memory_.reset(); }
@@ -203,6 +212,7 @@ void ReplicaProcess::run_storage_round() {
     checkpointer.run_timers(get_time());
     memory_->transfer->run_timers(get_time(), checkpointer.get_next_batch_number(),
                                   memory_->core->get_status().fetch);
+    memory_->fetcher->poll_downloads(get_time());
   }
   run_in_background(world_.random.draw_duration(kMaxBackgroundDelay, kMaxStorageRoundInterval),
                     [this] { run_storage_round(); });
@@ -267,12 +277,18 @@ void ReplicaProcess::forward_to_log_service(ReplicaId source, ByteSpan message) 
   const auto send_response = [this, source](ByteSpan response) {
     memory_->core->send_to_replica(source, response);
   };
+  // A fetcher takes reordered messages for lost ones, and the real queues keep the order.
+  const bool is_ordered = !fetch::unwrap_peer_message(message).empty();
   run_in_background(
-      world_.random.draw_duration({}, kMaxBackgroundDelay),
+      is_ordered ? kMaxBackgroundDelay : world_.random.draw_duration({}, kMaxBackgroundDelay),
       [=, this, request = ByteVector(message.begin(), message.end())] {
         if (!memory_->log_services[source].serve_request(request, *memory_->store, send_response)) {
           memory_->checkpointer->handle_message(source, request);
           memory_->transfer->handle_message(source, request);
+          const ByteSpan payload = fetch::unwrap_peer_message(request);
+          memory_->fetcher->handle_message(get_value(source), payload, get_time());
+          memory_->table_servers[source]->handle_message(payload);
+          memory_->table_servers[source]->serve_requests(get_time());
         }
       });
 }

@@ -7,6 +7,7 @@
 #include "consensus/checkpoint/checkpoint_transfer.h"
 #include "consensus/checkpoint/checkpointer.h"
 #include "consensus/core.h"
+#include "fetch/server.h"
 #include "simulation/model/output_checks.h"
 #include "simulation/model/process.h"
 #include "simulation/model/simulated_checkpoints.h"
@@ -68,6 +69,9 @@ class ReplicaProcess final : public Process,
     std::vector<std::pair<protocol::LaneId, ByteVector>> lane_reports;
     std::unique_ptr<SimulatedCheckpoints> checkpoints;
     std::unique_ptr<consensus::Checkpointer> checkpointer;
+    protocol::PerReplica<std::optional<SimulatedTables>> tables;
+    protocol::PerReplica<std::optional<fetch::Server>> table_servers;
+    std::unique_ptr<fetch::Fetcher> fetcher;
     std::unique_ptr<consensus::CheckpointTransfer> transfer;
     protocol::PerReplica<consensus::LogService> log_services;
     std::vector<protocol::ReplicaId> closed_links;

@@ -21,6 +21,16 @@ SessionTable load_newest_table(const Disk& disk, std::uint32_t firm_count) {
                              : decode_stored_table(disk.tables.rbegin()->second.bytes, firm_count);
 }
 
+fetch::ReadResult SimulatedTables::read_object(const fetch::ObjectName& name, std::uint64_t offset,
+                                               MutableByteSpan output) {
+  if (const auto stored = disk_->tables.find(name.last); stored != disk_->tables.end()) {
+    open_tables_.try_emplace(name.last, stored->second.bytes);
+  }
+  const auto table = open_tables_.find(name.last);
+  if (table == open_tables_.end()) return {};
+  return fetch::read_from_memory(table->second, offset, output);
+}
+
 SimulatedCheckpoints::SimulatedCheckpoints(Disk& disk, const World& world, Observer& observer)
     : disk_(&disk), world_(&world), observer_(&observer) {
   for (const auto& [batch_number, table] : disk.tables) {
@@ -80,14 +90,14 @@ void SimulatedCheckpoints::remove_obsolete_tables() {
   }
 }
 
-std::optional<CertifiedTable> SimulatedCheckpoints::load_base_table() {
-  const auto certificate = find_base_certificate();
+std::optional<CheckpointCertificate> SimulatedCheckpoints::find_base_certificate() const {
+  const auto certificate = index_.find_base_certificate();
   if (!certificate) return std::nullopt;
   const std::uint64_t batch_number = certificate->checkpoint.position.batch_number;
   if (batch_number < disk_->trimmed_batch_count) {
     throw Violation("store: the base at batch {} precedes the log", batch_number);
   }
-  return CertifiedTable{*certificate, disk_->tables.at(batch_number).bytes};
+  return certificate;
 }
 
 }  // namespace slotlog::simulation

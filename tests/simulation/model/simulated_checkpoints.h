@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fetch/object_store.h"
 #include "protocol/checkpoint_store.h"
 #include "protocol/transfer_store.h"
 #include "simulation/model/machine_image.h"
@@ -10,6 +11,19 @@ namespace slotlog::simulation {
 
 // The newest table of `disk`, or that of the empty log.
 protocol::SessionTable load_newest_table(const Disk& disk, std::uint32_t firm_count);
+
+// Serves the tables of a Disk to one peer. Like an open file, a table outlives its removal.
+class SimulatedTables final : public fetch::ObjectStore {
+ public:
+  explicit SimulatedTables(const Disk& disk) : disk_(&disk) {}
+
+  fetch::ReadResult read_object(const fetch::ObjectName& name, std::uint64_t offset,
+                                MutableByteSpan output) override;
+
+ private:
+  const Disk* disk_;
+  std::map<std::uint64_t, ByteVector> open_tables_;
+};
 
 // One incarnation's view of the checkpoints on a Disk. The real TableIndex chooses which tables
 // stay and how far the log may be trimmed.
@@ -41,10 +55,7 @@ class SimulatedCheckpoints final : public protocol::CheckpointStore,
     return disk_->trimmed_batch_count + 1;
   }
   [[nodiscard]] std::optional<protocol::CheckpointCertificate> find_base_certificate()
-      const override {
-    return index_.find_base_certificate();
-  }
-  std::optional<protocol::CertifiedTable> load_base_table() override;
+      const override;
   void hold_batches(protocol::ReplicaId peer, std::uint64_t batch_number) override {
     holds_[peer] = {batch_number, world_->scheduler.get_time() + world_->parameters.hold_duration};
   }

@@ -2,6 +2,7 @@
 
 #include "consensus/checkpoint/transfer_settings.h"
 #include "consensus/shared/settings.h"
+#include "fetch/settings.h"
 #include "simulation/model/checker.h"
 #include "simulation/model/network.h"
 
@@ -38,8 +39,13 @@ struct ClusterParameters {
   std::optional<protocol::ReplicaId> only_trimming_replica;
   // How long an advancing peer postpones trimming. Only a catch-up under load depends on it.
   Duration hold_duration{};
-  consensus::TransferSettings transfer_settings{
-      .tick_interval = std::chrono::milliseconds(4), .timeout_tick_count = 8, .chunk_bytes = 512};
+  consensus::TransferSettings transfer_settings{.tick_interval = std::chrono::milliseconds(4),
+                                                .timeout_tick_count = 8};
+  fetch::Settings fetch_settings{.max_chunk_size = 512,
+                                 .max_window_bytes = 8 * kKibibyte,
+                                 .measurement_interval = std::chrono::milliseconds(8),
+                                 .probe_interval = std::chrono::milliseconds(128),
+                                 .stall_timeout = std::chrono::milliseconds(160)};
 
   std::size_t max_payload_size = 64;
   std::size_t max_outstanding_orders = 8;

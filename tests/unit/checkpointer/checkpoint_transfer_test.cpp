@@ -5,6 +5,7 @@
 #include <deque>
 #include <random>
 
+#include "fetch/server.h"
 #include "unit/checkpointer/replaced_keyring.h"
 
 namespace slotlog::consensus {
@@ -12,7 +13,7 @@ namespace {
 
 using namespace protocol;
 
-constexpr TransferSettings kSettings{.timeout_tick_count = 10, .chunk_bytes = 100};
+constexpr TransferSettings kSettings{.timeout_tick_count = 10};
 constexpr ReplicaId kFetcher{0};
 constexpr ReplicaId kCorrect{1};
 constexpr ReplicaId kFaulty{2};
@@ -32,9 +33,19 @@ CertifiedTable make_checkpoint(std::uint64_t batch_number) {
   return result;
 }
 
-struct Node final : TransferStore {
-  Node(ReplicaId id, const SendToPeer& send)
-      : keyring(make_keyring(id)), transfer(id, kSettings, 8, authenticator, *this, send) {}
+struct Node final : TransferStore, fetch::ObjectStore {
+  Node(ReplicaId id, const fetch::SendToPeer& send)
+      : keyring(make_keyring(id)),
+        fetcher(fetch::make_replica_sources(id, send, *this), {}, {.max_chunk_size = 100}),
+        server(*this, fetch::make_peer_sender(kFetcher, send)),
+        transfer(id, kSettings, 8, authenticator, *this, fetcher, send) {}
+
+  bool handle_message(ReplicaId source, ByteSpan message, MonotonicTime now) {
+    const ByteSpan payload = fetch::unwrap_peer_message(message);
+    if (server.handle_message(payload)) return server.serve_requests(now) == 1;
+    return fetcher.handle_message(get_value(source), payload, now) ||
+           transfer.handle_message(source, message);
+  }
 
   void trim_log(std::uint64_t batch_number) {
     base = make_checkpoint(batch_number);
@@ -45,9 +56,15 @@ struct Node final : TransferStore {
   std::optional<CheckpointCertificate> find_base_certificate() const override {
     return base ? std::optional(base->certificate) : std::nullopt;
   }
-  std::optional<CertifiedTable> load_base_table() override {
-    ++load_count;
-    return base;
+  fetch::ReadResult read_object(const fetch::ObjectName& name, std::uint64_t offset,
+                                MutableByteSpan output) override {
+    if (base && base->certificate.checkpoint.position.batch_number == name.last) {
+      open_tables[name.last] = base->table;
+    }
+    if (!open_tables.contains(name.last)) return {};
+    const auto result = fetch::read_from_memory(open_tables[name.last], offset, output);
+    served_byte_count += result.size;
+    return result;
   }
   void hold_batches(ReplicaId peer, std::uint64_t batch_number) override {
     if (peer == kFetcher) holds.push_back(batch_number);
@@ -58,13 +75,16 @@ struct Node final : TransferStore {
 
   ReplacedKeyring keyring;
   Authenticator authenticator{{}, keyring};
+  fetch::Fetcher fetcher;
+  fetch::Server server;
   CheckpointTransfer transfer;
   std::uint64_t first_batch_number = 1;
   std::uint64_t next_batch_number = 10'000;
   std::optional<CertifiedTable> base;
   std::optional<CertifiedTable> installed;
   std::vector<std::uint64_t> holds;
-  std::uint64_t load_count = 0;
+  std::map<std::uint64_t, ByteVector> open_tables;
+  std::uint64_t served_byte_count = 0;
 };
 
 class CheckpointTransferTest : public testing::Test {
@@ -98,12 +118,16 @@ class CheckpointTransferTest : public testing::Test {
       }
       if (batches_per_tick != 0) progress.committed_byte_count += progress_per_tick.byte_count;
       for (Node& node : nodes_) node.transfer.run_timers(now_, node.next_batch_number, progress);
+      Node& fetcher = get_node(kFetcher);
+      fetcher.fetcher.poll_downloads(now_);
       for (; !queue_.empty(); queue_.pop_front()) {
         const Envelope envelope = queue_.front();
         if (!filter(envelope) || answer_certificate_request(envelope)) continue;
-        EXPECT_TRUE(get_node(envelope.destination)
-                        .transfer.handle_message(envelope.source, envelope.bytes));
+        EXPECT_TRUE(
+            get_node(envelope.destination).handle_message(envelope.source, envelope.bytes, now_));
+        fetcher.fetcher.poll_downloads(now_);
       }
+      fetcher.transfer.run_timers(now_, fetcher.next_batch_number, progress);
     }
   }
 
@@ -271,15 +295,22 @@ TEST_F(CheckpointTransferTest, OnlyAnAdvancingPeerHoldsTheLog) {
   EXPECT_EQ(get_node(kCorrect).holds, (std::vector<std::uint64_t>{6, 11, 16}));
 }
 
-TEST_F(CheckpointTransferTest, FloodOfRequestsLoadsTheTableOnce) {
-  Node& server = get_node(kCorrect);
-  server.trim_log(100);
-  ByteVector buffer;
-  for (std::uint64_t count = 0; count < 1000; ++count) {
-    server.transfer.handle_message(
-        kFaulty, encode_message<PeerMessage>(TableRequest{count, UINT64_MAX - count}, buffer));
-  }
-  EXPECT_EQ(server.load_count, 1U);
+TEST_F(CheckpointTransferTest, TwoOffersCauseOneTransfer) {
+  get_node(kCorrect).trim_log(100);
+  get_node(kFaulty).trim_log(200);
+  run_ticks(2);
+  EXPECT_EQ(get_installed_batch_number(), 200U);
+  EXPECT_EQ(get_node(kCorrect).served_byte_count + get_node(kFaulty).served_byte_count, 2345U);
+}
+
+TEST_F(CheckpointTransferTest, WithheldTableDoesNotBlockTheOtherOffer) {
+  get_node(kCorrect).trim_log(100);
+  get_node(kFaulty).trim_log(200);
+  filter = [](const Envelope& envelope) {
+    return envelope.source != kFaulty || fetch::unwrap_peer_message(envelope.bytes).empty();
+  };
+  run_ticks(3 * kSettings.timeout_tick_count);
+  EXPECT_EQ(get_installed_batch_number(), 100U);
 }
 
 }  // namespace

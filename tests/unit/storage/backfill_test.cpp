@@ -4,14 +4,13 @@
 #include <thread>
 
 #include "base/whole_file.h"
-#include "protocol/peer_messages.h"
 #include "storage/archive/archive_verification.h"
 #include "storage/format/envelope.h"
 #include "storage/format/manifest.h"
 #include "storage/format/state_files.h"
 #include "storage/segments/log_start.h"
 #include "storage/segments/segment_verification.h"
-#include "unit/storage/test_replica.h"
+#include "unit/storage/test_network.h"
 
 namespace slotlog::storage {
 namespace {
@@ -33,36 +32,20 @@ class Backfill : public testing::Test {
     get_storage().get_transfer_store().request_installation(make_certified_table(log, kBatchCount));
     get_storage().install_requested_checkpoint();
     replicas[0].start();
+    network.filter_response = [this, is_delivered = true](
+                                  std::size_t source, const fetch::ReadRequest& request,
+                                  ByteVector& bytes, bool& /*is_last*/) mutable {
+      // The empty responses after the end of a range share the result of its last bytes.
+      if (request.offset == 0 || !bytes.empty()) {
+        is_delivered = filter_response(source, request.name.first, bytes);
+      }
+      return is_delivered;
+    };
   }
 
   ReplicaStorage& get_storage(std::size_t id = 0) { return replicas[id].get_storage(); }
 
-  ReplicaStorage::Send make_sender(std::size_t source) {
-    return [this, source](ReplicaId target, ByteSpan bytes) {
-      ByteVector message(bytes.begin(), bytes.end());
-      const auto decoded = decode_message<PeerMessage>(bytes);
-      if (const auto* response = std::get_if<RepairResponse>(&*decoded)) {
-        ByteVector records(response->records.begin(), response->records.end());
-        if (!filter_response(source, response->first_batch_number, records)) return;
-        ByteVector buffer;
-        const ByteSpan changed = encode_message<PeerMessage>(
-            RepairResponse{response->first_batch_number, records}, buffer);
-        message.assign(changed.begin(), changed.end());
-      }
-      messages.emplace_back(source, get_value(target), std::move(message));
-    };
-  }
-
-  void run_step() {
-    now += std::chrono::milliseconds(50);
-    get_storage().poll_maintenance(now, make_sender(0));
-    replicas[0].flush();
-    for (; !messages.empty(); messages.pop_front()) {
-      const auto& [source, target, message] = messages.front();
-      get_storage(target).handle_repair_message(static_cast<ReplicaId>(source), message,
-                                                make_sender(target));
-    }
-  }
+  void run_step() { network.poll_replica(0, now += std::chrono::milliseconds(50)); }
 
   void run_backfill() {
     for (int step = 0; step < 2000 && get_storage().is_backfilling(); ++step) run_step();
@@ -167,7 +150,7 @@ class Backfill : public testing::Test {
 
   TestLog log;
   std::deque<TestReplica> replicas;
-  std::deque<std::tuple<std::size_t, std::size_t, ByteVector>> messages;
+  TestNetwork network{replicas};
   MonotonicTime now = std::chrono::steady_clock::now();
   std::optional<LogTip> tip = LogTip{};
   // May change `records`, and returns whether the response arrives. Batch 0 names a range.

@@ -7,7 +7,7 @@
 #include "storage/format/state_files.h"
 #include "storage/segments/segment_format.h"
 #include "storage/segments/segment_verification.h"
-#include "unit/storage/test_replica.h"
+#include "unit/storage/test_network.h"
 
 namespace slotlog::storage {
 namespace {
@@ -92,16 +92,9 @@ TEST_F(DamageTest, RepairRequestGetsAValidBlockAfterADamagedOne) {
   replica.start();
   flip_bit(replica.list_segment_paths()[0], kBlockAlignment + kBlockHeaderSize + 70);
   const auto request_batch = [&](std::uint64_t batch_number) {
-    ByteVector buffer;
-    ByteVector records;
-    replica.get_storage().handle_repair_message(
-        ReplicaId{1},
-        encode_message<PeerMessage>(RepairRequest{batch_number, batch_number}, buffer),
-        [&](ReplicaId, ByteSpan message) {
-          const auto response =
-              std::get<RepairResponse>(decode_message<PeerMessage>(message).value());
-          records.assign(response.records.begin(), response.records.end());
-        });
+    ByteVector records(kMaxBatchRecordSize);
+    const auto name = fetch::make_name(fetch::ReplicaObject::kLogRange, batch_number, batch_number);
+    records.resize(replica.get_storage().create_object_store()->read_object(name, 0, records).size);
     return records;
   };
   EXPECT_TRUE(request_batch(1).empty());
@@ -160,26 +153,29 @@ class RepairTest : public testing::Test {
     paths = replicas[0].list_segment_paths();
   }
 
-  void send_message(std::size_t source, ReplicaId target, ByteSpan message) {
-    if (!is_lost(source, get_value(target))) {
-      messages.emplace_back(source, get_value(target), ByteVector(message.begin(), message.end()));
+  void run_repairs(int step_count = 300) {
+    for (int step = 0; step < step_count; ++step, now += std::chrono::milliseconds(50)) {
+      for (std::size_t id = 0; id < kReplicaCount; ++id) network.poll_replica(id, now);
     }
   }
 
-  void run_repairs(int step_count = 300) {
-    for (int step = 0; step < step_count; ++step, now += std::chrono::milliseconds(50)) {
-      for (std::size_t id = 0; id < kReplicaCount; ++id) {
-        replicas[id].get_storage().poll_maintenance(
-            now, std::bind_front(&RepairTest::send_message, this, id));
-        replicas[id].flush();
-      }
-      for (; !messages.empty(); messages.pop_front()) {
-        const auto& [source, target, message] = messages.front();
-        EXPECT_TRUE(replicas[target].get_storage().handle_repair_message(
-            static_cast<ReplicaId>(source), message,
-            std::bind_front(&RepairTest::send_message, this, target)));
-      }
+  // Replica 1 answers each request for a range with batches 46 to `last_batch_number` of a fork.
+  void forge_batches(std::uint64_t last_batch_number) {
+    TestLog forged(4, 200, 46);
+    ByteVector records;
+    for (std::uint64_t number = 46; number <= last_batch_number; ++number) {
+      const ByteSpan bytes = forged.get_batch(number).record.bytes;
+      records.insert(records.end(), bytes.begin(), bytes.end());
     }
+    network.filter_response = [this, records](std::size_t source, const fetch::ReadRequest& request,
+                                              ByteVector& bytes, bool& is_last) {
+      if (source != 1) return true;
+      bytes.resize(request.size);
+      bytes.resize(fetch::read_from_memory(records, request.offset, bytes).size);
+      forged_byte_count += bytes.size();
+      is_last = false;
+      return true;
+    };
   }
 
   void expect_repaired(TestReplica& replica) {
@@ -198,8 +194,8 @@ class RepairTest : public testing::Test {
   TestLog log;
   std::deque<TestReplica> replicas;
   std::vector<fs::path> paths;
-  std::deque<std::tuple<std::size_t, std::size_t, ByteVector>> messages;
-  std::function<bool(std::size_t, std::size_t)> is_lost = [](auto...) { return false; };
+  TestNetwork network{replicas};
+  std::size_t forged_byte_count = 0;
   MonotonicTime now{};
 };
 
@@ -238,7 +234,10 @@ TEST_F(RepairTest, AllSegmentsAreRefetchedOverALossyLink) {
   replicas[0].shut_down();
   fs::remove_all(paths[0].parent_path());
   ASSERT_EQ(replicas[0].start().damage, "");
-  is_lost = [count = 0](auto...) mutable { return ++count % 7 < 5; };
+  network.is_lost = [this, count = 0](auto...) mutable {
+    // The links are down for five of seven steps, and lose single messages in between.
+    return now.time_since_epoch() / std::chrono::milliseconds(50) % 7 < 5 || ++count % 11 == 0;
+  };
   run_repairs();
   expect_repaired(replicas[0]);
 }
@@ -277,7 +276,9 @@ TEST_F(RepairTest, RepairDoesNotUseTheDiskReserve) {
 }
 
 TEST_F(RepairTest, TwoDamagedReplicasRepairEachOther) {
-  is_lost = [](std::size_t source, std::size_t target) { return source == 2 || target == 2; };
+  network.is_lost = [](std::size_t source, std::size_t target) {
+    return source == 2 || target == 2;
+  };
   flip_bit(paths[0], 2 * kBlockAlignment + 500);
   flip_bit(replicas[1].list_segment_paths()[0], 4 * kBlockAlignment + 500);
   run_repairs();
@@ -286,51 +287,36 @@ TEST_F(RepairTest, TwoDamagedReplicasRepairEachOther) {
 }
 
 TEST_F(RepairTest, PeerThatAnswersSlowlyLosesItsTurn) {
-  is_lost = [](std::size_t, std::size_t target) { return target == 1; };
+  MonotonicTime answer_time = now;
+  network.filter_response = [&](std::size_t source, auto&&...) {
+    if (source != 1) return true;
+    if (now < answer_time) return false;
+    answer_time = now + std::chrono::milliseconds(400);
+    return true;
+  };
   fs::remove(paths[1]);
-  run_repairs(3);
-  for (std::uint64_t number = 46; number < 90; ++number) {
-    ByteVector buffer;
-    const RepairResponse response{number, log.get_batch(number).record.bytes};
-    send_message(1, ReplicaId{0}, encode_message<PeerMessage>(response, buffer));
-    run_repairs(8);
-  }
+  run_repairs(40);
   expect_repaired(replicas[0]);
 }
 
 TEST_F(RepairTest, PeerThatSendsOneFalseBatchAndStopsLosesItsTurn) {
-  TestLog forged(4, 200, 46);
-  ByteVector buffer;
-  const ByteSpan response =
-      encode_message<PeerMessage>(RepairResponse{46, forged.get_batch(46).record.bytes}, buffer);
-  is_lost = [&](std::size_t, std::size_t target) {
-    if (target == 1) messages.emplace_back(1, 0, ByteVector(response.begin(), response.end()));
-    return target == 1;
-  };
+  forge_batches(46);
   fs::remove(paths[1]);
   run_repairs();
+  EXPECT_GT(forged_byte_count, 0U);
   expect_repaired(replicas[0]);
 }
 
 TEST_F(RepairTest, ConsistentForgedChainIsNeverInstalled) {
-  is_lost = [](auto...) { return true; };
+  forge_batches(90);
+  network.is_lost = [](std::size_t, std::size_t target) { return target == 2; };
   fs::remove(paths[1]);
-  run_repairs(3);
-  TestLog forged(4, 200, 46);
-  ByteVector records;
-  for (std::uint64_t number = 46; number <= 90; ++number) {
-    const ByteSpan bytes = forged.get_batch(number).record.bytes;
-    records.insert(records.end(), bytes.begin(), bytes.end());
-  }
-  ByteVector buffer;
-  replicas[0].get_storage().handle_repair_message(
-      ReplicaId{1}, encode_message<PeerMessage>(RepairResponse{46, records}, buffer),
-      [](auto...) {});
+  run_repairs(30);
+  EXPECT_GT(forged_byte_count, 0U);
   EXPECT_FALSE(fs::exists(paths[1]));
   EXPECT_TRUE(replicas[0].get_storage().create_reader()->read_batches(46, 46, 0).empty());
 
-  // The next request goes to the other peer.
-  is_lost = [](std::size_t, std::size_t target) { return target == 1; };
+  network.is_lost = [](auto...) { return false; };
   run_repairs(8);
   expect_repaired(replicas[0]);
 }

@@ -1,7 +1,7 @@
 #include <set>
 
 #include "storage/segments/log_start.h"
-#include "unit/storage/test_replica.h"
+#include "unit/storage/test_network.h"
 
 namespace slotlog::storage {
 namespace {
@@ -55,7 +55,7 @@ TEST_P(Installation, KeepsTheProtocolStateAndContinuesTheLog) {
   EXPECT_EQ(restart_intact(), kCheckpointCount);
   EXPECT_EQ(replica.get_storage().get_status().first_index,
             log.get_tip(kCheckpointCount).next_index);
-  EXPECT_TRUE(replica.get_storage().get_transfer_store().load_base_table());
+  EXPECT_TRUE(find_served_base(replica.get_storage()));
 
   for (const BatchHandle handle : replica.start().uncommitted_batches) {
     replica.get_store().discard_batch(handle);

@@ -174,7 +174,7 @@ TEST_F(RefusalTest, ForeignSegmentIsNotRepaired) {
   replica.write_checkpoint();
   const fs::path path = replica.list_segment_paths()[0];
   fs::copy_file(other.list_segment_paths()[0], path, fs::copy_options::overwrite_existing);
-  EXPECT_THAT([&] { replica.get_storage().poll_maintenance({}, [](auto...) {}); },
+  EXPECT_THAT([&] { replica.get_storage().poll_maintenance({}); },
               ThrowsMessage<InputError>(HasSubstr("belongs to another cluster")));
   EXPECT_EQ(read_whole_file(path), read_whole_file(other.list_segment_paths()[0]));
 }
@@ -195,7 +195,7 @@ class ListedSegmentsTest : public RefusalTest {
     while (replica.list_segment_paths().size() < kSegmentCount) replica.write_blocks(4);
     replica.write_checkpoint();
     for (std::size_t count = 0; count < kSegmentCount; ++count) {
-      replica.get_storage().poll_maintenance({}, [](auto...) {});
+      replica.get_storage().poll_maintenance({});
     }
     replica.crash();
   }

@@ -4,7 +4,7 @@
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/segments/archived_segments.h"
 #include "storage/segments/log_start.h"
-#include "unit/storage/test_replica.h"
+#include "unit/storage/test_network.h"
 
 namespace slotlog::storage {
 namespace {
@@ -37,8 +37,8 @@ class Retention : public testing::Test {
     return replica.get_storage().get_transfer_store().get_first_batch_number();
   }
   std::uint64_t get_base_batch_number() {
-    const auto base = replica.get_storage().get_transfer_store().load_base_table();
-    return base ? base->certificate.checkpoint.position.batch_number : 0;
+    const auto base = find_served_base(replica.get_storage());
+    return base ? base->position.batch_number : 0;
   }
 
   static constexpr std::uint64_t kIntervalBatchCount = 18;

@@ -166,7 +166,7 @@ void TestReplica::run_retention_until(const std::function<bool()>& condition) {
   do {
     ASSERT_LT(std::chrono::steady_clock::now(), deadline);
     now_ += std::chrono::milliseconds(200);
-    storage_->poll_maintenance(now_, [](ReplicaId, ByteSpan) {});
+    storage_->poll_maintenance(now_);
     if (!options.retention.archive_command.empty()) {
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
     }

@@ -1,6 +1,7 @@
-#include "consensus/checkpoint/fetch_monitor.h"
+#include "consensus/checkpoint/catch_up_estimator.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace slotlog::consensus {
 namespace {
@@ -10,18 +11,18 @@ constexpr std::uint64_t kWindowsPerPeriod = 256;
 
 }  // namespace
 
-void FetchMonitor::add_sample(const Sample& sample) {
+void CatchUpEstimator::add_sample(const Sample& sample) {
   const Duration wait_duration =
       sample.received.wait_duration - window_start_.received.wait_duration;
   if (wait_duration < Duration{}) {
     // The fetch has reached a target.
-    *this = FetchMonitor(settings_, source_, sample);
+    *this = CatchUpEstimator(settings_, source_, sample);
   } else if (wait_duration >= settings_.timeout_tick_count * settings_.tick_interval) {
     finish_window(sample);
   }
 }
 
-void FetchMonitor::finish_window(const Sample& sample) {
+void CatchUpEstimator::finish_window(const Sample& sample) {
   const Sample start = std::exchange(window_start_, sample);
   const std::uint64_t batch_count = std::max(
       sample.received.batch_count - start.received.batch_count,

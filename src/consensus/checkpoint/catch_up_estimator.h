@@ -8,7 +8,7 @@ namespace slotlog::consensus {
 // Decides whether the only peer that claims to have the missing batches serves them too slowly.
 // Its time base is the time spent waiting for that peer, and it counts batches without evidence, so
 // the other peer cannot influence the result by withholding evidence or by lowering the target.
-class FetchMonitor {
+class CatchUpEstimator {
  public:
   struct Sample {
     std::uint64_t next_batch_number = 0;
@@ -18,7 +18,8 @@ class FetchMonitor {
     PeerFetchProgress received;
   };
 
-  FetchMonitor(const TransferSettings& settings, protocol::ReplicaId source, const Sample& first)
+  CatchUpEstimator(const TransferSettings& settings, protocol::ReplicaId source,
+                   const Sample& first)
       : settings_(settings), source_(source), window_start_(first), period_start_(first) {}
 
   [[nodiscard]] protocol::ReplicaId get_source() const { return source_; }

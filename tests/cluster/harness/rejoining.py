@@ -1,0 +1,94 @@
+"""A wiped replica that must fetch a session table, and then the older segments."""
+
+import re
+import shutil
+from dataclasses import dataclass
+from datetime import datetime
+
+from harness.cluster import NODES, Cluster
+from harness.network import CLIENT_HOST, NODE_HOSTS, Network, get_address
+from harness.storage import list_segments
+from harness.waiting import wait_until
+
+WIPED_ID = 2
+WIPED_NODE = f"replica-{WIPED_ID}"
+SESSION_WINDOW = 256
+
+
+@dataclass(frozen=True)
+class Transfer:
+    byte_count: int
+    seconds: float
+
+
+@dataclass(frozen=True)
+class Rejoin:
+    table: Transfer
+    # From the end of the first range to that of the last.
+    backfill: Transfer
+    # The table and all segments.
+    stored_byte_count: int
+
+
+def start_nodes(cluster: Cluster, network: Network | None, *nodes: str) -> None:
+    """With a network, each node runs on the host of its id."""
+    for node in nodes:
+        cluster.command_prefix = network.get_command_prefix(int(node[-1])) if network else []
+        cluster.start_nodes(node)
+    cluster.command_prefix = network.get_command_prefix(CLIENT_HOST) if network else []
+
+
+def start_cluster(cluster: Cluster, network: Network | None, firm_count: int,
+                  **settings: object) -> None:
+    """Only the links between nodes use the network."""
+    hosts = ["--hosts", ",".join(map(get_address, NODE_HOSTS)), "--base-port", "7400",
+             "--colocate-memnodes"] if network else []
+    settings |= {f"{role}_transport": "shm" for role in ("operator", "subscriber", "firm")}
+    cluster.read_output("init", "--firms", firm_count, "--transport", cluster.transport, *hosts,
+                        *(f"--set={key}={value}" for key, value in settings.items()))
+    cluster.register_cluster_id()
+    start_nodes(cluster, network, *NODES)
+    cluster.wait_for_full_view()
+
+
+def fill_session_table(cluster: Cluster, firm_count: int, session_count: int = 1) -> None:
+    """Fills the windows of `session_count` session numbers of each firm, 14 KiB each."""
+    trace_path = cluster.directory.parent / "sessions.csv"
+    trace_path.write_text("offset_ns,firm_id,payload_size\n" + "".join(
+        f"{firm * 2_000_000},{firm},8\n" * SESSION_WINDOW for firm in range(firm_count)))
+    benches = [cluster.start_command("bench", "--trace", trace_path, "--threads", 1,
+                                     "--timeout", 60) for _ in range(session_count)]
+    for bench in benches:
+        assert bench.wait_for_exit() == 0, bench.read_stderr()
+
+
+def commit_until_trimmed(cluster: Cluster, *bench_arguments: object) -> None:
+    while any(cluster.get_replica_status(replica_id)["first_index"] == 1
+              for replica_id in NODE_HOSTS):
+        # The verification fails if the log is trimmed before it has read it.
+        cluster.run_command("bench", "--duration", 1, *bench_arguments)
+
+
+def wipe_replica(cluster: Cluster) -> None:
+    cluster.cut_power(WIPED_NODE)
+    shutil.rmtree(cluster.get_data_directory(WIPED_NODE))
+
+
+def rejoin_replica(cluster: Cluster, network: Network | None) -> Rejoin:
+    """Starts the wiped replica, and waits for the end of its backfill."""
+    start_nodes(cluster, network, WIPED_NODE)
+    replica = cluster.nodes[WIPED_NODE]
+    wait_until(lambda: "fetched the older" in replica.read_stderr(), "the backfill has begun")
+    wait_until(lambda: not cluster.get_replica_status(WIPED_ID)["backfilling"],
+               "the backfill has ended")
+    cluster.wait_for_full_view()
+    events = replica.read_stderr()
+    table_size, seconds = re.findall(r"session table of (\d+) bytes in (\S+) s", events)[-1]
+    sizes = {int(path.stem.split("-")[1]): path.stat().st_size
+             for path in list_segments(cluster, WIPED_NODE)}
+    ranges = re.findall(r"^(\S+) .* fetched the older indexes (\d+)", events, re.MULTILINE)
+    start_time, end_time = (datetime.fromisoformat(ranges[index][0]) for index in (0, -1))
+    return Rejoin(Transfer(int(table_size), float(seconds)),
+                  Transfer(sum(sizes[int(first_index)] for _, first_index in ranges[1:]),
+                           (end_time - start_time).total_seconds()),
+                  int(table_size) + sum(sizes.values()))
