@@ -18,6 +18,10 @@ constexpr std::uint64_t kNanosecondsPerMillisecond = 1'000'000;
 constexpr std::uint64_t kMillisecondsPerSecond = 1'000;
 constexpr std::uint64_t kNanosecondsPerDay = 86'400'000'000'000;
 
+// In the first byte of the state.
+constexpr std::uint8_t kHaltedFlag = 1;
+constexpr std::uint8_t kFieldChecksFlag = 2;
+
 const std::size_t kHashSeed = std::random_device()();
 
 std::uint64_t get_book_key(const OrderState& order) {
@@ -36,6 +40,43 @@ std::optional<RejectReason> find_defect(const ouch::EnterOrder& request) {
   if (request.conditions.minimum_quantity != 0) return RejectReason::kMinimumQuantity;
   if (request.conditions.cross_type != 'N') return RejectReason::kCross;
   return std::nullopt;
+}
+
+bool is_printable(char character) { return character >= ' ' && character <= '~'; }
+
+// OUCH text is left-justified and padded with spaces.
+bool is_padded_word(std::span<const char> field) {
+  const auto end = std::ranges::find(field, ' ');
+  return std::all_of(field.begin(), end, is_printable) &&
+         std::all_of(end, field.end(), [](char character) { return character == ' '; });
+}
+
+// The checks that releases before 0.4 omitted.
+std::optional<RejectReason> find_format_defect(const ouch::EnterOrder& request) {
+  const ouch::OrderTerms& terms = request.terms;
+  const auto is_one_of = [](char value, std::string_view values) {
+    return values.find(value) != std::string_view::npos;
+  };
+  const auto is_lower_case = [](char character) { return character >= 'a' && character <= 'z'; };
+  if (!is_padded_word(terms.stock)) return RejectReason::kStock;
+  if (!is_padded_word(terms.firm) || std::ranges::any_of(terms.firm, is_lower_case)) {
+    return RejectReason::kFirm;
+  }
+  if (!std::ranges::all_of(terms.token, is_printable) || terms.time_in_force > ouch::kSystemHours ||
+      !is_one_of(request.conditions.intermarket_sweep, "YNy") ||
+      !is_one_of(request.customer_type, "RN ")) {
+    return RejectReason::kOther;
+  }
+  return std::nullopt;
+}
+
+// An order from before the format checks may have any padding.
+ouch::Stock normalize_padding(ouch::Stock stock) {
+  const auto is_padding = [](char character) {
+    return character == ' ' || !is_printable(character);
+  };
+  std::fill(std::ranges::find_if(stock, is_padding), stock.end(), ' ');
+  return stock;
 }
 
 OrderState make_order(const slotlog::Entry& entry, const ouch::OrderTerms& terms) {
@@ -70,6 +111,7 @@ void Exchange::apply_entry(const slotlog::Entry& entry, slotlog::OutputWriter& o
   }
   switch (entry.kind) {
     case EntryKind::kOrder:
+    case EntryKind::kHaltedOrder:
       return handle_order(entry);
     case EntryKind::kSessionOpen:
     case EntryKind::kSessionClose:
@@ -78,7 +120,7 @@ void Exchange::apply_entry(const slotlog::Entry& entry, slotlog::OutputWriter& o
     case EntryKind::kAdministration:
       return handle_command(entry);
     case EntryKind::kTick:
-    case EntryKind::kHaltedOrder:
+      checks_all_fields_ |= !entry.engine_record.empty();
       return;
   }
 }
@@ -119,14 +161,18 @@ void Exchange::cancel_resting_orders(const std::optional<ouch::Stock>& stock, Ca
     for (auto& orders : firm.session_orders) {
       for (auto next = orders.begin(); next != orders.end();) {
         Order& order = *next++;
-        if (!stock || order.stock == *stock) cancel_shares(order, order.open_shares, reason);
+        if (!stock || order.stock == *stock ||
+            (checks_all_fields_ && normalize_padding(order.stock) == *stock)) {
+          cancel_shares(order, order.open_shares, reason);
+        }
       }
     }
   }
 }
 
 void Exchange::save_state(std::vector<std::byte>& bytes) const {
-  append_value<std::uint8_t>(bytes, is_halted_ ? 1 : 0);
+  append_value<std::uint8_t>(
+      bytes, (is_halted_ ? kHaltedFlag : 0) | (checks_all_fields_ ? kFieldChecksFlag : 0));
   append_value(bytes, statistics_);
   append_value<std::uint64_t>(bytes, firms_.size());
   for (const Firm& firm : firms_) firm.used_tokens.save_state(bytes);
@@ -134,9 +180,10 @@ void Exchange::save_state(std::vector<std::byte>& bytes) const {
 }
 
 void Exchange::restore_state(std::span<const std::byte> bytes) {
-  const bool is_halted = read_value<std::uint8_t>(bytes) != 0;
+  const auto flags = read_value<std::uint8_t>(bytes);
   restore_books(bytes);
-  is_halted_ = is_halted;
+  is_halted_ = (flags & kHaltedFlag) != 0;
+  checks_all_fields_ = (flags & kFieldChecksFlag) != 0;
 }
 
 // Version 0 lacks the halt.
@@ -179,6 +226,11 @@ void Exchange::handle_order(const slotlog::Entry& entry) {
     enter_order(entry, *enter);
   } else if (const auto cancel = ouch::decode_message<ouch::CancelOrder>(entry.payload)) {
     cancel_order(entry, *cancel);
+  } else if (const auto replace = ouch::decode_message<ouch::ReplaceOrder>(entry.payload);
+             replace && checks_all_fields_) {
+    // Replacing is unsupported, so the existing order stays. The missing side makes this reject the
+    // replacement and use up its token, as OUCH requires.
+    enter_order(entry, {.terms = {.token = replace->replacement_token, .side = ' '}});
   } else {
     ++statistics_.ignored_count;
   }
@@ -197,16 +249,21 @@ void Exchange::enter_order(const slotlog::Entry& entry, const ouch::EnterOrder& 
   const bool is_over_limit =
       token_result == TokenSet::Result::kFull || firm.open_order_count >= kMaxOpenOrdersPerFirm;
   std::optional<RejectReason> reason = is_over_limit ? RejectReason::kOther : find_defect(request);
-  // The replicas commit no order during a halt, so this is only a second check.
-  if (is_halted_) reason = RejectReason::kHalted;
+  if (!reason && checks_all_fields_) reason = find_format_defect(request);
+  if (is_halted_ || entry.kind == EntryKind::kHaltedOrder) reason = RejectReason::kHalted;
   if (reason) {
     ++statistics_.rejected_count;
     return send_message(order.firm, ouch::Rejected{.token = order.token, .reason = *reason});
   }
   ++statistics_.accepted_count;
+  ouch::OrderConditions conditions = request.conditions;
+  if (checks_all_fields_ &&
+      std::string_view("APR").find(conditions.capacity) == std::string_view::npos) {
+    conditions.capacity = ouch::kOtherCapacity;
+  }
   send_message(order.firm, ouch::Accepted{.terms = request.terms,
                                           .reference_number = order.reference_number,
-                                          .conditions = request.conditions});
+                                          .conditions = conditions});
   match_order(order);
   if (order.open_shares == 0) return;
   if (request.terms.time_in_force != ouch::kImmediateOrCancel) {

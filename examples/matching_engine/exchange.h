@@ -16,7 +16,7 @@ struct Statistics {
   std::uint64_t accepted_count = 0;
   std::uint64_t rejected_count = 0;
   std::uint64_t repeated_token_count = 0;
-  // Payloads that are neither an EnterOrder nor a CancelOrder, and unknown operator messages.
+  // Payloads that are not an order, a cancel or a replacement, and unknown operator messages.
   std::uint64_t ignored_count = 0;
   std::uint64_t fill_count = 0;
   std::uint64_t filled_shares = 0;
@@ -35,6 +35,7 @@ class Exchange final : public slotlog::StateMachine {
   [[nodiscard]] std::optional<std::uint64_t> get_timer_ns() const override;
   [[nodiscard]] std::uint32_t get_state_version() const override { return 1; }
   bool upgrade_state(std::uint32_t version, std::span<const std::byte> bytes) override;
+  [[nodiscard]] bool answers_halted_orders() const override { return true; }
 
   [[nodiscard]] const Statistics& get_statistics() const { return statistics_; }
   [[nodiscard]] std::size_t get_open_order_count() const { return orders_.size(); }
@@ -88,6 +89,9 @@ class Exchange final : public slotlog::StateMachine {
   void send_message(std::uint32_t firm, Message message);
 
   bool is_halted_ = false;
+  // Releases before 0.4 accepted malformed fields and ignored a Replace Order, and a replay must
+  // repeat their output. They logged no engine record, so the first one ends their rules.
+  bool checks_all_fields_ = false;
   Statistics statistics_;
   OrderPool pool_;
   // Indexed by firm id.

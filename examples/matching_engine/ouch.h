@@ -21,6 +21,9 @@ inline constexpr std::uint32_t kMaxPrice = 1'999'999'900;
 // Other values of the time in force are seconds.
 inline constexpr std::uint32_t kImmediateOrCancel = 0;
 inline constexpr std::uint32_t kMarketHours = 99'998;
+inline constexpr std::uint32_t kSystemHours = 99'999;
+// Replaces any capacity but 'A', 'P' and 'R'.
+inline constexpr char kOtherCapacity = 'O';
 
 enum class CancelReason : char {
   kUser = 'U',
@@ -34,6 +37,7 @@ enum class RejectReason : char {
   kShares = 'Z',
   kStock = 'S',
   kDisplay = 'D',
+  kFirm = 'L',
   kCross = 'R',
   kPrice = 'X',
   kMinimumQuantity = 'N',
@@ -78,6 +82,13 @@ struct CancelOrder {
   Integer shares = 0;
 };
 
+struct ReplaceOrder {
+  char type = 'U';
+  Token existing_token{};
+  Token replacement_token{};
+  std::array<std::byte, 18> new_terms{};
+};
+
 struct Accepted {
   char type = 'A';
   LongInteger timestamp = 0;
@@ -113,8 +124,9 @@ struct Rejected {
   RejectReason reason{};
 };
 
-static_assert(sizeof(EnterOrder) == 49 && sizeof(CancelOrder) == 19 && sizeof(Accepted) == 66 &&
-              sizeof(Executed) == 40 && sizeof(Canceled) == 28 && sizeof(Rejected) == 24);
+static_assert(sizeof(EnterOrder) == 49 && sizeof(CancelOrder) == 19 && sizeof(ReplaceOrder) == 47 &&
+              sizeof(Accepted) == 66 && sizeof(Executed) == 40 && sizeof(Canceled) == 28 &&
+              sizeof(Rejected) == 24);
 
 template <class Message>
 std::span<const std::byte> get_bytes(const Message& message) {

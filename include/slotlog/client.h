@@ -183,6 +183,8 @@ class Client {
   // False while submit() would return kUnavailable, and until two replicas have first reported.
   [[nodiscard]] bool is_available() const;
   [[nodiscard]] SessionStatus get_status(SessionHandle session) const;
+  // Whether submit() would return kHalted. Outstanding orders then wait for the resume.
+  [[nodiscard]] bool is_halted(SessionHandle session) const;
   // Why the session accepts no orders now, as text for a user. Empty if it does.
   [[nodiscard]] std::string explain_refusal(SessionHandle session) const;
   // The generation is 0 until the session has opened.

@@ -166,6 +166,11 @@ std::uint64_t Client::get_disconnect_index(SessionHandle session) const {
                        .get_disconnect_index());
 }
 
+bool Client::is_halted(SessionHandle session) const {
+  return implementation_->get_linked_session(session).get_session().check_order(1) ==
+         SubmitStatus::kHalted;
+}
+
 std::uint32_t Client::get_trading_day(SessionHandle session) const {
   return implementation_->get_linked_session(session).get_session().get_reports().get_day_number();
 }

@@ -288,9 +288,9 @@ void InputConnection::handle_timer(MonotonicTime now) {
   if (state_ != State::kActive) return;
   const Client& client = context_->client;
   // Orders that are in flight when a halt begins commit before the next timer.
-  const bool had_blocked_orders = std::exchange(
-      has_blocked_orders_, client.get_outstanding_count(*session_) > 0 &&
-                               explain_refusal() == describe_status(SubmitStatus::kHalted));
+  const bool had_blocked_orders =
+      std::exchange(has_blocked_orders_,
+                    client.get_outstanding_count(*session_) > 0 && client.is_halted(*session_));
   if (client.get_status(*session_) != SessionStatus::kOpen && !has_day_closed()) {
     close_connection(explain_refusal());
   } else if (had_blocked_orders && has_blocked_orders_) {

@@ -257,8 +257,10 @@ def stop_gateway_before_read(cluster: Cluster) -> tuple[Gateway, Connection]:
     return gateway, connection
 
 
-def test_order_after_a_resume_is_not_discarded(cluster: Cluster) -> None:
-    start_gateway(cluster)
+@pytest.mark.parametrize("program", ["matching_engine", "echo_engine"])
+def test_order_after_a_resume_is_not_discarded(cluster: Cluster, program: str) -> None:
+    cluster.start(disconnect_timeout_us=60_000_000, client_grace_period_us=60_000_000)
+    start_engines(cluster, program)
     cluster.read_output("halt")
     gateway, connection = stop_gateway_before_read(cluster)
     cluster.read_output("resume")

@@ -186,6 +186,80 @@ TEST(ExchangeTest, RejectsInvalidAndUnsupportedOrders) {
   check_reason('R', [](auto& order) { order.conditions.cross_type = 'C'; });
 }
 
+void apply_engine_record(TestExchange& test) {
+  test.apply_entry({.kind = slotlog::EntryKind::kTick, .engine_record = to_bytes("record")});
+}
+
+TEST(ExchangeTest, RejectsMalformedFieldsOnlyAfterTheFirstEngineRecord) {
+  const auto check_reason = [](char reason, void (*damage)(ouch::EnterOrder&)) {
+    ouch::EnterOrder order = make_enter("A", 'B', 10, 50);
+    damage(order);
+    EXPECT_THAT(TestExchange().apply_order({}, order), ElementsAre("0 accepted A"));
+    TestExchange test;
+    apply_engine_record(test);
+    test.exchange.restore_state(test.save_state());
+    EXPECT_THAT(test.apply_order({}, order), ElementsAre(fmt::format("0 rejected A {}", reason)));
+  };
+  check_reason('S', [](auto& order) { order.terms.stock[4] = '\0'; });
+  check_reason('S', [](auto& order) { order.terms.stock[1] = '\xc3'; });
+  check_reason('S', [](auto& order) { order.terms.stock[7] = 'X'; });
+  check_reason('L', [](auto& order) { order.terms.firm = {}; });
+  check_reason('L', [](auto& order) { order.terms.firm = {'f', 'i', 'r', 'm'}; });
+  check_reason('O', [](auto& order) { order.terms.token[13] = '\0'; });
+  check_reason('O', [](auto& order) { order.terms.time_in_force = 100'000; });
+  check_reason('O', [](auto& order) { order.conditions.intermarket_sweep = 'X'; });
+  check_reason('O', [](auto& order) { order.customer_type = 'X'; });
+}
+
+TEST(ExchangeTest, AcceptsAnUnknownCapacityAsOther) {
+  TestExchange test;
+  const auto get_accepted_capacity = [&](std::string_view token, char capacity) {
+    ouch::EnterOrder order = make_enter(token, 'B', 10, 50, ouch::kSystemHours);
+    order.terms.stock = pad_text<ouch::Stock>("BRK.A");
+    order.conditions = {.capacity = capacity, .intermarket_sweep = 'y'};
+    test.apply_order({}, order);
+    return ouch::decode_message<ouch::Accepted>(test.messages.at(0)).value().conditions.capacity;
+  };
+  EXPECT_EQ(get_accepted_capacity("T 1", 'x'), 'x');
+  apply_engine_record(test);
+  EXPECT_EQ(get_accepted_capacity("T 2", 'x'), 'O');
+  EXPECT_EQ(get_accepted_capacity("T 3", 'P'), 'P');
+}
+
+TEST(ExchangeTest, AnOperatorCancelsAnOrderWithMalformedPadding) {
+  TestExchange test;
+  ouch::EnterOrder order = make_enter("A", 'B', 10, 50);
+  order.terms.stock = {'A', 'C', 'M', 'E'};
+  test.apply_order({}, order);
+  EXPECT_THAT(apply_command(test, slotlog::AdminAction::kSendMessage, "cancel ACME"), IsEmpty());
+  apply_engine_record(test);
+  EXPECT_THAT(apply_command(test, slotlog::AdminAction::kSendMessage, "cancel ACME"),
+              ElementsAre("0 canceled A 10 S"));
+}
+
+TEST(ExchangeTest, RejectsAReplacementAndKeepsTheOrder) {
+  TestExchange test;
+  test.apply_order({}, make_enter("A", 'B', 10, 50));
+  const ouch::ReplaceOrder request{.existing_token = pad_text<ouch::Token>("A"),
+                                   .replacement_token = pad_text<ouch::Token>("B")};
+  EXPECT_THAT(test.apply_order({}, request), IsEmpty());
+  apply_engine_record(test);
+  EXPECT_THAT(test.apply_order({}, request), ElementsAre("0 rejected B O"));
+  EXPECT_THAT(test.apply_order({}, request), IsEmpty());
+  EXPECT_THAT(test.apply_order({}, make_cancel("A")), ElementsAre("0 canceled A 10 U"));
+}
+
+TEST(ExchangeTest, AppliesAHaltedCancelAndRejectsAHaltedOrder) {
+  TestExchange test;
+  test.apply_order({}, make_enter("A", 'B', 10, 50));
+  const auto apply_halted = [&](const auto& message) {
+    return test.apply_entry(
+        {.kind = slotlog::EntryKind::kHaltedOrder, .payload = ouch::get_bytes(message)});
+  };
+  EXPECT_THAT(apply_halted(make_enter("B", 'S', 10, 50)), ElementsAre("0 rejected B H"));
+  EXPECT_THAT(apply_halted(make_cancel("A")), ElementsAre("0 canceled A 10 U"));
+}
+
 TEST(ExchangeTest, IgnoresMessagesOfAnotherTypeOrSize) {
   TestExchange test;
   for (const std::string& text :
