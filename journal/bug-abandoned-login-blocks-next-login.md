@@ -14,3 +14,5 @@ so a wrong sequence looks like one that replaying engines will reach. Replacing 
 silently drop a valid batch in the second case.
 
 **Tests.** `test_login_replaces_a_waiting_login_without_orders` and, expected to fail, `test_login_beyond_the_end_with_orders_does_not_delay_the_next`.
+
+**Since 0.4.** [The log decides](gateway-sessions.md), and this mechanism and its tests are replaced.

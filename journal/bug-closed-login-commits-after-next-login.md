@@ -18,3 +18,5 @@ A correct rule must compare the arrivals of both requests, at different gateways
 
 **Tests.** The case with a FIN of `test_ended_login_submits_no_order_after_a_later_session` is expected to fail.
 `test_closed_batches_at_two_paused_gateways_both_commit` fails with the removed rule.
+
+**Since 0.4.** [The log decides](gateway-sessions.md), and this mechanism and its tests are replaced.

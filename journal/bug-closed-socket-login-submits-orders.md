@@ -15,3 +15,5 @@ have been delayed in the network.
 check.
 
 **Tests.** `test_login_of_a_closed_socket_submits_no_order`.
+
+**Since 0.4.** [The log decides](gateway-sessions.md), and this mechanism and its tests are replaced.

@@ -12,3 +12,5 @@ gateway resumed, and superseded the live session.
 **Cost.** One round trip and a delayed acknowledgment for such a login. A half-closed socket with such a backlog counts as open.
 
 **Test.** `test_login_with_a_backlog_supersedes_only_from_an_open_socket`.
+
+**Since 0.4.** [The log decides](gateway-sessions.md), and this mechanism and its tests are replaced.

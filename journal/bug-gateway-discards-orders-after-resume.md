@@ -14,3 +14,5 @@ The client library also reads a halted session's links in every pass, instead of
 **Cost.** A round trip per discarded burst. An order that arrives within that time before a resume commits after it.
 
 **Tests.** `test_order_after_a_resume_is_not_discarded` and `ClientTest.OnePollReadsAResume`.
+
+**Since 0.4.** [The log decides](gateway-sessions.md), and this mechanism and its tests are replaced.

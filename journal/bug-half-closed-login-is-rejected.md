@@ -15,3 +15,5 @@ heartbeat, and a replica answers whether the session has lost its link or is sil
 
 **Tests.** `test_half_closed_login_submits_its_orders`, `test_half_closed_login_replaces_the_session_of_a_dead_gateway`
 and `test_half_closed_login_replaces_the_session_of_a_silent_gateway`.
+
+**Since 0.4.** [The log decides](gateway-sessions.md), and this mechanism and its tests are replaced.

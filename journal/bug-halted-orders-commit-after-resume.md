@@ -17,3 +17,5 @@ distinguish it from one that followed the resume ([why](inherent-limits.md#an-or
 
 **Tests.** `HaltQueriesStayWithinTheRequestRate` and `LostHaltQueryIsRepeatedBeforeTheHeartbeatInterval` in `HaltedSessionTest`,
 and `LaneStageTest.AdmitsOneHaltQueryPerMillisecond`.
+
+**Since 0.4.** [The log decides](gateway-sessions.md), and this mechanism and its tests are replaced.

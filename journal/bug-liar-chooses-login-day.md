@@ -12,3 +12,5 @@ It cannot choose a day that no correct replica reports, and a login that names i
 Requiring three would stop all logins while a replica is down.
 
 **Tests.** `SessionReportsTest.LiarAndLaggingReplicaDoNotChooseTheClosedDay` is expected to fail. `LiarCannotChooseADayThatNoCorrectReplicaReports` shows the bound.
+
+**Since 0.4.** [The log decides](gateway-sessions.md), and this mechanism and its tests are replaced.

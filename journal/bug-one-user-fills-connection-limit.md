@@ -13,3 +13,5 @@ without orders replace each other.
 **Cost.** An evicted login's orders are dropped.
 
 **Test.** `test_queued_logins_do_not_exclude_another_user`.
+
+**Since 0.4.** [The log decides](gateway-sessions.md), and this mechanism and its tests are replaced.

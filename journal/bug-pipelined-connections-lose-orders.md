@@ -16,3 +16,5 @@ because the orders before it must be submitted.
 client's kernel protects nothing.
 
 **Tests.** `test_pipelined_connections_drop_no_order`. `test_rejected_login_with_a_logout_releases_its_session` guards the fix.
+
+**Since 0.4.** [The log decides](gateway-sessions.md), and this mechanism and its tests are replaced.

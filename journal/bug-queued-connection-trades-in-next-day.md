@@ -12,3 +12,5 @@ connection drained. The orders committed in day 2.
 **Cost.** One short-lived output stream per firm with such a login. A login that waits through two closes is rejected.
 
 **Test.** `test_queued_orders_do_not_commit_in_the_next_day`.
+
+**Since 0.4.** [The log decides](gateway-sessions.md), and this mechanism and its tests are replaced.

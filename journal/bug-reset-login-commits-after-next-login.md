@@ -18,3 +18,5 @@ session.
 [remains](bug-closed-login-commits-after-next-login.md).
 
 **Test.** `test_ended_login_submits_no_order_after_a_later_session`.
+
+**Since 0.4.** [The log decides](gateway-sessions.md), and this mechanism and its tests are replaced.

@@ -20,3 +20,5 @@ is stalled. The connection's age is no substitute: a client may connect before t
 stored, so two replicas that have restarted since the close take it for an old one.
 
 **Tests.** `test_gateway_login_day.py`, in which that case is expected to fail, and `SessionReportsTest`.
+
+**Since 0.4.** [The log decides](gateway-sessions.md), and this mechanism and its tests are replaced.

@@ -121,19 +121,11 @@ from one peer, or beside a liar: one peer's claim of a rotation may be a lie. It
 replica could ask them about the key, and would have to withhold its status until both had answered or a timeout had passed. This was not built: it needs a
 new message between replicas, for which a replica of 0.3.0 would exclude the sender.
 
-## A half-closed login behind a backlog supersedes a later one
-
-A client sends a login and more orders than the gateway's socket holds. In one run it then half-closes its socket, and in the other
-it does not. TCP sends the FIN after the data, so the gateway receives the same segments in both until it reads the backlog. The
-second login must end the user's session at another gateway, so the first does too. That client is still connected, and gets Login Accepted.
-
-The premise is that a connection's input buffer is bounded. `test_half_closed_login_with_a_backlog_does_not_supersede` is expected to fail.
-
-## An order just before a resume can commit
+## An order just before a resume can trade
 
 Take a run in which an order reaches the gateway just before the resume commits, and one in which it arrives just after `resume` has
 returned, while the replicas' reports are in transit. The gateway receives the same messages at the same times in both. It must submit the
-second order, so it submits the first. It asks the replicas on each order's arrival, and within 1 ms if a user sends over 1,000 bursts per second.
+second order, so it submits the first.
 
-The premise is that `resume` does not wait for the gateways. Release 0.3.0 chose the other error, and discarded both orders.
-A stall of the gateway extends the interval. `test_order_before_a_resume_is_discarded` uses one, and is expected to fail.
+The premise is that `resume` does not wait for the gateways. Release 0.3.0 chose the other error, and discarded both orders. Since 0.4
+[the order's index decides](gateway-sessions.md), and its answer says which side of the resume it was on.
