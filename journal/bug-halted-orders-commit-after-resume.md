@@ -13,7 +13,7 @@ for it. One query covers all orders
 that have arrived. An unanswered one is repeated after 50 ms, with exponential backoff.
 
 **Cost.** An order that arrives up to 1 ms and two round trips before a resume can commit after it. The gateway cannot
-distinguish it from one that followed the resume ([why](inherent-limits.md#an-order-just-before-a-resume-can-commit)).
+distinguish it from one that followed the resume ([why](inherent-limits.md#an-order-just-before-a-resume-can-trade)).
 
 **Tests.** `HaltQueriesStayWithinTheRequestRate` and `LostHaltQueryIsRepeatedBeforeTheHeartbeatInterval` in `HaltedSessionTest`,
 and `LaneStageTest.AdmitsOneHaltQueryPerMillisecond`.

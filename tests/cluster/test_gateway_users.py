@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness.administration import copy_credentials
-from harness.audit import assert_failure
+from harness.audit import assert_failure, link_replica_to_fork, start_fork
 from harness.cluster import NODES, Cluster
 from harness.engines import start_engines
 from harness.gateway import Gateway, format_login
@@ -19,6 +19,7 @@ from harness.waiting import wait_until
 
 on_shared_memory = pytest.mark.parametrize("transport", ["shm"])
 WRONG_PASSWORD = ("A", "wrong user name or password")
+NO_QUORUM = ("S", "login timeout: fewer than two replicas have answered the query for the user")
 
 
 def copy_gateway_credentials(cluster: Cluster, name: str = "copy") -> Path:
@@ -105,10 +106,36 @@ def test_outdated_replicas_do_not_admit_a_removed_user(cluster: Cluster) -> None
     for node in ("replica-0", "replica-1"):
         cluster.nodes[node].pause()
     cluster.nodes["replica-2"].resume()
-    assert gateway.connect(request).read_disconnection() == (
-        "S", "login timeout: fewer than two replicas have answered the query for the user")
+    assert gateway.connect(request).read_disconnection() == NO_QUORUM
     for node in ("replica-0", "replica-1"):
         cluster.nodes[node].resume()
+
+
+@on_shared_memory
+def test_liar_and_isolated_replica_choose_neither_user_nor_day(cluster: Cluster,
+                                                               tmp_path: Path) -> None:
+    """Replica 0 lies: it belongs to a running copy of the cluster. Replica 1 is unreachable."""
+    cluster.start()
+    cluster.stop_nodes(*reversed(NODES))
+    fork = start_fork(cluster, tmp_path / "fork")
+    try:
+        cluster.start_nodes(*NODES)
+        directory = tmp_path / "deceived"
+        link_replica_to_fork(cluster, fork, directory)
+        (directory / "run/replica-1.sock").unlink()
+        gateway = create_gateway(cluster, "gateway", directory, login_timeout=3)
+        request = format_login("ALICE", "")
+        wait_until(lambda: gateway.connect(request).read_disconnection() == WRONG_PASSWORD,
+                   "two replicas agree")
+        # The gateway's links are older than the isolation, so they show nothing about this login.
+        other_nodes = [cluster.nodes[node] for node in NODES if node != "replica-2"]
+        for process in other_nodes:
+            process.pause()
+        assert gateway.connect(request).read_disconnection() == NO_QUORUM
+        for process in other_nodes:
+            process.resume()
+    finally:
+        fork.release_resources(keeps_files=False)
 
 
 @on_shared_memory
