@@ -4,7 +4,7 @@ file(CONFIGURE OUTPUT empty.cpp CONTENT "")
 slotlog_add_shared_library(slotlog_shared client ${CMAKE_CURRENT_LIST_DIR}/exported_symbols.map
                            ${PROJECT_BINARY_DIR}/empty.cpp)
 target_compile_features(slotlog_shared PUBLIC cxx_std_20)
-target_link_libraries(slotlog_shared PRIVATE slotlog_engine slotlog_client)
+target_link_libraries(slotlog_shared PRIVATE slotlog_engine)
 set_target_properties(slotlog_shared PROPERTIES LINK_LIBRARY_OVERRIDE
                       "WHOLE_ARCHIVE,slotlog_engine,slotlog_client,slotlog_protocol")
 set_target_properties(slotlog_shared PROPERTIES OUTPUT_NAME slotlog VERSION ${PROJECT_VERSION}

@@ -21,6 +21,11 @@ namespace slotlog {
 
 inline constexpr std::size_t kMaxOutputSize = 4096;
 
+// The default of EngineOptions::output_retention_bytes. It keeps all output of the current and the
+// previous trading day, and that of earlier days while the total is below kEarlierDaysOutputBytes.
+inline constexpr std::uint64_t kRetainOutputByDay = UINT64_MAX - 1;
+inline constexpr std::uint64_t kEarlierDaysOutputBytes = std::uint64_t{16} << 30;
+
 // SHA-256.
 using StateDigest = std::array<std::byte, 32>;
 
@@ -87,9 +92,9 @@ struct EngineOptions {
   // A snapshot follows each log index that is a multiple of this, each close of a day and each
   // `slotlog snapshot`. The engines log their values, and all use the median from there on.
   std::uint64_t snapshot_interval = 10'000'000;
-  // Stored output is deleted, oldest first, while it exceeds this. The output since the snapshot
-  // before the latest one is always kept.
-  std::uint64_t output_retention_bytes = std::uint64_t{16} << 30;
+  // With a value other than the default, stored output of any day is deleted, oldest first, while
+  // it exceeds this. The output since the snapshot before the latest one is always kept.
+  std::uint64_t output_retention_bytes = kRetainOutputByDay;
   // Receives one line of text per notable event, on a thread of its own. May be empty.
   std::function<void(std::string_view)> report_event;
   // A snapshot also follows once the entries since the previous one have this many bytes. The
@@ -107,7 +112,7 @@ struct EngineStatus {
   std::uint64_t applied_timestamp_ns = 0;
   // The highest committed index that the replica has reported.
   std::uint64_t committed_index = 0;
-  // The newest snapshot that two engines signed and that this one stores; 0 without one.
+  // The newest snapshot that the log has certified and that this one stores; 0 without one.
   std::uint64_t accepted_snapshot_index = 0;
   StateDigest accepted_snapshot_digest{};
   // The latest snapshot that replaced the state; 0 if the state was built from index 1.

@@ -60,6 +60,30 @@ void Context::report_event(std::string_view text) const {
   if (options.report_event) events_.push_line(std::string(text));
 }
 
+link::Credentials Context::get_replica_credentials() const {
+  return config::make_credentials(live_config_, credentials_.identity, credentials_.secret_key);
+}
+
+std::optional<protocol::EngineLedger> Context::get_ledger() const {
+  const std::lock_guard lock(mutex_);
+  return ledger_;
+}
+
+void Context::set_ledger(const protocol::EngineLedger& ledger) {
+  const std::lock_guard lock(mutex_);
+  ledger_ = ledger;
+}
+
+std::optional<protocol::EngineDeclaration> Context::get_declaration() const {
+  const std::lock_guard lock(mutex_);
+  return declaration_;
+}
+
+void Context::set_declaration(const protocol::EngineDeclaration& declaration) {
+  const std::lock_guard lock(mutex_);
+  declaration_ = declaration;
+}
+
 void Context::publish_registry(const protocol::Registry& registry) {
   const std::lock_guard lock(mutex_);
   registry_ = registry;

@@ -8,8 +8,8 @@
 
 #include "config/live_config.h"
 #include "engine/mailbox.h"
-#include "engine/output_segment.h"
 #include "engine/progress.h"
+#include "engine_store/segment_writer.h"
 #include "link/identity.h"
 #include "link/link.h"
 #include "link/os/line_queue.h"
@@ -18,6 +18,18 @@
 #include "storage/format/ownership.h"
 
 namespace slotlog::engine {
+
+struct OpenSegment;
+
+// The output up to a snapshot, which is synced.
+struct FinishedSegment {
+  std::uint64_t restore_number = 0;
+  WrittenSegment segment;
+  // The snapshot's EngineDigest::output.
+  ObjectDigest output;
+  // Keeps its blocks readable until the store lists it.
+  std::shared_ptr<OpenSegment> open_segment;
+};
 
 // What all threads of one engine share. Its methods are thread-safe.
 class Context {
@@ -42,6 +54,22 @@ class Context {
     return find_public_key(link.get_peer()) == link.get_peer_key();
   }
   [[nodiscard]] const link::Credentials& get_credentials() const { return credentials_; }
+  [[nodiscard]] link::Credentials get_replica_credentials() const;
+
+  // That of the engine's replica. Nothing until it has sent a current one.
+  [[nodiscard]] std::optional<protocol::EngineLedger> get_ledger() const;
+  void set_ledger(const protocol::EngineLedger& ledger);
+  // The snapshot thread has it logged, and logs no other record before that.
+  [[nodiscard]] std::optional<protocol::EngineDeclaration> get_declaration() const;
+  void set_declaration(const protocol::EngineDeclaration& declaration);
+
+  // As firms see it.
+  [[nodiscard]] protocol::EngineState get_state(MonotonicTime now) const {
+    const protocol::EngineState state = progress.get_state(now);
+    return state == protocol::EngineState::kRunning && !is_state_confirmed.load()
+               ? protocol::EngineState::kLagging
+               : state;
+  }
 
   // They cover all of the source's links, and live as long as the context.
   [[nodiscard]] ring::RefusalCounters& get_refusal_counters(const link::PeerIdentity& source) const;
@@ -56,25 +84,23 @@ class Context {
   std::atomic<std::uint64_t> applied_index = 0;
   // The replica no longer has the next entry, or the engine cannot determine its rules.
   std::atomic<bool> is_stalled = false;
-  // The output of the entries up to this snapshot index is on disk.
-  std::atomic<std::uint64_t> synced_output_index = 0;
-  // See OutputHistory::get_first_index().
-  std::atomic<std::uint64_t> first_output_index = UINT64_MAX;
-  // How many Restores the output service has applied to its files.
-  std::atomic<std::uint64_t> output_restart_count = 0;
-  // From the snapshot thread to the output service. They are on disk.
-  Mailbox<OutputSegment> fetched_segments;
-  std::atomic<bool> is_fetching_output = false;
-  // From any reader of the output files to the OutputRepairer.
-  mutable Mailbox<BlockLocation> damaged_blocks;
-  std::atomic<bool> is_repairing_output = false;
-  std::atomic<std::uint64_t> repaired_block_count = 0;
-  // Held to write or remove a finished segment's files, so that no repair restores a removed one.
-  mutable std::mutex output_file_mutex;
-  // It is never held during a disk operation, and is locked after `output_file_mutex`.
-  mutable std::mutex expected_segments_mutex;
-  // The last index of each finished segment that should be on disk, by its first index.
-  mutable std::map<std::uint64_t, std::uint64_t> expected_segments;
+  // The first entry of the day before the current one; 0 before the first Restore.
+  std::atomic<std::uint64_t> previous_day_first_index = 0;
+
+  // Written by the snapshot thread. The number of its latest Restore.
+  std::atomic<std::uint64_t> restore_number = 0;
+  // The state agrees with the certificates that existed at the start, and contradicts none.
+  std::atomic<bool> is_state_confirmed = false;
+  // Nothing awaits a fetch, a repair or its import.
+  std::atomic<bool> has_complete_store = false;
+  // See EngineMirror::get_fetched_segment_count().
+  std::atomic<std::uint64_t> fetched_segment_count = 0;
+  std::atomic<std::uint64_t> stored_snapshot_bytes = 0;
+  std::atomic<std::uint64_t> stored_output_bytes = 0;
+
+  // From the OutputFiles to the snapshot thread. The second holds first indexes.
+  Mailbox<FinishedSegment> finished_segments;
+  Mailbox<std::uint64_t> damaged_segments;
   Progress progress;
 
  private:
@@ -82,6 +108,8 @@ class Context {
   link::Credentials credentials_;
   mutable std::mutex mutex_;
   protocol::Registry registry_;
+  std::optional<protocol::EngineLedger> ledger_;
+  std::optional<protocol::EngineDeclaration> declaration_;
   mutable std::map<link::PeerIdentity, ring::RefusalCounters> refusal_counters_;
   std::atomic<std::uint64_t> registry_version_ = 0;
   // The application's callback may block, for example on stderr.

@@ -17,6 +17,9 @@ struct DayHistory {
   }
   // The day of the entry `index`.
   [[nodiscard]] std::uint32_t find_day_number(std::uint64_t index) const;
+  [[nodiscard]] std::uint64_t get_previous_day_first_index() const {
+    return close_indexes.size() < 2 ? 1 : close_indexes[close_indexes.size() - 2] + 1;
+  }
   [[nodiscard]] OutputDay get_current_day(std::uint32_t firm) const;
 
   // The last entry of each closed day.

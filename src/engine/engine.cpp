@@ -6,9 +6,12 @@
 
 #include "base/deadline.h"
 #include "base/node_file.h"
+#include "engine/declaration.h"
 #include "engine/legacy_search.h"
+#include "engine/snapshot_schedule.h"
 #include "engine/status_reporter.h"
 #include "engine/timer_driver.h"
+#include "migrate/engine_directory.h"
 #include "migrate/owner_file.h"
 
 namespace slotlog {
@@ -26,6 +29,8 @@ File lock_directory(const Context& context) {
   create_directories_durably(context.directory);
   File file(context.directory / "lock", O_RDWR | O_CREAT);
   lock_node_file(file, fmt::format("the engine of replica-{}", context.options.replica));
+  migrate::migrate_engine_directory(context.directory, context.config,
+                                    std::bind_front(&Context::report_event, &context));
   migrate::convert_owner_file(context.directory, context.get_directory_owner());
   return file;
 }
@@ -38,8 +43,13 @@ class Engine::Implementation {
       : context_(options),
         lock_(lock_directory(context_)),
         snapshots_(context_),
-        output_(context_, std::bind_front(&SnapshotManager::add_peer_link, &snapshots_)),
-        state_(context_, state_machine, output_) {}
+        output_(context_, snapshots_.get_output(),
+                std::bind_front(&SnapshotManager::add_peer_link, &snapshots_)),
+        state_(context_, state_machine, output_) {
+    storage::record_directory_owner(context_.directory, context_.get_directory_owner());
+    context_.set_declaration(make_declaration(options, context_.config.settings, state_machine));
+    context_.progress.set_last_legacy_index(migrate::read_last_legacy_index(context_.directory));
+  }
 
   void run_until(MonotonicTime deadline) try {
     MonotonicTime now = Clock::now();
@@ -76,19 +86,19 @@ class Engine::Implementation {
 
  private:
   void restore_state(const Restore& restore) {
-    ++restore_count_;
-    if (restore.snapshot.empty()) {
-      output_.push_command(OutputRestart{.valid_index = restore.valid_output_index});
-    } else {
-      state_.restore_snapshot(restore.snapshot, restore.valid_output_index);
+    restore_number_ = restore.number;
+    state_.restore_snapshot(restore.snapshot, restore.number, restore.output);
+    if (!restore.snapshot.empty()) {
       context_.report_event(fmt::format("restored snapshot {}", state_.get_index()));
     }
+    schedule_.restart_schedule(state_.get_index(), state_.get_ledger());
+    is_snapshot_due_ = false;
     restored_index_ = state_.get_index();
     context_.applied_index.store(restored_index_);
     last_legacy_index_ = context_.progress.get_last_legacy_index();
-    if (!last_legacy_index_ && restore.is_past_legacy_entries) last_legacy_index_.emplace();
     legacy_search_.reset();
     rewind_feed();
+    snapshots_.finish_restore();
   }
 
   void rewind_feed() {
@@ -105,7 +115,7 @@ class Engine::Implementation {
 
   // Returns false if it could neither apply nor wait for entries.
   bool run_step(Duration timeout) {
-    if (restore_count_ == 0 || !output_.has_room()) return false;
+    if (restore_number_ == 0 || !output_.has_room() || !take_due_snapshot()) return false;
     if (legacy_search_) {
       advance_legacy_search(timeout);
       return true;
@@ -116,24 +126,19 @@ class Engine::Implementation {
     return entries_.empty();
   }
 
-  // Stops before an entry whose snapshot the snapshot manager has no room for.
+  // Stops after an entry whose snapshot the snapshot manager has no room for.
   void apply_entries() {
-    const std::uint64_t interval = context_.options.snapshot_interval;
-    std::uint64_t remaining_count = interval - state_.get_index() % interval;
-    for (; !entries_.empty(); entries_ = entries_.subspan(1)) {
+    for (; take_due_snapshot() && !entries_.empty(); entries_ = entries_.subspan(1)) {
       const Entry& entry = entries_.front();
       if (entry.is_legacy && !last_legacy_index_) [[unlikely]] {
         legacy_search_.emplace(context_, feed_);
         rewind_feed();
         break;
       }
-      const bool needs_snapshot = --remaining_count == 0 ||
-                                  (entry.kind == EntryKind::kAdministration && is_day_close(entry));
-      if (needs_snapshot && !snapshots_.has_room()) break;
       apply_entry(entry);
       applied_timestamp_ns_ = entry.timestamp_ns;
-      if (needs_snapshot) take_snapshot();
-      if (remaining_count == 0) remaining_count = interval;
+      is_snapshot_due_ = schedule_.needs_snapshot(entry) || is_at_import_index() ||
+                         schedule_.add_entry(entry, state_.get_ledger());
     }
     state_.flush_output();
     context_.applied_index.store(state_.get_index(), std::memory_order_relaxed);
@@ -148,11 +153,25 @@ class Engine::Implementation {
     state_.apply_entry(replayed_entry);
   }
 
+  [[nodiscard]] bool is_at_import_index() const {
+    return protocol::LogIndex{state_.get_index()} == state_.get_ledger().import_index;
+  }
+
+  // Returns false while a snapshot remains due.
+  bool take_due_snapshot() {
+    if (is_snapshot_due_ && snapshots_.has_room()) [[unlikely]] {
+      take_snapshot();
+    }
+    return !is_snapshot_due_;
+  }
+
   void take_snapshot() {
+    is_snapshot_due_ = false;
+    schedule_.restart_schedule(state_.get_index(), state_.get_ledger());
     state_.flush_output();
-    output_.push_command(SegmentEnd{state_.get_index()});
+    output_.push_command(SegmentEnd{state_.get_index(), is_at_import_index()});
     const MonotonicTime start_time = Clock::now();
-    SavedState saved{state_.get_index(), restore_count_, snapshots_.take_buffer()};
+    SavedState saved{state_.get_index(), restore_number_, snapshots_.take_buffer()};
     state_.save_snapshot(saved.bytes);
     snapshots_.push_state(std::move(saved));
     max_snapshot_pause_ = std::max(max_snapshot_pause_, Clock::now() - start_time);
@@ -171,7 +190,10 @@ class Engine::Implementation {
   std::optional<protocol::LogIndex> last_legacy_index_;
   // Set from the first legacy entry until `last_legacy_index_` has a value.
   std::optional<LegacySearch> legacy_search_;
-  std::uint64_t restore_count_ = 0;
+  SnapshotSchedule schedule_;
+  bool is_snapshot_due_ = false;
+  // Of the latest Restore.
+  std::uint64_t restore_number_ = 0;
   std::uint64_t restored_index_ = 0;
   std::uint64_t applied_timestamp_ns_ = 0;
   Duration max_snapshot_pause_{};

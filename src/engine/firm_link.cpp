@@ -53,9 +53,8 @@ void FirmLink::check_keys() {
 }
 
 bool FirmLink::has_skipped_gap() const {
-  return std::ranges::any_of(streams_, [](const Stream& stream) {
-    return stream.cursor.has_skipped_gap || stream.cursor.has_read_damaged_block();
-  });
+  return std::ranges::any_of(streams_,
+                             [](const Stream& stream) { return stream.cursor.may_skip_gap(); });
 }
 
 std::size_t FirmLink::read_requests(MonotonicTime now, ring::ReadBuffer& read_buffer) {

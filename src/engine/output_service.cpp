@@ -28,12 +28,12 @@ link::ListenerOptions make_listener_options(const Context& context, link::Poller
         config, uses_rdma ? Transport::kRdma : Transport::kNetwork, context.replica));
   }
   return {.endpoints = endpoints,
-          .allowed_roles = {link::Role::kFirm, link::Role::kEngine},
+          .allowed_roles = {link::Role::kFirm, link::Role::kEngine, link::Role::kSubscriber},
           .on_link_ready = [&poller] { poller.wake(); },
           .get_key_time =
               [&context](const link::PeerIdentity& peer) {
-                return peer.role == link::Role::kFirm ? context.progress.get_caught_up_time()
-                                                      : MonotonicTime::max();
+                return peer.role != link::Role::kEngine ? context.progress.get_caught_up_time()
+                                                        : MonotonicTime::max();
               },
           .max_links_per_peer = kMaxLinksPerIdentity,
           .max_firm_link_bytes = config.settings.firm_link_memory_bytes,
@@ -42,10 +42,11 @@ link::ListenerOptions make_listener_options(const Context& context, link::Poller
 
 }  // namespace
 
-OutputService::OutputService(Context& context, PeerLinkHandler on_peer_link)
+OutputService::OutputService(Context& context, const StoredOutput& stored,
+                             PeerLinkHandler on_peer_link)
     : context_(&context),
       on_peer_link_(std::move(on_peer_link)),
-      history_(context, [this] { poller_.wake(); }),
+      history_(context, stored, [this] { poller_.wake(); }),
       gate_(context),
       listener_(context.get_credentials(), make_listener_options(context, poller_)),
       thread_("engine-output", poller_, context.config.settings.idle_mode, kMaxSleep,
@@ -67,40 +68,24 @@ std::size_t OutputService::run_pass(MonotonicTime now) {
     if (!command) break;
     std::visit([this](const auto& held) { handle_command(held); }, *command);
   }
-  insert_fetched_segments();
-  const std::uint64_t repaired_count = context_->repaired_block_count.load();
-  if (std::exchange(repaired_block_count_, repaired_count) != repaired_count) {
-    close_links_with_gaps();
+  // A stream cannot rewind. Its reader redials and reopens it at the next undelivered message.
+  const std::uint64_t fetched_count = context_->fetched_segment_count.load();
+  if (std::exchange(fetched_segment_count_, fetched_count) != fetched_count) {
+    std::erase_if(links_, std::mem_fn(&FirmLink::has_skipped_gap));
   }
-  publish_first_index();
   // It precedes the check of the keys, so that they are at least as recent.
-  const MonotonicTime key_time = context_->progress.get_caught_up_time();
+  const MonotonicTime key_time = context_->is_state_confirmed.load()
+                                     ? context_->progress.get_caught_up_time()
+                                     : MonotonicTime{};
   work_count += update_links();
   Progress& progress = context_->progress;
   const bool has_durable_readers = std::ranges::any_of(links_, &FirmLink::is_durable);
   if (has_durable_readers != progress.has_durable_readers())
     progress.set_durable_readers(has_durable_readers);
   const protocol::OutputHeartbeat heartbeat{
-      progress.get_state(now), progress.get_durable_index().value_or(protocol::LogIndex{})};
+      context_->get_state(now), progress.get_durable_index().value_or(protocol::LogIndex{})};
   for (FirmLink& link : links_) work_count += link.run_pass(now, key_time, heartbeat, read_buffer_);
   return work_count;
-}
-
-void OutputService::publish_first_index() {
-  const std::uint64_t index = history_.get_first_index();
-  if (context_->first_output_index.load() != index) context_->first_output_index.store(index);
-}
-
-void OutputService::insert_fetched_segments() {
-  while (const std::optional<OutputSegment> segment = context_->fetched_segments.pop_value()) {
-    history_.insert_segment(*segment);
-    close_links_with_gaps();
-  }
-}
-
-// A stream cannot rewind. Its reader redials and reopens it at the next undelivered message.
-void OutputService::close_links_with_gaps() {
-  std::erase_if(links_, std::mem_fn(&FirmLink::has_skipped_gap));
 }
 
 // It follows the commands, so a revoked key reads no output of entries after its revocation.
@@ -112,8 +97,11 @@ std::size_t OutputService::update_links() {
   std::erase_if(links_, std::mem_fn(&FirmLink::has_ended));
   std::unique_ptr<link::Link> link = listener_.take_link();
   if (!link) return 0;
-  if (link->get_peer().role == link::Role::kEngine) {
-    on_peer_link_(std::move(link));
+  // During the replay after a start, a subscriber's key may be valid that later entries make void.
+  if (const link::Role role = link->get_peer().role; role != link::Role::kFirm) {
+    if (role == link::Role::kEngine || context_->progress.get_caught_up_time() != MonotonicTime{}) {
+      on_peer_link_(std::move(link));
+    }
   } else if (has_history_) {
     poller_.add_link(*link);
     ring::RefusalCounters& refusals = context_->get_refusal_counters(link->get_peer());
@@ -127,16 +115,13 @@ void OutputService::handle_command(const OutputBatch& batch) {
       batch.records, [this](const auto& item) { history_.append_record(item.firm, item.record); });
 }
 
-void OutputService::handle_command(const SegmentEnd& end) { history_.finish_segment(end.index); }
+void OutputService::handle_command(const SegmentEnd& end) {
+  history_.finish_segment(end.index, end.ends_chain);
+}
 
 void OutputService::handle_command(const OutputRestart& restart) {
   links_.clear();
-  // They precede the restart, which may delete their files.
-  insert_fetched_segments();
-  history_.restart_history(restart.index, restart.valid_index, restart.message_counts);
-  history_.set_days(restart.days);
-  publish_first_index();
-  ++context_->output_restart_count;
+  history_.restart_history(restart);
   has_history_ = true;
 }
 

@@ -25,27 +25,21 @@ struct OutputBatch {
 // A snapshot follows the entry `index`.
 struct SegmentEnd {
   std::uint64_t index = 0;
-};
-
-// The arguments of OutputHistory::restart_history().
-struct OutputRestart {
-  std::uint64_t index = 0;
-  std::uint64_t valid_index = 0;
-  std::vector<std::uint64_t> message_counts;
-  DayHistory days;
+  // It is EngineLedger::import_index.
+  bool ends_chain = false;
 };
 
 // A DayHistory follows the last output of a day, and precedes a SegmentEnd.
 using OutputCommand = std::variant<OutputBatch, SegmentEnd, OutputRestart, DayHistory>;
 
 // The thread that stores the state machine's output and serves it to firms. It owns the engine's
-// listener, and passes on the links of peer engines.
+// listener, and passes on the links of peer engines and subscribers.
 class OutputService {
  public:
   using PeerLinkHandler = std::function<void(std::unique_ptr<link::Link>)>;
 
-  // `context` must outlive the service.
-  OutputService(Context& context, PeerLinkHandler on_peer_link);
+  // The references must outlive the service.
+  OutputService(Context& context, const StoredOutput& stored, PeerLinkHandler on_peer_link);
 
   // The first command is an OutputRestart. The caller waits for has_room() between batches.
   void push_command(OutputCommand command);
@@ -54,9 +48,6 @@ class OutputService {
 
  private:
   std::size_t run_pass(MonotonicTime now);
-  void publish_first_index();
-  void insert_fetched_segments();
-  void close_links_with_gaps();
   std::size_t update_links();
   void handle_command(const OutputBatch& batch);
   void handle_command(const SegmentEnd& end);
@@ -73,7 +64,7 @@ class OutputService {
   std::vector<FirmLink> links_;
   bool has_history_ = false;
   std::uint64_t registry_version_ = 0;
-  std::uint64_t repaired_block_count_ = 0;
+  std::uint64_t fetched_segment_count_ = 0;
   ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
   PollingThread thread_;
 };

@@ -65,10 +65,8 @@ std::pair<SnapshotHeader, SnapshotExtension> read_headers(ByteSpan& snapshot) {
 
 }  // namespace
 
-SnapshotSummary read_snapshot_summary(ByteSpan snapshot) {
-  const auto [header, extension] = read_headers(snapshot);
-  return {header.index, header.output_checksum, extension.state_version,
-          decode_numbers(header.message_counts)};
+std::uint32_t read_state_version(ByteSpan snapshot) {
+  return read_headers(snapshot).second.state_version;
 }
 
 bool is_day_close(const Entry& entry) {
@@ -85,6 +83,10 @@ void ReplicatedState::apply_entry(const Entry& entry) {
   index_ = entry.index;
   timestamp_ns_ = entry.timestamp_ns;
   if (entry.kind == EntryKind::kAdministration) return apply_command(entry);
+  if (!entry.engine_record.empty()) [[unlikely]] {
+    registry_.apply_entry({kCommandSession, 0, EntryType::kTick, entry.engine_record},
+                          LogIndex{index_});
+  }
   state_machine_->apply_entry(entry, *this);
 }
 
@@ -98,6 +100,7 @@ void ReplicatedState::apply_command(const Entry& entry) {
   if (!is_day_close(entry)) return;
   flush_output();
   days_.close_day(index_, message_counts_);
+  context_->previous_day_first_index.store(days_.get_previous_day_first_index());
   output_->push_command(days_);
 }
 
@@ -127,7 +130,10 @@ void ReplicatedState::save_snapshot(ByteVector& snapshot) const {
   state_machine_->save_state(snapshot);
 }
 
-void ReplicatedState::restore_snapshot(ByteSpan snapshot, std::uint64_t valid_output_index) {
+void ReplicatedState::restore_snapshot(ByteSpan snapshot, std::uint64_t restore_number,
+                                       const ObjectDigest& output) {
+  if (snapshot.empty())
+    return output_->push_command(OutputRestart{.restore_number = restore_number});
   const auto [header, extension] = read_headers(snapshot);
   std::optional<Registry> registry = Registry::decode_registry(header.registry);
   if (!registry) throw std::runtime_error(kUnknownFormatError);
@@ -142,7 +148,8 @@ void ReplicatedState::restore_snapshot(ByteSpan snapshot, std::uint64_t valid_ou
            decode_numbers(extension.previous_close_counts)};
   registry_ = std::move(*registry);
   context_->publish_registry(registry_);
-  output_->push_command(OutputRestart{index_, valid_output_index, message_counts_, days_});
+  context_->previous_day_first_index.store(days_.get_previous_day_first_index());
+  output_->push_command(OutputRestart{index_, restore_number, output, message_counts_, days_});
 }
 
 void ReplicatedState::restore_machine(std::uint32_t version, ByteSpan state) {

@@ -8,16 +8,8 @@
 
 namespace slotlog::engine {
 
-struct SnapshotSummary {
-  std::uint64_t index = 0;
-  std::uint64_t output_checksum = 0;
-  std::uint32_t state_version = 0;
-  // Indexed by firm.
-  std::vector<std::uint64_t> message_counts;
-};
-
 // Throws std::runtime_error for an unknown format.
-[[nodiscard]] SnapshotSummary read_snapshot_summary(ByteSpan snapshot);
+[[nodiscard]] std::uint32_t read_state_version(ByteSpan snapshot);
 
 [[nodiscard]] bool is_day_close(const Entry& entry);
 
@@ -36,13 +28,18 @@ class ReplicatedState final : private OutputWriter {
 
   // Replaces the contents of `snapshot`.
   void save_snapshot(ByteVector& snapshot) const;
-  // Stored output above `valid_output_index` is deleted.
-  void restore_snapshot(ByteSpan snapshot, std::uint64_t valid_output_index);
+  // `snapshot` is empty for the initial state. The other arguments are those of its Restore.
+  void restore_snapshot(ByteSpan snapshot, std::uint64_t restore_number,
+                        const ObjectDigest& output);
 
   [[nodiscard]] std::uint64_t get_index() const { return index_; }
   // Of the latest entry that this process applied; 0 after a restore.
   [[nodiscard]] std::uint64_t get_timestamp_ns() const { return timestamp_ns_; }
   [[nodiscard]] const StateMachine& get_state_machine() const { return *state_machine_; }
+  // As of get_index().
+  [[nodiscard]] const protocol::EngineLedger& get_ledger() const {
+    return registry_.get_engine_ledger();
+  }
   // One for each of the last few seconds of log time that have entries, and one for get_index().
   [[nodiscard]] std::vector<protocol::OutputMark> list_marks() const;
 

@@ -3,55 +3,36 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
-#include "protocol/codec.h"
+#include "base/whole_file.h"
+#include "config/layout.h"
+#include "engine/snapshot_schedule.h"
 
 namespace slotlog::engine {
 namespace {
 
 using namespace protocol;
 
-// Decisions are made at this interval, which also bounds the signature checks that a peer causes.
 constexpr Duration kTickInterval = std::chrono::milliseconds(10);
 constexpr Duration kDiskRetryDelay = std::chrono::seconds(1);
-constexpr Duration kKeyCheckInterval = std::chrono::milliseconds(100);
-constexpr Duration kScrubInterval = std::chrono::seconds(10);
+constexpr Duration kSubmissionTimeout = std::chrono::milliseconds(200);
+// How long both peers may lack the certified state that a diverged engine needs.
+constexpr Duration kAbsentStateTimeout = std::chrono::seconds(5);
+// After a restore, the feed has this long to resume before a growing lag counts.
+constexpr Duration kResumeTimeout = std::chrono::seconds(1);
 constexpr std::size_t kFirstBufferBytes = 16 * kMebibyte;
-constexpr std::size_t kMaxCandidateCount = 3;
-// Replay is preferred up to this lag, because a snapshot leaves a gap in the stored output.
 constexpr std::uint64_t kMaxReplayedIntervals = 4;
 
-std::vector<SnapshotPeer> create_peers(const Context& context, link::Poller& poller) {
-  std::vector<SnapshotPeer> peers;
-  for (const ReplicaId peer : kReplicaIds) {
-    if (peer != context.replica) peers.emplace_back(context, peer, poller);
-  }
-  return peers;
-}
-
-SnapshotVote make_vote(const Context& context, const SnapshotDescriptor& snapshot) {
-  return {snapshot, context.get_credentials().secret_key.sign_message(
-                        make_snapshot_statement(context.config.get_cluster_id(), snapshot))};
-}
-
-// Snapshots of different state versions always differ, so only their output is compared.
-bool differs_only_in_version(const SnapshotSummary& own, const SnapshotSummary& accepted) {
-  return own.state_version != accepted.state_version && own.index == accepted.index &&
-         own.output_checksum == accepted.output_checksum;
-}
-
-bool may_start_download(const SnapshotPeer& peer, const SnapshotPeer& other_peer,
-                        MonotonicTime now) {
-  return peer.may_download(now) && !peer.is_downloading() && !other_peer.is_downloading();
+EngineStore open_store(Context& context) {
+  return {context.directory, context.config, std::bind_front(&Context::report_event, &context)};
 }
 
 }  // namespace
 
 SnapshotManager::SnapshotManager(Context& context)
     : context_(&context),
-      store_(context),
-      peers_(create_peers(context, poller_)),
-      scrub_time_(MonotonicTime::clock::now() + kScrubInterval),
+      store_(open_store(context)),
       thread_("engine-snapshot", poller_, link::IdleMode::kSleep, kTickInterval,
               std::bind_front(&SnapshotManager::run_pass, this)) {}
 
@@ -60,283 +41,245 @@ EngineStatus SnapshotManager::get_status() const {
   return status_;
 }
 
-std::size_t SnapshotManager::run_pass(MonotonicTime now) try {
-  const std::size_t work_count = poll_links(now);
-  // An unreachable peer ends the `lagging` state, so `wait-healthy` must see its loss first.
-  const auto is_reachable = [now](const SnapshotPeer& peer) { return peer.is_reachable(now); };
-  if (std::ranges::count_if(peers_, is_reachable) < context_->progress.get_peer_count()) {
-    compare_with_peers(now);
-  }
-  maintain_output(now);
-  if (now < tick_time_) return work_count;
-  tick_time_ = now + kTickInterval;
-  run_tick(now);
-  return 1;
-} catch (const std::system_error& error) {
-  context_->report_event(fmt::format("cannot maintain snapshots: {}", error.what()));
-  tick_time_ = now + kDiskRetryDelay;
-  return 0;
+const EngineLedger& SnapshotManager::get_ledger() const {
+  static constexpr EngineLedger kEmptyLedger;
+  return ledger_link_.get_answer() ? ledger_link_.get_answer()->ledger : kEmptyLedger;
 }
 
-bool SnapshotManager::is_output_restored() const {
-  return restore_count_ != 0 && context_->output_restart_count.load() == restore_count_;
-}
-
-void SnapshotManager::maintain_output(MonotonicTime now) {
-  if (!is_output_restored()) return;
-  if (is_deleting_output_) store_.clear_divergence_index();
-  is_deleting_output_ = false;
-  if (!std::exchange(has_checked_votes_, true)) {
-    for (OutputVoteCollector& collector : vote_collectors_) collector.add_unsigned_segments();
+std::size_t SnapshotManager::run_pass(MonotonicTime now) {
+  std::size_t work_count = peers_.poll_links(now, read_buffer_);
+  ledger_link_.poll_link(now, read_buffer_);
+  const bool is_tick = now >= tick_time_;
+  if (is_tick) tick_time_ = now + kTickInterval;
+  try {
+    if (is_tick && now >= retry_time_) run_tick(now);
+    if (now >= retry_time_) work_count += mirror_.poll_mirror(get_ledger(), now);
+  } catch (const std::system_error& error) {
+    context_->report_event(fmt::format("cannot maintain snapshots: {}", error.what()));
+    retry_time_ = now + kDiskRetryDelay;
   }
-  for (const std::uint64_t first_index : output_fetcher_.poll_fetch(now)) {
-    for (OutputVoteCollector& collector : vote_collectors_)
-      collector.add_fetched_segment(first_index);
-  }
-  output_repairer_.poll_repair(now, get_finished_output_index());
-  // A peer that is wiped next needs its own votes if this engine becomes its only source.
-  context_->is_fetching_output.store(output_fetcher_.is_fetching(now) ||
-                                     vote_collectors_[0].has_pending_fetched_segment(now) ||
-                                     vote_collectors_[1].has_pending_fetched_segment(now));
-  if (now < tick_time_) return;
-  output_scrubber_.poll_scrub(now);
-  for (OutputVoteCollector& collector : vote_collectors_) collector.poll_votes(now);
-}
-
-std::size_t SnapshotManager::poll_links(MonotonicTime now) {
-  std::erase_if(servers_, [](const auto& server) { return server.second.is_closed(); });
-  if (std::optional<std::unique_ptr<link::Link>> link = new_links_.pop_value()) {
-    const std::uint32_t peer = (*link)->get_peer().id;
-    poller_.add_link(**link);
-    servers_.insert_or_assign(peer, SnapshotServer(std::move(*link), *context_, store_));
-  }
-  std::size_t work_count = 0;
-  const std::uint64_t verified_index = is_output_restored() ? correct_index_ : 0;
-  for (auto& [peer, server] : servers_) {
-    work_count += server.serve_requests(now, verified_index, read_buffer_);
-  }
-  for (SnapshotPeer& peer : peers_) work_count += peer.poll_peer(now, read_buffer_);
+  if (!is_tick) return work_count;
+  // These need no disk space.
+  peers_.maintain_links(now);
+  submit_next_record();
+  publish_status();
+  compare_with_peers();
   return work_count;
 }
 
 void SnapshotManager::run_tick(MonotonicTime now) {
-  if (restore_count_ == 0) restore_at_start_up();
-  sign_saved_state();
-  // It precedes the steps that write, so that the peers get the votes even if this disk is full.
-  publish_status(now);
-  if (have_all_offers(peers_, now)) peer_deadline_ = now + kPeerConnectTimeout;
-  update_legacy_boundaries(now);
-  accept_votes();
-  compare_with_peers(now);
-  follow_peer(peers_[0], peers_[1], now);
-  follow_peer(peers_[1], peers_[0], now);
-  fetch_missing_snapshots(peers_[0], peers_[1], now);
-  fetch_missing_snapshots(peers_[1], peers_[0], now);
-  if (should_restore(get_accepted_index(), now)) restore_newest();
-  store_.apply_retention();
-  scrub_snapshots(now);
-  check_keys(now);
+  if (context_->restore_number.load() == 0) restore_at_start_up();
+  if (context_->restore_number.load() == 0) return;
+  compare_with_certificates(now);
+  // It precedes the steps that write, because it frees disk space.
+  apply_retention();
+  store_saved_state(now);
+  request_snapshot(now);
+  if (ledger_link_.is_current()) importer_.poll_import(get_ledger());
+  mark_damaged_segments();
+  scrubber_.poll_scrub(now);
+  store_.save_manifest();
 }
 
-void SnapshotManager::check_keys(MonotonicTime now) {
-  if (now < key_check_time_) return;
-  key_check_time_ = now + kKeyCheckInterval;
-  std::erase_if(servers_, [this](const auto& server) {
-    return !context_->has_current_key(server.second.get_link());
-  });
-  for (SnapshotPeer& peer : peers_) peer.check_key();
-  // Its open links would hide that no firm or peer with the new cluster.toml can connect.
-  const link::Credentials& credentials = context_->get_credentials();
-  if (context_->find_public_key(credentials.identity) == credentials.secret_key.get_public_key()) {
-    return renew_certificates();
-  }
-  throw std::runtime_error(
-      fmt::format("an operator has replaced the key of {}: restart it with the new key",
-                  link::format_identity(credentials.identity)));
-}
-
+// A stored snapshot is preferred to a replay, which another program might do differently. Only the
+// ledger can show that an uncertified one may be wrong.
 void SnapshotManager::restore_at_start_up() {
-  context_->progress.set_last_legacy_index(store_.get_last_legacy_index());
-  offer_buffer({}, std::max<std::size_t>(kFirstBufferBytes, store_.get_newest().snapshot.size));
-  while (get_accepted_index() != 0) {
-    if (restore_newest()) return;
+  if (!std::filesystem::exists(config::get_retain_from_path(context_->config, context_->replica))) {
+    write_retain_from_index(1);
   }
-  ++restore_count_;
-  restores_.push_value({.valid_output_index = store_.get_divergence_index().value_or(
-                            store_.get_verified_output_index())});
-  is_deleting_output_ = true;
-}
-
-void SnapshotManager::sign_saved_state() {
-  if (!unsigned_state_) unsigned_state_ = saved_states_.pop_value();
-  if (unsigned_state_ && unsigned_state_->restore_count != restore_count_) unsigned_state_.reset();
-  if (!unsigned_state_ || unsigned_state_->index > context_->synced_output_index.load()) return;
-
-  SavedState state = *std::exchange(unsigned_state_, std::nullopt);
-  passed_index_ = state.index;
-  const SnapshotDescriptor snapshot{LogIndex{state.index}, state.bytes.size(),
-                                    crypto::compute_digest({state.bytes})};
-  const SnapshotSummary summary = read_snapshot_summary(state.bytes);
-  uncompared_snapshots_[snapshot.index] = {
-      snapshot, {summary.index, summary.output_checksum, summary.state_version, {}}};
-  compare_with_accepted(store_.get_newest().snapshot);
-  if (snapshot == store_.get_newest().snapshot) store_.clear_divergence_index();
-  candidates_.push_back({make_vote(*context_, snapshot), std::move(state.bytes)});
-  if (candidates_.size() > kMaxCandidateCount || state.index <= get_accepted_index()) {
-    drop_oldest_candidate();
-  }
-}
-
-// A digest covers a checksum of all output, so it also decides for the earlier snapshots.
-void SnapshotManager::compare_with_accepted(const SnapshotDescriptor& accepted) {
-  const auto own = uncompared_snapshots_.find(accepted.index);
-  if (own == uncompared_snapshots_.end()) return;
-  if (own->second.descriptor == accepted) {
-    correct_index_ = get_value(accepted.index);
-  } else if (!divergence_) {
-    divergence_ = {correct_index_, own->second.summary};
-  }
-  uncompared_snapshots_.erase(uncompared_snapshots_.begin(), std::next(own));
-}
-
-void SnapshotManager::accept_votes() {
-  for (auto candidate = candidates_.rbegin(); candidate != candidates_.rend(); ++candidate) {
-    if (const auto certificate = certify_vote(candidate->vote)) {
-      return accept_candidate(*certificate, *candidate);
+  const std::vector<StoredSnapshot>& snapshots = store_.get_manifest().snapshots;
+  if (!std::ranges::all_of(snapshots, &StoredSnapshot::is_certified)) {
+    if (!ledger_link_.get_answer()) return;
+    bool is_usable = true;
+    for (const EngineCertificate& certificate : get_ledger().certificates | std::views::reverse) {
+      const StoredSnapshot* own = store_.find_snapshot(get_value(certificate.digest.index));
+      if (own != nullptr && own->is_complete && own->digest == certificate.digest) {
+        store_.confirm_snapshot(certificate);
+      }
+      is_usable = get_value(certificate.digest.index) <= store_.get_manifest().certified_index;
     }
-  }
-}
-
-std::optional<SnapshotCertificate> SnapshotManager::certify_vote(
-    const SnapshotVote& own_vote) const {
-  for (const SnapshotPeer& peer : peers_) {
-    if (const std::optional<SnapshotSignature> signature = peer.find_vote(own_vote.snapshot)) {
-      return SnapshotCertificate{
-          own_vote.snapshot,
-          context_->config.generation,
-          {SnapshotSignature{context_->replica, own_vote.signature}, *signature}};
+    std::map<std::uint64_t, EngineDigest> digests;
+    for (const StoredSnapshot& snapshot : snapshots) {
+      if (snapshot.get_index() <= store_.get_certified_snapshot().get_index()) continue;
+      digests[snapshot.get_index()] = snapshot.digest;
+      is_usable &= !snapshot.is_certified() &&
+                   std::ranges::none_of(list_peers(context_->replica), [&](ReplicaId peer) {
+                     return is_disputed(snapshot.digest, peer);
+                   });
     }
-  }
-  return std::nullopt;
-}
-
-// A peer accepts only signatures of current keys, and this engine may become its only source.
-void SnapshotManager::renew_certificates() {
-  for (const SnapshotCertificate& stored : store_.list_certificates()) {
-    if (verify_certificate(*context_, stored)) continue;
-    const auto certificate = certify_vote(make_vote(*context_, stored.snapshot));
-    if (!certificate) continue;
-    if (const std::optional<ByteVector> bytes = store_.load_snapshot(stored.snapshot.index)) {
-      store_.store_snapshot(*certificate, *bytes);
-    }
-  }
-}
-
-// Three engines that all differ accept no snapshot, so follow_peer() never finds a divergence.
-void SnapshotManager::compare_with_peers(MonotonicTime now) {
-  const std::vector<OutputMark> marks = context_->progress.get_marks();
-  std::uint8_t peer_count = 0;
-  std::uint8_t differing_count = 0;
-  for (SnapshotPeer& peer : peers_) {
-    if (!peer.is_reachable(now)) continue;
-    ++peer_count;
-    const auto is_contradicted = [&](const Candidate& candidate) {
-      return peer.contradicts_snapshot(candidate.vote.snapshot);
-    };
-    if (peer.compare_marks(marks) || std::ranges::any_of(candidates_, is_contradicted)) {
-      ++differing_count;
-    }
-  }
-  context_->progress.set_peers(peer_count, differing_count);
-}
-
-// Obtains the peer's accepted snapshot: from a candidate if possible, else by a download.
-void SnapshotManager::follow_peer(SnapshotPeer& peer, const SnapshotPeer& other_peer,
-                                  MonotonicTime now) {
-  if (const std::optional<AcceptedSnapshot> download = peer.take_download(now)) {
-    const LogIndex fetched_index = download->certificate.snapshot.index;
-    if (get_value(fetched_index) <= get_accepted_index() &&
-        !store_.get_missing_snapshots().contains(fetched_index)) {
+    if (is_usable && !digests.empty() && restore_snapshot(snapshots.back())) {
+      own_digests_ = std::move(digests);
+      confirmed_index_ = store_.get_manifest().certified_index;
       return;
     }
-    compare_with_accepted(download->certificate.snapshot);
-    // A later start would take all output up to the stored snapshot for verified.
-    if (should_discard_output(*download, now)) {
-      store_.store_divergence_index(divergence_ ? divergence_->correct_index
-                                                : store_.get_verified_output_index());
-    }
-    store_snapshot(download->certificate, download->bytes);
-    ++fetched_count_;
   }
-  const std::optional<SnapshotCertificate> certificate = peer.get_certificate(other_peer);
-  const std::uint64_t index = certificate ? get_value(certificate->snapshot.index) : 0;
-  if (index <= get_accepted_index()) return;
+  while (store_.get_certified_snapshot().get_index() != 0) {
+    if (restore_snapshot(store_.get_certified_snapshot())) return;
+  }
+  offer_buffer({}, kFirstBufferBytes);
+  is_restoring_.store(true);
+  restores_.push_value({++context_->restore_number});
+}
 
-  const auto own = std::ranges::find(candidates_, LogIndex{index}, [](const Candidate& candidate) {
-    return candidate.vote.snapshot.index;
+bool SnapshotManager::is_disputed(const EngineDigest& digest, ReplicaId peer) const {
+  return std::ranges::any_of(get_ledger().engines[peer].digests, [&](const EngineDigest& logged) {
+    return logged.index == digest.index && logged != digest;
   });
-  if (own != candidates_.end() && own->vote.snapshot == certificate->snapshot) {
-    return accept_candidate(*certificate, *own);
+}
+
+void SnapshotManager::store_saved_state(MonotonicTime now) {
+  const std::uint64_t restore_number = context_->restore_number.load();
+  if (!saved_state_) saved_state_ = saved_states_.pop_value();
+  if (!finished_segment_) finished_segment_ = context_->finished_segments.pop_value();
+  if (saved_state_ && saved_state_->restore_number != restore_number) saved_state_.reset();
+  if (finished_segment_ && finished_segment_->restore_number != restore_number) {
+    std::filesystem::remove(finished_segment_->segment.path);
+    finished_segment_.reset();
   }
-  // This tick's Restore decides whether a later snapshot is still needed. If that one were stored
-  // anyway, a start would take the output that is replayed up to it for verified.
-  if (should_restore(get_accepted_index(), now)) return;
-  if ((index > passed_index_ && !should_restore(index, now)) ||
-      !may_start_download(peer, other_peer, now)) {
+  if (!saved_state_ || !finished_segment_ || divergence_) return;
+  if (is_submitting_digest_ && now < submission_deadline_) return;
+
+  ByteVector& bytes = saved_state_->bytes;
+  const EngineDigest digest{LogIndex{saved_state_->index}, compute_object_digest(bytes),
+                            finished_segment_->output};
+  store_.add_computed_segment(finished_segment_->segment);
+  store_.add_snapshot(digest, bytes);
+  store_.save_manifest();
+  passed_index_ = saved_state_->index;
+  own_digests_[passed_index_] = digest;
+  state_version_ = read_state_version(bytes);
+  submission_deadline_ = MonotonicTime::clock::now() + kSubmissionTimeout;
+  offer_buffer(std::move(bytes), digest.snapshot.size);
+  saved_state_.reset();
+  finished_segment_.reset();
+  compare_with_certificates(now);
+}
+
+// A digest covers all output so far, so a certificate also decides for the earlier snapshots.
+void SnapshotManager::compare_with_certificates(MonotonicTime now) {
+  for (const EngineCertificate& certificate : get_ledger().certificates | std::views::reverse) {
+    const std::uint64_t index = get_value(certificate.digest.index);
+    if (divergence_ || index <= confirmed_index_ || index > passed_index_) continue;
+    const auto own = own_digests_.find(index);
+    if (own == own_digests_.end() || own->second != certificate.digest) {
+      const bool is_known = own != own_digests_.end();
+      divergence_ = {index, is_known && own->second.output == certificate.digest.output,
+                     is_known && own->second.snapshot == certificate.digest.snapshot,
+                     now + kAbsentStateTimeout};
+      context_->is_state_confirmed.store(false);
+      return;
+    }
+    store_.confirm_snapshot(certificate);
+    confirmed_index_ = index;
+    own_digests_.erase(own_digests_.begin(), std::next(own));
+  }
+  if (!required_index_ && ledger_link_.is_current()) {
+    required_index_ = get_value(get_ledger().certificates[0].digest.index);
+  }
+  if (!divergence_ && required_index_ && confirmed_index_ >= *required_index_) {
+    context_->is_state_confirmed.store(true);
+  }
+}
+
+// The replica takes one record at a time.
+void SnapshotManager::submit_next_record() {
+  is_submitting_digest_ = false;
+  const std::optional<EngineDeclaration> declaration = context_->get_declaration();
+  if (!declaration || ledger_link_.submit_record(*declaration)) return;
+  const EngineLedger& ledger = get_ledger();
+  const std::optional<EngineImport>& imported = importer_.get_record();
+  // A migrated engine's chain of output is comparable only from the first import on.
+  const bool awaits_import = ledger.import_index == LogIndex{} && !importer_.is_complete();
+  if (!awaits_import && context_->is_state_confirmed.load()) {
+    for (const StoredSnapshot& snapshot : store_.get_manifest().snapshots) {
+      const auto own = own_digests_.find(snapshot.get_index());
+      is_submitting_digest_ = own != own_digests_.end() && own->second == snapshot.digest &&
+                              ledger_link_.submit_record(snapshot.digest);
+      if (is_submitting_digest_) return;
+    }
+  }
+  if (imported) ledger_link_.submit_record(*imported);
+}
+
+void SnapshotManager::request_snapshot(MonotonicTime now) {
+  if (is_restoring_.load()) {
+    if (context_->restore_number.load() > 1) restore_end_time_ = now;
     return;
   }
-  peer.start_download(*certificate, now);
-}
-
-// Of the output that no accepted snapshot of this engine has verified. If nothing shows that it is
-// wrong, it is discarded only when both peers can replace it.
-bool SnapshotManager::should_discard_output(const AcceptedSnapshot& download,
-                                            MonotonicTime now) const {
-  const std::uint64_t index = get_value(download.certificate.snapshot.index);
-  if (index <= get_accepted_index()) return false;
-  if (divergence_) {
-    return !differs_only_in_version(divergence_->own_snapshot,
-                                    read_snapshot_summary(download.bytes));
+  const EngineCertificate& newest = get_ledger().certificates[0];
+  const std::uint64_t newest_index = get_value(newest.digest.index);
+  const std::uint64_t applied_index = std::max(passed_index_, context_->applied_index.load());
+  const std::uint64_t min_index = divergence_ ? divergence_->index : applied_index + 1;
+  if (const StoredSnapshot stored = store_.get_certified_snapshot();
+      stored.get_index() >= min_index && restore_snapshot(stored)) {
+    return;
   }
-  return context_->progress.get_state(now) == EngineState::kDiverged ||
-         (index > passed_index_ &&
-          can_fetch_output(store_.get_verified_output_index(), index, now));
-}
-
-// Its digest covers a checksum of all output, so no stored output differs.
-void SnapshotManager::accept_candidate(const SnapshotCertificate& certificate,
-                                       const Candidate& candidate) {
-  compare_with_accepted(certificate.snapshot);
-  store_.clear_divergence_index();
-  store_snapshot(certificate, candidate.bytes);
-}
-
-// Those above the accepted index are left to follow_peer(), which compares them with the state.
-void SnapshotManager::fetch_missing_snapshots(SnapshotPeer& peer, const SnapshotPeer& other_peer,
-                                              MonotonicTime now) {
-  if (!may_start_download(peer, other_peer, now) || !peer.is_reachable(now)) return;
-  for (const auto& [index, stored] : store_.get_missing_snapshots()) {
-    if (get_value(index) > get_accepted_index()) return;
-    const auto certificate = stored ? stored : peer.combine_votes(index, other_peer);
-    if (certificate && peer.find_vote(certificate->snapshot)) {
-      return peer.start_download(*certificate, now);
-    }
+  const bool should_skip =
+      should_skip_entries(newest_index - std::min(newest_index, applied_index), now);
+  if (divergence_ || should_skip || context_->is_stalled.load()) {
+    mirror_.expect_snapshot(get_ledger(), min_index);
+  } else if (newest_index == confirmed_index_ && newest_index != 0) {
+    // This engine was so far ahead that it has deleted its own copy.
+    mirror_.expect_snapshot(get_ledger(), newest_index);
+  } else if (const auto& snapshots = store_.get_manifest().snapshots;
+             !snapshots.empty() && !snapshots.back().is_complete &&
+             snapshots.back().get_index() > store_.get_manifest().certified_index) {
+    store_.remove_snapshot(snapshots.back().get_index());
+  }
+  if (!divergence_) return;
+  if (!peers_.get_client().is_absent(newest.digest.snapshot.digest)) {
+    divergence_->deadline = now + kAbsentStateTimeout;
+  } else if (now >= divergence_->deadline) {
+    throw InputError(
+        fmt::format("this program's state or output at index {} contradicts the certified one, "
+                    "which no engine stores: restore the engine's files, or run the program that "
+                    "computed them",
+                    divergence_->index));
   }
 }
 
-void SnapshotManager::store_snapshot(const SnapshotCertificate& certificate, ByteSpan bytes) {
-  store_.store_snapshot(certificate, bytes);
-  while (!candidates_.empty() &&
-         candidates_.front().vote.snapshot.index <= certificate.snapshot.index) {
-    drop_oldest_candidate();
-  }
+// The entries that commit during a restore do not count, or a slow one would cause the next.
+bool SnapshotManager::should_skip_entries(std::uint64_t lag, MonotonicTime now) {
+  min_lag_ = now < restore_end_time_ + kResumeTimeout ? lag : std::min(min_lag_, lag);
+  return (lag - min_lag_) / get_snapshot_intervals(get_ledger()).entry_count >=
+         kMaxReplayedIntervals;
 }
 
-void SnapshotManager::drop_oldest_candidate() {
-  ByteVector& bytes = candidates_.front().bytes;
-  const std::size_t size = bytes.size();
-  offer_buffer(std::move(bytes), size);
-  candidates_.pop_front();
+// Returns false if the snapshot was damaged. It takes a copy, because that changes the manifest.
+bool SnapshotManager::restore_snapshot(StoredSnapshot snapshot) {
+  std::optional<ByteVector> bytes = store_.load_snapshot(snapshot.get_index());
+  if (!bytes) return false;
+  const std::uint32_t version = read_state_version(*bytes);
+  if (divergence_) report_divergence(version);
+  if (context_->restore_number.load() == 0) {
+    state_version_ = version;
+    offer_buffer({}, std::max(kFirstBufferBytes, bytes->size()));
+  }
+  passed_index_ = confirmed_index_ = snapshot.get_index();
+  own_digests_.clear();
+  divergence_.reset();
+  is_restoring_.store(true);
+  restores_.push_value({++context_->restore_number, std::move(*bytes), snapshot.digest.output});
+  return true;
+}
+
+void SnapshotManager::report_divergence(std::uint32_t certified_version) {
+  if (divergence_->has_equal_state) return;  // Only its chain started at another index.
+  if (divergence_->has_equal_output && certified_version != state_version_) {
+    return context_->report_event(
+        fmt::format("the accepted snapshot {} has state version {}, not {}", divergence_->index,
+                    certified_version, state_version_));
+  }
+  const std::string text = fmt::format(
+      "the state or output at index {} differs from the other two engines'", divergence_->index);
+  if (++divergence_count_ > 1) {
+    publish_status();
+    throw InputError(fmt::format(
+        "{}, although this engine took their state after its previous divergence: run the same "
+        "deterministic program on all three",
+        text));
+  }
+  context_->report_event(text);
 }
 
 // Page faults would otherwise be most of the time that saving the state takes.
@@ -346,142 +289,74 @@ void SnapshotManager::offer_buffer(ByteVector buffer, std::size_t snapshot_size)
   spare_buffers_.push_value(std::move(buffer));
 }
 
-// Whether an accepted snapshot at `index` should replace the state.
-bool SnapshotManager::should_restore(std::uint64_t index, MonotonicTime now) const {
-  if (divergence_) return index >= divergence_->own_snapshot.index;
-  const std::uint64_t applied_index = std::max(passed_index_, context_->applied_index.load());
-  if (index <= applied_index) return false;
-  if (context_->is_stalled.load()) return true;
-  // A firm needs two copies, so only a replay keeps the output that one of the peers lacks.
-  return (index - applied_index) / context_->options.snapshot_interval >= kMaxReplayedIntervals &&
-         (now >= peer_deadline_ || can_fetch_output(applied_index, index, now));
-}
-
-// Whether both peers have the same part of the output above `previous_index`, up to `last_index`.
-bool SnapshotManager::can_fetch_output(std::uint64_t previous_index, std::uint64_t last_index,
-                                       MonotonicTime now) const {
-  const std::optional<OutputOffer> first = peers_[0].get_output_offer(now);
-  const std::optional<OutputOffer> second = peers_[1].get_output_offer(now);
-  const LogIndex next_index{previous_index + 1};
-  return first && second &&
-         std::max(first->first_index, next_index) == std::max(second->first_index, next_index) &&
-         std::min(first->last_index, second->last_index) >= LogIndex{last_index};
-}
-
-// Returns false if the snapshot was damaged.
-bool SnapshotManager::restore_newest() {
-  const std::uint64_t index = get_accepted_index();
-  std::optional<ByteVector> bytes = store_.load_snapshot(LogIndex{index});
-  if (!bytes) return false;
-  if (divergence_ &&
-      !differs_only_in_version(divergence_->own_snapshot, read_snapshot_summary(*bytes))) {
-    store_.store_divergence_index(divergence_->correct_index);
+void SnapshotManager::mark_damaged_segments() {
+  while (const auto first_index = context_->damaged_segments.pop_value()) {
+    damaged_segments_.insert(*first_index);
   }
-  const std::uint64_t valid_output_index =
-      divergence_ ? report_divergence(*divergence_, read_snapshot_summary(*bytes))
-                  : std::max(index, store_.get_verified_output_index());
-  const std::optional<std::uint64_t> divergence_index = store_.get_divergence_index();
-  Restore restore{std::move(*bytes),
-                  std::min(valid_output_index, divergence_index.value_or(UINT64_MAX)),
-                  store_.is_past_legacy_entries(index)};
-  output_fetcher_.restart_fetch(index);
-  ++restore_count_;
-  restores_.push_value(std::move(restore));
-  is_deleting_output_ = divergence_index.has_value();
-  passed_index_ = restored_index_ = correct_index_ = index;
-  uncompared_snapshots_.clear();
-  divergence_.reset();
-  candidates_.clear();
-  return true;
-}
-
-// Returns the index up to which the output is valid.
-std::uint64_t SnapshotManager::report_divergence(const Divergence& divergence,
-                                                 const SnapshotSummary& accepted) {
-  const SnapshotSummary& own = divergence.own_snapshot;
-  if (differs_only_in_version(own, accepted)) {
-    context_->report_event(fmt::format("the accepted snapshot {} has state version {}, not {}",
-                                       own.index, accepted.state_version, own.state_version));
-    return own.index;
+  for (; !damaged_segments_.empty() && *damaged_segments_.begin() <= passed_index_;
+       damaged_segments_.erase(damaged_segments_.begin())) {
+    store_.set_segment_complete(*damaged_segments_.begin(), false);
   }
-  ++divergence_count_;
-  context_->report_event(fmt::format(
-      "the state or output at index {} differs from the other two engines'", own.index));
-  return divergence.correct_index;
 }
 
-// The store deletes a damaged snapshot, which a later tick fetches again.
-void SnapshotManager::scrub_snapshots(MonotonicTime now) {
-  if (now < scrub_time_) return;
-  scrub_time_ = now + kScrubInterval;
-  store_.scrub_snapshots();
+void SnapshotManager::apply_retention() {
+  if (const std::uint64_t limit = context_->options.output_retention_bytes;
+      limit != kRetainOutputByDay) {
+    store_.trim_output(limit, UINT64_MAX);
+  } else {
+    store_.trim_output(kEarlierDaysOutputBytes, context_->previous_day_first_index.load());
+  }
+  // A replica that is recovering understates its durable index.
+  std::optional<LogIndex> durable_index;
+  if (ledger_link_.is_current()) durable_index = ledger_link_.get_answer()->durable_index;
+  const std::uint64_t index = store_.trim_snapshots(durable_index);
+  store_.save_manifest();
+  if (durable_index && index != retain_from_index_) write_retain_from_index(index);
 }
 
-void SnapshotManager::update_legacy_boundaries(MonotonicTime now) {
-  PeerBoundaries boundaries{.is_complete = true};
-  for (const SnapshotPeer& peer : peers_) {
-    if (!peer.is_reachable(now)) boundaries.is_complete = false;
-    if (const auto index = peer.get_last_legacy_index()) {
-      boundaries.last_indexes.push_back(*index);
-    } else if (peer.is_reachable(now)) {
-      boundaries.snapshot_index = std::max(boundaries.snapshot_index, peer.get_certified_index());
+void SnapshotManager::write_retain_from_index(std::uint64_t index) {
+  const std::string text = fmt::format("{}\n", index);
+  replace_file_durably(config::get_retain_from_path(context_->config, context_->replica),
+                       std::as_bytes(std::span(text)));
+  retain_from_index_ = index;
+}
+
+// Three engines that all differ get no certificate, and so find no divergence from one.
+void SnapshotManager::compare_with_peers() {
+  std::uint8_t peer_count = 0;
+  std::uint8_t differing_count = 0;
+  for (const ObjectClient::Source& peer : peers_.get_client().get_sources()) {
+    if (!peers_.get_client().is_reachable(peer)) continue;
+    ++peer_count;
+    if (peers_.compare_marks(peer) || divergence_ ||
+        std::ranges::any_of(
+            own_digests_, [&](const auto& own) { return is_disputed(own.second, peer.engine); })) {
+      ++differing_count;
     }
   }
-  const std::vector<LogIndex>& indexes = boundaries.last_indexes;
-  if (!context_->progress.get_last_legacy_index() && indexes.size() == 2 &&
-      indexes[0] == indexes[1]) {
-    context_->progress.set_last_legacy_index(indexes[0]);
-  }
-  context_->progress.set_peer_boundaries(std::move(boundaries));
-  if (const auto index = context_->progress.get_last_legacy_index()) {
-    store_.store_last_legacy_index(*index);
-  }
+  context_->progress.set_peers(peer_count, differing_count);
 }
 
-void SnapshotManager::update_accepted_votes() {
-  const std::deque<SnapshotCertificate> certificates = store_.list_certificates();
-  if (std::ranges::equal(accepted_votes_, certificates, {}, &SnapshotVote::snapshot,
-                         &SnapshotCertificate::snapshot)) {
-    return;
+void SnapshotManager::publish_status() {
+  context_->has_complete_store.store(mirror_.is_complete() && importer_.is_complete() &&
+                                     damaged_segments_.empty());
+  context_->fetched_segment_count.store(mirror_.get_fetched_segment_count());
+  const Manifest& manifest = store_.get_manifest();
+  if (std::exchange(published_version_, store_.get_version()) != store_.get_version()) {
+    std::uint64_t snapshot_bytes = 0;
+    std::uint64_t output_bytes = 0;
+    for (const auto& snapshot : manifest.snapshots) snapshot_bytes += snapshot.digest.snapshot.size;
+    for (const auto& segment : manifest.segments) output_bytes += segment.name.output_size;
+    context_->stored_snapshot_bytes.store(snapshot_bytes);
+    context_->stored_output_bytes.store(output_bytes);
   }
-  accepted_votes_.clear();
-  for (const SnapshotCertificate& certificate : certificates) {
-    accepted_votes_.push_back(make_vote(*context_, certificate.snapshot));
-  }
-}
-
-std::uint64_t SnapshotManager::get_finished_output_index() const {
-  return std::max(restored_index_, context_->synced_output_index.load());
-}
-
-OutputOffer SnapshotManager::make_offer() const {
-  if (!is_output_restored()) return {};
-  return {LogIndex{context_->first_output_index.load()},
-          LogIndex{store_.get_divergence_index().value_or(get_finished_output_index())}};
-}
-
-void SnapshotManager::publish_status(MonotonicTime now) {
-  const SnapshotCertificate accepted = store_.get_newest();
-  update_accepted_votes();
-  ByteVector votes;
-  for (const SnapshotVote& vote : accepted_votes_) append_value(votes, vote);
-  for (const Candidate& candidate : candidates_) append_value(votes, candidate.vote);
-  ByteVector marks;
-  for (const OutputMark& mark : context_->progress.get_marks()) append_value(marks, mark);
-  ByteVector status;
-  encode_message<SnapshotResponse>(SnapshotStatus{accepted, votes, marks}, status);
-  for (auto& [peer, server] : servers_) server.publish_status(status, make_offer(), now);
-
+  const StoredSnapshot certified = store_.get_certified_snapshot();
   const std::lock_guard lock(status_mutex_);
-  status_ = {.accepted_snapshot_index = get_value(accepted.snapshot.index),
-             .accepted_snapshot_digest = accepted.snapshot.digest,
-             .fetched_snapshot_count = fetched_count_,
-             .damaged_snapshot_count = store_.get_damaged_count(),
+  status_ = {.accepted_snapshot_index = certified.get_index(),
+             .accepted_snapshot_digest = certified.digest.snapshot.digest,
+             .fetched_snapshot_count = mirror_.get_fetched_snapshot_count(),
+             .damaged_snapshot_count = store_.get_damaged_snapshot_count(),
              .divergence_count = divergence_count_};
-}
-
-std::uint64_t SnapshotManager::get_accepted_index() const {
-  return get_value(store_.get_newest().snapshot.index);
 }
 
 }  // namespace slotlog::engine

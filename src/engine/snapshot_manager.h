@@ -1,40 +1,36 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
-#include "engine/mailbox.h"
-#include "engine/output_fetcher.h"
-#include "engine/output_repairer.h"
-#include "engine/output_scrubber.h"
-#include "engine/output_vote_collector.h"
+#include "engine/ledger_link.h"
+#include "engine/output_importer.h"
+#include "engine/peer_links.h"
 #include "engine/polling_thread.h"
 #include "engine/replicated_state.h"
-#include "engine/snapshot_peer.h"
-#include "engine/snapshot_server.h"
+#include "engine/store_scrubber.h"
 
 namespace slotlog::engine {
 
 // The state after an entry, as the applying thread saved it.
 struct SavedState {
   std::uint64_t index = 0;
-  // How many Restores the applying thread had taken.
-  std::uint64_t restore_count = 0;
+  // Of the latest Restore before it.
+  std::uint64_t restore_number = 0;
   ByteVector bytes;
 };
 
 // Tells the applying thread where to continue.
 struct Restore {
+  // Counts from 1.
+  std::uint64_t number = 0;
   // Empty only in the first Restore, if there is no snapshot.
   ByteVector snapshot;
-  // Stored output above this index may be wrong.
-  std::uint64_t valid_output_index = 0;
-  // The last legacy index, even if it is unknown, is not above the snapshot.
-  bool is_past_legacy_entries = false;
+  // The EngineDigest::output of that snapshot.
+  ObjectDigest output;
 };
 
-// The thread that hashes and signs this engine's snapshots, stores those that a peer signed too,
-// fetches those that it lacks, and decides when the state is replaced by one.
+// The thread that owns the engine's store. It logs the digest of each snapshot, compares it with
+// the log's certificate, and decides when a certified snapshot replaces the state.
 class SnapshotManager {
  public:
   // `context` must outlive the snapshot manager.
@@ -42,6 +38,8 @@ class SnapshotManager {
 
   // For the applying thread, which waits for the first Restore and for has_room().
   [[nodiscard]] std::optional<Restore> take_restore() { return restores_.pop_value(); }
+  // The state is that of the latest Restore, and the feed continues after it.
+  void finish_restore() { is_restoring_.store(false); }
   [[nodiscard]] bool has_room() const { return saved_states_.get_size() == 0; }
   void push_state(SavedState state) { saved_states_.push_value(std::move(state)); }
   // Memory of an earlier snapshot, whose pages are already mapped.
@@ -53,110 +51,86 @@ class SnapshotManager {
   void rethrow_failure() const { thread_.rethrow_failure(); }
 
   // For the output service.
-  void add_peer_link(std::unique_ptr<link::Link> link) { new_links_.push_value(std::move(link)); }
+  void add_peer_link(std::unique_ptr<link::Link> link) { peers_.add_link(std::move(link)); }
+  [[nodiscard]] const StoredOutput& get_output() const { return store_.get_output(); }
 
  private:
-  // A snapshot of this engine that is not accepted yet.
-  struct Candidate {
-    protocol::SnapshotVote vote;
-    ByteVector bytes;
-  };
-
-  // What a comparison with an accepted snapshot needs of a Candidate.
-  struct OwnSnapshot {
-    protocol::SnapshotDescriptor descriptor;
-    // Without the message counts.
-    SnapshotSummary summary;
-  };
-
-  // `own_snapshot` differs from the accepted one, and the snapshot at `correct_index` did not.
+  // The certificate at `index` contradicts this engine's digest.
   struct Divergence {
-    std::uint64_t correct_index = 0;
-    SnapshotSummary own_snapshot;
+    std::uint64_t index = 0;
+    bool has_equal_output = false;
+    bool has_equal_state = false;
+    // While the certified state is obtainable, it advances.
+    MonotonicTime deadline{};
   };
 
   std::size_t run_pass(MonotonicTime now);
-  std::size_t poll_links(MonotonicTime now);
   void run_tick(MonotonicTime now);
+  [[nodiscard]] const protocol::EngineLedger& get_ledger() const;
   void restore_at_start_up();
-  void sign_saved_state();
-  void compare_with_accepted(const protocol::SnapshotDescriptor& accepted);
-  void accept_votes();
-  [[nodiscard]] std::optional<protocol::SnapshotCertificate> certify_vote(
-      const protocol::SnapshotVote& own_vote) const;
-  void renew_certificates();
-  void fetch_missing_snapshots(SnapshotPeer& peer, const SnapshotPeer& other_peer,
-                               MonotonicTime now);
-  void update_legacy_boundaries(MonotonicTime now);
-  void update_accepted_votes();
-  void compare_with_peers(MonotonicTime now);
-  void follow_peer(SnapshotPeer& peer, const SnapshotPeer& other_peer, MonotonicTime now);
-  void store_snapshot(const protocol::SnapshotCertificate& certificate, ByteSpan bytes);
-  void drop_oldest_candidate();
+  [[nodiscard]] bool is_disputed(const protocol::EngineDigest& digest,
+                                 protocol::ReplicaId peer) const;
+  void store_saved_state(MonotonicTime now);
+  void compare_with_certificates(MonotonicTime now);
+  void submit_next_record();
+  void request_snapshot(MonotonicTime now);
+  [[nodiscard]] bool should_skip_entries(std::uint64_t lag, MonotonicTime now);
+  bool restore_snapshot(StoredSnapshot snapshot);
+  void report_divergence(std::uint32_t certified_version);
   void offer_buffer(ByteVector buffer, std::size_t snapshot_size);
-  [[nodiscard]] bool should_restore(std::uint64_t index, MonotonicTime now) const;
-  [[nodiscard]] bool can_fetch_output(std::uint64_t previous_index, std::uint64_t last_index,
-                                      MonotonicTime now) const;
-  [[nodiscard]] bool should_discard_output(const AcceptedSnapshot& download,
-                                           MonotonicTime now) const;
-  // Whether the output service has applied the latest Restore to its files.
-  [[nodiscard]] bool is_output_restored() const;
-  void maintain_output(MonotonicTime now);
-  void accept_candidate(const protocol::SnapshotCertificate& certificate,
-                        const Candidate& candidate);
-  bool restore_newest();
-  std::uint64_t report_divergence(const Divergence& divergence, const SnapshotSummary& accepted);
-  void scrub_snapshots(MonotonicTime now);
-  void check_keys(MonotonicTime now);
-  [[nodiscard]] std::uint64_t get_finished_output_index() const;
-  [[nodiscard]] protocol::OutputOffer make_offer() const;
-  void publish_status(MonotonicTime now);
-  [[nodiscard]] std::uint64_t get_accepted_index() const;
+  void mark_damaged_segments();
+  void apply_retention();
+  void write_retain_from_index(std::uint64_t index);
+  void compare_with_peers();
+  void publish_status();
 
   Context* context_;
   Mailbox<SavedState> saved_states_;
   Mailbox<Restore> restores_;
   Mailbox<ByteVector> spare_buffers_;
-  Mailbox<std::unique_ptr<link::Link>> new_links_;
+  std::atomic<bool> is_restoring_ = false;
   mutable std::mutex status_mutex_;
   EngineStatus status_;
 
-  SnapshotStore store_;
+  EngineStore store_;
   link::Poller poller_;
-  std::vector<SnapshotPeer> peers_;
-  OutputFetcher output_fetcher_{*context_, peers_};
-  OutputScrubber output_scrubber_{*context_, output_fetcher_};
-  OutputRepairer output_repairer_{*context_, peers_};
-  std::array<OutputVoteCollector, 2> vote_collectors_{
-      {{*context_, peers_[0]}, {*context_, peers_[1]}}};
-  std::map<std::uint32_t, SnapshotServer> servers_;
-  // For the stored snapshots.
-  std::vector<protocol::SnapshotVote> accepted_votes_;
-  // It waits until the output before it is on disk.
-  std::optional<SavedState> unsigned_state_;
-  // Oldest first, and all above the accepted index.
-  std::deque<Candidate> candidates_;
-  // Also of the candidates that were dropped without a comparison.
-  std::map<protocol::LogIndex, OwnSnapshot> uncompared_snapshots_;
-  // The index of the latest Restore, or of a later own snapshot that equaled an accepted one.
-  std::uint64_t correct_index_ = 0;
-  // The index of the latest candidate or Restore. This engine produces no snapshot up to it again.
+  LedgerLink ledger_link_{*context_, poller_};
+  PeerLinks peers_{*context_, store_, poller_};
+  EngineMirror mirror_{store_, peers_.get_client()};
+  OutputImporter importer_{context_->replica, store_, mirror_};
+  StoreScrubber scrubber_{store_};
+
+  // They are stored together.
+  std::optional<SavedState> saved_state_;
+  std::optional<FinishedSegment> finished_segment_;
+  // Until then, the next one waits for the previous digest to be logged.
+  MonotonicTime submission_deadline_{};
+  bool is_submitting_digest_ = false;
+  // Those since the latest Restore that no certificate has confirmed, by index.
+  std::map<std::uint64_t, protocol::EngineDigest> own_digests_;
+  // Of this program, as its latest snapshot states it.
+  std::uint32_t state_version_ = 0;
+  // Of the latest own snapshot or Restore. This engine takes no snapshot up to it again.
   std::uint64_t passed_index_ = 0;
-  std::uint64_t restore_count_ = 0;
-  std::uint64_t restored_index_ = 0;
-  // The latest Restore deletes the output above the stored divergence index.
-  bool is_deleting_output_ = false;
-  // The vote collectors have the unsigned segments that were stored at the start.
-  bool has_checked_votes_ = false;
+  // Of the latest certificate that the state is known to agree with.
+  std::uint64_t confirmed_index_ = 0;
+  // Of the newest certificate in the first current ledger.
+  std::optional<std::uint64_t> required_index_;
   // Set until the next Restore.
   std::optional<Divergence> divergence_;
   std::uint64_t divergence_count_ = 0;
-  std::uint64_t fetched_count_ = 0;
-  // Until then, an unreachable peer may only be slow to connect.
-  MonotonicTime peer_deadline_ = MonotonicTime::clock::now() + kPeerConnectTimeout;
+  // The entries between the state and the newest certificate, at their lowest since the latest
+  // Restore ended. The first Restore sets neither.
+  std::uint64_t min_lag_ = 0;
+  MonotonicTime restore_end_time_ = MonotonicTime::min();
+  // The first indexes of damaged segments that are not stored yet.
+  std::set<std::uint64_t> damaged_segments_;
+  // As last written; 0 before that.
+  std::uint64_t retain_from_index_ = 0;
+  std::uint64_t published_version_ = 0;
   MonotonicTime tick_time_{};
-  MonotonicTime scrub_time_{};
-  MonotonicTime key_check_time_{};
+  // After a disk error.
+  MonotonicTime retry_time_{};
   ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
   PollingThread thread_;
 };

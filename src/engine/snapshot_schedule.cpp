@@ -1,6 +1,7 @@
 #include "engine/snapshot_schedule.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace slotlog::engine {
 namespace {
@@ -27,6 +28,7 @@ SnapshotIntervals get_snapshot_intervals(const EngineLedger& ledger) {
 
 void SnapshotSchedule::restart_schedule(std::uint64_t index, const EngineLedger& ledger) {
   byte_count_ = 0;
+  snapshot_index_ = index;
   update_intervals(index, ledger);
 }
 
@@ -37,9 +39,12 @@ bool SnapshotSchedule::requests_snapshot(const Entry& entry) {
                      command->action == AdminAction::kAcceptBuild);
 }
 
-void SnapshotSchedule::update_intervals(std::uint64_t index, const EngineLedger& ledger) {
-  intervals_ = get_snapshot_intervals(ledger);
-  next_multiple_ = index - index % intervals_.entry_count + intervals_.entry_count;
+bool SnapshotSchedule::update_intervals(std::uint64_t index, const EngineLedger& ledger) {
+  const SnapshotIntervals previous = std::exchange(intervals_, get_snapshot_intervals(ledger));
+  const std::uint64_t last_multiple = index - index % intervals_.entry_count;
+  next_multiple_ = last_multiple + intervals_.entry_count;
+  return intervals_.entry_count != previous.entry_count && last_multiple > snapshot_index_ &&
+         byte_count_ != 0;
 }
 
 }  // namespace slotlog::engine

@@ -29,10 +29,12 @@ class SnapshotSchedule {
            byte_count_ + count_bytes(entry) >= intervals_.byte_count ||
            (entry.kind == EntryKind::kAdministration && requests_snapshot(entry));
   }
-  // `entry` was applied, and no snapshot follows it. `ledger` includes it.
-  void add_entry(const Entry& entry, const protocol::EngineLedger& ledger) {
+  // `entry` was applied, and needs no snapshot. `ledger` includes it. Returns true if one follows
+  // anyway, because a multiple of the interval that it declares has passed since the latest one.
+  [[nodiscard]] bool add_entry(const Entry& entry, const protocol::EngineLedger& ledger) {
     if (!entry.engine_record.empty()) return update_intervals(entry.index, ledger);
     byte_count_ += count_bytes(entry);
+    return false;
   }
 
  private:
@@ -43,9 +45,10 @@ class SnapshotSchedule {
     return kEntryOverheadBytes + entry.payload.size() + entry.signed_command.size();
   }
   static bool requests_snapshot(const Entry& entry);
-  void update_intervals(std::uint64_t index, const protocol::EngineLedger& ledger);
+  bool update_intervals(std::uint64_t index, const protocol::EngineLedger& ledger);
 
   SnapshotIntervals intervals_;
+  std::uint64_t snapshot_index_ = 0;
   std::uint64_t next_multiple_ = intervals_.entry_count;
   // Of the entries since the latest snapshot, without the engines' records.
   std::uint64_t byte_count_ = 0;

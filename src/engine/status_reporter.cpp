@@ -19,15 +19,11 @@ void StatusReporter::report_progress(MonotonicTime now) {
   report_time_ = now + kReportInterval;
   Progress& progress = context_->progress;
   progress.set_marks(state_->list_marks());
-  EngineState state = progress.get_state(now);
-  // The snapshot thread raises it after it sets the two flags, and lowers it before it clears them.
-  std::uint8_t peer_count = progress.get_peer_count();
+  EngineState state = context_->get_state(now);
   // An operator must not replace another host before this engine has the stored output.
-  if (state == EngineState::kRunning &&
-      (context_->is_fetching_output.load() || context_->is_repairing_output.load())) {
+  if (state == EngineState::kRunning && !context_->has_complete_store.load()) {
     state = EngineState::kLagging;
   }
-  peer_count = std::min(peer_count, progress.get_peer_count());
   if (std::exchange(reported_state_, state) != state) {
     context_->report_event(fmt::format("the engine's state is {} at index {}",
                                        get_engine_state_name(state), state_->get_index()));
@@ -36,7 +32,7 @@ void StatusReporter::report_progress(MonotonicTime now) {
     feed_->send_request(LegacyBoundary{*index});
   send_refusals();
   if (progress.has_durable_readers()) feed_->send_request(SyncDemand{});
-  send_report(state, peer_count, {});
+  send_report(state, progress.get_peer_count(), {});
   feed_->send_request(ProgressQuery{static_cast<std::uint64_t>(now.time_since_epoch().count())});
 }
 
@@ -77,6 +73,8 @@ void StatusReporter::send_report(EngineState state, std::uint8_t peer_count,
                                    .state_version = state_->get_state_machine().get_state_version(),
                                    .peer_count = peer_count,
                                    .divergence_count = status.divergence_count,
+                                   .snapshot_bytes = context_->stored_snapshot_bytes.load(),
+                                   .output_bytes = context_->stored_output_bytes.load(),
                                    .error = std::as_bytes(std::span(error))});
 }
 

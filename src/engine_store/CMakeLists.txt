@@ -1,1 +1,1 @@
-slotlog_add_library(engine_store slotlog_config slotlog_storage)
+slotlog_add_library(engine_store slotlog_client slotlog_fetch slotlog_storage)

@@ -32,18 +32,13 @@ void rename_existing_file(const fs::path& source, const fs::path& target) {
 EngineStore::EngineStore(fs::path directory, const config::ClusterConfig& config,
                          ReportEvent report_event)
     : directory_(std::move(directory)), report_event_(std::move(report_event)) {
-  const fs::path manifest_path = get_manifest_path(directory_);
-  const std::optional<Manifest> manifest = read_manifest(directory_);
-  manifest_ = manifest.value_or(Manifest{config.get_cluster_id()});
-  storage::check_cluster(manifest_.cluster, config.get_cluster_id(), manifest_path.string());
-  if (!manifest && fs::exists(manifest_path)) {
-    report_event_(fmt::format("{} is damaged; the files that are certified are listed again",
-                              manifest_path.string()));
-  }
-  for (const FileKind kind : {FileKind::kSnapshot, FileKind::kOutput}) {
-    create_directories_durably(get_file_path(directory_, kind, 0).parent_path());
-  }
+  manifest_ = read_manifest(directory_).value_or(Manifest{config.get_cluster_id()});
+  storage::check_cluster(manifest_.cluster, config.get_cluster_id(),
+                         storage::get_manifest_path(directory_).string());
+  // An output directory without the marker would count as that of release 0.2.0.
+  create_directories_durably(get_file_path(directory_, FileKind::kSnapshot, 0).parent_path());
   write_format_marker(directory_);
+  create_directories_durably(get_file_path(directory_, FileKind::kOutput, 0).parent_path());
   load_indexes();
   discard_void_data(config);
   save_manifest();
@@ -104,6 +99,13 @@ void EngineStore::discard_void_data(const config::ClusterConfig& config) {
 void EngineStore::save_manifest() {
   if (saved_version_ == version_) return;
   write_manifest(directory_, manifest_);
+  for (; !staged_indexes_.empty(); staged_indexes_.pop_back()) {
+    const SegmentName& name = staged_indexes_.back()->name;
+    const StoredSegment* listed = find_segment(name.first_index);
+    if (listed == nullptr || listed->name != name) continue;
+    install_staged_files(name.first_index);
+    output_.add_index(staged_indexes_.back());
+  }
   saved_version_ = version_;
   for (const auto& [kind, index] : std::exchange(obsolete_files_, {})) {
     const bool is_listed = kind == FileKind::kSnapshot ? find_snapshot(index) != nullptr
@@ -114,7 +116,7 @@ void EngineStore::save_manifest() {
 
 void EngineStore::mark_migrated(std::uint64_t certified_index) {
   manifest_.is_migrated = true;
-  manifest_.certified_index = certified_index;
+  manifest_.certified_index = std::max(manifest_.certified_index, certified_index);
   ++version_;
 }
 
@@ -217,7 +219,7 @@ std::optional<ByteVector> EngineStore::load_snapshot(std::uint64_t index) {
 }
 
 // The successor stays too, so the oldest snapshot advances however far `durable_index` lags.
-std::uint64_t EngineStore::trim_snapshots(LogIndex durable_index) {
+std::uint64_t EngineStore::trim_snapshots(std::optional<LogIndex> durable_index) {
   std::vector<std::uint64_t> certified;
   std::vector<std::uint64_t> uncertified;
   std::size_t durable_count = 0;
@@ -234,6 +236,7 @@ std::uint64_t EngineStore::trim_snapshots(LogIndex durable_index) {
       remove_snapshot(uncertified[number]);
     }
   }
+  if (!durable_index) return 1;
   for (std::size_t number = 0; number + kKeptCertifiedCount < certified.size(); ++number) {
     if (number + 1 != durable_count && number != durable_count) remove_snapshot(certified[number]);
   }
@@ -320,12 +323,15 @@ void EngineStore::add_segments(std::span<const WrittenSegment> segments) {
                    return !segment.index.tables.empty();
                  });
   for (const WrittenSegment& segment : written) stage_segment(segment);
-  for (const WrittenSegment& segment : written) list_segment({segment.index.name, true});
-  save_manifest();
-  for (const WrittenSegment& segment : written) {
-    install_staged_files(segment.index.name.first_index);
-    output_.add_index(std::make_shared<SegmentIndex>(segment.index));
+  for (const WrittenSegment& segment : segments) {
+    unlist_segments(segment.index.name.first_index, segment.index.name.last_index);
+    remove_segment_files(segment.index.name.first_index, segment.index.name.last_index);
   }
+  for (const WrittenSegment& segment : written) {
+    list_segment({segment.index.name, true});
+    staged_indexes_.push_back(std::make_shared<SegmentIndex>(segment.index));
+  }
+  save_manifest();
 }
 
 void EngineStore::add_computed_segment(const WrittenSegment& segment) {
@@ -358,7 +364,7 @@ void EngineStore::expect_segment(const SegmentName& name) {
 
 void EngineStore::add_index(const SegmentIndex& index) {
   expect_segment(index.name);
-  if (find_segment(index.name.first_index) == nullptr) return;
+  if (index.name.last_index <= manifest_.trimmed_index) return;
   replace_file_durably(get_file_path(directory_, FileKind::kIndex, index.name.first_index),
                        encode_segment_index(index));
   output_.add_index(std::make_shared<SegmentIndex>(index));

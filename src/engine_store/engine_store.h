@@ -49,15 +49,15 @@ class EngineStore {
   void remove_snapshot(std::uint64_t index);
   [[nodiscard]] std::uint64_t get_damaged_snapshot_count() const { return damaged_count_; }
   // Keeps the newest three uncertified snapshots, the newest two certified ones, the newest one
-  // whose certificate is at or below `durable_index`, and its successor. Returns the first index
-  // that the log must keep.
-  std::uint64_t trim_snapshots(protocol::LogIndex durable_index);
+  // whose certificate is at or below `durable_index`, and its successor. Without `durable_index`,
+  // it keeps all certified ones. Returns the first index that the log must keep.
+  std::uint64_t trim_snapshots(std::optional<protocol::LogIndex> durable_index);
 
   [[nodiscard]] const StoredSegment* find_segment(std::uint64_t first_index) const;
   // The listed segments with an entry from `first_index` to `last_index`.
   [[nodiscard]] std::span<const StoredSegment> find_segments(std::uint64_t first_index,
                                                              std::uint64_t last_index) const;
-  // Atomically replaces the segments that they overlap. It saves the manifest.
+  // Atomically replaces the segments that overlap any of them. It saves the manifest.
   void add_segments(std::span<const WrittenSegment> segments);
   // The same for a segment that this engine has computed. Below the certified index, it is only
   // listed if it has the certified digest.
@@ -93,6 +93,8 @@ class EngineStore {
   StoredOutput output_{directory_};
   // The names that the index files have which the manifest does not list, by first index.
   std::map<std::uint64_t, SegmentName> unlisted_segments_;
+  // Their files replace those with the same names once the manifest that lists them is durable.
+  std::vector<std::shared_ptr<const SegmentIndex>> staged_indexes_;
   // They are deleted after the manifest that no longer lists them is durable.
   std::vector<std::pair<FileKind, std::uint64_t>> obsolete_files_;
   std::uint64_t version_ = 1;

@@ -1,6 +1,6 @@
 #include "engine_store/file_format.h"
 
-#include "base/errors.h"
+#include "base/hex.h"
 #include "base/whole_file.h"
 #include "engine_store/indexed_files.h"
 #include "storage/format/envelope.h"
@@ -9,13 +9,14 @@ namespace slotlog::engine {
 namespace {
 
 using storage::EnvelopeType;
+using storage::ManifestSection;
 
 struct IndexFile {
   std::uint64_t first_index = 0;
   std::uint64_t last_index = 0;
   std::uint64_t output_size = 0;
   bool is_imported = false;
-  SegmentName previous;
+  ObjectDigest previous;
   ByteSpan tables;
 };
 
@@ -32,12 +33,12 @@ std::filesystem::path get_subdirectory(const std::filesystem::path& directory, F
   return directory / (kind == FileKind::kSnapshot ? "snapshots" : "output");
 }
 
+}  // namespace
+
 std::string_view get_extension(FileKind kind) {
-  constexpr std::array<std::string_view, 3> kExtensions{".snapshot", ".index", ".output"};
+  constexpr std::array<std::string_view, 4> kExtensions{".snapshot", ".index", ".output", ".list"};
   return kExtensions.at(static_cast<std::size_t>(kind));
 }
-
-}  // namespace
 
 ObjectDigest compute_object_digest(ByteSpan bytes) {
   return {bytes.size(), crypto::compute_digest({bytes})};
@@ -62,6 +63,39 @@ std::optional<SegmentIndex> decode_segment_index(ByteSpan bytes) {
       decode_list<Extent>(file->tables)};
 }
 
+// The length prefix distinguishes an empty list from none.
+ByteVector encode_segment_list(const SegmentList& list) {
+  ByteVector bytes;
+  protocol::append_value(bytes, ByteSpan(encode_list(list)));
+  return bytes;
+}
+
+SegmentList decode_segment_list(ByteSpan bytes) {
+  SegmentList list =
+      decode_list<SegmentName>(protocol::decode_value<ByteSpan>(bytes).value_or(ByteSpan()));
+  std::uint64_t previous_index = 0;
+  for (const SegmentName& name : list) {
+    if (name.first_index <= previous_index || name.last_index < name.first_index) return {};
+    previous_index = name.last_index;
+  }
+  return list;
+}
+
+std::filesystem::path get_list_path(const std::filesystem::path& directory,
+                                    const crypto::Digest& digest) {
+  return (get_subdirectory(directory, FileKind::kList) / encode_hex(digest)) +=
+         get_extension(FileKind::kList);
+}
+
+std::vector<std::filesystem::path> find_list_files(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(get_subdirectory(directory, FileKind::kList))) {
+    if (entry.path().extension() == get_extension(FileKind::kList)) paths.push_back(entry.path());
+  }
+  return paths;
+}
+
 std::filesystem::path get_file_path(const std::filesystem::path& directory, FileKind kind,
                                     std::uint64_t index) {
   return make_indexed_path(get_subdirectory(directory, kind), index, get_extension(kind));
@@ -77,9 +111,13 @@ std::vector<std::uint64_t> list_files(const std::filesystem::path& directory, Fi
 std::optional<ByteVector> read_object(const std::filesystem::path& path, std::uint64_t offset,
                                       const ObjectDigest& object) {
   const std::optional<File> file = File::open_existing(path, O_RDONLY);
-  if (!file) return std::nullopt;
+  return file ? read_object(*file, offset, object) : std::nullopt;
+}
+
+std::optional<ByteVector> read_object(const File& file, std::uint64_t offset,
+                                      const ObjectDigest& object) {
   ByteVector bytes(object.size);
-  const std::optional<ByteSpan> read_bytes = file->try_read_at(offset, bytes);
+  const std::optional<ByteSpan> read_bytes = file.try_read_at(offset, bytes);
   if (!read_bytes || compute_object_digest(*read_bytes) != object) return std::nullopt;
   return bytes;
 }
@@ -94,15 +132,11 @@ std::optional<SegmentIndex> read_segment_index(const std::filesystem::path& path
   return decode_segment_index(read_checksummed_file(path).value_or(ByteVector()));
 }
 
-std::filesystem::path get_manifest_path(const std::filesystem::path& directory) {
-  return directory / "contents";
-}
-
 std::optional<Manifest> read_manifest(const std::filesystem::path& directory) {
-  const ByteVector bytes =
-      read_checksummed_file(get_manifest_path(directory)).value_or(ByteVector());
-  const auto file = storage::decode_envelope<ManifestFile>(EnvelopeType::kEngineManifest, bytes);
-  if (!file) return std::nullopt;
+  const auto bytes = storage::read_manifest_section(directory, ManifestSection::kEngineFiles);
+  if (!bytes) return std::nullopt;
+  const auto file = protocol::decode_value<ManifestFile>(*bytes);
+  if (!file) storage::refuse_envelope_body(EnvelopeType::kManifest);
   return Manifest{file->cluster,
                   file->certified_index,
                   file->trimmed_index,
@@ -114,12 +148,11 @@ std::optional<Manifest> read_manifest(const std::filesystem::path& directory) {
 void write_manifest(const std::filesystem::path& directory, const Manifest& manifest) {
   const ByteVector snapshots = encode_list(manifest.snapshots);
   const ByteVector segments = encode_list(manifest.segments);
-  replace_file_durably(
-      get_manifest_path(directory),
-      storage::encode_envelope(
-          EnvelopeType::kEngineManifest,
-          ManifestFile{manifest.cluster, manifest.certified_index, manifest.trimmed_index,
-                       manifest.is_migrated, snapshots, segments}));
+  ByteVector bytes;
+  protocol::append_value(
+      bytes, ManifestFile{manifest.cluster, manifest.certified_index, manifest.trimmed_index,
+                          manifest.is_migrated, snapshots, segments});
+  storage::write_manifest_section(directory, ManifestSection::kEngineFiles, bytes);
 }
 
 void write_format_marker(const std::filesystem::path& directory) {

@@ -6,6 +6,7 @@
 
 #include "base/file_io.h"
 #include "protocol/engine_ledger.h"
+#include "storage/format/manifest.h"
 
 // The files of an engine's directory. A certificate names a snapshot and the newest SegmentIndex by
 // their SHA-256. That index names the previous one and a table for each firm, and a table names the
@@ -24,6 +25,8 @@ enum class FileKind : std::uint8_t {
   kIndex,
   // A segment's blocks, then its tables, then padding.
   kOutput,
+  // An encoded SegmentList. Its file is named after its digest.
+  kList,
 };
 
 // A block, or a table, which is a list of the Extents of one firm's blocks in order of sequence.
@@ -51,11 +54,14 @@ struct SegmentIndex {
   SegmentName name;
   // An imported segment is in no chain, and has its blocks in order of firm and sequence.
   bool is_imported = false;
-  // Empty at the start of the chain.
-  SegmentName previous;
+  // The previous segment's index. Empty at the start of the chain.
+  ObjectDigest previous;
   // In order of firm.
   std::vector<Extent> tables;
 };
+
+// Imported segments in ascending order, which do not overlap. An EngineImport names such lists.
+using SegmentList = std::vector<SegmentName>;
 
 struct StoredSnapshot {
   protocol::EngineDigest digest;
@@ -88,6 +94,7 @@ struct Manifest {
   std::vector<StoredSegment> segments;
 };
 
+[[nodiscard]] std::string_view get_extension(FileKind kind);
 [[nodiscard]] ObjectDigest compute_object_digest(ByteSpan bytes);
 
 template <class Value>
@@ -108,6 +115,9 @@ template <class Value>
 // It does not read `index.name.index`, which is the digest of the result.
 [[nodiscard]] ByteVector encode_segment_index(const SegmentIndex& index);
 [[nodiscard]] std::optional<SegmentIndex> decode_segment_index(ByteSpan bytes);
+[[nodiscard]] ByteVector encode_segment_list(const SegmentList& list);
+// Empty unless `bytes` is a valid list.
+[[nodiscard]] SegmentList decode_segment_list(ByteSpan bytes);
 
 // The functions below block. They return nothing for a missing or damaged file, and throw
 // std::system_error for any other failure. `directory` is an engine's directory.
@@ -115,9 +125,15 @@ template <class Value>
 // `index` is that of the snapshot, or the first of the segment.
 [[nodiscard]] std::filesystem::path get_file_path(const std::filesystem::path& directory,
                                                   FileKind kind, std::uint64_t index);
+[[nodiscard]] std::filesystem::path get_list_path(const std::filesystem::path& directory,
+                                                  const crypto::Digest& digest);
+[[nodiscard]] std::vector<std::filesystem::path> find_list_files(
+    const std::filesystem::path& directory);
 // In ascending order. It includes the files that the manifest does not list.
 [[nodiscard]] std::vector<std::uint64_t> list_files(const std::filesystem::path& directory,
                                                     FileKind kind);
+[[nodiscard]] std::optional<ByteVector> read_object(const File& file, std::uint64_t offset,
+                                                    const ObjectDigest& object);
 [[nodiscard]] std::optional<ByteVector> read_object(const std::filesystem::path& path,
                                                     std::uint64_t offset,
                                                     const ObjectDigest& object);
@@ -126,8 +142,7 @@ template <class Value>
 // The caller compares the result's name with the expected one.
 [[nodiscard]] std::optional<SegmentIndex> read_segment_index(const std::filesystem::path& path);
 
-[[nodiscard]] std::filesystem::path get_manifest_path(const std::filesystem::path& directory);
-// Throws InputError for a manifest of a later release.
+// A section of the directory's node manifest. They throw as the functions for that do.
 [[nodiscard]] std::optional<Manifest> read_manifest(const std::filesystem::path& directory);
 void write_manifest(const std::filesystem::path& directory, const Manifest& manifest);
 

@@ -40,7 +40,7 @@ Extent SegmentWriter::append_extent(Extent extent, ByteSpan bytes) {
 }
 
 WrittenSegment SegmentWriter::append_tables(std::uint64_t last_index, bool is_imported,
-                                            const SegmentName& previous) {
+                                            const ObjectDigest& previous) {
   SegmentIndex index{{first_index_, last_index}, is_imported, previous, {}};
   std::ranges::stable_sort(blocks_, {}, &Extent::firm);
   for (auto first = blocks_.begin(); first != blocks_.end();) {

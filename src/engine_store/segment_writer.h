@@ -30,7 +30,7 @@ class SegmentWriter {
   Extent append_block(std::uint32_t firm, const OutputBlock& block);
   // Ends the segment. It has no tables, and no file, if it has no blocks.
   [[nodiscard]] WrittenSegment append_tables(std::uint64_t last_index, bool is_imported,
-                                             const SegmentName& previous);
+                                             const ObjectDigest& previous);
   [[nodiscard]] bool is_buffer_full() const;
   // After append_tables() it also syncs the file.
   void write_buffer();

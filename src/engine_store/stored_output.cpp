@@ -16,16 +16,6 @@ std::optional<SegmentIndex> read_listed_index(const std::filesystem::path& direc
   return index;
 }
 
-bool is_output_intact(const std::filesystem::path& path, const SegmentIndex& index) {
-  SegmentScan scan(index);
-  while (const std::optional<SegmentScan::Part> part = scan.take_part()) {
-    const auto bytes = read_object(path, part->extent.offset, part->extent.object);
-    if (!bytes) return false;
-    if (part->is_table) scan.add_table(*bytes);
-  }
-  return true;
-}
-
 }  // namespace
 
 void StoredOutput::add_index(std::shared_ptr<const SegmentIndex> index) {
@@ -45,10 +35,10 @@ std::shared_ptr<const SegmentIndex> StoredOutput::find_index(std::uint64_t first
   return found == indexes_.end() ? nullptr : found->second;
 }
 
-std::shared_ptr<const SegmentIndex> StoredOutput::find_index(const ObjectDigest& digest) const {
+std::shared_ptr<const SegmentIndex> StoredOutput::find_index(const crypto::Digest& digest) const {
   const std::lock_guard lock(mutex_);
   const auto found = std::find_if(indexes_.rbegin(), indexes_.rend(), [&](const auto& entry) {
-    return entry.second->name.index == digest;
+    return entry.second->name.index.digest == digest;
   });
   return found == indexes_.rend() ? nullptr : found->second;
 }
@@ -88,8 +78,8 @@ std::optional<StoredOutput::BlockRead> StoredOutput::read_block(std::uint32_t fi
 MessageReader::MessageReader(const std::filesystem::path& directory) : output_(directory) {
   const std::optional<Manifest> manifest = read_manifest(directory);
   if (!manifest) {
-    throw InputError(
-        fmt::format("{} is missing or damaged", get_manifest_path(directory).string()));
+    throw InputError(fmt::format("{} is missing or lists no engine files",
+                                 storage::get_manifest_path(directory).string()));
   }
   for (const StoredSegment& segment : manifest->segments) {
     if (std::optional<SegmentIndex> index = read_listed_index(directory, segment.name)) {
@@ -129,9 +119,19 @@ void SegmentScan::add_table(ByteSpan bytes) {
   if (--awaited_table_count_ == 0) std::ranges::sort(blocks_, std::greater(), &Extent::offset);
 }
 
+bool is_output_intact(const std::filesystem::path& path, const SegmentIndex& index) {
+  SegmentScan scan(index);
+  while (const std::optional<SegmentScan::Part> part = scan.take_part()) {
+    const auto bytes = read_object(path, part->extent.offset, part->extent.object);
+    if (!bytes) return false;
+    if (part->is_table) scan.add_table(*bytes);
+  }
+  return true;
+}
+
 std::vector<std::filesystem::path> list_damaged_files(const std::filesystem::path& directory) {
   const std::optional<Manifest> manifest = read_manifest(directory);
-  if (!manifest) return {get_manifest_path(directory)};
+  if (!manifest) return {storage::get_manifest_path(directory)};
   std::vector<std::filesystem::path> paths;
   for (const StoredSnapshot& snapshot : manifest->snapshots) {
     if (read_snapshot(directory, snapshot.digest)) continue;

@@ -32,7 +32,7 @@ class StoredOutput {
   void add_index(std::shared_ptr<const SegmentIndex> index);
   void remove_index(std::uint64_t first_index);
   [[nodiscard]] std::shared_ptr<const SegmentIndex> find_index(std::uint64_t first_index) const;
-  [[nodiscard]] std::shared_ptr<const SegmentIndex> find_index(const ObjectDigest& digest) const;
+  [[nodiscard]] std::shared_ptr<const SegmentIndex> find_index(const crypto::Digest& digest) const;
 
   // The firm's first block that ends above `sequence`, among the segments that end below
   // `end_index`. It blocks, and throws std::system_error for a failure other than damage.
@@ -90,6 +90,9 @@ class SegmentScan {
   std::vector<Extent> blocks_;
   std::size_t awaited_table_count_;
 };
+
+// Reads all tables and blocks of `index` from the kOutput file at `path`.
+[[nodiscard]] bool is_output_intact(const std::filesystem::path& path, const SegmentIndex& index);
 
 // Reads everything that the manifest of `directory` lists, and returns the files that are missing
 // or damaged.

@@ -1,1 +1,1 @@
-slotlog_add_library(migrate slotlog_config slotlog_memnode slotlog_storage)
+slotlog_add_library(migrate slotlog_engine_store slotlog_memnode slotlog_storage)

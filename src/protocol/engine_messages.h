@@ -93,132 +93,11 @@ struct OutputHeartbeat {
 // A ring record is a list of these, each as a ByteSpan.
 using OutputResponse = std::variant<OutputChunk, OutputRefusal, OutputHeartbeat>;
 
-// What the engines agree on when they accept a snapshot.
-struct SnapshotDescriptor {
-  // The last entry that the snapshot includes. 0 means no snapshot.
-  LogIndex index{};
-  std::uint64_t size = 0;
-  crypto::Digest digest{};
-
-  bool operator==(const SnapshotDescriptor&) const = default;
-};
-
-// Signed over make_snapshot_statement().
-struct SnapshotSignature {
-  ReplicaId signer{};
-  crypto::Signature signature{};
-};
-
-struct SnapshotVote {
-  SnapshotDescriptor snapshot;
-  crypto::Signature signature{};
-};
-
-struct SnapshotCertificate {
-  SnapshotDescriptor snapshot;
-  std::uint64_t cluster_generation = 0;
-  std::array<SnapshotSignature, 2> signatures;
-};
-
 // The checksum of all output up to an entry. Engines compare these between snapshots.
 struct OutputMark {
   LogIndex index{};
   std::uint64_t checksum = 0;
 };
-
-// The sender's newest accepted snapshot, and a list of its SnapshotVotes for its stored
-// snapshots and later ones.
-struct SnapshotStatus {
-  SnapshotCertificate accepted;
-  ByteSpan votes;
-  // A list of its latest OutputMarks, oldest first.
-  ByteSpan marks;
-};
-
-struct SnapshotRead {
-  LogIndex index{};
-  std::uint64_t offset = 0;
-};
-
-// `bytes` is empty if the sender does not have the snapshot.
-struct SnapshotChunk {
-  LogIndex index{};
-  std::uint64_t offset = 0;
-  ByteSpan bytes;
-};
-
-// Asks for a block of the newest segment of stored output that starts at or below `max_index`.
-struct OutputBlockRead {
-  LogIndex max_index{};
-  std::uint64_t block_number = 0;
-  // Unless 0, it asks for the engine::OutputSlice from this index to `max_index`, in block order.
-  LogIndex slice_first_index{};
-
-  bool operator==(const OutputBlockRead&) const = default;
-};
-
-// `bytes` is an engine::CopiedBlock, or empty if the sender does not have the block.
-struct OutputBlockCopy {
-  OutputBlockRead request;
-  ByteSpan bytes;
-};
-
-// Asks for a firm's messages below `end_sequence`, which the entries in the index range produced.
-struct OutputRangeRead {
-  FirmId firm{};
-  std::uint64_t first_sequence = 0;
-  std::uint64_t end_sequence = 0;
-  LogIndex first_index{};
-  LogIndex last_index{};
-
-  bool operator==(const OutputRangeRead&) const = default;
-};
-
-// Those OutputRecords of `request` that the sender has.
-struct OutputRangeCopy {
-  OutputRangeRead request;
-  ByteSpan records;
-};
-
-// The range of entries whose output the sender has stored. Release 0.3.0 serves no output to its
-// peers, and does not send this.
-struct OutputOffer {
-  // Of its oldest output file that no gap follows, or the highest index without one.
-  LogIndex first_index{};
-  LogIndex last_index{};
-
-  bool operator==(const OutputOffer&) const = default;
-};
-
-// A segment of stored output.
-struct OutputDescriptor {
-  LogIndex first_index{};
-  LogIndex last_index{};
-  std::uint64_t block_count = 0;
-  std::uint64_t size = 0;
-  // Of the location and the digest of each block.
-  crypto::Digest digest{};
-
-  bool operator==(const OutputDescriptor&) const = default;
-};
-
-// Signed over make_segment_statement().
-struct OutputVote {
-  OutputDescriptor segment;
-  std::uint64_t cluster_generation = 0;
-  ReplicaId signer{};
-  crypto::Signature signature{};
-};
-
-// The answer is an OutputVote. It has only `first_index` if the sender does not sign that segment.
-struct OutputVoteRead {
-  LogIndex first_index{};
-};
-
-using SnapshotRequest =
-    std::variant<SnapshotRead, OutputBlockRead, OutputRangeRead, OutputVoteRead>;
-using SnapshotResponse = std::variant<SnapshotStatus, SnapshotChunk, LegacyBoundary,
-                                      OutputBlockCopy, OutputRangeCopy, OutputOffer, OutputVote>;
 
 // A list of an engine's latest OutputMarks, oldest first. It is also the link's heartbeat.
 struct PeerMarks {
@@ -231,10 +110,8 @@ struct PeerFetch {
 };
 
 // Between an engine and a peer or standby that has dialed it.
-using PeerMessage = std::variant<PeerMarks, PeerFetch>;
+using EnginePeerMessage = std::variant<PeerMarks, PeerFetch>;
 
 ByteVector make_output_statement(FirmId firm, ByteSpan channel_binding);
-ByteVector make_segment_statement(const ClusterId& cluster, const OutputDescriptor& segment);
-ByteVector make_snapshot_statement(const ClusterId& cluster, const SnapshotDescriptor& snapshot);
 
 }  // namespace slotlog::protocol

@@ -49,15 +49,6 @@ def list_snapshots(exchange: Exchange, engine_id: int) -> list[Path]:
     return sorted(exchange.get_directory(engine_id).glob("snapshots/*.snapshot"))[1:]
 
 
-def wait_until_output_signed(exchange: Exchange, engine_id: int) -> None:
-    """Requires an idle log and a snapshot interval of 2000."""
-    index = exchange.read_report(engine_id)["applied_index"]
-    exchange.wait_for_value("snapshot_index", index - index % 2000, engine_id)
-    wait_until(lambda: all(path.with_suffix(".votes").exists()
-                           for path in exchange.get_directory(engine_id).glob("output/*.index")),
-               f"engine {engine_id} has a signature of each output segment")
-
-
 @pytest.mark.smoke
 @pytest.mark.parametrize("transport, pair_path", [("shm", "signed"), ("network", "unsigned")])
 def test_leader_host_and_a_memory_node_killed(cluster: Cluster, exchange: Exchange,
@@ -265,8 +256,6 @@ def test_output_survives_the_loss_of_engine_files(cluster: Cluster,
     if damages_index_file:
         min((exchange.get_directory(0) / "output").glob("*.index")).write_bytes(b"damaged")
     for host_ids in host_groups:
-        if len(host_ids) == 2:
-            wait_until_output_signed(exchange, *(set(REPLICA_IDS) - set(host_ids)))
         exchange.stop_engines(*host_ids)
         for host_id in host_ids:
             shutil.rmtree(exchange.get_directory(host_id))
@@ -300,10 +289,8 @@ def test_recovery_that_keeps_the_trimmed_log_keeps_its_snapshots(cluster: Cluste
 
 
 @ONLY_SHM
-@pytest.mark.parametrize("copies_snapshot", [True, pytest.param(False, marks=pytest.mark.xfail(
-    reason="one signature does not prove a snapshot", raises=TimeoutError, strict=True))])
 def test_engines_with_new_keys_restore_the_snapshot_of_the_recovered_host(
-        cluster: Cluster, copies_snapshot: bool) -> None:
+        cluster: Cluster) -> None:
     exchange = Exchange(cluster, "--snapshot-interval", 100)
     start_exchange(exchange, **RETENTION)
 
@@ -322,42 +309,9 @@ def test_engines_with_new_keys_restore_the_snapshot_of_the_recovered_host(
     cluster.wait_for_full_view()
     for host_id in (0, 2):
         cluster.read_output("rotate-key", f"engine-{host_id}")
-        if copies_snapshot:
-            snapshot_directory = exchange.get_directory(host_id) / "snapshots"
-            snapshot_directory.mkdir(parents=True)
-            shutil.copy(max(exchange.get_directory(1).glob("snapshots/*.snapshot")),
-                        snapshot_directory)
     exchange.start_engines(*REPLICA_IDS)
     report = exchange.wait_for_equal_states(*REPLICA_IDS)
-    assert report["restored_index" if copies_snapshot else "fetched_snapshots"] > 0
-
-
-@ONLY_SHM
-def test_snapshot_with_one_valid_signature_is_refused_after_a_recovery(cluster: Cluster) -> None:
-    cluster.start(**RETENTION)
-    exchange = Exchange(cluster, "--snapshot-interval", 20)
-    exchange.start_engines(0, 2)
-    exchange.wait_for_equal_states(0, 2)
-    cluster.commit_orders(20)
-    exchange.wait_for_value("snapshot_index", 20, 0, 2)
-    exchange.stop_engines(0, 2)
-    shutil.rmtree(exchange.get_directory(2))
-    cluster.read_output("rotate-key", "engine-2")
-    cluster.stop_nodes(*sorted(cluster.nodes, reverse=True))
-    cluster.read_output("recover", "--confirm")
-    cluster.start_nodes(*NODES)
-    cluster.wait_for_full_view()
-    exchange = Exchange(cluster)
-    exchange.start_engines(0, 2)
-    exchange.wait_for_equal_states(0, 2)
-
-    def is_trimmed() -> bool:
-        cluster.commit_orders(50, payload_size=1000)
-        return bool(cluster.get_replica_status(1)["first_index"] > 1)
-
-    wait_until(is_trimmed, "replica 1 has trimmed index 1")
-    exchange.start_engines(1)
-    assert exchange.wait_for_equal_states(1, 0, 2)["restored_index"] == 0
+    assert report["fetched_snapshots"] > 0
 
 
 @ONLY_SHM
@@ -365,10 +319,9 @@ def test_running_engine_fetches_a_deleted_output_segment(exchange: Exchange) -> 
     start_exchange(exchange)
     with exchange.run_checked_trading():
         exchange.wait_for_snapshot(*REPLICA_IDS)
-    # An engine that has restored a snapshot does look for gaps below it.
-    _, engine_id = min((exchange.read_report(host)["restored_index"], host) for host in REPLICA_IDS)
+    engine_id = 0
     path = max(exchange.get_directory(engine_id).glob("output/*.index"))
-    for suffix in (".index-copy", ".index", ".output"):
+    for suffix in (".index", ".output"):
         path.with_suffix(suffix).unlink()
     wait_until(path.exists, f"engine {engine_id} has fetched the segment")
 
@@ -397,30 +350,22 @@ def test_every_host_is_replaced_while_the_same_firms_trade(cluster: Cluster,
 
 
 @ONLY_SHM
-def test_snapshot_that_a_replaced_key_signed_is_fetched(cluster: Cluster,
-                                                        exchange: Exchange) -> None:
-    cluster.start(**RETENTION)
-    exchange.start_engines(0, 1)
-    with exchange.run_checked_trading(engine_ids=(0, 1)):
+def test_two_wiped_engines_with_new_keys_fetch_all_output(cluster: Cluster,
+                                                          exchange: Exchange) -> None:
+    start_exchange(exchange, **RETENTION)
+    with exchange.run_checked_trading():
         wait_until_trimmed(cluster, 1, *REPLICA_IDS)
-        # An engine without a replica fetches a snapshot only if it is four intervals behind.
-        exchange.wait_for_value("snapshot_index", 4 * get_snapshot_interval(cluster), 0, 1)
-    exchange.start_engines(2)
     exchange.wait_for_equal_states(*REPLICA_IDS)
-    # If engine 2 had only part of the output, engine 1 would wait for its replica's log.
-    wait_until((exchange.get_directory(2) / "output" / f"{1:020}.index").exists,
-               "engine 2 has the output from index 1")
-
-    exchange.kill_engines(0, 1)
-    cluster.kill_nodes("replica-1")
-    shutil.rmtree(exchange.get_directory(1))
-    prepare_replacement(cluster, "replica-1")
-    # Replica 1 starts last: it can fetch the whole log, and engine 1 could replay that instead.
-    exchange.start_engines(0, 1)
-    exchange.wait_for_value("restored_index", 1, 1)
-    cluster.start_nodes("replica-1")
-    cluster.read_output("wait-healthy", "--timeout", 55)
-    assert exchange.wait_for_equal_states(1, 0, 2)["fetched_snapshots"] > 0
+    expected_output = exchange.read_output(0)
+    exchange.stop_engines(*REPLICA_IDS)
+    for engine_id in REPLICA_IDS:
+        cluster.read_output("rotate-key", f"engine-{engine_id}")
+    for engine_id in (0, 1):
+        shutil.rmtree(exchange.get_directory(engine_id))
+    exchange.start_engines(*REPLICA_IDS)
+    cluster.wait_until_healthy()
+    exchange.stop_engines(2)
+    assert exchange.read_output(0)[:len(expected_output)] == expected_output
 
 
 @ONLY_SHM

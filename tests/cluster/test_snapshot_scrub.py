@@ -11,10 +11,11 @@ def test_damage_of_older_snapshot_is_detected(cluster: Cluster) -> None:
     cluster.start()
     exchange = Exchange(cluster, "--snapshot-interval", 100)
     exchange.start_engines(*REPLICA_IDS)
+    cluster.wait_until_healthy()
     for index in (100, 200):
         cluster.commit_orders(100)
         exchange.wait_for_value("snapshot_index", index, *REPLICA_IDS)
-    path = exchange.get_directory(0) / "snapshots" / f"{100:020}.snapshot"
+    path = sorted(exchange.get_directory(0).glob("snapshots/*.snapshot"))[-2]
     exchange.stop_engines(2)
     contents = path.read_bytes()
     path.write_bytes(contents[:-1])

@@ -33,8 +33,7 @@ void check_channels(ByteSpan input) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   check_channels<ClientRequest, ClientResponse, PeerMessage, MemnodeRequest, MemnodeResponse,
                  SubscriberRequest, SubscriberResponse, OperatorRequest, OperatorResponse,
-                 OutputRequest, OutputResponse, SnapshotRequest, SnapshotResponse>(
-      fuzz::cast_to_bytes(data, size));
+                 OutputRequest, OutputResponse, EnginePeerMessage>(fuzz::cast_to_bytes(data, size));
   return 0;
 }
 

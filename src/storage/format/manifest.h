@@ -25,6 +25,8 @@ enum class ManifestSection : std::uint32_t {
   // See segment_links.h.
   kSegmentLinks = 6,
   kArchiveRecord = 7,
+  // See engine::Manifest.
+  kEngineFiles = 16,
 };
 
 std::filesystem::path get_manifest_path(const std::filesystem::path& directory);

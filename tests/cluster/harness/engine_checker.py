@@ -7,7 +7,8 @@ from typing import NamedTuple
 from harness.checker import Entry
 
 # In the order of slotlog::EntryKind.
-ENTRY_TYPES = ("order", "session_open", "session_close", "session_disconnect", "administration")
+ENTRY_TYPES = ("order", "session_open", "session_close", "session_disconnect", "administration",
+               "tick")
 STATE_SIZE = 8
 
 

@@ -1,33 +1,14 @@
-#include <fstream>
-
-#include "config/layout.h"
-#include "engine/output_files.h"
-#include "engine_store/indexed_files.h"
+#include "engine/output_history.h"
+#include "engine_store/engine_store.h"
 #include "unit/engine/engine_fixture.h"
 
 namespace slotlog::engine {
 namespace {
 
-using testing::ElementsAre;
-
 class DurabilityTest : public EngineTest {
  protected:
   // An engine's event thread may use a member.
   ~DurabilityTest() override { hosts_ = {}; }
-
-  std::vector<std::uint64_t> list_snapshots() const {
-    return list_file_indexes(get_engine_directory(0) / "snapshots", ".snapshot");
-  }
-
-  void damage_snapshot(std::uint64_t index, std::uint64_t offset) const {
-    flip_bit(make_indexed_path(get_engine_directory(0) / "snapshots", index, ".snapshot"), offset);
-  }
-
-  std::uint64_t read_retain_from_index() const {
-    std::uint64_t index = 0;
-    std::ifstream(config::get_retain_from_path(config_, {})) >> index;
-    return index;
-  }
 
   std::atomic<bool> has_write_failed_ = false;
 };
@@ -36,22 +17,22 @@ TEST_F(DurabilityTest, KeepsTheNewestSnapshotOfTheDurableLog) {
   hosts_[0].max_durable_index = 250;
   start_engines();
   commit_up_to(600);
-  EXPECT_THAT(list_snapshots(), ElementsAre(0, 200, 300, 500, 600));
+  run_until([&] { return list_snapshots(0) == std::vector<std::uint64_t>{200, 300, 500, 600}; });
   start_engine(0);
   commit_up_to(700);
-  EXPECT_THAT(list_snapshots(), ElementsAre(0, 200, 300, 600, 700));
-  EXPECT_EQ(read_retain_from_index(), 200U);
+  run_until([&] { return list_snapshots(0) == std::vector<std::uint64_t>{200, 300, 600, 700}; });
+  EXPECT_EQ(read_retain_from_index(0), 200U);
 
   hosts_[0].max_durable_index = 700;
-  run_until([&] { return read_retain_from_index() == 600; });
-  EXPECT_THAT(list_snapshots(), ElementsAre(0, 600, 700));
+  run_until([&] { return read_retain_from_index(0) == 600; });
+  run_until([&] { return list_snapshots(0) == std::vector<std::uint64_t>{600, 700}; });
 }
 
 TEST_F(DurabilityTest, RetainsTheWholeLogUntilASnapshotIsDurable) {
   hosts_[0].max_durable_index = 50;
   start_engines();
   commit_up_to(300);
-  EXPECT_EQ(read_retain_from_index(), 1U);
+  EXPECT_EQ(read_retain_from_index(0), 1U);
 }
 
 TEST_F(DurabilityTest, OutputSurvivesTheDamageOfEverySnapshot) {
@@ -61,8 +42,8 @@ TEST_F(DurabilityTest, OutputSurvivesTheDamageOfEverySnapshot) {
     host.engine.reset();
     host.first_index = 201;
   }
-  damage_snapshot(200, 200'000);
-  damage_snapshot(300, 12);
+  flip_bit(get_snapshot_path(0, 200), 200'000);
+  flip_bit(get_snapshot_path(0, 300), 12);
   start_engine(0);
   run_until([&] { return get_status(0).damaged_snapshot_count == 2; });
   start_engine(0);
@@ -79,37 +60,116 @@ TEST_F(DurabilityTest, FailedWriteOfOutputIsRetried) {
   start_engine(1);
   commit_up_to(50);
   read_to_end(reader_->open_stream({.firm = 1}));
-  const auto path = make_indexed_path(get_engine_directory(0) / "output", 1, ".output");
-  std::filesystem::create_directory(path);
+  const std::filesystem::path path = get_engine_directory(0) / "output";
+  std::filesystem::remove(path);
   last_index_ = 100;
   run_until([&] { return has_write_failed_.load(); });
-  std::filesystem::remove(path);
+  std::filesystem::create_directory(path);
   commit_up_to(250);
   start_engine(0);
   commit_up_to(270);
   read_to_end(reader_->open_stream({.firm = 0}));
 }
 
-TEST_F(DurabilityTest, ARemovedPendingDirectoryBlocksNoSnapshot) {
-  start_engine(0);
-  start_engine(1);
-  commit_up_to(150);
-  ASSERT_TRUE(std::filesystem::remove(get_engine_directory(0) / "output" / "pending"));
-  commit_up_to(250);
-}
-
 TEST_F(DurabilityTest, ARestoreClearsTheBacklogOfAbandonedWrites) {
   Context context(options_);
-  OutputFiles files(context, [] {});
-  const auto path = make_indexed_path(get_engine_directory(0) / "output", 1, ".output");
-  std::filesystem::create_directory(path);
-  constexpr std::uint32_t kBlockSize = 32 * 1024;
-  const auto block = std::make_shared<OutputBlock>(OutputBlock{1, 2, ByteVector(kBlockSize)});
-  for (std::uint64_t offset = 0; offset < 3 * kMebibyte; offset += kBlockSize) {
-    files.append_block({.size = kBlockSize, .segment = 1, .offset = offset}, block);
+  const StoredOutput stored(context.directory);
+  OutputFiles files(context, stored, [] {});
+  files.restart_chain(0, ++context.restore_number, {});
+  const auto block = std::make_shared<OutputBlock>(OutputBlock{1, 2, ByteVector(kMaxBlockBytes)});
+  // The directory is missing, so each write fails.
+  for (int count = 0; count < 100; ++count) files.append_block(0, block);
+  EXPECT_EQ(files.get_backlog_bytes(), 100 * kMaxBlockBytes);
+  files.restart_chain(100, ++context.restore_number, {});
+  run_until([&] { return files.get_backlog_bytes() == 0; });
+}
+
+TEST_F(DurabilityTest, TrimsNothingBelowACertificateThatIsNotDurable) {
+  logs_digests_ = false;
+  hosts_[0].max_durable_index = 270;
+  start_engines();
+  last_index_ = 280;
+  run_until([&] { return list_snapshots(0).size() == 2; });
+  logs_digests_ = true;
+  commit_up_to(400);
+  wait_for_reports(0, 3);
+  EXPECT_EQ(read_retain_from_index(0), 1U);
+}
+
+TEST_F(DurabilityTest, AnUncertifiedSnapshotSurvivesARestart) {
+  logs_digests_ = false;
+  start_engines();
+  last_index_ = 250;
+  run_until([&] {
+    return std::ranges::all_of(std::array{0, 1, 2}, [&](std::uint32_t replica) {
+      return read_manifest(get_engine_directory(replica)).value().snapshots.size() == 2;
+    });
+  });
+  stop_and_trim(200);
+  logs_digests_ = true;
+  start_engines();
+  commit_up_to(270);
+  EXPECT_EQ(get_status(0).restored_snapshot_index, 200U);
+  read_output_without(2);
+}
+
+TEST_F(DurabilityTest, AReplayDeletesNoStoredOutput) {
+  start_engines();
+  commit_up_to(350);
+  stop_and_trim(200);
+  flip_bit(get_snapshot_path(0, 300), 12);
+  hosts_[0].max_sent_index = 250;
+  start_engine(0);
+  run_until([&] { return get_status(0).applied_index == 250; });
+  hosts_[0].engine.reset();
+  EXPECT_TRUE(MessageReader(get_engine_directory(0)).find_message(0, 150));
+}
+
+TEST_F(DurabilityTest, ALostManifestLosesNoFile) {
+  start_engines();
+  commit_up_to(350);
+  stop_and_trim(300);
+  for (const std::uint32_t replica : {0, 1}) {
+    std::filesystem::remove(storage::get_manifest_path(get_engine_directory(replica)));
+    start_engine(replica);
   }
-  files.recover_segments(100, 100);
-  EXPECT_EQ(files.get_backlog_bytes(), 0U);
+  commit_up_to(370);
+  EXPECT_EQ(get_status(0).fetched_snapshot_count + get_status(1).fetched_snapshot_count, 0U);
+  start_engine(2);
+  for (const std::uint32_t replica : {0, 1}) wait_until_healthy(replica);
+  read_output_without(2);
+}
+
+TEST_F(DurabilityTest, OutputBeyondTheCacheIsReadFromTheOpenSegment) {
+  Context context(options_);
+  const EngineStore store(context.directory, config_, [](std::string_view /*text*/) {});
+  OutputHistory history(context, store.get_output(), [] {});
+  history.restart_history({});
+  constexpr std::uint64_t kRecordCount = 10'000;
+  const ByteVector payload(kMaxOutputSize);
+  for (std::uint64_t index = 1; index <= kRecordCount; ++index) {
+    history.append_record(
+        0, encode_list(std::vector{protocol::OutputRecord{protocol::LogIndex{index}, payload}}));
+    // Only a block that has been written leaves the cache.
+    if (index == kRecordCount - 100) {
+      run_until([&] {
+        return std::ranges::any_of(
+            std::filesystem::directory_iterator(context.directory / "output"),
+            [](const auto& entry) { return entry.file_size() > 8 * kMebibyte; });
+      });
+    }
+  }
+  OutputCursor cursor;
+  std::uint64_t record_count = 0;
+  run_until([&] {
+    for (const auto& record :
+         decode_list<protocol::OutputRecord>(history.read_chunk(cursor).records)) {
+      EXPECT_EQ(get_value(record.index), ++record_count);
+    }
+    return cursor.next_sequence > kRecordCount;
+  });
+  EXPECT_EQ(record_count, kRecordCount);
+  EXPECT_TRUE(cursor.table_cache) << "no block came from the disk";
 }
 
 TEST_F(DurabilityTest, ReplayingEnginesServeNoStream) {

@@ -1,9 +1,11 @@
 #include "unit/engine/engine_fixture.h"
 
+#include <fstream>
+
 #include "base/whole_file.h"
 #include "config/config_file.h"
-#include "config/key_file.h"
 #include "config/layout.h"
+#include "engine_store/file_format.h"
 #include "engine_store/indexed_files.h"
 
 namespace slotlog::engine {
@@ -19,7 +21,7 @@ void SumMachine::apply_entry(const Entry& entry, OutputWriter& output) {
   ByteVector message(message_size / 2);
   message.resize(message_size, fill_byte);
   write_value(message.data(), entry.index == false_output_index ? 0 : sum);
-  output.send_message(entry.session.firm, message);
+  output.send_message(static_cast<std::uint32_t>(entry.index % kActiveFirmCount), message);
 }
 
 void SumMachine::save_state(ByteVector& bytes) const {
@@ -28,6 +30,7 @@ void SumMachine::save_state(ByteVector& bytes) const {
 }
 
 void SumMachine::restore_state(ByteSpan bytes) {
+  if (on_restore) on_restore();
   ASSERT_TRUE(read_value(bytes, sum));
   ASSERT_EQ(bytes.size(), kStatePaddingBytes);
 }
@@ -40,6 +43,12 @@ EngineTest::EngineTest()
   config_.settings.idle_mode = link::IdleMode::kSleep;
   config::save_cluster_config(config_);
   cluster_.on_subscriber_request = std::bind_front(&EngineTest::handle_request, this);
+  for (const std::uint8_t engine : std::array<std::uint8_t, 2>{0, 1}) {
+    const AttributedRecord record{ReplicaId{engine},
+                                  EngineDeclaration{.snapshot_interval = kSnapshotInterval}};
+    records_[engine + 1] = encode_record_payload(record);
+    ledger_.apply_record(record, LogIndex{engine + 1U});
+  }
   reader_.emplace(OutputReaderOptions{config_.directory});
 }
 
@@ -68,10 +77,25 @@ std::filesystem::path EngineTest::get_output_path(std::uint32_t replica, std::ui
   return make_indexed_path(get_engine_directory(replica) / "output", first_index, extension);
 }
 
-void EngineTest::remove_output_votes(std::uint32_t replica) {
-  hosts_.at(replica).engine.reset();
-  for (const std::uint64_t first_index : list_output_indexes(replica)) {
-    std::filesystem::remove(get_output_path(replica, first_index, ".votes"));
+std::filesystem::path EngineTest::get_snapshot_path(std::uint32_t replica,
+                                                    std::uint64_t index) const {
+  return get_file_path(get_engine_directory(replica), FileKind::kSnapshot, index);
+}
+
+std::vector<std::uint64_t> EngineTest::list_snapshots(std::uint32_t replica) const {
+  return list_files(get_engine_directory(replica), FileKind::kSnapshot);
+}
+
+std::uint64_t EngineTest::read_retain_from_index(std::uint32_t replica) const {
+  std::uint64_t index = 0;
+  std::ifstream(config::get_retain_from_path(config_, static_cast<ReplicaId>(replica))) >> index;
+  return index;
+}
+
+void EngineTest::stop_and_trim(std::uint64_t snapshot_index) {
+  for (Host& host : hosts_) {
+    host.engine.reset();
+    host.first_index = snapshot_index + 1;
   }
 }
 
@@ -92,15 +116,6 @@ void EngineTest::wait_until_healthy(std::uint32_t replica) {
   run_until([&] { return report.state == EngineState::kRunning && report.peer_count == 2; });
 }
 
-void EngineTest::replace_engine_key(std::uint32_t id) {
-  const auto path = config::get_key_path(config_.directory, {link::Role::kEngine, id});
-  const crypto::SecretKey key = crypto::SecretKey::generate_key();
-  std::filesystem::remove(path);
-  config::write_key_file(path, key);
-  config_.public_keys[get_value(link::Role::kEngine)].at(id) = key.get_public_key();
-  config::save_cluster_config(config_);
-}
-
 void EngineTest::run_step() {
   cluster_.poll_cluster();
   for (const ReplicaId replica : kReplicaIds) {
@@ -119,7 +134,8 @@ void EngineTest::commit_up_to(std::uint64_t index) {
     if (!host.engine) return true;
     const EngineStatus status = host.engine->get_status();
     return status.applied_index == last_index_ &&
-           status.accepted_snapshot_index == last_index_ - last_index_ % kSnapshotInterval;
+           status.accepted_snapshot_index == std::max(last_index_ - last_index_ % kSnapshotInterval,
+                                                      get_value(ledger_.import_index));
   };
   do {
     last_index_ = std::min(index, last_index_ + kSnapshotInterval);
@@ -133,6 +149,15 @@ void EngineTest::read_to_end(OutputStreamHandle stream) {
            reader_->get_status(stream) > OutputStreamStatus::kOpen;
   });
   EXPECT_EQ(reader_->explain_status(stream), "");
+}
+
+void EngineTest::read_output_without(std::uint32_t replica) {
+  hosts_.at(replica).engine.reset();
+  for (std::uint32_t firm = 0; firm < kActiveFirmCount; ++firm) {
+    const OutputStreamHandle stream = reader_->open_stream({.firm = firm});
+    read_to_end(stream);
+    EXPECT_GE(message_counts_[stream], last_index_ / kActiveFirmCount);
+  }
 }
 
 void EngineTest::expect_equal_states() {
@@ -154,9 +179,28 @@ void EngineTest::handle_request(link::Link& link, ByteSpan bytes) {
     host.report = *report;
     host.report.error = {};
     ++host.report_count;
+  } else if (std::holds_alternative<EngineLedgerQuery>(request)) {
+    const Host& host = hosts_.at(link.get_peer().id);
+    cluster_.send_message<SubscriberResponse>(
+        link,
+        EngineLedgerAnswer{.durable_index = LogIndex{host.max_durable_index}, .ledger = ledger_});
+  } else if (const auto* submission = std::get_if<RecordSubmission>(&request)) {
+    log_record({static_cast<ReplicaId>(link.get_peer().id),
+                decode_message<EngineRecord>(submission->record).value()});
   } else if (std::holds_alternative<TimerDue>(request)) {
     ++hosts_.at(link.get_peer().id).tick_request_count;
   }
+}
+
+void EngineTest::log_record(const AttributedRecord& record) {
+  if (!ledger_.is_new(record) ||
+      (!logs_digests_ && std::holds_alternative<EngineDigest>(record.record)))
+    return;
+  const LogIndex index{last_index_ + 1};
+  if (std::holds_alternative<EngineImport>(record.record) && ledger_.import_index == LogIndex{}) {
+    records_[++last_index_] = encode_record_payload(record);
+  }
+  ledger_.apply_record(record, index);
 }
 
 // The entries are so small that the first credit covers them all.
@@ -188,8 +232,11 @@ void EngineTest::serve_log(link::Link& link, const Host& host) {
        index <= std::min(last_index_, host.max_sent_index); ++index) {
     const FirmId firm{static_cast<std::uint32_t>(index % kActiveFirmCount)};
     const std::array payload{std::byte{1}};
-    const Order order{make_session_id(make_session_slot(firm, 0), 1), index, EntryType::kOrder,
-                      payload};
+    const Order order =
+        records_.contains(index)
+            ? Order{kCommandSession, make_event_sequence(index), EntryType::kTick, records_[index]}
+            : Order{make_session_id(make_session_slot(firm, 0), 1), index, EntryType::kOrder,
+                    payload};
     const ByteVector record = make_batch_record({.next_index = LogIndex{index}}, index,
                                                 std::array{order}, std::array{BlockOrderCount{1}});
     send_records(record);

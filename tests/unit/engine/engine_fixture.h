@@ -36,9 +36,12 @@ class SumMachine final : public StateMachine {
   std::byte fill_byte{};
   // At this index it sends a false message, with no effect on the state.
   std::uint64_t false_output_index = 0;
+  // Called at the start of restore_state().
+  std::function<void()> on_restore;
 };
 
-// Three engines on mock replicas, and one reader, all driven by the test's thread.
+// Three engines on mock replicas, and one reader, all driven by the test's thread. The log starts
+// with two declarations. Later records change `ledger_` and take no index, except the first import.
 class EngineTest : public testing::Test {
  protected:
   struct Host {
@@ -73,10 +76,12 @@ class EngineTest : public testing::Test {
   [[nodiscard]] std::filesystem::path get_output_path(std::uint32_t replica,
                                                       std::uint64_t first_index,
                                                       std::string_view extension = ".output") const;
-  // The mock replicas refuse the new key.
-  void replace_engine_key(std::uint32_t id);
-  // Stops the engine, whose output then has no signatures, like that of 0.3.0.
-  void remove_output_votes(std::uint32_t replica);
+  [[nodiscard]] std::filesystem::path get_snapshot_path(std::uint32_t replica,
+                                                        std::uint64_t index) const;
+  [[nodiscard]] std::vector<std::uint64_t> list_snapshots(std::uint32_t replica) const;
+  [[nodiscard]] std::uint64_t read_retain_from_index(std::uint32_t replica) const;
+  // Stops all engines. No replica then has the entries up to `snapshot_index`.
+  void stop_and_trim(std::uint64_t snapshot_index);
   // The replica then has the log only after `snapshot_index`.
   void wipe_host(std::uint32_t replica, std::uint64_t snapshot_index);
 
@@ -93,6 +98,8 @@ class EngineTest : public testing::Test {
   void commit_up_to(std::uint64_t index);
   // Waits until the stream has delivered its firm's messages up to the end of the log.
   void read_to_end(OutputStreamHandle stream);
+  // The same for all messages of both firms, with the engine of `replica` stopped.
+  void read_output_without(std::uint32_t replica);
   void expect_equal_states();
 
   client::MockCluster cluster_{config::Transport::kSharedMemory};
@@ -100,6 +107,9 @@ class EngineTest : public testing::Test {
   EngineOptions options_;
   std::array<Host, 3> hosts_;
   std::uint64_t last_index_ = 0;
+  protocol::EngineLedger ledger_;
+  // While false, the replicas log no digest.
+  bool logs_digests_ = true;
   std::optional<OutputReader> reader_;
   std::map<OutputStreamHandle, std::uint64_t> message_counts_;
 
@@ -112,10 +122,13 @@ class EngineTest : public testing::Test {
   };
 
   void handle_request(link::Link& link, ByteSpan bytes);
+  void log_record(const protocol::AttributedRecord& record);
   void serve_log(link::Link& link, const Host& host);
   void check_message(const OutputMessage& message);
 
   std::map<link::ChannelBinding, LogCursor> cursors_;
+  // The payloads of the entries that are records, by index.
+  std::map<std::uint64_t, ByteVector> records_;
 };
 
 void flip_bit(const std::filesystem::path& path, std::uint64_t offset);

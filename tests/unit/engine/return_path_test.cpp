@@ -134,6 +134,11 @@ TEST_F(ReturnPathTest, DeletedOutputIsAnErrorAndNotASkip) {
   options_.output_retention_bytes = 250'000;
   start_engines();
   commit_up_to(500);
+  for (const std::uint32_t replica : {0, 1, 2}) {
+    run_until([&] { return list_output_indexes(replica).size() == 2; });
+  }
+  // The newest blocks are also in memory.
+  start_engines();
   const OutputStreamHandle stream = reader_->open_stream({0, 150});
   wait_for_status(stream, OutputStreamStatus::kNotRetained);
   EXPECT_EQ(message_counts_[stream], 0U);
@@ -171,9 +176,9 @@ TEST_F(ReturnPathTest, AnInvalidRequestEndsOnlyItsLink) {
   read_to_end(reader_->open_stream({.firm = 1}));
 }
 
-TEST_F(ReturnPathTest, ASubscriberKeyCannotConnect) {
+TEST_F(ReturnPathTest, AnOperatorKeyCannotConnect) {
   start_engine(0);
-  const link::Connector connector = dial_engine({link::Role::kSubscriber, 0});
+  const link::Connector connector = dial_engine({link::Role::kOperator, 0});
   run_until([&] { return connector.get_last_failure().has_value(); });
   EXPECT_EQ(connector.get_last_failure()->reason, link::FailureReason::kRoleNotAllowed);
 }

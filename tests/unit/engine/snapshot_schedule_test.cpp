@@ -20,7 +20,7 @@ class SnapshotScheduleTest : public testing::Test {
     if (const auto record = decode_record_payload(entry.engine_record)) {
       ledger_.apply_record(*record, LogIndex{index_});
     }
-    if (!needs_snapshot) return schedule_.add_entry(entry, ledger_);
+    if (!needs_snapshot && !schedule_.add_entry(entry, ledger_)) return;
     snapshot_indexes_.push_back(index_);
     schedule_.restart_schedule(index_, ledger_);
   }
@@ -54,7 +54,7 @@ TEST_F(SnapshotScheduleTest, OneEngineDoesNotChooseTheInterval) {
   add_declaration(1, 10);
   add_declaration(2, 10);
   add_orders(20);
-  EXPECT_THAT(snapshot_indexes_, ElementsAre(30, 40));
+  EXPECT_THAT(snapshot_indexes_, ElementsAre(22, 30, 40));
 }
 
 TEST_F(SnapshotScheduleTest, BytesCountFromTheLatestSnapshot) {

@@ -1,0 +1,137 @@
+#include "engine/output_importer.h"
+
+#include <algorithm>
+
+namespace slotlog::engine {
+namespace {
+
+using namespace protocol;
+
+// The first segment of `list` that has an entry of `name`.
+const SegmentName* find_overlap(const SegmentList& list, const SegmentName& name) {
+  const auto found = std::ranges::lower_bound(list, name.first_index, {}, &SegmentName::last_index);
+  return found != list.end() && found->first_index <= name.last_index ? &*found : nullptr;
+}
+
+// Two valid lists never share segments that overlap each other, so the result is valid too.
+SegmentList compute_agreed_list(const SegmentList& base, const std::vector<SegmentList>& lists) {
+  std::map<std::uint64_t, SegmentName> agreed;
+  for (const SegmentName& name : base) agreed[name.first_index] = name;
+  for (std::size_t number = 0; number < lists.size(); ++number) {
+    for (const SegmentName& name : lists[number]) {
+      const SegmentName* other = find_overlap(lists[(number + 1) % lists.size()], name);
+      if (other != nullptr && *other == name && find_overlap(base, name) == nullptr) {
+        agreed[name.first_index] = name;
+      }
+    }
+  }
+  SegmentList list;
+  for (const auto& [first_index, name] : agreed) list.push_back(name);
+  return list;
+}
+
+// Whether a peer has yet to split a segment whose messages this engine holds too.
+bool awaits_split(const SegmentList& held, const SegmentList& peer_list) {
+  return std::ranges::any_of(held, [&](const SegmentName& name) {
+    const SegmentName* other = find_overlap(peer_list, name);
+    return other != nullptr &&
+           (other->first_index != name.first_index || other->last_index != name.last_index);
+  });
+}
+
+}  // namespace
+
+void OutputImporter::poll_import(const EngineLedger& ledger) {
+  if (is_complete_ && store_version_ == store_->get_version() && ledger_ == ledger) return;
+  store_version_ = store_->get_version();
+  ledger_ = ledger;
+  record_.reset();
+  const Manifest& manifest = store_->get_manifest();
+  const std::uint64_t import_index = get_value(ledger.import_index);
+  is_complete_ = import_index == 0 &&
+                 (!manifest.is_migrated || ledger.certificates[0].log_index != LogIndex{});
+  if (is_complete_) return;
+  if (import_index == 0) {
+    record_ = EngineImport{.held = mirror_->store_list({})};
+    return;
+  }
+  const SegmentList* base = mirror_->poll_list(ledger.imported_output);
+  if (base == nullptr || manifest.certified_index < import_index) return;
+  if (base->empty() && ledger.imported_output != ObjectDigest{}) {
+    is_complete_ = true;  // No engine has that list any more, so none can extend it.
+    return;
+  }
+
+  bool has_all_lists = true;
+  std::vector<SegmentList> lists;
+  std::set<crypto::Digest> used_lists{ledger.imported_output.digest};
+  std::set<std::uint64_t> boundaries;
+  const auto add_boundaries = [&](const SegmentList& list) {
+    for (const SegmentName& name : list) boundaries.insert({name.first_index, name.last_index + 1});
+  };
+  add_boundaries(*base);
+  for (const ReplicaId peer : list_peers(engine_)) {
+    const ObjectDigest& digest = ledger.engines[peer].latest_import.held;
+    const SegmentList* list = mirror_->poll_list(digest);
+    has_all_lists &= list != nullptr;
+    add_boundaries(lists.emplace_back(list == nullptr ? SegmentList() : *list));
+    used_lists.insert(digest.digest);
+  }
+  SegmentList held;
+  if (!list_held_segments(import_index, *base, boundaries, held)) return;
+  const bool is_split = !awaits_split(held, lists[0]) && !awaits_split(held, lists[1]);
+  lists.push_back(held);
+  const SegmentList agreed = compute_agreed_list(*base, lists);
+  const bool is_certified = agreed == *base;
+  record_ = {ledger.imported_output, mirror_->store_list(held),
+             is_certified ? ledger.imported_output : mirror_->store_list(agreed)};
+  const EngineImport& logged = ledger.engines[engine_].latest_import;
+  is_complete_ = has_all_lists && is_split && is_certified && logged == *record_;
+  // Until then, a record that this engine has submitted may name any of its lists.
+  if (logged != *record_) return;
+  used_lists.insert({logged.held.digest, logged.agreed.digest});
+  mirror_->remove_lists_except(used_lists);
+}
+
+bool OutputImporter::list_held_segments(std::uint64_t last_index, const SegmentList& base,
+                                        const std::set<std::uint64_t>& boundaries,
+                                        SegmentList& held) {
+  for (const auto& [name, is_complete] : store_->find_segments(0, last_index)) {
+    const SegmentName* certified = find_overlap(base, name);
+    const auto index = store_->get_output().find_index(name.first_index);
+    if (!index || (certified != nullptr && *certified == name)) continue;
+    const auto boundary = boundaries.upper_bound(name.first_index);
+    if (!index->is_imported || (boundary != boundaries.end() && *boundary <= name.last_index)) {
+      split_segment(*index, boundaries);
+      return false;
+    }
+    if (certified == nullptr) held.push_back(name);
+  }
+  return true;
+}
+
+void OutputImporter::split_segment(const SegmentIndex& index,
+                                   const std::set<std::uint64_t>& boundaries) {
+  const std::filesystem::path& directory = store_->get_directory();
+  const auto path = get_file_path(directory, FileKind::kOutput, index.name.first_index);
+  std::vector<Extent> blocks;
+  for (const Extent& table : index.tables) {
+    visit_list<Extent>(read_object(path, table.offset, table.object).value_or(ByteVector()),
+                       [&](const Extent& block) { blocks.push_back(block); });
+  }
+  const auto load_block = [&](std::size_t number) {
+    return read_object(path, blocks[number].offset, blocks[number].object);
+  };
+  std::vector<WrittenSegment> pieces;
+  for (std::uint64_t first_index = index.name.first_index; first_index <= index.name.last_index;) {
+    const auto boundary = boundaries.upper_bound(first_index);
+    const std::uint64_t last_index =
+        std::min(index.name.last_index, boundary == boundaries.end() ? UINT64_MAX : *boundary - 1);
+    pieces.push_back(
+        write_imported_segment(directory, first_index, last_index, blocks, load_block));
+    first_index = last_index + 1;
+  }
+  store_->add_segments(pieces);
+}
+
+}  // namespace slotlog::engine

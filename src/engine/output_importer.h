@@ -1,0 +1,39 @@
+#pragma once
+
+#include "engine_store/engine_mirror.h"
+
+namespace slotlog::engine {
+
+// Has the output up to EngineLedger::import_index certified. Each engine logs a list of the
+// segments that it holds, and the list of those that two engines hold. A segment is split at each
+// boundary in a peer's list, so that equal messages give equal segments.
+class OutputImporter {
+ public:
+  // The references must outlive this object.
+  OutputImporter(protocol::ReplicaId engine, EngineStore& store, EngineMirror& mirror)
+      : engine_(engine), store_(&store), mirror_(&mirror) {}
+
+  // It rewrites at most one segment, and blocks meanwhile.
+  void poll_import(const protocol::EngineLedger& ledger);
+  // What the engine should log, as of the latest poll.
+  [[nodiscard]] const std::optional<protocol::EngineImport>& get_record() const { return record_; }
+  // Whether all that this engine and a peer hold is certified.
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+
+ private:
+  // Returns false if it has rewritten a segment instead.
+  bool list_held_segments(std::uint64_t last_index, const SegmentList& base,
+                          const std::set<std::uint64_t>& boundaries, SegmentList& held);
+  void split_segment(const SegmentIndex& index, const std::set<std::uint64_t>& boundaries);
+
+  protocol::ReplicaId engine_;
+  EngineStore* store_;
+  EngineMirror* mirror_;
+  std::optional<protocol::EngineImport> record_;
+  bool is_complete_ = false;
+  // The inputs of the latest poll.
+  std::uint64_t store_version_ = 0;
+  protocol::EngineLedger ledger_;
+};
+
+}  // namespace slotlog::engine

@@ -1,0 +1,236 @@
+#include "engine_store/engine_mirror.h"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "base/whole_file.h"
+#include "engine_store/object_server.h"
+
+namespace slotlog::engine {
+namespace {
+
+using namespace protocol;
+
+constexpr std::size_t kMaxIndexDownloadCount = 16;
+// A faulty engine chooses the size of its own list. This holds 130,000 segments.
+constexpr std::uint64_t kMaxListBytes = 8 * kMebibyte;
+constexpr Duration kMinRetryDelay = std::chrono::seconds(1);
+// Failed fetches, which read their whole segment, get the inverse of this as their share of time.
+constexpr int kRetryDelayFactor = 4;
+
+}  // namespace
+
+void EngineMirror::expect_snapshot(const EngineLedger& ledger, std::uint64_t min_index) {
+  std::optional<std::uint64_t> failed_index;
+  for (const StoredSnapshot& snapshot : store_->get_manifest().snapshots) {
+    if (!snapshot.is_certified() || snapshot.get_index() < min_index) continue;
+    if (snapshot.is_complete || !client_->has_failed(snapshot.digest.snapshot.digest)) return;
+    failed_index = snapshot.get_index();
+  }
+  for (const EngineCertificate& certificate : ledger.certificates) {
+    if (certificate.log_index == LogIndex{} || get_value(certificate.digest.index) < min_index ||
+        client_->has_failed(certificate.digest.snapshot.digest)) {
+      continue;
+    }
+    if (failed_index > store_->get_manifest().certified_index)
+      store_->remove_snapshot(*failed_index);
+    return store_->expect_snapshot(certificate);
+  }
+}
+
+std::size_t EngineMirror::poll_mirror(const EngineLedger& ledger, MonotonicTime now) {
+  const std::uint64_t version = store_->get_version();
+  is_complete_ = false;
+  // A failure leaves it false.
+  bool is_complete = fetch_snapshots();
+  is_complete &= expect_imported_output(ledger);
+  if (planned_version_ != store_->get_version()) plan_segments(ledger);
+  is_complete &= fetch_indexes();
+  is_complete &= select_segment(now);
+  const std::size_t work_count = advance_fetch(now) + (store_->get_version() - version);
+  client_->send_requests();
+  is_complete_ = is_complete && version == store_->get_version();
+  return work_count;
+}
+
+// Only the newest one counts, because the peers may have deleted the others.
+bool EngineMirror::fetch_snapshots() {
+  bool is_complete = true;
+  // A copy, because completing one changes the list.
+  for (const StoredSnapshot& snapshot : std::vector(store_->get_manifest().snapshots)) {
+    if (!snapshot.is_certified()) continue;
+    is_complete = snapshot.is_complete;
+    if (is_complete) continue;
+    const ObjectDigest& object = snapshot.digest.snapshot;
+    std::optional<ByteVector> bytes;
+    if (checked_snapshots_.insert(object.digest).second) {
+      bytes = read_snapshot(store_->get_directory(), snapshot.digest);
+    }
+    if (!bytes) {
+      bytes = client_->poll_object(
+          make_object_name(FileKind::kSnapshot, object.digest, snapshot.get_index()), object.size);
+      if (!bytes) continue;
+      ++snapshot_count_;
+    }
+    checked_snapshots_.clear();
+    store_->complete_snapshot(snapshot.get_index(), *bytes);
+    store_->save_manifest();
+    planned_import_ = {};
+  }
+  return is_complete;
+}
+
+bool EngineMirror::fetch_indexes() {
+  std::size_t obtainable_count = 0;
+  for (const ObjectDigest& digest : missing_indexes_) {
+    std::optional<SegmentIndex> index;
+    if (!client_->is_absent(digest.digest)) index = store_->find_index_file(digest);
+    if (!index) {
+      if (const auto bytes = poll_index(digest)) index = decode_segment_index(*bytes);
+    }
+    if (index) {
+      store_->add_index(*index);
+      if (!store_->get_output().find_index(digest.digest)) trimmed_index_ = digest;
+      planned_version_ = 0;
+    }
+    if (!client_->is_absent(digest.digest) && ++obtainable_count == kMaxIndexDownloadCount) break;
+  }
+  return obtainable_count == 0;
+}
+
+std::optional<ByteVector> EngineMirror::poll_index(const ObjectDigest& digest) {
+  return client_->poll_object(make_object_name(FileKind::kIndex, digest.digest), digest.size);
+}
+
+// A listed segment that crosses a boundary has other output too, so its engine first splits it.
+bool EngineMirror::expect_imported_output(const EngineLedger& ledger) {
+  if (ledger.imported_output == planned_import_) return true;
+  const SegmentList* list = poll_list(ledger.imported_output);
+  if (list == nullptr) return false;
+  bool is_listed = true;
+  for (const SegmentName& name : *list) {
+    const std::span<const StoredSegment> held =
+        store_->find_segments(name.first_index, name.last_index);
+    if (name.last_index > store_->get_manifest().certified_index ||
+        std::ranges::any_of(held, [&](const StoredSegment& segment) {
+          return (segment.name.first_index < name.first_index ||
+                  segment.name.last_index > name.last_index) &&
+                 store_->get_output().find_index(segment.name.first_index);
+        })) {
+      is_listed = false;
+    } else {
+      store_->expect_segment(name);
+    }
+  }
+  if (is_listed && !list->empty()) planned_import_ = ledger.imported_output;
+  return is_listed;
+}
+
+void EngineMirror::plan_segments(const EngineLedger& ledger) {
+  const Manifest& manifest = store_->get_manifest();
+  const StoredSnapshot snapshot = store_->get_certified_snapshot();
+  const std::uint64_t start_index =
+      std::max(manifest.trimmed_index, get_value(ledger.import_index));
+  planned_version_ = store_->get_version();
+  missing_indexes_.clear();
+  incomplete_segments_.clear();
+  // What the chain says about the next older segment, if it is known and needed.
+  ObjectDigest expected_index = snapshot.digest.output;
+  const auto add_missing_index = [this](const ObjectDigest& digest) {
+    if (digest != ObjectDigest{} && digest != trimmed_index_) missing_indexes_.push_back(digest);
+  };
+  for (const auto& [name, is_complete] : manifest.segments | std::views::reverse) {
+    const auto index = store_->get_output().find_index(name.first_index);
+    if (!index) missing_indexes_.push_back(name.index);
+    if (index && !is_complete) incomplete_segments_.push_back(index);
+    if (name.last_index > snapshot.get_index()) continue;
+    if (name.index != expected_index) add_missing_index(expected_index);
+    expected_index = index && name.first_index - 1 > start_index ? index->previous : ObjectDigest{};
+  }
+  add_missing_index(expected_index);
+  std::erase_if(retry_times_, [&](const auto& entry) {
+    const StoredSegment* segment = store_->find_segment(entry.first);
+    return segment == nullptr || segment->is_complete;
+  });
+}
+
+bool EngineMirror::select_segment(MonotonicTime now) {
+  bool is_complete = true;
+  for (const std::shared_ptr<const SegmentIndex>& index : incomplete_segments_) {
+    const auto retry = retry_times_.find(index->name.first_index);
+    // The answer shows whether a source still has the segment.
+    if (retry != retry_times_.end()) static_cast<void>(poll_index(index->name.index));
+    is_complete &= client_->is_absent(index->name.index.digest);
+    if (!fetch_ && (retry == retry_times_.end() || now >= retry->second)) {
+      fetch_.emplace(store_->get_directory(), *index, *client_);
+      fetch_start_time_ = now;
+    }
+    if (fetch_ && !is_complete) break;
+  }
+  return is_complete;
+}
+
+std::size_t EngineMirror::advance_fetch(MonotonicTime now) try {
+  if (!fetch_) return 0;
+  const SegmentName name = fetch_->get_name();
+  const StoredSegment* listed = store_->find_segment(name.first_index);
+  if (listed == nullptr || listed->name != name || listed->is_complete) {
+    fetch_.reset();
+    return 1;
+  }
+  const std::size_t work_count = fetch_->poll_fetch();
+  if (!fetch_->has_ended()) return work_count;
+  if (const std::optional<Extent>& extent = fetch_->get_missing_extent()) {
+    if (!retry_times_.contains(name.first_index)) {
+      store_->report_event(fmt::format(
+          "cannot read messages {} to {} of firm {} from {}, and no peer has supplied them",
+          extent->first_sequence, extent->end_sequence - 1, extent->firm,
+          get_file_path(store_->get_directory(), FileKind::kOutput, name.first_index).string()));
+    }
+    retry_times_[name.first_index] =
+        now + std::max(kMinRetryDelay, kRetryDelayFactor * (now - fetch_start_time_));
+  } else {
+    store_->set_segment_complete(name.first_index, true);
+  }
+  if (fetch_->has_written()) ++segment_count_;
+  fetch_.reset();
+  return 1;
+} catch (const std::system_error&) {
+  fetch_.reset();
+  throw;
+}
+
+const SegmentList* EngineMirror::poll_list(const ObjectDigest& digest) {
+  static const SegmentList kEmptyList;
+  if (digest.size == 0 || digest.size > kMaxListBytes) return &kEmptyList;
+  if (const auto list = lists_.find(digest.digest); list != lists_.end()) return &list->second;
+  const std::filesystem::path path = get_list_path(store_->get_directory(), digest.digest);
+  std::optional<ByteVector> bytes = read_object(path, 0, digest);
+  if (!bytes) {
+    bytes = client_->poll_object(make_object_name(FileKind::kList, digest.digest), digest.size);
+    if (!bytes) return client_->is_absent(digest.digest) ? &kEmptyList : nullptr;
+    replace_file_durably(path, *bytes);
+  }
+  return &(lists_[digest.digest] = decode_segment_list(*bytes));
+}
+
+ObjectDigest EngineMirror::store_list(const SegmentList& list) {
+  const ByteVector bytes = encode_segment_list(list);
+  const ObjectDigest digest = compute_object_digest(bytes);
+  if (!lists_.contains(digest.digest)) {
+    replace_file_durably(get_list_path(store_->get_directory(), digest.digest), bytes);
+    lists_[digest.digest] = list;
+  }
+  return digest;
+}
+
+void EngineMirror::remove_lists_except(const std::set<crypto::Digest>& digests) {
+  std::erase_if(lists_, [&](const auto& entry) {
+    if (digests.contains(entry.first)) return false;
+    std::filesystem::remove(get_list_path(store_->get_directory(), entry.first));
+    return true;
+  });
+}
+
+}  // namespace slotlog::engine

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <set>
+
+#include "engine_store/segment_fetch.h"
+
+namespace slotlog::engine {
+
+// Makes an EngineStore hold all that its certified snapshots name: their files, the chain of output
+// and the imported output. A wiped engine, a repair and a standby all use it. Its methods block on
+// the disk, and can be repeated after a std::system_error.
+//
+// A caller's pass is ObjectClient::poll_sources(), optionally expect_snapshot(), poll_mirror(), and
+// then at intervals the store's trim functions and save_manifest().
+class EngineMirror {
+ public:
+  // The references must outlive this object.
+  EngineMirror(EngineStore& store, ObjectClient& client) : store_(&store), client_(&client) {}
+
+  // Has the newest obtainable snapshot of `ledger` fetched, unless the store has or awaits a
+  // certified one, from `min_index` on.
+  void expect_snapshot(const protocol::EngineLedger& ledger, std::uint64_t min_index);
+  // Returns a work count. `ledger` must be of the store's cluster generation.
+  std::size_t poll_mirror(const protocol::EngineLedger& ledger, MonotonicTime now);
+  // As of the latest poll. It ignores the segments that no source has any more.
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+  [[nodiscard]] std::uint64_t get_fetched_snapshot_count() const { return snapshot_count_; }
+  // Rises whenever output may have become readable.
+  [[nodiscard]] std::uint64_t get_fetched_segment_count() const { return segment_count_; }
+
+  // Null until the list is stored, for which it must be called repeatedly. Empty for no digest and
+  // for a list that no source has. The result is valid until remove_lists_except().
+  [[nodiscard]] const SegmentList* poll_list(const ObjectDigest& digest);
+  [[nodiscard]] ObjectDigest store_list(const SegmentList& list);
+  void remove_lists_except(const std::set<crypto::Digest>& digests);
+
+ private:
+  // These four return whether their part is complete.
+  bool fetch_snapshots();
+  bool expect_imported_output(const protocol::EngineLedger& ledger);
+  bool fetch_indexes();
+  bool select_segment(MonotonicTime now);
+  void plan_segments(const protocol::EngineLedger& ledger);
+  std::optional<ByteVector> poll_index(const ObjectDigest& digest);
+  std::size_t advance_fetch(MonotonicTime now);
+
+  EngineStore* store_;
+  ObjectClient* client_;
+  bool is_complete_ = false;
+  std::uint64_t snapshot_count_ = 0;
+  std::uint64_t segment_count_ = 0;
+  // The incomplete snapshots whose files have been looked for in the directory.
+  std::set<crypto::Digest> checked_snapshots_;
+  // The index at which the chain continues below the retained output.
+  ObjectDigest trimmed_index_;
+  std::map<crypto::Digest, SegmentList> lists_;
+  // The store's version and the imported output that plan_segments() has seen.
+  std::uint64_t planned_version_ = 0;
+  ObjectDigest planned_import_;
+  // Both are newest first.
+  std::vector<ObjectDigest> missing_indexes_;
+  std::vector<std::shared_ptr<const SegmentIndex>> incomplete_segments_;
+  // Of the segments whose latest fetch failed, by first index.
+  std::map<std::uint64_t, MonotonicTime> retry_times_;
+  std::optional<SegmentFetch> fetch_;
+  MonotonicTime fetch_start_time_{};
+};
+
+}  // namespace slotlog::engine

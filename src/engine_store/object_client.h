@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+
+#include "client/replica_channel.h"
+#include "engine_store/engine_store.h"
+#include "fetch/fetcher.h"
+
+namespace slotlog::engine {
+
+// Fetches objects by digest from engines' ObjectServers, and keeps their latest marks.
+class ObjectClient {
+ public:
+  struct Source {
+    protocol::ReplicaId engine{};
+    client::ReplicaChannel channel;
+    std::vector<protocol::OutputMark> marks;
+    MonotonicTime heartbeat_time = MonotonicTime::min();
+  };
+
+  using GetRefusalCounters = std::function<ring::RefusalCounters&(const link::PeerIdentity&)>;
+
+  // It dials each engine but its own with `credentials`, which are those of an engine or a
+  // subscriber after config::redirect_to_engines(). `poller` must outlive this object.
+  ObjectClient(const config::ClusterConfig& config, const link::Credentials& credentials,
+               link::Poller& poller, ReportEvent report_event,
+               GetRefusalCounters get_counters = {});
+  ObjectClient(ObjectClient&&) = delete;
+
+  // Returns a work count. It cancels the objects for which poll_object() is no longer called.
+  std::size_t poll_sources(MonotonicTime now);
+  // Sends the requests of new downloads.
+  void send_requests();
+  [[nodiscard]] std::span<Source> get_sources() { return sources_; }
+  [[nodiscard]] bool is_reachable(const Source& source) const;
+  [[nodiscard]] bool has_reachable_source() const { return get_reachable_sources() != 0; }
+
+  // The caller polls the result's outcome.
+  [[nodiscard]] std::shared_ptr<fetch::DigestDownload> start_download(const fetch::ObjectName& name,
+                                                                      std::uint64_t size);
+  // Repeats the download, with delays, for as long as it is called. Returns verified bytes.
+  [[nodiscard]] std::optional<ByteVector> poll_object(const fetch::ObjectName& name,
+                                                      std::uint64_t size);
+  // These describe the latest attempt of poll_object(). The first is true for a second, and the
+  // second requires that all sources were reachable.
+  [[nodiscard]] bool has_failed(const crypto::Digest& digest) const;
+  [[nodiscard]] bool is_absent(const crypto::Digest& digest) const;
+
+ private:
+  struct Object {
+    std::shared_ptr<fetch::DigestDownload> download;
+    MonotonicTime poll_time{};
+    MonotonicTime retry_time{};
+    bool has_all_sources = false;
+    bool has_failed = false;
+    bool is_absent = false;
+  };
+
+  [[nodiscard]] fetch::SourceSet get_reachable_sources() const;
+  std::vector<fetch::Source> create_senders();
+  std::size_t read_messages(std::size_t number);
+
+  ReportEvent report_event_;
+  GetRefusalCounters get_counters_;
+  std::vector<Source> sources_;
+  MonotonicTime now_ = MonotonicTime::clock::now();
+  fetch::Fetcher fetcher_;
+  std::map<crypto::Digest, Object> objects_;
+  ByteVector send_buffer_;
+  ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
+};
+
+}  // namespace slotlog::engine
