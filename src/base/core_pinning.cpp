@@ -1,6 +1,7 @@
 #include "base/core_pinning.h"
 
 #include <fmt/format.h>
+#include <pthread.h>
 #include <sched.h>
 #include <unistd.h>
 
@@ -15,6 +16,16 @@ namespace slotlog {
 namespace {
 
 std::atomic<bool> has_reserved_cores = false;
+
+// Those of the main thread. Empty on failure.
+cpu_set_t get_process_cores() {
+  cpu_set_t mask{};
+  sched_getaffinity(getpid(), sizeof(mask), &mask);
+  return mask;
+}
+
+// When the library was loaded.
+const cpu_set_t kInitialCores = get_process_cores();
 
 // Returns -1 unless `text` is a core number.
 int parse_core(std::string_view text) {
@@ -87,11 +98,14 @@ void pin_calling_thread(int core) {
   }
 }
 
-void leave_reserved_cores() {
-  cpu_set_t mask;
-  if (has_reserved_cores && sched_getaffinity(getpid(), sizeof(mask), &mask) == 0) {
-    sched_setaffinity(0, sizeof(mask), &mask);
-  }
+void reset_scheduling(std::thread& thread) {
+  const int policy = sched_getscheduler(getpid()) & ~SCHED_RESET_ON_FORK;
+  const bool is_main_real_time = policy == SCHED_FIFO || policy == SCHED_RR;
+  const cpu_set_t mask =
+      is_main_real_time && !has_reserved_cores ? kInitialCores : get_process_cores();
+  const sched_param parameters{};
+  pthread_setaffinity_np(thread.native_handle(), sizeof(mask), &mask);
+  pthread_setschedparam(thread.native_handle(), SCHED_OTHER, &parameters);
 }
 
 }  // namespace slotlog

@@ -2,6 +2,7 @@
 
 #include <span>
 #include <string_view>
+#include <thread>
 #include <vector>
 
 namespace slotlog {
@@ -17,8 +18,9 @@ void reserve_cores(std::span<const int> cores);
 // Throws std::system_error.
 void pin_calling_thread(int core);
 
-// A new thread inherits its creator's affinity, so one that a pinned thread may start calls this
-// first. It does nothing unless reserve_cores() has been called.
-void leave_reserved_cores();
+// A new thread inherits its creator's affinity and policy, and cannot run while a real-time creator
+// spins on their only core. This gives it the process's cores and the default policy, as far as the
+// kernel allows. `thread` must not have exited.
+void reset_scheduling(std::thread& thread);
 
 }  // namespace slotlog

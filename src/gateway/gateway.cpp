@@ -42,11 +42,9 @@ Gateway::Gateway(const GatewayOptions& options)
   context_.find_connections = [this](const SessionSlot& slot, const std::string& username) {
     return find_connections(slot, username);
   };
-  // Accepted sockets inherit these.
-  const int socket = listener_.get_descriptor();
-  link::try_set_socket_option(socket, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
-  link::try_set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
-  if (!epoll_.add_descriptor(socket, EPOLLIN | EPOLLET, &listener_)) {
+  listener_.set_socket_option(SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
+  listener_.set_socket_option(SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+  if (!epoll_.add_descriptor(listener_.get_descriptor(), EPOLLIN | EPOLLET, &listener_)) {
     throw_system_error("adding the listening socket to an epoll set");
   }
   context_.client.watch_descriptor(epoll_.get_descriptor());

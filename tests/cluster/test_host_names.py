@@ -82,3 +82,15 @@ def test_links_return_while_no_name_resolves(cluster: Cluster, hosts: NamedHosts
     cluster.kill_nodes("replica-0")
     hosts.start_nodes("replica-0")
     cluster.wait_for_full_view()
+
+
+@pytest.mark.parametrize("first_address", ["::1", "127.0.0.2", get_address(CLIENT_HOST)])
+def test_nodes_listen_on_every_local_address_of_their_name(
+        cluster: Cluster, hosts: NamedHosts, tmp_path: Path, first_address: str) -> None:
+    """Only a node's own host knows `first_address`. The last one is not local there."""
+    for host in NODE_HOSTS:
+        path = tmp_path / f"hosts-{host}"
+        path.write_text(f"{first_address} host{host}\n{path.read_text()}")
+    hosts.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    cluster.commit_orders(100)

@@ -58,7 +58,7 @@ ChannelStatus Handshake::advance_handshake() {
     }
     return status;
   } catch (const std::system_error& error) {
-    // A failed connect is the only error that is thrown before the channel is open.
+    // Only a failed connect or TLS handshake is thrown before the channel is open.
     fail_handshake(is_channel_open_ ? FailureReason::kOutOfResources : FailureReason::kUnreachable,
                    error.what());
     if (is_channel_open_) refuse_peer(FailureReason::kOutOfResources);

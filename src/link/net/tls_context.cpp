@@ -13,6 +13,9 @@ namespace {
 using KeyPointer = OpenSslPointer<EVP_PKEY, EVP_PKEY_free>;
 using CertificatePointer = OpenSslPointer<X509, X509_free>;
 
+// 112 bits. The only algorithms that are enabled have 128.
+constexpr int kSecurityLevel = 2;
+
 KeyPointer import_secret_key(const crypto::SecretKey& secret_key) {
   crypto::KeySeed seed = secret_key.get_seed();
   KeyPointer key(EVP_PKEY_new_raw_private_key(
@@ -44,22 +47,28 @@ SSL_CTX* create_context() {
 void check_openssl_call(bool has_succeeded, const char* operation) {
   if (has_succeeded) return;
   const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
   throw std::system_error(EIO, std::generic_category(),
                           std::string("OpenSSL failed in ") + operation + " (" +
                               (reason != nullptr ? reason : "no reason given") + ")");
 }
 
+// A new context has the system_default section of openssl.cnf, so every parameter is set here.
 TlsContext::TlsContext() : context_(create_context()) {
   SSL_CTX* context = context_.get();
   check_openssl_call(context != nullptr &&
                          SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+                         SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1 &&
+                         SSL_CTX_set_block_padding(context, 0) == 1 &&
                          SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
                          SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
                          SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
                          SSL_CTX_set_num_tickets(context, 0) == 1,
                      "configuring TLS 1.3");
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_clear_options(context, SSL_CTX_get_options(context));
+  SSL_CTX_set_security_level(context, kSecurityLevel);
+  SSL_CTX_set_verify(context, SSL_VERIFY_NONE, nullptr);
   // Each read handles one TLS record, so that the caller can bound a flood of key updates.
   SSL_CTX_clear_mode(context, SSL_MODE_AUTO_RETRY);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);

@@ -59,7 +59,10 @@ TlsStream::Status TlsStream::classify_error() const {
 }
 
 TlsStream::Status TlsStream::advance_handshake() {
-  return SSL_do_handshake(session_.get()) == 1 ? Status::kDone : classify_error();
+  ERR_clear_error();
+  if (SSL_do_handshake(session_.get()) == 1) return Status::kDone;
+  check_openssl_call(SSL_want_read(session_.get()), "the TLS handshake");
+  return Status::kPending;
 }
 
 crypto::Digest TlsStream::export_secret(std::string_view label) const {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <future>
 #include <utility>
 
 #include "base/core_pinning.h"
@@ -31,11 +32,14 @@ class ScopedSignalBlock {
 
 std::thread start_background_thread(const char* name, std::function<void()> body) {
   const ScopedSignalBlock signal_block;
-  std::thread thread([body = std::move(body)] {
-    leave_reserved_cores();
+  std::promise<void> setup;
+  std::thread thread([body = std::move(body), is_set_up = setup.get_future()] {
+    is_set_up.wait();
     body();
   });
+  reset_scheduling(thread);
   ::pthread_setname_np(thread.native_handle(), name);
+  setup.set_value();
   return thread;
 }
 

@@ -11,7 +11,8 @@
 
 namespace slotlog::link {
 
-// Starts a named thread that receives no signals.
+// Starts a named thread that receives no signals, and does not inherit the caller's cores or
+// policy.
 [[nodiscard]] std::thread start_background_thread(const char* name, std::function<void()> body);
 
 // Gives the calling thread a descriptor table that has only these two, which may be equal.

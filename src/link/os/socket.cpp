@@ -142,6 +142,25 @@ bool is_own_name(const std::string& host, const sockaddr_storage& address) {
           boost::iequals(get_label(host), get_label(own_name.data())));
 }
 
+// The addresses to bind to so that other machines can connect to the endpoint. Those are the
+// wildcards if its host is this machine's own name and maps to loopback. May block.
+std::vector<SocketAddress> find_listen_addresses(const NetworkEndpoint& endpoint) {
+  std::vector<SocketAddress> addresses;
+  for (const SocketAddress& address : resolve_addresses(endpoint)) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  }
+  const sockaddr_storage& first = addresses.front().storage;
+  if (is_numeric_host(endpoint.host) || !is_loopback(first) || !is_own_name(endpoint.host, first)) {
+    return addresses;
+  }
+  return {resolve_endpoint({"0.0.0.0", endpoint.port}), resolve_endpoint({"::", endpoint.port})};
+}
+
+in_port_t& get_port(SocketAddress& address) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  return reinterpret_cast<sockaddr_in&>(address.storage).sin_port;
+}
+
 }  // namespace
 
 bool SocketAddress::operator==(const SocketAddress& other) const {
@@ -169,13 +188,6 @@ std::vector<SocketAddress> resolve_addresses(const NetworkEndpoint& endpoint) {
 
 SocketAddress resolve_endpoint(const NetworkEndpoint& endpoint) {
   return resolve_addresses(endpoint).front();
-}
-
-std::string find_listen_host(const std::string& host) {
-  if (is_numeric_host(host)) return host;
-  const sockaddr_storage address = resolve_endpoint({host, 0}).storage;
-  if (!is_loopback(address) || !is_own_name(host, address)) return host;
-  return address.ss_family == AF_INET ? "0.0.0.0" : "::";
 }
 
 bool is_numeric_host(const std::string& host) {
@@ -238,10 +250,13 @@ ListeningSocket::ListeningSocket(Endpoint endpoint, TcpTimers timers)
   if (const auto* unix_endpoint = std::get_if<UnixEndpoint>(&endpoint_)) {
     bind_unix_socket(*unix_endpoint);
   } else {
-    bind_tcp_socket(std::get<NetworkEndpoint>(endpoint_), timers);
+    bind_tcp_sockets(std::get<NetworkEndpoint>(endpoint_), timers);
   }
-  if (::listen(socket_.get(), SOMAXCONN) != 0) {
-    throw_system_error("listen on " + format_endpoint(endpoint_));
+  for (FileDescriptor& socket : sockets_) {
+    if (::listen(socket.get(), SOMAXCONN) != 0 ||
+        !epoll_.add_descriptor(socket.get(), EPOLLIN, &socket)) {
+      throw_system_error("listen on " + format_endpoint(endpoint_));
+    }
   }
 }
 
@@ -263,36 +278,57 @@ void ListeningSocket::bind_unix_socket(const UnixEndpoint& endpoint) {
                             "a running process already listens on " + path);
   }
   ::unlink(path.c_str());
-  socket_ = open_socket(AF_UNIX);
-  allow_descriptor_passing(socket_.get(), false);
+  const int socket = sockets_.emplace_back(open_socket(AF_UNIX)).get();
+  allow_descriptor_passing(socket, false);
   const UnixAddress address(endpoint.path);
   // Keys, not file permissions, decide who gets a link.
-  if (::bind(socket_.get(), address.get(), sizeof(sockaddr_un)) != 0 ||
-      ::chmod(path.c_str(), 0666) != 0) {
+  if (::bind(socket, address.get(), sizeof(sockaddr_un)) != 0 || ::chmod(path.c_str(), 0666) != 0) {
     throw_system_error("bind to " + path);
   }
   socket_inode_ = get_inode(endpoint.path);
 }
 
-void ListeningSocket::bind_tcp_socket(NetworkEndpoint& endpoint, TcpTimers timers) {
-  SocketAddress address = resolve_endpoint({find_listen_host(endpoint.host), endpoint.port});
-  socket_ = open_tcp_socket(address, timers);
-  auto* local = reinterpret_cast<sockaddr*>(&address.storage);
-  if (::bind(socket_.get(), local, address.length) != 0 ||
-      ::getsockname(socket_.get(), local, &address.length) != 0) {
-    throw_system_error("bind to " + format_endpoint(endpoint));
+// A name may also have addresses of other machines, or of a family that this one has disabled.
+void ListeningSocket::bind_tcp_sockets(NetworkEndpoint& endpoint, TcpTimers timers) {
+  std::vector<SocketAddress> addresses = find_listen_addresses(endpoint);
+  for (SocketAddress& address : addresses) {
+    try {
+      FileDescriptor socket = open_tcp_socket(address, timers);
+      if (addresses.size() > 1) try_set_socket_option(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, 1);
+      get_port(address) = htons(endpoint.port);
+      auto* local = reinterpret_cast<sockaddr*>(&address.storage);
+      if (::bind(socket.get(), local, address.length) != 0 ||
+          ::getsockname(socket.get(), local, &address.length) != 0) {
+        throw_system_error("bind to " + format_endpoint(endpoint));
+      }
+      endpoint.port = ntohs(get_port(address));
+      sockets_.push_back(std::move(socket));
+    } catch (const std::system_error& error) {
+      const bool is_foreign = error.code() == std::errc::address_not_available ||
+                              error.code() == std::errc::address_family_not_supported;
+      if (!is_foreign || (sockets_.empty() && &address == &addresses.back())) throw;
+    }
   }
-  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
-  endpoint.port = ntohs(reinterpret_cast<const sockaddr_in*>(local)->sin_port);
 }
 
+void ListeningSocket::set_socket_option(int level, int name, int value) {
+  for (const FileDescriptor& socket : sockets_)
+    try_set_socket_option(socket.get(), level, name, value);
+}
+
+// The sockets take turns, so that a flood on one address starves no other.
 ListeningSocket::Accepted ListeningSocket::accept_connection() {
   sockaddr_storage address{};
-  socklen_t length = sizeof(address);
-  Accepted accepted{open_within_limit([&] {
-    return ::accept4(socket_.get(), reinterpret_cast<sockaddr*>(&address), &length,
-                     SOCK_NONBLOCK | SOCK_CLOEXEC);
-  })};
+  Accepted accepted;
+  for (std::size_t count = 0; count < sockets_.size(); ++count) {
+    last_index_ = (last_index_ + 1) % sockets_.size();
+    socklen_t length = sizeof(address);
+    accepted.socket = open_within_limit([&] {
+      return ::accept4(sockets_[last_index_].get(), reinterpret_cast<sockaddr*>(&address), &length,
+                       SOCK_NONBLOCK | SOCK_CLOEXEC);
+    });
+    if (accepted.socket.is_open() || errno != EAGAIN) break;
+  }
   if (!accepted.socket.is_open()) return accepted;
   accepted.source = std::holds_alternative<UnixEndpoint>(endpoint_)
                         ? fmt::format("user {}", get_peer_user_id(accepted.socket.get()))

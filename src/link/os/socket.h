@@ -8,6 +8,7 @@
 
 #include "base/file_descriptor.h"
 #include "link/os/endpoint.h"
+#include "link/os/epoll.h"
 
 // Every socket here is non-blocking and close-on-exec. Failures throw std::system_error.
 namespace slotlog::link {
@@ -27,9 +28,6 @@ struct SocketAddress {
 // The first of them.
 [[nodiscard]] SocketAddress resolve_endpoint(const NetworkEndpoint& endpoint);
 [[nodiscard]] bool is_numeric_host(const std::string& host);
-// The host to bind to so that other machines can connect to `host`. That is the wildcard address if
-// `host` is this machine's own name and it maps that to loopback, as Debian does. May block.
-[[nodiscard]] std::string find_listen_host(const std::string& host);
 
 // The returned socket becomes writable when the connection is established or has failed.
 [[nodiscard]] FileDescriptor start_tcp_connect(const SocketAddress& address);
@@ -54,6 +52,7 @@ void raise_descriptor_limit();
 // Links retransmit early, and give up within seconds on a peer that is silent or does not read.
 enum class TcpTimers : std::uint8_t { kShort, kSystemDefault };
 
+// Listens on a socket file, or on every local address of a host.
 class ListeningSocket {
  public:
   struct Accepted {
@@ -70,16 +69,21 @@ class ListeningSocket {
   ~ListeningSocket();
 
   [[nodiscard]] Accepted accept_connection();
-  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+  // As try_set_socket_option(). Accepted sockets inherit the option.
+  void set_socket_option(int level, int name, int value);
+  // Readable while a connection is pending. It is no socket.
+  [[nodiscard]] int get_descriptor() const { return epoll_.get_descriptor(); }
   [[nodiscard]] const Endpoint& get_endpoint() const { return endpoint_; }
 
  private:
   void bind_unix_socket(const UnixEndpoint& endpoint);
-  void bind_tcp_socket(NetworkEndpoint& endpoint, TcpTimers timers);
+  void bind_tcp_sockets(NetworkEndpoint& endpoint, TcpTimers timers);
 
   Endpoint endpoint_;
   FileDescriptor lock_file_;
-  FileDescriptor socket_;
+  Epoll epoll_;
+  std::vector<FileDescriptor> sockets_;
+  std::size_t last_index_ = 0;
   ino_t socket_inode_ = 0;
 };
 
