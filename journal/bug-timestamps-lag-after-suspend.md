@@ -12,7 +12,7 @@
 
 ## Steps remain
 
-`test_timestamps_follow_a_correction_of_all_clocks` is expected to fail in both directions.
+No rule of the replicas can handle them, so the operator [corrects log time](time-correction.md).
 
 **Forward.** In one run all clocks were a day behind and are corrected. In another they were right, jump by a day and return
 after 59 s. Until then the replicas read the same values in both, so any rule is wrong in one of them. Waiting

@@ -38,7 +38,8 @@ enum class AdminAction : std::uint8_t {
   kSetRules,
   // `key` is the hash of an engine build that may continue where its replay cannot be checked.
   kAcceptBuild,
-  // Corrects the log's time.
+  // The later entries' timestamps are `subject` seconds ahead of the wall time. `key` starts with
+  // the operator's wall time, in little-endian nanoseconds since the Unix epoch.
   kCorrectTime,
   // `key` is the public key to which the gateway users' password hashes are encrypted. If
   // `subject` is 1, the command has no effect once the log has such a key.

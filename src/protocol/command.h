@@ -41,7 +41,8 @@ constexpr bool is_valid(const SignedCommand& signed_command) {
   if (command.action == AdminAction::kSetGatewayKey) return command.subject <= kFirstGatewayKey;
   if (command.action >= AdminAction::kBeginHalt) {
     return command.action <= kLastAction &&
-           (command.subject == 0 || command.action == AdminAction::kSetRules);
+           (command.subject == 0 || command.action == AdminAction::kSetRules ||
+            command.action == AdminAction::kCorrectTime);
   }
   return command.subject <
          (command.action >= AdminAction::kHandOver ? kReplicaCount : kMaxFirmCount);

@@ -143,6 +143,7 @@ std::string_view find_firm_conflict(const AdminCommand& command, const FirmRecor
 template <class Self, class Visitor>
 void Registry::visit_sections(Self& registry, const Visitor& visitor) {
   visitor(1, registry.engine_ledger_);
+  visitor(5, registry.time_correction_);
   visitor(6, registry.gateway_users_.users);
   visitor(7, registry.gateway_users_.sessions);
   visitor(8, registry.void_output_);
@@ -205,6 +206,8 @@ void Registry::apply_command(const SignedCommand& signed_command, LogIndex index
     engine_ledger_.acceptance_index = index;
     void_output_[index] = LogIndex{get_value(engine_ledger_.certificates[0].digest.index) + 1};
   }
+  if (command.action == AdminAction::kCorrectTime)
+    time_correction_ = decode_correction(command, index);
   update_day(day_, command.action, index);
 }
 

@@ -7,6 +7,7 @@
 #include "protocol/command.h"
 #include "protocol/engine_ledger.h"
 #include "protocol/gateway_users.h"
+#include "protocol/time_correction.h"
 
 namespace slotlog::protocol {
 
@@ -93,6 +94,7 @@ class Registry {
   [[nodiscard]] const std::map<LogIndex, LogIndex>& get_void_output() const { return void_output_; }
   // Only apply_entry() changes them.
   [[nodiscard]] const GatewayUsers& get_gateway_users() const { return gateway_users_; }
+  [[nodiscard]] const TimeCorrection& get_time_correction() const { return time_correction_; }
   [[nodiscard]] const SignedCommand& get_last_command() const { return last_command_; }
   [[nodiscard]] LogIndex get_last_index() const { return last_index_; }
   [[nodiscard]] FirmRecord get_firm(FirmId firm) const;
@@ -118,6 +120,7 @@ class Registry {
   std::set<crypto::PublicKey> retired_keys_;
   EngineLedger engine_ledger_;
   GatewayUsers gateway_users_;
+  TimeCorrection time_correction_;
   std::map<LogIndex, LogIndex> void_output_;
 };
 

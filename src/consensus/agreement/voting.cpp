@@ -144,8 +144,9 @@ void Voting::handle_proposal(ReplicaId source, const Propose& cut) {
       count_uncommitted() + cuts_.size() >= kMaxFollowerDepth) {
     return;
   }
-  const std::string_view reason = context_.log_clock.check_timestamp(source, cut.timestamp_ns);
-  if (!reason.empty()) return context_.raise_suspicion(source, reason);
+  if (context_.log_clock.is_lagging(source, cut.timestamp_ns)) {
+    return context_.raise_suspicion(source, "its timestamp is far behind two replicas' clocks");
+  }
   if (!cuts_.empty() || !vote_for_cut(cut)) cuts_.emplace_back(cut);
 }
 
@@ -165,6 +166,11 @@ bool Voting::vote_for_cut(const Propose& cut) {
     return false;
   }
   const ReplicaId leader = get_leader(cut.view);
+  // The lanes run, so every command before this cut has committed.
+  if (!context_.log_clock.accept_timestamp(cut.timestamp_ns)) {
+    context_.raise_suspicion(leader, "its timestamp is far ahead of this replica's clock");
+    return true;
+  }
   const LaneBlocks::CutState state = lanes_.collect_blocks(cut);
   if (state == LaneBlocks::CutState::kInvalid || cut.timestamp_ns < tip_.timestamp_ns) {
     // A liar can make two correct replicas start a later attempt at different positions.

@@ -10,6 +10,7 @@ Ledger::Ledger(Context& context, LaneBlocks& lanes, const SessionTable& table)
       log_size_(table.get_log_size()),
       registry_(table.get_registry()) {
   context_.environment.publish_registry(registry_);
+  context_.log_clock.follow_correction(registry_.get_time_correction());
   lanes_.set_halted(registry_.is_halted());
 }
 
@@ -125,6 +126,7 @@ void Ledger::apply_commands() {
   });
   if (registry_.get_command_count() != command_count) {
     context_.environment.publish_registry(registry_);
+    context_.log_clock.follow_correction(registry_.get_time_correction());
     lanes_.suspend_lanes();
     lanes_.set_halted(registry_.is_halted());
   } else if (has_record) {

@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "consensus/shared/fetch_progress.h"
 #include "protocol/position.h"
+#include "protocol/time_correction.h"
 #include "protocol/view.h"
 
 namespace slotlog::consensus {
@@ -26,9 +27,15 @@ struct ClockStatus {
   // Each peer's wall clock minus this replica's; 0 while it is unknown.
   protocol::PerReplica<Duration> peer_offsets;
   protocol::PerReplica<bool> is_peer_skewed;
+  // Since the Unix epoch.
+  Duration system_time{};
   // A forward step of the system clock that is not applied yet.
   Duration deferred_step{};
-  // How far log time is ahead of this replica's clock, if that exceeds the allowed skew.
+  // Log time minus `system_time`.
+  Duration log_time_offset{};
+  protocol::TimeCorrection correction;
+  // How far log time is ahead of this replica's clock plus the correction's offset, if that exceeds
+  // the allowed skew.
   Duration log_time_lead{};
 };
 

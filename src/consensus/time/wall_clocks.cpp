@@ -32,6 +32,13 @@ void WallClocks::set_suspended_time(Duration suspended_time) {
   highest_offset_ += increase;
 }
 
+void WallClocks::confirm_step(std::uint64_t wall_time_ns) {
+  const Duration wall_time(std::min(wall_time_ns, kMaxPeerTimeNs));
+  if (std::chrono::abs(add_offset(system_offset_) - wall_time) > kStepDelay) return;
+  offset_ = system_offset_;
+  highest_offset_ = std::max(highest_offset_, offset_);
+}
+
 void WallClocks::handle_heartbeat(protocol::ReplicaId source, const protocol::Heartbeat& state) {
   Peer& peer = peers_[source];
   const bool was_current = is_current(peer);
@@ -59,7 +66,8 @@ bool WallClocks::is_skewed(protocol::ReplicaId peer) const {
 }
 
 ClockStatus WallClocks::get_status() const {
-  ClockStatus status{.deferred_step = system_offset_ - offset_};
+  ClockStatus status{.system_time = add_offset(system_offset_),
+                     .deferred_step = system_offset_ - offset_};
   for (const protocol::ReplicaId peer : protocol::kReplicaIds) {
     if (is_current(peers_[peer])) status.peer_offsets[peer] = peers_[peer].offset - offset_;
     status.is_peer_skewed[peer] = is_skewed(peer);

@@ -15,7 +15,7 @@ namespace slotlog::consensus {
 class WallClocks {
  public:
   // A timestamp cannot be taken back, so a forward step beyond the skew is applied only once it has
-  // lasted this long, or a peer's clock agrees with it.
+  // lasted this long, or a peer's clock or the operator confirms it.
   static constexpr Duration kStepDelay = std::chrono::seconds(60);
   // A heartbeat that waited in a ring looks like a lagging clock, so a skew must last this long.
   static constexpr Duration kSkewDelay = std::chrono::milliseconds(200);
@@ -29,6 +29,8 @@ class WallClocks {
   // `suspended_time` is a lower bound of the total time that the monotonic clock has omitted while
   // the host was suspended. That time has elapsed, so it is no step of the system clock.
   void set_suspended_time(Duration suspended_time);
+  // Applies a deferred step if it leads to `wall_time_ns`, within kStepDelay.
+  void confirm_step(std::uint64_t wall_time_ns);
   void handle_heartbeat(protocol::ReplicaId source, const protocol::Heartbeat& state);
 
   // The time since the Unix epoch.

@@ -44,7 +44,8 @@ class LogClockTest : public testing::Test {
     return (kEpochOffset + now_.time_since_epoch() + offset).count();
   }
   bool accepts_timestamp(std::uint64_t timestamp_ns) {
-    return log_clock_.check_timestamp(kLeader, timestamp_ns).empty();
+    return !log_clock_.is_lagging(kLeader, timestamp_ns) &&
+           log_clock_.accept_timestamp(timestamp_ns);
   }
 
   MonotonicTime now_{1h};
@@ -108,6 +109,42 @@ TEST_F(LogClockTest, ForwardStepAppliesAtOnceIfAPeerAgrees) {
   report_clock(kLeader, 24h);
   run_for(10ms);
   EXPECT_EQ(log_clock_.choose_timestamp(), get_true_time(24h));
+}
+
+TEST_F(LogClockTest, CorrectionAppliesOnlyTheStepThatItNames) {
+  own_error_ = 24h;
+  run_for(10ms);
+  log_clock_.follow_correction({protocol::LogIndex{1}, 0, get_true_time()});
+  run_for(10ms);
+  EXPECT_EQ(log_clock_.choose_timestamp(), get_true_time());
+  log_clock_.follow_correction({protocol::LogIndex{2}, 0, get_true_time(24h - 20s)});
+  EXPECT_EQ(log_clock_.choose_timestamp(), get_true_time(24h));
+  run_for(10ms);
+  EXPECT_EQ(log_clock_.choose_timestamp(), get_true_time(24h));
+}
+
+TEST_F(LogClockTest, OffsetIsNotAddedToTheBackwardStepThatItCorrects) {
+  own_error_ = -1h;
+  run_for(10ms);
+  log_clock_.follow_correction({protocol::LogIndex{1}, 3600, get_true_time(-1h)});
+  run_for(10s);
+  EXPECT_EQ(log_clock_.choose_timestamp(), get_true_time());
+  EXPECT_EQ(log_clock_.get_status({}).log_time_lead, Duration{});
+  EXPECT_EQ(log_clock_.get_status({}).log_time_offset, 1h);
+  EXPECT_TRUE(accepts_timestamp(get_true_time(1s)));
+  EXPECT_FALSE(accepts_timestamp(get_true_time(1001ms)));
+}
+
+TEST_F(LogClockTest, RemovedOffsetStaysAcceptableUntilTheNextSeal) {
+  log_clock_.follow_correction({protocol::LogIndex{1}, 3600});
+  const std::uint64_t timestamp_ns = log_clock_.choose_timestamp();
+  log_clock_.follow_correction({protocol::LogIndex{2}});
+  run_for(640ms);
+  EXPECT_EQ(Duration(log_clock_.choose_timestamp() - timestamp_ns), 630ms);
+  EXPECT_TRUE(accepts_timestamp(get_true_time(1h)));
+  run_for(10s);
+  enter_view(timestamp_ns);
+  EXPECT_FALSE(accepts_timestamp(get_true_time(1h)));
 }
 
 TEST_F(LogClockTest, TimeAdvancesDuringABackwardStep) {
