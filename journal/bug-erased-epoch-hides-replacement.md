@@ -10,8 +10,6 @@
   to two nodes first, so that view is higher. It writes no seal that it only read, and is recovering if the answers to
   its last raise show a higher one. Intact and recovering starts draw from different halves of the range. The cost is
   one more round trip for a replica that was not a member of its last view.
-- **Open:** A replacement that has not voted has written no seal. If it runs 0.3.0 and a third process raises the next base, the hung
-  process stays intact. `BaseOfAThirdProcessHidesAnEpochOfTheEarlierRelease` is expected to fail.
-- **Test:** `OverlappingStarts.*DoesNotHideAReplacement`, `IntactAndWipedStartsDrawFromDifferentHalves` and
-  `StartThatAdoptedASealStaysIntactAfterAKill`. The simulator's write-ahead check of register writes now covers starts.
-  The Spin model has no overlapping starts.
+- **Remainder:** A replacement that had not voted had written no seal, so a third process's base could still hide it.
+  [Claims](start-claims.md) have since replaced this scheme.
+- **Test:** `OverlappingStarts.*DoesNotHideAReplacement`.

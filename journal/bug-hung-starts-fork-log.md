@@ -11,5 +11,5 @@
 - **Cost:** Two more round trips per start. With one conflicting answer and one failed node, an intact replica waits for that node.
   The loser of two simultaneous starts can leave a higher epoch on one node, which refuses the winner until it restarts.
 - **Related:** [Four cases](bug-erased-epoch-hides-replacement.md) in which the condition is not enough.
-- **Test:** `OverlappingStarts.*` in `tests/simulation/scenarios/overlapping_starts_test.cpp` delays a start at each request, with and
-  without a kill or a shutdown there.
+- **Since:** [Claims](start-claims.md) have since replaced this scheme.
+- **Test:** `OverlappingStarts.StartIsNotIntactAfterAnotherProcessHasStarted`.

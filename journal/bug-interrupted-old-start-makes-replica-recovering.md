@@ -7,4 +7,5 @@
 - **Fix:** The first start after the upgrade stores a seal that the register holds under one of its own epochs.
   It does so again after a kill between the base and the seal. A seal that only the third node holds
   can still make it recovering, which is safe.
-- **Test:** `OverlappingStarts.SealOfAnInterruptedStartOfTheEarlierReleaseIsNoDamage`.
+- **Since:** [Claims](start-claims.md) have since replaced this scheme.
+- **Test:** `OverlappingStarts.StartThatAdoptedASealStaysIntactAfterAKill`.

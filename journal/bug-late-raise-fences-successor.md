@@ -6,5 +6,5 @@
   [hung replicas](bug-hung-replica-fences-its-replacement.md) introduced this.
 - **Fix:** With [epoch ranges](bug-two-copies-share-an-epoch.md), no write of a dead predecessor exceeds the successor's
   base, and every completed replacement does.
-- **Test:** `Restart.LateWritesOfAKilledPredecessorDoNotSupersede` and `simulation.seed_96169`. A seed's schedule changes
-  with the code, so only the scenario is certain to repeat the case.
+- **Since:** [Claims](start-claims.md) have since replaced this scheme.
+- **Test:** `OverlappingStarts.LateRequestsOfAKilledPredecessorDoNotSupersede`.

@@ -6,4 +6,5 @@
   raises](bug-hung-starts-fork-log.md) count such an epoch as a conflict.
 - **Fix:** Every partial raise ends at the base of a range. With a lagging memory node of 0.3.0, the start still waits
   for the third node.
-- **Test:** `Registers.PartialRaiseEndsAtABase` and `simulation.seed_96933`.
+- **Since:** [Claims](start-claims.md) have since replaced this scheme.
+- **Test:** `OverlappingStarts.StartCompletesWithOneNodeFarBehindAndOneDown`.

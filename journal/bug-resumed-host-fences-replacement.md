@@ -8,4 +8,5 @@
 - **Cost:** If a start first sees a liar's epoch after its first read, and another memory node has failed
   since, an intact replica waits for that node. A recovering one waits for 1 s: waiting for ever failed simulator seed
   13543.
-- **Test:** `Restart.UnknownEpochOnOneOfTwoNodesNeedsTheThirdAnswer` in `tests/simulation/scenarios/restart_test.cpp`.
+- **Since:** [Claims](start-claims.md) have since replaced this scheme.
+- **Test:** `OverlappingStarts.LaterEpochOnOneOfTwoNodesNeedsTheThirdAnswer`.

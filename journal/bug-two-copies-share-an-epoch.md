@@ -9,6 +9,5 @@
   files and messages, and would not work beside nodes of 0.3.0.
 - **Cost:** A start stores and raises its epoch twice. The rate limit exempts the second raise, because it delayed a replica
   that installed checkpoints in a row. A liar can therefore cause 120 verifications per second instead of 60.
-- **Test:** `test_replica_whose_disk_hung_in_its_start_is_fenced` in
-  `tests/cluster/test_frozen_replica.py`, and `Restart.SimultaneousRaisesDoNotShareAnEpoch`.
-  `test_one_of_two_simultaneous_starts_is_fenced` races two processes, but cannot force the failing interleaving.
+- **Since:** [Claims](start-claims.md) have since replaced this scheme.
+- **Test:** `OverlappingStarts.ExactlyOneOfTwoSimultaneousStartsContinues` and `tests/cluster/test_frozen_replica.py`.

@@ -3,7 +3,8 @@
  *
  * The protocol state is a version number that grows with every message that the replica sends.
  * Property: a replica that acts as intact has the version of the last message that it ever sent.
- * The agreement model covers what a recovering replica may do. */
+ * The agreement model covers what a recovering replica may do, and overlapping_restart.pml covers
+ * nonces and starts that overlap. */
 
 #ifndef START_LIMIT
 #define START_LIMIT 4
@@ -21,7 +22,6 @@
 
 #define MEMNODE_COUNT 3
 #define LOST_VERSION 0
-#define RANGE_SIZE 2  /* starts do not overlap here, so one epoch above the base suffices */
 
 typedef Disk {
   bit is_present;
@@ -40,13 +40,13 @@ typedef Buffer {
 }
 
 mtype = {
-  STOPPED, READING_EPOCH, MARKING, STORING_EPOCH, LOADING_BUFFER, REMOVING_RECORD, RAISING_EPOCH,
+  STOPPED, CLAIMING, MARKING, STORING_EPOCH, LOADING_BUFFER, REMOVING_RECORD, RAISING_EPOCH,
   RUNNING, UNMARKING, REMOVING_BUFFER
 }
 
 Disk disk, backup;
 Buffer buffer;
-byte node_epochs[MEMNODE_COUNT];
+byte node_counters[MEMNODE_COUNT], node_epochs[MEMNODE_COUNT];
 byte sent_version = 1;  /* history variable */
 byte start_count, backup_count;
 
@@ -55,7 +55,7 @@ mtype phase = STOPPED;
 byte answered_nodes, read_epoch, epoch;
 bit is_recovering, has_sent;
 
-hidden byte intact_state_is_current, swapped_epoch;
+hidden byte intact_state_is_current, swapped_value;
 
 #define HAS_ANSWERED(node) ((answered_nodes >> (node)) & 1)
 #define HAS_QUORUM (HAS_ANSWERED(0) + HAS_ANSWERED(1) + HAS_ANSWERED(2) >= 2)
@@ -81,12 +81,18 @@ inline remove_buffer() {
   buffer.version = LOST_VERSION
 }
 
+inline swap_values(left, right) {
+  swapped_value = left;
+  left = right;
+  right = swapped_value
+}
+
 inline order_nodes(first, second) {
   if
-  :: node_epochs[first] > node_epochs[second] ->
-    swapped_epoch = node_epochs[first];
-    node_epochs[first] = node_epochs[second];
-    node_epochs[second] = swapped_epoch
+  :: node_epochs[first] > node_epochs[second] ||
+     (node_epochs[first] == node_epochs[second] && node_counters[first] > node_counters[second]) ->
+    swap_values(node_epochs[first], node_epochs[second]);
+    swap_values(node_counters[first], node_counters[second])
   :: else
   fi
 }
@@ -108,8 +114,9 @@ inline stop_process() {
   has_sent = false
 }
 
-inline read_node_epoch(node) {
+inline claim_counter(node) {
   answered_nodes = answered_nodes | 1 << node;
+  node_counters[node] = epoch;
 #ifndef VARIANT_NO_EPOCH_READ
   read_epoch = MAX(read_epoch, node_epochs[node])
 #endif
@@ -117,7 +124,8 @@ inline read_node_epoch(node) {
 
 inline raise_node_epoch(node) {
   answered_nodes = answered_nodes | 1 << node;
-  node_epochs[node] = MAX(node_epochs[node], epoch)
+  node_counters[node] = epoch;
+  node_epochs[node] = epoch
 }
 
 #ifdef VARIANT_RECORD_JUDGED_BY_DISK_EPOCH
@@ -140,22 +148,20 @@ inline raise_node_epoch(node) {
    (buffer.is_complete -> buffer.epoch >= REQUIRED_EPOCH \
                         : (disk.has_record && RECORD_EPOCH >= REQUIRED_EPOCH)))
 
-/* The base that two nodes must hold before the next range begins. */
-#define STATE_EPOCH (buffer.is_complete -> buffer.epoch : disk.record_epoch)
-#define STORED_EPOCH (disk.epoch < STATE_EPOCH -> disk.epoch : STATE_EPOCH)
-#define PREVIOUS_BASE (MAX(read_epoch, STORED_EPOCH) / RANGE_SIZE * RANGE_SIZE)
-#define HAS_BASE(node) (node_epochs[node] >= PREVIOUS_BASE)
-#ifdef VARIANT_INCOMPLETE_PREVIOUS_RAISE
-#define IS_BASE_RAISED true
-#else
-#define IS_BASE_RAISED (HAS_BASE(0) + HAS_BASE(1) + HAS_BASE(2) >= 2)
-#endif
-#define NEEDS_BASE(node) (phase == READING_EPOCH && HAS_QUORUM && !HAS_BASE(node))
+/* The counter exceeds the stored epochs and those of two nodes. */
+#define STORED_EPOCH MAX(MAX(disk.epoch, disk.record_epoch), buffer.epoch)
+#define CAN_START (phase == STOPPED && start_count < START_LIMIT)
+#define CAN_CLAIM(node) (phase == CLAIMING && !HAS_QUORUM && node_counters[node] < epoch)
+
+inline start_process(first, second) {
+  start_count++;
+  epoch = MAX(STORED_EPOCH, MAX(node_counters[first], node_counters[second])) + 1;
+  phase = CLAIMING
+}
 
 inline classify_state() {
   is_recovering = !IS_INTACT;
   MARK_GOAL(INTACT_FROM_BUFFER + !buffer.is_complete, !is_recovering && sent_version > 1);
-  epoch = (MAX(PREVIOUS_BASE + 1, disk.epoch) + RANGE_SIZE - 1) / RANGE_SIZE * RANGE_SIZE;
   read_epoch = 0;
   forget_answers();
   phase = (is_recovering -> MARKING : STORING_EPOCH)
@@ -174,14 +180,7 @@ inline load_buffer() {
   buffer.epoch = epoch
 }
 
-#define IS_RAISED (phase == RAISING_EPOCH && HAS_QUORUM)
-
-/* Two nodes hold the base of the range. */
-inline choose_epoch() {
-  epoch++;
-  forget_answers();
-  phase = STORING_EPOCH
-}
+#define CAN_RAISE(node) (phase == RAISING_EPOCH && node_counters[node] <= epoch)
 
 inline send_message() {
   CHECK(intact_state_is_current, buffer.version == sent_version);
@@ -204,20 +203,17 @@ active proctype run_replica() {
     disk.record_version = sent_version
   }
   do
-  :: d_step {
-      phase == STOPPED && start_count < START_LIMIT -> start_count++; phase = READING_EPOCH
-    }
-  :: d_step { phase == READING_EPOCH && !HAS_QUORUM -> read_node_epoch(0) }
-  :: d_step { phase == READING_EPOCH && !HAS_QUORUM -> read_node_epoch(1) }
-  :: d_step { phase == READING_EPOCH && !HAS_QUORUM -> read_node_epoch(2) }
+  :: d_step { CAN_START -> start_process(0, 1) }
+  :: d_step { CAN_START -> start_process(0, 2) }
+  :: d_step { CAN_START -> start_process(1, 2) }
+  :: d_step { CAN_CLAIM(0) -> claim_counter(0) }
+  :: d_step { CAN_CLAIM(1) -> claim_counter(1) }
+  :: d_step { CAN_CLAIM(2) -> claim_counter(2) }
 #ifdef VARIANT_ACCEPT_OLD_ANSWER
   /* The link repeats node 2's answer to the first start, which showed epoch 0. */
-  :: d_step { phase == READING_EPOCH && start_count > 1 -> answered_nodes = answered_nodes | 4 }
+  :: d_step { phase == CLAIMING && start_count > 1 -> answered_nodes = answered_nodes | 4 }
 #endif
-  :: d_step { NEEDS_BASE(0) -> node_epochs[0] = PREVIOUS_BASE }
-  :: d_step { NEEDS_BASE(1) -> node_epochs[1] = PREVIOUS_BASE }
-  :: d_step { NEEDS_BASE(2) -> node_epochs[2] = PREVIOUS_BASE }
-  :: d_step { phase == READING_EPOCH && HAS_QUORUM && IS_BASE_RAISED -> classify_state() }
+  :: d_step { phase == CLAIMING && HAS_QUORUM -> classify_state() }
   :: d_step { phase == MARKING -> disk.is_marked_recovering = true; phase = STORING_EPOCH }
   :: d_step {
       phase == STORING_EPOCH -> disk.is_present = true; disk.epoch = epoch; phase = LOADING_BUFFER
@@ -230,11 +226,10 @@ active proctype run_replica() {
 #endif
       phase = RAISING_EPOCH
     }
-  :: d_step { phase == RAISING_EPOCH -> raise_node_epoch(0) }
-  :: d_step { phase == RAISING_EPOCH -> raise_node_epoch(1) }
-  :: d_step { phase == RAISING_EPOCH -> raise_node_epoch(2) }
-  :: d_step { IS_RAISED && epoch % RANGE_SIZE == 0 -> choose_epoch() }
-  :: d_step { IS_RAISED && epoch % RANGE_SIZE != 0 -> forget_answers(); phase = RUNNING }
+  :: d_step { CAN_RAISE(0) -> raise_node_epoch(0) }
+  :: d_step { CAN_RAISE(1) -> raise_node_epoch(1) }
+  :: d_step { CAN_RAISE(2) -> raise_node_epoch(2) }
+  :: d_step { phase == RAISING_EPOCH && HAS_QUORUM -> forget_answers(); phase = RUNNING }
   :: d_step { phase == RUNNING && !is_recovering && !has_sent -> send_message() }
   /* Rejoining through a full view supersedes everything that the replica sent before. */
   :: d_step {

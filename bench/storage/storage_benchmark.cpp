@@ -37,7 +37,6 @@ class Fixture {
     write_genesis(options.data_directory, options.owner);
     storage.emplace(options);
     storage->get_store().begin_epoch(Epoch{1}, false);
-    storage->get_store().confirm_epoch(Epoch{1});
   }
   Fixture(Fixture&&) = delete;
   ~Fixture() {

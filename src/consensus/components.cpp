@@ -90,8 +90,7 @@ void Core::Components::send_core_state() {
       context.is_storage_blocked,
       follow_value(sent_state_.timeout_ns, context.timeout),
       follow_value(sent_state_.failure_timeout_ns, context.failure_timeout),
-      follow_value(sent_state_.delay_threshold_ns, context.delay_threshold),
-      static_cast<std::uint8_t>(context.legacy_peer_mask.to_ulong())};
+      follow_value(sent_state_.delay_threshold_ns, context.delay_threshold)};
   if (std::exchange(sent_state_, state) != state) context.send_to_lanes(state);
 }
 
@@ -267,7 +266,7 @@ Status Core::Components::get_status() const {
                       : (context.is_signed_pair() ? Path::kSigned : Path::kFastPair);
   }
   status.is_starting = context.phase == Phase::kStarting;
-  status.is_superseded = registers.is_superseded() || startup.is_superseded();
+  status.is_superseded = startup.is_superseded();
   status.view_change_count = view_change_count_;
   status.retraction_count = context.retraction_count;
   status.attempt = context.attempt;

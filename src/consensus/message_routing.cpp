@@ -63,8 +63,6 @@ class Core::Components::PeerRouter {
   }
 
   void operator()(const Ping& ping) {
-    context_.legacy_peer_mask[get_value(source_)] =
-        (~ping.state.ping_time_ns & kLastDaySupportBits) != 0;
     context_.send_message(source_, Pong{core_.make_heartbeat(ping.state.ping_time_ns)});
     add_commit_report(ping.state);
     if (ping.state.view < context_.get_view()) {
@@ -201,6 +199,8 @@ void Core::Components::route_memnode_message(MemnodeId source, ByteSpan bytes) {
     } else if (const std::optional<SealCertificate> seal =
                    registers.handle_answer(source, answer)) {
       context.phase == Phase::kStarting ? startup.add_seal(*seal) : enter_view(*seal);
+    } else if (context.phase != Phase::kStarting) {
+      startup.maintain_epoch();
     }
   };
   if (!dispatch_message<MemnodeResponse>(bytes, handle_answer)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "memnode/node_state.h"
 
 namespace slotlog::memnode {
@@ -16,6 +17,8 @@ class Environment {
   virtual void send_to_replica(protocol::ReplicaId replica, ByteSpan message) = 0;
   // `message` is an encoded NodeMessage.
   virtual void send_to_node(protocol::MemnodeId node, ByteSpan message) = 0;
+  // Only decides which of two overlapping starts is fenced; no safety rule depends on it.
+  [[nodiscard]] virtual WallTime get_wall_time() const = 0;
 };
 
 }  // namespace slotlog::memnode

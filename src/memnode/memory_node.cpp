@@ -57,7 +57,7 @@ void MemoryNode::handle_request(ReplicaId source, const MatchVote& vote, Monoton
   }
   if (vote.epoch != state_.registers[source].epoch) {
     ++voter.counters.refused_requests;
-    queue_register_answer(source, vote.id);
+    voter.pending_answers.push_back({vote.id});
     return;
   }
   if (!voter.votes.record_vote(vote.subject)) {
@@ -80,57 +80,68 @@ void MemoryNode::handle_request(ReplicaId source, const MatchVote& vote, Monoton
   }
 }
 
-void MemoryNode::handle_request(ReplicaId source, const RegisterRead& read, MonotonicTime now) {
-  ReplicaContext& reader = replicas_[source];
-  ++reader.counters.register_requests;
-  RequestId id = read.id;
-  if ((id.counter & kProcessAgeFlag) != 0 && reader.range_time) {
-    const std::chrono::microseconds process_age(id.get_sequence_number());
-    const auto range_age = std::chrono::ceil<std::chrono::microseconds>(now - *reader.range_time);
-    // The rates of the two clocks may differ by 0.1%.
-    if (range_age < process_age - process_age / 1000) id.counter |= kRecentRangeFlag;
-  }
-  queue_register_answer(source, id);
+void MemoryNode::handle_request(ReplicaId source, const RegisterRead& read, MonotonicTime /*now*/) {
+  ++replicas_[source].counters.register_requests;
+  replicas_[source].pending_answers.push_back({read.id});
+}
+
+void MemoryNode::handle_request(ReplicaId source, const RegisterClaim& claim, MonotonicTime now) {
+  ReplicaContext& context = replicas_[source];
+  ++context.counters.register_requests;
+  const std::int64_t now_ns =
+      std::max<Duration>(environment_->get_wall_time().time_since_epoch(), {}).count();
+  const auto age_ns =
+      static_cast<std::int64_t>(std::min<std::uint64_t>(claim.process_age_ns, now_ns));
+  store_claim(source, {claim.counter, claim.id.nonce}, now_ns - age_ns, now);
+  // The rates of the two clocks may differ by 0.1%. A start in the future means that this node's
+  // clock has stepped back.
+  const RegisterOwner& owner = state_.owners[source];
+  const bool has_younger_owner = owner.key == context.link_key && owner.start_time_ns <= now_ns &&
+                                 now_ns - owner.start_time_ns < age_ns - age_ns / 1000;
+  context.pending_answers.push_back({claim.id, has_younger_owner});
 }
 
 void MemoryNode::handle_request(ReplicaId source, const RegisterWrite& write, MonotonicTime now) {
-  ++replicas_[source].counters.register_requests;
+  ReplicaContext& context = replicas_[source];
+  ++context.counters.register_requests;
   Register& stored = state_.registers[source];
   const Register previous = stored;
-  if (write.value.epoch > stored.epoch) raise_epoch(source, write, now);
-  if (write.value.epoch == stored.epoch) {
+  const Epoch epoch = write.value.epoch;
+  store_claim(source, {epoch, write.id.nonce}, /*start_time_ns=*/0, now);
+  if (epoch > stored.epoch && epoch == state_.claims[source].counter) {
+    stored.epoch = epoch;
+    const bool is_claimant = write.id.nonce == state_.claims[source].nonce;
+    state_.owners[source] = is_claimant ? context.claimant : RegisterOwner{};
+    context.votes.clear_votes();
+    clear_invalid_fields(stored, *authenticator_);
+  }
+  if (epoch == stored.epoch) {
     merge_register(stored, write.value);
   } else {
-    ++replicas_[source].counters.refused_requests;
+    ++context.counters.refused_requests;
   }
   has_unsaved_state_ = has_unsaved_state_ || stored != previous;
-  queue_register_answer(source, write.id);
+  context.pending_answers.push_back({write.id});
 }
 
-void MemoryNode::raise_epoch(ReplicaId owner, const RegisterWrite& write, MonotonicTime now) {
-  ReplicaContext& context = replicas_[owner];
-  Register& stored = state_.registers[owner];
-  const Epoch epoch = write.value.epoch;
-  const std::optional<std::uint64_t> distance = write.id.get_raise_distance();
-  if (distance && get_value(epoch) - get_value(stored.epoch) < *distance) return;
-  // The raise to the base has paid for this one, so the limit counts starts.
-  const bool leaves_base = stored.epoch != Epoch{} && stored.epoch == get_range_base(epoch);
-  if (!leaves_base &&
-      !context.raise_limiter.try_charge(now, kRaiseInterval, kRaiseBurst * kRaiseInterval)) {
+void MemoryNode::store_claim(ReplicaId source, const Claim& claim, std::int64_t start_time_ns,
+                             MonotonicTime now) {
+  ReplicaContext& context = replicas_[source];
+  Claim& stored = state_.claims[source];
+  if (claim.counter <= stored.counter) return;
+  if (!context.raise_limiter.try_charge(now, kRaiseInterval, kRaiseBurst * kRaiseInterval)) {
+    ++context.counters.refused_requests;
     return;
   }
-  context.votes.clear_votes();
-  clear_invalid_fields(stored, *authenticator_);
-  const Epoch known_epoch = std::max(stored.epoch, context.other_nodes_epoch);
-  const Epoch next_base = get_next_range_base(stored.epoch);
-  stored.epoch = std::min(epoch, Epoch{get_value(known_epoch) + kMaxEpochRaise});
-  // Above a base, a partial raise would look like another process's epoch.
-  if (stored.epoch < epoch) stored.epoch = get_range_base(stored.epoch);
-  if (stored.epoch >= next_base) context.range_time = now;
-  if (stored.epoch < epoch) query_other_nodes();
+  const Epoch limit{get_value(std::max(stored.counter, context.other_nodes_counter)) +
+                    kMaxEpochRaise};
+  stored = {std::min(claim.counter, limit), claim.nonce};
+  context.claimant = {context.link_key, start_time_ns};
+  has_unsaved_state_ = true;
+  if (claim.counter > limit) query_other_nodes();
 }
 
-// A liar may have raised its epoch far on one node only, and its successor must exceed that epoch.
+// A liar may have raised its counter far on one node only, and its successor must exceed it.
 // The request only reads, and its counter is none of a Rejoin's.
 void MemoryNode::query_other_nodes() {
   has_queried_nodes_ = true;
@@ -139,10 +150,6 @@ void MemoryNode::query_other_nodes() {
   for (const MemnodeId node : kMemnodeIds) {
     if (node != id_) environment_->send_to_node(node, request);
   }
-}
-
-void MemoryNode::queue_register_answer(ReplicaId replica, const RequestId& id) {
-  replicas_[replica].pending_answers.push_back(id);
 }
 
 void MemoryNode::handle_node_message(MemnodeId source, ByteSpan message) {
@@ -162,8 +169,8 @@ void MemoryNode::handle_join_message(MemnodeId source, const JoinRequest& reques
 
 void MemoryNode::handle_join_message(MemnodeId source, const JoinAnswer& answer) {
   for (const ReplicaId replica : kReplicaIds) {
-    Epoch& epoch = replicas_[replica].other_nodes_epoch;
-    epoch = std::max(epoch, answer.state.registers[replica].epoch);
+    Epoch& counter = replicas_[replica].other_nodes_counter;
+    counter = std::max(counter, answer.state.claims[replica].counter);
   }
   if (!rejoin_) return;
   rejoin_->handle_answer(source, answer);
@@ -196,8 +203,13 @@ void MemoryNode::send_answers(ReplicaId replica) {
     }
     environment_->send_to_replica(replica, encode_message<MemnodeResponse>(answer, encode_buffer_));
   }
-  for (const RequestId& id : context.pending_answers) {
-    const RegisterAnswer answer{id, state_.node_epochs, state_.registers, state_.matched};
+  for (const auto& [id, has_younger_owner] : context.pending_answers) {
+    const RegisterAnswer answer{id,
+                                state_.node_epochs,
+                                state_.registers,
+                                state_.matched,
+                                state_.claims[replica],
+                                has_younger_owner};
     environment_->send_to_replica(replica, encode_message<MemnodeResponse>(answer, encode_buffer_));
   }
   context.pending_answers.clear();

@@ -14,15 +14,15 @@ namespace slotlog::memnode {
 // One pass answers at most this many register requests of one replica.
 inline constexpr std::size_t kMaxPendingAnswers = 8;
 
-// A raise costs up to six signature verifications. So each replica gets a burst of kRaiseBurst
-// raises, and then one per kRaiseInterval. The others are refused.
+// A claim permits one raise, which costs up to six signature verifications. So each replica gets a
+// burst of kRaiseBurst claims, and then one per kRaiseInterval. The others are refused.
 inline constexpr int kRaiseBurst = 4;
 inline constexpr Duration kRaiseInterval = std::chrono::milliseconds(100);
 
 struct ReplicaCounters {
   std::uint64_t votes = 0;
   std::uint64_t register_requests = 0;
-  // Requests with a superseded epoch, and raises above the rate limit.
+  // Requests with a superseded epoch, and claims above the rate limit.
   std::uint64_t refused_requests = 0;
   std::uint64_t malformed_messages = 0;
 };
@@ -50,8 +50,11 @@ class MemoryNode {
   [[nodiscard]] bool can_accept_message(protocol::ReplicaId source) const;
   // `message` holds arbitrary bytes.
   void handle_replica_message(protocol::ReplicaId source, ByteSpan message, MonotonicTime now);
-  // A replica with a new key supersedes its predecessor, whichever process started later.
-  void handle_key_change(protocol::ReplicaId replica) { replicas_[replica].range_time.reset(); }
+  // `key` authenticated the link of the following messages. A replica with a new key supersedes
+  // its predecessor, whichever process started later.
+  void set_link_key(protocol::ReplicaId replica, const crypto::PublicKey& key) {
+    replicas_[replica].link_key = key;
+  }
   void handle_node_message(protocol::MemnodeId source, ByteSpan message);
   void finish_pass(MonotonicTime now);
 
@@ -65,15 +68,21 @@ class MemoryNode {
   }
 
  private:
+  struct PendingAnswer {
+    protocol::RequestId id;
+    bool has_younger_owner = false;
+  };
+
   struct ReplicaContext {
     VoteWindow votes;
     protocol::RequestId latest_vote_id;
     bool needs_match_answer = false;
-    boost::container::static_vector<protocol::RequestId, kMaxPendingAnswers> pending_answers;
-    // The highest epoch of this replica that another node has shown.
-    protocol::Epoch other_nodes_epoch{};
-    // When a write moved the register into its epoch range, if this process received that write.
-    std::optional<MonotonicTime> range_time;
+    boost::container::static_vector<PendingAnswer, kMaxPendingAnswers> pending_answers;
+    // The highest counter of this replica that another node has shown.
+    protocol::Epoch other_nodes_counter{};
+    crypto::PublicKey link_key{};
+    // The sender of the stored claim, which becomes the owner when it raises its epoch.
+    RegisterOwner claimant;
     RateLimiter raise_limiter;
     ReplicaCounters counters;
   };
@@ -84,10 +93,11 @@ class MemoryNode {
                       MonotonicTime now);
   void handle_request(protocol::ReplicaId source, const protocol::RegisterWrite& write,
                       MonotonicTime now);
-  void raise_epoch(protocol::ReplicaId owner, const protocol::RegisterWrite& write,
-                   MonotonicTime now);
+  void handle_request(protocol::ReplicaId source, const protocol::RegisterClaim& claim,
+                      MonotonicTime now);
+  void store_claim(protocol::ReplicaId source, const protocol::Claim& claim,
+                   std::int64_t start_time_ns, MonotonicTime now);
   void query_other_nodes();
-  void queue_register_answer(protocol::ReplicaId replica, const protocol::RequestId& id);
   void handle_join_message(protocol::MemnodeId source, const JoinRequest& request);
   void handle_join_message(protocol::MemnodeId source, const JoinAnswer& answer);
   void send_answers(protocol::ReplicaId replica);

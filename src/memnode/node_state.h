@@ -6,12 +6,23 @@
 
 namespace slotlog::memnode {
 
+// The process that raised a register's epoch.
+struct RegisterOwner {
+  crypto::PublicKey key{};
+  // On a memory node's wall clock, never before the true start. 0 if it is unknown.
+  std::int64_t start_time_ns = 0;
+
+  bool operator==(const RegisterOwner&) const = default;
+};
+
 // Everything that a memory node keeps across restarts. The default value is genesis.
 struct NodeState {
   // How often each node has rejoined after it lost its state, as far as this node knows.
   protocol::PerMemnode<protocol::Epoch> node_epochs;
   protocol::PerReplica<protocol::Register> registers;
   protocol::RankedPosition matched;
+  protocol::PerReplica<protocol::Claim> claims;
+  protocol::PerReplica<RegisterOwner> owners;
 
   bool operator==(const NodeState&) const = default;
 };
@@ -26,21 +37,11 @@ struct JoinRequest {
 struct JoinAnswer {
   protocol::RequestId id;
   NodeState state;
-};
-
-// Set in the counter of a JoinRequest whose sender decodes a KeyedJoinAnswer. Release 0.3.0 does
-// not, and always sends a JoinAnswer.
-inline constexpr std::uint64_t kKeyedAnswerFlag = std::uint64_t{1} << 63;
-
-// One message, so that no loss separates the answer from the keys that verify its certificates.
-struct KeyedJoinAnswer {
+  // The replica keys that verify the certificates of `state`. The server sets and checks them.
   protocol::PerReplica<crypto::PublicKey> keys;
-  JoinAnswer answer;
 };
 
 // Messages between memory nodes. The link identifies the sender.
 using NodeMessage = std::variant<JoinRequest, JoinAnswer>;
-// Those, and the one that the server converts.
-using NodeLinkMessage = std::variant<JoinRequest, JoinAnswer, KeyedJoinAnswer>;
 
 }  // namespace slotlog::memnode

@@ -24,6 +24,14 @@ void merge_state(NodeState& stored, NodeState other, const Authenticator& authen
     stored.node_epochs[node] = std::max(stored.node_epochs[node], other.node_epochs[node]);
   }
   for (const ReplicaId replica : kReplicaIds) {
+    const auto get_owner_rank = [replica](const NodeState& state) {
+      return std::pair(state.registers[replica].epoch, -state.owners[replica].start_time_ns);
+    };
+    if (get_owner_rank(other) > get_owner_rank(stored)) {
+      stored.owners[replica] = other.owners[replica];
+    }
+    stored.claims[replica] = {
+        std::max(stored.claims[replica].counter, other.claims[replica].counter)};
     clear_invalid_fields(other.registers[replica], authenticator);
     merge_register(stored.registers[replica], other.registers[replica]);
   }

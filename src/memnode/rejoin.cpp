@@ -15,7 +15,7 @@ constexpr Duration kResendInterval = std::chrono::milliseconds(10);
 }  // namespace
 
 Rejoin::Rejoin(MemnodeId id, const StartNonce& start_nonce, const Authenticator& authenticator)
-    : id_(id), authenticator_(&authenticator), request_{{start_nonce, kKeyedAnswerFlag}} {
+    : id_(id), authenticator_(&authenticator), request_{{start_nonce}} {
   start_round(Epoch{});
 }
 

@@ -171,9 +171,7 @@ std::size_t Server::adopt_links() {
   const auto [role, id] = link->get_peer();
   if (role == Role::kReplica) {
     link->set_refusal_counters(refusal_counters_.values.at(id));
-    if (std::exchange(link_keys_.values.at(id), link->get_peer_key()) != link->get_peer_key()) {
-      node_.handle_key_change(static_cast<ReplicaId>(id));
-    }
+    node_.set_link_key(static_cast<ReplicaId>(id), link->get_peer_key());
     adopt_link(std::move(link), replica_links_.values.at(id));
   } else if (role == Role::kMemnode) {
     adopt_link(std::move(link), accepted_node_links_.values.at(id));
@@ -205,22 +203,19 @@ std::size_t Server::read_replica_link(ReplicaId replica, MonotonicTime now) {
 std::size_t Server::read_node_link(MemnodeId node, const LinkPointer& link) {
   const auto message = link && link->has_input() ? link->receive(read_buffer_) : std::nullopt;
   if (!message) return 0;
-  const auto decoded = decode_message<NodeLinkMessage>(*message);
-  if (const auto* keyed = decoded ? std::get_if<KeyedJoinAnswer>(&*decoded) : nullptr) {
-    check_replica_keys(node, *keyed);
+  const auto decoded = decode_message<NodeMessage>(*message);
+  if (const auto* answer = decoded ? std::get_if<JoinAnswer>(&*decoded) : nullptr) {
+    check_replica_keys(node, *answer);
     if (has_unknown_key_[node]) return 1;
-    ByteVector buffer;
-    node_.handle_node_message(node, encode_message<NodeMessage>(keyed->answer, buffer));
-  } else {
-    node_.handle_node_message(node, *message);
   }
+  node_.handle_node_message(node, *message);
   return 1;
 }
 
 // A rejoin without a replica's key would discard the valid certificates that it has signed.
-void Server::check_replica_keys(MemnodeId node, const KeyedJoinAnswer& message) {
+void Server::check_replica_keys(MemnodeId node, const JoinAnswer& answer) {
   const auto config = live_config_->reload_config();
-  const bool has_unknown_key = std::ranges::any_of(message.keys.values, [&](const auto& key) {
+  const bool has_unknown_key = std::ranges::any_of(answer.keys.values, [&](const auto& key) {
     return std::ranges::count(config->get_public_keys(Role::kReplica), key) == 0 &&
            std::ranges::count(config->former_replica_keys, key, &config::FormerReplicaKey::key) ==
                0;
@@ -232,29 +227,22 @@ void Server::check_replica_keys(MemnodeId node, const KeyedJoinAnswer& message) 
   }
 }
 
-void Server::send_keyed_answer(link::Link& link, const JoinAnswer& answer) {
-  KeyedJoinAnswer message{.answer = answer};
-  std::ranges::copy(live_config_->reload_config()->get_public_keys(Role::kReplica),
-                    message.keys.values.begin());
-  ByteVector buffer;
-  link.send(encode_message<NodeLinkMessage>(message, buffer));
-}
-
 void Server::send_to_replica(ReplicaId replica, ByteSpan message) {
   if (replica_links_[replica]) replica_links_[replica]->send(message);
 }
 
 void Server::send_to_node(MemnodeId node, ByteSpan message) {
-  const bool is_request = message.front() == kMessageType<NodeMessage, JoinRequest>;
-  const LinkPointer& link = (is_request ? dialed_node_links_ : accepted_node_links_)[node];
+  auto decoded = decode_message<NodeMessage>(message);
+  auto* answer = decoded ? std::get_if<JoinAnswer>(&*decoded) : nullptr;
+  const LinkPointer& link = (answer == nullptr ? dialed_node_links_ : accepted_node_links_)[node];
   if (!link) return;
-  const auto decoded = decode_message<NodeMessage>(message);
-  const auto* answer = decoded ? std::get_if<JoinAnswer>(&*decoded) : nullptr;
-  if (answer != nullptr && (answer->id.counter & kKeyedAnswerFlag) != 0) {
-    send_keyed_answer(*link, *answer);
-  } else {
-    link->send(message);
+  ByteVector buffer;
+  if (answer != nullptr) {
+    std::ranges::copy(live_config_->reload_config()->get_public_keys(Role::kReplica),
+                      answer->keys.values.begin());
+    message = encode_message<NodeMessage>(*answer, buffer);
   }
+  link->send(message);
   link->flush();
 }
 

@@ -34,14 +34,14 @@ class Server final : private Environment {
   void adopt_link(LinkPointer link, LinkPointer& slot);
   std::size_t read_replica_link(protocol::ReplicaId replica, MonotonicTime now);
   std::size_t read_node_link(protocol::MemnodeId node, const LinkPointer& link);
-  void check_replica_keys(protocol::MemnodeId node, const KeyedJoinAnswer& message);
-  void send_keyed_answer(link::Link& link, const JoinAnswer& answer);
+  void check_replica_keys(protocol::MemnodeId node, const JoinAnswer& answer);
   std::size_t answer_operators();
   [[nodiscard]] std::string format_status() const;
 
   void save_state(const NodeState& state) override { store_.save_state(state); }
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
   void send_to_node(protocol::MemnodeId node, ByteSpan message) override;
+  [[nodiscard]] WallTime get_wall_time() const override { return WallTime::clock::now(); }
 
   protocol::MemnodeId id_;
   std::shared_ptr<config::LiveConfig> live_config_;
@@ -58,8 +58,6 @@ class Server final : private Environment {
 
   // A peer's newest link replaces its previous one.
   protocol::PerReplica<LinkPointer> replica_links_;
-  // Of each replica's latest link.
-  protocol::PerReplica<crypto::PublicKey> link_keys_;
   // A node sends its requests on links that it dials, and gets the answers on the same.
   protocol::PerMemnode<LinkPointer> accepted_node_links_;
   protocol::PerMemnode<LinkPointer> dialed_node_links_;

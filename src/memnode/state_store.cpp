@@ -91,11 +91,6 @@ StateStore::StateStore(StoreOptions options)
     std::atomic_ref(get_complete_sequence()).store(0, std::memory_order_release);
     record_ = shutdown_record;
   }
-  if (record_ && record_->format_version != storage::kFormatVersion) {
-    // A new sequence selects the other slot, so an interrupted upgrade leaves the old record.
-    record_->format_version = storage::kFormatVersion;
-    ++record_->sequence;
-  }
   // An unchanged record too: after a failed fdatasync, the kernel keeps its page but marks it
   // clean.
   write_live_record();

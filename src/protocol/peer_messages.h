@@ -154,10 +154,6 @@ struct Heartbeat {
   bool is_overloaded = false;
 };
 
-// Set in a Ping's `ping_time_ns` if its sender decodes SignedOrders::last_day. Release 0.3.0 never
-// sets both bits, and refuses any new field.
-inline constexpr std::uint64_t kLastDaySupportBits = std::uint64_t{3} << 62;
-
 struct Ping {
   Heartbeat state;
 };

@@ -84,11 +84,9 @@ class Store {
   virtual ~Store() = default;
 
   // Precedes every other write. In order and durably: sets the recovering mark if `is_recovering`,
-  // stores `epoch` on the disk and select_buffer_epoch() in the buffer, moves a shutdown record
-  // into the buffer and removes it. May be called again with no lower epoch before confirm_epoch().
+  // stores `epoch` on the disk and in the buffer, moves a shutdown record into the buffer and
+  // removes it. May be called again at any time, with a higher epoch.
   virtual void begin_epoch(Epoch epoch, bool is_recovering) = 0;
-  // Two memory nodes hold `epoch`.
-  virtual void confirm_epoch(Epoch epoch) = 0;
   // Removes the recovering mark. Should not block: until the removal is durable, a restart merely
   // recovers again.
   virtual void finish_recovery() = 0;

@@ -152,7 +152,6 @@ void QueuedStore::apply_group(const Group& group) {
   }
   if (group.view_record) target_->save_view_record(*group.view_record);
   if (group.vote_record) target_->save_vote_record(*group.vote_record);
-  if (group.confirmed_epoch) target_->confirm_epoch(*group.confirmed_epoch);
   if (group.finishes_recovery) target_->finish_recovery();
 }
 

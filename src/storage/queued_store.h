@@ -26,7 +26,6 @@ class QueuedStore final : public protocol::Store, public protocol::SyncQueue {
 
   // Ordering thread.
   void begin_epoch(protocol::Epoch epoch, bool is_recovering) override;
-  void confirm_epoch(protocol::Epoch epoch) override { open_group().confirmed_epoch = epoch; }
   void finish_recovery() override;
   void save_view_record(const protocol::ViewRecord& record) override;
   void save_vote_record(const protocol::VoteRecord& record) override;
@@ -71,7 +70,6 @@ class QueuedStore final : public protocol::Store, public protocol::SyncQueue {
     std::vector<Resolution> resolutions;
     std::unique_ptr<protocol::ViewRecord> view_record;
     std::optional<protocol::VoteRecord> vote_record;
-    std::optional<protocol::Epoch> confirmed_epoch;
     bool finishes_recovery = false;
   };
 

@@ -1,7 +1,5 @@
 #include "storage/replica_store.h"
 
-#include "protocol/memnode_messages.h"
-
 namespace slotlog::storage {
 
 using protocol::BatchHandle;
@@ -16,7 +14,7 @@ ReplicaStore::ReplicaStore(const Options& options, const DiskState& disk_state, 
 void ReplicaStore::begin_epoch(protocol::Epoch epoch, bool is_recovering) {
   begun_epoch_ = epoch;
   BufferEpochs epochs = header_->epochs.get_value();
-  epochs.current = protocol::select_buffer_epoch(epochs.current, epoch, is_recovering);
+  epochs.current = epoch;
   if (is_recovering) epochs.is_recovering = 1;
   options_->run_epoch_write([&] {
     const std::scoped_lock lock(disk_state_mutex_);
@@ -30,8 +28,6 @@ void ReplicaStore::begin_epoch(protocol::Epoch epoch, bool is_recovering) {
   options_->run_epoch_write(
       [&] { remove_file_durably(get_shutdown_record_path(options_->data_directory)); });
 }
-
-void ReplicaStore::confirm_epoch(protocol::Epoch /*epoch*/) {}
 
 void ReplicaStore::finish_recovery() {
   BufferEpochs epochs = header_->epochs.get_value();

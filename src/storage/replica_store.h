@@ -17,7 +17,6 @@ class ReplicaStore final : public protocol::Store {
                BufferCursors& cursors, const protocol::LogTip& committed);
 
   void begin_epoch(protocol::Epoch epoch, bool is_recovering) override;
-  void confirm_epoch(protocol::Epoch epoch) override;
   void finish_recovery() override;
   void save_view_record(const protocol::ViewRecord& record) override;
   void save_vote_record(const protocol::VoteRecord& record) override;

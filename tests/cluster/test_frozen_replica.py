@@ -16,10 +16,6 @@ REPLICA = f"replica-{REPLICA_ID}"
 HOST_NAME = "replica-host.test"
 
 
-class FencedReplacementError(AssertionError):
-    """The older of two processes has fenced the newer."""
-
-
 def use_hosts_file(cluster: Cluster, hosts_path: Path) -> None:
     """Makes later processes resolve names with `hosts_path`, in a private mount namespace."""
     script = 'mount --bind "$0" /etc/hosts && exec "$@"'
@@ -131,9 +127,7 @@ def test_replica_whose_disk_hung_before_an_installation_is_fenced(cluster: Clust
 
 
 @pytest.mark.parametrize("transport", ["shm"])
-@pytest.mark.parametrize("restarted_nodes", [(), pytest.param(MEMNODES, marks=pytest.mark.xfail(
-    reason="a memory node does not store the time of a raise", raises=FencedReplacementError,
-    strict=True))])
+@pytest.mark.parametrize("restarted_nodes", [(), MEMNODES])
 def test_replica_that_was_paused_before_its_first_read_is_fenced(
         cluster: Cluster, restarted_nodes: tuple[str, ...]) -> None:
     cluster.initialize()
@@ -149,8 +143,7 @@ def test_replica_that_was_paused_before_its_first_read_is_fenced(
     old_replica.resume()
     wait_until(lambda: not (old_replica.is_running() and cluster.nodes[REPLICA].is_running()),
                "one process exits")
-    if old_replica.is_running():
-        raise FencedReplacementError(cluster.nodes.pop(REPLICA).read_stderr())
+    assert cluster.nodes[REPLICA].is_running(), "the older process has fenced the newer"
     assert old_replica.wait_for_exit() == 2
     cluster.wait_for_full_view()
     cluster.commit_orders(1)

@@ -5,16 +5,16 @@
 
 namespace slotlog::consensus {
 
-// Decides whether a starting replica is intact or recovering, and raises its epoch.
+// Gives this process an epoch of its own, and decides whether it is intact or recovering.
 //
-// An intact replica moves from its last epoch to the next base, and from there to a random epoch.
-// Each step begins only when two nodes hold the previous one, and replaces no epoch between the
-// two. So it fails if another process has confirmed an epoch, whenever its writes arrive.
+// 1. It claims a counter with its nonce. A node grants each counter once and then refuses to raise
+//    the epoch to a lower one, so two grants make the counter this process's epoch.
+// 2. Those two answers show every lower epoch in which a process has voted or can still vote. It is
+//    intact if none exceeds the epoch of its buffer. It stores the new epoch.
+// 3. It raises the epoch on two nodes that hold no higher claim.
 //
-// A node can still lose that epoch to a higher one, but it keeps the seal. So an intact replica
-// first writes its stored seal to two nodes. A replacement then votes only in a higher view, whose
-// seal it writes to the same register, and the answers that confirm the last raise must not show
-// one.
+// These are the two phases of Paxos, and spec/replica_restart.pml checks them. Everything else here
+// only chooses which of two overlapping starts continues. See journal/start-claims.md.
 class Startup {
  public:
   // Keeps all of `stored` but its table.
@@ -24,54 +24,50 @@ class Startup {
   void add_seal(const SealCertificate& seal);
   // True once two memory nodes hold the new epoch.
   bool advance_startup();
-  // Another process has raised the epoch since this one started. This start then never completes.
-  [[nodiscard]] bool is_superseded() const { return step_ == Step::kSuperseded; }
+  // Call for each register answer after the start. Takes a new epoch if one node refuses this one,
+  // because a liar or another start has left a higher claim there.
+  void maintain_epoch();
+  // Two nodes hold the epoch of a later process of this replica.
+  [[nodiscard]] bool is_superseded() const { return is_superseded_; }
 
  private:
-  using Answers = std::vector<const RegisterAnswer*>;
-  enum class Step : std::uint8_t { kReading, kRaising, kChecking, kSuperseded };
+  using Answers = RegisterClient::Answers;
 
-  [[nodiscard]] Answers collect_answers() const;
-  std::string find_damage(const Answers& answers, Epoch read_epoch);
-  // Whether two nodes hold at least the epoch in the context and, if intact, the stored seal.
-  [[nodiscard]] bool is_epoch_raised(const Answers& answers) const;
-  // The last epoch that a process with this intact state can have sent.
-  [[nodiscard]] Epoch get_stored_epoch() const;
-  // The answers with an epoch between `expected_epoch_` and the one in the context.
-  [[nodiscard]] std::ptrdiff_t count_conflicts(const Answers& answers) const;
-  void handle_conflicts(const Answers& answers);
-  bool has_disagreement_timed_out();
-  void set_target_epoch(Epoch epoch);
-  [[nodiscard]] Epoch compute_known_epoch(const Answers& answers) const;
-  void begin_epoch_check(Epoch unknown_epoch);
-  void handle_unknown_epoch(const Answers& answers, Epoch read_epoch);
-  void adopt_unstored_seal(const Answers& answers);
-  void complete_previous_raise(const Answers& answers, Epoch read_epoch);
-  void begin_epoch(const Answers& answers, Epoch read_epoch, Epoch epoch);
+  [[nodiscard]] Epoch get_epoch(const RegisterAnswer* answer) const {
+    return answer->registers[context_.get_id()].epoch;
+  }
+  [[nodiscard]] bool shows_later_process(const RegisterAnswer* answer) const;
+  // The answers with no epoch above that of the buffer.
+  [[nodiscard]] Answers select_current(const Answers& answers) const;
+  // The answers that show no later process.
+  [[nodiscard]] Answers select_earlier(const Answers& answers) const;
+  // The answers whose grants this start waits for.
+  [[nodiscard]] Answers select_quorum(const Answers& answers) const;
+  // Updates is_superseded().
+  Answers collect_answers();
+  // Whether `condition` has been true in each call for Settings::max_timeout.
+  bool has_persisted(bool condition);
+  bool can_claim(const Answers& answers);
+  // The lowest counter that all of `answers` can grant or have granted.
+  [[nodiscard]] Epoch choose_counter(const Answers& answers) const;
+  [[nodiscard]] bool is_granted(const Answers& answers, Epoch counter) const;
+  std::string find_damage(const Answers& answers);
+  void begin_epoch(Epoch epoch);
   void finish_startup(const Answers& answers);
-  void send_request();
 
   Context& context_;
   Ledger& ledger_;
   RegisterClient& registers_;
   std::string damage_;
-  Epoch disk_epoch_;
   Epoch buffer_epoch_;
-  SealCertificate stored_seal_;
-  bool has_unstored_seal_ = false;
+  // The highest epoch that this process or its files have used.
+  Epoch highest_epoch_;
   std::vector<BatchHandle> uncommitted_batches_;
-  Step step_ = Step::kReading;
-  // The highest epoch that the current raise may replace.
-  Epoch expected_epoch_{};
-  // Two answers since the last write to the store show no conflict. Nodes of release 0.3.0 ignore
-  // the condition of a write, so only this read protects their epoch.
-  bool can_write_ = false;
-  // Neither this process nor a correct one that ended before its start has written a higher epoch.
-  std::optional<Epoch> known_epoch_;
-  // The last epoch above `known_epoch_` that an answer held.
-  Epoch unknown_epoch_{};
-  // When two answers first disagreed on it.
-  std::optional<MonotonicTime> disagreement_time_;
+  bool is_raising_ = false;
+  bool is_superseded_ = false;
+  // Of the last claim.
+  Epoch counter_{};
+  std::optional<MonotonicTime> condition_time_;
   MonotonicTime last_request_time_;
 };
 

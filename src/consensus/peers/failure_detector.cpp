@@ -18,7 +18,7 @@ constexpr int kMaxPairCount = 16;
 FailureDetector::FailureDetector(Context& context)
     : context_(context), ping_times_(kRememberedPings) {
   std::memcpy(&ping_offset_, context.settings.start_nonce.data(), sizeof(ping_offset_));
-  ping_offset_ = ping_offset_ / 8 | kLastDaySupportBits;
+  ping_offset_ /= 8;
   update_timeouts();
 }
 

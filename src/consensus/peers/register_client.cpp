@@ -8,8 +8,6 @@ constexpr Duration kEpochCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kCommittingCheckInterval = std::chrono::seconds(5);
 constexpr Duration kAnswerTimeout = 3 * kEpochCheckInterval;
 constexpr Duration kMinSealCheckInterval = std::chrono::milliseconds(50);
-// Leaves room for the sequence numbers of conditional writes.
-constexpr std::uint64_t kMaxAgeMicroseconds = std::uint64_t{1} << (kRaiseDistanceShift - 1);
 
 }  // namespace
 
@@ -51,23 +49,15 @@ void RegisterClient::send_read() {
   start_register_request();
 }
 
-void RegisterClient::send_first_read(Duration process_age) {
-  const auto microseconds = static_cast<std::uint64_t>(process_age / std::chrono::microseconds(1));
-  request_counter_ = std::max(request_counter_ + 1, std::min(microseconds, kMaxAgeMicroseconds));
-  send_request(RegisterRead{{context_.settings.start_nonce, request_counter_ | kProcessAgeFlag}});
+void RegisterClient::send_claim(Epoch counter) {
+  const MonotonicTime now = context_.clock.get_real_time();
+  const Duration age = std::max(now - context_.settings.process_start_time.value_or(now), {});
+  send_request(RegisterClaim{make_request_id(), counter, static_cast<std::uint64_t>(age.count())});
   start_register_request();
 }
 
-void RegisterClient::send_conditional_write(Epoch expected_epoch, const SealCertificate& seal) {
-  const std::uint64_t distance = get_value(context_.epoch) - get_value(expected_epoch);
-  send_write_with_flags(kConditionalRaiseFlag | (distance << kRaiseDistanceShift), seal);
-}
-
-void RegisterClient::send_write_with_flags(std::uint64_t counter_flags,
-                                           const SealCertificate& seal) {
-  RequestId id = make_request_id();
-  id.counter |= counter_flags;
-  send_request(RegisterWrite{id, {context_.epoch, seal, context_.view_record.certificate}});
+void RegisterClient::send_register(const Register& value) {
+  send_request(RegisterWrite{make_request_id(), value});
   start_register_request();
   needs_write_ = false;
 }
@@ -90,7 +80,7 @@ void RegisterClient::repair_registers(bool is_committing) {
 
 bool RegisterClient::accept_answer(MemnodeId node, const RequestId& id,
                                    const PerMemnode<Epoch>& node_epochs) {
-  const std::uint64_t counter = id.get_sequence_number();
+  const std::uint64_t counter = id.counter;
   if (id.nonce != context_.settings.start_nonce || counter < first_counter_of_view_ ||
       counter > request_counter_) {
     return false;
@@ -106,15 +96,15 @@ std::optional<SealCertificate> RegisterClient::handle_answer(MemnodeId node,
   if (!accept_answer(node, answer.id, answer.node_epochs)) return std::nullopt;
   const Register& own = answer.registers[context_.get_id()];
   if (own.epoch == context_.epoch) answer_deadlines_[node] = MonotonicTime::max();
-  shows_higher_epoch_[node] = context_.phase != Phase::kStarting && own.epoch > context_.epoch;
   if (auto seal = find_higher_seal(answer)) return seal;
   advance_seal_check(node, answer.id);
   if (own.epoch < context_.epoch) needs_write_ = true;
 
   const RegisterAnswer* previous = find_answer(node);
-  const std::uint64_t counter = answer.id.get_sequence_number();
-  if (previous != nullptr && previous->id.get_sequence_number() >= counter) return std::nullopt;
+  const std::uint64_t counter = answer.id.counter;
+  if (previous != nullptr && previous->id.counter >= counter) return std::nullopt;
   answers_[node] = answer;
+  answer_times_[node] = context_.get_time();
   if (counter == last_register_counter_ && ++answer_count_ == 2) {
     round_trips_ = {round_trips_[1], context_.get_time() - last_register_time_};
   }
@@ -138,7 +128,7 @@ void RegisterClient::handle_answer(MemnodeId node, const MatchAnswer& answer) {
 }
 
 void RegisterClient::advance_seal_check(MemnodeId node, const RequestId& id) {
-  if (!seal_check_ || id.get_sequence_number() < seal_check_->first_counter) return;
+  if (!seal_check_ || id.counter < seal_check_->first_counter) return;
   SealCheck& check = *seal_check_;
   check.node_epochs[node] = node_epochs_[node];
   const auto has_answered = [&](MemnodeId other) {
@@ -192,6 +182,17 @@ bool RegisterClient::is_answering(MemnodeId node) const {
 const RegisterAnswer* RegisterClient::find_answer(MemnodeId node) const {
   const std::optional<RegisterAnswer>& answer = answers_[node];
   return answer && answer->node_epochs[node] == node_epochs_[node] ? &*answer : nullptr;
+}
+
+RegisterClient::Answers RegisterClient::list_recent_answers() const {
+  Answers answers;
+  for (const MemnodeId node : kMemnodeIds) {
+    const RegisterAnswer* answer = find_answer(node);
+    if (answer != nullptr && context_.get_time() < answer_times_[node] + kAnswerTimeout) {
+      answers.push_back(answer);
+    }
+  }
+  return answers;
 }
 
 const RegisterAnswer* RegisterClient::find_sealed_answer(MemnodeId node) const {

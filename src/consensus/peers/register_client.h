@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+
 #include "consensus/state/context.h"
 
 namespace slotlog::consensus {
@@ -7,27 +9,25 @@ namespace slotlog::consensus {
 // This replica's requests to the memory nodes, and the answers that count in the current view.
 class RegisterClient {
  public:
+  using Answers = boost::container::static_vector<const RegisterAnswer*, kMemnodeCount>;
+
   explicit RegisterClient(Context& context) : context_(context) {}
 
   // Discards all answers, and every later answer to an earlier request.
   void reset_view();
 
   void send_read();
-  // A read with kProcessAgeFlag.
-  void send_first_read(Duration process_age);
+  void send_claim(Epoch counter);
+  // Writes only the epoch in the context.
+  void send_raise() { send_register({context_.epoch}); }
   // Writes the epoch, seal certificate and position certificate in the context.
-  void send_write() { send_write_with_flags(0, context_.view_record.seal); }
-  // As send_write(), but writes `seal`, and replaces no epoch above `expected_epoch`, which is at
-  // most one range lower.
-  void send_conditional_write(Epoch expected_epoch, const SealCertificate& seal);
+  void send_write() {
+    send_register({context_.epoch, context_.view_record.seal, context_.view_record.certificate});
+  }
   void send_vote(const RankedPosition& subject);
   // Sends the write that an answer showed to be necessary, and the periodic reads for
-  // is_superseded() and is_answering().
+  // is_answering() and list_recent_answers().
   void repair_registers(bool is_committing);
-  // Two nodes show that a later start of this replica has raised its epoch.
-  [[nodiscard]] bool is_superseded() const {
-    return std::ranges::count(shows_higher_epoch_.values, true) >= 2;
-  }
 
   // Returns a verified seal certificate above the current view, if the answer holds one.
   std::optional<SealCertificate> handle_answer(MemnodeId node, const RegisterAnswer& answer);
@@ -37,6 +37,8 @@ class RegisterClient {
   [[nodiscard]] const RegisterAnswer* find_answer(MemnodeId node) const;
   // As find_answer(), if it shows this replica's epoch and seal certificate.
   [[nodiscard]] const RegisterAnswer* find_sealed_answer(MemnodeId node) const;
+  // The results of find_answer(), without those of nodes that have stopped answering.
+  [[nodiscard]] Answers list_recent_answers() const;
   [[nodiscard]] bool has_quorum_for_last_request() const { return answer_count_ >= 2; }
   // The node has answered one of the last few requests, with its current node epoch and this
   // replica's epoch, so it would count in a view change.
@@ -71,7 +73,7 @@ class RegisterClient {
 
   template <class Request>
   void send_request(const Request& request);
-  void send_write_with_flags(std::uint64_t counter_flags, const SealCertificate& seal);
+  void send_register(const Register& value);
   RequestId make_request_id();
   void start_register_request();
   bool accept_answer(MemnodeId node, const RequestId& id, const PerMemnode<Epoch>& node_epochs);
@@ -86,8 +88,8 @@ class RegisterClient {
   // The highest epoch of each node that any answer has shown.
   PerMemnode<Epoch> node_epochs_;
   PerMemnode<std::optional<RegisterAnswer>> answers_;
+  PerMemnode<MonotonicTime> answer_times_;
   PerReplica<bool> is_faulty_;
-  PerMemnode<bool> shows_higher_epoch_;
   // MonotonicTime::max() while no request is unanswered.
   PerMemnode<MonotonicTime> answer_deadlines_;
 

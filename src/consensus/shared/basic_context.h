@@ -1,7 +1,5 @@
 #pragma once
 
-#include <bitset>
-
 #include "consensus/shared/lane_messages.h"
 #include "consensus/shared/settings.h"
 #include "consensus/shared/timer_clock.h"
@@ -69,8 +67,6 @@ struct BasicContext {
   // An order that takes longer from its arrival to its commit is late.
   Duration delay_threshold = settings.min_timeout;
   Phase phase = Phase::kStarting;
-  // By replica id: the peer's latest Ping was that of release 0.3.0.
-  std::bitset<kReplicaCount> legacy_peer_mask;
   bool is_recovering = false;
   // The retractions in this view.
   std::uint64_t attempt = 0;

@@ -32,8 +32,6 @@ struct CoreState {
   std::int64_t timeout_ns = 0;
   std::int64_t failure_timeout_ns = 0;
   std::int64_t delay_threshold_ns = 0;
-  // That of BasicContext.
-  std::uint8_t legacy_peer_mask = 0;
 
   bool operator==(const CoreState&) const = default;
 };

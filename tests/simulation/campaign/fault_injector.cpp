@@ -16,7 +16,8 @@ FaultInjector::FaultInjector(Cluster& cluster, const RunPlan& plan)
         &Self::stall_disk,        &Self::step_clock,         &Self::cut_replica_power,
         &Self::wipe_disk,         &Self::restore_old_disk,   &Self::tear_disk,
         &Self::erase_memnode,     &Self::cut_all_power,      &Self::roll_back_liar,
-        &Self::pause_client,      &Self::issue_command,      &Self::reset_link}) {
+        &Self::pause_client,      &Self::issue_command,      &Self::reset_link,
+        &Self::send_foreign_claim}) {
     const std::uint64_t weight = random_.draw_element(std::array{0, 0, 0, 1, 1, 4});
     enabled_faults_.insert(enabled_faults_.end(), weight, fault);
   }

@@ -50,6 +50,7 @@ class FaultInjector {
   void kill_node();
   void kill_node_in_pass();
   void kill_node_in_start();
+  void send_foreign_claim();
   void shut_down_node();
   void kill_all_nodes();
   void restart_client();

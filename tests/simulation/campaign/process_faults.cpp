@@ -40,6 +40,20 @@ void FaultInjector::kill_node_in_start() {
   });
 }
 
+// Another process of the replica ends before it raises an epoch.
+void FaultInjector::send_foreign_claim() {
+  using namespace protocol;
+  const Address source = draw_replica().get_address();
+  const Epoch counter{get_value(cluster_.replicas[source.index].get_image().disk.epoch) +
+                      random_.draw_between(1, 3)};
+  ByteVector claim;
+  encode_message<MemnodeRequest>(RegisterClaim{{random_.draw_bytes<StartNonce>()}, counter}, claim);
+  for (const MemnodeProcess& node : cluster_.memnodes) {
+    if (random_.draw_chance(60))
+      cluster_.world.network.send_message(source, node.get_address(), claim);
+  }
+}
+
 void FaultInjector::shut_down_node() {
   if (random_.draw_chance(30)) {
     MemnodeProcess& node = draw_memnode();
@@ -90,6 +104,11 @@ void FaultInjector::issue_command() {
             : protocol::EngineDeclaration{.answers_halted_orders = random_.draw_chance(70)});
   }
   if (!administrator.is_finished()) return;
+  if (random_.draw_chance(10)) {
+    administrator.queue_command(
+        protocol::make_correction_command(random_.draw_element(std::array{1U, 3600U}), 0));
+    return administrator.queue_command(protocol::make_correction_command(0, 0));
+  }
   const AdminAction action = random_.draw_element(std::array{
       kSuspendFirm, kSetRateLimit, kRotateFirmKey, kRotateOperatorKey, kHandOver, kHalt});
   const std::size_t subject_count = action == kHandOver ? protocol::kReplicaCount

@@ -121,6 +121,8 @@ class SeededRun {
     check_latencies();
     if (plan_.ending == (plan_.liar ? Ending::kLiarReinstalled : Ending::kHealed)) {
       wait_for_full_view();
+      wait_until("every running memory node holds each replica's epoch",
+                 [&] { return cluster_.has_raised_all_epochs(); });
     }
   }
 

@@ -90,6 +90,15 @@ bool Cluster::has_replicated(std::uint64_t batch_count) const {
   });
 }
 
+bool Cluster::has_raised_all_epochs() const {
+  return std::ranges::all_of(memnodes, [&](const MemnodeProcess& node) {
+    return !node.is_running() || std::ranges::all_of(kReplicaIds, [&](ReplicaId id) {
+      return !node.is_blank() && node.get_live_state().registers[id].epoch ==
+                                     replicas[get_value(id)].get_image().disk.epoch;
+    });
+  });
+}
+
 std::uint64_t Cluster::count_view_changes() const {
   std::uint64_t count = 0;
   for (const ReplicaProcess& replica : replicas) {

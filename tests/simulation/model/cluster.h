@@ -29,6 +29,8 @@ struct Cluster {
   [[nodiscard]] bool is_in_full_view() const;
   // Whether every running correct replica has committed `batch_count` batches.
   [[nodiscard]] bool has_replicated(std::uint64_t batch_count) const;
+  // Whether every running memory node holds the epoch of each replica.
+  [[nodiscard]] bool has_raised_all_epochs() const;
   // The sum over the running correct replicas.
   [[nodiscard]] std::uint64_t count_view_changes() const;
   // One line per replica and correct client.

@@ -14,6 +14,7 @@ class MemnodeProcess final : public Process, private memnode::Environment {
   void cut_power();
   // Kills the process and destroys all of its state.
   void erase_state();
+  void set_clock_offset(Duration offset) { clock_offset_ = offset; }
 
   [[nodiscard]] bool is_blank() const { return !live_state_ && !shutdown_record_; }
   [[nodiscard]] const memnode::NodeState& get_live_state() const { return live_state_.value(); }
@@ -27,10 +28,14 @@ class MemnodeProcess final : public Process, private memnode::Environment {
   void save_state(const memnode::NodeState& state) override;
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
   void send_to_node(protocol::MemnodeId node, ByteSpan message) override;
+  [[nodiscard]] WallTime get_wall_time() const override {
+    return kWallTimeOrigin + get_time().time_since_epoch() + clock_offset_;
+  }
 
   std::optional<memnode::NodeState> live_state_;
   std::optional<memnode::NodeState> shutdown_record_ = memnode::NodeState{};
   std::unique_ptr<memnode::MemoryNode> node_;
+  Duration clock_offset_{};
 };
 
 }  // namespace slotlog::simulation

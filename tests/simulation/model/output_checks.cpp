@@ -125,10 +125,9 @@ void check_message(const Sender& sender, const Committed& report) {
   }
 }
 void check_message(const Sender& sender, const RegisterWrite& write) {
-  // A wiped replica has no buffer at its first write.
-  if (write.value == Register{write.value.epoch}) return;
-  // Under an epoch of release 0.3.0, a start repeats the seal that this release left unstored.
-  if (!sender.store.has_confirmed_epoch() && get_range_base(write.value.epoch) == Epoch{}) return;
+  if (write.value.epoch != sender.store.get_buffer().epoch) {
+    throw Violation("replica {} wrote an epoch that it has not stored", get_value(sender.id));
+  }
   const ViewRecord& record = sender.store.get_buffer().view_record;
   if (write.value.seal.view > record.seal.view ||
       get_rank(write.value.certificate.subject) > get_rank(record.certificate.subject)) {
@@ -150,7 +149,7 @@ void check_output(const Sender& sender, ByteSpan message) {
 }  // namespace
 
 void check_peer_output(const Sender& sender, ByteSpan message) {
-  if (!sender.store.has_confirmed_epoch()) {
+  if (!sender.store.has_started()) {
     throw Violation("replica {} sent to a peer before it raised its epoch", get_value(sender.id));
   }
   check_output<PeerMessage>(sender, message);

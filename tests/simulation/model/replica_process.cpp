@@ -12,7 +12,6 @@ namespace {
 using namespace protocol;
 using namespace std::chrono_literals;
 
-constexpr WallTime kWallTimeOrigin{std::chrono::hours(24 * 365 * 50)};
 constexpr Duration kMaxStorageRoundInterval = 3ms;
 
 }  // namespace
@@ -93,6 +92,7 @@ void ReplicaProcess::create_state() {
   SimulatedStore::Observer& observer = *this;
   memory_->store = std::make_unique<SimulatedStore>(image_, parameters, observer);
   const StoredState stored = memory_->store->load_state();
+  memory_->loaded_epoch = stored.buffer_epoch;
   adversary::Options options{.behaviors = behaviors_,
                              .seed = world_.random.draw_bits(),
                              .on_first_injection = [this] { has_injected_ = true; }};
@@ -162,7 +162,13 @@ void ReplicaProcess::run_pass(std::deque<Envelope>& inbox) {
     core.handle_lane_report(lane, report);
   for (const auto& job : std::exchange(memory_->finished_jobs, {})) core.handle_signature_job(job);
   if (const auto index = std::exchange(memory_->due_timer, {})) core.handle_due_timer(*index);
+  const bool was_started = memory_->store->has_started();
   core.finish_pass();
+  if (is_correct_ && !was_started && memory_->store->has_started()) {
+    world_.starts.check_start(
+        id_, image_.disk.epoch,
+        memory_->store->is_recovering() ? std::nullopt : std::optional(memory_->loaded_epoch));
+  }
   report_liveness();
 }
 
@@ -198,7 +204,7 @@ void ReplicaProcess::report_liveness() {
 void ReplicaProcess::run_storage_round() {
   SimulatedStore& store = *memory_->store;
   consensus::Checkpointer& checkpointer = *memory_->checkpointer;
-  if (!is_disk_stalled_ && store.has_confirmed_epoch()) {
+  if (!is_disk_stalled_ && store.has_started()) {
     store.sync_disk();
     while (checkpointer.get_next_batch_number() <= store.get_readable_count()) {
       const BatchPointer& batch = store.get_committed()[checkpointer.get_next_batch_number() - 1];

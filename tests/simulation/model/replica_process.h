@@ -63,6 +63,7 @@ class ReplicaProcess final : public Process,
   static constexpr Duration kMaxBackgroundDelay = std::chrono::microseconds(200);
   struct Memory {
     std::unique_ptr<SimulatedStore> store;
+    protocol::Epoch loaded_epoch{};
     std::unique_ptr<adversary::Plan> plan;
     std::unique_ptr<adversary::ByzantineCore> core;
     std::vector<std::unique_ptr<LaneThread>> lanes;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/memnode_messages.h"
 #include "simulation/model/message_format.h"
 #include "simulation/model/simulated_checkpoints.h"
 #include "simulation/model/violation.h"
@@ -94,8 +93,10 @@ StoredState SimulatedStore::load_state() const {
 
 void SimulatedStore::begin_epoch(Epoch epoch, bool is_recovering) {
   Disk& disk = image_->disk;
-  if (has_confirmed_epoch_) throw Violation("store: begin_epoch follows confirm_epoch");
-  if (!damage_.empty() && !is_recovering) throw Violation("store: intact although {}", damage_);
+  if (epoch <= disk.epoch) throw Violation("store: the epoch does not rise");
+  if (!damage_.empty() && !is_recovering && !has_started_) {
+    throw Violation("store: intact although {}", damage_);
+  }
   is_recovering_ = is_recovering_ || is_recovering;
   sync_buffer();
   private_buffer_.reset();
@@ -109,7 +110,7 @@ void SimulatedStore::begin_epoch(Epoch epoch, bool is_recovering) {
   } else if (!image_->buffer) {
     image_->buffer = disk.shutdown_record;
   }
-  find_buffer()->epoch = select_buffer_epoch(find_buffer()->epoch, epoch, is_recovering);
+  find_buffer()->epoch = epoch;
   find_buffer()->is_recovering = is_recovering_;
   observer_->prepare_write();
   disk.shutdown_record.reset();
@@ -166,15 +167,11 @@ std::size_t SimulatedStore::get_readable_count() const {
   return private_buffer_ ? synced_commit_count_ : committed_.size();
 }
 
-void SimulatedStore::confirm_epoch(Epoch epoch) {
-  if (begin_write().epoch != epoch) throw Violation("store: the confirmed epoch is not stored");
-  has_confirmed_epoch_ = true;
-}
-
 void SimulatedStore::finish_recovery() { begin_write().is_recovering = is_recovering_ = false; }
 
 void SimulatedStore::save_view_record(const ViewRecord& record) {
   begin_write().view_record = record;
+  has_started_ = true;
 }
 
 void SimulatedStore::save_vote_record(const VoteRecord& record) {
@@ -289,7 +286,7 @@ void SimulatedStore::free_entries() {
     buffer.entries.pop_front();
     ++buffer.first_handle;
   }
-  if (has_confirmed_epoch_ && !buffer.entries.empty() &&
+  if (has_started_ && !buffer.entries.empty() &&
       buffer.entries.front().state == State::kUncommitted) {
     check_uncommitted(*buffer.entries.front().batch);
   }

@@ -58,10 +58,10 @@ class SimulatedStore final : public protocol::Store,
   [[nodiscard]] bool is_on_disk() const { return parameters_->is_buffer_on_disk; }
   // From begin_epoch(epoch, true) to finish_recovery().
   [[nodiscard]] bool is_recovering() const { return is_recovering_; }
-  [[nodiscard]] bool has_confirmed_epoch() const { return has_confirmed_epoch_; }
+  // From the first save_view_record() on, with which a start ends.
+  [[nodiscard]] bool has_started() const { return has_started_; }
 
   void begin_epoch(protocol::Epoch epoch, bool is_recovering) override;
-  void confirm_epoch(protocol::Epoch epoch) override;
   void finish_recovery() override;
   void save_view_record(const protocol::ViewRecord& record) override;
   void save_vote_record(const protocol::VoteRecord& record) override;
@@ -112,7 +112,7 @@ class SimulatedStore final : public protocol::Store,
   std::vector<BatchPointer> committed_;
   std::string damage_;
   bool has_begun_epoch_ = false;
-  bool has_confirmed_epoch_ = false;
+  bool has_started_ = false;
   bool is_recovering_ = false;
   std::size_t used_bytes_ = 0;
   std::size_t unsynced_bytes_ = 0;

@@ -5,8 +5,11 @@
 #include "fetch/settings.h"
 #include "simulation/model/checker.h"
 #include "simulation/model/network.h"
+#include "simulation/model/start_checker.h"
 
 namespace slotlog::simulation {
+
+inline constexpr WallTime kWallTimeOrigin{std::chrono::hours(24 * 365 * 50)};
 
 // The constants of one simulated cluster. Timeouts are shorter than in production, so that a run
 // covers many of them.
@@ -77,6 +80,7 @@ struct World {
   Network network{scheduler, random, trace};
   EventChecker events{scheduler, parameters.settings.disconnect_timeout};
   Checker checker{events};
+  StartChecker starts;
 };
 
 }  // namespace slotlog::simulation

@@ -25,6 +25,7 @@ void ScriptedPeers::start_replica() {
   consensus::Environment& environment = *this;
   consensus::LaneEnvironment& lane_environment = *this;
   const StoredState state = store_.load_state();
+  parameters_.settings.start_nonce = {std::byte{1}};
   core_.emplace(parameters_.settings, authenticator_, store_, state, environment);
   lane_.emplace(parameters_.settings, LaneId{}, authenticator_, store_.get_block_store(LaneId{}),
                 state.table, lane_environment);
@@ -131,10 +132,14 @@ void ScriptedPeers::answer_request(const MemnodeRequest& request) {
   if (const auto* write = std::get_if<RegisterWrite>(&request); write && applies_writes_) {
     memnode::merge_register(registers_[kTested], write->value);
   }
+  if (const auto* claim = std::get_if<RegisterClaim>(&request);
+      claim && claim->counter > claim_.counter) {
+    claim_ = {claim->counter, claim->id.nonce};
+  }
   const RequestId id = std::visit([](const auto& held) { return held.id; }, request);
   ByteVector buffer;
-  const ByteSpan answer =
-      encode_message<MemnodeResponse>(RegisterAnswer{.id = id, .registers = registers_}, buffer);
+  const ByteSpan answer = encode_message<MemnodeResponse>(
+      RegisterAnswer{.id = id, .registers = registers_, .claim = claim_}, buffer);
   for (const MemnodeId node : {MemnodeId{0}, MemnodeId{1}}) {
     core_->handle_memnode_message(node, answer);
   }

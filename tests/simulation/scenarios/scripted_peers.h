@@ -112,6 +112,7 @@ class ScriptedPeers : public testing::Test,
   std::vector<ByteVector> lane_reports_;
   std::vector<ByteVector> sent_messages_;
   std::vector<MemnodeRequest> requests_;
+  Claim claim_;
 };
 
 }  // namespace slotlog::simulation

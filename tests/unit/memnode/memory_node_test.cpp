@@ -10,6 +10,7 @@ namespace slotlog::memnode {
 namespace {
 
 using namespace protocol;
+using namespace std::chrono_literals;
 using simulation::kClusterId;
 using simulation::KeyedHashKeyring;
 using simulation::make_address;
@@ -17,6 +18,8 @@ using simulation::make_address;
 constexpr ReplicaId kLeader{0};
 constexpr ReplicaId kFollower{1};
 constexpr ReplicaId kNonMember{2};
+constexpr StartNonce kFirstNonce{std::byte{1}};
+constexpr StartNonce kSecondNonce{std::byte{2}};
 constexpr View kPairView = find_next_view(View{}, kLeader, kFollower);
 
 RankedPosition make_subject(std::uint64_t batch_number, int branch = 0, View view = kPairView) {
@@ -48,6 +51,20 @@ class TestNode final : public Environment {
     send_request(owner, RegisterWrite{{}, value});
     return std::get<RegisterAnswer>(responses[owner].back()).registers[owner];
   }
+  RegisterAnswer send_claim(const Claim& claim, Duration process_age = {}) {
+    send_request(kLeader, RegisterClaim{{claim.nonce},
+                                        claim.counter,
+                                        static_cast<std::uint64_t>(process_age.count())});
+    return std::get<RegisterAnswer>(responses[kLeader].back());
+  }
+  // Claims and raises epoch 1 for a process that has just started.
+  void start_owner() {
+    send_claim({Epoch{1}, kFirstNonce});
+    send_request(kLeader, RegisterWrite{{kFirstNonce}, {Epoch{1}}});
+  }
+  bool has_younger_owner(Duration process_age) {
+    return send_claim({Epoch{}, kSecondNonce}, process_age).has_younger_owner;
+  }
   void send_vote(ReplicaId source, const RankedPosition& subject, Epoch epoch = {}) {
     send_request(source, MatchVote{{.counter = ++vote_count_}, epoch, subject});
   }
@@ -74,10 +91,12 @@ class TestNode final : public Environment {
   void send_to_node(MemnodeId node, ByteSpan message) override {
     node_messages_[node].emplace_back(message.begin(), message.end());
   }
+  [[nodiscard]] WallTime get_wall_time() const override { return wall_time; }
 
   std::optional<NodeState> saved;
   PerReplica<std::vector<MemnodeResponse>> responses;
   MonotonicTime now{std::chrono::hours(1)};
+  WallTime wall_time{std::chrono::hours(1000)};
 
  private:
   MemnodeId id_;
@@ -112,14 +131,47 @@ TEST(Registers, OlderEpochIsRefused) {
 
 TEST(Registers, RaiseIsBounded) {
   TestNode node;
-  EXPECT_EQ(node.write_register(kLeader, {Epoch{UINT64_MAX}, {View{3}}}),
-            Register{Epoch{kMaxEpochRaise}});
+  EXPECT_EQ(node.write_register(kLeader, {Epoch{UINT64_MAX}, {View{3}}}), Register{});
+  EXPECT_EQ(node.send_claim({Epoch{UINT64_MAX}}).claim.counter, Epoch{2 * kMaxEpochRaise});
 }
 
-TEST(Registers, PartialRaiseEndsAtABase) {
+TEST(Claims, EachCounterIsGrantedOnce) {
   TestNode node;
-  node.write_register(kLeader, {Epoch{7}});
-  EXPECT_EQ(node.write_register(kLeader, {Epoch{UINT64_MAX}}).epoch, Epoch{kMaxEpochRaise});
+  const Claim first{Epoch{2}, kFirstNonce};
+  EXPECT_EQ(node.send_claim(first).claim, first);
+  EXPECT_EQ(node.send_claim({Epoch{2}, kSecondNonce}).claim, first);
+  EXPECT_EQ(node.send_claim({Epoch{1}, kSecondNonce}).claim, first);
+  EXPECT_EQ(TestNode(0, node.saved).send_claim({Epoch{2}, kSecondNonce}).claim, first);
+}
+
+TEST(Claims, ClaimRefusesALowerRaiseButNotTheStoredEpoch) {
+  TestNode node;
+  node.start_owner();
+  node.send_claim({Epoch{3}, kSecondNonce});
+  EXPECT_EQ(node.write_register(kLeader, {Epoch{2}}).epoch, Epoch{1});
+  EXPECT_EQ(node.write_register(kLeader, {Epoch{1}, {View{3}}}).seal.view, View{3});
+  EXPECT_EQ(node.write_register(kLeader, {Epoch{3}}).epoch, Epoch{3});
+}
+
+TEST(Claims, StartOfTheOwnerSurvivesARestart) {
+  TestNode node;
+  node.start_owner();
+  TestNode restarted(0, node.saved);
+  restarted.wall_time += 10s;
+  EXPECT_TRUE(restarted.has_younger_owner(11s));
+  EXPECT_FALSE(restarted.has_younger_owner(9s));
+  EXPECT_FALSE(restarted.has_younger_owner(10001ms)) << "the clocks' rates may differ";
+}
+
+TEST(Claims, OwnerIsNotYoungerAfterABackwardStepOrAKeyChange) {
+  TestNode node;
+  node.start_owner();
+  node.wall_time -= 1h;
+  EXPECT_FALSE(node.has_younger_owner(1s));
+  node.wall_time += 1h;
+  EXPECT_TRUE(node.has_younger_owner(1s));
+  node.get_node().set_link_key(kLeader, {std::byte{1}});
+  EXPECT_FALSE(node.has_younger_owner(1s));
 }
 
 TEST(Registers, RaiseClearsOnlyInvalidFields) {
@@ -221,10 +273,22 @@ TEST(Rejoin, BlankNodeAnswersOnlyAfterItRaisedAndMergedAtBothOthers) {
   EXPECT_FALSE(blank.saved);
 
   blank.run_round_trip(second);
-  const NodeState expected{{{Epoch{5}, Epoch{}, Epoch{1}}}, {{value}}, make_subject(9)};
+  const NodeState expected{
+      {{Epoch{5}, Epoch{}, Epoch{1}}}, {{value}}, make_subject(9), {{Claim{Epoch{1}}}}};
   EXPECT_EQ(blank.saved, expected);
   EXPECT_EQ(first.saved.value_or(NodeState{}).node_epochs[MemnodeId{0}], Epoch{5});
   EXPECT_EQ(second.saved.value_or(NodeState{}).node_epochs[MemnodeId{0}], Epoch{5});
+}
+
+TEST(Rejoin, KeepsTheOwnerAndTheHighestCounterWithoutItsNonce) {
+  TestNode blank(0, std::nullopt);
+  TestNode first(1);
+  TestNode second(2);
+  first.start_owner();
+  second.send_claim({Epoch{5}, kSecondNonce});
+  for (TestNode* other : {&first, &second, &first, &second}) blank.run_round_trip(*other);
+  EXPECT_EQ(blank.send_claim({Epoch{5}, kSecondNonce}).claim, Claim{Epoch{5}});
+  EXPECT_TRUE(blank.has_younger_owner(1s));
 }
 
 TEST(Rejoin, InvalidCertificateOfOneNodeHidesNoValidOne) {

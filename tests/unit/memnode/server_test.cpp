@@ -27,6 +27,7 @@ class JoinerEnvironment final : public Environment {
     link->send(message);
     link->flush();
   }
+  [[nodiscard]] WallTime get_wall_time() const override { return {}; }
 
   std::unique_ptr<link::Link> link;
 };
@@ -35,7 +36,6 @@ bool contains_bytes(ByteSpan record, ByteSpan bytes) {
   return std::search(record.begin(), record.end(), bytes.begin(), bytes.end()) != record.end();
 }
 
-// A link may lose any record, and a joiner accepts an answer without keys as one of release 0.3.0.
 TEST(Server, RecordWithAJoinAnswerHasTheReplicaKeys) {
   const admin::TemporaryCluster cluster({.firm_count = 1});
   const config::ClusterConfig& config = cluster.get_config();

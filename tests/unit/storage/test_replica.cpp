@@ -52,7 +52,6 @@ const StoredState& TestReplica::start() {
   const StoredState& state = open_storage();
   const Epoch epoch{get_value(std::max(state.disk_epoch, state.buffer_epoch)) + 1};
   get_store().begin_epoch(epoch, !state.damage.empty());
-  get_store().confirm_epoch(epoch);
   storage_->sync_buffer();
   return state;
 }

@@ -22,7 +22,7 @@ class TestReplica {
 
   // Opens the files without beginning an epoch.
   const protocol::StoredState& open_storage();
-  // Opens the files, then begins and confirms the next epoch.
+  // Opens the files, then begins the next epoch.
   const protocol::StoredState& start();
   void crash() { storage_.reset(); }
   void shut_down();

@@ -43,6 +43,8 @@ struct Context {
   boost::circular_buffer<protocol::LogTip> committed_tips{1024};
   // The value of the honest core's latest register write.
   protocol::Register intended_register = options.initial_register;
+  // Its latest claim, or that of its latest write.
+  protocol::Claim intended_claim;
   // The session of the latest order that a client sent, and that order's sequence.
   protocol::SessionId latest_session{};
   std::uint64_t latest_sequence = 0;

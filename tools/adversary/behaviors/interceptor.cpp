@@ -147,6 +147,9 @@ void Interceptor::send_to_memnode(MemnodeId node, ByteSpan message) {
   const auto request = decode_message<MemnodeRequest>(message);
   if (const auto* write = request ? std::get_if<RegisterWrite>(&*request) : nullptr) {
     context_.intended_register = write->value;
+    context_.intended_claim = {write->value.epoch, write->id.nonce};
+  } else if (const auto* claim = request ? std::get_if<RegisterClaim>(&*request) : nullptr) {
+    context_.intended_claim = {claim->counter, claim->id.nonce};
   }
   if (const auto result = filter_message<MemnodeRequest>(&Behavior::filter_memnode_output, node,
                                                          message, output_buffer_)) {
