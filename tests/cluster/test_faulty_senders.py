@@ -24,7 +24,7 @@ def start_sender(cluster: Cluster, identity: str, node: str, record: bytes) -> P
 
 def test_malformed_message_is_counted_for_every_role(cluster: Cluster) -> None:
     cluster.start()
-    subscribe_with_trailing_byte = struct.pack("<BQQQx", 0, 1, 1, 4096)
+    subscribe_with_trailing_byte = struct.pack("<BQQQ?x", 0, 1, 1, 4096, False)
     identities = ("subscriber-0", "engine-1", "operator-0")
     for identity in identities:
         start_sender(cluster, identity, "replica-0", subscribe_with_trailing_byte)

@@ -76,8 +76,9 @@ def test_signal_discards_no_result(cluster: Cluster, slotlog: ModuleType) -> Non
         [result] = results
         return result
 
+    wait_until(lambda: len(cluster.read_log(0)) == 3, "each engine has a declaration")
     with (slotlog.Client(cluster.directory) as client,
-          slotlog.Subscriber(cluster.directory, from_index=2) as subscriber,
+          slotlog.Subscriber(cluster.directory, from_index=5) as subscriber,
           slotlog.OutputReader(cluster.directory) as reader):
         session = client.open_session(0)
         reader.open_stream(0)

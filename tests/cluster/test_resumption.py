@@ -88,6 +88,7 @@ def test_history_says_when_another_process_has_displaced_an_order(cluster: Clust
 def test_client_and_readers_learn_exactly_what_a_recovery_voided(cluster: Cluster) -> None:
     cluster.start(**LONG_TIMEOUTS)
     engines = start_engines(cluster)
+    wait_until(lambda: len(cluster.read_log(0)) == len(engines), "each engine has a declaration")
     with slotlog.Client(cluster.directory) as client:
         session = resume_session(client)
         kept_indexes = commit_tokens(client, session, range(1, 6))

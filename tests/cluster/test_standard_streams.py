@@ -93,6 +93,7 @@ def test_an_engine_applies_entries_while_its_output_is_blocked(cluster: Cluster,
     cluster.command_prefix = []
     start_engine(cluster, 1, "--snapshot-interval", 10)
     cluster.commit_orders(10)
-    wait_until(lambda: any((cluster.directory / "replica-0" / "engine").rglob("*10.snapshot")),
-               "the engine has stored the snapshot at index 10")
+    snapshot_directory = cluster.directory / "replica-0" / "engine" / "snapshots"
+    wait_until(lambda: any(int(path.stem) >= 10 for path in snapshot_directory.glob("*.snapshot")),
+               "the engine has stored a snapshot from index 10")
     assert engine.terminate() == 0

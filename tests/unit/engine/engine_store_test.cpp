@@ -1,0 +1,90 @@
+#include "engine_store/engine_store.h"
+
+#include "engine/day_history.h"
+#include "unit/engine/engine_fixture.h"
+
+namespace slotlog::engine {
+namespace {
+
+using namespace protocol;
+using testing::ElementsAre;
+
+class EngineStoreTest : public EngineTest {
+ protected:
+  EngineStoreTest() { open_store(); }
+
+  void open_store() {
+    store_.emplace(get_engine_directory(0), config_, [](std::string_view /*text*/) {});
+  }
+
+  // The hundred entries up to `last_index` have one message, which is its `last_index / 100`th.
+  void store_interval(std::uint64_t last_index, std::byte fill_byte = {}) {
+    SegmentWriter writer(store_->get_directory(), last_index - 99);
+    const ByteVector payload(1000, fill_byte);
+    writer.append_block(0, {last_index / 100, last_index / 100 + 1,
+                            encode_list(std::vector{OutputRecord{LogIndex{last_index}, payload}})});
+    const WrittenSegment segment = writer.append_tables(last_index, false, {});
+    writer.write_buffer();
+    store_->add_computed_segment(segment);
+    store_->add_snapshot({LogIndex{last_index}, compute_object_digest(payload), {}}, payload);
+    store_->save_manifest();
+  }
+
+  void certify_snapshot(std::uint64_t index, std::uint64_t certificate_index) {
+    store_->confirm_snapshot({store_->find_snapshot(index)->digest, LogIndex{certificate_index}});
+    store_->save_manifest();
+  }
+
+  std::optional<EngineStore> store_;
+};
+
+TEST_F(EngineStoreTest, NoByteLimitCutsIntoThePreviousDay) {
+  DayHistory days;
+  const auto trim_output = [&] {
+    store_->trim_output(1, days.get_previous_day_first_index());
+    store_->save_manifest();
+  };
+  for (const std::uint64_t index : {100, 200, 300, 400, 500}) store_interval(index);
+  days.close_day(200, {});
+  trim_output();
+  EXPECT_THAT(list_output_indexes(0), ElementsAre(1, 101, 201, 301, 401));
+  days.close_day(400, {});
+  trim_output();
+  EXPECT_THAT(list_output_indexes(0), ElementsAre(201, 301, 401));
+}
+
+TEST_F(EngineStoreTest, AReplayNeverReplacesCertifiedFiles) {
+  store_interval(100);
+  certify_snapshot(100, 101);
+  store_interval(100, std::byte{1});
+  MessageReader reader(store_->get_directory());
+  EXPECT_EQ(reader.find_message(0, 1).value().payload[0], std::byte{});
+  EXPECT_EQ(store_->load_snapshot(100).value()[0], std::byte{});
+}
+
+TEST_F(EngineStoreTest, AnotherUncertifiedResultReplacesAllLaterOnes) {
+  for (const std::uint64_t index : {100, 200, 300}) store_interval(index);
+  store_interval(100);
+  EXPECT_EQ(store_->get_manifest().segments.size(), 3U);
+  EXPECT_THAT(list_snapshots(0), ElementsAre(100, 200, 300));
+  store_interval(200, std::byte{1});
+  EXPECT_EQ(store_->get_manifest().segments.size(), 2U);
+  EXPECT_THAT(list_snapshots(0), ElementsAre(100, 200));
+}
+
+TEST_F(EngineStoreTest, ARecoveryVoidsLaterFilesAndCertificates) {
+  for (const std::uint64_t index : {100, 200, 300}) {
+    store_interval(index);
+    certify_snapshot(index, index + 60);
+  }
+  ++config_.generation;
+  config_.generation_first_indexes = {251};
+  open_store();
+  EXPECT_THAT(list_snapshots(0), ElementsAre(100, 200));
+  EXPECT_THAT(list_output_indexes(0), ElementsAre(1, 101));
+  EXPECT_EQ(store_->trim_snapshots(LogIndex{1000}), 100U);
+  EXPECT_FALSE(store_->find_snapshot(200)->is_certified());
+}
+
+}  // namespace
+}  // namespace slotlog::engine
