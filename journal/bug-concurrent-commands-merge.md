@@ -10,4 +10,4 @@
 Certificates cover a command's bytes, so its size could not change. `close-day` waits for the day that its own entry
 ended.
 
-**Test.** `test_equal_concurrent_commands_get_an_entry_each`.
+**Test.** `test_equal_concurrent_messages_get_an_entry_each`.

@@ -114,7 +114,7 @@ with its next periodic report. On an idle log the third replica needs 80 ms long
 
 A wiped replica that reaches no peer knows only its `cluster.toml`. Its inputs are the same whether or not the log has
 rotated an operator key of that file. It must answer a valid key, or `status` could not report that two replicas are recovering,
-so it answers the rotated one. That key gets the status and the registry from before its rotation, but no entry and no command.
+so it answers the rotated one. That key gets only the minimal status: the replica's state, and why it does not serve.
 
 The premise is that the host has the file from before the rotation. The argument extends to a replica that is catching up
 from one peer, or beside a liar: one peer's claim of a rotation may be a lie. It does not cover one that reaches two correct peers. That

@@ -62,7 +62,7 @@ Json take_engines(Json& replicas) {
     if (report.is_object()) {
       for (const auto& [key, value] : report.items()) engine.emplace(key, Json(value));
     }
-    engine.emplace("state", get_field(replica, "reachable") == true ? "absent" : "unknown");
+    engine.emplace("state", has_full_status(replica) ? "absent" : "unknown");
   }
   return has_engine ? engines : Json::array();
 }
@@ -81,6 +81,10 @@ std::string format_value(const Json& value) {
   const std::string text =
       value.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
   return value.is_string() ? text.substr(1, text.size() - 2) : text;
+}
+
+bool has_full_status(const Json& node) {
+  return get_field(node, "reachable") == true && get_field(node, "minimal") != true;
 }
 
 Json make_unreachable_status(std::uint32_t id, const std::string& reason) {

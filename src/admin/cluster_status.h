@@ -9,6 +9,8 @@ namespace slotlog::admin {
 
 using Json = nlohmann::ordered_json;
 
+// Whether `node` has answered with more than a minimal status.
+[[nodiscard]] bool has_full_status(const Json& node);
 // The entry of a node that did not answer.
 [[nodiscard]] Json make_unreachable_status(std::uint32_t id, const std::string& reason);
 

@@ -4,9 +4,6 @@
 
 #include <algorithm>
 
-#include "admin/trading_day.h"
-#include "base/errors.h"
-
 namespace slotlog::admin {
 namespace {
 
@@ -27,6 +24,7 @@ bool is_reachable(const Json& node) { return get_field(node, "reachable") == tru
 // Both return why the node has not finished the close at `index`; empty if it has.
 std::string find_replica_problem(const Json& replica, std::uint64_t index) {
   if (!is_reachable(replica)) return "is unreachable";
+  if (!has_full_status(replica)) return "is catching up";
   if (get_number(replica, "certified_index") < index) return "has no certificate yet";
   if (get_number(replica, "sealed_index") < index) return "has not closed the segment";
   if (get_field(replica, "archived_index").is_null() ||
@@ -46,15 +44,13 @@ std::string find_engine_problem(const Json& engine, std::uint64_t index) {
 
 // Of a replica that has finished the close. Empty if it has archived the whole day, or has no
 // archive_command.
-std::string find_archive_gap(const Json& replica) {
+std::string find_archive_gap(const Json& replica, const ClosedDay& day) {
   const std::uint64_t first_index = get_number(replica, "archived_first_index");
-  if (first_index <= get_number(replica, "closed_day_first_index")) return {};
+  const std::uint64_t day_first_index =
+      day.first_index ? get_value(*day.first_index) : get_number(replica, "closed_day_first_index");
+  if (first_index <= day_first_index) return {};
   return fmt::format("replica-{} can confirm its archive only from index {} on",
                      get_number(replica, "id"), first_index);
-}
-
-bool is_filling_archive_gap(const Json& replica) {
-  return get_field(replica, "backfilling") == true && !find_archive_gap(replica).empty();
 }
 
 Tally count_nodes(const Json& status, const std::string& role, std::uint64_t index,
@@ -85,7 +81,8 @@ std::uint64_t measure_progress(const Json& status, std::uint64_t index) {
 
 class CloseMonitor {
  public:
-  CloseMonitor(OperatorClient& client, std::uint64_t index) : client_(&client), index_(index) {}
+  CloseMonitor(OperatorClient& client, const ClosedDay& day)
+      : client_(&client), day_(day), index_(get_value(day.last_index)) {}
 
   std::string find_problem(const Json& status) {
     if (const std::uint64_t progress = measure_progress(status, index_); progress > progress_) {
@@ -98,12 +95,16 @@ class CloseMonitor {
     has_engines_ |= engine_count >= 2;
     const bool needs_engines =
         has_engines_ ||
-        (engine_count == 1 && !std::all_of(replicas.begin(), replicas.end(), is_reachable));
+        (engine_count == 1 && !std::all_of(replicas.begin(), replicas.end(), has_full_status));
     replicas_ = count_nodes(status, "replica", index_, find_replica_problem);
     engines_ = needs_engines ? count_nodes(status, "engine", index_, find_engine_problem) : Tally{};
     if (replicas_.finished_ids.size() >= 2 &&
         (!needs_engines || engines_.finished_ids.size() >= 2)) {
       end_time_ = std::min(end_time_, Clock::now() + kThirdNodeTimeout);
+      const auto is_filling_archive_gap = [this](const Json& replica) {
+        return get_field(replica, "backfilling") == true &&
+               !find_archive_gap(replica, day_).empty();
+      };
       const bool is_working = replicas_.has_working_node || engines_.has_working_node ||
                               std::any_of(replicas.begin(), replicas.end(), is_filling_archive_gap);
       if (!is_working || Clock::now() >= end_time_) return {};
@@ -114,21 +115,21 @@ class CloseMonitor {
         fmt::join(list_problems(), ", and "));
   }
 
-  [[nodiscard]] Json make_result(const Json& status, std::uint64_t day_number) const {
+  [[nodiscard]] Json make_result(const Json& status) const {
     std::vector<std::uint64_t> replica_ids;
     std::vector<std::string> problems = list_problems();
     std::size_t archive_count = 0;
     for (const std::uint64_t id : replicas_.finished_ids) {
       const Json& replica = status.at("replicas").at(id);
-      if (std::string gap = find_archive_gap(replica); !gap.empty()) {
+      if (std::string gap = find_archive_gap(replica, day_); !gap.empty()) {
         problems.push_back(std::move(gap));
         continue;
       }
       replica_ids.push_back(id);
       if (get_number(replica, "archived_index") >= index_) ++archive_count;
     }
-    return {{"day", day_number},
-            {"index", index_},
+    return {{"day", day_.number},
+            {"index", day_.close_index ? Json(index_) : Json()},
             {"archived", archive_count >= 2},
             {"replicas", replica_ids},
             {"engines", engines_.finished_ids},
@@ -143,6 +144,7 @@ class CloseMonitor {
   }
 
   OperatorClient* client_;
+  ClosedDay day_;
   std::uint64_t index_;
   std::uint64_t progress_ = 0;
   bool has_engines_ = false;
@@ -153,12 +155,11 @@ class CloseMonitor {
 
 }  // namespace
 
-Json wait_for_day_close(OperatorClient& client, const protocol::TradingDay& day) {
-  if (day.number == 1) throw InputError("no day has been closed");
-  CloseMonitor monitor(client, get_value(day.previous_close_index));
+Json wait_for_day_close(OperatorClient& client, const ClosedDay& day) {
+  CloseMonitor monitor(client, day);
   const Json status =
       client.wait_for_status(std::bind_front(&CloseMonitor::find_problem, &monitor));
-  return monitor.make_result(status, day.number - 1);
+  return monitor.make_result(status);
 }
 
 }  // namespace slotlog::admin

@@ -40,7 +40,7 @@ std::string find_rules_conflict(const Json& engines, std::uint32_t version) {
 Json take_engine_snapshot(OperatorClient& client) {
   const Json replicas = client.query_replicas();
   if (std::count_if(replicas.begin(), replicas.end(), [](const Json& replica) {
-        return get_field(replica, "reachable") == true && !replica.contains("engine");
+        return has_full_status(replica) && !replica.contains("engine");
       }) >= 2) {
     throw InputError("a snapshot needs two engines, but two replicas have none");
   }

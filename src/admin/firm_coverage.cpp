@@ -82,7 +82,7 @@ Json list_firms(OperatorClient& client) {
 void check_firm_coverage(const Json& status, std::vector<std::string>& messages) {
   std::vector<SlotBitmap> replicas;
   for (const Json& replica : status.at("replicas")) {
-    if (get_field(replica, "reachable") != true) return;
+    if (!has_full_status(replica)) return;
     const Json bitmaps = get_field(replica, "session_bitmaps");
     if (!bitmaps.is_array()) {
       messages.push_back(

@@ -19,12 +19,12 @@ struct Node {
   [[nodiscard]] Json get_field(const char* key) const { return admin::get_field(*entry, key); }
 };
 
-// The nodes that answered, among the elements of `status[role + "s"]`.
+// The nodes that answered in full, among the elements of `status[role + "s"]`.
 std::vector<Node> list_reachable(const Json& status, std::initializer_list<std::string> roles) {
   std::vector<Node> nodes;
   for (const std::string& role : roles) {
     for (const Json& entry : status.at(role + "s")) {
-      if (get_field(entry, "reachable") != true) continue;
+      if (!has_full_status(entry)) continue;
       nodes.push_back({fmt::format("{}-{}", role, get_number(entry, "id")), &entry});
     }
   }

@@ -53,7 +53,7 @@ void OperatorClient::add_next_key(const crypto::SecretKey& key) {
 }
 
 RegistryAnswer OperatorClient::query_registry(const KeyOwner& owner) {
-  return links_->query_registry(owner, deadline_);
+  return links_->query_registry({.owner = owner}, deadline_);
 }
 
 RegistryState OperatorClient::query_known_owner(const KeyOwner& owner) {
@@ -74,18 +74,39 @@ SignedCommand OperatorClient::sign_command(const AdminCommand& command, std::uin
   return signed_command;
 }
 
-// The replicas refuse a second entry of these commands.
-bool OperatorClient::is_applied_permanently(const AdminCommand& command,
-                                            const RegistryState& state) const {
-  if (command.action == AdminAction::kRevokeFirm) return state.firm.status == FirmStatus::kRevoked;
+// These commands must not commit twice. Returns the index of the first entry or a later one, or 0
+// for a day that an earlier release closed.
+std::optional<LogIndex> OperatorClient::find_permanent_entry(const AdminCommand& command,
+                                                             const RegistryState& state) const {
+  const EarlierEntry& earlier = state.earlier_entry;
+  if (command.action == AdminAction::kCloseDay) {
+    if (state.day.number <= command.subject) return std::nullopt;
+    return state.day.number - 1 == command.subject ? state.day.previous_close_index : earlier.index;
+  }
+  if (earlier.index != LogIndex{}) {
+    if (earlier.digest == command.key) return earlier.index;
+    throw InputError(
+        fmt::format("--id is that of another message at index {}", get_value(earlier.index)));
+  }
+  if (command.action == AdminAction::kRevokeFirm) {
+    return state.firm.status == FirmStatus::kRevoked ? std::optional(state.firm.revision)
+                                                     : std::nullopt;
+  }
   const bool replaces_own_key =
       find_key_owner(command) == KeyOwner{KeyRole::kOperator, operator_id_};
   // After a void addition, the key is that of cluster.toml, and no command names the firm.
   const bool is_firm_added = command.action == AdminAction::kAddFirm && state.firm != FirmRecord{};
-  return (is_firm_added || replaces_own_key) && state.key == command.key;
+  if (!(is_firm_added || replaces_own_key) || state.key != command.key) return std::nullopt;
+  return is_firm_added ? state.firm.revision : state.last_index;
 }
 
 RegistryState OperatorClient::execute_command(const AdminCommand& command, ByteSpan message) {
+  const RegistryState outcome = log_command(command, message);
+  wait_until_durable();
+  return outcome;
+}
+
+RegistryState OperatorClient::log_command(const AdminCommand& command, ByteSpan message) {
   std::optional<SignedCommand> sent;
   try {
     return send_until_committed(set_nonce(command, generate_nonce()), message, sent);
@@ -106,7 +127,8 @@ RegistryState OperatorClient::send_until_committed(const AdminCommand& command, 
       find_key_owner(command).value_or(KeyOwner{KeyRole::kFirm, command.subject});
   for (; Clock::now() + kCommandInterval < deadline_;
        std::this_thread::sleep_for(kCommandInterval)) {
-    const RegistryState state = query_registry(owner).state;
+    const RegistryState state =
+        links_->query_registry({.owner = owner, .command = command}, deadline_).state;
     if (sent && sent->number <= state.last_command.number) {
       const RegistryState outcome = sent->number == state.last_command.number
                                         ? state
@@ -114,10 +136,8 @@ RegistryState OperatorClient::send_until_committed(const AdminCommand& command, 
       if (outcome.last_command == sent) return last_outcome_.emplace(outcome);
       sent.reset();
     }
-    if (is_applied_permanently(command, state)) {
-      return {.last_index =
-                  has_firm_subject(command.action) ? state.firm.revision : state.last_index};
-    }
+    if (const auto index = find_permanent_entry(command, state))
+      return {.last_index = *index, .day = state.day};
     if (const std::string_view conflict = find_firm_conflict(command, state.firm);
         !conflict.empty()) {
       throw InputError(fmt::format("{} does not apply to firm {}: {}",

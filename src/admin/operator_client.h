@@ -30,14 +30,19 @@ class OperatorClient {
   protocol::RegistryAnswer query_registry(const protocol::KeyOwner& owner);
   // The same for an owner that must have a key.
   protocol::RegistryState query_known_owner(const protocol::KeyOwner& owner);
-  // Logs at most one entry, and returns its index. If the command cannot commit twice and is in the
-  // log already, it returns that entry's index or a later one. `message` is that of
-  // AdminAction::kSendMessage.
+  protocol::RegistryState query_day_use() { return links_->query_day_use(deadline_); }
+  // Logs at most one entry, and returns its index once two disks have it. If the command cannot
+  // commit twice and is in the log already, it returns that entry's index or a later one. `message`
+  // is that of AdminAction::kSendMessage.
   protocol::LogIndex commit_command(const AdminCommand& command, ByteSpan message = {}) {
     return execute_command(command, message).last_index;
   }
   // The same, but returns the last command and the trading day as of that index.
   protocol::RegistryState execute_command(const AdminCommand& command, ByteSpan message = {});
+  // The same without the wait for the disks, for a step that must not delay the next one.
+  protocol::RegistryState log_command(const AdminCommand& command, ByteSpan message = {});
+  // Waits until two disks have every command that this object has logged or seen in an answer.
+  void wait_until_durable() { links_->wait_until_durable(deadline_); }
   // As of the latest entry that this object has logged; nothing if none is known to have committed.
   [[nodiscard]] const std::optional<protocol::RegistryState>& get_last_outcome() const {
     return last_outcome_;
@@ -66,8 +71,8 @@ class OperatorClient {
   [[nodiscard]] protocol::SignedCommand sign_command(const AdminCommand& command,
                                                      std::uint64_t number,
                                                      const crypto::SecretKey& key) const;
-  [[nodiscard]] bool is_applied_permanently(const AdminCommand& command,
-                                            const protocol::RegistryState& state) const;
+  [[nodiscard]] std::optional<protocol::LogIndex> find_permanent_entry(
+      const AdminCommand& command, const protocol::RegistryState& state) const;
   // `sent` receives each signed command before it is sent.
   protocol::RegistryState send_until_committed(const AdminCommand& command, ByteSpan message,
                                                std::optional<protocol::SignedCommand>& sent);

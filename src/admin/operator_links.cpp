@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/second_highest.h"
 #include "config/link_setup.h"
 #include "link/idle_strategy.h"
 
@@ -13,6 +14,7 @@ namespace {
 using namespace protocol;
 
 constexpr Duration kRepeatInterval = std::chrono::milliseconds(20);
+constexpr Duration kDurablePollInterval = std::chrono::milliseconds(1);
 
 // A recovering replica may have lost a command that a lagging one lacks. Its answer counts only if
 // no replica is intact, as after a power loss.
@@ -71,8 +73,13 @@ void OperatorLinks::send_request(const OperatorRequest& request) {
   }
 }
 
-RegistryAnswer OperatorLinks::query_registry(const KeyOwner& owner, MonotonicTime deadline) {
-  return run_query(RegistryQuery{++request_id_, owner}, deadline);
+RegistryAnswer OperatorLinks::query_registry(RegistryQuery query, MonotonicTime deadline) {
+  query.request_id = ++request_id_;
+  return run_query(query, deadline);
+}
+
+RegistryState OperatorLinks::query_day_use(MonotonicTime deadline) {
+  return run_query(DayQuery{++request_id_}, deadline).state;
 }
 
 RegistryState OperatorLinks::query_command(std::uint64_t number, MonotonicTime deadline) {
@@ -88,23 +95,53 @@ RegistryState OperatorLinks::query_gateway_user(GatewayUserQuery query, Monotoni
   return run_query(query, deadline).state;
 }
 
+void OperatorLinks::wait_until_durable(MonotonicTime deadline) {
+  const auto is_durable = [this](const Answers& answers) {
+    std::array<LogIndex, kReplicaCount> reports{};
+    std::ranges::transform(answers.values, reports.begin(), [](const auto& answer) {
+      return answer ? answer->durable_index : LogIndex{};
+    });
+    durable_index_ = std::max(durable_index_, client::get_second_highest(reports));
+    return durable_index_ >= observed_index_;
+  };
+  if (repeat_query(RegistryQuery{++request_id_}, kDurablePollInterval, deadline, is_durable))
+    return;
+  throw std::runtime_error(fmt::format(
+      "the outcome is unknown: two disks do not have the command at index {} yet, so a power loss "
+      "would make it void. Check the disks with `slotlog status`, and run this again{}",
+      get_value(observed_index_), describe_failures()));
+}
+
 RegistryAnswer OperatorLinks::run_query(const OperatorRequest& query, MonotonicTime deadline) {
+  std::optional<RegistryAnswer> agreed;
+  const auto has_agreement = [&](const Answers& answers) {
+    return (agreed = find_agreement(answers)).has_value();
+  };
+  if (!repeat_query(query, kRepeatInterval, deadline, has_agreement)) {
+    throw std::runtime_error(
+        "no two replicas give the same answer and can show that it is current" +
+        describe_failures());
+  }
+  observed_index_ = std::max(observed_index_, agreed.value().state.last_index);
+  return agreed.value();
+}
+
+bool OperatorLinks::repeat_query(const OperatorRequest& query, Duration interval,
+                                 MonotonicTime deadline,
+                                 const std::function<bool(const Answers&)>& is_done) {
   link::IdleStrategy idle_strategy(poller_, {.mode = link::IdleMode::kSleep});
   Answers answers;
+  Duration delay = interval;
   for (MonotonicTime repeat_time{};;) {
     poller_.poll_network();
     std::size_t work_count = 0;
     for (Channel& channel : channels_) work_count += poll_channel(channel, answers);
-    if (const auto agreed = find_agreement(answers)) return *agreed;
+    if (is_done(answers)) return true;
     const MonotonicTime now = std::chrono::steady_clock::now();
-    if (now >= deadline || is_refused()) {
-      throw std::runtime_error(
-          "no two replicas give the same answer and can show that it is current" +
-          describe_failures());
-    }
+    if (now >= deadline || is_refused()) return false;
     if (now >= repeat_time) {
       send_request(query);
-      repeat_time = now + kRepeatInterval;
+      repeat_time = now + std::exchange(delay, std::min(2 * delay, kRepeatInterval));
     }
     idle_strategy.finish_pass(work_count, repeat_time);
   }

@@ -20,12 +20,16 @@ class OperatorLinks {
   // May be lost.
   void send_request(const protocol::OperatorRequest& request);
   // Throws std::runtime_error if two replicas refuse the key, or have not agreed by `deadline`.
-  protocol::RegistryAnswer query_registry(const protocol::KeyOwner& owner, MonotonicTime deadline);
+  protocol::RegistryAnswer query_registry(protocol::RegistryQuery query, MonotonicTime deadline);
   // The same for the state after the committed command `number`, without an owner.
   protocol::RegistryState query_command(std::uint64_t number, MonotonicTime deadline);
+  protocol::RegistryState query_day_use(MonotonicTime deadline);
   bool is_key_retired(const crypto::PublicKey& key, MonotonicTime deadline);
   protocol::RegistryState query_gateway_user(protocol::GatewayUserQuery query,
                                              MonotonicTime deadline);
+  // Waits until two disks have every command that the queries so far have shown. Throws
+  // std::runtime_error at `deadline`.
+  void wait_until_durable(MonotonicTime deadline);
   // Whether two replicas refuse the key.
   [[nodiscard]] bool is_refused() const;
 
@@ -39,6 +43,9 @@ class OperatorLinks {
 
   protocol::RegistryAnswer run_query(const protocol::OperatorRequest& query,
                                      MonotonicTime deadline);
+  // Repeats `query`, first after `interval`. Returns false if `is_done` has not held by `deadline`.
+  bool repeat_query(const protocol::OperatorRequest& query, Duration interval,
+                    MonotonicTime deadline, const std::function<bool(const Answers&)>& is_done);
   // Returns a work count.
   std::size_t poll_channel(Channel& channel, Answers& answers);
   [[nodiscard]] std::string describe_failures() const;
@@ -47,6 +54,9 @@ class OperatorLinks {
   std::deque<Channel> channels_;
   ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
   std::uint64_t request_id_ = 0;
+  // Of the latest command in an agreed answer, and the highest that two disks are known to have.
+  protocol::LogIndex observed_index_{};
+  protocol::LogIndex durable_index_{};
 };
 
 }  // namespace slotlog::admin

@@ -53,11 +53,20 @@ std::optional<LogIndex> query_last_legacy_index(const OperatorClient& client) {
 
 }  // namespace
 
-TradingDay query_day(OperatorClient& client) { return client.query_registry({}).state.day; }
+ClosedDay query_closed_day(OperatorClient& client) {
+  const TradingDay day = client.query_registry({}).state.day;
+  if (day.number == 1) throw InputError("no day has been closed");
+  return {day.number - 1, day.previous_close_index, std::nullopt, day.previous_close_index};
+}
 
+// A repeat still logs kHalt: that takes the number of any earlier resume whose outcome is unknown,
+// which could otherwise commit after this success. The same holds for a repeated resume.
 LogIndex halt_trading(OperatorClient& client) {
-  client.commit_command({AdminAction::kBeginHalt});
-  wait_for_drain(client);
+  const RegistryState state = client.query_registry({}).state;
+  if (state.day.state != TradingState::kHalted && !state.answers_halted_orders) {
+    client.log_command({AdminAction::kBeginHalt});
+    wait_for_drain(client);
+  }
   return client.execute_command({AdminAction::kHalt}).day.state_index;
 }
 
@@ -65,19 +74,34 @@ LogIndex resume_trading(OperatorClient& client) {
   return client.execute_command({AdminAction::kResume}).day.state_index;
 }
 
-TradingDay close_day(OperatorClient& client) {
-  const AdminCommand command = make_close_command(query_last_legacy_index(client));
+ClosedDay close_day(OperatorClient& client, std::optional<std::uint32_t> number) {
+  const RegistryState state = number ? client.query_registry({}).state : client.query_day_use();
+  if (number > state.day.number) {
+    throw InputError(
+        fmt::format("--day is {}, but the current day is {}", *number, state.day.number));
+  }
+  const bool is_repeat = state.day.number > 1 && !state.is_day_used;
+  AdminCommand command = make_close_command(query_last_legacy_index(client));
+  command.subject = number.value_or(state.day.number - (is_repeat ? 1 : 0));
   client.restart_timeout();
-  return client.execute_command(command).day;
+  const RegistryState outcome = client.execute_command(command);
+  ClosedDay day{command.subject, outcome.last_index, std::nullopt, outcome.last_index};
+  if (outcome.day.number == day.number + 1) return day;
+  if (outcome.last_index == LogIndex{}) {
+    return {day.number, std::nullopt, LogIndex{1}, outcome.day.previous_close_index};
+  }
+  // The day before is closed too, so this logs nothing.
+  --command.subject;
+  day.first_index = LogIndex{day.number == 1 ? 1 : get_value(client.commit_command(command)) + 1};
+  return day;
 }
 
-LogIndex send_operator_message(OperatorClient& client, ByteSpan message) {
+LogIndex send_operator_message(OperatorClient& client, ByteSpan message, std::string_view id) {
   if (message.empty() || message.size() > kMaxOperatorMessageSize) {
     throw InputError(fmt::format("the message has {} bytes, expected 1 to {}", message.size(),
                                  kMaxOperatorMessageSize));
   }
-  return client.commit_command(
-      {.action = AdminAction::kSendMessage, .key = crypto::compute_digest({message})}, message);
+  return client.commit_command(make_message_command(message, id), message);
 }
 
 }  // namespace slotlog::admin

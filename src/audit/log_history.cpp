@@ -202,7 +202,10 @@ std::string describe_timeout(const Subscriber& subscriber, const SubscriberOptio
       "{} has not sent {} for {} s: {}",
       options.requires_two_replicas ? "a quorum" : fmt::format("replica-{}", options.replica),
       index == client::kUnreachedPosition ? "its committed index" : fmt::format("index {}", index),
-      Seconds(timeout).count(), error.empty() ? "it does not answer" : error);
+      Seconds(timeout).count(),
+      !error.empty()       ? error
+      : options.is_durable ? "it does not answer, or has not synced it"
+                           : "it does not answer");
 }
 
 std::unique_ptr<LogHistory> open_replica_history(const SubscriberOptions& options,

@@ -33,18 +33,29 @@ class ResumeCommand final : public OperatorCommand {
 
 class CloseDayCommand final : public OperatorCommand {
   void add_own_options(OptionParser& parser) override {
-    parser.add_flag("--wait", only_waits_, "Close no further day: wait for the latest close");
+    const Option wait =
+        parser.add_flag("--wait", only_waits_, "Close no further day: wait for the latest close");
+    parser.add_option("--day", day_number_, "Close this day, or report that it is closed")
+        .set_range(1, UINT32_MAX)
+        .exclude_option(wait);
     parser.set_footer(
         "Ends the trading day at one index, and returns once the log up to there is certified, "
         "archived and in the engines' snapshot. The timeout restarts whenever that makes progress. "
-        "A halt stays in force.\n\nExample: slotlog halt demo && slotlog close-day demo");
+        "A halt stays in force. Without --day, it reports the latest close if no order or resume "
+        "has followed that.\n\nExample: slotlog halt demo && slotlog close-day demo");
   }
 
   Json run_operation(admin::OperatorClient& client) override {
-    const protocol::TradingDay day =
-        only_waits_ ? admin::query_day(client) : admin::close_day(client);
-    if (!only_waits_)
-      spdlog::info("the day ended at index {}", get_value(day.previous_close_index));
+    const admin::ClosedDay day =
+        only_waits_ ? admin::query_closed_day(client) : admin::close_day(client, day_number_);
+    if (client.get_last_outcome()) {
+      spdlog::info("the day ended at index {}", get_value(day.last_index));
+    } else if (!only_waits_) {
+      spdlog::info("day {} is closed already{}", day.number,
+                   day_number_
+                       ? ""
+                       : ", and no order or resume has followed; --day closes a day without them");
+    }
     Json result = admin::wait_for_day_close(client, day);
     if (result.at("archived") != true) {
       spdlog::warn(
@@ -56,27 +67,34 @@ class CloseDayCommand final : public OperatorCommand {
   }
 
   bool only_waits_ = false;
+  std::optional<std::uint32_t> day_number_;
 };
 
 class SendMessageCommand final : public OperatorCommand {
   void add_own_options(OptionParser& parser) override {
     parser.add_option("MESSAGE", text_, "1 to 1024 bytes").set_required();
     parser.add_flag("--hex", is_hex_, "MESSAGE is hexadecimal");
+    parser
+        .add_option("--id", id_,
+                    "Any text. A repeat with the same ID logs nothing, and prints the first index")
+        .set_value_name("ID");
     parser.set_footer(
         "Every engine applies the message at the printed index, also during a halt.\n\nExample: "
         "slotlog send-message demo 'auction ACME'");
   }
 
   Json run_operation(admin::OperatorClient& client) override {
+    if (id_ == "") throw InputError("--id is empty");
     ByteVector decoded(text_.size() / 2);
     if (is_hex_ && !decode_hex(text_, decoded)) {
       throw InputError("MESSAGE is not hexadecimal: expected an even number of digits");
     }
     const ByteSpan message = is_hex_ ? ByteSpan(decoded) : std::as_bytes(std::span(text_));
-    return {{"index", get_value(admin::send_operator_message(client, message))}};
+    return {{"index", get_value(admin::send_operator_message(client, message, id_.value_or("")))}};
   }
 
   std::string text_;
+  std::optional<std::string> id_;
   bool is_hex_ = false;
 };
 

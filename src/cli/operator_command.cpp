@@ -17,7 +17,10 @@ void OperatorCommand::add_options(OptionParser& parser) {
 ExitCode OperatorCommand::run() {
   admin::OperatorClient client(options_);
   try {
-    fmt::print("{}", format_result(run_operation(client)));
+    const admin::Json result = run_operation(client);
+    // The result may rest on a query, as when an operation finds its effect already logged.
+    client.wait_until_durable();
+    fmt::print("{}", format_result(result));
   } catch (const std::exception& error) {
     const auto& outcome = client.get_last_outcome();
     if (!outcome) throw;

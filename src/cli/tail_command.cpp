@@ -35,6 +35,10 @@ class TailCommand final : public Command {
             .add_flag("--quorum", options_.requires_two_replicas,
                       "Read all replicas, and print only entries that two of them sent")
             .exclude_option(replica);
+    const Option durable = parser
+                               .add_flag("--durable", options_.is_durable,
+                                         "The same, and only once two replicas' disks have them")
+                               .exclude_option(replica);
     parser
         .add_option("--from", from_index_,
                     "The first index to print; by default the oldest retained")
@@ -52,6 +56,7 @@ class TailCommand final : public Command {
                     "Read these segments, or with --replica those in PATH/replica-N if it exists")
         .set_value_name("PATH")
         .exclude_option(quorum)
+        .exclude_option(durable)
         .exclude_option(follow)
         .exclude_option(generation);
     parser.add_flag("--json", prints_json_, "Print one JSON object per entry");
@@ -73,8 +78,9 @@ class TailCommand final : public Command {
     }
     if (includes_void_) throw InputError("--include-void requires --archive");
     if (options_.cluster_directory.empty()) throw InputError("DIR is required");
+    options_.requires_two_replicas |= options_.is_durable;
     if (!replica_ && !options_.requires_two_replicas) {
-      throw InputError("--replica is required, unless --quorum or --archive is given");
+      throw InputError("--replica is required, unless --quorum, --durable or --archive is given");
     }
     options_.replica = replica_.value_or(0);
     options_.from_index = from_index_.value_or(1);

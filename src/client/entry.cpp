@@ -8,6 +8,9 @@ std::optional<AdminCommand> decode_command(const Entry& entry) {
   if (!decoded) return std::nullopt;
   const AdminCommand& command = decoded->signed_command.command;
   if (command.action == AdminAction::kCloseDay) return protocol::make_close_command(std::nullopt);
+  if (command.action == AdminAction::kSendMessage) {
+    return AdminCommand{.action = command.action, .key = command.key};
+  }
   return protocol::set_nonce(command, 0);
 }
 

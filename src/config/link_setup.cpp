@@ -28,6 +28,8 @@ link::Credentials make_credentials(const ClusterConfig& config, const link::Peer
 link::Credentials make_credentials(const std::shared_ptr<LiveConfig>& config,
                                    const link::PeerIdentity& identity,
                                    const crypto::SecretKey& secret_key) {
+  // All connectors of a process, which may be thousands, check their keys at the same instant.
+  static constexpr Duration kMaxKeyAge = std::chrono::milliseconds(1);
   const ClusterConfig& initial = config->get_initial_config();
   return {.cluster = {initial.cluster_id, initial.generation, protocol::kWireVersion,
                       initial.get_recovery_id()},
@@ -35,7 +37,7 @@ link::Credentials make_credentials(const std::shared_ptr<LiveConfig>& config,
           .secret_key = secret_key,
           .find_public_key =
               [config](const link::PeerIdentity& peer) {
-                return config->reload_config()->find_public_key(peer);
+                return config->reload_config(kMaxKeyAge)->find_public_key(peer);
               },
           .find_new_address =
               [config](const link::PeerIdentity& node) {

@@ -17,7 +17,8 @@ bool NodeKeyring::verify_replica(protocol::ReplicaId signer, ByteSpan statement,
   const link::PeerIdentity identity{link::Role::kReplica, get_value(signer)};
   const crypto::PublicKey key = config_->get_config()->find_public_key(identity).value();
   if (cache_.verify_signature(key, statement, signature)) return true;
-  const crypto::PublicKey new_key = config_->reload_config()->find_public_key(identity).value();
+  const crypto::PublicKey new_key =
+      config_->reload_without_timeout()->find_public_key(identity).value();
   return new_key != key && cache_.verify_signature(new_key, statement, signature);
 }
 

@@ -1,5 +1,6 @@
 #include "protocol/command.h"
 
+#include "protocol/command_history.h"
 #include "protocol/gateway_users.h"
 
 namespace slotlog {
@@ -47,7 +48,7 @@ struct CloseFields {
 AdminCommand set_nonce(AdminCommand command, std::uint32_t nonce) {
   if (command.action == AdminAction::kSetRateLimit) {
     write_value(command.key.data(), nonce);
-  } else if (command.action != AdminAction::kAddFirm) {
+  } else if (command.action != AdminAction::kAddFirm && !has_message_id(command)) {
     command.rate_limit = nonce;
   }
   return command;

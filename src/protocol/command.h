@@ -39,6 +39,9 @@ constexpr bool changes_gateway_user(AdminAction action) {
 constexpr bool is_valid(const SignedCommand& signed_command) {
   const AdminCommand& command = signed_command.command;
   if (command.action == AdminAction::kSetGatewayKey) return command.subject <= kFirstGatewayKey;
+  if (command.action == AdminAction::kCloseDay || command.action == AdminAction::kSendMessage) {
+    return true;
+  }
   if (command.action >= AdminAction::kBeginHalt) {
     return command.action <= kLastAction &&
            (command.subject == 0 || command.action == AdminAction::kSetRules ||
@@ -49,10 +52,12 @@ constexpr bool is_valid(const SignedCommand& signed_command) {
 }
 
 // Stores `nonce` in a field that the action does not use, so that two runs of one command sign
-// different bytes. kAddFirm has no such field, and applies only once. 0 removes the nonce.
+// different bytes. kAddFirm and a message with an id have no such field, and apply only once. 0
+// removes the nonce.
 AdminCommand set_nonce(AdminCommand command, std::uint32_t nonce);
 
-// AdminAction::kCloseDay, with the engines' LegacyBoundary in its unused `key`.
+// AdminAction::kCloseDay, with the engines' LegacyBoundary in its unused `key`. Since 0.4.0, its
+// `subject` is the day that it closes.
 AdminCommand make_close_command(std::optional<LogIndex> last_legacy_index);
 std::optional<LogIndex> find_last_legacy_index(const AdminCommand& command);
 

@@ -144,6 +144,8 @@ template <class Self, class Visitor>
 void Registry::visit_sections(Self& registry, const Visitor& visitor) {
   visitor(1, registry.engine_ledger_);
   visitor(5, registry.time_correction_);
+  visitor(3, registry.history_.closes);
+  visitor(4, registry.history_.messages);
   visitor(6, registry.gateway_users_.users);
   visitor(7, registry.gateway_users_.sessions);
   visitor(8, registry.void_output_);
@@ -208,7 +210,14 @@ void Registry::apply_command(const SignedCommand& signed_command, LogIndex index
   }
   if (command.action == AdminAction::kCorrectTime)
     time_correction_ = decode_correction(command, index);
+  history_.apply_command(command, index, day_.number);
   update_day(day_, command.action, index);
+}
+
+bool Registry::is_day_resumed() const {
+  const auto close = history_.closes.find(day_.number - 1);
+  return close != history_.closes.end() ? close->second.is_resumed
+                                        : day_.state_index > day_.previous_close_index;
 }
 
 void Registry::apply_entry(const Order& entry, LogIndex index) {

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "protocol/command.h"
+#include "protocol/command_history.h"
 #include "protocol/engine_ledger.h"
 #include "protocol/gateway_users.h"
 #include "protocol/time_correction.h"
@@ -95,6 +96,10 @@ class Registry {
   // Only apply_entry() changes them.
   [[nodiscard]] const GatewayUsers& get_gateway_users() const { return gateway_users_; }
   [[nodiscard]] const TimeCorrection& get_time_correction() const { return time_correction_; }
+  [[nodiscard]] const CommandHistory& get_history() const { return history_; }
+  // Whether an AdminAction::kResume follows the latest close. After a close of an earlier release,
+  // any change of the trading state counts instead.
+  [[nodiscard]] bool is_day_resumed() const;
   [[nodiscard]] const SignedCommand& get_last_command() const { return last_command_; }
   [[nodiscard]] LogIndex get_last_index() const { return last_index_; }
   [[nodiscard]] FirmRecord get_firm(FirmId firm) const;
@@ -119,6 +124,7 @@ class Registry {
   std::map<KeyOwner, crypto::PublicKey> keys_;
   std::set<crypto::PublicKey> retired_keys_;
   EngineLedger engine_ledger_;
+  CommandHistory history_;
   GatewayUsers gateway_users_;
   TimeCorrection time_correction_;
   std::map<LogIndex, LogIndex> void_output_;

@@ -176,6 +176,13 @@ struct StatusRequest {
 struct RegistryQuery {
   std::uint64_t request_id = 0;
   KeyOwner owner;
+  // Selects RegistryState::earlier_entry.
+  AdminCommand command{};
+};
+
+// Asks for a RegistryAnswer with `is_day_used`.
+struct DayQuery {
+  std::uint64_t request_id = 0;
 };
 
 // Asks for the RegistryAnswer as of the command with this number, without an owner. A replica
@@ -204,7 +211,7 @@ struct GatewayUserQuery {
 
 // A CommandRequest has no answer. Its sender repeats it until two replicas report it committed.
 using OperatorRequest = std::variant<StatusRequest, RegistryQuery, CommandRequest, CommandQuery,
-                                     RetiredKeyQuery, GatewayUserQuery>;
+                                     RetiredKeyQuery, GatewayUserQuery, DayQuery>;
 
 // `json` is the node's element of the output of `slotlog status --json`.
 struct StatusResponse {
@@ -221,6 +228,12 @@ struct RegistryState {
   // The owner's key; zero if it has none.
   crypto::PublicKey key{};
   TradingDay day;
+  // See CommandHistory::find_entry().
+  EarlierEntry earlier_entry;
+  // See EngineLedger.
+  bool answers_halted_orders = false;
+  // In the answer to a DayQuery: the current day has an order or a resume.
+  bool is_day_used = false;
   // In the answer to a GatewayUserQuery.
   GatewayUser gateway_user;
   GatewaySessions gateway_sessions{};

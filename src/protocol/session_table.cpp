@@ -76,8 +76,10 @@ std::optional<SessionTable> SessionTable::decode_table(ByteSpan bytes, std::uint
     history = {};
     table.events_[encoded.slot].open = encoded.open;
     table.events_[encoded.slot].close = encoded.close;
-    if (!visit_list<Acknowledgment>(
-            encoded.history, [&](const Acknowledgment& order) { append_order(history, order); })) {
+    if (!visit_list<Acknowledgment>(encoded.history, [&](const Acknowledgment& order) {
+          append_order(history, order);
+          table.last_order_index_ = std::max(table.last_order_index_, order.index);
+        })) {
       return {};
     }
   }
@@ -167,6 +169,7 @@ ByteVector SessionTable::encode_table() const {
   const BatchHeader& header = batch.record.header;
   visit_entries(batch, [this](const Order& order, const Acknowledgment& acknowledgment) {
     apply_order(order, acknowledgment);
+    if (order.type == EntryType::kOrder) last_order_index_ = acknowledgment.index;
   });
   tip_ = protocol::get_tip(header);
   log_size_ += header.record_size;

@@ -58,6 +58,8 @@ class SessionTable {
   [[nodiscard]] std::uint64_t get_commit_count(SessionSlot slot) const {
     return histories_[slot].order_count + cursors_[slot].generation;
   }
+  // Of the whole table; 0 if it has no order.
+  [[nodiscard]] LogIndex get_last_order_index() const { return last_order_index_; }
   [[nodiscard]] const Registry& get_registry() const { return registry_; }
 
   // Starts loading what the commit of this pending entry will write.
@@ -133,6 +135,8 @@ class SessionTable {
 
   LogTip tip_;
   std::uint64_t log_size_ = 0;
+  // Not encoded, because the histories determine it.
+  LogIndex last_order_index_{};
   SlotMap<SessionCursor> cursors_;
   SlotMap<History> histories_;
   SlotMap<SessionEvents> events_;

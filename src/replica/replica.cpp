@@ -13,6 +13,7 @@
 #include "replica/runtime/thread_set.h"
 #include "replica/services/delivery_stage.h"
 #include "replica/services/former_keys.h"
+#include "replica/services/interim_status.h"
 #include "replica/services/link_stage.h"
 #include "replica/services/log_service_stage.h"
 #include "replica/services/operator_stage.h"
@@ -28,6 +29,7 @@ namespace {
 constexpr std::size_t kHeapBytesPerFirm = 224 * 1024;
 constexpr Duration kInstallationPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kRestartRetryInterval = std::chrono::seconds(1);
+constexpr std::string_view kCapacityReason = "restarting with room for more firms";
 
 using protocol::Epoch;
 using protocol::ReplicaId;
@@ -37,6 +39,8 @@ struct ProcessState {
   MonotonicTime start_time = std::chrono::steady_clock::now();
   // The last that it stored.
   std::optional<Epoch> epoch;
+  // Set from the stop of one Replica until the next one listens.
+  std::optional<InterimStatus> interim_status;
 };
 
 std::uint16_t get_metrics_port(const config::Settings& settings, ReplicaId id) {
@@ -68,7 +72,7 @@ storage::Options make_storage_options(const config::ClusterConfig& config, Repli
 class Replica {
  public:
   Replica(const config::ClusterConfig& config, ReplicaId id, const ThreadPlan& thread_plan,
-          const Extensions& extensions, const ProcessState& process);
+          const Extensions& extensions, ProcessState& process);
   ~Replica() { threads_.stop_threads(); }
 
   // Returns true after a shutdown, and false if a new Replica must continue an installed
@@ -81,12 +85,18 @@ class Replica {
   [[nodiscard]] bool is_starting() const;
   OrderingStage::Options make_ordering_options(const Extensions& extensions,
                                                const ProcessState& process);
+  // Ends the InterimStatus, and returns the credentials of this Replica's listener.
+  link::Credentials take_over_endpoints();
+  // `reason` is the replica's status while its threads, and then its files, wait for the disk.
+  void stop_threads(std::string_view reason);
   void check_firm_capacity() const;
   [[nodiscard]] StatusReport collect_status() const;
   [[nodiscard]] bool can_install_checkpoint() const;
   void restore_buffer_file();
 
   ReplicaId id_;
+  const config::ClusterConfig* config_;
+  std::optional<InterimStatus>* interim_status_;
   crypto::SecretKey secret_key_;
   storage::ReplicaStorage storage_;
   SharedStatus shared_status_;
@@ -117,8 +127,10 @@ class Replica {
 };
 
 Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const ThreadPlan& thread_plan,
-                 const Extensions& extensions, const ProcessState& process)
+                 const Extensions& extensions, ProcessState& process)
     : id_(id),
+      config_(&config),
+      interim_status_(&process.interim_status),
       secret_key_(config::load_secret_key(config, {link::Role::kReplica, get_value(id)})),
       storage_(replica::make_storage_options(config, id, process)),
       shared_status_(config.get_firm_capacity(), [this] { return storage_.is_disk_full(); }),
@@ -142,7 +154,7 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
                   report.metrics_url = metrics_server_.get_url();
                   return report;
                 }),
-      links_(config, keys_.make_credentials(id), channels_, registry_),
+      links_(config, take_over_endpoints(), channels_, registry_),
       health_(config, id, channels_.slots),
       metrics_server_(config.settings.metrics_host, get_metrics_port(config.settings, id),
                       [this] { return format_metrics(collect_status()); }) {
@@ -184,7 +196,9 @@ bool Replica::run_until_stopped() {
     health_.sample_storage(storage_.get_status(), std::chrono::steady_clock::now());
     restore_buffer_file();
   }
-  threads_.stop_threads();
+  stop_threads(is_shutdown_requested()         ? "shutting down"
+               : threads_.has_capacity_error() ? kCapacityReason
+                                               : "installing a checkpoint");
   extract_signer_.stop_scan();
   delivery_.stop_reads();
   threads_.rethrow_failure();
@@ -199,8 +213,29 @@ bool Replica::run_until_stopped() {
 }
 
 std::optional<Epoch> Replica::stop_and_get_epoch() {
-  threads_.stop_threads();
+  stop_threads(kCapacityReason);
   return storage_.get_begun_epoch();
+}
+
+link::Credentials Replica::take_over_endpoints() {
+  interim_status_->reset();
+  return keys_.make_credentials(id_);
+}
+
+void Replica::stop_threads(std::string_view reason) {
+  threads_.control->stop_thread();
+  if (links_.close_listener()) {
+    using enum consensus::Membership;
+    const bool is_recovering = shared_status_.get_liveness().is_recovering;
+    try {
+      interim_status_->emplace(
+          *config_, keys_.make_credentials(id_), channels_.registry.get_registry(),
+          format_minimal_status(is_recovering ? kRecovering : kNonMember, reason));
+    } catch (const std::system_error& error) {
+      spdlog::warn("cannot answer `status` while {}: {}", reason, error.what());
+    }
+  }
+  threads_.stop_threads();
 }
 
 void Replica::check_firm_capacity() const {
@@ -255,6 +290,7 @@ OrderingStage::Options Replica::make_ordering_options(const Extensions& extensio
 
 StatusReport Replica::collect_status() const {
   StatusReport report = collect_report(id_, shared_status_, registry_, storage_);
+  report.is_catching_up = channels_.catch_up.is_catching_up();
   report.health =
       health_.collect_report(links_.list_missing_links(), std::chrono::steady_clock::now());
   report.registry = channels_.registry.get_registry();

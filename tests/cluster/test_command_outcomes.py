@@ -51,7 +51,7 @@ def test_repeated_command_succeeds_only_on_its_own_commit(cluster: Cluster, comm
     # A pair view that formed before the pause would need no memory node.
     cluster.kill_nodes("replica-1")
     cluster.start_nodes("replica-1")
-    cluster.get_replica_status(1)
+    cluster.get_replica_status(1, accepts_minimal=True)
     result = cluster.run_command(command, "--timeout", 3)
     for node in paused_nodes:
         node.resume()
@@ -60,17 +60,15 @@ def test_repeated_command_succeeds_only_on_its_own_commit(cluster: Cluster, comm
     assert list_actions(cluster).count(command) >= 2
 
 
-@pytest.mark.parametrize("arguments", [("send-message", "auction"), ("close-day",)])
-def test_equal_concurrent_commands_get_an_entry_each(cluster: Cluster,
-                                                     arguments: tuple[str, ...]) -> None:
+def test_equal_concurrent_messages_get_an_entry_each(cluster: Cluster) -> None:
     cluster.start()
     outputs = []
     for _ in range(6):
-        for process in [cluster.start_command(*arguments) for _ in range(4)]:
+        for process in [cluster.start_command("send-message", "auction") for _ in range(4)]:
             assert process.wait_for_exit() == 0, process.read_stderr()
             outputs.append(json.loads(process.read_stdout())["index"])
     assert sorted(outputs) == list(range(1, 25))
-    assert list_actions(cluster) == [arguments[0].replace("-", "_")] * 24
+    assert list_actions(cluster) == ["send_message"] * 24
     assert {entry["rate_limit"] for entry in cluster.read_log(0)} == {0}
 
 

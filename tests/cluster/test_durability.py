@@ -7,55 +7,17 @@ from typing import Any
 
 import pytest
 
-from harness.audit import assert_failure
-from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
+from harness.audit import assert_failure, parse_entries
+from harness.cluster import REPLICAS, Cluster
+from harness.disks import Disks
 from harness.engines import start_engines
 from harness.python_package import load_package
 from harness.standby import read_report, start_standby
-from harness.storage import list_segments, wait_until_durable
 from harness.waiting import wait_until
 
 on_shared_memory = pytest.mark.parametrize("transport", ["shm"])
 # Small payloads keep the log in its first segment.
 PAYLOAD_SIZE = 16
-
-
-class Disks:
-    """Starts a cluster whose segment syncs can stall, and whose unsynced writes can be lost."""
-
-    def __init__(self, cluster: Cluster) -> None:
-        self._cluster = cluster
-        cluster.initialize()
-        cluster.start_nodes(*MEMNODES)
-        for replica in REPLICAS:
-            cluster.start_preloaded_node(
-                replica, "file_faults", SLOTLOG_BLOCKED_SYNCS="*.segment",
-                SLOTLOG_COPIED_SYNCS="*.segment", SLOTLOG_BLOCK_FILE=self._get_block_path(replica))
-        cluster.wait_for_full_view()
-
-    def _get_block_path(self, replica: str) -> Path:
-        return self._cluster.directory.parent / f"{replica}.block"
-
-    def stall_syncs(self, *replicas: str) -> None:
-        wait_until_durable(self._cluster)
-        for replica in replicas:
-            self._get_block_path(replica).touch()
-
-    def resume_syncs(self, *replicas: str) -> None:
-        for replica in replicas:
-            self._get_block_path(replica).unlink()
-
-    def cut_power_and_recover(self, lost_disk: str | None = None) -> None:
-        """Every segment returns to its contents at its last sync."""
-        self._cluster.cut_power(*NODES)
-        for replica in REPLICAS:
-            for segment in list_segments(self._cluster, replica):
-                Path(f"{segment}.synced").replace(segment)
-                if replica == lost_disk:
-                    segment.unlink()
-        self._cluster.read_output("recover", "--confirm")
-        self._cluster.start_nodes(*NODES)
-        self._cluster.wait_for_full_view()
 
 
 @pytest.fixture
@@ -162,9 +124,50 @@ def test_tail_extracts_and_the_standby_wait_for_two_disks(
     export_arguments = ["--firm", 0, "--output", tmp_path / "extract"]
     assert_failure(cluster.run_command("export", *export_arguments, "--timeout", 2), 1,
                    "has not synced the range")
+    result = cluster.run_command("tail", "--durable", "--json", "--timeout", 2)
+    assert_failure(result, 1, "has not synced it")
+    assert len(parse_entries(result.stdout)) == 12
     wait_until(lambda: read_report(standby).get("lag_entries") == 12, "the standby waits")
     assert read_report(standby)["durable_index"] == 12
 
     disks.resume_syncs("replica-0", "replica-1")
     assert json.loads(cluster.read_output("export", *export_arguments))["order_count"] == 20
     wait_until(lambda: read_report(standby)["durable_index"] == 24, "the standby has continued")
+    assert len(parse_entries(cluster.read_output("tail", "--durable", "--json"))) == 24
+
+
+@on_shared_memory
+def test_confirmed_revocation_survives_a_power_loss(cluster: Cluster, disks: Disks) -> None:
+    disks.stall_syncs("replica-0")
+    cluster.read_output("revoke-firm", "--firm", 1)
+    disks.resume_syncs("replica-0")
+    disks.stall_syncs("replica-0", "replica-1")
+    # The second run finds the revocation in the log.
+    for _ in range(2):
+        result = cluster.run_command("revoke-firm", "--firm", 2, "--timeout", 2)
+        assert_failure(result, 1, "is unknown: two disks do not have")
+        assert not result.stdout
+    assert_failure(cluster.run_command("show-firm", "--firm", 2, "--timeout", 1), 1, "two disks")
+    assert [entry["subject"] for entry in cluster.read_log(0)] == [1, 2]
+
+    disks.cut_power_and_recover(lost_disk="replica-2")
+    assert [json.loads(cluster.read_output("show-firm", "--firm", firm))["status"]
+            for firm in (1, 2)] == ["revoked", "active"]
+
+
+@on_shared_memory
+def test_commands_take_effect_while_the_disks_stall(cluster: Cluster, disks: Disks) -> None:
+    disks.stall_syncs(*REPLICAS)
+    key_path = cluster.directory / "keys" / "firm-2.key"
+    old_key = key_path.read_bytes()
+    commands: list[list[Any]] = [["suspend-firm", "--firm", 1], ["halt"], ["rotate-key", "firm-2"],
+                                 ["send-message", "auction", "--id", "a"]]
+    for command in commands:
+        assert_failure(cluster.run_command(*command, "--timeout", 3), 1, "is unknown: two disks")
+    actions = ["suspend_firm", "begin_halt", "halt", "rotate_firm_key", "send_message"]
+    assert [entry["action"] for entry in cluster.read_log(0)] == actions
+    assert key_path.read_bytes() == old_key
+
+    disks.resume_syncs("replica-0", "replica-2")
+    assert json.loads(cluster.read_output(*commands[-1])) == {"index": len(actions)}
+    disks.resume_syncs("replica-1")

@@ -98,7 +98,7 @@ def test_stale_pair_waits_for_the_replica_with_the_commits(cluster: Cluster, dis
         cluster.nodes[replica_c].resume()
 
         check_nothing_commits(cluster)
-        assert cluster.get_replica_status(1)["state"] == "recovering"
+        assert cluster.get_replica_status(1, accepts_minimal=True)["state"] == "recovering"
         cluster.nodes[replica_a].resume()
         cluster.wait_for_full_view()
 

@@ -3,7 +3,6 @@
 import json
 import shutil
 import subprocess
-from contextlib import suppress
 
 import pytest
 
@@ -28,7 +27,7 @@ def test_wiped_replica_accepts_added_subscriber_after_catch_up(cluster: Cluster)
     cluster.stop_nodes("replica-0", "replica-1", "replica-2")
     shutil.rmtree(cluster.get_data_directory("replica-1"))
     cluster.start_nodes("replica-1")
-    cluster.get_replica_status(1)
+    cluster.get_replica_status(1, accepts_minimal=True)
     # This command waits for its timeout, during which `tail` dials the empty replica.
     assert cluster.start_command("wait-healthy", "--timeout", 1).wait_for_exit() != 0
     cluster.start_nodes("replica-0", "replica-2")
@@ -101,7 +100,7 @@ def test_log_is_readable_after_a_power_loss_on_all_nodes(cluster: Cluster) -> No
     cluster.stop_nodes("replica-1")
     shutil.rmtree(cluster.get_data_directory("replica-1"))
     cluster.start_nodes("replica-1")
-    cluster.get_replica_status(1)
+    cluster.get_replica_status(1, accepts_minimal=True)
     assert cluster.run_command("tail", "--replica", 1, "--timeout", 3).returncode == 1
 
 
@@ -119,18 +118,13 @@ def test_two_longest_logs_are_a_quorum_after_a_power_loss(cluster: Cluster) -> N
     cluster.run_command("tail", "--quorum", "--timeout", 3).check_returncode()
 
 
-class VoidKeyAcceptedError(AssertionError):
-    """A node has answered a key that the log made void."""
-
-
-@pytest.mark.xfail(reason="a wiped replica knows only the operator keys of its cluster.toml",
-                   raises=VoidKeyAcceptedError, strict=True)
-def test_wiped_replica_gives_no_status_to_a_rotated_operator_key(cluster: Cluster) -> None:
+def test_wiped_replica_gives_a_minimal_status_to_a_rotated_operator_key(cluster: Cluster) -> None:
     cluster.start()
     directory = copy_credentials(cluster)
     cluster.run_command("rotate-key", "operator-0", directory=directory).check_returncode()
     cluster.stop_nodes("replica-0", "replica-1", "replica-2")
     shutil.rmtree(cluster.get_data_directory("replica-1"))
     cluster.start_nodes("replica-1")
-    with suppress(TimeoutError):
-        raise VoidKeyAcceptedError(cluster.get_replica_status(1))
+    status = cluster.get_replica_status(1, accepts_minimal=True)
+    assert status.pop("reason")
+    assert status == dict(id=1, reachable=True, state="recovering", minimal=True, live=False)

@@ -109,7 +109,7 @@ def test_start_during_a_read_error_keeps_the_unread_entries(
     os.link(path, path.with_name("link"))
     cluster.start_preloaded_node("replica-0", "file_faults", SLOTLOG_UNREADABLE_FILES=path,
                                  SLOTLOG_READ_ERRNO=errno.EIO, **variables)
-    cluster.get_replica_status(0)
+    cluster.get_replica_status(0, accepts_minimal=True)
     cluster.stop_nodes("replica-0")
     cluster.read_output("recover", "--confirm")
     cluster.start_nodes(*NODES)
@@ -140,22 +140,25 @@ def test_standby_start_during_a_read_error_keeps_the_unread_entries(cluster: Clu
     assert cluster.read_output("tail", "--archive", copy_directory) == expected_entries
 
 
-class BlockedStatusError(AssertionError):
-    """A node does not answer `status`."""
-
-
-@pytest.mark.xfail(reason="each handshake waits for a check of cluster.toml",
-                   raises=BlockedStatusError, strict=True)
 def test_status_answers_while_the_config_cannot_be_read(cluster: Cluster) -> None:
     cluster.start()
     directory = copy_credentials(cluster)
+    (directory / "replica-0").symlink_to(cluster.directory / "replica-0")
     path = cluster.directory / "cluster.toml"
     # Opening a FIFO blocks, like opening a file on a hung network volume.
     os.mkfifo(directory / "fifo")
     (directory / "fifo").rename(path)
-    result = cluster.run_command("status", "--json", directory=directory)
-    descriptor = os.open(path, os.O_RDWR)
-    Path(shutil.copy(directory / "cluster.toml", directory / "copy.toml")).rename(path)
-    os.close(descriptor)
-    if not any(replica["reachable"] for replica in json.loads(result.stdout)["replicas"]):
-        raise BlockedStatusError(result.stdout)
+    try:
+        # Its peers and the memory nodes must accept its links.
+        cluster.stop_nodes("replica-0")
+        cluster.start_nodes("replica-0", directory=directory)
+
+        def is_healthy() -> bool:
+            result = cluster.run_command("status", "--json", directory=directory)
+            return bool(json.loads(result.stdout)["healthy"])
+
+        wait_until(is_healthy, "all six nodes answer, and have their links")
+    finally:
+        descriptor = os.open(path, os.O_RDWR)
+        Path(shutil.copy(directory / "cluster.toml", directory / "copy.toml")).rename(path)
+        os.close(descriptor)

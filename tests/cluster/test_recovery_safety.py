@@ -85,7 +85,8 @@ def test_recover_joins_logs_with_damage_in_different_segments(
     damage_first_batch(list_segments(cluster, "replica-1")[2])
     if starts_first:
         cluster.start_nodes(*NODES)
-        wait_until(lambda: all(cluster.get_replica_status(replica_id)["state"] == "recovering"
+        wait_until(lambda: all(cluster.get_status()["replicas"][replica_id].get("state")
+                               == "recovering"
                                for replica_id in REPLICA_IDS), "every replica is recovering")
         stop_cluster(cluster)
     recover_cluster(cluster, uses_export)

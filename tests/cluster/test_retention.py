@@ -4,6 +4,7 @@ import errno
 import json
 import os
 import shutil
+import signal
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -15,13 +16,19 @@ from harness.adversary import move_leadership
 from harness.audit import start_archiving_cluster, wait_until_trimmed
 from harness.checker import Entry, find_violations
 from harness.cluster import MEMNODES, NODES, REPLICA_IDS, REPLICAS, Cluster
+from harness.disks import Disks
 from harness.load import Load
-from harness.storage import flip_bit, list_segments, wait_until_durable, wait_until_verified
+from harness.storage import (flip_bit, list_segments, start_with_blockable_syncs,
+                             wait_until_durable, wait_until_verified)
 from harness.waiting import wait_until
 
 ONLY_SHM = pytest.mark.parametrize("transport", ["shm"])
 RETENTION = {"retention_bytes": 1 << 20, "segment_bytes": 256 << 10,
              "checkpoint_interval_bytes": 128 << 10, "write_ahead_buffer_bytes": 2 << 20}
+
+
+def get_reason(cluster: Cluster, replica_id: int) -> str:
+    return str(cluster.get_replica_status(replica_id, accepts_minimal=True)["reason"])
 
 
 def get_first_index(cluster: Cluster, replica_id: int) -> int:
@@ -284,8 +291,52 @@ def test_installation_is_retried_after_a_write_error(cluster: Cluster) -> None:
     blocked_path.mkdir(parents=True)
     replica.resume()
     wait_until(lambda: "table.tmp" in replica.read_stderr(), "the installation fails")
+    assert get_reason(cluster, 2) == "installing a checkpoint"
     blocked_path.rmdir()
     cluster.wait_for_full_view()
+
+
+@pytest.mark.parametrize("pattern", ["*/table.tmp", "*.segment*"])
+def test_replica_answers_status_while_an_installation_waits_for_the_disk(
+        cluster: Cluster, pattern: str) -> None:
+    cluster.start(**RETENTION)
+    cluster.stop_nodes("replica-2")
+    block_path = start_with_blockable_syncs(cluster, "replica-2", pattern)
+    cluster.wait_for_full_view()
+    wait_until_durable(cluster)
+    replica = cluster.nodes["replica-2"]
+    replica.pause()
+    trim_past_stopped_replica(cluster)
+    block_path.touch()
+    replica.resume()
+    wait_until(lambda: get_reason(cluster, 2) == "installing a checkpoint",
+               "the replica says why it does not serve")
+    wait_until(lambda: "a sync is blocked" in replica.read_stderr(), "it waits for the disk")
+    assert get_reason(cluster, 2) == "installing a checkpoint"
+    # Its refusal of a firm's link is temporary.
+    submitter = cluster.start_submitter(1)
+    submitter.send_orders(1)
+    submitter.wait_for_outcomes()
+    block_path.unlink()
+    cluster.wait_for_full_view()
+    cluster.stop_nodes("replica-0")
+    submitter.start_stream()
+    submitter.wait_for_commits()
+    submitter.finish()
+
+
+@ONLY_SHM
+def test_replica_answers_status_while_its_shutdown_waits_for_the_disk(cluster: Cluster) -> None:
+    disks = Disks(cluster)
+    disks.stall_syncs("replica-0")
+    cluster.commit_orders(1)
+    replica = cluster.nodes.pop("replica-0")
+    wait_until(lambda: "a sync is blocked" in replica.read_stderr(), "it waits for the disk")
+    replica.send_signal(signal.SIGTERM)
+    wait_until(lambda: get_reason(cluster, 0) == "shutting down",
+               "the replica says why it does not serve")
+    disks.resume_syncs("replica-0")
+    assert replica.wait_for_exit() == 0
 
 
 @ONLY_SHM

@@ -154,7 +154,7 @@ def test_only_the_previous_session_can_be_replayed(cluster: Cluster) -> None:
     # The order in the ended session did not reach the new one.
     connection = gateway.request_login(0, 0)
     assert connection.read_acceptance()[1] == 1
-    close_day(cluster)
+    cluster.read_output("close-day", "--day", 3)
     assert connection.read_to_end_of_session() == []
 
 

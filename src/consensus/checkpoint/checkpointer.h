@@ -30,6 +30,7 @@ class Checkpointer {
   [[nodiscard]] std::uint64_t get_next_batch_number() const {
     return table_.get_tip().position.batch_number + 1;
   }
+  [[nodiscard]] const protocol::SessionTable& get_table() const { return table_; }
   [[nodiscard]] std::size_t get_slot_count() const { return table_.get_slot_count(); }
   [[nodiscard]] const protocol::TradingDay& get_day() const {
     return table_.get_registry().get_day();

@@ -3,13 +3,16 @@
 namespace slotlog::replica {
 namespace {
 
+using protocol::Freshness;
+using protocol::LogIndex;
+
 // How long a replica that has started waits for its peers' first reports.
 constexpr Duration kFirstReportTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
-protocol::Freshness CatchUpMonitor::get_freshness(MonotonicTime time) const {
-  using enum protocol::Freshness;
+Freshness CatchUpMonitor::get_freshness(MonotonicTime time) const {
+  using enum Freshness;
   if (get_caught_up_time() >= time) return kCurrent;
   if (votes_committed_time_.load() < time) return kVotePending;
   return is_recovering_.load() ? kRecovering : kVotesCommitted;
@@ -56,6 +59,19 @@ void CatchUpMonitor::apply_status(const consensus::Status& status, MonotonicTime
   if (get_caught_up_time() != MonotonicTime::min()) return;
   may_lack_batches_.store(now < *start_time_ + kFirstReportTimeout || status.lag_batch_count != 0 ||
                           (is_recovering && !status.has_longest_log));
+}
+
+Freshness FreshnessTracker::get_freshness(LogIndex index) {
+  if (confirmed_index_ && index >= *confirmed_index_) return Freshness::kCurrent;
+  const Freshness freshness = catch_up_->get_freshness(time_);
+  if (freshness == Freshness::kVotePending) return freshness;
+  const LogIndex core_index = catch_up_->get_committed_index();
+  if (!voted_index_) voted_index_ = core_index;
+  if (freshness != Freshness::kCurrent) {
+    return index >= *voted_index_ ? freshness : Freshness::kVotePending;
+  }
+  if (!confirmed_index_) confirmed_index_ = core_index;
+  return index >= *confirmed_index_ ? freshness : Freshness::kVotePending;
 }
 
 }  // namespace slotlog::replica

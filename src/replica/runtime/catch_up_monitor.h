@@ -53,4 +53,23 @@ class CatchUpMonitor {
   std::atomic<bool> is_recovering_ = true;
 };
 
+// The Freshness of a state that trails the core's committed index, as of the construction.
+class FreshnessTracker {
+ public:
+  // `catch_up` must outlive this object.
+  explicit FreshnessTracker(const CatchUpMonitor& catch_up) : catch_up_(&catch_up) {}
+
+  // The state includes the log through `index`, and by default all that the core has committed.
+  [[nodiscard]] protocol::Freshness get_freshness(protocol::LogIndex index = protocol::LogIndex{
+                                                      UINT64_MAX});
+
+ private:
+  const CatchUpMonitor* catch_up_;
+  MonotonicTime time_ = MonotonicTime::clock::now();
+  // The cluster had committed nothing above it at `time_`.
+  std::optional<protocol::LogIndex> confirmed_index_;
+  // This replica had voted for nothing above it at `time_`.
+  std::optional<protocol::LogIndex> voted_index_;
+};
+
 }  // namespace slotlog::replica

@@ -63,12 +63,22 @@ RegistryAnswer KeyStore::make_answer(const RegistryQuery& query, const Registry&
            registry.get_firm(FirmId{query.owner.id}),
            config::find_latest_key(config_->get_initial_config(), registry, query.owner)
                .value_or(crypto::PublicKey{}),
-           registry.get_day()},
+           registry.get_day(), registry.get_history().find_entry(query.command),
+           shared_registry_->get_engine_ledger().answers_halted_orders()},
           config_->get_initial_config().get_firm_capacity()};
 }
 
 RegistryAnswer KeyStore::answer_query(const RegistryQuery& query) const {
   return make_answer(query, *shared_registry_->get_registry());
+}
+
+RegistryAnswer KeyStore::answer_query(const DayQuery& query) const {
+  const RegistryPointer registry = shared_registry_->get_registry();
+  RegistryAnswer answer = make_answer({query.request_id}, *registry);
+  answer.state.is_day_used =
+      registry->is_day_resumed() ||
+      shared_registry_->get_last_order_index() > registry->get_day().previous_close_index;
+  return answer;
 }
 
 RegistryAnswer KeyStore::answer_query(const GatewayUserQuery& query) const {
@@ -88,6 +98,7 @@ RegistryAnswer KeyStore::answer_query(const RetiredKeyQuery& query) const {
   const RegistryPointer registry = shared_registry_->get_registry();
   return {query.request_id,
           {.last_command = registry->get_last_command(),
+           .last_index = registry->get_last_index(),
            .key = registry->is_retired(query.key) ? query.key : crypto::PublicKey{}}};
 }
 

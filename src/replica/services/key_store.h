@@ -28,6 +28,7 @@ class KeyStore final : public config::NodeKeyring {
   [[nodiscard]] protocol::RegistryAnswer answer_query(const protocol::RetiredKeyQuery& query) const;
   [[nodiscard]] protocol::RegistryAnswer answer_query(
       const protocol::GatewayUserQuery& query) const;
+  [[nodiscard]] protocol::RegistryAnswer answer_query(const protocol::DayQuery& query) const;
 
  private:
   [[nodiscard]] protocol::RegistryAnswer make_answer(const protocol::RegistryQuery& query,

@@ -80,8 +80,9 @@ LinkStage::LinkStage(const config::ClusterConfig& config, const link::Credential
                      Channels& channels, LinkRegistry& registry)
     : channels_(&channels),
       registry_(&registry),
-      listener_(credentials, make_listener_options(config, credentials.identity, channels.catch_up,
-                                                   *channels.control.poller)) {
+      listener_(std::in_place, credentials,
+                make_listener_options(config, credentials.identity, channels.catch_up,
+                                      *channels.control.poller)) {
   for (const link::PeerIdentity& node : config::list_nodes()) {
     const bool is_replica = node.role == Role::kReplica;
     if (is_replica && node.id <= credentials.identity.id) continue;
@@ -112,7 +113,7 @@ std::size_t LinkStage::run_pass(MonotonicTime now) {
       ++link_count;
     }
   }
-  if (auto link = listener_.take_link()) {
+  if (auto link = listener_->take_link()) {
     lend_link(std::move(link));
     ++link_count;
   }
@@ -130,6 +131,12 @@ std::set<link::PeerIdentity> LinkStage::list_missing_links() const {
     if (!dialer.connector.is_connected()) peers.insert(dialer.peer);
   }
   return peers;
+}
+
+bool LinkStage::close_listener() {
+  const bool was_open = listener_.has_value();
+  listener_.reset();
+  return was_open;
 }
 
 void LinkStage::lend_link(std::unique_ptr<link::Link> link) {

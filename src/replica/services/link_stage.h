@@ -26,6 +26,8 @@ class LinkStage final : public Stage {
 
   // The nodes to which a link that this replica dials is not open. Any thread.
   [[nodiscard]] std::set<link::PeerIdentity> list_missing_links() const;
+  // Follows the last pass, and frees the endpoints. Returns false if it has been called before.
+  bool close_listener();
 
  private:
   struct Dialer {
@@ -44,7 +46,7 @@ class LinkStage final : public Stage {
   LinkRegistry* registry_;
   // No lent link is void under this registry.
   RegistryPointer checked_registry_ = channels_->registry.get_registry();
-  link::Listener listener_;
+  std::optional<link::Listener> listener_;
   std::vector<Dialer> dialers_;
   MonotonicTime next_cleanup_time_{};
 };

@@ -19,7 +19,7 @@ std::size_t OperatorStage::run_pass(MonotonicTime /*now*/) {
                 [](const Connection& connection) { return connection.link->is_closed(); });
   std::size_t work_count = log_events();
   while (LinkLease link = channel_->operator_links.take_lease()) {
-    connections_.push_back({std::move(link), MonotonicTime::clock::now()});
+    connections_.push_back({std::move(link), FreshnessTracker(*catch_up_)});
     ++work_count;
   }
   for (Connection& connection : connections_) work_count += answer_request(connection);
@@ -38,14 +38,14 @@ std::size_t OperatorStage::answer_request(Connection& connection) {
   }
   if (user_query != nullptr && user_query->round > connection.round) {
     connection.round = user_query->round;
-    connection.open_time = MonotonicTime::clock::now();
+    connection.freshness = FreshnessTracker(*catch_up_);
   }
   std::visit([&](const auto& value) { this->handle_request(connection, value); }, *request);
   link.flush();
   return 1;
 }
 
-void OperatorStage::handle_request(const Connection& connection, const StatusRequest& request) {
+void OperatorStage::handle_request(Connection& connection, const StatusRequest& request) {
   link::Link& link = *connection.link;
   const std::size_t max_size = link.get_max_send_bytes() - 1 - get_encoded_size(StatusResponse{});
   const std::string json = format_status_json(collect_report_(), max_size);
@@ -56,10 +56,15 @@ void OperatorStage::handle_request(const Connection& connection, const StatusReq
 // The freshness is read before the registry, so that the state is at least as recent. The state as
 // of a numbered command cannot be outdated.
 template <class Query>
-void OperatorStage::handle_request(const Connection& connection, const Query& query) {
-  const Freshness freshness = std::is_same_v<Query, CommandQuery>
-                                  ? Freshness::kCurrent
-                                  : catch_up_->get_freshness(connection.open_time);
+void OperatorStage::handle_request(Connection& connection, const Query& query) {
+  // The link's key may have been replaced in the batches that this replica lacks.
+  if (catch_up_->is_catching_up()) return;
+  Freshness freshness = Freshness::kCurrent;
+  if constexpr (std::is_same_v<Query, DayQuery>) {
+    freshness = connection.freshness.get_freshness(registry_->get_scanned_index());
+  } else if constexpr (!std::is_same_v<Query, CommandQuery>) {
+    freshness = connection.freshness.get_freshness();
+  }
   std::optional<RegistryAnswer> answer = keys_->answer_query(query);
   if (!answer) return;
   answer->durable_index = status_->get_durable_index();
@@ -67,8 +72,7 @@ void OperatorStage::handle_request(const Connection& connection, const Query& qu
   connection.link->send(encode_message<OperatorResponse>(*answer, buffer_));
 }
 
-void OperatorStage::handle_request(const Connection& /*connection*/,
-                                   const CommandRequest& request) {
+void OperatorStage::handle_request(Connection& /*connection*/, const CommandRequest& request) {
   if (command_lane_->commands.push_value(request)) command_lane_->poller->wake();
 }
 

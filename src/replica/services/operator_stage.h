@@ -19,6 +19,7 @@ class OperatorStage final : public Stage {
                 std::function<StatusReport()> collect_report)
       : channel_(&channels.control),
         command_lane_(channels.lanes.front().get()),
+        registry_(&channels.registry),
         catch_up_(&channels.catch_up),
         keys_(&keys),
         status_(&status),
@@ -29,20 +30,21 @@ class OperatorStage final : public Stage {
  private:
   struct Connection {
     LinkLease link;
-    // Or the arrival of the first GatewayUserQuery with `round`.
-    MonotonicTime open_time;
+    // As of its opening, or of the arrival of the first GatewayUserQuery with `round`.
+    FreshnessTracker freshness;
     std::uint64_t round = 0;
   };
 
   std::size_t answer_request(Connection& connection);
-  void handle_request(const Connection& connection, const protocol::StatusRequest& request);
-  void handle_request(const Connection& connection, const protocol::CommandRequest& request);
+  void handle_request(Connection& connection, const protocol::StatusRequest& request);
+  void handle_request(Connection& connection, const protocol::CommandRequest& request);
   template <class Query>
-  void handle_request(const Connection& connection, const Query& query);
+  void handle_request(Connection& connection, const Query& query);
   std::size_t log_events();
 
   ControlChannel* channel_;
   LaneChannel* command_lane_;
+  const SharedRegistry* registry_;
   const CatchUpMonitor* catch_up_;
   const KeyStore* keys_;
   const SharedStatus* status_;

@@ -82,6 +82,7 @@ std::size_t MaintenanceStage::run_pass(MonotonicTime now) {
     } else if (status.committed.position.batch_number >= checkpointer_.get_next_batch_number()) {
       transfer_.run_timers(now, status.committed.position.batch_number + 1, status.fetch);
     }
+    channels_->registry.publish_order_progress(checkpointer_.get_table());
     storage_->close_day(checkpointer_.get_day().previous_close_index);
     if (storage_->poll_maintenance(now)) next_poll_time_ = now;
   }

@@ -140,25 +140,12 @@ bool SubscriberStream::is_durable_report_due(const Cursor& cursor) const {
          cursor.durable_index < status_->get_durable_index();
 }
 
-// With a buffer on a disk, the reader's `committed_index` follows the core's after a sync.
-Freshness SubscriberStream::get_freshness(LogIndex committed_index) {
-  if (confirmed_index_ && committed_index >= *confirmed_index_) return Freshness::kCurrent;
-  const Freshness freshness = catch_up_->get_freshness(open_time_);
-  if (freshness == Freshness::kVotePending) return freshness;
-  const LogIndex core_index = catch_up_->get_committed_index();
-  if (!voted_index_) voted_index_ = core_index;
-  if (freshness != Freshness::kCurrent) {
-    return committed_index >= *voted_index_ ? freshness : Freshness::kVotePending;
-  }
-  if (!confirmed_index_) confirmed_index_ = core_index;
-  return committed_index >= *confirmed_index_ ? freshness : Freshness::kVotePending;
-}
-
 void SubscriberStream::send_records(Cursor& cursor, ByteSpan records, MonotonicTime now) {
   cursor.durable_index = status_->get_durable_index();
   const LogIndex committed_index = reader_.get_committed_index();
-  const LogData data{cursor.stream_id, cursor.sent_bytes,    committed_index,
-                     records,          cursor.durable_index, get_freshness(committed_index)};
+  const LogData data{cursor.stream_id,     cursor.sent_bytes,
+                     committed_index,      records,
+                     cursor.durable_index, freshness_.get_freshness(committed_index)};
   link_->send(encode_message<SubscriberResponse>(data, buffer_));
   link_->flush();
   cursor.sent_bytes += records.size();

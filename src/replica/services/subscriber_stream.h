@@ -23,7 +23,7 @@ class SubscriberStream {
       : link_(std::move(link)),
         reader_(std::move(reader)),
         registry_(&registry),
-        catch_up_(&catch_up),
+        freshness_(catch_up),
         status_(&status),
         writer_(&writer),
         extract_signer_(&extract_signer),
@@ -65,9 +65,9 @@ class SubscriberStream {
     engine_->handle_request(get_peer(), request);
   }
   void handle_request(const protocol::EngineLedgerQuery& query) {
-    const protocol::EngineLedgerAnswer answer{
-        query.request_id, catch_up_->get_freshness(open_time_), status_->get_durable_index(),
-        registry_->get_engine_ledger()};
+    const protocol::EngineLedgerAnswer answer{query.request_id, freshness_.get_freshness(),
+                                              status_->get_durable_index(),
+                                              registry_->get_engine_ledger()};
     if (close_void_link()) return;
     link_->send(protocol::encode_message<protocol::SubscriberResponse>(answer, buffer_));
     link_->flush();
@@ -90,7 +90,6 @@ class SubscriberStream {
   // Returns whether the next entry is trimmed, in which case it has sent a LogError.
   bool end_trimmed_stream(const Cursor& cursor);
   [[nodiscard]] bool is_durable_report_due(const Cursor& cursor) const;
-  [[nodiscard]] protocol::Freshness get_freshness(protocol::LogIndex committed_index);
   void send_records(Cursor& cursor, ByteSpan records, MonotonicTime now);
 
   LinkLease link_;
@@ -98,14 +97,10 @@ class SubscriberStream {
   const SharedRegistry* registry_;
   // The latest registry in which the link's key was valid.
   RegistryPointer checked_registry_;
-  const CatchUpMonitor* catch_up_;
+  // With a buffer on a disk, the reader's committed index follows the core's after a sync.
+  FreshnessTracker freshness_;
   const SharedStatus* status_;
   WriterChannel* writer_;
-  MonotonicTime open_time_ = MonotonicTime::clock::now();
-  // The cluster had committed nothing above it at `open_time_`.
-  std::optional<protocol::LogIndex> confirmed_index_;
-  // This replica had voted for nothing above it at `open_time_`.
-  std::optional<protocol::LogIndex> voted_index_;
   ExtractSigner* extract_signer_;
   EngineMonitor* engine_;
   bool is_read_after_close_ = false;

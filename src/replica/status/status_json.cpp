@@ -185,7 +185,23 @@ Json make_health_json(const StatusReport& report) {
 
 }  // namespace
 
+std::string format_minimal_status(consensus::Membership membership, std::string_view reason) {
+  return Json{{"state", get_membership_name(membership)},
+              {"minimal", true},
+              {"live", false},
+              {"reason", reason}}
+      .dump();
+}
+
 std::string format_status_json(const StatusReport& report, std::size_t max_size) {
+  if (report.is_catching_up) {
+    const std::string_view reason = report.core.unavailable_reason;
+    return format_minimal_status(report.core.membership,
+                                 !report.storage.disk_error.empty()
+                                     ? "catching up, but writes to the disk fail"
+                                 : reason.empty() ? "catching up"
+                                                  : reason);
+  }
   const std::size_t source_count =
       count_sources(report) + (report.engine ? count_sources(*report.engine) : 0);
   Json json = make_summary_json(report);

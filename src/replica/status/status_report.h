@@ -14,6 +14,8 @@ namespace slotlog::replica {
 // Everything that a replica tells an operator.
 struct StatusReport {
   protocol::ReplicaId id{};
+  // Its operator keys may be outdated, so `slotlog status` gets only the minimal status.
+  bool is_catching_up = false;
   consensus::Status core;
   storage::StorageStatus storage;
   LatencyCounts commit_latency;
@@ -34,6 +36,10 @@ StatusReport collect_report(protocol::ReplicaId id, const SharedStatus& shared_s
 // The replica's element of `slotlog status --json`. To fit `max_size`, it omits the firms with the
 // lowest counts and says how many, and as a last resort the bitmaps of the sessions.
 std::string format_status_json(const StatusReport& report, std::size_t max_size);
+
+// The same for a replica that does not serve. It says nothing about the log, the firms or the
+// peers.
+std::string format_minimal_status(consensus::Membership membership, std::string_view reason);
 
 // The Prometheus text format.
 std::string format_metrics(const StatusReport& report);

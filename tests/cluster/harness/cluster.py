@@ -170,14 +170,14 @@ class Cluster:
         status: dict[str, Any] = json.loads(self.read_output("status", "--json"))
         return status
 
-    def get_replica_status(self, replica_id: int) -> dict[str, Any]:
+    def get_replica_status(self, replica_id: int, accepts_minimal: bool = False) -> dict[str, Any]:
         """Waits for an answer: on an overloaded machine, a running replica can miss a query."""
         status: dict[str, Any] = {}
 
         def has_answered() -> bool:
             nonlocal status
             status = self.get_status()["replicas"][replica_id]
-            return bool(status["reachable"])
+            return bool(status["reachable"]) and (accepts_minimal or "minimal" not in status)
 
         wait_until(has_answered, f"replica-{replica_id} reports its status")
         return status

@@ -56,6 +56,23 @@ TEST_F(OutputStreamTest, OneEngineCannotMoveAMessageToAnotherDay) {
   EXPECT_EQ(stream_.get_day(), OutputDay{2});
 }
 
+TEST_F(OutputStreamTest, OneEngineCannotReportADayBeforeItsCloseIsDurable) {
+  const auto send_day = [&](std::uint8_t engine, std::uint64_t close_index) {
+    EXPECT_TRUE(stream_.handle_chunk(
+        ReplicaId{engine},
+        {.first_sequence = 1, .current_day = {2}, .day_start_index = LogIndex{close_index}}));
+  };
+  send_day(0, 1);
+  send_day(1, 9);
+  send_day(2, 9);
+  std::vector<OutputMessage> messages;
+  stream_.accept_messages(messages, false_counts_, LogIndex{8});
+  EXPECT_EQ(stream_.get_day(), std::nullopt);
+  EXPECT_TRUE(stream_.is_held_back());
+  stream_.accept_messages(messages, false_counts_, LogIndex{9});
+  EXPECT_EQ(stream_.get_day(), OutputDay{2});
+}
+
 TEST_F(OutputStreamTest, AcceptsOnlyWhatTwoEnginesSent) {
   send_chunk(0, 1, "aXcd");
   EXPECT_EQ(accept_text(), "");

@@ -1,0 +1,29 @@
+# Status that always answers
+
+## A slow disk
+
+A replica on a disk of 1 MB/s gave no `status` for over 30 s. It was installing a checkpoint: it stopped all threads, the control thread included, and then wrote
+its buffer to that disk. The same held for a shutdown, a restart with room for more firms, and the retries after a write error.
+
+Stopping the control thread last would cover only the first half, because the listener belongs to the `Replica` object that is then rebuilt. `InterimStatus` instead takes over the
+endpoints before the other threads stop, and keeps them until the next `Replica` listens. It must allow every role and defer to an outdated key directory, because a client
+takes a refused role for permanent. It does not cover a process's first start: it would bind the endpoints before the lock has shown that no other copy runs.
+
+## A hung `cluster.toml`
+
+Each handshake checked the file on the listener's or the dialer's thread.
+
+| Option | Result |
+|---|---|
+| A thread polls the file, and callers take its last result | Rejected. A node that starts just after the file was replaced would be refused, and that refusal is permanent |
+| A thread per `LiveConfig` | Rejected. A process may have 2,000 clients |
+| **One thread per process; a caller waits for its check for at most 0.5 s** | Chosen. While the volume works, nothing changes |
+
+All connectors check their keys at the same instant of each second, so a handshake accepts a check that began within the last 1 ms. One caller has no timeout: a signature
+that fails with an outdated key would prove a correct replica faulty, and waiting is only a pause. The thread was detached at first, which Valgrind reports as a leak in
+every client. It is now joined at exit unless it hangs.
+
+## A rotated operator key
+
+A replica that is catching up cannot tell a rotated key from a valid one, so it tells every operator only its state and reason. It uses the condition under which it
+refuses subscribers. Requiring a confirmed catch-up instead would hide all diagnostics exactly when no quorum exists.
