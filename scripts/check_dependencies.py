@@ -27,7 +27,7 @@ DEPENDENCIES: dict[str, list[str]] = {
     "engine": ["migrate"],
     "gateway": ["admin", "client"],
     "audit": ["engine_store"],
-    "replica": ["config", "consensus"],
+    "replica": ["consensus", "engine_store"],
     "admin": ["migrate"],
     "bench": ["admin", "client"],
     "cli": ["audit", "bench", "gateway", "replica"],

@@ -1,2 +1,2 @@
-slotlog_add_library(admin slotlog_migrate nlohmann_json::nlohmann_json
+slotlog_add_library(admin slotlog_engine_store slotlog_migrate nlohmann_json::nlohmann_json
                     spdlog::spdlog)

@@ -33,8 +33,13 @@ fs::path write_bundles(const config::ClusterConfig& config) {
     // The successor of a cluster may have only the public keys of its clients.
     const fs::path key_path = config::get_key_path(config.directory, identity);
     if (fs::exists(key_path)) copy_into_bundle(config, key_path, bundle);
-    if (!is_node) continue;
-    for (const auto& entry : fs::directory_iterator(config::get_data_directory(config, identity))) {
+    if (!has_host) continue;
+    const fs::path directory = is_node ? config::get_data_directory(config, identity)
+                                       : config::get_engine_directory(
+                                             config, static_cast<protocol::ReplicaId>(identity.id));
+    // Only the successor of a cluster has an engine's files.
+    if (!is_node && !fs::exists(directory)) continue;
+    for (const auto& entry : fs::directory_iterator(directory)) {
       if (entry.path().filename() != "lost+found") copy_into_bundle(config, entry.path(), bundle);
     }
   }

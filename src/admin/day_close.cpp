@@ -21,6 +21,11 @@ struct Tally {
 
 bool is_reachable(const Json& node) { return get_field(node, "reachable") == true; }
 
+std::string format_retention_error(const Json& replica) {
+  const Json error = get_field(replica, "retention_error");
+  return error == "" ? "" : ": " + format_value(error);
+}
+
 // Both return why the node has not finished the close at `index`; empty if it has.
 std::string find_replica_problem(const Json& replica, std::uint64_t index) {
   if (!is_reachable(replica)) return "is unreachable";
@@ -31,15 +36,21 @@ std::string find_replica_problem(const Json& replica, std::uint64_t index) {
       get_number(replica, "archived_index") >= index) {
     return {};
   }
-  const Json error = get_field(replica, "retention_error");
   return fmt::format("has archived through index {}{}", get_number(replica, "archived_index"),
-                     error == "" ? "" : ": " + format_value(error));
+                     format_retention_error(replica));
 }
 
-std::string find_engine_problem(const Json& engine, std::uint64_t index) {
-  if (get_number(engine, "snapshot_index") >= index) return {};
-  return fmt::format("has no accepted snapshot yet (state {})",
-                     format_value(get_field(engine, "state")));
+std::string find_engine_problem(const Json& engine, const Json& replica, std::uint64_t index) {
+  if (get_number(engine, "snapshot_index") < index) {
+    return fmt::format("has no accepted snapshot yet (state {})",
+                       format_value(get_field(engine, "state")));
+  }
+  if (get_field(replica, "archived_snapshot_index").is_null() ||
+      get_number(replica, "archived_snapshot_index") >= index) {
+    return {};
+  }
+  return fmt::format("has its snapshot unarchived, and its output above index {}{}",
+                     get_number(replica, "archived_output_index"), format_retention_error(replica));
 }
 
 // Of a replica that has finished the close. Empty if it has archived the whole day, or has no
@@ -53,11 +64,12 @@ std::string find_archive_gap(const Json& replica, const ClosedDay& day) {
                      get_number(replica, "id"), first_index);
 }
 
-Tally count_nodes(const Json& status, const std::string& role, std::uint64_t index,
-                  std::string (*find_problem)(const Json&, std::uint64_t)) {
+Tally count_nodes(const Json& status, const std::string& role, std::uint64_t index) {
   Tally tally;
   for (const Json& node : status.at(role + "s")) {
-    const std::string problem = find_problem(node, index);
+    const Json& replica = status.at("replicas").at(get_number(node, "id"));
+    const std::string problem = role == "engine" ? find_engine_problem(node, replica, index)
+                                                 : find_replica_problem(replica, index);
     if (problem.empty()) {
       tally.finished_ids.push_back(get_number(node, "id"));
     } else {
@@ -76,6 +88,8 @@ std::ptrdiff_t count_with_field(const Json& nodes, const char* key) {
 // Rises as two replicas archive and two engines apply the log up to `index`.
 std::uint64_t measure_progress(const Json& status, std::uint64_t index) {
   return std::min(find_reached_index(status.at("replicas"), "archived_index").value_or(0), index) +
+         std::min(find_reached_index(status.at("replicas"), "archived_output_index").value_or(0),
+                  index) +
          std::min(find_reached_index(status.at("engines"), "applied_index").value_or(0), index);
 }
 
@@ -93,13 +107,13 @@ class CloseMonitor {
     const Json& replicas = status.at("replicas");
     const std::ptrdiff_t engine_count = count_with_field(status.at("engines"), "snapshot_index");
     has_engines_ |= engine_count >= 2;
-    const bool needs_engines =
+    needs_engines_ =
         has_engines_ ||
         (engine_count == 1 && !std::all_of(replicas.begin(), replicas.end(), has_full_status));
-    replicas_ = count_nodes(status, "replica", index_, find_replica_problem);
-    engines_ = needs_engines ? count_nodes(status, "engine", index_, find_engine_problem) : Tally{};
+    replicas_ = count_nodes(status, "replica", index_);
+    engines_ = needs_engines_ ? count_nodes(status, "engine", index_) : Tally{};
     if (replicas_.finished_ids.size() >= 2 &&
-        (!needs_engines || engines_.finished_ids.size() >= 2)) {
+        (!needs_engines_ || engines_.finished_ids.size() >= 2)) {
       end_time_ = std::min(end_time_, Clock::now() + kThirdNodeTimeout);
       const auto is_filling_archive_gap = [this](const Json& replica) {
         return get_field(replica, "backfilling") == true &&
@@ -126,7 +140,10 @@ class CloseMonitor {
         continue;
       }
       replica_ids.push_back(id);
-      if (get_number(replica, "archived_index") >= index_) ++archive_count;
+      if (get_number(replica, "archived_index") >= index_ &&
+          (!needs_engines_ || get_number(replica, "archived_snapshot_index") >= index_)) {
+        ++archive_count;
+      }
     }
     return {{"day", day_.number},
             {"index", day_.close_index ? Json(index_) : Json()},
@@ -148,6 +165,7 @@ class CloseMonitor {
   std::uint64_t index_;
   std::uint64_t progress_ = 0;
   bool has_engines_ = false;
+  bool needs_engines_ = false;
   Tally replicas_;
   Tally engines_;
   MonotonicTime end_time_ = MonotonicTime::max();

@@ -14,6 +14,7 @@
 #include "config/key_owner.h"
 #include "config/layout.h"
 #include "config/storage_options.h"
+#include "engine_store/copied_files.h"
 #include "storage/archive/archive.h"
 #include "storage/archive/log_copy.h"
 #include "storage/checkpoints/checkpoint_files.h"
@@ -49,8 +50,21 @@ void copy_client_keys(const ClusterConfig& predecessor, const ClusterConfig& con
   sync_path(target);
 }
 
-// Gives replica 0 the archive's log. Returns the registry at the end of that log.
-protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive& archive) {
+// By the index of their snapshots.
+using Certificates = std::map<protocol::LogIndex, protocol::EngineCertificate>;
+
+void add_certificates(std::span<const protocol::EngineCertificate> added,
+                      Certificates& certificates) {
+  for (const protocol::EngineCertificate& certificate : added) {
+    if (certificate.log_index == protocol::LogIndex{}) continue;
+    certificates.try_emplace(certificate.digest.index, certificate);
+  }
+}
+
+// Gives replica 0 the archive's log. Returns the registry at the end of that log, whose ledger has
+// only the newest of `certificates`.
+protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive& archive,
+                                   Certificates& certificates) {
   storage::Options options = config::make_storage_options(config, protocol::ReplicaId{0});
   options.firm_count = protocol::kMaxFirmCount;
   const fs::path archive_root = archive.get_directory().parent_path();
@@ -71,6 +85,9 @@ protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive
   copy.start_after(start);
   archive.visit_batches(start.next_index, [&](const protocol::DigestedBatch& batch) {
     copy.stage_batch(batch);
+    if (copy.is_restorable()) {
+      add_certificates(copy.get_registry().get_engine_ledger().certificates, certificates);
+    }
     return true;
   });
   copy.flush_batches();
@@ -80,6 +97,27 @@ protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive
   }
   storage::write_log_start(options.data_directory, start);
   return copy.get_registry();
+}
+
+// `config` is of the new generation.
+EngineStart restore_engines(const ClusterConfig& config, const storage::Archive& archive,
+                            const engine::CopiedFiles& files, const Certificates& certificates,
+                            const protocol::EngineLedger& ledger) {
+  std::vector<protocol::EngineCertificate> usable;
+  for (const auto& [index, certificate] : certificates) {
+    if (index >= get_last_index(archive.get_start()) &&
+        certificate.log_index < archive.get_tip().next_index) {
+      usable.push_back(certificate);
+    }
+  }
+  const std::optional<engine::CopiedState> state = files.find_state(usable, ledger);
+  if (!state) return {.has_certificates = !certificates.empty()};
+  for (const protocol::ReplicaId id : protocol::kReplicaIds) {
+    engine::EngineStore store(config::get_engine_directory(config, id), config,
+                              [](std::string_view) {});
+    files.install_state(*state, store);
+  }
+  return {true, get_value(state->certificate.digest.index), state->last_missing_index};
 }
 
 // The predecessor's cluster.toml may be older than the log's `add-firm` and `rotate-key` commands.
@@ -128,17 +166,23 @@ void skip_generations(ClusterConfig& config) {
 
 }  // namespace
 
-ClusterConfig create_successor_cluster(const fs::path& directory, const ClusterPlan& plan,
-                                       const fs::path& archive_path) {
+EngineStart create_successor_cluster(const fs::path& directory, const ClusterPlan& plan,
+                                     const fs::path& archive_path) {
   const ClusterConfig& predecessor = plan.predecessor.value();
   storage::Archive archive(archive_path);
   config::check_archive(predecessor, archive.get_cluster(), archive.get_tip(), archive_path);
+  const engine::CopiedFiles files(archive.may_grow() ? archive.get_directory().parent_path()
+                                                     : archive_path);
+  Certificates certificates;
+  add_certificates(files.list_certificates(predecessor), certificates);
+  EngineStart engine_start;
   create_cluster(directory, plan, [&](ClusterConfig config) {
     copy_client_keys(predecessor, config);
     for (const storage::Options& options : config::make_storage_options(config).values) {
       create_directories_durably(options.data_directory);
     }
-    apply_logged_keys(restore_replica(config, archive), config);
+    const protocol::Registry registry = restore_replica(config, archive, certificates);
+    apply_logged_keys(registry, config);
     adopt_pending_keys(predecessor, config);
     skip_generations(config);
     ClusterRecovery recovery(config, protocol::ReplicaId{0});
@@ -146,8 +190,10 @@ ClusterConfig create_successor_cluster(const fs::path& directory, const ClusterP
       throw std::runtime_error(problem);
     }
     recovery.start_next_generation();
+    engine_start = restore_engines(config::load_cluster_config(config.directory), archive, files,
+                                   certificates, registry.get_engine_ledger());
   });
-  return config::load_cluster_config(directory);
+  return engine_start;
 }
 
 }  // namespace slotlog::admin

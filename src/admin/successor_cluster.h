@@ -4,10 +4,21 @@
 
 namespace slotlog::admin {
 
-// Creates the next generation of `plan.predecessor`, on new nodes, with the log in `archive_path`.
-// Changes neither the predecessor nor the archive. Otherwise as create_cluster().
-config::ClusterConfig create_successor_cluster(const std::filesystem::path& directory,
-                                               const ClusterPlan& plan,
-                                               const std::filesystem::path& archive_path);
+// What the new cluster's engines start from.
+struct EngineStart {
+  // Whether the log has certified a snapshot.
+  bool has_certificates = false;
+  // 0 if they must replay the log.
+  std::uint64_t snapshot_index = 0;
+  // The last entry whose output the copy lacks; 0 if there is none.
+  std::uint64_t last_missing_index = 0;
+};
+
+// Creates the next generation of `plan.predecessor`, on new nodes, with the log and the
+// engines' files in `archive_path`. Changes neither the predecessor nor the archive. Otherwise as
+// create_cluster().
+EngineStart create_successor_cluster(const std::filesystem::path& directory,
+                                     const ClusterPlan& plan,
+                                     const std::filesystem::path& archive_path);
 
 }  // namespace slotlog::admin

@@ -1,1 +1,1 @@
-slotlog_add_library(audit slotlog_client slotlog_storage nlohmann_json::nlohmann_json spdlog::spdlog)
+slotlog_add_library(audit slotlog_client slotlog_engine_store slotlog_storage nlohmann_json::nlohmann_json spdlog::spdlog)

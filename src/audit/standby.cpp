@@ -5,6 +5,8 @@
 #include <future>
 
 #include "audit/batch_quorum.h"
+#include "audit/engine_copy.h"
+#include "audit/table_download.h"
 #include "base/errors.h"
 #include "base/shutdown_signal.h"
 #include "config/storage_options.h"
@@ -61,6 +63,18 @@ File lock_output_directory(const config::ClusterConfig& config,
   return lock;
 }
 
+// The lowest snapshot from which engines can start on a log that begins at `first_index`; 0 if they
+// need none. Once a snapshot is certified, a replay from index 1 may need an earlier build.
+std::uint64_t find_min_snapshot_index(const EngineLedger& ledger, LogIndex first_index) {
+  if (std::ranges::all_of(ledger.engines.values, [](const EngineLedger::Engine& engine) {
+        return engine.record_index == LogIndex{};
+      })) {
+    return 0;
+  }
+  return std::max<std::uint64_t>(get_value(first_index) - 1,
+                                 ledger.certificates[0].log_index != LogIndex{} ? 1 : 0);
+}
+
 // Receives on the caller's thread, while another one verifies and writes what came before.
 class Standby {
  public:
@@ -69,7 +83,8 @@ class Standby {
         options_(&options),
         lock_(lock_output_directory(config, options.output_directory)),
         copy_(make_copy_options(config, options.output_directory),
-              config.settings.checkpoint_interval_bytes) {
+              config.settings.checkpoint_interval_bytes),
+        engine_copy_(config, options.subscriber_id, options.output_directory) {
     read_copy_status();
     subscribe_from(status_.durable_index + 1);
   }
@@ -84,13 +99,16 @@ class Standby {
                                 std::future_status::ready) {
         finish_write();
       }
+      if (!write_.valid()) install_table(now);
+      const bool has_table_input = table_download_ && table_download_->poll_replicas(now);
       if (!write_.valid() && (now >= write_time_ || !has_room)) start_write(now);
       update_lag();
       if (now >= report_time_) report_status(now);
       const bool is_writing = write_.valid() || !pending_records_.empty();
       const MonotonicTime deadline = std::min(is_writing ? now + kWriteInterval / 5 : report_time_,
                                               quorum_->get_next_deadline(now));
-      idle_strategy_.finish_pass(has_input || !has_room || deadline <= now ? 1 : 0, deadline);
+      idle_strategy_.finish_pass(
+          has_input || has_table_input || !has_room || deadline <= now ? 1 : 0, deadline);
     }
     finish_write();
     start_write(Clock::now());
@@ -121,23 +139,12 @@ class Standby {
     }
   }
 
-  // A record does not name its parent, so the copy of a trimmed log starts after the first one.
-  ByteSpan start_copy(ByteSpan records) {
-    ByteSpan remaining = records;
-    const BatchHeader first = read_batch_record(remaining).value().header;
-    const bool is_whole = first.first_index == LogIndex{1};
-    copy_.start_after(is_whole ? LogTip{} : get_tip(first));
-    return is_whole ? records : remaining;
-  }
-
   void start_write(MonotonicTime now) {
     if (pending_records_.empty()) return;
     write_time_ = now + kWriteInterval;
     written_records_.swap(pending_records_);
     pending_records_.clear();
-    write_ = std::async(std::launch::async, [this] {
-      copy_.append_records(copy_.get_tip() ? written_records_ : start_copy(written_records_));
-    });
+    write_ = std::async(std::launch::async, [this] { copy_.append_records(written_records_); });
   }
 
   void finish_write() {
@@ -152,12 +159,24 @@ class Standby {
     has_records_ = true;
     status_.durable_index = get_value(get_last_index(*tip));
     if (status_.durable_index > 0) tip_time_ = convert_log_time(tip->timestamp_ns, Clock::now());
-    status_.is_restorable = copy_.is_restorable();
-    if (!status_.is_restorable && !std::exchange(has_warned_, true)) {
-      spdlog::warn(
-          "the copy is not restorable until {} has the log without a gap, from index 1 or through "
-          "the newest table of a replica's `checkpoints` directory beside it",
-          storage::get_segment_directory(options_->output_directory).string());
+    is_log_restorable_ = copy_.is_restorable();
+    if (is_log_restorable_) {
+      const EngineLedger& ledger = copy_.get_registry().get_engine_ledger();
+      engine_copy_.set_ledger(ledger);
+      min_snapshot_index_ = find_min_snapshot_index(ledger, copy_.get_first_index());
+    } else if (copy_.has_gap() && !std::exchange(has_warned_, true)) {
+      spdlog::warn("the copy is not restorable while {} has a gap; add the archived segments",
+                   storage::get_segment_directory(options_->output_directory).string());
+    }
+  }
+
+  // Requires that no write is in progress.
+  void install_table(MonotonicTime now) {
+    if (!copy_.needs_table()) return table_download_.reset();
+    if (!table_download_) table_download_.emplace(*config_, options_->subscriber_id, poller_, now);
+    if (const auto table = table_download_->take_table(copy_.get_lowest_table_batch_number())) {
+      copy_.install_table(table->checkpoint, table->bytes);
+      read_copy_status();
     }
   }
 
@@ -172,6 +191,8 @@ class Standby {
     status_.lag =
         std::max(Duration::zero(), now - progress_.get_complete_time().value_or(tip_time_));
     status_.committed_index = std::max(status_.committed_index, status_.durable_index);
+    status_.snapshot_index = engine_copy_.get_snapshot_index();
+    status_.is_restorable = is_log_restorable_ && status_.snapshot_index >= min_snapshot_index_;
     options_->report_status(status_);
     report_connect_failures(now);
     report_time_ = now + kReportInterval;
@@ -195,6 +216,9 @@ class Standby {
   // Once true, the copy can no longer start at a later index.
   bool has_records_ = false;
   bool has_warned_ = false;
+  bool is_log_restorable_ = false;
+  std::uint64_t min_snapshot_index_ = 0;
+  std::optional<TableDownload> table_download_;
 
   StandbyStatus status_;
   CopyProgress progress_;
@@ -208,6 +232,8 @@ class Standby {
   storage::LogCopy copy_;
   ByteVector written_records_;
   std::future<void> write_;
+
+  EngineCopy engine_copy_;
 };
 
 }  // namespace

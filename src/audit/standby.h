@@ -16,7 +16,9 @@ struct StandbyStatus {
   // grows while the cluster is unreachable.
   Duration lag{};
   std::size_t connected_replica_count = 0;
-  // Whether a new cluster can start from the copy.
+  // The newest certified snapshot that the copy has with its output; 0 if there is none.
+  std::uint64_t snapshot_index = 0;
+  // Whether a new cluster and its engines can start from the copy.
   bool is_restorable = false;
 };
 

@@ -81,9 +81,31 @@ class InitCommand final : public Command {
     return config;
   }
 
+  static void report_engine_start(const admin::EngineStart& engines, std::uint64_t first_index) {
+    if (engines.snapshot_index > 0) {
+      std::cerr << fmt::format("The engines start from snapshot {}.\n", engines.snapshot_index);
+    } else if (first_index > 1) {
+      std::cerr << fmt::format(
+          "warning: the log starts at index {}, and the copy has no snapshot in it, so engines "
+          "cannot start. To run any, start no node: add the archived files to the copy's "
+          "`segments`, and run init again in an empty directory.\n",
+          first_index);
+    } else if (engines.has_certificates) {
+      std::cerr
+          << "warning: the copy has no certified snapshot, so the engines replay the log from "
+             "index 1, and need the builds that applied it.\n";
+    }
+    if (engines.last_missing_index > 0) {
+      std::cerr << fmt::format(
+          "warning: the copy lacks some output at or below index {}; firms cannot read it again.\n",
+          engines.last_missing_index);
+    }
+  }
+
   [[nodiscard]] config::ClusterConfig create_successor() const {
-    config::ClusterConfig config =
+    const admin::EngineStart engines =
         admin::create_successor_cluster(directory_, plan_, *archive_path_);
+    config::ClusterConfig config = config::load_cluster_config(directory_);
     std::cerr << fmt::format(
         "Created generation {} in {}, with the log through index {}. Any order acknowledged with a "
         "higher index is lost.\nThe old nodes must never run again. Give the new cluster.toml to "
@@ -91,14 +113,7 @@ class InitCommand final : public Command {
         config.generation, directory_.string(), config.generation_first_indexes.back() - 1);
     const protocol::LogTip start =
         storage::read_log_start(config::get_data_directory(config, {link::Role::kReplica, 0}));
-    if (get_value(start.next_index) > 1) {
-      std::cerr << fmt::format(
-          "warning: the log starts at index {}, so engines run only from a snapshot with an index "
-          "from {} to {}. If you have none, start no node: add the archived segments from index 1 "
-          "to the copy, and run init again in an empty directory.\n",
-          get_value(start.next_index), get_value(get_last_index(start)),
-          config.generation_first_indexes.back() - 1);
-    }
+    report_engine_start(engines, get_value(start.next_index));
     if (plan_.predecessor->settings.has_retention() && !config.settings.has_retention()) {
       std::cerr << "Retention is off. Set its limits again once the engines have a snapshot.\n";
     }

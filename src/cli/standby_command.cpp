@@ -25,6 +25,7 @@ Json make_report(const audit::StandbyStatus& status) {
           {"lag_entries", status.committed_index - status.durable_index},
           {"lag_seconds", Seconds(status.lag).count()},
           {"connected_replicas", status.connected_replica_count},
+          {"snapshot_index", status.snapshot_index},
           {"restorable", status.is_restorable}};
 }
 

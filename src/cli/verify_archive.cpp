@@ -6,6 +6,7 @@
 
 #include "base/hex.h"
 #include "config/storage_options.h"
+#include "engine_store/copied_files.h"
 #include "storage/archive/archive_verification.h"
 #include "storage/maintenance/archive_record.h"
 
@@ -108,6 +109,9 @@ ExitCode run_archive_verification(const std::filesystem::path& path,
   const auto missing_ranges = storage::find_missing_day_ranges(archive, archived_index);
   storage::ReplicaVerification result = storage::verify_archive(archive, options.thread_count);
   std::ranges::copy(storage::check_listed_files(archive), std::back_inserter(result.damage));
+  for (const std::filesystem::path& damaged_path : engine::CopiedFiles(path).list_damaged_files()) {
+    result.damage.push_back({damaged_path, 0, "it lacks the digest under which it is stored"});
+  }
   const Json comparisons =
       config ? compare_with_replicas(archive, *config, result.damage) : Json::array();
   const bool has_passed = result.damage.empty() &&

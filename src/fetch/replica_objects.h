@@ -2,6 +2,7 @@
 
 #include "fetch/fetcher.h"
 #include "protocol/certificates.h"
+#include "protocol/session_table.h"
 
 // The objects that a replica serves, and the channel between replicas.
 namespace slotlog::fetch {
@@ -25,6 +26,12 @@ constexpr ObjectName make_name(ReplicaObject kind, std::uint64_t first, std::uin
 constexpr ObjectName make_table_name(const protocol::Checkpoint& checkpoint) {
   return {static_cast<std::uint8_t>(ReplicaObject::kTable), 0, checkpoint.position.batch_number,
           checkpoint.table_digest};
+}
+
+// Above the size of any encoded table. Bounds the memory that a faulty peer's bytes take.
+constexpr std::uint64_t get_max_table_size(std::uint64_t slot_count) {
+  return 16 * kMebibyte +
+         slot_count * protocol::kSessionWindow * 2 * sizeof(protocol::Acknowledgment);
 }
 
 // The log link's ring of 8 MiB also holds two requests of a catch-up.

@@ -14,4 +14,8 @@ using Conversion = std::function<void()>;
 Conversion prepare_replica_conversion(const config::ClusterConfig& config, protocol::ReplicaId id);
 Conversion prepare_memnode_conversion(const config::ClusterConfig& config, protocol::MemnodeId id);
 
+// The file `archived` of the replica's data directory `directory`. The conversion is atomic.
+[[nodiscard]] bool has_old_archive_record(const std::filesystem::path& directory);
+void convert_archive_record(const std::filesystem::path& directory);
+
 }  // namespace slotlog::migrate

@@ -18,8 +18,9 @@ namespace fs = std::filesystem;
 using storage::ManifestSection;
 
 // The contents of each file become its section unchanged.
-constexpr std::array<std::pair<std::string_view, ManifestSection>, 3> kSectionFiles{
+constexpr std::array<std::pair<std::string_view, ManifestSection>, 4> kSectionFiles{
     {{"original-log", ManifestSection::kOriginalLog},
+     {"archive-gaps", ManifestSection::kArchiveGaps},
      {"importing", ManifestSection::kIncompleteImport},
      {"recovery-input", ManifestSection::kRecoveryInput}}};
 // Followed by `<generation>.<key>`.
@@ -83,7 +84,7 @@ Conversion prepare_replica_conversion(const config::ClusterConfig& config, proto
   const bool has_owner_file = check_owner_file(directory, owner);
   const bool has_old_buffer = check_old_buffer(options);
   if (!has_owner_file && !has_old_buffer && !has_old_state(directory) &&
-      !has_side_files(directory)) {
+      !has_old_archive_record(directory) && !has_side_files(directory)) {
     return {};
   }
   // Throws for the files of another node or cluster.
@@ -92,6 +93,7 @@ Conversion prepare_replica_conversion(const config::ClusterConfig& config, proto
     raise_state_version(options.data_directory);
     convert_owner_file(options.data_directory, owner);
     convert_side_files(options.data_directory);
+    convert_archive_record(options.data_directory);
     if (has_old_buffer) convert_old_buffer(options);
   };
 }

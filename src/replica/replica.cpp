@@ -1,4 +1,6 @@
 #include "replica/replica.h"
+#include "config/layout.h"
+#include "engine_store/archive_source.h"
 
 #include <spdlog/spdlog.h>
 
@@ -19,6 +21,7 @@
 #include "replica/services/operator_stage.h"
 #include "replica/services/signer_stage.h"
 #include "replica/services/storage_stages.h"
+#include "replica/services/table_stage.h"
 #include "replica/services/verifier_stage.h"
 #include "replica/status/metrics_server.h"
 
@@ -64,6 +67,8 @@ storage::Options make_storage_options(const config::ClusterConfig& config, Repli
                                       const ProcessState& process) {
   storage::Options options = config::make_storage_options(config, id);
   options.report_event = [](std::string_view text) { spdlog::info("{}", text); };
+  options.retention.engine_files = std::make_shared<engine::ArchiveSource>(
+      config::get_engine_directory(config, id), config.get_cluster_id());
   if (process.epoch) options.run_epoch_write = retry_restart_step;
   return options;
 }
@@ -115,6 +120,7 @@ class Replica {
   VerifierStage verifier_;
   std::deque<SignerStage> signers_;
   LogServiceStage log_service_;
+  TableStage tables_{storage_, channels_.log_service.table_links};
   ExtractSigner extract_signer_;
   DeliveryStage delivery_;
   MaintenanceStage maintenance_;
@@ -180,6 +186,7 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
   threads_.ordering->add_stage(ordering_);
   threads_.verifier->add_stage(verifier_);
   threads_.log_service->add_stage(log_service_);
+  threads_.log_service->add_stage(tables_);
   threads_.delivery->add_stage(delivery_);
   threads_.maintenance->add_stage(maintenance_);
   threads_.writer->add_stage(writer_);

@@ -246,9 +246,10 @@ bool ReplicaStorage::poll_maintenance(MonotonicTime now) {
 }
 
 void ReplicaStorage::close_day(protocol::LogIndex index) {
+  if (index <= get_durable_index()) components_->trimmer.set_close_index(index);
+  index = components_->trimmer.get_day_end_index();
   if (index == components_->close_index || index > get_durable_index()) return;
   components_->close_index = index;
-  components_->trimmer.set_close_index(index);
   const SegmentId last_segment = components_->catalog.find_segment({UINT64_MAX});
   if (last_segment.first_index <= index) components_->writer.request_roll();
 }

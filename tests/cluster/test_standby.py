@@ -11,32 +11,15 @@ import pytest
 from harness.audit import (SMALL_SEGMENTS, assert_failure, commit_mixed_orders,
                            link_replica_to_fork, parse_entries, read_entries,
                            start_archiving_cluster, wait_until_trimmed)
-from harness.cluster import NODES, REPLICAS, Cluster
-from harness.engines import start_engine
+from harness.cluster import NODES, REPLICA_IDS, Cluster
+from harness.exchange import Exchange, read_driver_results
 from harness.load import run_checked_load
-from harness.ouch import format_enter_order
-from harness.process import Process
-from harness.standby import read_report, start_standby, wait_until_copied
+from harness.standby import (continue_at_second_site, read_report, start_standby,
+                             wait_until_copied)
 from harness.storage import list_segments
 from harness.waiting import wait_until
 
 ONLY_SHM = pytest.mark.parametrize("transport", ["shm"])
-
-
-def continue_at_second_site(cluster: Cluster, copy: Path, *arguments: object) -> str:
-    """Destroys the nodes and their disks. `cluster` then names the new cluster.
-
-    Returns the stderr of `init`.
-    """
-    cluster.cut_power(*cluster.nodes)
-    for node in NODES:
-        shutil.rmtree(cluster.directory / node)
-        (cluster.directory / "keys" / f"{node}.key").unlink()
-    predecessor, cluster.directory = cluster.directory, cluster.directory.parent / "second-site"
-    result = cluster.run_command("init", "--from-cluster", predecessor, "--from-archive", copy,
-                                 *arguments)
-    assert result.returncode == 0, result.stderr
-    return result.stderr
 
 
 @pytest.mark.smoke
@@ -199,114 +182,52 @@ def test_a_new_cluster_on_hosts_needs_no_secret_of_a_client(cluster: Cluster,
     cluster.check_promises()
 
 
-@ONLY_SHM
-@pytest.mark.parametrize("missing_part", ["segments", "checkpoints"])
-def test_a_copy_of_a_trimmed_log_can_be_completed(cluster: Cluster, tmp_path: Path,
-                                                  missing_part: str) -> None:
+@pytest.mark.parametrize("adds_segments", [False, True])
+def test_a_copy_of_a_trimmed_log_is_restorable(cluster: Cluster, tmp_path: Path,
+                                               adds_segments: bool) -> None:
     start_archiving_cluster(cluster, tmp_path / "archive")
     wait_until_trimmed(cluster, 500)
+    cluster.stop_nodes("replica-0")
     copy = tmp_path / "copy"
     standby = start_standby(cluster, copy)
-    wait_until_copied(cluster, standby)
-    assert not read_report(standby)["restorable"]
+    wait_until(lambda: read_report(standby).get("restorable"), "the standby has fetched a table")
+    cluster.start_nodes("replica-0")
     wait_until_trimmed(cluster, read_entries(cluster, "--archive", copy)[0]["index"])
     wait_until_copied(cluster, standby)
     assert standby.terminate() == 0
-    assert_failure(cluster.run_command("init", "--from-cluster", cluster.directory,
-                                       "--from-archive", copy, directory=tmp_path / "refused"),
-                   2, "add the segments")
-    assert not list((tmp_path / "refused").glob("*"))
-
-    cluster.stop_nodes("replica-0")
-    source = (tmp_path / "archive" / "replica-0" if missing_part == "segments"
-              else cluster.get_data_directory("replica-0") / "checkpoints")
-    shutil.copytree(source, copy / missing_part, dirs_exist_ok=True)
-    cluster.start_nodes("replica-0")
-    standby = start_standby(cluster, copy)
-    commit_mixed_orders(cluster, 2)
-    wait_until_copied(cluster, standby)
-    assert read_report(standby)["restorable"] and standby.terminate() == 0
+    if adds_segments:
+        shutil.rmtree(copy / "checkpoints")
+        assert_failure(cluster.run_command("init", "--from-cluster", cluster.directory,
+                                           "--from-archive", copy, directory=tmp_path / "refused"),
+                       2, "add the segments")
+        assert not list((tmp_path / "refused").glob("*"))
+        cluster.stop_nodes("replica-1")
+        shutil.copytree(tmp_path / "archive" / "replica-1", copy / "segments", dirs_exist_ok=True)
     log = read_entries(cluster, "--archive", copy)
-
-    warning = f"a snapshot with an index from {log[0]['index'] - 1} to {log[-1]['index']}."
-    assert (warning in continue_at_second_site(cluster, copy)) == (missing_part == "checkpoints")
+    assert ("engines cannot start" in continue_at_second_site(cluster, copy)) != adds_segments
     cluster.start_nodes(*NODES)
     cluster.commit_orders(10)
     assert cluster.read_log(1)[:len(log)] == log
 
 
 @ONLY_SHM
-@pytest.mark.parametrize("has_snapshots", [False, True])
-def test_engines_continue_at_the_second_site(cluster: Cluster, tmp_path: Path,
-                                             has_snapshots: bool) -> None:
-    def start_engines() -> list[Process]:
-        return [start_engine(cluster, replica_id, "--snapshot-interval", 20, "--report-interval",
-                             50) for replica_id in range(3)]
-
-    def enter_orders(tokens: range) -> None:
-        submitter = cluster.start_submitter(0)
-        submitter.send_payloads(map(format_enter_order, tokens))
-        assert submitter.finish() == 0
-
-    def read_state(engine: Process, index: int, snapshot_index: int) -> str:
-        pattern = (f'"applied_index":{index},.*"snapshot_index":{snapshot_index},'
-                   r'.*"state_digest":"(\w+)')
-        wait_until(lambda: re.search(pattern, engine.read_stdout()),
-                   f"{engine.name} is idle at index {index}")
-        return str(re.findall(pattern, engine.read_stdout())[0])
-
+def test_engines_replay_a_copy_without_snapshots(cluster: Cluster, tmp_path: Path) -> None:
     cluster.start(disconnect_timeout_us=0)
-    standby, engines = start_standby(cluster, tmp_path / "copy"), start_engines()
-    enter_orders(range(50))
-    state = read_state(engines[0], 52, 40)
+    standby = start_standby(cluster, tmp_path / "copy")
+    exchange = Exchange(cluster, "--snapshot-interval", 200)
+    exchange.start_engines(*REPLICA_IDS)
+    read_driver_results(exchange.start_driver("--firms", 2, "--rate", 2000, "--duration", 0.2))
+    delivered = exchange.read_output(0)
     wait_until_copied(cluster, standby)
-    for process in (standby, *engines):
-        assert process.terminate() == 0
-    snapshots = shutil.copytree(cluster.directory / "replica-0" / "engine" / "snapshots",
-                                tmp_path / "snapshots")
+    assert standby.terminate() == 0
+    exchange.stop_engines(*REPLICA_IDS)
+    shutil.rmtree(tmp_path / "copy" / "engine")
 
     continue_at_second_site(cluster, tmp_path / "copy")
-    for replica in REPLICAS if has_snapshots else ():
-        shutil.copytree(snapshots, cluster.directory / replica / "engine" / "snapshots")
     cluster.start_nodes(*NODES)
-    engines = start_engines()
-    assert read_state(engines[1], 52, 40) == state
-    enter_orders(range(50, 100))
-    assert read_state(engines[1], 104, 100) == read_state(engines[2], 104, 100) != state
-    assert ("restored snapshot" in engines[1].read_stderr()) == has_snapshots
-
-
-class MissingSnapshotError(AssertionError):
-    """An engine has neither a snapshot nor the start of the log."""
-
-
-@ONLY_SHM
-@pytest.mark.xfail(reason="a standby copies no snapshots", raises=MissingSnapshotError, strict=True)
-def test_engines_continue_from_a_copy_of_a_trimmed_log(cluster: Cluster, tmp_path: Path) -> None:
-    def start_engines() -> list[Process]:
-        return [start_engine(cluster, replica_id, "--snapshot-interval", 200, "--report-interval",
-                             50) for replica_id in range(3)]
-
-    start_archiving_cluster(cluster, tmp_path / "archive")
-    engines = start_engines()
-    wait_until(lambda: all(engine.read_stdout() for engine in engines), "the engines have started")
-    wait_until_trimmed(cluster, 500)
-    copy = tmp_path / "copy"
-    cluster.stop_nodes("replica-0")
-    shutil.copytree(cluster.get_data_directory("replica-0") / "checkpoints", copy / "checkpoints")
-    cluster.start_nodes("replica-0")
-    standby = start_standby(cluster, copy)
-    wait_until_copied(cluster, standby)
-    for process in (standby, *engines):
-        assert process.terminate() == 0
-
-    continue_at_second_site(cluster, copy)
-    cluster.start_nodes(*NODES)
-    engine = start_engines()[0]
-    wait_until(lambda: re.search("restored snapshot|has trimmed index 1", engine.read_stderr()),
-               "the engine has a snapshot or reports its absence")
-    if "restored snapshot" not in engine.read_stderr():
-        raise MissingSnapshotError(engine.read_stderr())
+    exchange.start_engines(*REPLICA_IDS)
+    assert exchange.wait_for_equal_states(*REPLICA_IDS)["restored_index"] == 0
+    assert exchange.read_output(0) == delivered
 
 
 @ONLY_SHM

@@ -50,10 +50,13 @@ def check_end_of_day(connection: Connection) -> None:
 
 
 def check_archive(cluster: Cluster, archive: Path, replica_id: int, close_index: int) -> None:
-    """The archive has every segment that starts in a closed day, with its final bytes."""
+    """The archive has every segment through the close and its snapshot's certificate, with its
+    final bytes."""
     segments = cluster.get_data_directory(f"replica-{replica_id}") / "segments"
+    archived_index = cluster.get_replica_status(replica_id)["archived_index"]
+    assert archived_index >= close_index
     paths = [path for path in segments.glob("*.segment")
-             if int(path.stem.split("-")[1]) <= close_index]
+             if int(path.stem.split("-")[1]) <= archived_index]
     assert sorted((path.stem, path.read_bytes()) for path in paths) == sorted(
         (path.stem.rsplit("-", 2)[0], path.read_bytes())
         for path in (archive / str(replica_id)).glob("*.segment"))

@@ -12,11 +12,6 @@ constexpr std::uint64_t kTicksPerIdleReport = 4;
 // A table is slow below this part of TransferSettings::sufficient_fetch_bytes per timeout.
 constexpr std::uint64_t kSlowTableDivisor = 4;
 
-// Above the size of any encoded table. Bounds the memory that a faulty peer's bytes take.
-constexpr std::uint64_t get_max_table_size(std::uint64_t slot_count) {
-  return (std::uint64_t{16} << 20) + slot_count * kSessionWindow * 2 * sizeof(Acknowledgment);
-}
-
 }  // namespace
 
 CheckpointTransfer::CheckpointTransfer(ReplicaId id, const TransferSettings& settings,
@@ -26,7 +21,7 @@ CheckpointTransfer::CheckpointTransfer(ReplicaId id, const TransferSettings& set
     : id_(id),
       peer_ids_(list_peers(id)),
       settings_(settings),
-      max_table_size_(get_max_table_size(slot_count)),
+      max_table_size_(fetch::get_max_table_size(slot_count)),
       authenticator_(&authenticator),
       store_(&store),
       fetcher_(&fetcher),

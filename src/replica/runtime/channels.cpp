@@ -60,7 +60,9 @@ PeerChannel::PeerChannel(protocol::ReplicaId peer_id)
       maintenance_messages(kPeerDataQueue) {}
 
 LogServiceChannel::LogServiceChannel(link::Poller& log_service_poller)
-    : poller(&log_service_poller), peer_links(log_service_poller) {}
+    : poller(&log_service_poller),
+      peer_links(log_service_poller),
+      table_links(log_service_poller) {}
 
 DeliveryChannel::DeliveryChannel(link::Poller& delivery_poller)
     : poller(&delivery_poller), subscriber_links(delivery_poller) {}

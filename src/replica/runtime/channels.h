@@ -112,6 +112,7 @@ struct LogServiceChannel {
 
   link::Poller* poller;
   LinkInbox peer_links;
+  LinkInbox table_links;
 };
 
 struct DeliveryChannel {

@@ -162,6 +162,8 @@ LinkInbox* LinkStage::choose_inbox(const link::Link& link) const {
     case Role::kMemnode:
       return &channels_->ordering.node_links;
     case Role::kSubscriber:
+      if (index == link::kBulkLinkIndex) return &channels_->log_service.table_links;
+      [[fallthrough]];
     case Role::kEngine:
       return &channels_->delivery.subscriber_links;
     case Role::kOperator:

@@ -127,6 +127,10 @@ Json make_day_json(const StatusReport& report) {
           {"sealed_index", get_value(retention.sealed_index)},
           {"archived_first_index", archived ? Json(get_value(archived->first)) : Json()},
           {"archived_index", archived ? Json(get_value(archived->last)) : Json()},
+          {"archived_output_index",
+           archived ? Json(get_value(retention.archived_output_index)) : Json()},
+          {"archived_snapshot_index",
+           archived ? Json(get_value(retention.archived_snapshot_index)) : Json()},
           {"closed_day_first_index", get_value(retention.closed_day_first_index)}};
 }
 

@@ -111,18 +111,19 @@ LogCopy::LogCopy(Options options, std::uint64_t checkpoint_interval_bytes)
 
 void LogCopy::restore_table() {
   Archive archive(options_.data_directory);
-  LogIndex first_index = first_index_ = archive.get_start().next_index;
+  first_index_ = archive.get_start().next_index;
+  SegmentId start = make_segment_id(archive.get_start());
   const SegmentFile* previous = nullptr;
   for (const SegmentFile& file : archive.get_segments()) {
     if (!file.is_selected) continue;
     if (previous != nullptr && !previous->is_linked) {
       has_gap_ = true;
-      first_index = file.id.first_index;
+      start = file.id;
       options_.report_event(fmt::format("no segment of the copy leads to {}", file.path.string()));
     }
     previous = &file;
   }
-  load_table(first_index);
+  load_table(start);
   if (!table_ || table_->get_tip().next_index > get_tip()->next_index) return;
   if (table_->get_tip().next_index < get_tip()->next_index) {
     archive.visit_batches(table_->get_tip().next_index, [this](const DigestedBatch& batch) {
@@ -205,9 +206,10 @@ void LogCopy::update_manifest() const {
     write_copy_manifest(options_, {first_index_, get_last_index(appender_.get_tip())});
 }
 
-void LogCopy::load_table(LogIndex first_index) {
+void LogCopy::load_table(SegmentId start) {
+  linked_start_ = start;
   table_ = load_newest_table(options_);
-  if (table_->get_tip().next_index < first_index) table_.reset();
+  if (table_->get_tip().next_index < start.first_index) table_.reset();
 }
 
 std::optional<LogTip> LogCopy::get_tip() const {
@@ -218,7 +220,7 @@ void LogCopy::start_after(const LogTip& parent) {
   SLOTLOG_ASSERT(!has_segment_);
   first_index_ = parent.next_index;
   create_segment(parent);
-  load_table(parent.next_index);
+  load_table(make_segment_id(parent));
 }
 
 void LogCopy::stage_batch(const DigestedBatch& batch) {
@@ -237,7 +239,44 @@ void LogCopy::stage_batch(const DigestedBatch& batch) {
   if (table_->get_tip() != appender_.get_tip()) replace_contradicted_table();
 }
 
+// A record does not name its parent, so the copy of a trimmed log starts after the first one.
+ByteSpan LogCopy::start_with_records(ByteSpan records) {
+  ByteSpan remaining = records;
+  const BatchRecord first = read_batch_record(remaining).value();
+  if (first.header.first_index == LogIndex{1}) {
+    start_after({});
+    return records;
+  }
+  skipped_record_.assign(first.bytes.begin(), first.bytes.end());
+  start_after(protocol::get_tip(first.header));
+  return remaining;
+}
+
+std::uint64_t LogCopy::get_lowest_table_batch_number() const {
+  return linked_start_.first_batch_number - (skipped_record_.empty() ? 1 : 2);
+}
+
+// The replicas' log often starts at the checkpoint that they offer, which the skipped batch
+// follows.
+void LogCopy::install_table(const Checkpoint& checkpoint, ByteSpan bytes) {
+  if (checkpoint.position.batch_number + 1 >= linked_start_.first_batch_number) {
+    store_table(checkpoint.position, bytes);
+  } else {
+    SessionTable table = SessionTable::decode_table(bytes, options_.firm_count).value();
+    ByteSpan input = skipped_record_;
+    const BatchRecord record = read_batch_record(input).value();
+    std::vector<Digest> digests;
+    if (!verify_batch_record(record, table.get_tip(), digests)) {
+      throw std::runtime_error("the log does not continue the checkpoint that two replicas signed");
+    }
+    table.apply_batch({record, digests});
+    store_table(table.get_tip().position, table.encode_table());
+  }
+  restore_table();
+}
+
 void LogCopy::append_records(ByteSpan records) {
+  if (!has_segment_) records = start_with_records(records);
   std::vector<HashTask> tasks = split_records(records);
   run_in_parallel(tasks.size(), kHashThreadCount, [&](std::size_t index) {
     tasks[index].is_decoded =
@@ -264,9 +303,12 @@ void LogCopy::apply_to_table(const DigestedBatch& batch) {
 // The replicas of the next generation certify it.
 void LogCopy::store_checkpoint() {
   flush_batches();
+  store_table(table_->get_tip().position, table_->encode_table());
+}
+
+void LogCopy::store_table(const Position& position, ByteSpan table) {
   const std::filesystem::path& directory = options_.data_directory;
-  const ByteVector table = table_->encode_table();
-  const Checkpoint checkpoint{table_->get_tip().position, crypto::compute_digest({table})};
+  const Checkpoint checkpoint{position, crypto::compute_digest({table})};
   const JournalEntry entry{options_.owner.cluster, false, {checkpoint}};
   append_to_checkpoint_journal(directory, {&entry, 1}, journal_size_);
   write_table_file(options_, get_table_path(directory, checkpoint.position.batch_number), table);

@@ -24,7 +24,8 @@ enum class ManifestSection : std::uint32_t {
   kFormerKeys = 5,
   // See segment_links.h.
   kSegmentLinks = 6,
-  kArchiveRecord = 7,
+  // See ArchiveGaps.
+  kArchiveGaps = 7,
   // See engine::Manifest.
   kEngineFiles = 16,
 };

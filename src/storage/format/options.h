@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -11,6 +12,8 @@
 #include "protocol/ids.h"
 
 namespace slotlog::storage {
+
+class EngineFileSource;
 
 inline constexpr std::uint64_t kMinBufferBytes = std::uint64_t{1} << 20;
 
@@ -32,6 +35,8 @@ struct RetentionOptions {
   std::string archive_command;
   // See read_retention_limit().
   std::filesystem::path limit_path;
+  // Unless null, archive_command also gets its files after each close.
+  std::shared_ptr<EngineFileSource> engine_files;
 };
 
 // By generation, the first of its indexes that a recovery has replaced. An element also applies to

@@ -1,7 +1,7 @@
 #include "storage/maintenance/archive_gaps.h"
 
-#include "base/whole_file.h"
 #include "storage/format/envelope.h"
+#include "storage/format/manifest.h"
 
 namespace slotlog::storage {
 namespace {
@@ -14,16 +14,14 @@ struct GapFile {
   ByteSpan ends;
 };
 
-std::filesystem::path get_gap_path(const Options& options) {
-  return options.data_directory / "archive-gaps";
-}
-
 }  // namespace
 
 ArchiveGaps::ArchiveGaps(const Options& options, const ArchiveRecord& record)
     : options_(&options), record_(&record) {
   if (options.retention.archive_command.empty()) return;
-  const ByteVector bytes = read_checksummed_file(get_gap_path(options)).value_or(ByteVector{});
+  const ByteVector bytes =
+      read_manifest_section(options.data_directory, ManifestSection::kArchiveGaps)
+          .value_or(ByteVector{});
   const auto file = decode_envelope<GapFile>(EnvelopeType::kArchiveGaps, bytes);
   if (!file) return;
   const protocol::LogIndex void_index = find_first_replaced_index(options, file->cluster);
@@ -50,31 +48,21 @@ void ArchiveGaps::add_end(const LogTip& end) {
 }
 
 void ArchiveGaps::set_end(const LogTip& end) {
-  ends_[end.position.batch_number] = end;
-  write_ends();
-}
-
-void ArchiveGaps::retry_failed_write() try {
-  if (has_unwritten_ends_) write_ends();
-} catch (const std::system_error&) {
-  // The next call tries again.
+  auto ends = ends_;
+  ends[end.position.batch_number] = end;
+  ByteVector list;
+  for (const auto& [batch_number, listed_end] : ends) {
+    if (!is_filled(listed_end)) protocol::append_value(list, listed_end);
+  }
+  write_manifest_section(
+      options_->data_directory, ManifestSection::kArchiveGaps,
+      encode_envelope(EnvelopeType::kArchiveGaps, GapFile{options_->owner.cluster, list}));
+  ends_ = std::move(ends);
 }
 
 bool ArchiveGaps::is_filled(const LogTip& end) const {
   const protocol::LogIndex index = get_last_index(end);
   return index == protocol::LogIndex{} || record_->contains_range({index, index});
-}
-
-void ArchiveGaps::write_ends() {
-  has_unwritten_ends_ = true;
-  ByteVector ends;
-  for (const auto& [batch_number, end] : ends_) {
-    if (!is_filled(end)) protocol::append_value(ends, end);
-  }
-  replace_file_durably(
-      get_gap_path(*options_),
-      encode_envelope(EnvelopeType::kArchiveGaps, GapFile{options_->owner.cluster, ends}));
-  has_unwritten_ends_ = false;
 }
 
 }  // namespace slotlog::storage

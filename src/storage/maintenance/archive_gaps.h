@@ -8,8 +8,8 @@
 
 namespace slotlog::storage {
 
-// The file `archive-gaps`: the trusted tips at which ranges end that the archive lacks. A backfill
-// verifies a peer's batches against them once the log no longer starts there.
+// A section of the manifest: the trusted tips at which ranges end that the archive lacks. A
+// backfill verifies a peer's batches against them once the log no longer starts there.
 class ArchiveGaps {
  public:
   // The references must outlive this object.
@@ -20,22 +20,18 @@ class ArchiveGaps {
   // Such ends up to `log_start`, highest first.
   [[nodiscard]] std::vector<protocol::LogTip> list_unfilled_ends(
       const protocol::LogTip& log_start) const;
-  // These are durable. If they throw, as on a full disk, this object has the change nevertheless.
+  // These are durable, and need no free disk space. If they throw, nothing has changed.
   // An end stays until its last entry is archived. Only set_end() replaces one of the same batch.
   void add_end(const protocol::LogTip& end);
   void set_end(const protocol::LogTip& end);
-  // Does nothing unless the latest write failed. Ignores another failure.
-  void retry_failed_write();
 
  private:
   [[nodiscard]] bool is_filled(const protocol::LogTip& end) const;
-  void write_ends();
 
   const Options* options_;
   const ArchiveRecord* record_;
   // By batch number.
   std::map<std::uint64_t, protocol::LogTip, std::greater<>> ends_;
-  bool has_unwritten_ends_ = false;
 };
 
 }  // namespace slotlog::storage

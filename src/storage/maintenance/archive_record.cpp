@@ -1,5 +1,7 @@
 #include "storage/maintenance/archive_record.h"
 
+#include <algorithm>
+
 #include "base/whole_file.h"
 #include "storage/format/envelope.h"
 
@@ -9,38 +11,6 @@ namespace {
 namespace icl = boost::icl;
 using protocol::LogIndex;
 using Interval = icl::discrete_interval<std::uint64_t>;
-
-struct RecordFile {
-  protocol::ClusterId cluster;
-  ArchivedRange closed_day;
-  // A list of ArchivedRange.
-  ByteSpan ranges;
-  LogIndex day_start_index{};
-};
-
-// Format 2 omits a `day_start_index` of 0. The result points into `body`.
-std::optional<RecordFile> decode_record(ByteSpan envelope, ByteVector& body) {
-  const std::optional<ByteSpan> stored = get_envelope_body(EnvelopeType::kArchiveRecord, envelope);
-  if (!stored) return std::nullopt;
-  body.assign(stored->begin(), stored->end());
-  body.resize(body.size() + sizeof(LogIndex));
-  RecordFile record;
-  if (ByteSpan input = body; !protocol::read_value(input, record)) {
-    refuse_envelope_body(EnvelopeType::kArchiveRecord);
-  }
-  return record;
-}
-
-// The file of releases up to 0.3.0: the latest archived segment.
-struct CursorFile {
-  protocol::ClusterId cluster;
-  LogIndex first_index{};
-  LogIndex end_index{};
-};
-
-std::filesystem::path get_record_path(const Options& options) {
-  return options.data_directory / "archived";
-}
 
 Interval make_interval(const ArchivedRange& range) {
   return Interval::right_open(get_value(range.first), get_value(range.last) + 1);
@@ -52,6 +22,10 @@ ArchivedRange make_range(const Interval& interval) {
 
 }  // namespace
 
+std::filesystem::path get_archive_record_path(const std::filesystem::path& data_directory) {
+  return data_directory / "archived";
+}
+
 LogIndex find_first_replaced_index(const Options& options, const protocol::ClusterId& writer) {
   const protocol::ClusterId& cluster = options.owner.cluster;
   if (writer.name != cluster.name || writer.generation > cluster.generation) return LogIndex{1};
@@ -60,30 +34,27 @@ LogIndex find_first_replaced_index(const Options& options, const protocol::Clust
 
 ArchiveRecord::ArchiveRecord(const Options& options, LogIndex first_index)
     : options_(&options), has_unlisted_recovery_(options.first_disputed_indexes.size() > 1) {
-  const ByteVector bytes = read_checksummed_file(get_record_path(options)).value_or(ByteVector{});
-  ByteVector body;
-  const std::optional<RecordFile> record = decode_record(bytes, body);
-  if (record) {
-    protocol::visit_list<ArchivedRange>(
-        record->ranges, [&](const ArchivedRange& range) { indexes_.add(make_interval(range)); });
-    const LogIndex void_index = find_first_replaced_index(options, record->cluster);
-    for (const LogIndex index :
-         {LogIndex{get_value(record->closed_day.first) - 1}, record->closed_day.last}) {
-      if (index < void_index) add_close_index(index);
-    }
-    day_start_index_ = std::min(record->day_start_index, void_index);
-    has_unlisted_recovery_ &= record->cluster != options.owner.cluster;
-    // A retained entry may be archived only in a file that also has void ones.
-    if (record->cluster != options.owner.cluster) {
-      indexes_ &= Interval::right_open(0, get_value(std::min(void_index, first_index)));
-    }
+  const ByteVector bytes =
+      read_checksummed_file(get_archive_record_path(options.data_directory)).value_or(ByteVector{});
+  // A reader may precede the migration at the replica's first start.
+  if (!get_envelope_body(EnvelopeType::kArchiveRecord, bytes) || get_envelope_version(bytes) < 3)
+    return;
+  const auto record =
+      decode_envelope<StoredArchiveRecord>(EnvelopeType::kArchiveRecord, bytes).value();
+  protocol::visit_list<ArchivedRange>(
+      record.ranges, [&](const ArchivedRange& range) { indexes_.add(make_interval(range)); });
+  const LogIndex void_index = find_first_replaced_index(options, record.cluster);
+  for (const LogIndex index :
+       {LogIndex{get_value(record.closed_day.first) - 1}, record.closed_day.last}) {
+    if (index < void_index) add_close_index(index);
   }
-  // A cursor passed over gaps, so it proves nothing about the entries before the retained log.
-  const auto cursor = decode_envelope<CursorFile>(EnvelopeType::kArchiveCursor, bytes);
-  if (cursor && cursor->cluster == options.owner.cluster) {
-    indexes_.add(Interval::right_open(get_value(std::min(first_index, cursor->first_index)),
-                                      get_value(cursor->end_index)));
-    has_cursor_file_ = true;
+  day_start_index_ = std::min(record.day_start_index, void_index);
+  if (record.engine.certificate_index < void_index) engine_ = record.engine;
+  engine_.output_index = std::min(record.engine.output_index, LogIndex{get_value(void_index) - 1});
+  has_unlisted_recovery_ &= record.cluster != options.owner.cluster;
+  // A retained entry may be archived only in a file that also has void ones.
+  if (record.cluster != options.owner.cluster) {
+    indexes_ &= Interval::right_open(0, get_value(std::min(void_index, first_index)));
   }
 }
 
@@ -106,8 +77,10 @@ void ArchiveRecord::add_range(const ArchivedRange& range) {
 }
 
 bool ArchiveRecord::has_close(const ArchivedRange& range) const {
-  return icl::contains(make_interval(range), get_value(closed_day_.last)) ||
-         icl::contains(make_interval(range), get_value(closed_day_.first) - 1);
+  return std::ranges::any_of(
+      std::array{LogIndex{get_value(closed_day_.first) - 1}, closed_day_.last,
+                 engine_.certificate_index},
+      [&](LogIndex index) { return range.first <= index && index <= range.last; });
 }
 
 ManifestPart ArchiveRecord::describe_addition(const ArchivedRange& range) const {
@@ -121,18 +94,18 @@ ManifestPart ArchiveRecord::describe_addition(const ArchivedRange& range) const 
   return part;
 }
 
-void ArchiveRecord::convert_cursor_file() {
-  if (has_cursor_file_) write_record();
+void ArchiveRecord::set_engine_state(const ArchivedEngineState& state) {
+  engine_ = state;
+  write_record();
 }
 
 void ArchiveRecord::write_record() {
   ByteVector ranges;
   for (const Interval& interval : indexes_) protocol::append_value(ranges, make_range(interval));
-  replace_file_durably(
-      get_record_path(*options_),
-      encode_envelope(EnvelopeType::kArchiveRecord,
-                      RecordFile{options_->owner.cluster, closed_day_, ranges, day_start_index_}));
-  has_cursor_file_ = false;
+  replace_file_durably(get_archive_record_path(options_->data_directory),
+                       encode_envelope(EnvelopeType::kArchiveRecord,
+                                       StoredArchiveRecord{options_->owner.cluster, closed_day_,
+                                                           day_start_index_, engine_, ranges}));
 }
 
 void ArchiveRecord::add_close_index(LogIndex index) {

@@ -3,8 +3,20 @@
 #include <boost/icl/interval_set.hpp>
 
 #include "storage/archive/archive_manifest.h"
+#include "storage/maintenance/engine_file_source.h"
 
 namespace slotlog::storage {
+
+struct StoredArchiveRecord {
+  protocol::ClusterId cluster;
+  ArchivedRange closed_day;
+  protocol::LogIndex day_start_index{};
+  ArchivedEngineState engine;
+  // A list of ArchivedRange.
+  ByteSpan ranges;
+};
+
+std::filesystem::path get_archive_record_path(const std::filesystem::path& data_directory);
 
 // The first index at which the log of `writer` may differ from the current one.
 protocol::LogIndex find_first_replaced_index(const Options& options,
@@ -27,12 +39,19 @@ class ArchiveRecord {
   [[nodiscard]] ManifestPart describe_addition(const ArchivedRange& range) const;
   // Whether the archive's manifest may lack the latest recovery. Any add_range() ends that.
   [[nodiscard]] bool has_unlisted_recovery() const { return has_unlisted_recovery_; }
-  // The file of 0.3.0 covers the log from its start, so call this before that start is lowered.
-  void convert_cursor_file();
+
+  [[nodiscard]] const ArchivedEngineState& get_engine_state() const { return engine_; }
+  // As durable as add_range().
+  void set_engine_state(const ArchivedEngineState& state);
 
   // Is stored with the next range.
   void add_close_index(protocol::LogIndex index);
   [[nodiscard]] protocol::LogIndex get_close_index() const { return closed_day_.last; }
+  // The last entry that belongs in the closed day's archive: the close, or the later entry that
+  // certifies its snapshot.
+  [[nodiscard]] protocol::LogIndex get_day_end_index() const {
+    return std::max(closed_day_.last, engine_.certificate_index);
+  }
   // Too low if this replica did not see the close before the latest one.
   [[nodiscard]] protocol::LogIndex get_closed_day_first_index() const { return closed_day_.first; }
 
@@ -43,10 +62,10 @@ class ArchiveRecord {
   const Options* options_;
   boost::icl::interval_set<std::uint64_t> indexes_;
   ArchivedRange closed_day_;
-  // Follows the latest archived segment that has a close.
+  // Follows the latest archived segment that ends a day.
   protocol::LogIndex day_start_index_{};
+  ArchivedEngineState engine_;
   bool has_unlisted_recovery_;
-  bool has_cursor_file_ = false;
 };
 
 }  // namespace slotlog::storage

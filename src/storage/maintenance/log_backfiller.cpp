@@ -190,7 +190,6 @@ void LogBackfiller::add_segment() {
   const auto [begin, end] = download_->get_range();
   // This replica may have archived another segment under the same name.
   clear_original_log(options_->data_directory);
-  trimmer_->convert_archive_record();
   trimmer_->invalidate_segments(make_segment_id(begin));
   download_->get_rewrite().replace_segments();
   // The catalog does not list the files that an installation left before the start.

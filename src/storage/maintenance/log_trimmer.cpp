@@ -68,8 +68,8 @@ SegmentArchiver::State LogTrimmer::advance_retention(MonotonicTime now) {
   } else {
     due_time_ = now + kCheckInterval;
   }
-  // On a full disk, the removal has freed the space for it.
-  gaps_.retry_failed_write();
+  // The log comes first, because its retention waits for the archive.
+  if (!removal && archiver_.start_archiving_engine_files()) due_time_ = now;
   set_error({});
   return State::kIdle;
 }
@@ -134,6 +134,10 @@ void LogTrimmer::publish_status() {
   status_.segment_bytes = policy_.get_byte_count();
   status_.sealed_index = protocol::LogIndex{get_value(open_segment.first_index) - 1};
   status_.archived_range = archived_range;
+  status_.archived_output_index = record_.get_engine_state().output_index;
+  if (archived_range && archived_range->last >= record_.get_engine_state().certificate_index) {
+    status_.archived_snapshot_index = record_.get_engine_state().snapshot_index;
+  }
   status_.closed_day_first_index = record_.get_closed_day_first_index();
 }
 
@@ -162,7 +166,7 @@ bool LogTrimmer::start_archiving(const std::optional<Removal>& removal) {
   for (std::size_t index = 0; index < (removal ? removal->segment_count : segments.size());
        ++index) {
     const ClosedSegment& segment = segments[index];
-    if (!removal && segment.id.first_index > record_.get_close_index()) break;
+    if (!removal && segment.id.first_index > record_.get_day_end_index()) break;
     const bool is_damaged = std::ranges::binary_search(damaged, segment.id);
     if (archiver_.is_finished(segment) || (is_damaged && !removal)) continue;
     archiver_.start_archiving(segment, is_damaged);

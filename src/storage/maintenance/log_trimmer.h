@@ -19,6 +19,9 @@ struct RetentionStatus {
   // The newest entries, without a gap, for which archive_command has succeeded, before the first
   // segment that awaits it; nothing without that command.
   std::optional<ArchivedRange> archived_range;
+  // Of the engine. A snapshot counts once the archive also has the entry that certifies it.
+  protocol::LogIndex archived_output_index{};
+  protocol::LogIndex archived_snapshot_index{};
   // See ArchiveRecord::get_closed_day_first_index().
   protocol::LogIndex closed_day_first_index{1};
   // Since the start.
@@ -39,7 +42,7 @@ class LogTrimmer {
   bool poll_retention(MonotonicTime now);
   // The last entry of the latest closed trading day.
   void set_close_index(protocol::LogIndex index) { record_.add_close_index(index); }
-  void convert_archive_record() { record_.convert_cursor_file(); }
+  [[nodiscard]] protocol::LogIndex get_day_end_index() const { return record_.get_day_end_index(); }
   // Segment files from `first_id` on were replaced, or added before the log's start.
   void invalidate_segments(SegmentId first_id);
   // Whether the entry before the log's start is within the retention limits, may be needed by the

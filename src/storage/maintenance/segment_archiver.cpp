@@ -68,6 +68,22 @@ bool SegmentArchiver::start_listing_recovery() {
   return true;
 }
 
+bool SegmentArchiver::start_archiving_engine_files() {
+  const RetentionOptions& retention = options_->retention;
+  const ArchivedEngineState& state = record_->get_engine_state();
+  if (retention.archive_command.empty() || !retention.engine_files ||
+      state.snapshot_index >= record_->get_close_index()) {
+    return false;
+  }
+  std::optional<EngineFiles> files = retention.engine_files->poll_files(
+      state, record_->get_closed_day_first_index(), record_->get_close_index());
+  if (!files) return false;
+  job_ = std::make_unique<Job>();
+  job_->part = make_manifest_part(*options_);
+  job_->engine_files = std::move(files);
+  return true;
+}
+
 // A running command continues, because killing it could leave a partial file in the archive.
 void SegmentArchiver::invalidate_segments(SegmentId first_id) {
   if (job_ && !job_->process && !job_->part) job_.reset();
@@ -116,11 +132,20 @@ SegmentArchiver::State SegmentArchiver::start_command(MonotonicTime now) {
       is_locked ? MonotonicTime::max() : std::min(lock_deadline_, now + kArchiveTimeout);
   if (!is_locked && now < lock_deadline_) return State::kAwaitingCommand;
   clear_link_directory(*options_);
-  const std::optional<fs::path> input_path = job_->part ? write_manifest_part() : link_segment();
+  if (job_->part) job_->part->files = unlisted_files_;
+  const std::optional<fs::path> input_path = !job_->part ? link_segment()
+                                             : job_->has_engine_path()
+                                                 ? job_->engine_files->paths.front()
+                                                 : write_manifest_part();
   // Only the removal of an archived segment frees space. The next part lists it.
   if (!input_path) return finish_job();
   job_->input_path = *input_path;
-  if (!job_->part) job_->input_size = file_size(*input_path);
+  // An operator has wiped the engine. The next job takes the files again.
+  if (job_->has_engine_path() && !exists(*input_path)) {
+    job_.reset();
+    return State::kIdle;
+  }
+  job_->input_size = file_size(*input_path);
   job_->process.emplace(options_->retention.archive_command, *input_path, options_->owner.replica,
                         std::move(lock));
   job_->deadline = now + kArchiveTimeout;
@@ -139,12 +164,18 @@ SegmentArchiver::State SegmentArchiver::poll_command(MonotonicTime now) {
                     : fmt::format("ran for {} minutes", kArchiveTimeout.count()),
         (job_->part ? job_->input_path : catalog_->get_path(job_->segment.id)).string()));
   }
-  if (job_->part) unlisted_files_.clear();
-  if (job_->part || job_->is_damaged) return finish_job();
-  const ArchivedRange range = get_range(job_->segment);
-  unlisted_files_.push_back({job_->input_path.filename(), job_->input_size, range});
-  job_->part = record_->describe_addition(range);
-  job_->part->files = unlisted_files_;
+  if (job_->is_damaged) return finish_job();
+  ListedFile file{job_->input_path.filename(), job_->input_size};
+  if (!job_->part) {
+    file.range = get_range(job_->segment);
+    job_->part = record_->describe_addition(file.range);
+  } else if (job_->has_engine_path()) {
+    std::erase(job_->engine_files->paths, job_->input_path);
+  } else {
+    unlisted_files_.clear();
+    return finish_job();
+  }
+  unlisted_files_.push_back(std::move(file));
   return start_command(now);
 }
 
@@ -153,7 +184,10 @@ SegmentArchiver::State SegmentArchiver::finish_job() {
   const std::unique_ptr<Job> job = std::move(job_);
   const ArchivedRange range = get_range(job->segment);
   const SegmentId id = job->segment.id;
-  if (!job->is_damaged) {
+  if (job->engine_files) {
+    options_->retention.engine_files->release_files();
+    record_->set_engine_state(job->engine_files->state);
+  } else if (!job->is_damaged) {
     record_->add_range(range);
   } else if ((id < catalog_->get_first_segment() && !job->is_stale) ||
              std::ranges::count(catalog_->list_damaged_segments(), id) != 0) {

@@ -7,9 +7,9 @@
 
 namespace slotlog::storage {
 
-// Runs one job at a time: checks a closed segment's blocks, runs archive_command for it and for a
-// part of the manifest that lists it, and records its entries. A crash before the last step repeats
-// the commands.
+// Runs one job at a time: checks a closed segment's blocks or takes files of the engine, runs
+// archive_command for each and for a part of the manifest that lists them, and records them. A
+// crash before the last step repeats the commands.
 class SegmentArchiver {
  public:
   enum class State : std::uint8_t { kIdle, kChecking, kAwaitingCommand };
@@ -26,8 +26,12 @@ class SegmentArchiver {
   void start_archiving(const ClosedSegment& segment, bool is_damaged);
   // Requires !has_job(). Starts a job without a segment if the manifest lacks a recovery.
   bool start_listing_recovery();
+  // Requires !has_job(). Starts a job if the engine has files of a closed day that the archive
+  // lacks.
+  bool start_archiving_engine_files();
   // Marks a segment of the log that fails the check as damaged, and runs no command for it. After
-  // an exception, as for a failed command, the job continues only if the archive has its segment.
+  // an exception, as for a failed command, the job continues unless it has a
+  // segment to archive.
   // Blocks on the disk, but not on the command.
   State poll_archiving(MonotonicTime now);
   // Discards what was read from the files from `first_id` on, which may have been replaced.
@@ -39,8 +43,10 @@ class SegmentArchiver {
     bool is_damaged = false;
     // Another file may have taken the segment's id since the command started.
     bool is_stale = false;
-    // Set once the archive has the segment.
+    // Set unless the archive awaits the segment.
     std::optional<ManifestPart> part;
+    // Without the paths that the archive has. They precede `part`.
+    std::optional<EngineFiles> engine_files;
     // Of the running command.
     std::filesystem::path input_path;
     std::uint64_t input_size = 0;
@@ -48,6 +54,10 @@ class SegmentArchiver {
     std::optional<SegmentScanner> scanner;
     std::optional<ArchiveProcess> process;
     MonotonicTime deadline;
+
+    [[nodiscard]] bool has_engine_path() const {
+      return engine_files && !engine_files->paths.empty();
+    }
   };
 
   State check_segment(MonotonicTime now);

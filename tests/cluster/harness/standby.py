@@ -1,10 +1,11 @@
-"""Starts a standby and reads its reports."""
+"""Starts a standby and reads its reports, and continues a cluster from its copy."""
 
 import json
+import shutil
 from pathlib import Path
 from typing import Any
 
-from harness.cluster import Cluster
+from harness.cluster import NODES, Cluster
 from harness.process import Process
 from harness.waiting import wait_until
 
@@ -31,3 +32,19 @@ def wait_until_copied(cluster: Cluster, standby: Process) -> None:
     index = cluster.get_replica_status(1)["committed_index"]
     wait_until(lambda: read_report(standby).get("durable_index", 0) >= index,
                f"the standby has index {index}")
+
+
+def continue_at_second_site(cluster: Cluster, copy: Path, *arguments: object) -> str:
+    """Destroys the nodes and their disks. `cluster` then names the new cluster.
+
+    Returns the stderr of `init`.
+    """
+    cluster.cut_power(*cluster.nodes)
+    for node in NODES:
+        shutil.rmtree(cluster.directory / node)
+        (cluster.directory / "keys" / f"{node}.key").unlink()
+    predecessor, cluster.directory = cluster.directory, cluster.directory.parent / "second-site"
+    result = cluster.run_command("init", "--from-cluster", predecessor, "--from-archive", copy,
+                                 *arguments)
+    assert result.returncode == 0, result.stderr
+    return result.stderr

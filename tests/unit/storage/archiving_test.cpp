@@ -1,4 +1,5 @@
 #include "base/whole_file.h"
+#include "migrate/node_migration.h"
 #include "storage/format/envelope.h"
 #include "storage/segments/archived_segments.h"
 #include "unit/storage/test_replica.h"
@@ -136,6 +137,7 @@ TEST_F(Archiving, CursorOfAnEarlierReleaseIsContinued) {
       encode_envelope(EnvelopeType::kArchiveCursor,
                       Cursor{replica.options.owner.cluster, log.get_tip(9).next_index,
                              log.get_tip(18).next_index}));
+  migrate::convert_archive_record(replica.options.data_directory);
   replica.start();
   close_day();
   EXPECT_EQ(get_archived_range().first, LogIndex{1});

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/whole_file.h"
+#include "migrate/node_migration.h"
 #include "storage/archive/archive_verification.h"
 #include "storage/format/envelope.h"
 #include "storage/format/manifest.h"
@@ -383,31 +384,15 @@ TEST_F(Backfill, PermanentArchiveGapDoesNotBlockAnOlderGap) {
   expect_whole_archive();
 }
 
-// Expected to fail: only memory had the gap's end.
-TEST_F(Backfill, RestartBeforeAnyWriteOfTheArchiveGapsFetchesTheGap) {
+TEST_F(Backfill, RestartAfterAnExpiryOnAFullDiskFetchesTheGap) {
   run_backfill();
-  const auto temporary_path = replicas[0].options.data_directory / "archive-gaps.tmp";
-  std::filesystem::create_directories(temporary_path / "child");
+  // No file can be replaced meanwhile.
+  const std::filesystem::path& directory = replicas[0].options.data_directory;
+  const std::array temporary_paths{directory / "archive-gaps.tmp", directory / "manifest.tmp"};
+  for (const auto& path : temporary_paths) std::filesystem::create_directories(path / "child");
   expire_damaged_segments({1});
   replicas[0].start();
-  std::filesystem::remove_all(temporary_path);
-  bool has_requested_records = false;
-  filter_response = [&](std::size_t, std::uint64_t batch_number, ByteVector&) {
-    has_requested_records |= batch_number != 0;
-    return true;
-  };
-  for (int step = 0; step < 400; ++step) run_step();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_requested_records), "has_requested_records");
-}
-
-TEST_F(Backfill, RetriesAFailedWriteOfTheArchiveGaps) {
-  run_backfill();
-  const auto temporary_path = replicas[0].options.data_directory / "archive-gaps.tmp";
-  std::filesystem::create_directories(temporary_path / "child");
-  expire_damaged_segments({1});
-  std::filesystem::remove_all(temporary_path);
-  run_until([&] { return exists(replicas[0].options.data_directory / "archive-gaps"); });
-  replicas[0].start();
+  for (const auto& path : temporary_paths) std::filesystem::remove_all(path);
   filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return true; };
   expect_whole_archive();
 }
@@ -563,6 +548,7 @@ TEST_F(Backfill, CursorOfAnEarlierReleaseDoesNotCoverFetchedEntries) {
                       log.get_tip(kBatchCount + 1).next_index};
   replace_file_durably(options.data_directory / "archived",
                        encode_envelope(EnvelopeType::kArchiveCursor, cursor));
+  migrate::convert_archive_record(options.data_directory);
   replicas[0].start();
   run_backfill();
   EXPECT_FALSE(ArchiveRecord(options, LogIndex{1}).contains_range({LogIndex{1}, LogIndex{1}}));

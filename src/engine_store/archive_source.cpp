@@ -1,0 +1,124 @@
+#include "engine_store/archive_source.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/file_owner.h"
+#include "base/hex.h"
+#include "engine_store/stored_output.h"
+
+namespace slotlog::engine {
+namespace {
+
+namespace fs = std::filesystem;
+using protocol::LogIndex;
+
+// The engine lists a chain of output from its newest segment on, before it fetches them. So
+// link_segment() also checks that no earlier one is unlisted.
+bool has_output_of_day(const Manifest& manifest, const StoredSnapshot& snapshot,
+                       LogIndex day_first_index) {
+  bool has_newest = snapshot.digest.output == ObjectDigest{};
+  for (const auto& [name, is_complete] : manifest.segments) {
+    if (name.last_index > snapshot.get_index()) break;
+    if (!is_complete && name.last_index >= get_value(day_first_index)) return false;
+    has_newest |= name.index == snapshot.digest.output;
+  }
+  return has_newest;
+}
+
+[[noreturn]] void throw_damage(const fs::path& path) {
+  throw std::runtime_error(path.string() + " is damaged, and the engine has not repaired it yet");
+}
+
+}  // namespace
+
+std::string make_archived_name(FileKind kind, std::uint64_t index, const crypto::Digest& digest) {
+  return fmt::format("engine-{:020}-{}{}", index, encode_hex(digest), get_extension(kind));
+}
+
+std::optional<storage::EngineFiles> ArchiveSource::poll_files(
+    const storage::ArchivedEngineState& state, LogIndex day_first_index, LogIndex close_index) {
+  if (files_.valid()) {
+    if (files_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return std::nullopt;
+    return files_.get();
+  }
+  const std::optional<Manifest> manifest = read_manifest(directory_);
+  // An engine that has not started since a recovery may have void files.
+  if (!manifest || manifest->cluster != cluster_) return std::nullopt;
+  const auto snapshot = std::ranges::find_if(manifest->snapshots, [&](const StoredSnapshot& held) {
+    return held.is_certified() && held.is_complete && held.digest.index >= close_index;
+  });
+  if (snapshot == manifest->snapshots.end() ||
+      !has_output_of_day(*manifest, *snapshot, day_first_index)) {
+    return std::nullopt;
+  }
+  const auto segment = std::ranges::find_if(manifest->segments, [&](const StoredSegment& held) {
+    return held.is_complete && held.name.last_index > get_value(state.output_index) &&
+           held.name.last_index <= snapshot->get_index();
+  });
+  release_files();
+  create_directory_with_inherited_owner(link_directory_);
+  if (segment == manifest->segments.end()) {
+    files_ = std::async(std::launch::async, &ArchiveSource::link_snapshot, this, *snapshot, state);
+    return std::nullopt;
+  }
+  const std::uint64_t needed_index = std::max(
+      {get_value(day_first_index), get_value(state.output_index) + 1, manifest->trimmed_index + 1});
+  std::optional<ObjectDigest> previous;
+  if (segment->name.first_index > needed_index) {
+    previous =
+        segment == manifest->segments.begin() ? ObjectDigest{} : std::prev(segment)->name.index;
+  }
+  files_ = std::async(std::launch::async, &ArchiveSource::link_segment, this, segment->name,
+                      previous, state);
+  return std::nullopt;
+}
+
+void ArchiveSource::release_files() { fs::remove_all(link_directory_); }
+
+fs::path ArchiveSource::link_file(const fs::path& path, const std::string& name) const {
+  fs::create_hard_link(path, link_directory_ / name);
+  return link_directory_ / name;
+}
+
+storage::EngineFiles ArchiveSource::link_segment(const SegmentName& name,
+                                                 const std::optional<ObjectDigest>& previous,
+                                                 storage::ArchivedEngineState state) const {
+  const auto link_segment_file = [&](FileKind kind) {
+    return link_file(get_file_path(directory_, kind, name.first_index),
+                     make_archived_name(kind, name.first_index, name.index.digest));
+  };
+  const fs::path output_path = link_segment_file(FileKind::kOutput);
+  const fs::path index_path = link_segment_file(FileKind::kIndex);
+  const std::optional<SegmentIndex> index = read_segment_index(index_path);
+  if (!index || index->name != name || !is_output_intact(output_path, *index)) {
+    throw_damage(get_file_path(directory_, FileKind::kOutput, name.first_index));
+  }
+  if (previous && index->previous != ObjectDigest{} && index->previous != previous) {
+    throw std::runtime_error(
+        fmt::format("the engine has not fetched its output before index {} yet", name.first_index));
+  }
+  state.output_index = LogIndex{name.last_index};
+  return {{output_path, index_path}, state};
+}
+
+storage::EngineFiles ArchiveSource::link_snapshot(const StoredSnapshot& snapshot,
+                                                  storage::ArchivedEngineState state) const {
+  const std::uint64_t index = snapshot.get_index();
+  const ObjectDigest& object = snapshot.digest.snapshot;
+  const fs::path path = get_file_path(directory_, FileKind::kSnapshot, index);
+  std::vector paths{link_file(path, make_archived_name(FileKind::kSnapshot, index, object.digest))};
+  if (!read_object(paths.front(), 0, object)) throw_damage(path);
+  // The log names one of them, for the output of earlier releases.
+  for (const fs::path& list_path : find_list_files(directory_)) {
+    crypto::Digest digest{};
+    if (!decode_hex(list_path.stem().string(), digest)) continue;
+    paths.push_back(link_file(list_path, make_archived_name(FileKind::kList, index, digest)));
+  }
+  state.snapshot_index = snapshot.digest.index;
+  state.certificate_index = snapshot.certificate_index;
+  return {paths, state};
+}
+
+}  // namespace slotlog::engine

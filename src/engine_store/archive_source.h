@@ -1,0 +1,42 @@
+#pragma once
+
+#include <future>
+
+#include "engine_store/file_format.h"
+#include "storage/maintenance/engine_file_source.h"
+
+namespace slotlog::engine {
+
+// The name of a file in an archive. `digest` is that of its index for a kOutput file.
+[[nodiscard]] std::string make_archived_name(FileKind kind, std::uint64_t index,
+                                             const crypto::Digest& digest);
+
+// Runs in the replica, beside an engine that may be changing `directory`. A thread of its own
+// verifies the files, and hard links keep them while archive_command reads them.
+class ArchiveSource final : public storage::EngineFileSource {
+ public:
+  ArchiveSource(std::filesystem::path directory, const protocol::ClusterId& cluster)
+      : directory_(std::move(directory)), cluster_(cluster) {}
+
+  std::optional<storage::EngineFiles> poll_files(const storage::ArchivedEngineState& state,
+                                                 protocol::LogIndex day_first_index,
+                                                 protocol::LogIndex close_index) override;
+  void release_files() override;
+
+ private:
+  [[nodiscard]] std::filesystem::path link_file(const std::filesystem::path& path,
+                                                const std::string& name) const;
+  // `previous` is the listed index before it, if the closed day may need that segment.
+  [[nodiscard]] storage::EngineFiles link_segment(const SegmentName& name,
+                                                  const std::optional<ObjectDigest>& previous,
+                                                  storage::ArchivedEngineState state) const;
+  [[nodiscard]] storage::EngineFiles link_snapshot(const StoredSnapshot& snapshot,
+                                                   storage::ArchivedEngineState state) const;
+
+  std::filesystem::path directory_;
+  std::filesystem::path link_directory_ = directory_ / "archiving";
+  protocol::ClusterId cluster_;
+  std::future<storage::EngineFiles> files_;
+};
+
+}  // namespace slotlog::engine

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "engine_store/engine_store.h"
+
+namespace slotlog::engine {
+
+// Where a standby's copy at `path` has its EngineStore.
+[[nodiscard]] std::filesystem::path get_copied_engine_directory(const std::filesystem::path& path);
+
+// A snapshot, and the intact output up to it.
+struct CopiedState {
+  protocol::EngineCertificate certificate;
+  // By first index.
+  std::map<std::uint64_t, SegmentIndex> segments;
+  // Empty, or the list of the imported ones.
+  ObjectDigest imported_output;
+  // The last entry whose output is certified but missing; 0 if there is none.
+  std::uint64_t last_missing_index = 0;
+};
+
+// The engines' files in an archive or a standby's copy. A name only locates a file, which is used
+// if it has the digest that the log has certified. It changes none.
+class CopiedFiles {
+ public:
+  explicit CopiedFiles(const std::filesystem::path& path);
+
+  // Those that a standby has read in its own copy of the log, and that `config` has not made void.
+  [[nodiscard]] std::vector<protocol::EngineCertificate> list_certificates(
+      const config::ClusterConfig& config) const;
+  // The newest intact snapshot of `certificates`, which are in ascending order, or the one before
+  // it if output in between is missing, which a replay then computes again.
+  [[nodiscard]] std::optional<CopiedState> find_state(
+      std::span<const protocol::EngineCertificate> certificates,
+      const protocol::EngineLedger& ledger) const;
+  // Durable.
+  void install_state(const CopiedState& state, EngineStore& store) const;
+
+  // Those that lack the digest under which they are stored.
+  [[nodiscard]] std::vector<std::filesystem::path> list_damaged_files() const;
+
+ private:
+  using Key = std::pair<FileKind, crypto::Digest>;
+
+  // Empty if there is no such file.
+  [[nodiscard]] std::filesystem::path find_path(FileKind kind, const crypto::Digest& digest) const;
+  [[nodiscard]] std::optional<ByteVector> read_file(FileKind kind,
+                                                    const crypto::Digest& digest) const;
+  [[nodiscard]] std::optional<SegmentIndex> read_index(const crypto::Digest& digest) const;
+  // Follows the chain from the index `digest`, whose segment ends by `last_index`, until it reaches
+  // a segment that `state` has, or a missing index.
+  void add_chain(ObjectDigest digest, std::uint64_t last_index, CopiedState& state) const;
+
+  // Of a standby's copy.
+  Manifest manifest_;
+  std::map<Key, std::filesystem::path> paths_;
+};
+
+}  // namespace slotlog::engine
