@@ -71,7 +71,8 @@ false output. So they wait in both. The same holds for a segment of output.
 | B and C have new keys | A key is replaced because its holder may be faulty. That holder and A are two liars who never ran at the same time, which the cluster must survive. A signature has no trusted date |
 | Output that no peer had signed: 0.3.0 stored it, or the peers failed first | They can no longer compute it |
 
-The premise is that the signatures are not in the log, whose order would date them. Logging them needs a new entry type, which was not built.
+The premise is that the signatures are not in the log, whose order would date them. Release 0.4 [logs them](certified-engine-files.md), so this now holds only for
+output of earlier releases that one engine has.
 
 The last legacy index has the same two runs if only A has files of 0.2.0, even with the whole log: each index gives a valid replay.
 So B and C wait for an operator, also when A is correct.

@@ -260,6 +260,24 @@ TEST_F(SnapshotTest, EnginesThatContradictAnAbsentStateServeNothingAndStop) {
   EXPECT_EQ(ledger_.certificates[0].digest.index, LogIndex{100});
 }
 
+TEST_F(SnapshotTest, AnEngineServesNothingBeforeItsReplayIsConfirmed) {
+  start_engines();
+  commit_up_to(150);
+  for (const std::uint32_t replica : {0, 1, 2}) wipe_host(replica, 0);
+  // The replay reaches the end of the log, but cannot store its snapshot.
+  for (const std::uint32_t replica : {0, 1}) {
+    start_engine(replica);
+    std::filesystem::create_directory(get_snapshot_path(replica, 100));
+  }
+  const OutputStreamHandle stream = reader_->open_stream({.firm = 0});
+  run_until([&] { return get_status(0).applied_index + get_status(1).applied_index == 300; });
+  wait_for_reports(0, 20);
+  EXPECT_EQ(message_counts_[stream], 0U);
+  for (const std::uint32_t replica : {0, 1})
+    std::filesystem::remove(get_snapshot_path(replica, 100));
+  read_to_end(stream);
+}
+
 TEST_F(SnapshotTest, ARestartReplaysASnapshotThatAPeerDisputes) {
   hosts_[0].machine.false_output_index = 40;
   hosts_[1].machine.false_output_index = 50;
