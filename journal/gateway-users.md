@@ -25,6 +25,9 @@ The options were compared by their failure cases. Only the chosen ones were buil
 A replica shows that it is current as of a link's opening. A new link per login would let anyone who reaches the port cause handshakes, so a
 query has a round number that restarts that time. All logins that arrived before a round share it, and its wait.
 
+With sleeping replicas on shared memory and a busy 32-core host, one run gave 31 ms for a login, 51 ms with new links, 1.06 s for 300 simultaneous
+logins, and 36 ms for `gateway-user`. The earlier release was not timed beside it.
+
 ## The key
 
 A hash is in a sealed box of libsodium, to the Curve25519 form of the gateway's Ed25519 key. One key file then serves links and decryption, and

@@ -41,7 +41,9 @@ def measure_gateways(cluster: Cluster, gateway_count: int, arguments: argparse.N
         cluster.bin_directory / "gateway_benchmark", cluster.directory, "--firms", arguments.firms,
         "--threads", max(1, arguments.threads // gateway_count), "--duration", arguments.duration]
     for index in range(gateway_count):
-        command += ["--port", Gateway(cluster, name=f"gateway-{index}").port]
+        # The first firms are silent while the later ones' users are logged.
+        gateway = Gateway(cluster, "--idle-timeout=600", name=f"gateway-{index}")
+        command += ["--port", gateway.port]
     for rate in arguments.rate:
         command += ["--rate", rate]
     return subprocess.check_output(list(map(str, command)), text=True)

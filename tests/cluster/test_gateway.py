@@ -10,9 +10,11 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import FIRM_COUNT, Cluster
+from harness.cluster import FIRM_COUNT, REPLICAS, Cluster
+from harness.disks import Disks
 from harness.engines import start_engines
 from harness.gateway import Gateway, format_login, format_packet
+from harness.gateway_steps import add_user, log_in
 from harness.ouch import format_cancel_order, format_enter_order, get_token
 from harness.tracing import freeze_thread
 from harness.waiting import TIMEOUT_SECONDS, wait_until
@@ -284,6 +286,24 @@ def test_user_moves_to_a_second_gateway(cluster: Cluster) -> None:
     # The new session has canceled order 1, and the engine drops its repetition.
     assert [(message[:1], get_token(message)) for message in second.read_messages(2)] == [
         (b"C", 1), (b"A", 2)]
+
+
+@on_shared_memory
+def test_power_loss_voids_no_message_of_a_durable_gateway(cluster: Cluster) -> None:
+    disks = Disks(cluster)
+    start_engines(cluster)
+    options = ("--login-timeout=600", "--idle-timeout=600")
+    durable = Gateway(cluster, "--durable", *options, name="durable").log_in(firm=0)
+    default = log_in(Gateway(cluster, *options), add_user(cluster, "OTHER", 0))
+    durable.send_orders(*make_orders(1, 1))
+    delivered = durable.read_messages(1)
+    disks.stall_syncs(*REPLICAS)
+    durable.send_orders(*make_orders(2, 1))
+    assert [get_token(message) for message in default.read_messages(2)] == [1, 2]
+    assert "stalled" in durable.read_notice()
+    cluster.kill_nodes("durable", "gateway")
+    disks.cut_power_and_recover()
+    assert list_entry_types(cluster).count("order") == len(delivered)
 
 
 def test_administration_applies_without_a_restart(cluster: Cluster) -> None:

@@ -125,8 +125,9 @@ def test_two_days_under_load_with_the_leader_killed_during_the_close(cluster: Cl
     for submitter in submitters:
         submitter.finish()
         assert submitter.count_outcomes("unknown") == 0
-    assert cluster.get_last_acknowledged_index() < result["index"]
+    cluster.wait_for_entry(cluster.get_last_acknowledged_index(), leader)
     log = cluster.read_log(leader)
+    assert "order" not in [entry["type"] for entry in log[result["index"]:]]
     for submitter in submitters:
         for submission in submitter.get_session().submissions:
             if submission.index is not None:
