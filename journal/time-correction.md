@@ -26,7 +26,8 @@ Only the chosen ones were built.
 ## What we got wrong
 
 - A follower's upper bound ignores backward steps until its next seal. Adding the offset to that bound would have let a lying
-  leader move time forward by the whole step. `CorrectedTime.LiarDoesNotMoveCorrectedTime` covers it.
+  leader move time forward by the whole step. `CorrectedTime.LeaderDoesNotMoveCorrectedTime` covers it. Our first test used the
+  adversary's `false-timestamps` and passed without the rule, because such a proposal never matches the leader's own vote.
 - A follower checked a timestamp when the proposal arrived, which can be before it has committed the command. The upper bound is
   now checked at the vote, when the lanes run again. The lower bound stays at the arrival, because a cut may wait for its blocks.
 

@@ -1,5 +1,6 @@
 """The log's timestamps while the replicas' wall clocks step."""
 
+import json
 import time
 
 import pytest
@@ -11,10 +12,6 @@ from harness.waiting import wait_until
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
 DAY_SECONDS = 86_400
-
-
-class WrongTimestampError(AssertionError):
-    pass
 
 
 def start_cluster(cluster: Cluster, offset_seconds: int = 0, **variables: object) -> None:
@@ -33,16 +30,25 @@ def commit_timed_order(cluster: Cluster) -> float:
     return float(entry["timestamp_ns"]) / 1e9
 
 
-def check_timestamp_is_current(cluster: Cluster) -> None:
+def check_timestamp_is_current(cluster: Cluster, offset_seconds: int = 0) -> None:
     start_time = time.time()
-    assert start_time - 0.01 <= commit_timed_order(cluster) <= time.time()
+    timestamp = commit_timed_order(cluster) - offset_seconds
+    # An offset is rounded to seconds.
+    assert start_time - 0.01 <= timestamp <= time.time() + (0.6 if offset_seconds else 0)
 
 
 def check_timestamp_follows_step(cluster: Cluster, offset_seconds: int) -> None:
     set_clock_offset(cluster, offset_seconds, *REPLICA_IDS)
     error_seconds = commit_timed_order(cluster) - time.time() - offset_seconds
-    if abs(error_seconds) > DAY_SECONDS / 2:
-        raise WrongTimestampError(f"the timestamp is off by {error_seconds} s")
+    assert abs(error_seconds) < DAY_SECONDS / 2
+
+
+def correct_time(cluster: Cluster, *options: str) -> int:
+    """Returns the offset in seconds, as the log's entry states it."""
+    result = json.loads(cluster.read_output("correct-time", *options))
+    entry = cluster.wait_for_entry(result["index"])
+    assert (entry["action"], entry["subject"]) == ("correct_time", result["offset_seconds"])
+    return int(entry["subject"])
 
 
 def check_log_time_advances(cluster: Cluster) -> None:
@@ -92,13 +98,41 @@ def test_timestamps_follow_a_suspend_of_all_hosts(cluster: Cluster) -> None:
     cluster.check_promises()
 
 
-@pytest.mark.xfail(reason="a step may be temporary, and timestamps never decrease",
-                   raises=WrongTimestampError, strict=True)
 @pytest.mark.parametrize("error_seconds", [-DAY_SECONDS, DAY_SECONDS])
 def test_timestamps_follow_a_correction_of_all_clocks(cluster: Cluster, error_seconds: int) -> None:
     start_cluster(cluster, error_seconds)
     cluster.commit_orders(1)
-    check_timestamp_follows_step(cluster, 0)
+    refusal = cluster.run_command("correct-time")
+    assert refusal.returncode == 1 and "correct the clocks first" in refusal.stderr
+
+    set_clock_offset(cluster, 0, *REPLICA_IDS)
+    offset_seconds = correct_time(cluster)
+    assert (offset_seconds > 0) == (error_seconds > 0)
+    check_timestamp_is_current(cluster, offset_seconds)
+    wait_until(lambda: "clock" not in cluster.read_output("status"), "no warning remains")
+    assert correct_time(cluster) == offset_seconds
+
+    cluster.stop_nodes(*REPLICAS)
+    cluster.start_nodes(*REPLICAS)
+    cluster.wait_for_full_view()
+    check_timestamp_is_current(cluster, offset_seconds)
+    assert cluster.get_replica_status(0)["time_correction_seconds"] == offset_seconds
+    cluster.check_promises()
+
+
+def test_correction_ignores_one_wrong_clock_and_can_be_removed(cluster: Cluster) -> None:
+    start_cluster(cluster)
+    cluster.commit_orders(1)
+    set_clock_offset(cluster, -5, 2)
+    assert correct_time(cluster) == 0
+    set_clock_offset(cluster, -5, *REPLICA_IDS)
+    cluster.wait_for_full_view()
+    cluster.commit_orders(1)
+    assert correct_time(cluster) > 0
+    assert correct_time(cluster, "--remove-offset") == 0
+    set_clock_offset(cluster, 0, *REPLICA_IDS)
+    cluster.commit_orders(1)
+    cluster.check_promises()
 
 
 def test_log_that_is_ahead_of_all_clocks_keeps_advancing(cluster: Cluster) -> None:

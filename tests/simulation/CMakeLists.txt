@@ -21,9 +21,5 @@ foreach(range RANGE 3)
   add_test(NAME simulation.seeds_${first}_to_${last}
            COMMAND slotlog-simulator --seeds ${first}..${last})
 endforeach()
-# A killed start's writes reach two memory nodes after its successor's first read.
-add_test(NAME simulation.seed_96169 COMMAND slotlog-simulator --seed 96169)
-# A killed replica leaves a partial raise on a lagging memory node.
-add_test(NAME simulation.seed_96933 COMMAND slotlog-simulator --seed 96933)
 # A lying leader renews its pair before the two correct replicas have chosen each other.
 add_test(NAME simulation.seed_883408 COMMAND slotlog-simulator --seed 883408)

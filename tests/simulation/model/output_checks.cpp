@@ -125,7 +125,8 @@ void check_message(const Sender& sender, const Committed& report) {
   }
 }
 void check_message(const Sender& sender, const RegisterWrite& write) {
-  if (write.value.epoch != sender.store.get_buffer().epoch) {
+  // A write that waited for a sync may have the previous epoch.
+  if (write.value.epoch > sender.store.get_buffer().epoch) {
     throw Violation("replica {} wrote an epoch that it has not stored", get_value(sender.id));
   }
   const ViewRecord& record = sender.store.get_buffer().view_record;

@@ -99,6 +99,8 @@ void SimulatedStore::begin_epoch(Epoch epoch, bool is_recovering) {
   }
   is_recovering_ = is_recovering_ || is_recovering;
   sync_buffer();
+  // Freeing an entry requests no sync, so the stored buffer may still hold it.
+  if (private_buffer_) image_->buffer = *private_buffer_;
   private_buffer_.reset();
   observer_->prepare_write();
   disk.is_recovering = is_recovering_;

@@ -96,8 +96,13 @@ TEST_P(Restart, AnswersToAnEarlierStartDoNotCount) {
   wait_for_full_view();
 
   replica.stop_and_get_image() = backup;
-  get_network().set_filter(
-      [&](const Envelope& envelope) { return envelope.source != replica.get_address(); });
+  get_network().set_filter([&](const Envelope& envelope) {
+    if (envelope.source != replica.get_address()) return true;
+    if (envelope.destination.role != Role::kMemnode) return false;
+    const auto request = decode_message<MemnodeRequest>(envelope.bytes).value();
+    EXPECT_EQ(std::get<RegisterClaim>(request).counter, Epoch{}) << "a claim needs two answers";
+    return false;
+  });
   replica.start_process();
   for (const Envelope& answer : old_answers) {
     get_network().deliver_message(answer);

@@ -1,4 +1,5 @@
 // The operator corrects log time after all clocks have stepped.
+#include "consensus/time/wall_clocks.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace slotlog::simulation {
@@ -33,14 +34,21 @@ SLOTLOG_INSTANTIATE_SCENARIOS(CorrectedTime);
 
 // One follower gets the leader's next proposal before it has committed the command.
 TEST_P(CorrectedTime, ForwardStepAppliesAtOnceAndKeepsTheView) {
+  parameters_.order_interval = 100us;
+  parameters_.settings.min_timeout = 10ms;
   start_cluster();
-  get_network().set_extra_delay(make_address(kOtherFollower), make_address(kFollower), 300us);
+  drop_messages<Prepared>([&](const Envelope& envelope, const Prepared& /*prepared*/) {
+    const bool is_delayed = envelope.source == make_address(kOtherFollower) &&
+                            envelope.destination == make_address(kFollower);
+    if (is_delayed) deliver_later(envelope, 900us);
+    return is_delayed;
+  });
   step_clocks(24h);
   EXPECT_LT(measure_offset(), -23h);
   const std::uint64_t view_change_count = cluster_->count_view_changes();
   cluster_->set_remaining_orders(1000);
   correct_time(0s);
-  cluster_->run_for(1s);
+  cluster_->run_for(100ms);
   EXPECT_LT(std::chrono::abs(measure_offset()), 100ms);
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
 }
@@ -74,15 +82,19 @@ TEST_P(CorrectedTime, LogTimeSlowsDownOnceTheOffsetIsRemoved) {
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
 }
 
-// The liar shifts its timestamps by an hour, which is the sum of the step and the offset.
-TEST_P(CorrectedTime, LiarDoesNotMoveCorrectedTime) {
-  start_cluster(kLeader, {"false-timestamps"});
+// The leader adds the offset to a clock without the step, as a liar could.
+TEST_P(CorrectedTime, LeaderDoesNotMoveCorrectedTime) {
+  parameters_.settings.idle_ping_interval = 100ms;
+  start_cluster();
   step_clocks(-1h);
   correct_time(1h);
-  get_replica(kLeader).start_misbehaving();
-  commit_orders(20);
-  ASSERT_TRUE(get_replica(kLeader).has_injected());
-  EXPECT_LT(std::chrono::abs(measure_offset() - 1h), 1100ms);
+  get_replica(kLeader).set_clock_offset({});
+  EXPECT_LT(std::chrono::abs(measure_offset() - 1h), 100ms);
+  cluster_->run_for(consensus::WallClocks::kStepDelay - 1s);
+  cluster_->set_remaining_orders(UINT64_MAX);
+  wait_until("the leader is replaced",
+             [&] { return !is_member(get_status(kFollower).view, kLeader); });
+  EXPECT_LT(std::chrono::abs(measure_offset() - 1h), 100ms);
 }
 
 }  // namespace
