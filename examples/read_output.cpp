@@ -1,6 +1,6 @@
 // A firm's return path: prints its output from a sequence up to the current end.
 //
-//   read_output DIR FIRM [FROM_SEQUENCE [FROM_GENERATION [PREVIOUS_INDEX]]]
+//   read_output DIR FIRM [FROM_SEQUENCE [FROM_GENERATION [PREVIOUS_INDEX [OUTPUT_GENERATION]]]]
 
 #include <slotlog/output_reader.h>
 
@@ -18,7 +18,8 @@ Number parse_number(const std::string& name, const std::string& text) {
 int main(int argument_count, char** arguments) try {
   if (argument_count < 3) {
     throw slotlog::InputError(
-        "usage: read_output DIR FIRM [FROM_SEQUENCE [FROM_GENERATION [PREVIOUS_INDEX]]]");
+        "usage: read_output DIR FIRM [FROM_SEQUENCE [FROM_GENERATION [PREVIOUS_INDEX "
+        "[OUTPUT_GENERATION]]]]");
   }
   const auto parse_optional = [&](const std::string& name, int position) {
     return position < argument_count
@@ -28,12 +29,15 @@ int main(int argument_count, char** arguments) try {
   std::ios::sync_with_stdio(false);
   slotlog::OutputReader reader({.cluster_directory = arguments[1]});
   // A firm that restarts passes the last sequence that it processed plus 1, and that
-  // message's cluster generation and index.
-  const slotlog::OutputStreamHandle stream =
-      reader.open_stream({.firm = parse_number<std::uint32_t>("FIRM", arguments[2]),
-                          .from_sequence = parse_optional("FROM_SEQUENCE", 3).value_or(1),
-                          .from_generation = parse_optional("FROM_GENERATION", 4),
-                          .previous_index = parse_optional("PREVIOUS_INDEX", 5)});
+  // message's cluster generation, index and output generation.
+  const slotlog::OutputStreamHandle stream = reader.open_stream(
+      {.firm = parse_number<std::uint32_t>("FIRM", arguments[2]),
+       .from_sequence = parse_optional("FROM_SEQUENCE", 3).value_or(1),
+       .from_generation = parse_optional("FROM_GENERATION", 4),
+       .previous_index = parse_optional("PREVIOUS_INDEX", 5),
+       .from_output_generation =
+           argument_count > 6 ? parse_number<std::uint32_t>("OUTPUT_GENERATION", arguments[6])
+                              : 0});
   for (;;) {
     const auto messages = reader.wait(std::chrono::seconds(10));
     for (const slotlog::OutputMessage& message : messages) {

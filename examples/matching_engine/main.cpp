@@ -1,9 +1,11 @@
 // A matching engine for one replica. Run one beside each of the three.
 //
 //   matching_engine DIR --replica N
+//   matching_engine --replay ARCHIVE
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <slotlog/replay.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -22,7 +24,8 @@ volatile std::sig_atomic_t is_stop_requested = 0;
 void print_line(std::FILE* stream, std::string_view line) {
   pollfd request{.fd = ::fileno(stream), .events = POLLOUT};
   if (::poll(&request, 1, 0) <= 0) return;  // A signal interrupts even a zero timeout.
-  fmt::print(stream, "{}\n", line);
+  // Unlike fmt::print(), it does not throw if the reader has exited.
+  std::fputs(fmt::format("{}\n", line).c_str(), stream);
   std::fflush(stream);
 }
 
@@ -87,6 +90,20 @@ void run_engine(const slotlog::EngineOptions& options, std::chrono::milliseconds
   }
 }
 
+// Returns the exit status.
+int run_replay(const slotlog::ReplayOptions& options) {
+  exchange::Exchange exchange;
+  const slotlog::ReplayResult result = slotlog::replay_archive(options, exchange);
+  nlohmann::ordered_json report{{"first_index", result.first_index},
+                                {"last_index", result.last_index},
+                                {"equal_messages", result.equal_message_count},
+                                {"unchecked_messages", result.unchecked_message_count},
+                                {"difference", nullptr}};
+  if (result.difference) report["difference"] = slotlog::describe_difference(*result.difference);
+  std::cout << report.dump() << std::endl;
+  return result.difference || !std::cout ? 1 : 0;
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) try {
@@ -95,13 +112,28 @@ int main(int argument_count, char** arguments) try {
   std::uint32_t report_interval_ms = 1000;
   CLI::App app("An OUCH 4.2 order book on one replica's log. Prints a JSON report per line.");
   app.option_defaults()->always_capture_default();
-  app.add_option("DIR", options.cluster_directory, "The cluster directory")->required();
-  app.add_option("--replica", options.replica, "The replica on this host, 0 to 2")->required();
+  CLI::Option* directory =
+      app.add_option("DIR", options.cluster_directory, "The cluster directory");
+  directory->needs(
+      app.add_option("--replica", options.replica, "The replica on this host, 0 to 2"));
+  slotlog::ReplayOptions replay_options;
+  CLI::Option* replay =
+      app.add_option("--replay", replay_options.archive,
+                     "Compare a replay of this archive or replica directory with its stored output")
+          ->excludes(directory);
+  app.add_option("--from", replay_options.from_index, "Replay from the snapshot below this index")
+      ->needs(replay);
+  app.add_option("--engine-directory", replay_options.engine_directory,
+                 "The snapshots and output for the replay; by default its subdirectory engine")
+      ->needs(replay);
   app.add_option("--subscriber", options.subscriber_id,
                  "Ignored: the engine uses the key engine-N");
   app.add_option("--snapshot-interval", options.snapshot_interval,
-                 "Log entries between snapshots; equal on all engines")
+                 "Log entries between snapshots; the engines use their median")
       ->check(CLI::PositiveNumber);
+  app.add_option("--snapshot-interval-bytes", options.snapshot_interval_bytes,
+                 "The same in bytes of log, such as 1GiB; 0 for 8 checkpoint intervals")
+      ->transform(CLI::AsSizeValue(false));
   app.add_option("--output-retention", options.output_retention_bytes,
                  "The stored output from which firms can resume, such as 16GiB")
       ->transform(CLI::AsSizeValue(false));
@@ -109,9 +141,13 @@ int main(int argument_count, char** arguments) try {
       ->check(CLI::PositiveNumber);
   try {
     app.parse(argument_count, arguments);
+    if (directory->empty() && replay->empty()) throw CLI::RequiredError("DIR");
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }
+  if (!replay->empty()) return run_replay(replay_options);
+  // Matching must outlive the readers of stdout and stderr.
+  std::signal(SIGPIPE, SIG_IGN);
   for (const int signal : {SIGINT, SIGTERM}) {
     std::signal(signal, [](int) { is_stop_requested = 1; });
   }

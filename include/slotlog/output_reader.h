@@ -33,6 +33,9 @@ struct OutputStreamOptions {
   // open_stream() throws RecoveryError unless these prove that the message is still valid.
   std::optional<std::uint64_t> from_generation;
   std::optional<std::uint64_t> previous_index;
+  // The get_output_generation() that the caller stored with that message. After `slotlog
+  // accept-build`, poll() throws RecoveryError unless this or `previous_index` proves it valid.
+  std::uint32_t from_output_generation = 0;
 };
 
 // The streams of one OutputReader are numbered from 0 in the order of the open_stream() calls.
@@ -44,7 +47,8 @@ enum class OutputStreamStatus : std::uint8_t {
   kOpen,
   // Two engines no longer have the next message. The stream never skips one.
   kNotRetained,
-  // Two engines rejected the firm, its key or the cluster generation.
+  // Two engines rejected the firm, its key or the cluster generation, or the previous message is
+  // void.
   kRejected,
 };
 
@@ -89,7 +93,8 @@ class OutputReader {
   void set_stream_paused(OutputStreamHandle stream, bool is_paused);
 
   // Returns the next messages of all streams, possibly none, without blocking. They and their
-  // payloads are valid until the next poll() or wait().
+  // payloads are valid until the next poll() or wait(). Both throw RecoveryError once for each
+  // stream that `slotlog accept-build` has ended. The other streams continue and lose nothing.
   [[nodiscard]] std::span<const OutputMessage> poll();
   // Polls until there are messages, a stream's status or day or is_stalled() changes, `timeout`
   // expires or wake() is called. Spins or sleeps according to the cluster's idle mode.
@@ -107,6 +112,8 @@ class OutputReader {
   [[nodiscard]] std::optional<std::uint64_t> get_last_sequence(OutputStreamHandle stream) const;
   // The generation in cluster.toml at construction.
   [[nodiscard]] std::uint64_t get_cluster_generation() const;
+  // How often `slotlog accept-build` has made output void, as of the stream's delivered messages.
+  [[nodiscard]] std::uint32_t get_output_generation(OutputStreamHandle stream) const;
   // The latest trading day that two engines have reported; nothing before that.
   [[nodiscard]] std::optional<OutputDay> get_day(OutputStreamHandle stream) const;
   // True while the reader has streams and, for a second or more, fewer than two engines have been

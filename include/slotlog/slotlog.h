@@ -309,6 +309,12 @@ SlotlogResult slotlog_output_reader_open_stream(SlotlogOutputReader* reader, uin
 SlotlogResult slotlog_output_reader_resume_stream(SlotlogOutputReader* reader, uint32_t firm,
                                                   uint64_t from_sequence, uint64_t from_generation,
                                                   uint64_t previous_index, SlotlogStream* stream);
+/* The same, with that message's output generation too. After `slotlog accept-build`,
+ * slotlog_output_reader_wait() fails once with SLOTLOG_RECOVERY_ERROR for a stream whose previous
+ * message may be void. */
+SlotlogResult slotlog_output_reader_continue_stream(
+    SlotlogOutputReader* reader, uint32_t firm, uint64_t from_sequence, uint64_t from_generation,
+    uint64_t previous_index, uint32_t from_output_generation, SlotlogStream* stream);
 SlotlogResult slotlog_output_reader_close_stream(SlotlogOutputReader* reader, SlotlogStream stream);
 SlotlogResult slotlog_output_reader_set_stream_paused(SlotlogOutputReader* reader,
                                                       SlotlogStream stream, bool is_paused);
@@ -326,6 +332,10 @@ SlotlogResult slotlog_output_reader_get_stream_state(const SlotlogOutputReader* 
                                                      SlotlogStreamState* state);
 SlotlogResult slotlog_output_reader_get_cluster_generation(const SlotlogOutputReader* reader,
                                                            uint64_t* generation);
+/* How often `slotlog accept-build` has made output void, as of the stream's delivered messages. */
+SlotlogResult slotlog_output_reader_get_output_generation(const SlotlogOutputReader* reader,
+                                                          SlotlogStream stream,
+                                                          uint32_t* generation);
 /* Why the stream is not open; empty if it is. The text is valid until the next call of this
  * function. */
 SlotlogResult slotlog_output_reader_explain_status(SlotlogOutputReader* reader,

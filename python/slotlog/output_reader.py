@@ -11,8 +11,8 @@ from slotlog._native_object import NativeObject, hold_lock
 _create = declare_function("output_reader_create", c_char_p, c_void_p)
 _create_durable = declare_function("output_reader_create_durable", c_char_p, c_void_p)
 _destroy = declare_function("output_reader_destroy", c_void_p)
-_open_stream = declare_function("output_reader_resume_stream", c_void_p, c_uint32, c_uint64,
-                                c_uint64, c_uint64, c_void_p)
+_open_stream = declare_function("output_reader_continue_stream", c_void_p, c_uint32, c_uint64,
+                                c_uint64, c_uint64, c_uint32, c_void_p)
 _close_stream = declare_function("output_reader_close_stream", c_void_p, c_uint64)
 _set_stream_paused = declare_function("output_reader_set_stream_paused", c_void_p, c_uint64, c_bool)
 _wait = declare_function("output_reader_wait", c_void_p, c_uint64, c_void_p, c_void_p)
@@ -23,6 +23,8 @@ _explain_stall = declare_function("output_reader_explain_stall", c_void_p, c_voi
 _get_day = declare_function("output_reader_get_day", c_void_p, c_uint64, c_void_p)
 _get_cluster_generation = declare_function("output_reader_get_cluster_generation", c_void_p,
                                            c_void_p)
+_get_output_generation = declare_function("output_reader_get_output_generation", c_void_p,
+                                          c_uint64, c_void_p)
 
 Stream = NewType("Stream", int)
 
@@ -74,15 +76,18 @@ class OutputReader(NativeObject[OutputMessage]):
 
     def open_stream(self, firm: int, from_sequence: int = 1, *,
                     from_generation: int | None = None,
-                    previous_index: int | None = None) -> Stream:
+                    previous_index: int | None = None, from_output_generation: int = 0) -> Stream:
         """The keyword arguments describe the message before `from_sequence`.
 
-        After a recovery, raises RecoveryError unless they prove that it is still valid.
+        After a recovery, raises RecoveryError unless they prove that it is still valid. After
+        `slotlog accept-build`, wait() does.
         """
-        [stream] = self._read_structure("Q", _open_stream, check_unsigned("firm", firm, 32),
-                                        check_unsigned("from_sequence", from_sequence, 64),
-                                        encode_optional("from_generation", from_generation),
-                                        encode_optional("previous_index", previous_index))
+        [stream] = self._read_structure(
+            "Q", _open_stream, check_unsigned("firm", firm, 32),
+            check_unsigned("from_sequence", from_sequence, 64),
+            encode_optional("from_generation", from_generation),
+            encode_optional("previous_index", previous_index),
+            check_unsigned("from_output_generation", from_output_generation, 32))
         return Stream(stream)
 
     @hold_lock
@@ -115,6 +120,10 @@ class OutputReader(NativeObject[OutputMessage]):
 
     def get_cluster_generation(self) -> int:
         return int(self._read_structure("Q", _get_cluster_generation)[0])
+
+    def get_output_generation(self, stream: Stream) -> int:
+        """How often `slotlog accept-build` has made output void."""
+        return int(self._read_structure("I", _get_output_generation, _check_stream(stream))[0])
 
     def explain_status(self, stream: Stream) -> str:
         """Why the stream is not open. Empty if it is."""

@@ -74,13 +74,21 @@ SlotlogResult slotlog_output_reader_open_stream(SlotlogOutputReader* reader, uin
 SlotlogResult slotlog_output_reader_resume_stream(SlotlogOutputReader* reader, uint32_t firm,
                                                   uint64_t from_sequence, uint64_t from_generation,
                                                   uint64_t previous_index, SlotlogStream* stream) {
+  return slotlog_output_reader_continue_stream(reader, firm, from_sequence, from_generation,
+                                               previous_index, 0, stream);
+}
+
+SlotlogResult slotlog_output_reader_continue_stream(
+    SlotlogOutputReader* reader, uint32_t firm, uint64_t from_sequence, uint64_t from_generation,
+    uint64_t previous_index, uint32_t from_output_generation, SlotlogStream* stream) {
   return run_guarded([&] {
     SlotlogStream& output = dereference_argument(stream, "stream");
     output = static_cast<SlotlogStream>(
         get_reader(reader).open_stream({.firm = firm,
                                         .from_sequence = from_sequence,
                                         .from_generation = convert_optional(from_generation),
-                                        .previous_index = convert_optional(previous_index)}));
+                                        .previous_index = convert_optional(previous_index),
+                                        .from_output_generation = from_output_generation}));
   });
 }
 
@@ -128,6 +136,15 @@ SlotlogResult slotlog_output_reader_get_cluster_generation(const SlotlogOutputRe
                                                            uint64_t* generation) {
   return run_guarded([&] {
     dereference_argument(generation, "generation") = get_reader(reader).get_cluster_generation();
+  });
+}
+
+SlotlogResult slotlog_output_reader_get_output_generation(const SlotlogOutputReader* reader,
+                                                          SlotlogStream stream,
+                                                          uint32_t* generation) {
+  return run_guarded([&] {
+    dereference_argument(generation, "generation") =
+        get_reader(reader).get_output_generation(OutputStreamHandle{stream});
   });
 }
 

@@ -29,7 +29,7 @@ void EngineChannel::send_open(Slot& slot) {
   send_request(OpenOutput{
       stream.get_id(), firm, stream.get_next_sequence(),
       slot.firm_key.sign_message(make_output_statement(firm, link->get_channel_binding())),
-      is_durable_});
+      is_durable_, stream.get_previous_index(), stream.get_output_generation()});
 }
 
 void EngineChannel::close_stream(const OutputStream& stream) {
@@ -178,7 +178,7 @@ bool EngineChannel::handle_response(const OutputChunk& chunk) {
 
 bool EngineChannel::handle_response(const OutputRefusal& refusal) {
   if (Slot* slot = streams_->find_slot(refusal.stream_id)) {
-    slot->stream.handle_refusal(engine_);
+    slot->stream.handle_refusal(engine_, refusal.first_void_index);
     streams_->mark_changed(*slot);
   }
   return true;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "client/engine_channel.h"
 #include "client/resumption.h"
@@ -24,6 +25,14 @@ constexpr Duration kConnectPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kIdlePollInterval = std::chrono::milliseconds(100);
 // Covers connecting, and an engine's reconnection after it has restored a snapshot.
 constexpr Duration kStallGracePeriod = std::chrono::seconds(1);
+
+std::string describe_void_output(const OutputStream& stream) {
+  return fmt::format(
+      "sequence {} of firm {} does not continue output generation {}: `slotlog accept-build` has "
+      "made the output from index {} on void",
+      stream.get_next_sequence(), stream.get_firm(), stream.get_output_generation(),
+      stream.get_first_void_index());
+}
 
 }  // namespace
 
@@ -48,11 +57,9 @@ class OutputReader::Implementation {
       throw InputError(fmt::format("the OutputReader already has its maximum of {} streams",
                                    protocol::kMaxOutputStreamsPerLink));
     }
-    const bool follows_message =
-        options.from_sequence > 1 && options.from_sequence < client::kUnreachedPosition;
     client::check_resumption(
         config_->get_initial_config(), options.from_generation,
-        follows_message ? options.previous_index : 0,
+        client::find_previous_index(options),
         fmt::format("sequence {} of firm {}", options.from_sequence, options.firm));
     OutputStreamTable::Slot& slot = streams_.add_stream(
         options,
@@ -73,7 +80,9 @@ class OutputReader::Implementation {
   }
 
   std::span<const OutputMessage> poll_messages() {
+    throw_pending_error();
     run_pass(Clock::now());
+    if (messages_.empty()) throw_pending_error();
     return messages_;
   }
 
@@ -85,7 +94,9 @@ class OutputReader::Implementation {
       const bool is_connected = std::ranges::all_of(channels_, &EngineChannel::is_connected);
       return {now, work_count, now + (is_connected ? kIdlePollInterval : kConnectPollInterval)};
     };
+    throw_pending_error();
     polling_loop_.run_passes(check_messages, timeout);
+    if (messages_.empty()) throw_pending_error();
     return messages_;
   }
 
@@ -124,6 +135,14 @@ class OutputReader::Implementation {
   }
 
  private:
+  // An error waits for the next call if its pass has messages of other streams.
+  void throw_pending_error() {
+    if (errors_.empty()) return;
+    const RecoveryError error = errors_.front();
+    errors_.pop_front();
+    throw RecoveryError(error);
+  }
+
   // Returns whether it has advanced.
   bool update_watermark() {
     const protocol::LogIndex index = client::get_second_highest(
@@ -176,6 +195,10 @@ class OutputReader::Implementation {
     const std::optional<OutputDay> day = stream.get_day();
     stream.accept_messages(messages_, false_counts_, max_index_);
     is_held_back_ |= stream.is_held_back();
+    if (stream.get_status() != status && stream.get_first_void_index() != 0) {
+      errors_.emplace_back(describe_void_output(stream),
+                           Recovery{get_cluster_generation(), stream.get_first_void_index()});
+    }
     has_status_changed_ |= stream.get_status() != status || stream.get_day() != day;
     for (EngineChannel& channel : channels_) channel.send_credit(stream);
   }
@@ -193,6 +216,7 @@ class OutputReader::Implementation {
   // The results of the latest pass.
   std::vector<OutputMessage> messages_;
   bool has_status_changed_ = false;
+  std::deque<RecoveryError> errors_;
   MonotonicTime pass_time_{};
   bool is_stalled_ = false;
   // When the output counts as stalled, unless two engines run by then.
@@ -232,6 +256,7 @@ OutputStreamStatus OutputReader::get_status(OutputStreamHandle stream) const {
 std::string OutputReader::explain_status(OutputStreamHandle stream) const {
   const OutputStream& state = implementation_->get_stream(stream);
   if (state.get_status() == OutputStreamStatus::kOpen) return "";
+  if (state.get_first_void_index() != 0) return describe_void_output(state);
   if (state.get_status() == OutputStreamStatus::kNotRetained) {
     return fmt::format("two engines no longer have message {} of firm {}",
                        state.get_next_sequence(), state.get_firm());
@@ -261,6 +286,10 @@ std::optional<std::uint64_t> OutputReader::get_last_sequence(OutputStreamHandle 
 
 std::uint64_t OutputReader::get_cluster_generation() const {
   return implementation_->get_cluster_generation();
+}
+
+std::uint32_t OutputReader::get_output_generation(OutputStreamHandle stream) const {
+  return implementation_->get_stream(stream).get_output_generation();
 }
 
 std::optional<OutputDay> OutputReader::get_day(OutputStreamHandle stream) const {

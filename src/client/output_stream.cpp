@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/availability.h"
+#include "client/resumption.h"
 #include "client/second_highest.h"
 #include "protocol/codec.h"
 
@@ -20,6 +21,13 @@ bool are_equal(const std::optional<Message>& left, const std::optional<Message>&
 }
 
 }  // namespace
+
+OutputStream::OutputStream(OutputStreamHandle handle, const OutputStreamOptions& options)
+    : handle_(handle),
+      firm_(options.firm),
+      next_sequence_(options.from_sequence),
+      previous_index_{find_previous_index(options).value_or(get_value(kUnknownMessageIndex))},
+      output_generation_(options.from_output_generation) {}
 
 std::optional<OutputStream::Message> OutputStream::MessageQueue::peek_message() const {
   ByteSpan input = ByteSpan(bytes).subspan(offset);
@@ -62,7 +70,8 @@ bool OutputStream::handle_chunk(ReplicaId engine, const OutputChunk& chunk) {
     copy.expected_messages.offset = copy.expected_messages.bytes.size();
   }
   copy.expected_messages.compact_buffer();
-  copy.is_refused = false;
+  copy.refusal.reset();
+  copy.output_generation = chunk.output_generation;
   copy.last_sequence = chunk.last_sequence;
   copy.current_day = {chunk.current_day, chunk.day_start_index};
   copy.end_sequence = chunk.first_sequence;
@@ -79,9 +88,9 @@ bool OutputStream::handle_chunk(ReplicaId engine, const OutputChunk& chunk) {
   });
 }
 
-void OutputStream::handle_refusal(ReplicaId engine) {
+void OutputStream::handle_refusal(ReplicaId engine, LogIndex first_void_index) {
   reset_copy(engine);
-  copies_[engine].is_refused = true;
+  copies_[engine].refusal = first_void_index;
 }
 
 void OutputStream::accept_messages(std::vector<OutputMessage>& messages, FalseCounts& false_counts,
@@ -110,6 +119,7 @@ bool OutputStream::accept_message(std::vector<OutputMessage>& messages, FalseCou
   const std::optional<Message>& agreed = is_first_agreed ? first : second;
   is_held_back_ = agreed->record.index > max_index;
   if (is_held_back_) return false;
+  previous_index_ = agreed->record.index;
   const bool has_three_copies = first && second && third;
   messages.push_back({handle_, firm_, next_sequence_++, get_value(agreed->record.index),
                       agreed->record.payload, agreed->day});
@@ -143,8 +153,16 @@ void OutputStream::update_status(LogIndex max_index) {
     return copy.last_sequence && !lacks_next_message(copy) &&
            (*copy.last_sequence < next_sequence_ || copy.end_sequence > next_sequence_);
   };
-  if (std::ranges::count_if(copies_.values, &Copy::is_refused) >= 2) {
+  if (const std::uint32_t generation = get_second_highest(
+          std::array{first.output_generation, second.output_generation, third.output_generation});
+      generation > output_generation_) {
+    output_generation_ = generation;
+    day_.reset();
+  }
+  if (const auto refusal = find_agreed_value(
+          PerReplica<std::optional<LogIndex>>{{first.refusal, second.refusal, third.refusal}})) {
     status_ = OutputStreamStatus::kRejected;
+    first_void_index_ = *refusal;
   } else if (std::ranges::count_if(copies_.values, lacks_next_message) >= 2) {
     status_ = OutputStreamStatus::kNotRetained;
   } else if (status_ == OutputStreamStatus::kOpening &&

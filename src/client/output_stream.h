@@ -15,16 +15,15 @@ class OutputStream {
   using FalseCounts = protocol::PerReplica<std::uint64_t>;
   static constexpr protocol::LogIndex kNoIndexLimit{UINT64_MAX};
 
-  OutputStream(OutputStreamHandle handle, const OutputStreamOptions& options)
-      : handle_(handle), firm_(options.firm), next_sequence_(options.from_sequence) {}
+  OutputStream(OutputStreamHandle handle, const OutputStreamOptions& options);
 
   // Forgets what `engine` has sent, before the stream is opened there again.
   void reset_copy(protocol::ReplicaId engine);
   // Returns false if no correct engine would have sent the chunk.
   [[nodiscard]] bool handle_chunk(protocol::ReplicaId engine, const protocol::OutputChunk& chunk);
-  void handle_refusal(protocol::ReplicaId engine);
+  void handle_refusal(protocol::ReplicaId engine, protocol::LogIndex first_void_index = {});
   [[nodiscard]] bool is_refused_by(protocol::ReplicaId engine) const {
-    return copies_[engine].is_refused;
+    return copies_[engine].refusal.has_value();
   }
 
   // Appends the messages that two engines agree on, and updates the status. Their payloads are
@@ -47,6 +46,11 @@ class OutputStream {
   [[nodiscard]] std::optional<std::uint64_t> get_last_sequence() const {
     return status_ == OutputStreamStatus::kOpening ? std::nullopt : last_sequence_;
   }
+  // As in protocol::OpenOutput.
+  [[nodiscard]] protocol::LogIndex get_previous_index() const { return previous_index_; }
+  [[nodiscard]] std::uint32_t get_output_generation() const { return output_generation_; }
+  // Not 0 if the stream has ended because its previous message may be void.
+  [[nodiscard]] std::uint64_t get_first_void_index() const { return get_value(first_void_index_); }
   [[nodiscard]] bool has_two_answers() const { return last_sequence_.has_value(); }
   [[nodiscard]] const std::optional<OutputDay>& get_day() const { return day_; }
 
@@ -84,7 +88,9 @@ class OutputStream {
     std::uint64_t received_bytes = 0;
     std::uint64_t consumed_bytes = 0;
     std::uint64_t credited_bytes = 0;
-    bool is_refused = false;
+    std::uint32_t output_generation = 0;
+    // Its OutputRefusal::first_void_index.
+    std::optional<protocol::LogIndex> refusal;
 
     void compare_late_message(const Message& message);
   };
@@ -99,6 +105,9 @@ class OutputStream {
   bool is_paused_ = false;
   bool is_held_back_ = false;
   std::uint64_t next_sequence_;
+  protocol::LogIndex previous_index_;
+  std::uint32_t output_generation_;
+  protocol::LogIndex first_void_index_{};
   std::optional<std::uint64_t> last_sequence_;
   std::optional<OutputDay> day_;
   protocol::PerReplica<Copy> copies_;

@@ -6,12 +6,21 @@
 
 #include "config/cluster_config.h"
 #include "slotlog/client.h"
+#include "slotlog/output_reader.h"
 
 // Decides what a caller that resumes from stored state may still rely on.
 namespace slotlog::client {
 
 // A reader that starts here receives nothing, and only learns where the data ends.
 inline constexpr std::uint64_t kUnreachedPosition = INT64_MAX;
+
+// The index of the message before the stream's first one: 0 without one, and nothing if unknown.
+[[nodiscard]] inline std::optional<std::uint64_t> find_previous_index(
+    const OutputStreamOptions& options) {
+  const bool follows_message =
+      options.from_sequence > 1 && options.from_sequence < kUnreachedPosition;
+  return follows_message ? options.previous_index : 0;
+}
 
 // All recoveries since `from_generation` as one. Throws InputError for an unknown generation.
 [[nodiscard]] std::optional<Recovery> find_recovery(const config::ClusterConfig& config,

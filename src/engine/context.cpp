@@ -90,6 +90,11 @@ void Context::publish_registry(const protocol::Registry& registry) {
   ++registry_version_;
 }
 
+std::map<protocol::LogIndex, protocol::LogIndex> Context::get_void_output() const {
+  const std::lock_guard lock(mutex_);
+  return registry_.get_void_output();
+}
+
 ring::RefusalCounters& Context::get_refusal_counters(const link::PeerIdentity& source) const {
   const std::lock_guard lock(mutex_);
   return refusal_counters_[source];

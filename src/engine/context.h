@@ -46,6 +46,8 @@ class Context {
   void publish_registry(const protocol::Registry& registry);
   // Rises with each publish_registry().
   [[nodiscard]] std::uint64_t get_registry_version() const { return registry_version_.load(); }
+  // See Registry::get_void_output().
+  [[nodiscard]] std::map<protocol::LogIndex, protocol::LogIndex> get_void_output() const;
   // The current key of a firm or an engine. Nothing for a revoked firm or a retired key.
   [[nodiscard]] std::optional<crypto::PublicKey> find_public_key(
       const link::PeerIdentity& identity) const;
@@ -82,13 +84,17 @@ class Context {
 
   // Written by the thread that applies entries.
   std::atomic<std::uint64_t> applied_index = 0;
-  // The replica no longer has the next entry, or the engine cannot determine its rules.
+  // The replica no longer has the next entry.
   std::atomic<bool> is_stalled = false;
+  // The engine cannot determine how the next entry was answered.
+  std::atomic<bool> needs_snapshot = false;
   // The first entry of the day before the current one; 0 before the first Restore.
   std::atomic<std::uint64_t> previous_day_first_index = 0;
 
   // Written by the snapshot thread. The number of its latest Restore.
   std::atomic<std::uint64_t> restore_number = 0;
+  // The ledger's entry with this engine's declaration is on the replica's disk.
+  std::atomic<bool> is_declaration_durable = false;
   // The state agrees with the certificates that existed at the start, and contradicts none.
   std::atomic<bool> is_state_confirmed = false;
   // Nothing awaits a fetch, a repair or its import.

@@ -6,7 +6,6 @@
 
 #include "base/deadline.h"
 #include "base/node_file.h"
-#include "engine/declaration.h"
 #include "engine/legacy_search.h"
 #include "engine/snapshot_schedule.h"
 #include "engine/status_reporter.h"
@@ -37,7 +36,7 @@ File lock_directory(const Context& context) {
 
 }  // namespace
 
-class Engine::Implementation {
+class Engine::Implementation final : private StateListener {
  public:
   Implementation(const EngineOptions& options, StateMachine& state_machine)
       : context_(options),
@@ -45,10 +44,18 @@ class Engine::Implementation {
         snapshots_(context_),
         output_(context_, snapshots_.get_output(),
                 std::bind_front(&SnapshotManager::add_peer_link, &snapshots_)),
-        state_(context_, state_machine, output_) {
+        state_(state_machine, *this) {
     storage::record_directory_owner(context_.directory, context_.get_directory_owner());
-    context_.set_declaration(make_declaration(options, context_.config.settings, state_machine));
-    context_.progress.set_last_legacy_index(migrate::read_last_legacy_index(context_.directory));
+  }
+  Implementation(const Implementation&) = delete;
+  Implementation& operator=(const Implementation&) = delete;
+
+  // The next build's check, and an offline replay, name a difference by the stored messages.
+  ~Implementation() {
+    const std::optional<std::uint64_t> index = check_.get_served_index();
+    if (!index || *index > state_.get_index()) return;
+    output_.push_command(SegmentEnd{*index});
+    snapshots_.store_last_segment({*index, restore_.number, {}});
   }
 
   void run_until(MonotonicTime deadline) try {
@@ -56,12 +63,18 @@ class Engine::Implementation {
     do {
       snapshots_.rethrow_failure();
       output_.rethrow_failure();
-      if (const std::optional<Restore> restore = snapshots_.take_restore()) restore_state(*restore);
+      if (std::optional<Restore> restore = snapshots_.take_restore()) {
+        restore_ = std::move(*restore);
+        restore_state();
+        snapshots_.finish_restore();
+      }
       if (!run_step(std::min(deadline - now, kRestorePollInterval))) {
         std::this_thread::sleep_for(kBlockedPollInterval);
       }
       now = Clock::now();
-      reporter_.report_progress(now);
+      reporter_.report_progress(now, is_searching_legacy_index_ && context_.needs_snapshot.load()
+                                         ? describe_missing_legacy_index(context_.directory)
+                                         : check_.get_wait_reason());
     } while (now < deadline);
   } catch (const std::exception& error) {
     reporter_.report_failure(error.what());
@@ -85,41 +98,72 @@ class Engine::Implementation {
   }
 
  private:
-  void restore_state(const Restore& restore) {
-    restore_number_ = restore.number;
-    state_.restore_snapshot(restore.snapshot, restore.number, restore.output);
-    if (!restore.snapshot.empty()) {
+  void handle_registry(const protocol::Registry& registry) override {
+    check_.check_acceptance(registry.get_engine_ledger());
+    context_.publish_registry(registry);
+  }
+
+  void handle_command(OutputCommand command) override {
+    if (const auto* batch = std::get_if<OutputBatch>(&command)) {
+      check_.handle_output(*batch);
+    } else {
+      context_.previous_day_first_index.store(state_.get_days().get_previous_day_first_index());
+    }
+    output_.push_command(std::move(command));
+  }
+
+  void restore_state() {
+    state_.restore_snapshot(restore_.snapshot, restore_.number, restore_.output);
+    if (state_.get_index() != 0) {
       context_.report_event(fmt::format("restored snapshot {}", state_.get_index()));
     }
     schedule_.restart_schedule(state_.get_index(), state_.get_ledger());
     is_snapshot_due_ = false;
     restored_index_ = state_.get_index();
     context_.applied_index.store(restored_index_);
-    last_legacy_index_ = context_.progress.get_last_legacy_index();
-    legacy_search_.reset();
+    check_.restart_check();
     rewind_feed();
-    snapshots_.finish_restore();
   }
 
   void rewind_feed() {
     feed_.seek_past_index(state_.get_index());
     entries_ = {};
+    is_searching_legacy_index_ = false;
+    context_.needs_snapshot.store(false);
   }
 
-  void advance_legacy_search(Duration timeout) {
-    last_legacy_index_ = legacy_search_->poll_search(timeout);
-    if (!last_legacy_index_) return;
-    legacy_search_.reset();
-    rewind_feed();
+  // Returns whether entries may be applied. Otherwise it has read the feed, whose link carries the
+  // engine's reports.
+  bool prepare_step(Duration timeout) {
+    const BuildCheck::Action action = check_.advance_check();
+    if (action == BuildCheck::Action::kRestoreAgain) {
+      restore_state();
+      return false;
+    }
+    if (action == BuildCheck::Action::kWait) {
+      entries_ = {};
+      static_cast<void>(feed_.wait_for_entries(timeout));
+      return false;
+    }
+    if (is_searching_legacy_index_) {
+      check_.set_last_legacy_index(search_legacy_index(context_, feed_, timeout));
+      if (!check_.get_last_legacy_index()) return false;
+      rewind_feed();
+    }
+    if (feed_.get_next_index() != state_.get_index() + entries_.size() + 1) rewind_feed();
+    if (check_.has_passed()) {
+      if (!restore_.snapshot.empty()) restore_.snapshot = ByteVector();
+    } else if (restore_.snapshot.empty()) {
+      state_.save_snapshot(restore_.snapshot);  // The check may need the initial state again.
+    }
+    return true;
   }
 
   // Returns false if it could neither apply nor wait for entries.
   bool run_step(Duration timeout) {
-    if (restore_number_ == 0 || !output_.has_room() || !take_due_snapshot()) return false;
-    if (legacy_search_) {
-      advance_legacy_search(timeout);
-      return true;
-    }
+    if (restore_.number == 0 || !output_.has_room()) return false;
+    if (!prepare_step(timeout)) return true;
+    if (!take_due_snapshot()) return false;
     if (entries_.empty())
       entries_ = feed_.wait_for_entries(std::min(timeout, timer_.check_timer()));
     apply_entries();
@@ -128,29 +172,23 @@ class Engine::Implementation {
 
   // Stops after an entry whose snapshot the snapshot manager has no room for.
   void apply_entries() {
-    for (; take_due_snapshot() && !entries_.empty(); entries_ = entries_.subspan(1)) {
+    const std::optional<protocol::LogIndex> last_legacy_index = check_.get_last_legacy_index();
+    const std::uint64_t last_index = check_.get_last_index();
+    for (; state_.get_index() < last_index && take_due_snapshot() && !entries_.empty();
+         entries_ = entries_.subspan(1)) {
       const Entry& entry = entries_.front();
-      if (entry.is_legacy && !last_legacy_index_) [[unlikely]] {
-        legacy_search_.emplace(context_, feed_);
+      if (entry.is_legacy && !last_legacy_index) [[unlikely]] {
         rewind_feed();
+        is_searching_legacy_index_ = true;
         break;
       }
-      apply_entry(entry);
+      state_.apply_entry(entry, last_legacy_index.value_or(protocol::LogIndex{}));
       applied_timestamp_ns_ = entry.timestamp_ns;
       is_snapshot_due_ = schedule_.needs_snapshot(entry) || is_at_import_index() ||
                          schedule_.add_entry(entry, state_.get_ledger());
     }
     state_.flush_output();
     context_.applied_index.store(state_.get_index(), std::memory_order_relaxed);
-  }
-
-  void apply_entry(const Entry& entry) {
-    if (!entry.is_legacy || protocol::LogIndex{entry.index} <= last_legacy_index_) [[likely]] {
-      return state_.apply_entry(entry);
-    }
-    Entry replayed_entry = entry;
-    replayed_entry.is_legacy = false;
-    state_.apply_entry(replayed_entry);
   }
 
   [[nodiscard]] bool is_at_import_index() const {
@@ -168,10 +206,11 @@ class Engine::Implementation {
   void take_snapshot() {
     is_snapshot_due_ = false;
     schedule_.restart_schedule(state_.get_index(), state_.get_ledger());
+    if (!check_.has_passed()) return check_.skip_snapshot();
     state_.flush_output();
     output_.push_command(SegmentEnd{state_.get_index(), is_at_import_index()});
     const MonotonicTime start_time = Clock::now();
-    SavedState saved{state_.get_index(), restore_number_, snapshots_.take_buffer()};
+    SavedState saved{state_.get_index(), restore_.number, snapshots_.take_buffer()};
     state_.save_snapshot(saved.bytes);
     snapshots_.push_state(std::move(saved));
     max_snapshot_pause_ = std::max(max_snapshot_pause_, Clock::now() - start_time);
@@ -184,16 +223,15 @@ class Engine::Implementation {
   ReplicatedState state_;
   LogFeed feed_{context_};
   TimerDriver timer_{state_, feed_};
-  StatusReporter reporter_{context_, state_, snapshots_, feed_};
+  BuildCheck check_{context_, state_, feed_};
+  StatusReporter reporter_{context_, state_, snapshots_, feed_, check_};
   // Those that have been read and not yet applied.
   std::span<const Entry> entries_;
-  std::optional<protocol::LogIndex> last_legacy_index_;
-  // Set from the first legacy entry until `last_legacy_index_` has a value.
-  std::optional<LegacySearch> legacy_search_;
+  bool is_searching_legacy_index_ = false;
   SnapshotSchedule schedule_;
   bool is_snapshot_due_ = false;
-  // Of the latest Restore.
-  std::uint64_t restore_number_ = 0;
+  // The latest one. It keeps its snapshot until the check has passed.
+  Restore restore_;
   std::uint64_t restored_index_ = 0;
   std::uint64_t applied_timestamp_ns_ = 0;
   Duration max_snapshot_pause_{};

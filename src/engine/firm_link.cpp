@@ -135,7 +135,11 @@ void FirmLink::open_stream(const OpenOutput& request, MonotonicTime now) {
 void FirmLink::admit_deferred_request(Stream& stream, MonotonicTime now) {
   stream.permit = gate_->admit_stream(*stream.deferred_request, owner_firm_, usage_,
                                       link_->get_channel_binding(), now);
-  if (stream.permit) stream.deferred_request = nullptr;
+  if (!stream.permit) return;
+  stream.output_generation = gate_->get_output_generation();
+  stream.first_void_index = gate_->find_first_void_index(*stream.deferred_request);
+  if (stream.first_void_index != LogIndex{}) stream.permit = nullptr;
+  stream.deferred_request = nullptr;
 }
 
 void FirmLink::handle_request(const OutputCredit& credit, MonotonicTime /*now*/) {
@@ -189,7 +193,7 @@ std::size_t FirmLink::send_responses(MonotonicTime now, MonotonicTime key_time,
     } else if (stream->deferred_request && key_time < stream->refusal_time) {
       ++next_stream_index_;
     } else {
-      append_response(OutputRefusal{stream->id});
+      append_response(OutputRefusal{stream->id, stream->first_void_index});
       streams_.erase(stream);
     }
   }
@@ -225,6 +229,7 @@ void FirmLink::append_chunk(Stream& stream) {
   if (cursor.next_sequence == stream.sent_sequence && !needs_report) return;
   stream.sent_last_sequence = last_sequence;
   chunk.stream_id = stream.id;
+  chunk.output_generation = stream.output_generation;
   const std::vector<std::uint64_t>& close_indexes = history_->get_days().close_indexes;
   if (!close_indexes.empty()) chunk.day_start_index = LogIndex{close_indexes.back()};
   if (is_durable_) {

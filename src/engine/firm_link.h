@@ -52,6 +52,9 @@ class FirmLink {
     // A request that was not admitted is refused only once the keys are as recent as its arrival.
     std::unique_ptr<protocol::OpenOutput> deferred_request;
     MonotonicTime refusal_time{};
+    // For its OutputChunks and its OutputRefusal.
+    std::uint32_t output_generation = 0;
+    protocol::LogIndex first_void_index{};
   };
 
   // One firm's requests that wait for its budget, in order of arrival.

@@ -4,27 +4,16 @@
 
 namespace slotlog::engine {
 
-// Determines the LegacyBoundary of an engine whose files do not. It takes the value that both peers
-// report, or else the one in a later close of a day. Without either it waits.
-class LegacySearch {
- public:
-  // It reads `feed` ahead of the applied index. The references must outlive this object.
-  LegacySearch(Context& context, LogFeed& feed);
+// The last legacy index that two engines have declared. One engine's may be false.
+[[nodiscard]] std::optional<protocol::LogIndex> find_declared_legacy_index(
+    const protocol::EngineLedger& ledger);
 
-  // Returns the last legacy index once the search has ended.
-  [[nodiscard]] std::optional<protocol::LogIndex> poll_search(Duration timeout);
+// For an engine whose files lack that index. It reads ahead in `feed`, for a close by a release
+// that logged the index there. At the end of the log it sets Context::needs_snapshot.
+[[nodiscard]] std::optional<protocol::LogIndex> search_legacy_index(Context& context, LogFeed& feed,
+                                                                    Duration timeout);
 
- private:
-  [[nodiscard]] std::optional<protocol::LogIndex> scan_entries(Duration timeout);
-  [[nodiscard]] bool has_scanned_log() const;
-  [[nodiscard]] std::filesystem::path get_legacy_path(std::uint64_t index) const;
-  void report_wait(std::string reason);
-
-  Context* context_;
-  LogFeed* feed_;
-  MonotonicTime peer_deadline_;
-  std::uint64_t scanned_index_ = 0;
-  std::string reported_reason_;
-};
+// What an operator can do if there is no other source.
+[[nodiscard]] std::string describe_missing_legacy_index(const std::filesystem::path& directory);
 
 }  // namespace slotlog::engine

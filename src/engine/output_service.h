@@ -19,6 +19,14 @@ struct OutputBatch {
     ByteSpan record;
   };
 
+  // Calls `visitor` with the firm and the OutputRecord of each message.
+  template <class Visitor>
+  void visit_records(const Visitor& visitor) const {
+    protocol::visit_list<FirmRecord>(records, [&](const FirmRecord& item) {
+      visitor(item.firm, protocol::decode_value<protocol::OutputRecord>(item.record).value());
+    });
+  }
+
   ByteVector records;
 };
 

@@ -20,6 +20,7 @@ class PollingThread {
                 Duration max_sleep, Pass pass);
   ~PollingThread();
 
+  [[nodiscard]] bool has_failed() const { return has_failed_.load(); }
   // Throws the exception that ended the thread, if any.
   void rethrow_failure() const {
     if (has_failed_.load()) std::rethrow_exception(failure_);

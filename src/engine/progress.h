@@ -11,18 +11,6 @@
 
 namespace slotlog::engine {
 
-// How long a starting engine waits for a peer before it decides without it.
-inline constexpr Duration kPeerConnectTimeout = std::chrono::seconds(5);
-
-// What the peers have reported about their LegacyBoundary.
-struct PeerBoundaries {
-  // Whether both are reachable, so that a missing value is one that the peer does not know.
-  bool is_complete = false;
-  std::vector<protocol::LogIndex> last_indexes;
-  // The newest accepted snapshot of a reachable peer that reports none.
-  protocol::LogIndex snapshot_index{};
-};
-
 // What an engine's threads know about whether it works. Thread-safe.
 class Progress {
  public:
@@ -48,24 +36,7 @@ class Progress {
     peer_count_.store(peer_count);
     is_diverged_.store(differing_count != 0 && differing_count == peer_count);
   }
-  void set_peer_boundaries(PeerBoundaries boundaries) {
-    const std::lock_guard lock(mutex_);
-    peer_boundaries_ = std::move(boundaries);
-  }
-  void set_last_legacy_index(std::optional<protocol::LogIndex> index) {
-    const std::lock_guard lock(mutex_);
-    last_legacy_index_ = index;
-  }
 
-  [[nodiscard]] PeerBoundaries get_peer_boundaries() const {
-    const std::lock_guard lock(mutex_);
-    return peer_boundaries_;
-  }
-  // Of this engine's LegacyBoundary; nothing while that is unknown.
-  [[nodiscard]] std::optional<protocol::LogIndex> get_last_legacy_index() const {
-    const std::lock_guard lock(mutex_);
-    return last_legacy_index_;
-  }
   [[nodiscard]] std::vector<protocol::OutputMark> get_marks() const {
     const std::lock_guard lock(mutex_);
     return marks_;
@@ -77,6 +48,7 @@ class Progress {
     const protocol::LogIndex index = durable_index_.load();
     return index == kUnknownIndex ? std::nullopt : std::optional(index);
   }
+  [[nodiscard]] bool is_diverged() const { return is_diverged_.load(); }
   [[nodiscard]] std::uint8_t get_peer_count() const { return peer_count_.load(); }
   [[nodiscard]] protocol::EngineState get_state(MonotonicTime now) const {
     if (is_diverged_.load()) return protocol::EngineState::kDiverged;
@@ -97,8 +69,6 @@ class Progress {
   std::atomic<bool> is_diverged_ = false;
   mutable std::mutex mutex_;
   std::vector<protocol::OutputMark> marks_;
-  std::optional<protocol::LogIndex> last_legacy_index_;
-  PeerBoundaries peer_boundaries_;
 };
 
 }  // namespace slotlog::engine

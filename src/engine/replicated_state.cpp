@@ -74,15 +74,31 @@ bool is_day_close(const Entry& entry) {
   return command && command->action == AdminAction::kCloseDay;
 }
 
-void ReplicatedState::apply_entry(const Entry& entry) {
+std::uint64_t extend_output_checksum(std::uint64_t checksum, std::uint32_t firm,
+                                     const OutputRecord& record) {
+  return storage::compute_checksum(record.payload,
+                                   checksum + get_value(record.index) * kMaxFirmCount + firm);
+}
+
+void ReplicatedState::apply_entry(const Entry& entry, LogIndex last_legacy_index) {
+  if (entry.is_legacy && LogIndex{entry.index} > last_legacy_index) [[unlikely]] {
+    Entry replayed_entry = entry;
+    replayed_entry.is_legacy = false;
+    return apply_entry(replayed_entry, last_legacy_index);
+  }
   if (entry.timestamp_ns >= next_mark_time_ns_) [[unlikely]] {
     next_mark_time_ns_ = (entry.timestamp_ns / kMarkIntervalNs + 1) * kMarkIntervalNs;
     if (marks_.size() == kMaxMarkCount) marks_.pop_front();
-    marks_.push_back({LogIndex{index_}, output_checksum_});
+    marks_.push_back(get_mark());
   }
   index_ = entry.index;
   timestamp_ns_ = entry.timestamp_ns;
+  timer_before_tick_ =
+      entry.kind == EntryKind::kTick ? state_machine_->get_timer_ns() : std::nullopt;
   if (entry.kind == EntryKind::kAdministration) return apply_command(entry);
+  if (!rules_version_) [[unlikely]] {
+    select_rules();
+  }
   if (!entry.engine_record.empty()) [[unlikely]] {
     registry_.apply_entry({kCommandSession, 0, EntryType::kTick, entry.engine_record},
                           LogIndex{index_});
@@ -94,26 +110,39 @@ void ReplicatedState::apply_entry(const Entry& entry) {
 void ReplicatedState::apply_command(const Entry& entry) {
   if (const auto request = decode_command_payload(entry.signed_command)) {
     registry_.apply_command(request->signed_command, LogIndex{index_});
-    context_->publish_registry(registry_);
+    listener_->handle_registry(registry_);
   }
+  select_rules();
   state_machine_->apply_entry(entry, *this);
   if (!is_day_close(entry)) return;
   flush_output();
   days_.close_day(index_, message_counts_);
-  context_->previous_day_first_index.store(days_.get_previous_day_first_index());
-  output_->push_command(days_);
+  listener_->handle_command(days_);
+}
+
+void ReplicatedState::select_rules() {
+  const std::uint32_t version = get_ledger().rules_version;
+  if (rules_version_ == version) return;
+  const auto [lowest, highest] = state_machine_->get_rules_versions();
+  if (version < lowest || version > highest) {
+    throw InputError(
+        fmt::format("index {} needs rules version {}, but this program has the versions {} to {}",
+                    index_, version, lowest, highest));
+  }
+  state_machine_->set_rules_version(version);
+  rules_version_ = version;
 }
 
 std::vector<OutputMark> ReplicatedState::list_marks() const {
   std::vector<OutputMark> marks(marks_.begin(), marks_.end());
-  marks.push_back({LogIndex{index_}, output_checksum_});
+  marks.push_back(get_mark());
   return marks;
 }
 
 void ReplicatedState::flush_output() {
   if (batch_size_ == 0) return;
   const ByteSpan records = ByteSpan(batch_).first(std::exchange(batch_size_, 0));
-  output_->push_command(OutputBatch{{records.data(), records.data() + records.size()}});
+  listener_->handle_command(OutputBatch{{records.data(), records.data() + records.size()}});
 }
 
 void ReplicatedState::save_snapshot(ByteVector& snapshot) const {
@@ -133,7 +162,7 @@ void ReplicatedState::save_snapshot(ByteVector& snapshot) const {
 void ReplicatedState::restore_snapshot(ByteSpan snapshot, std::uint64_t restore_number,
                                        const ObjectDigest& output) {
   if (snapshot.empty())
-    return output_->push_command(OutputRestart{.restore_number = restore_number});
+    return listener_->handle_command(OutputRestart{.restore_number = restore_number});
   const auto [header, extension] = read_headers(snapshot);
   std::optional<Registry> registry = Registry::decode_registry(header.registry);
   if (!registry) throw std::runtime_error(kUnknownFormatError);
@@ -141,15 +170,15 @@ void ReplicatedState::restore_snapshot(ByteSpan snapshot, std::uint64_t restore_
 
   index_ = header.index;
   timestamp_ns_ = 0;
+  rules_version_.reset();
   output_checksum_ = header.output_checksum;
   marks_.clear();
   message_counts_ = decode_numbers(header.message_counts);
   days_ = {decode_numbers(extension.close_indexes), decode_numbers(extension.close_counts),
            decode_numbers(extension.previous_close_counts)};
   registry_ = std::move(*registry);
-  context_->publish_registry(registry_);
-  context_->previous_day_first_index.store(days_.get_previous_day_first_index());
-  output_->push_command(OutputRestart{index_, restore_number, output, message_counts_, days_});
+  listener_->handle_registry(registry_);
+  listener_->handle_command(OutputRestart{index_, restore_number, output, message_counts_, days_});
 }
 
 void ReplicatedState::restore_machine(std::uint32_t version, ByteSpan state) {
@@ -171,8 +200,7 @@ void ReplicatedState::send_message(std::uint32_t firm, ByteSpan payload) {
   }
   if (firm >= message_counts_.size()) message_counts_.resize(firm + 1);
   ++message_counts_[firm];
-  output_checksum_ =
-      storage::compute_checksum(payload, output_checksum_ + index_ * kMaxFirmCount + firm);
+  output_checksum_ = extend_output_checksum(output_checksum_, firm, record);
 
   const FirmMessage message{firm, static_cast<std::uint32_t>(get_encoded_size(record)), record};
   const std::size_t end = batch_size_ + get_encoded_size(message);

@@ -13,17 +13,33 @@ namespace slotlog::engine {
 
 [[nodiscard]] bool is_day_close(const Entry& entry);
 
+// The checksum of all output, after one more message.
+[[nodiscard]] std::uint64_t extend_output_checksum(std::uint64_t checksum, std::uint32_t firm,
+                                                   const protocol::OutputRecord& record);
+
+class StateListener {
+ public:
+  // It precedes the output of the entry that changed `registry`.
+  virtual void handle_registry(const protocol::Registry& registry) = 0;
+  virtual void handle_command(OutputCommand command) = 0;
+
+ protected:
+  ~StateListener() = default;
+};
+
 // The state machine together with what the engine derives from the same entries: the firms' keys,
 // each firm's message count, the ends of the days and a checksum of all output. A snapshot is its
 // encoding.
 class ReplicatedState final : private OutputWriter {
  public:
   // The references must outlive this object.
-  ReplicatedState(Context& context, StateMachine& state_machine, OutputService& output)
-      : context_(&context), state_machine_(&state_machine), output_(&output) {}
+  ReplicatedState(StateMachine& state_machine, StateListener& listener)
+      : state_machine_(&state_machine), listener_(&listener) {}
 
-  void apply_entry(const Entry& entry);
-  // Passes the messages of the entries so far to the output service.
+  // Clears Entry::is_legacy above `last_legacy_index`. Throws InputError if the state machine lacks
+  // the entry's rules version.
+  void apply_entry(const Entry& entry, protocol::LogIndex last_legacy_index);
+  // Passes the messages of the entries so far to the listener.
   void flush_output();
 
   // Replaces the contents of `snapshot`.
@@ -35,8 +51,21 @@ class ReplicatedState final : private OutputWriter {
   [[nodiscard]] std::uint64_t get_index() const { return index_; }
   // Of the latest entry that this process applied; 0 after a restore.
   [[nodiscard]] std::uint64_t get_timestamp_ns() const { return timestamp_ns_; }
+  // The state machine's timer before that entry, if it is an EntryKind::kTick.
+  [[nodiscard]] std::optional<std::uint64_t> get_timer_before_tick() const {
+    return timer_before_tick_;
+  }
+  [[nodiscard]] protocol::OutputMark get_mark() const {
+    return {protocol::LogIndex{index_}, output_checksum_};
+  }
+  // Indexed by firm.
+  [[nodiscard]] const std::vector<std::uint64_t>& get_message_counts() const {
+    return message_counts_;
+  }
+  [[nodiscard]] const DayHistory& get_days() const { return days_; }
   [[nodiscard]] const StateMachine& get_state_machine() const { return *state_machine_; }
-  // As of get_index().
+  // Both are as of get_index().
+  [[nodiscard]] const protocol::Registry& get_registry() const { return registry_; }
   [[nodiscard]] const protocol::EngineLedger& get_ledger() const {
     return registry_.get_engine_ledger();
   }
@@ -46,13 +75,16 @@ class ReplicatedState final : private OutputWriter {
  private:
   void send_message(std::uint32_t firm, ByteSpan payload) override;
   void apply_command(const Entry& entry);
+  void select_rules();
   void restore_machine(std::uint32_t version, ByteSpan state);
 
-  Context* context_;
   StateMachine* state_machine_;
-  OutputService* output_;
+  StateListener* listener_;
   std::uint64_t index_ = 0;
   std::uint64_t timestamp_ns_ = 0;
+  std::optional<std::uint64_t> timer_before_tick_;
+  // As last passed to the state machine; nothing after a restore.
+  std::optional<std::uint32_t> rules_version_;
   protocol::Registry registry_;
   DayHistory days_;
   // Indexed by firm.

@@ -21,6 +21,7 @@ constexpr Duration kSubmissionTimeout = std::chrono::milliseconds(200);
 constexpr Duration kAbsentStateTimeout = std::chrono::seconds(5);
 // After a restore, the feed has this long to resume before a growing lag counts.
 constexpr Duration kResumeTimeout = std::chrono::seconds(1);
+constexpr Duration kLastSegmentTimeout = std::chrono::seconds(5);
 constexpr std::size_t kFirstBufferBytes = 16 * kMebibyte;
 constexpr std::uint64_t kMaxReplayedIntervals = 4;
 
@@ -39,6 +40,14 @@ SnapshotManager::SnapshotManager(Context& context)
 EngineStatus SnapshotManager::get_status() const {
   const std::lock_guard lock(status_mutex_);
   return status_;
+}
+
+void SnapshotManager::store_last_segment(SavedState state) {
+  if (thread_.has_failed() || !context_->is_state_confirmed.load() ||
+      state.restore_number != context_->restore_number.load())
+    return;
+  push_state(std::move(state));
+  static_cast<void>(last_segment_signal_.try_acquire_for(kLastSegmentTimeout));
 }
 
 const EngineLedger& SnapshotManager::get_ledger() const {
@@ -140,6 +149,13 @@ void SnapshotManager::store_saved_state(MonotonicTime now) {
   if (is_submitting_digest_ && now < submission_deadline_) return;
 
   ByteVector& bytes = saved_state_->bytes;
+  if (bytes.empty()) {
+    saved_state_.reset();
+    if (!finished_segment_->segment.index.tables.empty()) {
+      store_.add_computed_segment(finished_segment_->segment);
+    }
+    return last_segment_signal_.release();
+  }
   const EngineDigest digest{LogIndex{saved_state_->index}, compute_object_digest(bytes),
                             finished_segment_->output};
   store_.add_computed_segment(finished_segment_->segment);
@@ -187,6 +203,10 @@ void SnapshotManager::submit_next_record() {
   const std::optional<EngineDeclaration> declaration = context_->get_declaration();
   if (!declaration || ledger_link_.submit_record(*declaration)) return;
   const EngineLedger& ledger = get_ledger();
+  if (ledger_link_.is_current() && ledger.engines[context_->replica].declaration_index <=
+                                       ledger_link_.get_answer()->durable_index) {
+    context_->is_declaration_durable.store(true);
+  }
   const std::optional<EngineImport>& imported = importer_.get_record();
   // A migrated engine's chain of output is comparable only from the first import on.
   const bool awaits_import = ledger.import_index == LogIndex{} && !importer_.is_complete();
@@ -216,7 +236,8 @@ void SnapshotManager::request_snapshot(MonotonicTime now) {
   }
   const bool should_skip =
       should_skip_entries(newest_index - std::min(newest_index, applied_index), now);
-  if (divergence_ || should_skip || context_->is_stalled.load()) {
+  if (divergence_ || should_skip || context_->is_stalled.load() ||
+      context_->needs_snapshot.load()) {
     mirror_.expect_snapshot(get_ledger(), min_index);
   } else if (newest_index == confirmed_index_ && newest_index != 0) {
     // This engine was so far ahead that it has deleted its own copy.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <semaphore>
 
 #include "engine/ledger_link.h"
 #include "engine/output_importer.h"
@@ -42,6 +43,9 @@ class SnapshotManager {
   void finish_restore() { is_restoring_.store(false); }
   [[nodiscard]] bool has_room() const { return saved_states_.get_size() == 0; }
   void push_state(SavedState state) { saved_states_.push_value(std::move(state)); }
+  // For a stop, after a SegmentEnd at `state.index`. It waits briefly until that segment is stored.
+  // `state` has no bytes.
+  void store_last_segment(SavedState state);
   // Memory of an earlier snapshot, whose pages are already mapped.
   [[nodiscard]] ByteVector take_buffer() {
     return spare_buffers_.pop_value().value_or(ByteVector());
@@ -89,6 +93,7 @@ class SnapshotManager {
   Mailbox<Restore> restores_;
   Mailbox<ByteVector> spare_buffers_;
   std::atomic<bool> is_restoring_ = false;
+  std::binary_semaphore last_segment_signal_{0};
   mutable std::mutex status_mutex_;
   EngineStatus status_;
 

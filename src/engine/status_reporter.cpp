@@ -13,7 +13,7 @@ constexpr std::size_t kSourcesPerReport = 8;
 
 }  // namespace
 
-void StatusReporter::report_progress(MonotonicTime now) {
+void StatusReporter::report_progress(MonotonicTime now, std::string_view wait_reason) {
   track_replica_progress();
   if (now < report_time_) return;
   report_time_ = now + kReportInterval;
@@ -28,11 +28,12 @@ void StatusReporter::report_progress(MonotonicTime now) {
     context_->report_event(fmt::format("the engine's state is {} at index {}",
                                        get_engine_state_name(state), state_->get_index()));
   }
-  if (const auto index = progress.get_last_legacy_index())
-    feed_->send_request(LegacyBoundary{*index});
+  if (std::exchange(reported_reason_, wait_reason) != wait_reason && !wait_reason.empty()) {
+    context_->report_event(wait_reason);
+  }
   send_refusals();
   if (progress.has_durable_readers()) feed_->send_request(SyncDemand{});
-  send_report(state, progress.get_peer_count(), {});
+  send_report(state, progress.get_peer_count(), wait_reason);
   feed_->send_request(ProgressQuery{static_cast<std::uint64_t>(now.time_since_epoch().count())});
 }
 
@@ -42,13 +43,14 @@ void StatusReporter::track_replica_progress() {
   if (const auto index = feed_->get_durable_index()) progress.set_durable_index(*index);
   if (state_->get_index() < get_value(target_progress_.committed_index)) return;
   const MonotonicTime time{Duration(target_progress_.caught_up_time_ns)};
-  if (time > progress.get_caught_up_time()) progress.set_caught_up_time(time);
+  if (time > progress.get_caught_up_time() && check_->start_serving()) {
+    progress.set_caught_up_time(time);
+  }
   if (answer) target_progress_ = *answer;
 }
 
 void StatusReporter::report_failure(std::string_view error) {
-  send_report(EngineState::kFailed, context_->progress.get_peer_count(),
-              error.substr(0, EngineReport::kMaxErrorSize));
+  send_report(EngineState::kFailed, context_->progress.get_peer_count(), error);
 }
 
 void StatusReporter::send_refusals() {
@@ -67,15 +69,16 @@ void StatusReporter::send_refusals() {
 void StatusReporter::send_report(EngineState state, std::uint8_t peer_count,
                                  std::string_view error) {
   const EngineStatus status = snapshots_->get_status();
-  feed_->send_request(EngineReport{.state = state,
-                                   .applied_index = LogIndex{state_->get_index()},
-                                   .snapshot_index = LogIndex{status.accepted_snapshot_index},
-                                   .state_version = state_->get_state_machine().get_state_version(),
-                                   .peer_count = peer_count,
-                                   .divergence_count = status.divergence_count,
-                                   .snapshot_bytes = context_->stored_snapshot_bytes.load(),
-                                   .output_bytes = context_->stored_output_bytes.load(),
-                                   .error = std::as_bytes(std::span(error))});
+  feed_->send_request(EngineReport{
+      .state = state,
+      .applied_index = LogIndex{state_->get_index()},
+      .snapshot_index = LogIndex{status.accepted_snapshot_index},
+      .state_version = state_->get_state_machine().get_state_version(),
+      .peer_count = peer_count,
+      .divergence_count = status.divergence_count,
+      .snapshot_bytes = context_->stored_snapshot_bytes.load(),
+      .output_bytes = context_->stored_output_bytes.load(),
+      .error = std::as_bytes(std::span(error.substr(0, EngineReport::kMaxErrorSize)))});
 }
 
 }  // namespace slotlog::engine

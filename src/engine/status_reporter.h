@@ -1,7 +1,6 @@
 #pragma once
 
-#include "engine/log_feed.h"
-#include "engine/replicated_state.h"
+#include "engine/build_check.h"
 #include "engine/snapshot_manager.h"
 
 namespace slotlog::engine {
@@ -12,11 +11,11 @@ class StatusReporter {
  public:
   // The references must outlive this object.
   StatusReporter(Context& context, const ReplicatedState& state, const SnapshotManager& snapshots,
-                 LogFeed& feed)
-      : context_(&context), state_(&state), snapshots_(&snapshots), feed_(&feed) {}
+                 LogFeed& feed, BuildCheck& check)
+      : context_(&context), state_(&state), snapshots_(&snapshots), feed_(&feed), check_(&check) {}
 
-  // Call between steps.
-  void report_progress(MonotonicTime now);
+  // Call between steps. `wait_reason` is empty unless the engine needs an operator.
+  void report_progress(MonotonicTime now, std::string_view wait_reason);
   void report_failure(std::string_view error);
 
  private:
@@ -28,6 +27,8 @@ class StatusReporter {
   const ReplicatedState* state_;
   const SnapshotManager* snapshots_;
   LogFeed* feed_;
+  BuildCheck* check_;
+  std::string reported_reason_;
   MonotonicTime report_time_{};
   // The answer whose committed index the state has yet to reach.
   protocol::ProgressAnswer target_progress_;

@@ -48,6 +48,25 @@ StreamGate::Permit StreamGate::admit_stream(const protocol::OpenOutput& request,
   return permit.use_count() <= kMaxStreamsPerFirm ? permit : nullptr;
 }
 
+std::uint32_t StreamGate::get_output_generation() const {
+  return static_cast<std::uint32_t>(context_->get_void_output().size());
+}
+
+protocol::LogIndex StreamGate::find_first_void_index(const protocol::OpenOutput& request) const {
+  const protocol::LogIndex index = request.previous_index;
+  std::uint32_t generation = 0;
+  for (const auto& [acceptance_index, first_void_index] : context_->get_void_output()) {
+    if (++generation > request.output_generation &&
+        (index == protocol::kUnknownMessageIndex ||
+         (index >= first_void_index && index < acceptance_index))) {
+      return first_void_index;
+    }
+  }
+  // A recovery has removed the acceptance under which the reader received its messages.
+  const bool is_lost = request.output_generation > generation && index != protocol::LogIndex{};
+  return protocol::LogIndex{is_lost ? 1U : 0U};
+}
+
 bool StreamGate::is_key_valid(std::uint32_t firm, const crypto::PublicKey& key) const {
   return context_->find_public_key({link::Role::kFirm, firm}) == key;
 }

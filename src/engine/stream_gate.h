@@ -37,6 +37,10 @@ class StreamGate {
   [[nodiscard]] Permit admit_stream(const protocol::OpenOutput& request, std::uint32_t link_firm,
                                     LinkUsage& usage, ByteSpan channel_binding, MonotonicTime now);
   // False once the firm is revoked or has another key.
+  // The number of builds that the operator has accepted.
+  [[nodiscard]] std::uint32_t get_output_generation() const;
+  // Where the output became void that the reader may have received; 0 if none did.
+  [[nodiscard]] protocol::LogIndex find_first_void_index(const protocol::OpenOutput& request) const;
   [[nodiscard]] bool is_key_valid(std::uint32_t firm, const crypto::PublicKey& key) const;
 
  private:

@@ -16,15 +16,19 @@ Duration get_bounded_delay(std::uint64_t time_ns, std::uint64_t timer_ns) {
 }  // namespace
 
 // A tick has the leader's time. If that is behind this host's, the next request waits for the
-// difference. A timer that the state machine leaves in the past causes no tick.
+// difference. A timer that the state machine leaves in the past gets one tick after each other
+// entry.
 Duration TimerDriver::check_timer() {
   const std::optional<std::uint64_t> timer_ns = state_->get_state_machine().get_timer_ns();
-  if (!timer_ns || *timer_ns <= state_->get_timestamp_ns() ||
+  const bool is_overdue = timer_ns && *timer_ns <= state_->get_timestamp_ns();
+  if (!timer_ns || (is_overdue && state_->get_timer_before_tick() == timer_ns) ||
       state_->get_index() < feed_->get_committed_index().value_or(UINT64_MAX)) {
     return Duration::max();
   }
   const std::uint64_t wall_time_ns =
-      Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+      Duration(std::chrono::system_clock::now().time_since_epoch() +
+               std::chrono::seconds(state_->get_registry().get_time_correction().offset_seconds))
+          .count();
   const MonotonicTime now = MonotonicTime::clock::now();
   const std::uint64_t timestamp_ns = state_->get_timestamp_ns();
   if (std::exchange(entry_timestamp_ns_, timestamp_ns) != timestamp_ns) entry_time_ = now;
@@ -34,7 +38,7 @@ Duration TimerDriver::check_timer() {
   if (log_time_ns < *timer_ns) return get_bounded_delay(log_time_ns, *timer_ns);
 
   const Duration retry_delay =
-      std::max(get_bounded_delay(state_->get_timestamp_ns(), *timer_ns), kMinRetryDelay);
+      std::max(get_bounded_delay(timestamp_ns, std::max(*timer_ns, timestamp_ns)), kMinRetryDelay);
   if (std::exchange(requested_timer_ns_, *timer_ns) != *timer_ns ||
       now >= request_time_ + retry_delay) {
     request_time_ = now;

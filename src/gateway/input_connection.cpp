@@ -153,15 +153,17 @@ void InputConnection::start_output() {
   if (status != SessionStatus::kOpen) return close_connection(explain_refusal());
   // The previous day's session stays readable, for a client that missed its end.
   const std::string current_name = context_->session_names.get_name(day_number_);
-  reads_previous_day_ = !requested_session_name_.empty() && requested_session_name_ != current_name;
+  const std::string name =
+      context_->session_names.remove_output_generation(requested_session_name_);
+  reads_previous_day_ = !name.empty() && name != current_name;
   if (reads_previous_day_ &&
-      (day_number_ == 1 ||
-       requested_session_name_ != context_->session_names.get_name(day_number_ - 1))) {
+      (day_number_ == 1 || name != context_->session_names.get_name(day_number_ - 1))) {
     return close_connection("the current session is " + current_name);
   }
   context_->output.start_output(peer_,
                                 {.firm = slot_->firm,
                                  .sequence = requested_sequence_,
+                                 .session_name = requested_session_name_,
                                  .day_number = day_number_ - (reads_previous_day_ ? 1 : 0),
                                  .is_day_closed = reads_previous_day_,
                                  .session_names = &context_->session_names,

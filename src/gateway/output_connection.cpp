@@ -10,7 +10,9 @@ namespace {
 // The protocol asks for a packet at least once a second.
 constexpr Duration kHeartbeatInterval = std::chrono::seconds(1) - 2 * kTimerInterval;
 // A stream from here delivers nothing and is never too old, but reports its last sequence.
-constexpr std::uint64_t kUnreachedSequence = std::uint64_t{1} << 62;
+constexpr std::uint64_t kUnreachedSequence = INT64_MAX;
+// Leaves room for a day's offset.
+constexpr std::uint64_t kMaxRequestedSequence = std::uint64_t{1} << 62;
 
 }  // namespace
 
@@ -20,7 +22,7 @@ std::string describe_stall(const OutputReader& reader) {
 
 OutputConnection::OutputConnection(OutputReader& reader, const GatewayOptions& options,
                                    std::shared_ptr<Peer> peer, OutputRequest request,
-                                   std::uint64_t& sent_sequence)
+                                   SentSequence& sent_sequence)
     : reader_(&reader),
       options_(&options),
       peer_(std::move(peer)),
@@ -34,7 +36,8 @@ OutputStreamHandle OutputConnection::open_paused_stream(std::uint64_t from_seque
   const OutputStreamHandle stream =
       reader_->open_stream({.firm = request_.firm,
                             .from_sequence = from_sequence,
-                            .from_generation = request_.cluster_generation});
+                            .from_generation = request_.cluster_generation,
+                            .from_output_generation = output_generation_});
   reader_->set_stream_paused(stream, true);
   return stream;
 }
@@ -72,7 +75,8 @@ void OutputConnection::advance_login(MonotonicTime now) try {
   state_ = State::kActive;
   peer_->is_accepted.store(true, std::memory_order_release);
   last_send_time_ = now;
-  append_login_accepted(buffer_, request_.session_names->get_name(request_.day_number),
+  append_login_accepted(buffer_,
+                        request_.session_names->get_name(request_.day_number, output_generation_),
                         request_.sequence);
   send_packets(now);
 } catch (const std::runtime_error& error) {
@@ -84,6 +88,7 @@ void OutputConnection::advance_login(MonotonicTime now) try {
 void OutputConnection::select_day(const OutputDay& current_day, std::uint64_t last_sequence) {
   // The engines may lag behind the replicas.
   if (current_day.number < request_.day_number + (request_.is_day_closed ? 1 : 0)) return;
+  if (!confirm_output_generation()) return;
   const bool is_current = current_day.number == request_.day_number;
   sequence_offset_ =
       (is_current ? current_day.first_sequence : current_day.previous_first_sequence) - 1;
@@ -91,12 +96,26 @@ void OutputConnection::select_day(const OutputDay& current_day, std::uint64_t la
     is_at_latest_message_ = true;
     // One of the first two engines to answer may lag behind what the firm has already seen.
     const std::uint64_t newest_sequence =
-        is_current ? std::max(last_sequence, *sent_sequence_) : current_day.first_sequence - 1;
+        is_current
+            ? std::max(SentSequence{output_generation_, last_sequence}, *sent_sequence_).second
+            : current_day.first_sequence - 1;
     request_.sequence = std::max(newest_sequence, sequence_offset_ + 1) - sequence_offset_;
   }
   if (!confirm_sequence(current_day)) return;
-  reopen_stream(std::min(request_.sequence, kUnreachedSequence) + sequence_offset_);
+  reopen_stream(std::min(request_.sequence, kMaxRequestedSequence) + sequence_offset_);
   state_ = State::kOpeningStream;
+}
+
+bool OutputConnection::confirm_output_generation() {
+  output_generation_ = reader_->get_output_generation(stream_);
+  const std::string name =
+      request_.session_names->get_name(request_.day_number, output_generation_);
+  if (request_.session_name.empty() ? output_generation_ != 0 && request_.sequence > 1
+                                    : request_.session_name != name) {
+    close_connection(
+        fmt::format("`slotlog accept-build` has made output void, and the session is {}", name));
+  }
+  return !is_closed();
 }
 
 bool OutputConnection::confirm_sequence(const OutputDay& current_day) {
@@ -104,7 +123,7 @@ bool OutputConnection::confirm_sequence(const OutputDay& current_day) {
   const std::uint64_t message_count = current_day.first_sequence - 1 - sequence_offset_;
   if (current_day.number > request_.day_number + 1) {
     close_connection("the current session is " +
-                     request_.session_names->get_name(current_day.number));
+                     request_.session_names->get_name(current_day.number, output_generation_));
   } else if (request_.sequence - 1 > message_count) {
     close_connection(fmt::format("the requested sequence is {}, but the session ended at {}",
                                  request_.sequence, message_count));
@@ -126,7 +145,7 @@ bool OutputConnection::append_message(const OutputMessage& message) {
   if (state_ != State::kActive) return false;
   const bool was_empty = buffer_.empty();
   if (message.day == request_.day_number) {
-    *sent_sequence_ = std::max(*sent_sequence_, message.sequence);
+    *sent_sequence_ = std::max(*sent_sequence_, {output_generation_, message.sequence});
     append_packet(buffer_, PacketType::kSequencedData, message.payload);
   } else {
     end_session();
@@ -162,6 +181,9 @@ void OutputConnection::handle_timer(MonotonicTime now) {
   if (state_ == State::kActive &&
       (status == OutputStreamStatus::kNotRetained || status == OutputStreamStatus::kRejected)) {
     close_connection(reader_->explain_status(stream_));
+  } else if (state_ == State::kActive &&
+             reader_->get_output_generation(stream_) != output_generation_) {
+    close_connection("`slotlog accept-build` has made output void, and the session name changed");
   } else if (!buffer_.empty()) {
     // A client that drains the socket's buffer is still reading.
     const std::size_t queued_bytes = get_queued_bytes(peer_->get_socket());

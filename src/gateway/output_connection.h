@@ -19,6 +19,7 @@ struct OutputRequest {
   std::uint32_t firm = 0;
   // As in LoginRequest.
   std::uint64_t sequence = 0;
+  std::string session_name;
   std::uint32_t day_number = 1;
   // The replicas have reported the close of that day.
   bool is_day_closed = false;
@@ -26,6 +27,9 @@ struct OutputRequest {
   std::uint64_t cluster_generation = 1;
   MonotonicTime login_deadline;
 };
+
+// An output generation, and a sequence in it.
+using SentSequence = std::pair<std::uint32_t, std::uint64_t>;
 
 // The server-to-client half of an authenticated connection: the answer to the login, then the
 // firm's output of one trading day, heartbeats and End of Session. A slow client pauses its stream,
@@ -35,7 +39,7 @@ class OutputConnection {
   // Opens a stream. Throws what OutputReader::open_stream() throws. `sent_sequence` is the highest
   // that any connection of the firm was sent, and must outlive this object.
   OutputConnection(OutputReader& reader, const GatewayOptions& options, std::shared_ptr<Peer> peer,
-                   OutputRequest request, std::uint64_t& sent_sequence);
+                   OutputRequest request, SentSequence& sent_sequence);
   OutputConnection(const OutputConnection&) = delete;
   OutputConnection& operator=(const OutputConnection&) = delete;
   ~OutputConnection();
@@ -67,6 +71,8 @@ class OutputConnection {
   [[nodiscard]] OutputStreamHandle open_paused_stream(std::uint64_t from_sequence);
   void reopen_stream(std::uint64_t from_sequence);
   void select_day(const OutputDay& current_day, std::uint64_t last_sequence);
+  // Rejects the login and returns false if its sequence may count void output.
+  bool confirm_output_generation();
   // Rejects the login and returns false if its day has closed before the requested sequence.
   bool confirm_sequence(const OutputDay& current_day);
   [[nodiscard]] std::string explain_login_delay() const;
@@ -79,7 +85,9 @@ class OutputConnection {
   const GatewayOptions* options_;
   std::shared_ptr<Peer> peer_;
   OutputRequest request_;
-  std::uint64_t* sent_sequence_;
+  SentSequence* sent_sequence_;
+  // Of the session, once its day is selected.
+  std::uint32_t output_generation_ = 0;
   State state_ = State::kFindingDay;
   OutputStreamHandle stream_;
   // How many messages the firm had before the requested day. A SoupBinTCP sequence omits them.

@@ -15,6 +15,13 @@ using Clock = std::chrono::steady_clock;
 constexpr std::size_t kMaxSendsPerPass = 8;
 constexpr std::size_t kUrgentOutputBytes = 8192;
 
+// A connection learns from its stream's status that its output is void.
+std::span<const OutputMessage> wait_for_messages(OutputReader& reader, Duration timeout) try {
+  return reader.wait(timeout);
+} catch (const RecoveryError&) {
+  return {};
+}
+
 }  // namespace
 
 OutputStage::OutputStage(const GatewayOptions& options, std::function<void()> on_login_answered)
@@ -97,7 +104,7 @@ void OutputStage::run_passes() {
   while (!is_stopping_) {
     Duration timeout = blocked_connections_.empty() ? kTimerInterval : kRetryInterval;
     if (!connections_with_new_output_.empty()) timeout = {};
-    for (const OutputMessage& message : reader_.wait(timeout)) {
+    for (const OutputMessage& message : wait_for_messages(reader_, timeout)) {
       OutputConnection* connection = connections_by_stream_.at(message.stream);
       if (connection->append_message(message)) {
         connections_with_new_output_.push_back(connection);

@@ -52,7 +52,7 @@ class OutputStage {
 
   bool is_stalled_ = false;
   bool is_stopping_ = false;
-  std::unordered_map<std::uint32_t, std::uint64_t> sent_sequences_by_firm_;
+  std::unordered_map<std::uint32_t, SentSequence> sent_sequences_by_firm_;
   std::unordered_map<const Peer*, OutputConnection> connections_;
   std::vector<OutputConnection*> logins_;
   // The connections whose login was accepted.

@@ -17,12 +17,21 @@ std::string format_prefix(const config::ClusterConfig& config) {
 SessionNames::SessionNames(const config::ClusterConfig& config)
     : prefix_(format_prefix(config)), suffix_(fmt::format("{:02}", config.generation % 100)) {}
 
-std::string SessionNames::get_name(std::uint32_t day_number) const {
-  return fmt::format("{}{:04}{}", prefix_, (day_number - 1) % 10'000, suffix_);
+std::string SessionNames::get_name(std::uint32_t day_number,
+                                   std::uint32_t output_generation) const {
+  std::string name = fmt::format("{}{:04}{}", prefix_, (day_number - 1) % 10'000, suffix_);
+  if (output_generation != 0) name[0] = static_cast<char>('A' + (output_generation - 1) % 26);
+  return name;
+}
+
+std::string SessionNames::remove_output_generation(std::string name) const {
+  if (!name.empty() && name[0] >= 'A' && name[0] <= 'Z') name[0] = prefix_[0];
+  return name;
 }
 
 bool SessionNames::is_of_generation(std::string_view name) const {
-  return name.starts_with(prefix_) && name.ends_with(suffix_);
+  return remove_output_generation(std::string(name)).starts_with(prefix_) &&
+         name.ends_with(suffix_);
 }
 
 }  // namespace slotlog::gateway

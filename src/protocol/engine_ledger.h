@@ -34,6 +34,9 @@ struct EngineDeclaration {
   bool has_last_legacy_index = false;
   LogIndex last_legacy_index{};
 
+  [[nodiscard]] std::optional<LogIndex> get_last_legacy_index() const {
+    return has_last_legacy_index ? std::optional(last_legacy_index) : std::nullopt;
+  }
   bool operator==(const EngineDeclaration&) const = default;
 };
 

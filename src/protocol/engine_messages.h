@@ -33,6 +33,8 @@ constexpr bool is_valid(const OutputRecord& record) {
   return !record.payload.empty() && record.payload.size() <= kMaxOutputPayloadSize;
 }
 
+inline constexpr LogIndex kUnknownMessageIndex{std::numeric_limits<std::uint64_t>::max()};
+
 // `signature` is the firm's, over make_output_statement(). So one link can carry many firms.
 struct OpenOutput {
   std::uint64_t stream_id = 0;
@@ -41,6 +43,10 @@ struct OpenOutput {
   crypto::Signature signature{};
   // The reader waits for OutputHeartbeat::durable_index.
   bool is_durable = false;
+  // The index of the message before `from_sequence`, 0 without one, and the output generation in
+  // which the reader received it.
+  LogIndex previous_index{};
+  std::uint32_t output_generation = 0;
 };
 
 // The reader has disposed of `consumed_bytes` of the stream's records, and needs none below
@@ -75,11 +81,15 @@ struct OutputChunk {
   OutputDay current_day;
   // The close that began `current_day`; 0 on day 1.
   LogIndex day_start_index{};
+  // The number of AdminAction::kAcceptBuild in the log.
+  std::uint32_t output_generation = 0;
 };
 
 // Ends a stream: the signature is not the firm's, or the firm has too many streams.
 struct OutputRefusal {
   std::uint64_t stream_id = 0;
+  // Unless 0, the cause is that the reader's previous message may be void, from this index on.
+  LogIndex first_void_index{};
 };
 
 // Sent periodically, when `state` changes, and when `durable_index` passes more of what the link's

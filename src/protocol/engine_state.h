@@ -32,10 +32,4 @@ constexpr std::string_view get_engine_state_name(EngineState state) {
   return kNames.at(static_cast<std::size_t>(state));
 }
 
-// An engine clears Entry::is_legacy above `last_index`. It sends this to its replica and its peers
-// periodically, once it knows the value.
-struct LegacyBoundary {
-  LogIndex last_index{};
-};
-
 }  // namespace slotlog::protocol

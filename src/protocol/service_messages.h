@@ -113,7 +113,7 @@ struct SyncDemand {
 
 using SubscriberRequest =
     std::variant<Subscribe, Credit, ExtractQuery, TimerDue, EngineReport, ProgressQuery,
-                 LegacyBoundary, EngineRefusals, EngineLedgerQuery, RecordSubmission, SyncDemand>;
+                 EngineRefusals, EngineLedgerQuery, RecordSubmission, SyncDemand>;
 
 // Whole batch records, at most kMaxBatchRecordSize bytes. Sent without records at the start of a
 // stream, periodically while it is idle, and to an engine when the disk has more of its entries.

@@ -3,30 +3,18 @@
 import json
 import re
 import shutil
-from typing import Any
 
 import pytest
 
 from harness.administration import copy_credentials
 from harness.cluster import REPLICA_IDS, Cluster
-from harness.engines import start_engine, start_engines
+from harness.engines import start_engine, start_engines, wait_for_states
 from harness.gateway import Gateway
 from harness.metrics import AlertRecorder
 from harness.process import Process
 from harness.waiting import wait_until
 
 SHM_ONLY = pytest.mark.parametrize("transport", ["shm"])
-
-
-def wait_for_states(cluster: Cluster, *states: str) -> list[dict[str, Any]]:
-    engines: list[dict[str, Any]] = []
-
-    def have_states() -> bool:
-        engines[:] = cluster.get_status()["engines"]
-        return tuple(engine["state"] for engine in engines) == states
-
-    wait_until(have_states, f"the engines are {states}")
-    return engines
 
 
 def start_scripted_engines(cluster: Cluster) -> list[Process]:

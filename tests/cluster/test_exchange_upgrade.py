@@ -55,19 +55,10 @@ def test_wiped_engine_keeps_delivered_output(cluster: Cluster, version: str) -> 
 
 
 @pytest.mark.parametrize("transport", ["shm"])
-@pytest.mark.parametrize("version", VERSIONS)
-def test_release_0_3_can_open_only_engines_that_it_has_replayed(cluster: Cluster,
-                                                                version: str) -> None:
-    """Release 0.3.0 exits with 2 unless the header of snapshot 0 has index 0."""
-    delivered = start_upgraded_cluster(cluster, version)
-    exchange = Exchange(cluster)
-    shutil.rmtree(exchange.get_directory(2))
-    for _ in range(2):
-        assert read_firm_output(exchange) == delivered
-        for engine_id in REPLICA_IDS:
-            path = exchange.get_directory(engine_id) / f"snapshots/{0:020}.snapshot"
-            # The envelope and the cluster id precede the index.
-            assert (path.read_bytes()[32:40] == bytes(8)) == (version != "0.2.0")
+def test_wiped_engines_read_the_legacy_index_from_an_earlier_close(cluster: Cluster) -> None:
+    """Commit 6403a968 continued 0.3.0-after-snapshot, and logged the index with a close."""
+    delivered = start_upgraded_cluster(cluster, "0.3.0-6403a968-legacy-close")
+    assert read_firm_output(Exchange(cluster)) == delivered
 
 
 def delete_output(exchange: Exchange, *engine_ids: int) -> None:
@@ -77,7 +68,12 @@ def delete_output(exchange: Exchange, *engine_ids: int) -> None:
 
 
 def store_legacy_index(exchange: Exchange, engine_id: int, index: int) -> None:
-    (exchange.get_directory(engine_id) / "snapshots" / f"{index:020}.legacy").touch()
+    """Before its first start, a directory has the file names of its release."""
+    directory = exchange.get_directory(engine_id)
+    if (directory / "manifest").exists():
+        (directory / "last-legacy-index").write_text(f"{index}\n")
+    else:
+        (directory / "snapshots" / f"{index:020}.legacy").touch()
 
 
 def wait_for_legacy_event(exchange: Exchange, engine_id: int) -> str:
@@ -86,12 +82,11 @@ def wait_for_legacy_event(exchange: Exchange, engine_id: int) -> str:
     return read_stderr()
 
 
-def assert_engines_wait(exchange: Exchange, *engine_ids: int, advice: str = "") -> None:
-    """Starts and stops all engines. `engine_ids` must apply nothing, and report `advice`."""
+def assert_engines_wait(exchange: Exchange, *engine_ids: int) -> None:
+    """Starts and stops all engines. `engine_ids` must apply nothing and name the file."""
     exchange.start_engines(*REPLICA_IDS)
     for engine_id in engine_ids:
-        assert "create the empty file" in wait_for_legacy_event(exchange, engine_id)
-        wait_until(lambda: advice in exchange.engines[engine_id].read_stderr(), advice)
+        assert "engine/last-legacy-index" in wait_for_legacy_event(exchange, engine_id)
         assert exchange.read_report(engine_id)["applied_index"] == 0
         wait_until(lambda: exchange.cluster.get_status()["engines"][engine_id]["state"]
                    == "lagging", f"status shows engine {engine_id} as lagging")
@@ -106,7 +101,7 @@ def test_wiped_engines_keep_delivered_output(cluster: Cluster, version: str) -> 
     for engine_id in (1, 2):
         shutil.rmtree(exchange.get_directory(engine_id))
     index = LAST_LEGACY_INDEXES[version]
-    assert_engines_wait(exchange, 1, 2, advice=f"trust the value {index}, ")
+    assert_engines_wait(exchange, 1, 2)
     store_legacy_index(exchange, 1, index)
     assert read_firm_output(exchange) == delivered
 
@@ -118,7 +113,7 @@ def test_wiped_engines_do_not_replay_by_the_legacy_index_of_a_liar(cluster: Clus
     store_legacy_index(exchange, 0, 0)
     for engine_id in (1, 2):
         shutil.rmtree(exchange.get_directory(engine_id))
-    assert_engines_wait(exchange, 1, 2, advice="trust the value 0, ")
+    assert_engines_wait(exchange, 1, 2)
     for engine_id in (1, 2):
         store_legacy_index(exchange, engine_id, LAST_LEGACY_INDEXES["0.2.0"])
     exchange.start_engines(*REPLICA_IDS)
@@ -147,7 +142,7 @@ def test_wiped_engine_ignores_a_legacy_index_while_a_peer_is_down(cluster: Clust
     exchange.start_engines(0)
     exchange.wait_for_equal_states(0)
     exchange.start_engines(1)
-    assert "waiting for the other" in wait_for_legacy_event(exchange, 1)
+    wait_for_legacy_event(exchange, 1)
     assert exchange.read_report(1)["applied_index"] == 0
 
 
@@ -157,7 +152,7 @@ def test_restarted_engines_keep_a_stated_legacy_index(cluster: Cluster) -> None:
     exchange = Exchange(cluster)
     for engine_id in REPLICA_IDS:
         shutil.rmtree(exchange.get_directory(engine_id))
-    assert_engines_wait(exchange, *REPLICA_IDS, advice=f"{2**64 - 1}.legacy")
+    assert_engines_wait(exchange, *REPLICA_IDS)
     for engine_id in (0, 1):
         store_legacy_index(exchange, engine_id, LAST_LEGACY_INDEXES["0.2.0"])
     assert read_firm_output(exchange) == delivered

@@ -30,12 +30,6 @@ void EngineMonitor::handle_request(const link::PeerIdentity& peer, const EngineR
   }
 }
 
-void EngineMonitor::handle_request(const link::PeerIdentity& peer, const LegacyBoundary& boundary) {
-  if (peer != engine_) return;
-  const std::lock_guard lock(mutex_);
-  summary_.last_legacy_index = boundary.last_index;
-}
-
 void EngineMonitor::handle_request(const link::PeerIdentity& peer, const EngineRefusals& refusals) {
   if (peer != engine_) return;
   const link::PeerIdentity source{refusals.is_from_engine ? link::Role::kEngine : link::Role::kFirm,

@@ -18,7 +18,6 @@ struct EngineSummary {
   std::string error;
   // The latest in the log.
   std::optional<protocol::EngineDeclaration> declaration;
-  std::optional<protocol::LogIndex> last_legacy_index;
   SourceCounts refused_slots;
   SourceCounts refused_messages;
 };
@@ -38,7 +37,6 @@ class EngineMonitor {
   void handle_request(const link::PeerIdentity& peer, const protocol::TimerDue& request);
   void handle_request(const link::PeerIdentity& peer, const protocol::RecordSubmission& submission);
   void handle_request(const link::PeerIdentity& peer, const protocol::EngineReport& report);
-  void handle_request(const link::PeerIdentity& peer, const protocol::LegacyBoundary& boundary);
   void handle_request(const link::PeerIdentity& peer, const protocol::EngineRefusals& refusals);
   // The replica has refused a subscription, because it has trimmed `next_index`.
   void handle_trimmed_index(const link::PeerIdentity& peer, protocol::LogIndex next_index);

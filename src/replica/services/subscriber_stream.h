@@ -78,9 +78,6 @@ class SubscriberStream {
   void handle_request(const protocol::EngineReport& report) {
     engine_->handle_request(get_peer(), report);
   }
-  void handle_request(const protocol::LegacyBoundary& boundary) {
-    engine_->handle_request(get_peer(), boundary);
-  }
   void handle_request(const protocol::EngineRefusals& refusals) {
     engine_->handle_request(get_peer(), refusals);
   }

@@ -153,7 +153,10 @@ Json make_declaration_json(const protocol::EngineDeclaration& declaration) {
           {"highest_rules_version", declaration.highest_rules_version},
           {"answers_halted_orders", declaration.answers_halted_orders},
           {"snapshot_interval", declaration.snapshot_interval},
-          {"snapshot_interval_bytes", declaration.snapshot_interval_bytes}};
+          {"snapshot_interval_bytes", declaration.snapshot_interval_bytes},
+          {"last_legacy_index", declaration.has_last_legacy_index
+                                    ? Json(get_value(declaration.last_legacy_index))
+                                    : Json()}};
 }
 
 Json make_engine_json(const EngineSummary& engine) {
@@ -166,9 +169,7 @@ Json make_engine_json(const EngineSummary& engine) {
             {"peer_count", report.peer_count},
             {"divergence_count", report.divergence_count},
             {"snapshot_bytes", report.snapshot_bytes},
-            {"output_bytes", report.output_bytes},
-            {"last_legacy_index",
-             engine.last_legacy_index ? Json(get_value(*engine.last_legacy_index)) : Json()}};
+            {"output_bytes", report.output_bytes}};
   if (engine.declaration) json.update(make_declaration_json(*engine.declaration));
   return json;
 }

@@ -26,6 +26,7 @@ enum class EnvelopeType : std::uint32_t {
   kBufferView = 0x5756'4C53,       // SLVW
   kOutputIndex = 0x494F'4C53,      // SLOI
   kSnapshotHeader = 0x4E53'4C53,   // SLSN
+  kServedMark = 0x4D53'4C53,       // SLSM
   kArchiveCursor = 0x4341'4C53,    // SLAC
   kArchiveRecord = 0x5241'4C53,    // SLAR
   kArchiveGaps = 0x4741'4C53,      // SLAG

@@ -2,6 +2,7 @@
 
 import shutil
 from abc import ABC, abstractmethod
+from typing import Any
 
 from harness.cluster import REPLICA_IDS, Cluster
 from harness.process import Process
@@ -16,6 +17,17 @@ def start_engine(cluster: Cluster, replica_id: int, *arguments: object,
 
 def start_engines(cluster: Cluster, program: str = "matching_engine") -> list[Process]:
     return [start_engine(cluster, replica_id, program=program) for replica_id in REPLICA_IDS]
+
+
+def wait_for_states(cluster: Cluster, *states: str) -> list[dict[str, Any]]:
+    engines: list[dict[str, Any]] = []
+
+    def have_states() -> bool:
+        engines[:] = cluster.get_status()["engines"]
+        return tuple(engine["state"] for engine in engines) == states
+
+    wait_until(have_states, f"the engines are {states}")
+    return engines
 
 
 class EngineSet(ABC):

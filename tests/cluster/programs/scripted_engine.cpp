@@ -3,12 +3,13 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
 #include <thread>
 
 #include "base/shutdown_signal.h"
 #include "cli/command.h"
 #include "protocol/codec.h"
-#include "slotlog/engine.h"
+#include "slotlog/replay.h"
 
 namespace slotlog {
 namespace {
@@ -16,12 +17,19 @@ namespace {
 class ScriptedEngineCommand final : public cli::Command, private StateMachine {
  public:
   void add_options(cli::OptionParser& parser) override {
-    parser.add_cluster_directory(options_.cluster_directory);
+    parser.add_option("DIR", options_.cluster_directory, "The cluster directory");
     parser.add_option("--replica", options_.replica, "The replica beside which it runs");
     parser.add_option("--state-version", version_, "It also reads the version before");
+    parser.add_option("--snapshot-interval", options_.snapshot_interval, "In entries");
+    parser.add_option("--configuration", options_.rules_configuration, "Changes the build hash");
+    parser.add_option("--highest-rules", highest_rules_, "Version N appends N exclamation marks");
+    parser.add_option("--change", changed_text_, "The text that it answers with \"changed\"");
+    parser.add_option("--ignore", ignored_text_, "The text that it does not answer");
+    parser.add_option("--replay", archive_, "Compare a replay of this log with its stored output");
   }
 
   cli::ExitCode run() override {
+    if (archive_) return print_replay();
     install_shutdown_handler();
     options_.report_event = [](std::string_view text) { fmt::print(stderr, "{}\n", text); };
     Engine engine(options_, *this);
@@ -36,6 +44,14 @@ class ScriptedEngineCommand final : public cli::Command, private StateMachine {
     std::uint32_t private_value = 0;
   };
 
+  cli::ExitCode print_replay() {
+    const ReplayResult result = replay_archive({.archive = *archive_}, *this);
+    fmt::print("{} equal, {} unchecked\n", result.equal_message_count,
+               result.unchecked_message_count);
+    if (result.difference) throw std::runtime_error(describe_difference(*result.difference));
+    return cli::ExitCode::kSuccess;
+  }
+
   void apply_entry(const Entry& entry, OutputWriter& output) override {
     const auto send_text = [&](const std::string& text) {
       output.send_message(0, std::as_bytes(std::span(text)));
@@ -46,6 +62,9 @@ class ScriptedEngineCommand final : public cli::Command, private StateMachine {
     }
     const ByteSpan bytes = entry.payload.empty() ? get_operator_message(entry) : entry.payload;
     const std::string text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    if (text == ignored_text_) return;
+    if (text == changed_text_) return send_text("changed");
+    if (text == "crash") std::raise(SIGKILL);
     if (text == "throw") throw std::runtime_error("cannot apply \"throw\"");
     while (text == "hang" && !is_shutdown_requested()) {
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
@@ -57,7 +76,7 @@ class ScriptedEngineCommand final : public cli::Command, private StateMachine {
     } else if (text == "diverge-state") {
       state_.private_value = options_.replica;
     } else if (!text.empty()) {
-      send_text(text);
+      send_text(text + std::string(rules_version_, '!'));
     }
   }
 
@@ -74,7 +93,15 @@ class ScriptedEngineCommand final : public cli::Command, private StateMachine {
     return version + 1 == version_;
   }
 
+  [[nodiscard]] RulesVersions get_rules_versions() const override { return {0, highest_rules_}; }
+  void set_rules_version(std::uint32_t version) override { rules_version_ = version; }
+
   EngineOptions options_;
+  std::optional<std::filesystem::path> archive_;
+  std::optional<std::string> changed_text_;
+  std::optional<std::string> ignored_text_;
+  std::uint32_t highest_rules_ = 0;
+  std::uint32_t rules_version_ = 0;
   std::uint32_t version_ = 0;
   State state_;
 };

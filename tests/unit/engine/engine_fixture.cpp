@@ -47,7 +47,8 @@ EngineTest::EngineTest()
     const AttributedRecord record{ReplicaId{engine},
                                   EngineDeclaration{.snapshot_interval = kSnapshotInterval}};
     records_[engine + 1] = encode_record_payload(record);
-    ledger_.apply_record(record, LogIndex{engine + 1U});
+    // Only its interval counts: no build has served yet.
+    ledger_.apply_record(record, LogIndex{});
   }
   reader_.emplace(OutputReaderOptions{config_.directory});
 }
@@ -196,7 +197,8 @@ void EngineTest::log_record(const AttributedRecord& record) {
   if (!ledger_.is_new(record) ||
       (!logs_digests_ && std::holds_alternative<EngineDigest>(record.record)))
     return;
-  const LogIndex index{last_index_ + 1};
+  const LogIndex index{std::holds_alternative<EngineDeclaration>(record.record) ? 1
+                                                                                : last_index_ + 1};
   if (std::holds_alternative<EngineImport>(record.record) && ledger_.import_index == LogIndex{}) {
     records_[++last_index_] = encode_record_payload(record);
   }

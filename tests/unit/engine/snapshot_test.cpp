@@ -286,7 +286,8 @@ TEST_F(SnapshotTest, ARestartReplaysASnapshotThatAPeerDisputes) {
   last_index_ = 150;
   run_until([&] {
     return std::ranges::all_of(list_peers(ReplicaId{2}), [&](ReplicaId engine) {
-      return ledger_.engines[engine].digests[0].index == LogIndex{100};
+      return ledger_.engines[engine].digests[0].index == LogIndex{100} &&
+             hosts_.at(get_value(engine)).report.state == EngineState::kDiverged;
     });
   });
   for (const std::uint32_t replica : {0, 1}) {

@@ -1,0 +1,193 @@
+#include "engine/build_check.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/hex.h"
+#include "engine/declaration.h"
+#include "engine/legacy_search.h"
+#include "migrate/engine_directory.h"
+
+namespace slotlog::engine {
+
+using namespace protocol;
+
+BuildCheck::BuildCheck(Context& context, const ReplicatedState& state, const LogFeed& feed)
+    : context_(&context),
+      state_(&state),
+      feed_(&feed),
+      declaration_(
+          make_declaration(context.options, context.config.settings, state.get_state_machine())),
+      mark_(context.config, context.replica),
+      served_index_(mark_.get_mark() ? get_value(mark_.get_mark()->index) : UINT64_MAX) {
+  set_last_legacy_index(migrate::read_last_legacy_index(context.directory));
+}
+
+void BuildCheck::restart_check() {
+  has_skipped_snapshot_ = false;
+  if (has_passed()) return;
+  phase_ = Phase::kStarting;
+  wait_reason_.clear();
+  restored_index_ = state_->get_index();
+  checksum_ = state_->get_mark().checksum;
+  comparison_.reset();
+  if (names_difference_) comparison_.emplace(context_->directory, state_->get_message_counts());
+}
+
+BuildCheck::Action BuildCheck::advance_check() {
+  if (has_passed()) [[likely]] {
+    update_mark();
+    return Action::kApplyEntries;
+  }
+  const std::optional<EngineLedger> ledger = context_->get_ledger();
+  if (!ledger) return Action::kWait;
+  const EngineLedger::Engine& logged = ledger->engines[context_->replica];
+  if (logged.declaration_index == LogIndex{}) {
+    mark_.store_mark(OutputMark{});
+    pass_check(*ledger);
+  } else if (ledger->accepted_build_hash == declaration_.build_hash &&
+             ledger->acceptance_index != logged.declaration.acceptance_index) {
+    mark_.store_mark(std::nullopt);
+    pass_check(*ledger);
+  } else if (!mark_.get_mark()) {
+    check_without_mark(*ledger);
+  } else if (check_mark(*ledger)) {
+    return Action::kRestoreAgain;
+  }
+  if (has_passed() && has_skipped_snapshot_) return Action::kRestoreAgain;
+  return phase_ == Phase::kWaiting ? Action::kWait : Action::kApplyEntries;
+}
+
+// A delivered message came from two engines. So if both others have checked this build, it is
+// right.
+void BuildCheck::check_without_mark(const EngineLedger& ledger) {
+  const auto has_build = [&](ReplicaId engine) {
+    return ledger.engines[engine].declaration.build_hash == declaration_.build_hash;
+  };
+  // The previous process read no entry that committed after this one started.
+  if (const auto progress = feed_->get_progress(); progress && progress->caught_up_time_ns != 0) {
+    served_index_ = std::min(served_index_, get_value(progress->committed_index));
+  }
+  if (has_build(context_->replica) ||
+      std::ranges::all_of(list_peers(context_->replica), has_build) ||
+      restored_index_ >= served_index_) {
+    return pass_check(ledger);
+  }
+  wait_for_snapshot(
+      fmt::format("this build is new, and nothing shows what the previous one served after index "
+                  "{}; waiting. {}",
+                  restored_index_, describe_remedies()));
+}
+
+bool BuildCheck::check_mark(const EngineLedger& ledger) {
+  if (restored_index_ >= served_index_ || checksum_ == mark_.get_mark()->checksum) {
+    pass_check(ledger);
+    return false;
+  }
+  if (state_->get_index() < served_index_ && !(comparison_ && comparison_->has_difference())) {
+    phase_ = Phase::kComparing;
+    return false;
+  }
+  const std::string range = fmt::format("the entries {} to {}", restored_index_ + 1, served_index_);
+  if (const LogIndex index = ledger.certificates[0].digest.index;
+      index > LogIndex{restored_index_}) {
+    wait_for_snapshot(
+        fmt::format("this program does not reproduce the output of {}; waiting for snapshot {}",
+                    range, get_value(index)));
+    return false;
+  }
+  if (!std::exchange(names_difference_, true)) return true;
+  const auto difference = comparison_->find_first_difference(state_->get_index());
+  throw InputError(fmt::format(
+      "this program contradicts the output that the engine has served: {}. {}",
+      difference ? describe_difference(*difference) : "a message differs for one of " + range,
+      describe_remedies()));
+}
+
+std::string BuildCheck::describe_remedies() const {
+  return fmt::format(
+      "Start the previous program; or, if two engines run, run `slotlog snapshot DIR`; or make "
+      "that "
+      "output void with `slotlog accept-build DIR {}`",
+      encode_hex(declaration_.build_hash));
+}
+
+void BuildCheck::wait_for_snapshot(std::string reason) {
+  phase_ = Phase::kWaiting;
+  context_->applied_index.store(restored_index_);
+  context_->needs_snapshot.store(true);
+  wait_reason_ = std::move(reason);
+}
+
+void BuildCheck::pass_check(const EngineLedger& ledger) {
+  phase_ = Phase::kDeclaring;
+  context_->needs_snapshot.store(false);
+  wait_reason_.clear();
+  comparison_.reset();
+  declaration_.acceptance_index = ledger.acceptance_index;
+  set_last_legacy_index(get_last_legacy_index() ? get_last_legacy_index()
+                                                : find_declared_legacy_index(ledger));
+}
+
+std::optional<LogIndex> BuildCheck::get_last_legacy_index() const {
+  return declaration_.get_last_legacy_index();
+}
+
+void BuildCheck::set_last_legacy_index(std::optional<LogIndex> index) {
+  declaration_.has_last_legacy_index = index.has_value();
+  declaration_.last_legacy_index = index.value_or(LogIndex{});
+  if (has_passed()) context_->set_declaration(declaration_);
+}
+
+void BuildCheck::check_acceptance(const EngineLedger& ledger) const {
+  if (!has_passed() || ledger.acceptance_index <= declaration_.acceptance_index) return;
+  throw std::runtime_error(
+      fmt::format("an operator accepted a build at index {}: restart the engine with that build",
+                  get_value(ledger.acceptance_index)));
+}
+
+// A recovery must not remove the declaration of a build that has served.
+bool BuildCheck::start_serving() {
+  if (phase_ != Phase::kDeclaring) return phase_ == Phase::kServing;
+  if (!context_->is_declaration_durable.load() || !context_->is_state_confirmed.load())
+    return false;
+  phase_ = Phase::kServing;
+  served_index_ = state_->get_index();
+  mark_.store_mark(state_->get_mark());
+  return true;
+}
+
+void BuildCheck::handle_output(const OutputBatch& batch) {
+  if (has_passed()) [[likely]] {
+    return update_mark();
+  }
+  const std::uint64_t served_checksum = mark_.get_mark().value_or(OutputMark{}).checksum;
+  batch.visit_records([&](std::uint32_t firm, const OutputRecord& record) {
+    if (checksum_ == served_checksum) return;
+    checksum_ = extend_output_checksum(checksum_, firm, record);
+    if (comparison_) comparison_->compare_message(firm, record);
+  });
+}
+
+// A diverged engine's output is probably not what the firms received. After a restore, the mark
+// stays until the replay has passed it.
+void BuildCheck::update_mark() {
+  if (phase_ != Phase::kServing) return;
+  const std::optional<OutputMark>& stored = mark_.get_mark();
+  const OutputMark mark = state_->get_mark();
+  if (context_->progress.is_diverged()) [[unlikely]] {
+    if (stored) mark_.store_mark(std::nullopt);
+  } else if (get_value(mark.index) >= served_index_ &&
+             (!stored || stored->checksum != mark.checksum)) {
+    mark_.store_mark(mark);
+  }
+  served_index_ = std::max(served_index_, get_value(mark.index));
+}
+
+std::optional<std::uint64_t> BuildCheck::get_served_index() const {
+  if (phase_ != Phase::kServing || !mark_.get_mark()) return std::nullopt;
+  return served_index_;
+}
+
+}  // namespace slotlog::engine

@@ -1,0 +1,98 @@
+#include "engine/output_comparison.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/hex.h"
+
+namespace slotlog {
+namespace {
+
+using protocol::OutputRecord;
+
+constexpr std::size_t kMaxShownBytes = 48;
+
+std::optional<OutputDifference::Message> copy_message(const std::optional<OutputRecord>& record) {
+  if (!record) return std::nullopt;
+  return {{get_value(record->index), {record->payload.begin(), record->payload.end()}}};
+}
+
+std::uint64_t get_first_index(const OutputDifference& difference) {
+  return std::min(difference.stored ? difference.stored->index : UINT64_MAX,
+                  difference.replayed ? difference.replayed->index : UINT64_MAX);
+}
+
+std::string describe_message(const std::optional<OutputDifference::Message>& message) {
+  if (!message) return "none";
+  const ByteSpan payload = message->payload;
+  return fmt::format("{}{} of index {}",
+                     encode_hex(payload.first(std::min(payload.size(), kMaxShownBytes))),
+                     payload.size() > kMaxShownBytes ? "..." : "", message->index);
+}
+
+}  // namespace
+
+std::string describe_difference(const OutputDifference& difference) {
+  return fmt::format("message {} of firm {} differs at index {}: stored {}, replayed {}",
+                     difference.sequence, difference.firm, get_first_index(difference),
+                     describe_message(difference.stored), describe_message(difference.replayed));
+}
+
+namespace engine {
+
+OutputComparison::OutputComparison(const std::filesystem::path& directory,
+                                   std::vector<std::uint64_t> message_counts)
+    : reader_(directory), message_counts_(std::move(message_counts)) {
+  const Manifest manifest = read_manifest(directory).value_or(Manifest{});
+  if (!manifest.segments.empty()) first_complete_index_ = manifest.segments[0].name.first_index;
+  for (const auto& [name, is_complete] : manifest.segments) {
+    last_complete_index_ = name.last_index;
+    const auto index =
+        read_segment_index(get_file_path(directory, FileKind::kIndex, name.first_index));
+    if (!index || index->name != name) {
+      first_complete_index_ = name.last_index + 1;
+      continue;
+    }
+    for (const Extent& table : index->tables) {
+      if (table.firm >= stored_end_sequences_.size()) stored_end_sequences_.resize(table.firm + 1);
+      stored_end_sequences_[table.firm] = table.end_sequence;
+    }
+  }
+  message_counts_.resize(std::max(message_counts_.size(), stored_end_sequences_.size()));
+}
+
+bool OutputComparison::is_surplus(std::uint32_t firm, std::uint64_t sequence,
+                                  std::uint64_t index) const {
+  return index >= first_complete_index_ && index <= last_complete_index_ &&
+         (firm >= stored_end_sequences_.size() || sequence >= stored_end_sequences_[firm]);
+}
+
+void OutputComparison::compare_message(std::uint32_t firm, const OutputRecord& record) {
+  if (difference_) return;
+  if (firm >= message_counts_.size()) message_counts_.resize(firm + 1);
+  const std::uint64_t sequence = ++message_counts_[firm];
+  const std::optional<OutputRecord> stored = reader_.find_message(firm, sequence);
+  if (stored && stored->index == record.index && are_equal_bytes(stored->payload, record.payload)) {
+    ++equal_count_;
+  } else if (stored || is_surplus(firm, sequence, get_value(record.index))) {
+    difference_ = {firm, sequence, copy_message(stored), copy_message(record)};
+  } else {
+    ++unchecked_count_;
+  }
+}
+
+std::optional<OutputDifference> OutputComparison::find_first_difference(std::uint64_t last_index) {
+  std::optional<OutputDifference> first = difference_;
+  for (std::uint32_t firm = 0; firm < stored_end_sequences_.size(); ++firm) {
+    const std::uint64_t sequence = message_counts_[firm] + 1;
+    const std::optional<OutputRecord> stored = reader_.find_message(firm, sequence);
+    if (stored && get_value(stored->index) < (first ? get_first_index(*first) : last_index + 1)) {
+      first = {firm, sequence, copy_message(stored), std::nullopt};
+    }
+  }
+  return first;
+}
+
+}  // namespace engine
+}  // namespace slotlog
