@@ -35,3 +35,18 @@ The price: a non-member must reach both members to log a record, and a record pr
 
 `spec/engine_records.pml` has five wrong variants. The seeded simulator submits records under every fault, and its checker refuses one that is
 repeated or that a correct engine never sent. Its first failure (seed 1440) was the model's: it waited for the record of a stopped replica.
+
+## Full disks
+
+Trimming waits for a certificate, a certificate is a log entry, and a full replica stores no batch. So engines that return after the disks have
+filled could never free them. `test_engines_certify_a_snapshot_on_full_disks` showed that, and then two further causes.
+
+| Attempt | Result |
+|---|---|
+| Store only batches that consist of records (not built) | The leader's uncommitted orders precede the record, and must be stored first |
+| Any batch may use half of the reserve while a record is pending | The records committed with `durability = "memory"`, but only 68 of 2,500 entries were trimmed. The replica keeps four tables, and trimmed only to one below the engines' limit. The next such table needed more commits |
+| On a full disk, also trim to the limit, and offer peers a table above it | Passes with memory durability only |
+| An engine whose replica is not current, as with an uncommitted batch, also opens the reserve | No change. The guess was from reading; that state can occur, so the rule stays |
+| The request moves out of the lane's cursors, which are private with disk durability | Passes |
+
+A liar can keep the reserve open until half of it is used. The disks then need an operator, as they would without engines.

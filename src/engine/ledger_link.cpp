@@ -35,6 +35,12 @@ void LedgerLink::poll_link(MonotonicTime now, ring::ReadBuffer& read_buffer) {
   query_time_ = now;
   awaits_answer_ = true;
   send_request(EngineLedgerQuery{});
+  // Full disks may keep a batch uncommitted, and so the replica from becoming current. This record
+  // is never new, but lets the replica use its reserve.
+  if (answer_ && !is_current()) {
+    ByteVector bytes;
+    send_request(RecordSubmission{encode_message<EngineRecord>(EngineDigest{}, bytes)});
+  }
 }
 
 bool LedgerLink::submit_record(const EngineRecord& record) {

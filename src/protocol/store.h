@@ -75,6 +75,9 @@ class BlockStore {
   virtual BlockHandle publish_block() = 0;
   // Frees the blocks that this process published after `handle`. No batch refers to them.
   virtual void discard_blocks_after(BlockHandle handle) = 0;
+  // An engine's record is pending, so for a short time batches may use part of the disk's reserve.
+  // Otherwise full disks could not store the certificate that lets them be trimmed.
+  virtual void request_reserve() {}
 };
 
 // The write-ahead buffer as the core sees it. Each call is atomic under `kill -9`, and calls take

@@ -109,7 +109,11 @@ class ReplicaStorage::Components {
 
   // New batches stop while the disk still has room for all that the buffer holds.
   void check_disk_space() {
-    const bool is_full = disk.measure_space(cursors.count_unwritten_bytes()) == DiskLevel::kFull;
+    const std::uint64_t unwritten_bytes = cursors.count_unwritten_bytes();
+    disk.measure_space(unwritten_bytes);
+    std::atomic<bool>& is_requested = cursors.is_reserve_requested;
+    const bool is_full = disk.is_exhausted(
+        unwritten_bytes, is_requested && is_requested.exchange(false), MonotonicTime::clock::now());
     if (is_full != cursors.is_disk_full) cursors.is_disk_full = is_full;
   }
 
@@ -258,7 +262,7 @@ fetch::Fetcher& ReplicaStorage::get_fetcher() { return components_->fetcher; }
 
 protocol::TransferStore& ReplicaStorage::get_transfer_store() { return components_->transfer; }
 
-bool ReplicaStorage::is_disk_full() const { return components_->cursors.is_disk_full; }
+bool ReplicaStorage::is_disk_full() const { return components_->disk.is_full(); }
 
 bool ReplicaStorage::is_backfilling() const { return components_->backfiller.is_pending(); }
 

@@ -17,6 +17,7 @@ from harness.audit import start_archiving_cluster, wait_until_trimmed
 from harness.checker import Entry, find_violations
 from harness.cluster import MEMNODES, NODES, REPLICA_IDS, REPLICAS, Cluster
 from harness.disks import Disks
+from harness.exchange import Exchange
 from harness.load import Load
 from harness.storage import (flip_bit, list_segments, start_with_blockable_syncs,
                              wait_until_durable, wait_until_verified)
@@ -536,6 +537,32 @@ def test_filling_disk_warns_then_refuses_and_loses_nothing(small_disk: Path,
     cluster.wait_for_full_view()
     cluster.commit_orders(10, firm=1)
     cluster.check_promises()
+
+
+@ONLY_SHM
+@pytest.mark.parametrize("durability", ["memory", "disk"])
+def test_engines_certify_a_snapshot_on_full_disks(small_disk: Path, cluster: Cluster,
+                                                  durability: str) -> None:
+    cluster.initialize(disk_reserve_bytes=32 << 20, durability=durability, **RETENTION)
+    move_to_disk(cluster, small_disk, *REPLICAS)
+    allocate_file(small_disk / "padding", 24 << 20)
+    cluster.start_nodes(*NODES)
+    exchange = Exchange(cluster, "--snapshot-interval", 500)
+    exchange.start_engines(*REPLICA_IDS)
+    cluster.wait_until_healthy()
+    exchange.stop_engines(*REPLICA_IDS)
+    submitter = cluster.start_submitter(0, timeout_seconds=1)
+    submitter.start_stream(payload_size=4000)
+    wait_until(lambda: all(replica.get("disk_level") == "full"
+                           for replica in cluster.get_status()["replicas"]), "the disks are full")
+    submitter.abort()
+
+    exchange.start_engines(*REPLICA_IDS)
+    wait_until(lambda: all(get_first_index(cluster, replica_id) > 1 for replica_id in REPLICA_IDS),
+               "the replicas trim their logs")
+    cluster.wait_for_full_view()
+    cluster.commit_orders(10, firm=1)
+    exchange.stop_engines(*REPLICA_IDS)
 
 
 @ONLY_SHM

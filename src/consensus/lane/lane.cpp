@@ -40,6 +40,7 @@ void Lane::handle_command(const CommandRequest& request) {
 }
 
 void Lane::handle_engine_record(const EngineRecord& record) {
+  components_->log.request_reserve();
   components_->commands.add_own_record(record);
 }
 

@@ -33,7 +33,8 @@ class Lane {
   void handle_link_loss(std::span<const protocol::SessionSlot> slots, bool is_key_void);
   // From an operator's link, valid, and for lane 0. The lane verifies the signature.
   void handle_command(const protocol::CommandRequest& request);
-  // From this replica's engine, which repeats it until it is logged, and for lane 0.
+  // From this replica's engine, which repeats it until it is logged, and for lane 0. Even one that
+  // is not new calls BlockStore::request_reserve().
   void handle_engine_record(const protocol::EngineRecord& record);
   // `order_digests` is the result of Authenticator::verify_orders, or empty if it failed. The keys
   // were those of a registry with at most `command_count` commands.

@@ -38,6 +38,7 @@ class LaneLog {
   }
   // Stores and reports the next block. False if the region is full.
   [[nodiscard]] bool append_block(Admission::OrderList orders, bool is_direct);
+  void request_reserve() { store_.request_reserve(); }
   void report_missing_order() { context_.send_to_core(MissingOrder{run_number_}); }
 
   void prepare_blocks(const PrepareBlocks& input);

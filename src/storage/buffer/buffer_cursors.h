@@ -37,6 +37,9 @@ struct BufferCursors {
   // While set, no entry is stored, and the lanes' write limits stay where they are.
   std::atomic<bool> is_disk_full = false;
 
+  // Set by BlockStore::request_reserve(), and cleared by the writer.
+  alignas(2 * kCacheLineSize) std::atomic<bool> is_reserve_requested = false;
+
   std::array<LaneCursors, protocol::kMaxLaneCount> lanes;
 
   // About the size of the committed batches that no segment holds yet. For the writer.

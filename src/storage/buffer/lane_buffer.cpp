@@ -25,7 +25,9 @@ BlockHandle LaneBuffer::publish_block() {
 bool LaneBuffer::extend_write_limit(std::uint64_t required_limit) {
   const std::uint64_t capacity = regions_.get_layout().capacity;
   const std::uint64_t max_limit = cursors_->free_offset.load(std::memory_order_acquire) + capacity;
-  if (is_disk_full_->load(std::memory_order_relaxed) || required_limit > max_limit) return false;
+  if (buffer_cursors_->is_disk_full.load(std::memory_order_relaxed) || required_limit > max_limit) {
+    return false;
+  }
   write_limit_ = std::min(max_limit, required_limit + capacity / kLimitUpdatesPerLap);
   // The exchange keeps later writes of blocks after the store, which readers validate against.
   cursors_->write_limit.exchange(write_limit_, std::memory_order_acq_rel);

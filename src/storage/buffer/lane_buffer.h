@@ -11,14 +11,17 @@ class alignas(2 * kCacheLineSize) LaneBuffer final : public protocol::BlockStore
  public:
   // Continues at the write limit in `cursors`. The references must outlive this object.
   LaneBuffer(const LaneRegions& regions, protocol::LaneId lane, LaneCursors& cursors,
-             const std::atomic<bool>& is_disk_full)
-      : regions_(regions), lane_(lane), cursors_(&cursors), is_disk_full_(&is_disk_full) {}
+             BufferCursors& buffer_cursors)
+      : regions_(regions), lane_(lane), cursors_(&cursors), buffer_cursors_(&buffer_cursors) {}
 
   std::optional<protocol::BatchSpace> reserve_block(std::size_t byte_count,
                                                     std::size_t order_count) override;
   protocol::BlockHandle publish_block() override;
   void discard_blocks_after(protocol::BlockHandle handle) override {
     head_ = std::max(initial_head_, get_value(handle));
+  }
+  void request_reserve() override {
+    buffer_cursors_->is_reserve_requested.store(true, std::memory_order_relaxed);
   }
 
  private:
@@ -27,7 +30,7 @@ class alignas(2 * kCacheLineSize) LaneBuffer final : public protocol::BlockStore
   LaneRegions regions_;
   protocol::LaneId lane_;
   LaneCursors* cursors_;
-  const std::atomic<bool>* is_disk_full_;
+  BufferCursors* buffer_cursors_;
   std::uint64_t write_limit_ = cursors_->write_limit;
   std::uint64_t initial_head_ = write_limit_;
   std::uint64_t head_ = write_limit_;

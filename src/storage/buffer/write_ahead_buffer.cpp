@@ -63,8 +63,7 @@ void WriteAheadBuffer::create_lanes(std::uint32_t lane_count) {
   }
   for (std::size_t index = 0; index < lane_count; ++index) {
     lanes_.emplace_back(regions_, static_cast<protocol::LaneId>(index),
-                        (copies_blocks ? private_cursors_ : cursors_->lanes)[index],
-                        cursors_->is_disk_full);
+                        (copies_blocks ? private_cursors_ : cursors_->lanes)[index], *cursors_);
   }
 }
 

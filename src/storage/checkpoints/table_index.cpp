@@ -31,9 +31,20 @@ void TableIndex::set_limit(LogIndex limit) {
   limit_ = limit;
 }
 
+void TableIndex::advance_base_past_limit() {
+  const std::scoped_lock lock(mutex_);
+  const auto table = std::ranges::find_if(tables_, [this](const auto& candidate) {
+    return candidate.second > limit_ && certificates_.contains(candidate.first);
+  });
+  if (table != tables_.end()) {
+    lowest_base_batch_number_ = std::max(lowest_base_batch_number_, table->first);
+  }
+}
+
 TableIndex::Tables::const_iterator TableIndex::find_base() const {
   auto base = tables_.end();
-  for (auto table = tables_.begin(); table != tables_.end(); ++table) {
+  for (auto table = tables_.lower_bound(lowest_base_batch_number_); table != tables_.end();
+       ++table) {
     if (certificates_.contains(table->first) &&
         (base == tables_.end() || table->second <= limit_)) {
       base = table;
@@ -63,10 +74,11 @@ std::optional<CheckpointCertificate> TableIndex::find_base_certificate() const {
 LogIndex TableIndex::get_last_trimmable_index() const {
   const std::scoped_lock lock(mutex_);
   const auto base = find_base();
-  if (base == tables_.end() || base->second > limit_ || tables_.size() < kNewestTableCount) {
+  if (base == tables_.end() || tables_.size() < kNewestTableCount ||
+      (base->second > limit_ && base->first != lowest_base_batch_number_)) {
     return {};
   }
-  return std::min(base->second, std::prev(tables_.end(), kNewestTableCount)->second);
+  return std::min({base->second, limit_, std::prev(tables_.end(), kNewestTableCount)->second});
 }
 
 std::vector<std::uint64_t> TableIndex::take_obsolete_tables() {

@@ -14,7 +14,7 @@ namespace slotlog::storage {
 // Thread-safe, and no method does I/O.
 //
 // The base is the newest table with a certificate at or below the limit, or else the oldest with a
-// certificate. A peer that installs it can replay everything after the limit.
+// certificate. A peer that installs the former can replay everything after the limit.
 class TableIndex {
  public:
   // Trimming needs the newest table, and the one before it to fall back on.
@@ -25,6 +25,9 @@ class TableIndex {
   void add_certificate(const protocol::CheckpointCertificate& certificate);
   // No entry above `limit` may be trimmed.
   void set_limit(protocol::LogIndex limit);
+  // Moves the base above the limit, so that all entries up to the limit become trimmable. Otherwise
+  // those after the base wait until the limit passes the next table, which takes further commits.
+  void advance_base_past_limit();
 
   [[nodiscard]] std::optional<protocol::CheckpointCertificate> find_base_certificate() const;
   // The last entry that may be trimmed; 0 if there is none. The log after it starts at or before
@@ -47,6 +50,7 @@ class TableIndex {
   Tables tables_;
   std::map<std::uint64_t, protocol::CheckpointCertificate> certificates_;
   protocol::LogIndex certified_index_{};
+  std::uint64_t lowest_base_batch_number_ = 0;
   protocol::LogIndex limit_ = kNoRetentionLimit;
 };
 

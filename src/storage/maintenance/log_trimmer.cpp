@@ -36,6 +36,7 @@ LogTrimmer::LogTrimmer(const Options& options, SegmentCatalog& catalog, TableInd
 void LogTrimmer::update_limit() {
   const protocol::LogIndex limit = read_retention_limit(options_->retention.limit_path);
   tables_->set_limit(limit);
+  if (disk_->is_full()) tables_->advance_base_past_limit();
   const std::scoped_lock lock(status_mutex_);
   status_.limit = limit;
 }

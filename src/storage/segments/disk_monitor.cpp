@@ -55,7 +55,16 @@ DiskLevel DiskMonitor::measure_space(std::uint64_t unwritten_bytes) {
   if (space.level != previous) report_level(directory, space);
   const std::scoped_lock lock(mutex_);
   space_ = space;
+  if (space.level != previous) is_full_ = space.level == DiskLevel::kFull;
   return space.level;
+}
+
+bool DiskMonitor::is_exhausted(std::uint64_t unwritten_bytes, bool is_reserve_requested,
+                               MonotonicTime now) {
+  if (is_reserve_requested) reserve_end_time_ = now + std::chrono::seconds(1);
+  return is_full() &&
+         (now >= reserve_end_time_ ||
+          get_space().available_bytes <= options_->disk_reserve_bytes / 2 + unwritten_bytes);
 }
 
 DiskSpace DiskMonitor::get_space() const {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
+#include "base/time.h"
 #include "storage/format/options.h"
 
 namespace slotlog::storage {
@@ -10,7 +12,7 @@ enum class DiskLevel : std::uint8_t {
   kNormal,
   // Below the warning threshold.
   kLow,
-  // Only the reserve is left, so the replica stores no new batch.
+  // Only the reserve is left, so the replica stores no new batch unless an engine's record waits.
   kFull,
 };
 
@@ -35,6 +37,11 @@ class DiskMonitor {
 
   // One thread. `unwritten_bytes` are in the buffer and not yet in a segment.
   DiskLevel measure_space(std::uint64_t unwritten_bytes);
+  // The same thread, after measure_space(). Whether batches must stop. After a request they may use
+  // half of the reserve for a second.
+  bool is_exhausted(std::uint64_t unwritten_bytes, bool is_reserve_requested, MonotonicTime now);
+  // Any thread, without a lock.
+  [[nodiscard]] bool is_full() const { return is_full_.load(std::memory_order_relaxed); }
   // The latest measurement. Any thread.
   [[nodiscard]] DiskSpace get_space() const;
 
@@ -44,6 +51,8 @@ class DiskMonitor {
   const Options* options_;
   mutable std::mutex mutex_;
   DiskSpace space_;
+  std::atomic<bool> is_full_ = false;
+  MonotonicTime reserve_end_time_;
 };
 
 }  // namespace slotlog::storage
