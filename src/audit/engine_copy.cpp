@@ -69,11 +69,10 @@ EngineCopy::EngineCopy(const config::ClusterConfig& config, std::uint32_t subscr
                        const std::filesystem::path& copy_directory)
     : store_(engine::get_copied_engine_directory(copy_directory), config, report_event),
       snapshot_index_(find_complete_snapshot(store_, nullptr)),
-      thread_(
-          std::bind_front(&EngineCopy::copy_files, this), std::cref(config),
-          config::redirect_to_engines(
-              config, config::load_credentials(config, {link::Role::kSubscriber, subscriber_id}))) {
-}
+      config_(client::choose_quorum_transport(config)),
+      credentials_(config::redirect_to_engines(
+          config, config::load_credentials(config, {link::Role::kSubscriber, subscriber_id}))),
+      thread_(std::bind_front(&EngineCopy::run_thread, this)) {}
 
 void EngineCopy::set_ledger(const EngineLedger& ledger) {
   const std::lock_guard lock(mutex_);
@@ -85,52 +84,56 @@ EngineLedger EngineCopy::get_ledger() const {
   return ledger_;
 }
 
-void EngineCopy::copy_files(const std::stop_token& stop_token, const config::ClusterConfig& config,
-                            const link::Credentials& credentials) {
-  // A cluster without engines is not dialed.
-  while (!stop_token.stop_requested() && get_ledger().certificates[0].log_index == LogIndex{}) {
-    std::this_thread::sleep_for(kPollInterval);
-  }
-  link::Poller poller;
-  link::IdleStrategy idle_strategy(poller, {.mode = link::IdleMode::kSleep});
-  engine::ObjectClient client(client::choose_quorum_transport(config), credentials, poller,
-                              report_event);
-  engine::EngineMirror mirror(store_, client);
-  MonotonicTime complete_time = Clock::now();
-  MonotonicTime warning_time = complete_time + kWarningInterval;
-  while (!stop_token.stop_requested()) try {
-      const MonotonicTime now = Clock::now();
-      const EngineLedger ledger = get_ledger();
-      poller.poll_network();
-      std::size_t work_count = client.poll_sources(now);
-      // One snapshot's output is finished before the next one may replace an older, complete one.
-      const std::uint64_t index = store_.get_certified_snapshot().get_index();
-      if (index == snapshot_index_ || now >= complete_time + kOutputTimeout) {
-        mirror.expect_snapshot(ledger, index + 1);
-      }
-      work_count += mirror.poll_mirror(ledger, now);
-      if (store_.get_certified_snapshot().get_index() != index) complete_time = now;
-      store_.trim_snapshots(LogIndex{UINT64_MAX});
-      store_.save_manifest();
-      if (mirror.is_complete()) {
-        snapshot_index_ = store_.get_certified_snapshot().get_index();
-      } else if (work_count == 0) {
-        snapshot_index_ = std::max(snapshot_index_.load(), find_complete_snapshot(store_, &client));
-      }
-      if (snapshot_index_ >= get_value(ledger.certificates[0].digest.index) ||
-          client.has_reachable_source()) {
-        warning_time = now + kWarningInterval;
-      } else if (now >= warning_time) {
-        spdlog::warn("no engine supplies snapshot {}: {}",
-                     get_value(ledger.certificates[0].digest.index),
-                     describe_connect_failures(client));
-        warning_time = now + kWarningInterval;
-      }
-      idle_strategy.finish_pass(work_count, now + kPollInterval);
-    } catch (const std::system_error& error) {
+void EngineCopy::run_thread(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    try {
+      // A cluster without engines is not dialed.
+      if (get_ledger().certificates[0].log_index != LogIndex{}) copy_files(stop_token);
+      std::this_thread::sleep_for(kPollInterval);
+    } catch (const std::runtime_error& error) {
       spdlog::warn("copying the engines' files failed, and is retried: {}", error.what());
       std::this_thread::sleep_for(kRetryInterval);
     }
+  }
+}
+
+void EngineCopy::copy_files(const std::stop_token& stop_token) {
+  link::Poller poller;
+  link::IdleStrategy idle_strategy(poller, {.mode = link::IdleMode::kSleep});
+  engine::ObjectClient client(config_, credentials_, poller, report_event);
+  engine::EngineMirror mirror(store_, client);
+  MonotonicTime complete_time = Clock::now();
+  MonotonicTime warning_time = complete_time + kWarningInterval;
+  while (!stop_token.stop_requested()) {
+    const MonotonicTime now = Clock::now();
+    const EngineLedger ledger = get_ledger();
+    poller.poll_network();
+    std::size_t work_count = client.poll_sources(now);
+    // One snapshot's output is finished before the next one may replace an older, complete one.
+    const std::uint64_t index = store_.get_certified_snapshot().get_index();
+    if (index == snapshot_index_ || now >= complete_time + kOutputTimeout) {
+      mirror.expect_snapshot(ledger, index + 1);
+    }
+    work_count += mirror.poll_mirror(ledger, now);
+    if (store_.get_certified_snapshot().get_index() != index) complete_time = now;
+    store_.trim_snapshots(LogIndex{UINT64_MAX});
+    store_.save_manifest();
+    if (mirror.is_complete()) {
+      snapshot_index_ = store_.get_certified_snapshot().get_index();
+    } else if (work_count == 0) {
+      snapshot_index_ = std::max(snapshot_index_.load(), find_complete_snapshot(store_, &client));
+    }
+    if (snapshot_index_ >= get_value(ledger.certificates[0].digest.index) ||
+        client.has_reachable_source()) {
+      warning_time = now + kWarningInterval;
+    } else if (now >= warning_time) {
+      spdlog::warn("no engine supplies snapshot {}: {}",
+                   get_value(ledger.certificates[0].digest.index),
+                   describe_connect_failures(client));
+      warning_time = now + kWarningInterval;
+    }
+    idle_strategy.finish_pass(work_count, now + kPollInterval);
+  }
 }
 
 }  // namespace slotlog::audit

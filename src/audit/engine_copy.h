@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "engine_store/engine_store.h"
+#include "link/identity.h"
 
 namespace slotlog::audit {
 
@@ -12,7 +13,7 @@ namespace slotlog::audit {
 // engines nor their files delay the copy of the log.
 class EngineCopy {
  public:
-  // `config` must outlive this object. Throws InputError for the files of another cluster.
+  // Throws InputError for the files of another cluster.
   EngineCopy(const config::ClusterConfig& config, std::uint32_t subscriber_id,
              const std::filesystem::path& copy_directory);
 
@@ -23,14 +24,16 @@ class EngineCopy {
   [[nodiscard]] std::uint64_t get_snapshot_index() const { return snapshot_index_; }
 
  private:
-  void copy_files(const std::stop_token& stop_token, const config::ClusterConfig& config,
-                  const link::Credentials& credentials);
+  void run_thread(const std::stop_token& stop_token);
+  void copy_files(const std::stop_token& stop_token);
   [[nodiscard]] protocol::EngineLedger get_ledger() const;
 
   engine::EngineStore store_;
   mutable std::mutex mutex_;
   protocol::EngineLedger ledger_;
   std::atomic<std::uint64_t> snapshot_index_;
+  config::ClusterConfig config_;
+  link::Credentials credentials_;
   std::jthread thread_;
 };
 

@@ -63,16 +63,27 @@ File lock_output_directory(const config::ClusterConfig& config,
   return lock;
 }
 
-// The lowest snapshot from which engines can start on a log that begins at `first_index`; 0 if they
-// need none. Once a snapshot is certified, a replay from index 1 may need an earlier build.
+// The lowest snapshot from which the engines' current build can start on a log that begins at
+// `first_index`; 0 if it needs none. That build must not have to replay the entries of an earlier
+// one.
 std::uint64_t find_min_snapshot_index(const EngineLedger& ledger, LogIndex first_index) {
-  if (std::ranges::all_of(ledger.engines.values, [](const EngineLedger::Engine& engine) {
-        return engine.record_index == LogIndex{};
-      })) {
-    return 0;
+  std::array<LogIndex, kReplicaCount> declarations{};
+  std::ranges::transform(ledger.engines.values, declarations.begin(),
+                         &EngineLedger::Engine::declaration_index);
+  std::ranges::sort(declarations);
+  if (declarations.back() == LogIndex{}) return 0;
+  const std::uint64_t start_index = get_value(first_index) - 1;
+  if (ledger.certificates[0].log_index == LogIndex{}) return start_index;
+  // One engine's declaration may be false.
+  const LogIndex build_index = declarations[1];
+  LogIndex index = build_index;
+  for (const EngineCertificate& certificate : ledger.certificates) {
+    if (certificate.log_index != LogIndex{} && certificate.digest.index < build_index) {
+      index = certificate.digest.index;
+      break;
+    }
   }
-  return std::max<std::uint64_t>(get_value(first_index) - 1,
-                                 ledger.certificates[0].log_index != LogIndex{} ? 1 : 0);
+  return std::max({start_index, get_value(index), std::uint64_t{1}});
 }
 
 // Receives on the caller's thread, while another one verifies and writes what came before.

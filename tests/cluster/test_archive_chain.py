@@ -1,6 +1,7 @@
 """Only the chain decides which files of an archive, a copy or a restored replica form the log."""
 
 import errno
+import itertools
 import json
 import os
 import shutil
@@ -566,6 +567,7 @@ def test_verify_accepts_an_archive_that_is_split_by_day(cluster: Cluster, tmp_pa
         assert "unknown" not in cluster.read_output("verify", "--archive", path)
     flip_bit(min(archive.glob("*.manifest")), 30)
     assert_failure(cluster.run_command("verify", "--archive", archive), 1, "checksum mismatch")
+    assert_failure(cluster.run_command("tail", "--archive", archive), 1, "may lack later entries")
     for path in archive.glob("*.manifest"):
         path.unlink()
     assert "unknown" in cluster.read_output("verify", "--archive", archive)
@@ -614,6 +616,31 @@ def test_restore_returns_the_end_of_the_log_to_the_only_replica(cluster: Cluster
     cluster.wait_for_full_view()
     assert_failure(restore_archive(cluster, tmp_path / "archive"), 1, "running")
     assert cluster.read_log(1)[:len(log)] == log
+
+
+def test_restore_survives_a_kill_at_each_file_operation(cluster: Cluster, tmp_path: Path) -> None:
+    start_archiving_cluster(cluster, tmp_path / "archive")
+    wait_until_trimmed(cluster, 300)
+    cluster.stop_nodes(*reversed(NODES))
+    directory = cluster.get_data_directory("replica-0")
+    archive = tmp_path / "archive" / "replica-0"
+    retained_entries = read_entries(cluster, "--archive", directory)
+    copy_with_unique_names(list_segments(cluster, "replica-0"), archive)
+    flip_bit(list_segments(cluster, "replica-0")[0], 4096 + 200)
+    backup = shutil.copytree(directory, tmp_path / "backup")
+    for fatal_operation in itertools.count(1):
+        cluster.command_prefix = ["env", f"LD_PRELOAD={cluster.bin_directory}/kill_at_operation.so",
+                                  f"SLOTLOG_FATAL_OPERATION={fatal_operation}"]
+        process = cluster.start_command("restore", "--replica", 0, "--archive", archive)
+        cluster.command_prefix = []
+        if process.wait_for_exit() == 0:
+            break
+        assert json.loads(restore_archive(cluster, archive).stdout)["first_index"] == 1
+        report = json.loads(cluster.run_command("verify", "--json").stdout)["replicas"][0]
+        assert not report["damage"] and report["last_index"] == retained_entries[-1]["index"]
+        shutil.rmtree(directory)
+        shutil.copytree(backup, directory)
+    assert fatal_operation > 5
 
 
 def test_a_start_refuses_a_copied_archive_file(cluster: Cluster, tmp_path: Path) -> None:

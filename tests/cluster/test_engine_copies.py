@@ -56,6 +56,15 @@ def fail_over(exchange: Exchange, copy: Path, *arguments: object) -> str:
     return stderr
 
 
+def start_another_build(exchange: Exchange, directory: Path) -> None:
+    program = Path(shutil.copy(exchange.cluster.bin_directory / "matching_engine", directory))
+    with program.open("ab") as file:
+        file.write(b"another build")
+    for engine_id in REPLICA_IDS:
+        exchange.engines[engine_id] = start_engine(exchange.cluster, engine_id, "--report-interval",
+                                                   50, program=str(program))
+
+
 def check_second_site(exchange: Exchange, snapshot_index: int, delivered: str) -> None:
     exchange.start_engines(*REPLICA_IDS)
     assert exchange.wait_for_equal_states(*REPLICA_IDS)["restored_index"] == snapshot_index
@@ -98,12 +107,7 @@ def test_another_build_serves_the_earlier_fills_at_the_second_site(cluster: Clus
     assert standby.terminate() == 0
     cluster.read_output("verify", "--archive", tmp_path / source)
     fail_over(exchange, tmp_path / source)
-    program = Path(shutil.copy(cluster.bin_directory / "matching_engine", tmp_path))
-    with program.open("ab") as file:
-        file.write(b"another build")
-    for engine_id in REPLICA_IDS:
-        exchange.engines[engine_id] = start_engine(cluster, engine_id, "--report-interval", 50,
-                                                   program=str(program))
+    start_another_build(exchange, tmp_path)
     assert exchange.wait_for_equal_states(*REPLICA_IDS)["restored_index"] >= index
     assert exchange.read_output(0) == delivered
 
@@ -168,6 +172,31 @@ def test_a_copy_without_a_certified_snapshot_is_not_restorable(cluster: Cluster,
                         tmp_path / "copy", "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3",
                         "--colocate-memnodes", directory=tmp_path / "hosts")
     assert len(list(tmp_path.glob("hosts/bundles/*/replica-*/engine/output/*.output"))) == 3
+
+
+@ONLY_SHM
+def test_a_copy_needs_the_snapshot_from_which_the_current_build_runs(cluster: Cluster,
+                                                                     tmp_path: Path) -> None:
+    exchange = start_exchange(cluster, tmp_path / "archive")
+    standby = start_standby(cluster, tmp_path / "copy")
+    commit_fills(exchange)
+    index = close_day(cluster)
+    wait_until(lambda: read_report(standby)["snapshot_index"] == index, "the copy has the snapshot")
+    assert standby.terminate() == 0
+    commit_fills(exchange)
+    close_day(cluster)
+    for is_upgraded in (False, True):
+        if is_upgraded:
+            last_index = cluster.get_replica_status(1)["committed_index"]
+            start_another_build(exchange, tmp_path)
+            wait_until(lambda: cluster.get_replica_status(1)["committed_index"] >= last_index + 3,
+                       "the engines have declared their build")
+        exchange.stop_engines(*REPLICA_IDS)
+        standby = start_standby(cluster, tmp_path / "copy")
+        wait_until_copied(cluster, standby)
+        report = read_report(standby)
+        assert (report["snapshot_index"], report["restorable"]) == (index, not is_upgraded)
+        assert standby.terminate() == 0
 
 
 def test_engines_continue_from_a_copy_of_a_trimmed_log(cluster: Cluster, tmp_path: Path) -> None:

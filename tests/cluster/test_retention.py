@@ -461,6 +461,27 @@ def allocate_file(path: Path, size: int) -> None:
 
 
 @ONLY_SHM
+def test_archive_frees_a_disk_without_a_block_for_the_manifest(small_disk: Path, cluster: Cluster,
+                                                               tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    cluster.initialize(disk_reserve_bytes=16 << 20, **RETENTION,
+                       archive_command=f'test "$2" != 2 || cp "$1" {archive}/')
+    move_to_disk(cluster, small_disk, "replica-2")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    cluster.commit_orders(3000, payload_size=1000)
+    wait_until_durable(cluster)
+    wait_until(lambda: cluster.get_replica_status(2)["retention_error"], "the command has failed")
+    allocate_file(small_disk / "padding", shutil.disk_usage(small_disk).free)
+    archive.mkdir()
+    wait_until(lambda: len(list(archive.glob("*.segment"))) > 3, "replica 2 archives again")
+    assert get_first_index(cluster, 2) > 1
+    min(archive.glob("*.segment")).unlink()
+    result = cluster.run_command("verify", "--archive", archive)
+    assert result.returncode == 1 and "the manifest lists it, but it is missing" in result.stdout
+
+
+@ONLY_SHM
 def test_leader_at_its_disk_reserve_is_replaced_and_returns(small_disk: Path,
                                                             cluster: Cluster) -> None:
     cluster.initialize(disk_reserve_bytes=16 << 20)

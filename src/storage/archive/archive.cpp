@@ -111,6 +111,11 @@ void Archive::find_end() {
   }
   cluster_ = last->cluster;
   tip_ = *last->tip;
+  if (!manifest_.damaged_paths.empty()) {
+    end_damage_ = fmt::format(
+        "{} is damaged, so the archive may lack later entries; remove it to accept that",
+        manifest_.damaged_paths.front().string());
+  }
   if (const LogIndex index = find_listed_range().last; index >= tip_.next_index) {
     end_damage_ = fmt::format("{} lacks the indexes {} to {}, which its manifest lists",
                               directory_.string(), get_value(tip_.next_index), get_value(index));
