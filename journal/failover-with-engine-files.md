@@ -36,3 +36,11 @@ log service's thread.
 A replica offers the table at which its log often starts. A batch does not name its parent, so a standby starts one batch later, and that
 table seemed to be unusable until the next checkpoint, which an idle log never reaches. The standby keeps the skipped batch in memory and
 applies it to the table.
+
+## After an upgrade
+
+A test on the directories of 0.3.0 showed that the replica archived a snapshot of that release, for the close before the upgrade. No log
+entry certifies it, so `init` could not use it. The replica now waits for the snapshot at the import entry, and for each segment's imported
+form. The engines may agree on the list of imported segments only after that, so an archive can lack the list until the next close, and
+`init` then warns of missing output. The same holds for good if the engines split a segment again after it was archived, which needs
+unequal boundaries in their old output.

@@ -15,7 +15,7 @@ namespace fs = std::filesystem;
 using protocol::LogIndex;
 
 // The engine lists a chain of output from its newest segment on, before it fetches them. So
-// link_segment() also checks that no earlier one is unlisted.
+// poll_files() also checks that no earlier one is unlisted.
 bool has_output_of_day(const Manifest& manifest, const StoredSnapshot& snapshot,
                        LogIndex day_first_index) {
   bool has_newest = snapshot.digest.output == ObjectDigest{};
@@ -47,7 +47,9 @@ std::optional<storage::EngineFiles> ArchiveSource::poll_files(
   // An engine that has not started since a recovery may have void files.
   if (!manifest || manifest->cluster != cluster_) return std::nullopt;
   const auto snapshot = std::ranges::find_if(manifest->snapshots, [&](const StoredSnapshot& held) {
-    return held.is_certified() && held.is_complete && held.digest.index >= close_index;
+    // The log has no certificate of a snapshot that an earlier release took.
+    return held.certificate_index > held.digest.index && held.is_complete &&
+           held.digest.index >= close_index;
   });
   if (snapshot == manifest->snapshots.end() ||
       !has_output_of_day(*manifest, *snapshot, day_first_index)) {
@@ -57,33 +59,39 @@ std::optional<storage::EngineFiles> ArchiveSource::poll_files(
     return held.is_complete && held.name.last_index > get_value(state.output_index) &&
            held.name.last_index <= snapshot->get_index();
   });
-  release_files();
-  create_directory_with_inherited_owner(link_directory_);
   if (segment == manifest->segments.end()) {
     files_ = std::async(std::launch::async, &ArchiveSource::link_snapshot, this, *snapshot, state);
     return std::nullopt;
   }
-  const std::uint64_t needed_index = std::max(
-      {get_value(day_first_index), get_value(state.output_index) + 1, manifest->trimmed_index + 1});
-  std::optional<ObjectDigest> previous;
-  if (segment->name.first_index > needed_index) {
-    previous =
-        segment == manifest->segments.begin() ? ObjectDigest{} : std::prev(segment)->name.index;
+  const SegmentName& name = segment->name;
+  const auto index =
+      read_segment_index(get_file_path(directory_, FileKind::kIndex, name.first_index));
+  if (index && !index->is_imported) {
+    // The snapshot starts a new chain, so the engine is about to import this segment.
+    if (snapshot->digest.output == ObjectDigest{}) return std::nullopt;
+    const bool needs_previous =
+        index->previous != ObjectDigest{} &&
+        name.first_index > std::max({get_value(day_first_index), get_value(state.output_index) + 1,
+                                     manifest->trimmed_index + 1});
+    if (needs_previous && (segment == manifest->segments.begin() ||
+                           std::prev(segment)->name.index != index->previous)) {
+      return std::nullopt;
+    }
   }
-  files_ = std::async(std::launch::async, &ArchiveSource::link_segment, this, segment->name,
-                      previous, state);
+  files_ = std::async(std::launch::async, &ArchiveSource::link_segment, this, name, state);
   return std::nullopt;
 }
 
 void ArchiveSource::release_files() { fs::remove_all(link_directory_); }
 
 fs::path ArchiveSource::link_file(const fs::path& path, const std::string& name) const {
+  create_directory_with_inherited_owner(link_directory_);
+  fs::remove(link_directory_ / name);
   fs::create_hard_link(path, link_directory_ / name);
   return link_directory_ / name;
 }
 
 storage::EngineFiles ArchiveSource::link_segment(const SegmentName& name,
-                                                 const std::optional<ObjectDigest>& previous,
                                                  storage::ArchivedEngineState state) const {
   const auto link_segment_file = [&](FileKind kind) {
     return link_file(get_file_path(directory_, kind, name.first_index),
@@ -94,10 +102,6 @@ storage::EngineFiles ArchiveSource::link_segment(const SegmentName& name,
   const std::optional<SegmentIndex> index = read_segment_index(index_path);
   if (!index || index->name != name || !is_output_intact(output_path, *index)) {
     throw_damage(get_file_path(directory_, FileKind::kOutput, name.first_index));
-  }
-  if (previous && index->previous != ObjectDigest{} && index->previous != previous) {
-    throw std::runtime_error(
-        fmt::format("the engine has not fetched its output before index {} yet", name.first_index));
   }
   state.output_index = LogIndex{name.last_index};
   return {{output_path, index_path}, state};

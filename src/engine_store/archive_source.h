@@ -26,9 +26,7 @@ class ArchiveSource final : public storage::EngineFileSource {
  private:
   [[nodiscard]] std::filesystem::path link_file(const std::filesystem::path& path,
                                                 const std::string& name) const;
-  // `previous` is the listed index before it, if the closed day may need that segment.
   [[nodiscard]] storage::EngineFiles link_segment(const SegmentName& name,
-                                                  const std::optional<ObjectDigest>& previous,
                                                   storage::ArchivedEngineState state) const;
   [[nodiscard]] storage::EngineFiles link_snapshot(const StoredSnapshot& snapshot,
                                                    storage::ArchivedEngineState state) const;

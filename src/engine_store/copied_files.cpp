@@ -128,7 +128,7 @@ std::optional<CopiedState> CopiedFiles::find_state(std::span<const EngineCertifi
     state->imported_output = imported_output;
     for (const SegmentName& name : decode_segment_list(*list))
       add_chain(name.index, name.last_index, *state);
-  } else if (imported_output.size > 0) {
+  } else {
     state->last_missing_index = std::max(state->last_missing_index, get_value(ledger.import_index));
   }
   return state;

@@ -620,7 +620,7 @@ def test_restore_returns_the_end_of_the_log_to_the_only_replica(cluster: Cluster
 
 def test_restore_survives_a_kill_at_each_file_operation(cluster: Cluster, tmp_path: Path) -> None:
     start_archiving_cluster(cluster, tmp_path / "archive")
-    wait_until_trimmed(cluster, 300)
+    wait_until_trimmed(cluster, 1)
     cluster.stop_nodes(*reversed(NODES))
     directory = cluster.get_data_directory("replica-0")
     archive = tmp_path / "archive" / "replica-0"

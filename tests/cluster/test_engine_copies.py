@@ -37,11 +37,11 @@ def commit_fills(exchange: Exchange) -> None:
     assert read_driver_results(driver)["fills"] > 0
 
 
-def close_day(cluster: Cluster) -> int:
+def close_day(cluster: Cluster, *arguments: object) -> int:
     def is_finished() -> bool:
         return not json.loads(cluster.read_output("close-day", "--wait"))["pending"]
 
-    result = json.loads(cluster.read_output("close-day"))
+    result = json.loads(cluster.read_output("close-day", *arguments))
     assert result["archived"], result
     wait_until(is_finished, "all replicas have archived the day")
     return int(result["index"])
@@ -237,7 +237,8 @@ def test_copies_of_an_earlier_release_are_continued(cluster: Cluster, version: s
     exchange.start_engines(*REPLICA_IDS)
     cluster.wait_until_healthy()
     standby = start_standby(cluster, cluster.directory / "standby")
-    index = close_day(cluster)
+    close_day(cluster, "--day", 2)
+    index = close_day(cluster, "--day", 3)
     wait_until(lambda: read_report(standby).get("snapshot_index", 0) >= index,
                "the copy has the snapshot")
     assert standby.terminate() == 0
