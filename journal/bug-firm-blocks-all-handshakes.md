@@ -10,11 +10,9 @@ and the failed handshake had released its quota.
 
 **Fix.** The socket and the reservation now last until the peer has read the frame or closed its end. A
 handshake fails if the peer answers a frame that it has not read. Memory nodes have the quota of 64 links too.
-A dialing process bounds such sockets per acceptor and key; it cannot account for those of processes that have
-exited.
 
-**Tests.** `UnreadRingTest.CountsAgainstTheDialersQuota` and
-`UnreadDialerRingTest.DialerLeavesABoundedNumberAtOneAcceptor`.
+**Dialers.** A bound per dialing process was not enough: a lying node could add up the rings of a user's successive processes, and a sender
+cannot recall a descriptor. So the acceptor now creates both rings in one `memfd`, which had to wait for a new wire version. A
+node then accepts no descriptor from a firm at all.
 
-**Open.** The rings of successive processes add up (`BoundCoversSuccessiveProcesses`, expected to fail). A sender cannot
-recall a descriptor, so the acceptor would have to create both rings, and released clients could not link to it.
+**Tests.** `UnreadRingTest.CountsAgainstTheDialersQuota` and `UnreadRingTest.DialerSendsNoDescriptor`.

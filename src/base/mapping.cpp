@@ -43,6 +43,12 @@ Mapping::Mapping(int descriptor, std::size_t size) {
   *this = std::move(mapping);
 }
 
+Mapping Mapping::split_off(std::size_t size) {
+  Mapping rest;
+  rest.bytes_ = std::exchange(bytes_, bytes_.first(size)).subspan(size);
+  return rest;
+}
+
 void Mapping::replace_pages(Mapping source) {
   if (::mremap(source.bytes_.data(), source.bytes_.size(), bytes_.size(),
                MREMAP_MAYMOVE | MREMAP_FIXED, bytes_.data()) == MAP_FAILED) {

@@ -20,6 +20,8 @@ class Mapping {
   ~Mapping();
 
   [[nodiscard]] MutableByteSpan get_bytes() const { return bytes_; }
+  // Keeps the first `size` bytes, a multiple of the page size, and returns the rest.
+  [[nodiscard]] Mapping split_off(std::size_t size);
   // Atomically maps the pages of `source`, which has the same size, at this mapping's address.
   void replace_pages(Mapping source);
 

@@ -41,10 +41,11 @@ class Channel {
   // after a failed handshake.
   virtual void set_reservation(const std::shared_ptr<void>& /*reservation*/) {}
 
-  // The next frame sent gives the peer access to this ring.
-  virtual void create_inbound_ring(std::size_t ring_bytes) = 0;
+  // The next frame sent gives the peer access to this ring. On shared memory, the acceptor's frame
+  // has both rings.
+  virtual void create_inbound_ring(const LinkParameters& parameters) = 0;
   // Uses the access that came with the last frame received. Returns false if it is invalid.
-  [[nodiscard]] virtual bool attach_outbound_ring(std::size_t ring_bytes) = 0;
+  [[nodiscard]] virtual bool attach_outbound_ring(const LinkParameters& parameters) = 0;
 
   // Called after the last frame, until it returns kDone, or kFailed with a message in `failure`.
   [[nodiscard]] virtual ChannelStatus probe_data_path(std::string& /*failure*/) {

@@ -26,8 +26,9 @@ namespace {
 // Above its pending limit a listener evicts handshakes, and thousands of simultaneous attempts
 // would evict each other forever.
 constexpr long kMaxAttemptsPerEndpoint = 64;
-// Of the shared-memory attempts that are in progress, or whose ring the acceptor has left unread. A
-// frozen acceptor holds at most kMaxAttemptsPerEndpoint, so its replacement remains reachable.
+// Of the shared-memory attempts that are in progress, or in which the acceptor has sent a
+// descriptor whose close blocks. A frozen acceptor holds at most kMaxAttemptsPerEndpoint, so its
+// replacement remains reachable.
 constexpr long kMaxReservationsPerAcceptor = 3 * kMaxAttemptsPerEndpoint;
 
 // An event loop that runs until the process exits.
@@ -177,8 +178,9 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
         get_process_service<DialerLoop>().reservations[{endpoint_name_, request_.peer_key}];
     if (!reservation) reservation = std::make_shared<bool>();
     if (reservation.use_count() > kMaxReservationsPerAcceptor) {
-      return fail_attempt({FailureReason::kUnreachable,
-                           "the peer holds the descriptors of too many failed handshakes"});
+      return fail_attempt(
+          {FailureReason::kUnreachable,
+           "the peer has sent descriptors that block in too many failed handshakes"});
     }
     auto channel = std::make_unique<UnixChannel>(connect_unix_socket(endpoint), Side::kDialer);
     channel->set_reservation(reservation);

@@ -182,12 +182,12 @@ std::string Handshake::describe_refusal(FailureReason reason, const Preamble& pe
 }
 
 void Handshake::offer_inbound_ring() {
-  channel_->create_inbound_ring(parameters_.inbound_ring_bytes);
+  channel_->create_inbound_ring(parameters_);
   send_frame(encode_frame(make_preamble()));
 }
 
 bool Handshake::attach_outbound_ring() {
-  if (channel_->attach_outbound_ring(parameters_.outbound_ring_bytes)) return true;
+  if (channel_->attach_outbound_ring(parameters_)) return true;
   fail_handshake(
       FailureReason::kMalformedHandshake,
       "no sealed region of the agreed size arrived; the descriptor limit may be reached");

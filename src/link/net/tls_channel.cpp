@@ -63,12 +63,12 @@ ChannelStatus TlsChannel::receive_frame(HandshakeFrame& frame) {
   return is_socket_closed ? ChannelStatus::kFailed : to_channel_status(status);
 }
 
-void TlsChannel::create_inbound_ring(std::size_t ring_bytes) {
-  inbound_ring_ = create_shared_region(ring_bytes).mapping;
+void TlsChannel::create_inbound_ring(const LinkParameters& parameters) {
+  inbound_ring_ = create_shared_region(parameters.inbound_ring_bytes).mapping;
 }
 
-bool TlsChannel::attach_outbound_ring(std::size_t ring_bytes) {
-  outbound_ring_ = create_shared_region(ring_bytes).mapping;
+bool TlsChannel::attach_outbound_ring(const LinkParameters& parameters) {
+  outbound_ring_ = create_shared_region(parameters.outbound_ring_bytes).mapping;
   return true;
 }
 

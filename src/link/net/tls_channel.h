@@ -18,8 +18,8 @@ class TlsChannel : public Channel {
   [[nodiscard]] bool contradicts_acceptor_key(const crypto::PublicKey& key) const override;
   [[nodiscard]] bool send_frame(const HandshakeFrame& frame) override;
   [[nodiscard]] ChannelStatus receive_frame(HandshakeFrame& frame) override;
-  void create_inbound_ring(std::size_t ring_bytes) override;
-  [[nodiscard]] bool attach_outbound_ring(std::size_t ring_bytes) override;
+  void create_inbound_ring(const LinkParameters& parameters) override;
+  [[nodiscard]] bool attach_outbound_ring(const LinkParameters& parameters) override;
   [[nodiscard]] std::unique_ptr<Link> create_link(const LinkParameters& parameters,
                                                   Connection::Hooks hooks) override;
 

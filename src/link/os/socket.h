@@ -38,8 +38,8 @@ struct SocketAddress {
 
 [[nodiscard]] uid_t get_peer_user_id(int unix_socket);
 
-// Whether the peer may attach descriptors to its messages. Only an authenticated peer may,
-// and only during the handshake. No effect before Linux 6.16.
+// Whether the peer may attach descriptors to its messages. Only an acceptor may, and only during
+// the handshake. No effect before Linux 6.16.
 void allow_descriptor_passing(int unix_socket, bool is_allowed);
 
 // A best-effort setsockopt, for options that older kernels lack or that only tune.

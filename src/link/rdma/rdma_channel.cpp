@@ -56,15 +56,15 @@ void RdmaChannel::create_queue_pair() {
   queue_pair_ = std::make_unique<QueuePair>(port_);
 }
 
-void RdmaChannel::create_inbound_ring(std::size_t ring_bytes) {
-  if (!uses_rdma_) return TlsChannel::create_inbound_ring(ring_bytes);
+void RdmaChannel::create_inbound_ring(const LinkParameters& parameters) {
+  if (!uses_rdma_) return TlsChannel::create_inbound_ring(parameters);
   create_queue_pair();
-  inbound_ring_ = create_shared_region(ring_bytes).mapping;
+  inbound_ring_ = create_shared_region(parameters.inbound_ring_bytes).mapping;
   own_offer_ = queue_pair_->offer_ring(inbound_ring_.get_bytes());
 }
 
-bool RdmaChannel::attach_outbound_ring(std::size_t ring_bytes) {
-  if (!uses_rdma_) return TlsChannel::attach_outbound_ring(ring_bytes);
+bool RdmaChannel::attach_outbound_ring(const LinkParameters& parameters) {
+  if (!uses_rdma_) return TlsChannel::attach_outbound_ring(parameters);
   create_queue_pair();
   if (port_.is_ethernet && !is_peer_address(peer_offer_.gid)) {
     throw std::system_error(
@@ -72,7 +72,7 @@ bool RdmaChannel::attach_outbound_ring(std::size_t ring_bytes) {
         fmt::format("the peer offers RDMA address {}, which is not the address of its connection",
                     format_gid(peer_offer_.gid)));
   }
-  outbound_ring_ = create_shared_region(ring_bytes).mapping;
+  outbound_ring_ = create_shared_region(parameters.outbound_ring_bytes).mapping;
   queue_pair_->connect_to_peer(peer_offer_, outbound_ring_.get_bytes());
   return true;
 }

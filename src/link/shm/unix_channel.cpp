@@ -1,7 +1,9 @@
 #include "link/shm/unix_channel.h"
 
 #include <sys/socket.h>
+#include <unistd.h>
 
+#include <boost/align/align_up.hpp>
 #include <utility>
 
 #include "link/os/socket.h"
@@ -9,6 +11,20 @@
 #include "link/shm/unix_messages.h"
 
 namespace slotlog::link {
+namespace {
+
+// Whole pages, so that each ring can be unmapped by itself.
+std::size_t get_mapped_size(std::size_t ring_bytes) {
+  return boost::alignment::align_up(SharedMemoryLink::get_region_size(ring_bytes),
+                                    static_cast<std::size_t>(::getpagesize()));
+}
+
+std::size_t get_total_size(const LinkParameters& parameters) {
+  return get_mapped_size(parameters.inbound_ring_bytes) +
+         get_mapped_size(parameters.outbound_ring_bytes);
+}
+
+}  // namespace
 
 UnixChannel::UnixChannel(FileDescriptor socket, Side side)
     : socket_(std::move(socket)), side_(side) {
@@ -18,8 +34,7 @@ UnixChannel::UnixChannel(FileDescriptor socket, Side side)
 
 // An unread descriptor keeps its ring allocated, and counts against this user's descriptor limit.
 UnixChannel::~UnixChannel() {
-  if (socket_.is_open() && inbound_region_.descriptor.is_open() &&
-      has_unread_output(socket_.get())) {
+  if (socket_.is_open() && has_unread_region()) {
     close_after_peer_reads(socket_, std::move(reservation_));
   }
   close_unix_socket(std::move(socket_));
@@ -35,42 +50,49 @@ crypto::Digest UnixChannel::get_context() const {
 
 bool UnixChannel::send_frame(const HandshakeFrame& frame) {
   const bool has_region = std::exchange(must_send_region_, false);
-  return send_unix_message(socket_.get(), frame,
-                           has_region ? inbound_region_.descriptor.get() : -1);
+  return send_unix_message(socket_.get(), frame, has_region ? region_.descriptor.get() : -1);
 }
 
 // A Unix socket delivers a small write whole, so a short frame is a failure.
 ChannelStatus UnixChannel::receive_frame(HandshakeFrame& frame) {
-  // An acceptor offers its ring only to a dialer that has proved its key.
-  const bool expects_region = side_ == Side::kDialer || inbound_region_.descriptor.is_open();
-  UnixMessage message = receive_unix_message(socket_.get(), frame, expects_region, reservation_);
+  UnixMessage message = receive_unix_message(
+      socket_.get(), frame, /*expects_region=*/side_ == Side::kDialer, reservation_);
   if (message.status == UnixMessage::Status::kPending) return ChannelStatus::kWaitForRead;
   // The ends take turns, so no link starts with a descriptor in flight.
-  if (inbound_region_.descriptor.is_open() && has_unread_output(socket_.get()))
-    return ChannelStatus::kFailed;
-  received_descriptor_ = std::move(message.region);
+  if (has_unread_region()) return ChannelStatus::kFailed;
+  if (side_ == Side::kDialer) region_.descriptor = std::move(message.region);
   return message.size == frame.size() ? ChannelStatus::kDone : ChannelStatus::kFailed;
 }
 
-void UnixChannel::create_inbound_ring(std::size_t ring_bytes) {
-  inbound_region_ = create_shared_region(SharedMemoryLink::get_region_size(ring_bytes));
-  must_send_region_ = true;
-  allow_descriptor_passing(socket_.get(), true);
+bool UnixChannel::has_unread_region() const {
+  return side_ == Side::kAcceptor && region_.descriptor.is_open() &&
+         has_unread_output(socket_.get());
 }
 
-bool UnixChannel::attach_outbound_ring(std::size_t ring_bytes) {
-  auto mapping = attach_shared_region(received_descriptor_.get(),
-                                      SharedMemoryLink::get_region_size(ring_bytes));
-  if (mapping) outbound_region_ = std::move(*mapping);
+void UnixChannel::create_inbound_ring(const LinkParameters& parameters) {
+  if (side_ == Side::kDialer) return;
+  region_ = create_shared_region(get_total_size(parameters));
+  must_send_region_ = true;
+}
+
+bool UnixChannel::attach_outbound_ring(const LinkParameters& parameters) {
+  if (side_ == Side::kAcceptor) return true;
+  auto mapping = attach_shared_region(region_.descriptor.get(), get_total_size(parameters));
+  if (mapping) region_.mapping = std::move(*mapping);
   return mapping.has_value();
 }
 
 std::unique_ptr<Link> UnixChannel::create_link(const LinkParameters& parameters,
                                                Connection::Hooks hooks) {
-  if (!seal_shared_region(inbound_region_.descriptor.get())) return nullptr;
+  const bool is_acceptor = side_ == Side::kAcceptor;
+  if (is_acceptor && !seal_shared_region(region_.descriptor.get())) return nullptr;
+  Mapping inbound = std::move(region_.mapping);
+  Mapping outbound = inbound.split_off(get_mapped_size(
+      is_acceptor ? parameters.inbound_ring_bytes : parameters.outbound_ring_bytes));
+  if (!is_acceptor) std::swap(inbound, outbound);
   return std::make_unique<SharedMemoryLink>(
-      Connection::create_handle(std::move(socket_), std::move(inbound_region_.mapping),
-                                std::move(outbound_region_), std::move(hooks)),
+      Connection::create_handle(std::move(socket_), std::move(inbound), std::move(outbound),
+                                std::move(hooks)),
       parameters, side_);
 }
 

@@ -5,7 +5,9 @@
 
 namespace slotlog::link {
 
-// Sets up a SharedMemoryLink over a connected Unix socket.
+// Sets up a SharedMemoryLink over a connected Unix socket. Only the acceptor sends a descriptor:
+// one that the peer leaves unread counts against the sender's user, and short-lived dialers could
+// not bound their sum.
 class UnixChannel final : public Channel {
  public:
   UnixChannel(FileDescriptor socket, Side side);
@@ -22,19 +24,20 @@ class UnixChannel final : public Channel {
   void set_reservation(const std::shared_ptr<void>& reservation) override {
     reservation_ = reservation;
   }
-  void create_inbound_ring(std::size_t ring_bytes) override;
-  [[nodiscard]] bool attach_outbound_ring(std::size_t ring_bytes) override;
+  void create_inbound_ring(const LinkParameters& parameters) override;
+  [[nodiscard]] bool attach_outbound_ring(const LinkParameters& parameters) override;
   [[nodiscard]] std::unique_ptr<Link> create_link(const LinkParameters& parameters,
                                                   Connection::Hooks hooks) override;
 
  private:
+  [[nodiscard]] bool has_unread_region() const;
+
   FileDescriptor socket_;
   Side side_;
   std::shared_ptr<void> reservation_;
-  SharedRegion inbound_region_;
+  // The ring to the acceptor, and then the ring to the dialer.
+  SharedRegion region_;
   bool must_send_region_ = false;
-  FileDescriptor received_descriptor_;
-  Mapping outbound_region_;
 };
 
 }  // namespace slotlog::link

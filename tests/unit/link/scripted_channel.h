@@ -25,8 +25,12 @@ class ScriptedChannel final : public Channel {
     input.pop_front();
     return ChannelStatus::kDone;
   }
-  void create_inbound_ring(std::size_t /*ring_bytes*/) override { has_allocated_ring = true; }
-  [[nodiscard]] bool attach_outbound_ring(std::size_t /*ring_bytes*/) override { return true; }
+  void create_inbound_ring(const LinkParameters& /*parameters*/) override {
+    has_allocated_ring = true;
+  }
+  [[nodiscard]] bool attach_outbound_ring(const LinkParameters& /*parameters*/) override {
+    return true;
+  }
   [[nodiscard]] std::unique_ptr<Link> create_link(const LinkParameters& /*parameters*/,
                                                   Connection::Hooks /*hooks*/) override {
     return nullptr;

@@ -1,13 +1,11 @@
 #include "link/shm/unix_messages.h"
 
-#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
 #include "link/handshake/dialer_handshake.h"
 #include "link/os/socket.h"
 #include "link/shm/unix_channel.h"
-#include "unit/link/forked_process.h"
 #include "unit/link/link_fixture.h"
 #include "unit/link/scripted_channel.h"
 
@@ -33,9 +31,14 @@ class LingeringDescriptorTest : public LinkFixture {
   }
 
   // Leaves the last reference to a lingering socket in the peer's receive queue. The peer must not
-  // be reading.
-  void send_lingering_socket(int socket, ByteSpan bytes) {
-    ASSERT_TRUE(send_unix_message(socket, bytes, open_lingering_socket().get()));
+  // be reading. Returns false if its socket accepts no descriptors, which needs Linux 6.16.
+  bool send_lingering_socket(int socket, ByteSpan bytes) {
+    const FileDescriptor lingering = open_lingering_socket();
+    if (send_unix_message(socket, bytes, lingering.get())) return true;
+    EXPECT_EQ(errno, EPERM);
+    const linger option{};
+    EXPECT_EQ(::setsockopt(lingering.get(), SOL_SOCKET, SO_LINGER, &option, sizeof(option)), 0);
+    return false;
   }
 
   ListeningSocket sink{NetworkEndpoint{"127.0.0.1", 0}};
@@ -51,7 +54,7 @@ TEST_P(LingeringDescriptorTest, IsRefusedAndDoesNotDelayTheClose) {
     ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()), 0);
     const FileDescriptor sender(sockets[0]);
     HandshakeFrame frame{};
-    send_lingering_socket(sender.get(), frame);
+    ASSERT_TRUE(send_lingering_socket(sender.get(), frame));
     EXPECT_EQ(receive_unix_message(sockets[1], frame, expects_region).status,
               UnixMessage::Status::kFailed);
     const MonotonicTime start = MonotonicTime::clock::now();
@@ -67,7 +70,7 @@ TEST_P(LingeringDescriptorTest, InPlaceOfARingDoesNotStallOtherHandshakes) {
   ScriptedEnd<DialerHandshake> dialer(
       firm, DialRequest{kTestReplica, firm.find_public_key(kTestReplica).value()});
   dialer.channel->context = transport.get_context();
-  // The hello and the key proof, after which the acceptor expects a ring.
+  // The hello and the key proof, after which the acceptor has sent the rings.
   for (int frame_count = 0; frame_count < 2; ++frame_count) {
     ASSERT_EQ(dialer.handshake.advance_handshake(), ChannelStatus::kWaitForRead);
     ASSERT_TRUE(transport.send_frame(dialer.channel->output.back()));
@@ -77,7 +80,9 @@ TEST_P(LingeringDescriptorTest, InPlaceOfARingDoesNotStallOtherHandshakes) {
 
   is_listener_held = true;
   const LinkPair first = connect_link_pair();
-  send_lingering_socket(transport.get_socket(), HandshakeFrame{});
+  if (!send_lingering_socket(transport.get_socket(), HandshakeFrame{})) {
+    ::shutdown(transport.get_socket(), SHUT_WR);
+  }
   is_listener_held = false;
   is_listener_held.notify_all();
   wait_until([&] { return listener->get_failed_handshake_count() == 1; });
@@ -135,9 +140,6 @@ TEST_P(UnreadRingTest, CountsAgainstTheDialersQuota) {
   ::shutdown(dialers.back().transport.get_socket(), SHUT_WR);
   // The second dialer answers the frame that it has not read.
   ASSERT_EQ(prove_key(), 0);
-  UnixChannel& transport = dialers.back().transport;
-  transport.create_inbound_ring(
-      choose_default_ring_sizes({Role::kReplica, Role::kFirm}).to_dialer_bytes);
   dialers.back().send_next_frame();
   wait_until([&] { return listener->get_failed_handshake_count() == 2; });
 
@@ -147,70 +149,30 @@ TEST_P(UnreadRingTest, CountsAgainstTheDialersQuota) {
   EXPECT_NE(connect_link_pair().acceptor, nullptr);
 }
 
-// An acceptor that leaves each dialer's ring in its socket.
-class UnreadDialerRingTest : public LinkFixture {
- protected:
-  static constexpr std::size_t kMaxRingCount = 192;
-
-  Connector start_dialer() {
-    return Connector(make_test_credentials(kTestFirm),
-                     {.endpoint = endpoint,
-                      .peer = kTestReplica,
-                      .handshake_timeout = kTestTimeout,
-                      .max_retry_delay = std::chrono::microseconds(500)});
-  }
-
-  static bool has_stopped_dialing(const Connector& connector) {
-    const auto failure = connector.get_last_failure();
-    return failure && failure->message.ends_with("too many failed handshakes");
-  }
-
-  // Returns false if no connection is pending.
-  bool accept_dialer(ListeningSocket& socket) {
-    FileDescriptor connection = socket.accept_connection().socket;
-    if (!connection.is_open()) return false;
-    auto& acceptor =
-        acceptors.emplace_back(std::move(connection), Side::kAcceptor, replica, policy);
-    acceptor.receive_next_frame();
-    acceptor.send_next_frame();
-    acceptor.receive_next_frame();
-    acceptor.transport.create_inbound_ring(
-        choose_default_ring_sizes({Role::kReplica, Role::kFirm}).to_acceptor_bytes);
-    acceptor.send_next_frame();
-    EXPECT_EQ(acceptor.peek_refusal(), 0);
-    ::shutdown(acceptor.transport.get_socket(), SHUT_WR);
-    return true;
-  }
-
+// A lying acceptor could leave such a descriptor unread, for each of a user's successive processes.
+TEST_P(UnreadRingTest, DialerSendsNoDescriptor) {
+  ListeningSocket socket(endpoint);
+  const Connector connector(
+      make_test_credentials(kTestFirm),
+      {.endpoint = endpoint, .peer = kTestReplica, .handshake_timeout = kTestTimeout});
+  FileDescriptor connection;
+  wait_until([&] { return (connection = socket.accept_connection().socket).is_open(); });
+  allow_descriptor_passing(connection.get(), true);
   const Credentials replica = make_test_credentials(kTestReplica);
   const AcceptPolicy policy = make_test_policy();
-  std::deque<ManualEnd<AcceptorHandshake>> acceptors;
-};
-INSTANTIATE_TEST_SUITE_P(Unix, UnreadDialerRingTest, testing::Values(TestTransport::kSharedMemory));
-
-TEST_P(UnreadDialerRingTest, DialerLeavesABoundedNumberAtOneAcceptor) {
-  ListeningSocket socket(endpoint);
-  const Connector connector = start_dialer();
-  wait_until([&] {
-    return accept_dialer(socket) ? acceptors.size() > kMaxRingCount
-                                 : has_stopped_dialing(connector);
-  });
-  EXPECT_LE(acceptors.size(), kMaxRingCount);
-  acceptors.clear();
-  wait_until([&] { return socket.accept_connection().socket.is_open(); });
-}
-
-// Expected to fail: a process does not know the rings that an earlier process left.
-TEST_P(UnreadDialerRingTest, BoundCoversSuccessiveProcesses) {
-  ListeningSocket socket(endpoint);
-  for (int process_count = 0; process_count < 2; ++process_count) {
-    ForkedProcess dialer([this] {
-      const Connector connector = start_dialer();
-      wait_until([&] { return has_stopped_dialing(connector); });
-    });
-    wait_until([&] { return !accept_dialer(socket) && dialer.try_reap(); });
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(acceptors.size(), kMaxRingCount), "acceptors.size()");
+  ManualEnd<AcceptorHandshake> acceptor(std::move(connection), Side::kAcceptor, replica, policy);
+  acceptor.receive_next_frame();
+  acceptor.send_next_frame();
+  acceptor.receive_next_frame();
+  const RingSizes sizes = choose_default_ring_sizes({Role::kReplica, Role::kFirm});
+  acceptor.transport.create_inbound_ring({.inbound_ring_bytes = sizes.to_acceptor_bytes,
+                                          .outbound_ring_bytes = sizes.to_dialer_bytes});
+  acceptor.send_next_frame();
+  ASSERT_EQ(acceptor.peek_refusal(), 0);
+  HandshakeFrame frame;
+  EXPECT_EQ(
+      receive_unix_message(acceptor.transport.get_socket(), frame, /*expects_region=*/false).status,
+      UnixMessage::Status::kReceived);
 }
 
 }  // namespace
