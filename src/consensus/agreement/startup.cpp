@@ -112,7 +112,7 @@ Startup::Answers Startup::select_earlier(const Answers& answers) const {
 
 // Any two grants would be safe for a recovering start. An intact one needs two current answers.
 Startup::Answers Startup::select_quorum(const Answers& answers) const {
-  const Answers current = select_current(answers);
+  Answers current = select_current(answers);
   if (!context_.is_recovering && current.size() >= 2) return current;
   const Answers earlier = select_earlier(answers);
   return earlier.size() >= 2 ? earlier : answers;
