@@ -121,7 +121,9 @@ def test_stall_behind_a_partitioned_replica_is_reported(cluster: Cluster, networ
 
 
 @on_shared_memory
-def test_timer_fires_while_log_time_is_ahead_of_the_clocks(cluster: Cluster) -> None:
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_timer_fires_while_log_time_is_ahead_of_the_clocks(cluster: Cluster,
+                                                           is_corrected: bool) -> None:
     cluster.initialize()
     set_clock_offset(cluster, 3600, *REPLICA_IDS)
     cluster.start_nodes(*MEMNODES)
@@ -130,6 +132,8 @@ def test_timer_fires_while_log_time_is_ahead_of_the_clocks(cluster: Cluster) -> 
     start_engines(cluster)
     connection = create_gateway(cluster).log_in(firm=0)
     set_clock_offset(cluster, 0, *REPLICA_IDS)
+    if is_corrected:
+        cluster.read_output("correct-time")
     order = format_enter_order(1).replace(struct.pack(">I", 99999), struct.pack(">I", 1))
     connection.send_orders(order)
     connection.read_messages(1)
