@@ -8,10 +8,11 @@ After a timeout an operator runs a command again. A second `close-day` closed a 
 
 A command commits only as the successor of the command that its operator last saw. That is a compare-and-swap, so the operator's program
 can check "day N is open" or "this id is new" itself, and the replicas need no new admission rule. They only remember: `CommandHistory` has the index
-of each close and of the latest 4,096 message ids. The ordering thread copies the registry at each command, which is the reason for the limit.
+of each close and of each message id. The first version kept the latest 4,096 ids, which would have logged an old one twice without a word. All are now kept, in one array because the ordering
+thread copies the registry at each command, and a new id is refused beyond 100,000 (4.8 MB).
 
 Certificates cover the registry's bytes, so replaying an old log must not fill the new sections. Only commands with a `subject` count, which no earlier
-release wrote. An id takes the two unused 32-bit fields, nonce included. Two different ids among 4,096 collide with a probability of 10^-12, and a collision
+release wrote. An id takes the two unused 32-bit fields, nonce included. Two different ids among 100,000 collide with a probability of 5 x 10^-10, and a collision
 between different messages is an error, not a lost message.
 
 ## Whether an order has followed the close

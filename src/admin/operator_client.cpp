@@ -88,6 +88,10 @@ std::optional<LogIndex> OperatorClient::find_permanent_entry(const AdminCommand&
     throw InputError(
         fmt::format("--id is that of another message at index {}", get_value(earlier.index)));
   }
+  if (has_message_id(command) && state.is_history_full) {
+    throw InputError(fmt::format("the log has its maximum of {} message ids; omit --id",
+                                 CommandHistory::kMaxMessageCount));
+  }
   if (command.action == AdminAction::kRevokeFirm) {
     return state.firm.status == FirmStatus::kRevoked ? std::optional(state.firm.revision)
                                                      : std::nullopt;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
 #include <thread>
 
 #include "base/errors.h"
@@ -38,19 +37,6 @@ void wait_for_drain(const OperatorClient& client) {
   }
 }
 
-// Nothing unless two engines report the same value, because one may be faulty.
-std::optional<LogIndex> query_last_legacy_index(const OperatorClient& client) {
-  const Json status = client.query_status();
-  std::set<Json> values;
-  for (const Json& engine : status.at("engines")) {
-    const Json value = get_field(engine, "last_legacy_index");
-    if (value.is_number_unsigned() && !values.insert(value).second) {
-      return LogIndex{value.get<std::uint64_t>()};
-    }
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 ClosedDay query_closed_day(OperatorClient& client) {
@@ -81,9 +67,8 @@ ClosedDay close_day(OperatorClient& client, std::optional<std::uint32_t> number)
         fmt::format("--day is {}, but the current day is {}", *number, state.day.number));
   }
   const bool is_repeat = state.day.number > 1 && !state.is_day_used;
-  AdminCommand command = make_close_command(query_last_legacy_index(client));
-  command.subject = number.value_or(state.day.number - (is_repeat ? 1 : 0));
-  client.restart_timeout();
+  AdminCommand command{AdminAction::kCloseDay,
+                       number.value_or(state.day.number - (is_repeat ? 1 : 0))};
   const RegistryState outcome = client.execute_command(command);
   ClosedDay day{command.subject, outcome.last_index, std::nullopt, outcome.last_index};
   if (outcome.day.number == day.number + 1) return day;

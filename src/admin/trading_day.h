@@ -24,7 +24,6 @@ protocol::LogIndex resume_trading(OperatorClient& client);
 
 // Closes the day `number` unless that is closed. By default it is the current day, or the previous
 // one if no order or resume has followed its close. Throws InputError for a day that has not begun.
-// Also logs the last legacy index that the engines report, which engines without files need.
 ClosedDay close_day(OperatorClient& client, std::optional<std::uint32_t> number);
 
 // Returns the index of the entry, which is an earlier one if that has the same non-empty `id`.

@@ -1,7 +1,5 @@
 #include "protocol/command_history.h"
 
-#include <algorithm>
-
 #include "protocol/codec.h"
 
 namespace slotlog::protocol {
@@ -32,9 +30,6 @@ void CommandHistory::apply_command(const AdminCommand& command, LogIndex index,
     closes[day_number - 1].is_resumed = true;
   } else if (has_message_id(command)) {
     messages.emplace(get_message_id(command), EarlierEntry{index, command.key});
-    if (messages.size() <= kMaxMessageCount) return;
-    messages.erase(
-        std::ranges::min_element(messages, {}, [](const auto& item) { return item.second.index; }));
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 
 #include "crypto/digest.h"
@@ -30,8 +31,8 @@ struct EarlierEntry {
 // command as the successor of the state that it has checked, so the replicas need not check it.
 // Only commands with a `subject` count, so the registries of earlier releases keep their bytes.
 struct CommandHistory {
-  // Every replica copies the registry at each command. The oldest id is forgotten first.
-  static constexpr std::size_t kMaxMessageCount = 4096;
+  // Operators refuse a new id beyond it, because every checkpoint has them all.
+  static constexpr std::size_t kMaxMessageCount = 100'000;
 
   struct Close {
     LogIndex index{};
@@ -45,12 +46,14 @@ struct CommandHistory {
   void apply_command(const AdminCommand& command, LogIndex index, std::uint64_t day_number);
   // The message with the id of `command`, or the close of the day in its `subject`.
   [[nodiscard]] EarlierEntry find_entry(const AdminCommand& command) const;
+  [[nodiscard]] bool is_full() const { return messages.size() >= kMaxMessageCount; }
 
   bool operator==(const CommandHistory&) const = default;
 
   // By the number of the closed day.
   std::map<std::uint64_t, Close> closes;
-  std::map<std::uint64_t, EarlierEntry> messages;
+  // Contiguous, because the ordering thread copies the registry at each command.
+  boost::container::flat_map<std::uint64_t, EarlierEntry> messages;
 };
 
 }  // namespace slotlog::protocol

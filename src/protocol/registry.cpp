@@ -3,10 +3,15 @@
 namespace slotlog::protocol {
 namespace {
 
-template <class Key, class Value>
+template <class Container>
+concept IsMap = requires {
+  typename Container::mapped_type;
+};
+
+template <IsMap Map>
 struct EncodedItem {
-  Key key{};
-  Value value{};
+  typename Map::key_type key{};
+  typename Map::mapped_type value{};
 };
 
 struct EncodedRegistry {
@@ -39,10 +44,10 @@ ByteVector encode_part(const Value& value) {
   return bytes;
 }
 
-template <class Key, class Value>
-ByteVector encode_part(const std::map<Key, Value>& map) {
+template <IsMap Map>
+ByteVector encode_part(const Map& map) {
   ByteVector bytes;
-  for (const auto& [key, value] : map) append_value(bytes, EncodedItem<Key, Value>{key, value});
+  for (const auto& [key, value] : map) append_value(bytes, EncodedItem<Map>{key, value});
   return bytes;
 }
 
@@ -58,10 +63,10 @@ bool decode_part(ByteSpan bytes, Value& value) {
   return read_value(bytes, value) && bytes.empty();
 }
 
-template <class Key, class Value>
-bool decode_part(ByteSpan bytes, std::map<Key, Value>& map) {
-  return visit_list<EncodedItem<Key, Value>>(
-      bytes, [&](const auto& item) { map.emplace(item.key, item.value); });
+template <IsMap Map>
+bool decode_part(ByteSpan bytes, Map& map) {
+  return visit_list<EncodedItem<Map>>(bytes,
+                                      [&](const auto& item) { map.emplace(item.key, item.value); });
 }
 
 template <class Key>
@@ -143,9 +148,9 @@ std::string_view find_firm_conflict(const AdminCommand& command, const FirmRecor
 template <class Self, class Visitor>
 void Registry::visit_sections(Self& registry, const Visitor& visitor) {
   visitor(1, registry.engine_ledger_);
-  visitor(5, registry.time_correction_);
   visitor(3, registry.history_.closes);
   visitor(4, registry.history_.messages);
+  visitor(5, registry.time_correction_);
   visitor(6, registry.gateway_users_.users);
   visitor(7, registry.gateway_users_.sessions);
   visitor(8, registry.void_output_);

@@ -230,6 +230,7 @@ struct RegistryState {
   TradingDay day;
   // See CommandHistory::find_entry().
   EarlierEntry earlier_entry;
+  bool is_history_full = false;
   // See EngineLedger.
   bool answers_halted_orders = false;
   // In the answer to a DayQuery: the current day has an order or a resume.

@@ -11,6 +11,8 @@ from harness.audit import assert_failure, parse_entries
 from harness.cluster import REPLICAS, Cluster
 from harness.disks import Disks
 from harness.engines import start_engines
+from harness.gateway import Gateway
+from harness.ouch import format_enter_order, get_token
 from harness.python_package import load_package
 from harness.standby import read_report, start_standby
 from harness.waiting import wait_until
@@ -112,6 +114,22 @@ def test_power_loss_voids_no_durable_output(
         read_until(reader, messages, 5)
         assert messages == durable_messages
         assert reader.get_stream_state(stream).last_sequence == 5
+
+
+@on_shared_memory
+def test_durable_gateway_answers_an_order_once_two_disks_have_it(
+        cluster: Cluster, disks: Disks) -> None:
+    start_engines(cluster)
+    connection = Gateway(cluster, "--durable").log_in(0)
+    connection.send_orders(format_enter_order(1))
+    assert get_token(connection.read_messages(1)[0]) == 1
+    disks.stall_syncs("replica-0", "replica-1")
+    connection.send_orders(format_enter_order(2))
+    while "two disks have the log only through index" not in connection.read_notice():
+        pass
+    disks.resume_syncs("replica-0", "replica-1")
+    assert get_token(connection.read_messages(1)[0]) == 2
+    connection.close()
 
 
 @on_shared_memory

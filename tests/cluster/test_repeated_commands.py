@@ -108,6 +108,8 @@ def test_message_id_is_logged_once(cluster: Cluster) -> None:
     cluster.stop_nodes("replica-2")
     assert json.loads(cluster.read_output(*arguments)) == {"index": 1}
     assert list_indexes(cluster, "send_message") == [1, 2]
+    # Readers see neither the id nor the day's number.
+    assert {(entry["subject"], entry["rate_limit"]) for entry in cluster.read_log(0)} == {(0, 0)}
 
 
 def test_halt_of_a_halted_cluster_logs_one_entry(cluster: Cluster) -> None:

@@ -64,6 +64,7 @@ RegistryAnswer KeyStore::make_answer(const RegistryQuery& query, const Registry&
            config::find_latest_key(config_->get_initial_config(), registry, query.owner)
                .value_or(crypto::PublicKey{}),
            registry.get_day(), registry.get_history().find_entry(query.command),
+           registry.get_history().is_full(),
            shared_registry_->get_engine_ledger().answers_halted_orders()},
           config_->get_initial_config().get_firm_capacity()};
 }

@@ -85,8 +85,9 @@ class SharedStatus {
   mutable std::mutex publish_mutex_;
   consensus::Status core_status_;
 
-  std::atomic<protocol::LogIndex> durable_index_{};
-  mutable std::mutex mutex_;
+  // The delivery stage polls it, so it shares no line with what the ordering stage writes.
+  alignas(kCacheLineSize) std::atomic<protocol::LogIndex> durable_index_{};
+  alignas(kCacheLineSize) mutable std::mutex mutex_;
   mutable consensus::Status last_read_status_;
   std::deque<LatencySampler> latency_samplers_;
 };

@@ -37,12 +37,20 @@ TEST_F(CommandHistoryTest, CommandsOfEarlierReleasesLeaveItEmpty) {
   EXPECT_EQ(registry_.get_history(), CommandHistory{});
 }
 
-TEST_F(CommandHistoryTest, ForgetsOnlyTheOldestMessageId) {
-  constexpr std::size_t kCount = CommandHistory::kMaxMessageCount + 1;
-  for (std::size_t id = 1; id <= kCount; ++id) apply_command(make_message(std::to_string(id)));
-  EXPECT_EQ(find_index(make_message("1")), 0U);
-  EXPECT_EQ(find_index(make_message("2")), 2U);
-  EXPECT_EQ(find_index(make_message(std::to_string(kCount))), kCount);
+TEST_F(CommandHistoryTest, KeepsEveryMessageIdUpToItsLimit) {
+  for (std::size_t id = 1; id <= 1000; ++id) apply_command(make_message(std::to_string(id)));
+  EXPECT_EQ(find_index(make_message("1")), 1U);
+  EXPECT_EQ(find_index(make_message("1000")), 1000U);
+  EXPECT_EQ(find_index(make_message("1001")), 0U);
+
+  // Ascending ids make each insertion an append.
+  CommandHistory history;
+  for (std::uint32_t id = 1; id <= CommandHistory::kMaxMessageCount; ++id) {
+    ASSERT_FALSE(history.is_full());
+    history.apply_command({AdminAction::kSendMessage, id}, LogIndex{id}, 1);
+  }
+  EXPECT_TRUE(history.is_full());
+  EXPECT_EQ(history.find_entry({AdminAction::kSendMessage, 1}).index, LogIndex{1});
 }
 
 }  // namespace
