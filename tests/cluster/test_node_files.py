@@ -12,10 +12,13 @@ import pytest
 from harness.audit import SMALL_SEGMENTS, commit_mixed_orders, read_entries
 from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
 from harness.storage import (block_epoch_sync, flip_bit, list_segments, make_fault_prefix,
-                             wait_until_durable, wait_until_joining_thread)
+                             read_manifest, wait_until_durable, wait_until_joining_thread)
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["network"])
+
+# From src/storage/format/manifest.h.
+INCOMPLETE_IMPORT_SECTION = 3
 
 
 def test_init_syncs_the_key_directory(cluster: Cluster) -> None:
@@ -231,10 +234,10 @@ def test_failed_import_removes_no_entry(cluster: Cluster, fault: str,
             if any(data_directory.glob("detached-*")):  # The check for redundancy failed.
                 shutil.rmtree(data_directory)
                 shutil.copytree(backup_directory, data_directory)
-            elif (data_directory / "importing").exists():
+            elif INCOMPLETE_IMPORT_SECTION in read_manifest(data_directory):
                 break
         cluster.command_prefix = []
-    assert (data_directory / "importing").exists()
+    assert INCOMPLETE_IMPORT_SECTION in read_manifest(data_directory)
     assert read_entries(cluster, "--archive", data_directory) == log
     cluster.read_output("recover", "--import", directory)
     assert [path.name for path in list_segments(cluster, "replica-0")] == [
