@@ -23,7 +23,12 @@ CASES = ("shm", "network", "slow-link")
 
 def format_transfer(transfer: rejoining.Transfer) -> str:
     megabytes = transfer.byte_count / 1e6
-    return f"{megabytes:.1f} MB at {megabytes / transfer.seconds:.2f} MB/s"
+    text = f"{megabytes:.1f} MB at {megabytes / transfer.seconds:.2f} MB/s"
+    if not transfer.link_byte_count:
+        return text
+    minimum_bytes = transfer.byte_count * rejoining.LINK_BYTES_PER_BYTE
+    return (f"{text} ({minimum_bytes * 8e-6 / transfer.seconds:.1f} Mbit/s with framing; the host "
+            f"received {transfer.link_byte_count / minimum_bytes:.3f} times that)")
 
 
 def measure_case(case: str, arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
@@ -37,22 +42,18 @@ def measure_case(case: str, arguments: argparse.Namespace, stack: contextlib.Exi
     stack.callback(cluster.release_resources, keeps_files=False)
     log_bytes = (48 if network else arguments.log_mib) << 20
     rejoining.start_cluster(cluster, network, FIRM_COUNT, retention_bytes=log_bytes,
-                            segment_bytes=log_bytes // 8, checkpoint_interval_bytes=log_bytes // 8,
-                            write_ahead_buffer_bytes=256 << 20, idle_mode="sleep")
-    rejoining.fill_session_table(cluster, FIRM_COUNT, 1 if network else 8)
-    rejoining.commit_until_trimmed(cluster, "--rate", 100_000 if network else 1_000_000)
+                            segment_bytes=log_bytes // 8,
+                            checkpoint_interval_bytes=min(log_bytes // 8, 64 << 20),
+                            idle_mode="sleep")
+    rejoining.fill_session_table(cluster, FIRM_COUNT, 1 if network else 4)
+    rejoining.commit_until_trimmed(cluster, "--rate", 100_000 if network else 500_000)
     for run in range(arguments.runs):
         rejoining.wipe_replica(cluster)
         if network and run == 0:
             network.limit_bandwidth(rejoining.WIPED_ID, arguments.mbit_per_second)
-        initial_byte_count = network.count_received_bytes(rejoining.WIPED_ID) if network else 0
         rejoin = rejoining.rejoin_replica(cluster, network)
-        line = (f"{case}: table {format_transfer(rejoin.table)}, "
-                f"backfill {format_transfer(rejoin.backfill)}")
-        if network:
-            byte_count = network.count_received_bytes(rejoining.WIPED_ID) - initial_byte_count
-            line += f", {byte_count / rejoin.stored_byte_count:.3f} link bytes per stored byte"
-        print(line, flush=True)
+        print(f"{case}: table {format_transfer(rejoin.table)}; "
+              f"backfill {format_transfer(rejoin.backfill)}", flush=True)
     cluster.read_output("verify")
 
 

@@ -3,11 +3,20 @@
 #include <sys/mman.h>
 
 #include <cstddef>
+#include <memory>
 #include <new>
 
 namespace slotlog {
 
 inline constexpr std::size_t kHugePageSize = std::size_t{2} << 20;
+
+// Asks for transparent huge pages within the range. Only a hint: it fails where the kernel has
+// none.
+inline void advise_huge_pages(void* memory, std::size_t size) {
+  if (std::align(kHugePageSize, kHugePageSize, memory, size) != nullptr) {
+    ::madvise(memory, size, MADV_HUGEPAGE);
+  }
+}
 
 // Aligns allocations to a cache line, and asks for transparent huge pages for large ones. Under
 // nested paging a TLB miss costs about as much as a cache miss.
@@ -18,8 +27,7 @@ struct HugePageAllocator {
   Value* allocate(std::size_t count) {
     const std::size_t size = count * sizeof(Value);
     void* memory = ::operator new(size, get_alignment(size));
-    // Only a hint: it fails where the kernel has no transparent huge pages.
-    if (size >= kHugePageSize) ::madvise(memory, size, MADV_HUGEPAGE);
+    advise_huge_pages(memory, size);
     return static_cast<Value*>(memory);
   }
 

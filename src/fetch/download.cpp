@@ -1,6 +1,7 @@
 #include "fetch/download.h"
 
 #include "base/assertion.h"
+#include "base/huge_page_allocator.h"
 
 namespace slotlog::fetch {
 namespace {
@@ -17,7 +18,11 @@ ByteVector DigestDownload::take_bytes() {
 
 Download::Verdict DigestDownload::append_bytes(ByteSpan bytes, bool is_last) {
   if (!write_) {
-    bytes_.reserve(std::min(max_size_, kMaxReservedBytes));
+    if (bytes_.capacity() == 0) {
+      bytes_.reserve(std::min(max_size_, kMaxReservedBytes));
+      // Faults of small pages take as long as the hash.
+      advise_huge_pages(bytes_.data(), bytes_.capacity());
+    }
     bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
   } else if (!bytes.empty()) {
     write_(received_size_, bytes);

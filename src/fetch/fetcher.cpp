@@ -9,7 +9,7 @@ namespace slotlog::fetch {
 namespace {
 
 // Bounds the duration of one call of poll_downloads().
-constexpr std::size_t kLocalReadsPerPoll = 16;
+constexpr std::size_t kLocalReadsPerPoll = 32;
 constexpr Duration kMaxAttemptTimeout = std::chrono::hours(24 * 365);
 
 }  // namespace
@@ -139,7 +139,8 @@ void Fetcher::accept_response(Transfer& transfer, Download& download, const Read
     if (download.get_outcome() != Outcome::kPending || transfer.stream->id != stream_id) return;
   }
   if (!is_whole) {
-    download.status_.lacking_sources |= make_source_set(source);
+    // A source that reads sequentially may only have lost its position, so a new stream asks again.
+    if (!stream.has_delivered) download.status_.lacking_sources |= make_source_set(source);
     if (transfer.declined_sources == 0) transfer.declined_time = now_;
     if (!sources_[source].is_local()) {
       transfer.declined_sources |= make_source_set(source);

@@ -34,8 +34,10 @@ constexpr std::uint64_t get_max_table_size(std::uint64_t slot_count) {
          slot_count * protocol::kSessionWindow * 2 * sizeof(protocol::Acknowledgment);
 }
 
-// The log link's ring of 8 MiB also holds two requests of a catch-up.
-inline constexpr Settings kReplicaSettings{.max_window_bytes = 3 * kMebibyte};
+// The log link's ring of 8 MiB also holds a catch-up's responses. A larger chunk leaves the
+// cache between its copies, and a network link unpacks it again for each part that arrives.
+inline constexpr Settings kReplicaSettings{.max_chunk_size = 32 * kKibibyte,
+                                           .max_window_bytes = 3 * kMebibyte};
 
 // Sends an encoded PeerMessage, which may be lost.
 using SendToPeer = std::function<void(protocol::ReplicaId, ByteSpan)>;

@@ -8,6 +8,7 @@ constexpr std::size_t kRequestsPerPass = 8;
 // While readers wait for the disk, a sync starts every 1 ms, or as soon as the last one has ended.
 // Each sync pads the log to 4 KiB, so this bounds the padding to 4 MB/s.
 constexpr int kDemandedSyncSpeedup = 5;
+constexpr std::size_t kObjectResponsesPerPass = 32;
 constexpr Duration kBusyPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kIdlePollInterval = consensus::Checkpointer::kResendInterval;
 
@@ -106,7 +107,7 @@ std::size_t MaintenanceStage::handle_requests(PeerChannel& channel) {
 
 // Each response gets its own time, because the fetcher's window follows the round trips.
 std::size_t MaintenanceStage::handle_object_responses(PeerChannel& channel) {
-  return channel.object_responses.consume_bytes(kRequestsPerPass, [&](ByteSpan response) {
+  return channel.object_responses.consume_bytes(kObjectResponsesPerPass, [&](ByteSpan response) {
     // A download may have ended.
     next_poll_time_ = std::chrono::steady_clock::now();
     storage_->get_fetcher().handle_message(get_value(channel.peer), response, next_poll_time_);

@@ -178,11 +178,25 @@ void LogBackfiller::check_download() {
   } else {
     add_segment();
     previous_proposer_ = proposer_;
+    // A faulty replica could otherwise keep its turn with a true range of one batch each.
+    if (is_range_short()) ++failure_counts_[proposer_];
   }
   progress_time_ = now_;
   download_timeout_.reset_delay();
   retry_interval_.reset_delay();
   end_attempt({});
+}
+
+bool LogBackfiller::is_range_short() const {
+  constexpr std::uint64_t kMinRatio = 4;
+  const auto count_batches = [this](ReplicaId id) {
+    return query_->get_end().position.batch_number -
+           query_->find_begin(id).value_or(query_->get_end()).position.batch_number;
+  };
+  return download_->get_byte_count() < options_->segment_bytes / kMinRatio &&
+         std::ranges::any_of(kReplicaIds, [&](ReplicaId id) {
+           return count_batches(id) > kMinRatio * count_batches(proposer_);
+         });
 }
 
 // Until the start is written, a restart ignores the new file.

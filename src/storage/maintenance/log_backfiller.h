@@ -48,6 +48,8 @@ class LogBackfiller {
   void start_download();
   [[nodiscard]] bool has_headroom() const;
   void check_download();
+  // Whether the downloaded range is far below a segment, and below one that another replica named.
+  [[nodiscard]] bool is_range_short() const;
   void add_segment();
   // Durably moves the log's start, or records the end of what remains of the archive's gap.
   void set_range_end(const protocol::LogTip& end);

@@ -18,7 +18,7 @@ RangeDownload::RangeDownload(const Parameters& parameters, SegmentCatalog& catal
     : parameters_(parameters),
       catalog_(&catalog),
       start_time_(now),
-      max_job_count_(std::clamp<std::size_t>(count_available_cores() / 2, 2, 6)) {
+      max_job_count_(std::clamp<std::size_t>(count_available_cores() / 2, 2, 8)) {
   discard_bytes();
 }
 
@@ -38,7 +38,7 @@ std::string RangeDownload::describe_failure() const {
 }
 
 void RangeDownload::discard_bytes() {
-  jobs_.clear();
+  discard_jobs();
   rewrite_.emplace(parameters_.cluster, *catalog_, get_range(), parameters_.temporary_name);
   received_.clear();
   framed_size_ = byte_count_ = 0;
@@ -60,7 +60,7 @@ fetch::Download::Verdict RangeDownload::append_bytes(ByteSpan bytes, bool /*is_l
   if (is_valid && (is_complete || framed_size_ >= kJobBytes)) is_valid = start_job();
   while (is_valid && is_complete && !jobs_.empty()) is_valid = finish_oldest_job();
   if (is_valid && !is_complete) return Verdict::kIncomplete;
-  jobs_.clear();
+  discard_jobs();
   return rewrite_->is_complete() || rewrite_->get_corrected_end() ? Verdict::kVerified
                                                                   : Verdict::kRefuted;
 }
@@ -111,6 +111,11 @@ bool RangeDownload::finish_oldest_job() {
   spare_buffer_ = std::move(jobs_.front().records);
   jobs_.pop_front();
   return is_valid;
+}
+
+void RangeDownload::discard_jobs() {
+  for (const Job& job : jobs_) job.is_valid.wait();
+  jobs_.clear();
 }
 
 }  // namespace slotlog::storage

@@ -22,6 +22,7 @@ class RangeDownload final : public fetch::Download {
 
   // `catalog` must outlive this object. Throws if the temporary file cannot be created.
   RangeDownload(const Parameters& parameters, SegmentCatalog& catalog, MonotonicTime now);
+  ~RangeDownload() override { discard_jobs(); }
 
   [[nodiscard]] const RepairRange& get_range() const { return parameters_.range; }
   [[nodiscard]] std::uint64_t get_byte_count() const { return byte_count_; }
@@ -47,6 +48,8 @@ class RangeDownload final : public fetch::Download {
   bool frame_records();
   bool start_job();
   bool finish_oldest_job();
+  // Waits for their threads.
+  void discard_jobs();
 
   Parameters parameters_;
   SegmentCatalog* catalog_;
@@ -60,7 +63,6 @@ class RangeDownload final : public fetch::Download {
   std::uint64_t byte_count_ = 0;
   std::uint64_t next_batch_number_ = 0;
   ByteVector spare_buffer_;
-  // Last, because their destruction waits for the threads that use `rewrite_`.
   std::deque<Job> jobs_;
 };
 

@@ -13,12 +13,16 @@ from harness.waiting import wait_until
 WIPED_ID = 2
 WIPED_NODE = f"replica-{WIPED_ID}"
 SESSION_WINDOW = 256
+# A ring word of 8 bytes carries 6, and an Ethernet frame of 1,514 bytes carries 1,448.
+LINK_BYTES_PER_BYTE = 8 / 6 * 1514 / 1448
 
 
 @dataclass(frozen=True)
 class Transfer:
     byte_count: int
     seconds: float
+    # All that the replica's host received meanwhile; 0 without a Network.
+    link_byte_count: int
 
 
 @dataclass(frozen=True)
@@ -26,8 +30,6 @@ class Rejoin:
     table: Transfer
     # From the end of the first range to that of the last.
     backfill: Transfer
-    # The table and all segments.
-    stored_byte_count: int
 
 
 def start_nodes(cluster: Cluster, network: Network | None, *nodes: str) -> None:
@@ -76,19 +78,28 @@ def wipe_replica(cluster: Cluster) -> None:
 
 def rejoin_replica(cluster: Cluster, network: Network | None) -> Rejoin:
     """Starts the wiped replica, and waits for the end of its backfill."""
+    def count_link_bytes() -> int:
+        return network.count_received_bytes(WIPED_ID) if network else 0
+
+    def count_link_bytes_at(event: str) -> int:
+        wait_until(lambda: event in cluster.nodes[WIPED_NODE].read_stderr(), f"'{event}' is logged")
+        return count_link_bytes()
+
+    initial_byte_count = count_link_bytes()
     start_nodes(cluster, network, WIPED_NODE)
-    replica = cluster.nodes[WIPED_NODE]
-    wait_until(lambda: "fetched the older" in replica.read_stderr(), "the backfill has begun")
+    table_link_byte_count = count_link_bytes_at("fetched a session table") - initial_byte_count
+    # The catch-up and the first range share the link.
+    initial_byte_count = count_link_bytes_at("fetched the older")
     wait_until(lambda: not cluster.get_replica_status(WIPED_ID)["backfilling"],
                "the backfill has ended")
+    backfill_link_byte_count = count_link_bytes() - initial_byte_count
     cluster.wait_for_full_view()
-    events = replica.read_stderr()
+    events = cluster.nodes[WIPED_NODE].read_stderr()
     table_size, seconds = re.findall(r"session table of (\d+) bytes in (\S+) s", events)[-1]
     sizes = {int(path.stem.split("-")[1]): path.stat().st_size
              for path in list_segments(cluster, WIPED_NODE)}
     ranges = re.findall(r"^(\S+) .* fetched the older indexes (\d+)", events, re.MULTILINE)
     start_time, end_time = (datetime.fromisoformat(ranges[index][0]) for index in (0, -1))
-    return Rejoin(Transfer(int(table_size), float(seconds)),
+    return Rejoin(Transfer(int(table_size), float(seconds), table_link_byte_count),
                   Transfer(sum(sizes[int(first_index)] for _, first_index in ranges[1:]),
-                           (end_time - start_time).total_seconds()),
-                  int(table_size) + sum(sizes.values()))
+                           (end_time - start_time).total_seconds(), backfill_link_byte_count))

@@ -157,6 +157,19 @@ TEST(Fetcher, SourcesWithGapsCompleteEachOtherDespiteALiar) {
   EXPECT_EQ(download->get_status().contributors, 0b110);
 }
 
+TEST(Fetcher, AsksAgainIfASourceDeclinesAfterItHasDelivered) {
+  FetchNetwork network(1);
+  const ByteVector object = make_object(1'000'000);
+  const auto download = network.add_object(object);
+  MemoryStore& store = network.peers[0].store;
+  while (download->get_received_size() == 0) network.run_step();
+  auto objects = std::exchange(store.objects, {});
+  for (const std::size_t count = store.read_count; store.read_count == count;) network.run_step();
+  store.objects = std::move(objects);
+  network.run_until_idle();
+  expect_object(*download, object);
+}
+
 TEST(Fetcher, ReportsWhyADownloadFailed) {
   FetchNetwork network(2);
   const auto missing = network.add_object(make_object(100));

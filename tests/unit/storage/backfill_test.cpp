@@ -496,6 +496,44 @@ TEST_F(Backfill, SmallRangesWithFalseTimestampsDoNotStarveTheCorrectPeer) {
   expect_whole_log();
 }
 
+TEST_F(Backfill, SmallTrueRangesDoNotReplaceThoseOfAPeerThatFailedOnce) {
+  int small_range_count = 0;
+  filter_response = [&](std::size_t source, std::uint64_t batch_number, ByteVector& records) {
+    if (batch_number != 0) return true;
+    if (source == 2) {
+      // Its first range has a false digest.
+      if (small_range_count == 1) records[sizeof(std::uint64_t)] ^= std::byte{1};
+      return true;
+    }
+    const LogTip start = read_log_start(replicas[0].options.data_directory);
+    records.clear();
+    append_value(records, log.get_tip(start.position.batch_number - 1));
+    ++small_range_count;
+    return true;
+  };
+  run_backfill();
+  EXPECT_LE(small_range_count, 2 * std::ssize(replicas[2].list_segment_paths()) + 2);
+  expect_whole_log();
+}
+
+TEST_F(Backfill, SlowProposerOfAnExclusiveRangeLosesItsTurn) {
+  const std::uint64_t first_batch_number =
+      list_segments(replicas[2].options.data_directory).at(1).first_batch_number;
+  // Replica 2 has trimmed its first segment. Replica 1 names the whole log, and sends single bytes.
+  filter_response = [&, send_time = now](std::size_t source, std::uint64_t batch_number,
+                                         ByteVector& records) mutable {
+    if (source == 1 && batch_number != 0) {
+      records.resize(1);
+      return std::exchange(send_time, now) != now;
+    }
+    if (source == 1 || (batch_number != 0 && batch_number < first_batch_number)) records.clear();
+    if (source == 1) append_value(records, LogTip{});
+    return true;
+  };
+  for (int step = 0; step < 2000; ++step) run_step();
+  EXPECT_EQ(get_storage().get_transfer_store().get_first_batch_number(), first_batch_number);
+}
+
 TEST_F(Backfill, FalseTimestampOfARangeDoesNotDateAGap) {
   int range_count = 1;
   filter_response = [&](std::size_t, std::uint64_t batch_number, ByteVector& records) {
