@@ -24,6 +24,10 @@ with those of an uninterrupted start.
 The first version converted the replicas of a 0.2.0 cluster during `recover` although two memory nodes' volumes were swapped, because
 0.2.0 has no owner files. The checks of all six nodes, their records included, now precede the first change.
 
+The memory node's record grew in format 3. Run on the files of a killed node, the programs of 0.3.0 then found no valid checksum in its live file, took it
+for a blank node's and overwrote it. So that file now has a record of the old size that holds only the version, and its slots follow in the same pages.
+Only running the old programs showed this: the tests had checked the version of the shutdown record.
+
 `cluster.toml` cannot be migrated: each client has a copy, and the operator's copy may be on another host. Its parser accepts the old comment beside the new `added_firms`.
 
 ## Checking the layouts

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "base/file_io.h"
 #include "base/whole_file.h"
@@ -21,6 +23,13 @@ std::uint64_t compute_checksum(ByteSpan bytes) { return XXH3_64bits(bytes.data()
 void write_state_record(const StateRecord& record, std::span<std::byte, kStateRecordSize> output) {
   std::byte* end = protocol::write_value(output.data(), record);
   protocol::write_value(end, compute_checksum({output.data(), end}));
+}
+
+void write_version_marker(std::span<std::byte, kVersionMarkerSize> output) {
+  const MutableByteSpan body = output.first(output.size() - kChecksumSize);
+  std::ranges::fill(body, std::byte{});
+  protocol::write_value(body.data(), storage::kFormatVersion);
+  protocol::write_value(output.last(kChecksumSize).data(), compute_checksum(body));
 }
 
 std::optional<StateRecord> read_state_record(ByteSpan bytes, const StateOwner& owner,

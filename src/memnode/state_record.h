@@ -32,6 +32,13 @@ inline constexpr std::size_t kStateRecordSize =
 
 void write_state_record(const StateRecord& record, std::span<std::byte, kStateRecordSize> output);
 
+// Releases with formats 1 and 2 read a record of this size at the start of each slot's page, and
+// take one without a valid checksum for a blank node's.
+inline constexpr std::size_t kVersionMarkerSize = 1461;
+
+// Writes such a record with only the current format version, which those releases refuse.
+void write_version_marker(std::span<std::byte, kVersionMarkerSize> output);
+
 // Returns nothing if `bytes` is damaged or of an earlier generation. Throws InputError, which
 // names `path`, for an undamaged record that is foreign, newer or not understood.
 std::optional<StateRecord> read_state_record(ByteSpan bytes, const StateOwner& owner,

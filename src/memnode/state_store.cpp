@@ -15,7 +15,9 @@ namespace {
 // The sequence and each slot have a page of their own, so a torn disk write damages only one.
 constexpr std::size_t kPageSize = 4096;
 constexpr std::size_t kLiveFileSize = 3 * kPageSize;
-static_assert(kStateRecordSize <= kPageSize);
+// Within its page. The first slot's page starts with the version marker.
+constexpr std::size_t kSlotOffset = kPageSize / 2;
+static_assert(kVersionMarkerSize <= kSlotOffset && kSlotOffset + kStateRecordSize <= kPageSize);
 
 File open_locked_file(const std::filesystem::path& path, protocol::MemnodeId node) {
   create_directories_durably(path.parent_path());
@@ -55,7 +57,7 @@ std::optional<StateRecord> decode_live_file(ByteSpan bytes, const StoreOptions& 
   const auto complete_sequence =
       protocol::decode_value<std::uint64_t>(bytes.first(sizeof(std::uint64_t)));
   std::optional<StateRecord> newest;
-  for (const std::size_t offset : {kPageSize, 2 * kPageSize}) {
+  for (const std::size_t offset : {kPageSize + kSlotOffset, 2 * kPageSize + kSlotOffset}) {
     const auto record = read_state_record(bytes.subspan(offset, kStateRecordSize), options.owner,
                                           options.live_path);
     if (record && record->sequence >= complete_sequence && is_newer(*record, newest)) {
@@ -91,6 +93,7 @@ StateStore::StateStore(StoreOptions options)
     std::atomic_ref(get_complete_sequence()).store(0, std::memory_order_release);
     record_ = shutdown_record;
   }
+  mark_format_version();
   // An unchanged record too: after a failed fdatasync, the kernel keeps its page but marks it
   // clean.
   write_live_record();
@@ -130,6 +133,7 @@ bool StateStore::restore_live_file() {
     throw;
   }
   live_file_ = std::move(file);
+  mark_format_version();
   write_live_record();
   return true;
 }
@@ -140,7 +144,9 @@ void StateStore::shut_down() {
 }
 
 std::span<std::byte, kStateRecordSize> StateStore::get_slot(std::uint64_t sequence) const {
-  return mapping_.get_bytes().subspan((1 + sequence % 2) * kPageSize).first<kStateRecordSize>();
+  return mapping_.get_bytes()
+      .subspan((1 + sequence % 2) * kPageSize + kSlotOffset)
+      .first<kStateRecordSize>();
 }
 
 std::uint64_t& StateStore::get_complete_sequence() const {
@@ -149,6 +155,10 @@ std::uint64_t& StateStore::get_complete_sequence() const {
 
 std::optional<StateRecord> StateStore::read_live_record() const {
   return decode_live_file(mapping_.get_bytes(), options_);
+}
+
+void StateStore::mark_format_version() const {
+  write_version_marker(mapping_.get_bytes().subspan(kPageSize).first<kVersionMarkerSize>());
 }
 
 void StateStore::write_live_record() {

@@ -43,6 +43,7 @@ class StateStore {
   [[nodiscard]] std::span<std::byte, kStateRecordSize> get_slot(std::uint64_t sequence) const;
   [[nodiscard]] std::uint64_t& get_complete_sequence() const;
   [[nodiscard]] std::optional<StateRecord> read_live_record() const;
+  void mark_format_version() const;
   void write_live_record();
   void sync_live_file() const;
 

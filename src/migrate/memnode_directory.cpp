@@ -25,6 +25,7 @@ struct OldRecord {
 
 constexpr std::size_t kRecordSize = get_encoded_size(OldRecord{});
 constexpr std::size_t kWordSize = sizeof(std::uint64_t);
+static_assert(kRecordSize + kWordSize == memnode::kVersionMarkerSize);
 // The live file has the sequence of its last complete save and two slots, each in a page.
 constexpr std::size_t kPageSize = 4096;
 
@@ -39,6 +40,8 @@ std::optional<OldRecord> decode_record(ByteSpan bytes, const memnode::StateOwner
   const auto record = decode_value<OldRecord>(bytes.first(kRecordSize));
   if (!record) return std::nullopt;
   storage::check_format_version(record->format_version, path.string());
+  // That is the version marker of a current live file.
+  if (record->format_version == storage::kFormatVersion) return std::nullopt;
   storage::check_cluster(record->owner.cluster, owner.cluster, path.string());
   storage::check_node_id(storage::OwnerRole::kMemnode, get_value(record->owner.node),
                          get_value(owner.node), path.string());

@@ -35,7 +35,7 @@ def test_rejoined_memnode_keeps_its_state_in_a_power_loss(cluster: Cluster) -> N
     wait_until(lambda: int.from_bytes(live_path.read_bytes()[:8], "little") > 1,
                "memnode-0 has saved twice")
     cluster.kill_nodes(*REPLICAS, "memnode-0")
-    for slot_offset in (4096, 8192):
+    for slot_offset in (4096 + 2048, 8192 + 2048):
         flip_bit(live_path, slot_offset + 100)
     cluster.start_preloaded_node("memnode-0", "file_faults", SLOTLOG_COPIED_SYNCS="*/live-state")
     cluster.wait_for_memnodes()

@@ -78,6 +78,20 @@ def test_start_raises_each_format_marker_and_a_later_version_is_refused(cluster:
         check_refusal(cluster, name, f"has format version {FORMAT_VERSION + 1}")
 
 
+@pytest.mark.parametrize("durability", ["memory", "disk"])
+def test_earlier_releases_find_the_version_of_a_killed_memnode(cluster: Cluster,
+                                                               durability: str) -> None:
+    """They read a record of 1,453 bytes and its checksum, and overwrite a file without one."""
+    cluster.start(durability=durability, write_ahead_buffer_bytes=2 << 20)
+    cluster.commit_orders(10)
+    cluster.kill_nodes("memnode-0")
+    [path] = (cluster.list_shared_memory_files("memnode-0")
+              or [cluster.get_data_directory("memnode-0") / "live-state"])
+    record = path.read_bytes()[4096:][:1453 + 8]
+    assert record[-8:] == compute_checksum(record[:-8])
+    assert VERSION_FIELD.unpack_from(record) == (FORMAT_VERSION,)
+
+
 def swap_volumes(cluster: Cluster, first: str, second: str) -> None:
     def get_path(name: str) -> Path:
         if name.startswith("engine"):
