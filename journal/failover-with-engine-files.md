@@ -44,3 +44,10 @@ entry certifies it, so `init` could not use it. The replica now waits for the sn
 form. The engines may agree on the list of imported segments only after that, so an archive can lack the list until the next close, and
 `init` then warns of missing output. The same holds for good if the engines split a segment again after it was archived, which needs
 unequal boundaries in their old output.
+
+## An overnight upgrade and an archive
+
+An engine without a served mark runs only the build that the log names. A standby has the declarations of an upgrade within milliseconds,
+but an archive ended at the close, so the new build waited at the second site although it had no order to replay. Letting it pass after
+ticks alone was rejected, because a timer can make a tick produce output. The replica now archives through the second engine's declaration,
+if no order has followed the close. After an order it does not, since that segment would count as the end of a day.

@@ -10,6 +10,7 @@
 #include "base/errors.h"
 #include "base/shutdown_signal.h"
 #include "config/storage_options.h"
+#include "engine_store/archive_source.h"
 #include "link/idle_strategy.h"
 #include "storage/archive/archive.h"
 #include "storage/archive/log_copy.h"
@@ -67,15 +68,10 @@ File lock_output_directory(const config::ClusterConfig& config,
 // `first_index`; 0 if it needs none. That build must not have to replay the entries of an earlier
 // one.
 std::uint64_t find_min_snapshot_index(const EngineLedger& ledger, LogIndex first_index) {
-  std::array<LogIndex, kReplicaCount> declarations{};
-  std::ranges::transform(ledger.engines.values, declarations.begin(),
-                         &EngineLedger::Engine::declaration_index);
-  std::ranges::sort(declarations);
-  if (declarations.back() == LogIndex{}) return 0;
+  const LogIndex build_index = engine::find_build_index(ledger);
+  if (build_index == LogIndex{}) return 0;
   const std::uint64_t start_index = get_value(first_index) - 1;
   if (ledger.certificates[0].log_index == LogIndex{}) return start_index;
-  // One engine's declaration may be false.
-  const LogIndex build_index = declarations[1];
   LogIndex index = build_index;
   for (const EngineCertificate& certificate : ledger.certificates) {
     if (certificate.log_index != LogIndex{} && certificate.digest.index < build_index) {

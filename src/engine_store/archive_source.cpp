@@ -37,6 +37,14 @@ std::string make_archived_name(FileKind kind, std::uint64_t index, const crypto:
   return fmt::format("engine-{:020}-{}{}", index, encode_hex(digest), get_extension(kind));
 }
 
+LogIndex find_build_index(const protocol::EngineLedger& ledger) {
+  std::array<LogIndex, protocol::kReplicaCount> indexes{};
+  std::ranges::transform(ledger.engines.values, indexes.begin(),
+                         &protocol::EngineLedger::Engine::declaration_index);
+  std::ranges::sort(indexes);
+  return indexes[1];
+}
+
 std::optional<storage::EngineFiles> ArchiveSource::poll_files(
     const storage::ArchivedEngineState& state, LogIndex day_first_index, LogIndex close_index) {
   if (files_.valid()) {

@@ -11,6 +11,10 @@ namespace slotlog::engine {
 [[nodiscard]] std::string make_archived_name(FileKind kind, std::uint64_t index,
                                              const crypto::Digest& digest);
 
+// The index from which two engines have declared their current build. One's declaration may be
+// false.
+[[nodiscard]] protocol::LogIndex find_build_index(const protocol::EngineLedger& ledger);
+
 // Runs in the replica, beside an engine that may be changing `directory`. A thread of its own
 // verifies the files, and hard links keep them while archive_command reads them.
 class ArchiveSource final : public storage::EngineFileSource {

@@ -1,7 +1,6 @@
 #include "engine_store/copied_files.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/hex.h"
 #include "base/whole_file.h"
@@ -111,7 +110,8 @@ std::optional<CopiedState> CopiedFiles::find_state(std::span<const EngineCertifi
   const ObjectDigest& imported_output = ledger.imported_output;
   std::optional<CopiedState> state;
   bool may_use_earlier = true;
-  for (const EngineCertificate& certificate : certificates | std::views::reverse) {
+  for (std::size_t number = certificates.size(); number-- > 0;) {
+    const EngineCertificate& certificate = certificates[number];
     const std::uint64_t index = get_value(certificate.digest.index);
     const bool is_needed = !state || (may_use_earlier && state->last_missing_index > index);
     if (is_needed && read_file(FileKind::kSnapshot, certificate.digest.snapshot.digest)) {

@@ -249,7 +249,8 @@ bool ReplicaStorage::poll_maintenance(MonotonicTime now) {
   return components_->fetcher.poll_downloads(now) || has_backlog;
 }
 
-void ReplicaStorage::close_day(protocol::LogIndex index) {
+void ReplicaStorage::close_day(protocol::LogIndex index, protocol::LogIndex build_index) {
+  components_->trimmer.set_build_index(build_index);
   if (index <= get_durable_index()) components_->trimmer.set_close_index(index);
   index = components_->trimmer.get_day_end_index();
   if (index == components_->close_index || index > get_durable_index()) return;

@@ -75,7 +75,8 @@ class ReplicaStorage {
   // 50 ms, and at once if it returns true.
   bool poll_maintenance(MonotonicTime now);
   // Once the committed entry `index` is durable, closes its segment and archives up to there.
-  void close_day(protocol::LogIndex index);
+  // `build_index` is that of ArchiveRecord::set_build_index().
+  void close_day(protocol::LogIndex index, protocol::LogIndex build_index = {});
   // Its sources are the replicas. poll_maintenance() polls it, and the caller passes it responses.
   fetch::Fetcher& get_fetcher();
   protocol::TransferStore& get_transfer_store();

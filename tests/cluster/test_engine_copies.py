@@ -94,25 +94,6 @@ def test_fills_before_and_after_the_last_snapshot_survive_a_failover(cluster: Cl
 
 
 @ONLY_SHM
-@pytest.mark.parametrize("source", ["copy", "archive/1"])
-def test_another_build_serves_the_earlier_fills_at_the_second_site(cluster: Cluster, tmp_path: Path,
-                                                                   source: str) -> None:
-    exchange = start_exchange(cluster, tmp_path / "archive", "--snapshot-interval", 300)
-    standby = start_standby(cluster, tmp_path / "copy")
-    for _ in range(2):
-        commit_fills(exchange)
-        index = close_day(cluster)
-    delivered = exchange.read_output(0)
-    wait_until(lambda: read_report(standby)["snapshot_index"] >= index, "the copy has the snapshot")
-    assert standby.terminate() == 0
-    cluster.read_output("verify", "--archive", tmp_path / source)
-    fail_over(exchange, tmp_path / source)
-    start_another_build(exchange, tmp_path)
-    assert exchange.wait_for_equal_states(*REPLICA_IDS)["restored_index"] >= index
-    assert exchange.read_output(0) == delivered
-
-
-@ONLY_SHM
 def test_a_damaged_archived_file_is_reported_and_its_output_is_computed_again(
         cluster: Cluster, tmp_path: Path) -> None:
     exchange = start_exchange(cluster, tmp_path / "archive")

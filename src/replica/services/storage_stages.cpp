@@ -1,5 +1,7 @@
 #include "replica/services/storage_stages.h"
 
+#include "engine_store/archive_source.h"
+
 namespace slotlog::replica {
 namespace {
 
@@ -84,7 +86,12 @@ std::size_t MaintenanceStage::run_pass(MonotonicTime now) {
       transfer_.run_timers(now, status.committed.position.batch_number + 1, status.fetch);
     }
     channels_->registry.publish_order_progress(checkpointer_.get_table());
-    storage_->close_day(checkpointer_.get_day().previous_close_index);
+    const protocol::SessionTable& table = checkpointer_.get_table();
+    const protocol::LogIndex close_index = checkpointer_.get_day().previous_close_index;
+    storage_->close_day(close_index,
+                        table.get_last_order_index() <= close_index
+                            ? engine::find_build_index(table.get_registry().get_engine_ledger())
+                            : protocol::LogIndex{});
     if (storage_->poll_maintenance(now)) next_poll_time_ = now;
   }
   std::size_t request_count = 0;

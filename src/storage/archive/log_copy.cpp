@@ -258,11 +258,11 @@ std::uint64_t LogCopy::get_lowest_table_batch_number() const {
 
 // The replicas' log often starts at the checkpoint that they offer, which the skipped batch
 // follows.
-void LogCopy::install_table(const Checkpoint& checkpoint, ByteSpan bytes) {
+void LogCopy::install_table(const Checkpoint& checkpoint, ByteSpan encoded_table) {
   if (checkpoint.position.batch_number + 1 >= linked_start_.first_batch_number) {
-    store_table(checkpoint.position, bytes);
+    store_table(checkpoint.position, encoded_table);
   } else {
-    SessionTable table = SessionTable::decode_table(bytes, options_.firm_count).value();
+    SessionTable table = SessionTable::decode_table(encoded_table, options_.firm_count).value();
     ByteSpan input = skipped_record_;
     const BatchRecord record = read_batch_record(input).value();
     std::vector<Digest> digests;

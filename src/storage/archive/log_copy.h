@@ -38,8 +38,8 @@ class LogCopy {
   [[nodiscard]] bool needs_table() const { return has_segment_ && !table_; }
   // install_table() needs a checkpoint from this batch on.
   [[nodiscard]] std::uint64_t get_lowest_table_batch_number() const;
-  // Durable. `table` has the digest of `checkpoint`, which two replicas have signed.
-  void install_table(const protocol::Checkpoint& checkpoint, ByteSpan table);
+  // Durable. `encoded_table` has the digest of `checkpoint`, which two replicas have signed.
+  void install_table(const protocol::Checkpoint& checkpoint, ByteSpan encoded_table);
 
   // These throw std::runtime_error for a batch that does not continue the chain.
   void stage_batch(const protocol::DigestedBatch& batch);

@@ -79,7 +79,7 @@ void ArchiveRecord::add_range(const ArchivedRange& range) {
 bool ArchiveRecord::has_close(const ArchivedRange& range) const {
   return std::ranges::any_of(
       std::array{LogIndex{get_value(closed_day_.first) - 1}, closed_day_.last,
-                 engine_.certificate_index},
+                 engine_.certificate_index, get_day_end_index()},
       [&](LogIndex index) { return range.first <= index && index <= range.last; });
 }
 

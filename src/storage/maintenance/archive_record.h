@@ -47,10 +47,15 @@ class ArchiveRecord {
   // Is stored with the next range.
   void add_close_index(protocol::LogIndex index);
   [[nodiscard]] protocol::LogIndex get_close_index() const { return closed_day_.last; }
-  // The last entry that belongs in the closed day's archive: the close, or the later entry that
-  // certifies its snapshot.
+  // Where the engines last declared their build, if no order has followed the close. Engines that
+  // start from the archive run the build that its log names.
+  void set_build_index(protocol::LogIndex index) { build_index_ = std::max(build_index_, index); }
+  // The last entry that belongs in the closed day's archive: the close, the later entry that
+  // certifies its snapshot, or an upgrade after both.
   [[nodiscard]] protocol::LogIndex get_day_end_index() const {
-    return std::max(closed_day_.last, engine_.certificate_index);
+    return engine_.certificate_index <= closed_day_.last
+               ? closed_day_.last
+               : std::max(engine_.certificate_index, build_index_);
   }
   // Too low if this replica did not see the close before the latest one.
   [[nodiscard]] protocol::LogIndex get_closed_day_first_index() const { return closed_day_.first; }
@@ -65,6 +70,7 @@ class ArchiveRecord {
   // Follows the latest archived segment that ends a day.
   protocol::LogIndex day_start_index_{};
   ArchivedEngineState engine_;
+  protocol::LogIndex build_index_{};
   bool has_unlisted_recovery_;
 };
 

@@ -42,6 +42,7 @@ class LogTrimmer {
   bool poll_retention(MonotonicTime now);
   // The last entry of the latest closed trading day.
   void set_close_index(protocol::LogIndex index) { record_.add_close_index(index); }
+  void set_build_index(protocol::LogIndex index) { record_.set_build_index(index); }
   [[nodiscard]] protocol::LogIndex get_day_end_index() const { return record_.get_day_end_index(); }
   // Segment files from `first_id` on were replaced, or added before the log's start.
   void invalidate_segments(SegmentId first_id);
