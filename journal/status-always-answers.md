@@ -25,5 +25,5 @@ every client. It is now joined at exit unless it hangs.
 
 ## A rotated operator key
 
-A replica that is catching up cannot tell a rotated key from a valid one, so it tells every operator only its state and reason. It uses the condition under which it
+A replica that is catching up cannot tell a rotated key from a valid one, so it tells every operator only its state, its reason and its `disk_level`, because a full disk may be why it never catches up. It uses the condition under which it
 refuses subscribers. Requiring a confirmed catch-up instead would hide all diagnostics exactly when no quorum exists.

@@ -73,7 +73,7 @@ std::string format_halt(const Json& replicas) {
 // What takes the space of a disk that is low on it.
 std::string format_disk_use(const Json& replica, const Json& engine) {
   const Json level = get_field(replica, "disk_level");
-  if (level != "low" && level != "full") return {};
+  if (!has_full_status(replica) || (level != "low" && level != "full")) return {};
   std::string text = fmt::format("{}: its segments have {} bytes", format_name("replica", replica),
                                  get_number(replica, "segment_bytes"));
   if (!get_field(replica, "retention_limit_index").is_null()) {
@@ -96,7 +96,7 @@ std::string format_notes(std::string_view role, const Json& node) {
       text += fmt::format("{}: {}\n", format_name(role, node), format_value(reason));
     }
   }
-  if (get_field(node, "disk_level") == "low") {
+  if (has_full_status(node) && get_field(node, "disk_level") == "low") {
     text +=
         fmt::format("{}: the disk is filling; it refuses orders after {} more bytes\n",
                     format_name(role, node), format_value(get_field(node, "disk_headroom_bytes")));

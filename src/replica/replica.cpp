@@ -237,7 +237,8 @@ void Replica::stop_threads(std::string_view reason) {
     try {
       interim_status_->emplace(
           *config_, keys_.make_credentials(id_), channels_.registry.get_registry(),
-          format_minimal_status(is_recovering ? kRecovering : kNonMember, reason));
+          format_minimal_status(is_recovering ? kRecovering : kNonMember,
+                                storage_.get_status().disk_space.level, reason));
     } catch (const std::system_error& error) {
       spdlog::warn("cannot answer `status` while {}: {}", reason, error.what());
     }

@@ -126,5 +126,5 @@ def test_wiped_replica_gives_a_minimal_status_to_a_rotated_operator_key(cluster:
     shutil.rmtree(cluster.get_data_directory("replica-1"))
     cluster.start_nodes("replica-1")
     status = cluster.get_replica_status(1, accepts_minimal=True)
-    assert status.pop("reason")
+    assert status.pop("reason") and status.pop("disk_level")
     assert status == dict(id=1, reachable=True, state="recovering", minimal=True, live=False)

@@ -194,22 +194,22 @@ Json make_health_json(const StatusReport& report) {
 
 }  // namespace
 
-std::string format_minimal_status(consensus::Membership membership, std::string_view reason) {
+std::string format_minimal_status(consensus::Membership membership, storage::DiskLevel disk_level,
+                                  std::string_view reason) {
   return Json{{"state", get_membership_name(membership)},
               {"minimal", true},
               {"live", false},
-              {"reason", reason}}
+              {"reason", reason},
+              {"disk_level", get_disk_level_name(disk_level)}}
       .dump();
 }
 
 std::string format_status_json(const StatusReport& report, std::size_t max_size) {
   if (report.is_catching_up) {
-    const std::string_view reason = report.core.unavailable_reason;
-    return format_minimal_status(report.core.membership,
-                                 !report.storage.disk_error.empty()
-                                     ? "catching up, but writes to the disk fail"
-                                 : reason.empty() ? "catching up"
-                                                  : reason);
+    std::string_view reason = report.core.unavailable_reason;
+    if (reason.empty()) reason = "catching up";
+    if (!report.storage.disk_error.empty()) reason = "catching up, but writes to the disk fail";
+    return format_minimal_status(report.core.membership, report.storage.disk_space.level, reason);
   }
   const std::size_t source_count =
       count_sources(report) + (report.engine ? count_sources(*report.engine) : 0);
