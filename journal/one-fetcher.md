@@ -57,6 +57,11 @@ compilers were held off during the runs, and other tests were not. MB/s:
 | Chunks of 32 KiB (chosen) | Network | 1060, 529, 1053 | 889, 925, 928 |
 | Chunks of 16 KiB, 8 per pass | Network | 551, 701, 588 | 788, 765, 768 |
 
+Huge pages for the table and eight hashing threads instead of six were measured only while compilers ran too, on shared memory with chunks of 128 KiB. The first
+affects only the table: 544, 561, 553 became 653, 553, 769. The second affects only the backfill, and gained nothing visible there: 615, 568, 553 became 586, 568, 633.
+The window and the threads came in one change, and were not timed apart. By the profile below, one thread would hash and write 0.21 GB/s. The old 130 MB/s is from
+another host.
+
 CPU seconds per GB of a backfill, from `perf` while compilers ran too:
 
 | Thread | Shared memory | Network |
