@@ -62,7 +62,8 @@ INTERFACES = {
     "format": Interface(
         "kFormatVersion", "src/storage/format/format_version.h", r"kFormatVersion = (\d+)", False,
         (),
-        (*LOG_USERS, "src/storage/**/*.cpp", "src/engine_store/*.cpp", "src/memnode/state_*.cpp"),
+        (*LOG_USERS, "src/storage/**/*.cpp", "src/engine_store/*.cpp", "src/memnode/state_*.cpp",
+         "src/engine/served_mark.cpp"),
         (*LOG_TYPES, "src/storage/buffer/buffer_format.h:BufferHeader",
          "src/storage/buffer/buffer_format.h:EntryHeader",
          "src/storage/buffer/buffer_format.h:EntryState", "src/protocol/store.h:StoredBlock",
