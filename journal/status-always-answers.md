@@ -26,4 +26,4 @@ every client. It is now joined at exit unless it hangs.
 ## A rotated operator key
 
 A replica that is catching up cannot tell a rotated key from a valid one, so it tells every operator only its state, its reason and its `disk_level`, because a full disk may be why it never catches up. It uses the condition under which it
-refuses subscribers. Requiring a confirmed catch-up instead would hide all diagnostics exactly when no quorum exists.
+refuses subscribers, and also waits for the memory nodes: a test showed that a wiped directory looks intact until they have answered. Requiring a confirmed catch-up instead would hide all diagnostics exactly when no quorum exists.

@@ -298,7 +298,10 @@ OrderingStage::Options Replica::make_ordering_options(const Extensions& extensio
 
 StatusReport Replica::collect_status() const {
   StatusReport report = collect_report(id_, shared_status_, registry_, storage_);
-  report.is_catching_up = channels_.catch_up.is_catching_up();
+  // Until the memory nodes have answered, a wiped or restored directory looks intact.
+  report.is_catching_up =
+      channels_.catch_up.is_catching_up() ||
+      (report.core.is_starting && report.core.membership != consensus::Membership::kRecovering);
   report.health =
       health_.collect_report(links_.list_missing_links(), std::chrono::steady_clock::now());
   report.registry = channels_.registry.get_registry();

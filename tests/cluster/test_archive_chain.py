@@ -492,7 +492,7 @@ def test_a_restored_copy_repairs_the_live_segment(cluster: Cluster, tmp_path: Pa
             "first_index": 1, "last_index": len(log), "segment_count": segment_count}
     assert [path.read_bytes() for path in segments[0].parent.glob("*.replaced")] == [contents]
     cluster.start_nodes("replica-0")
-    cluster.get_replica_status(0)
+    cluster.get_replica_status(0, accepts_minimal=True)
     assert read_entries(cluster, "--archive", segments[0].parent) == log
 
 

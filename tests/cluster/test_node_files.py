@@ -70,7 +70,7 @@ def test_replica_starts_with_a_full_disk_and_an_uncommitted_batch(cluster: Clust
         load.kill()
         cluster.set_setting("disk_reserve_bytes", 1 << 40)
         cluster.start_nodes("replica-0")
-        assert cluster.get_replica_status(0)["disk_level"] == "full"
+        assert cluster.get_replica_status(0, accepts_minimal=True)["disk_level"] == "full"
         cluster.stop_nodes("replica-0")
         cluster.set_setting("disk_reserve_bytes", 1 << 20)
         cluster.start_nodes("replica-0")

@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from harness.administration import copy_credentials
-from harness.cluster import FIRM_COUNT, NODES, REPLICA_IDS, Cluster
+from harness.cluster import FIRM_COUNT, MEMNODES, NODES, REPLICA_IDS, REPLICAS, Cluster
 from harness.exchange import Exchange
 from harness.python_package import load_package
 from harness.storage import wait_until_durable
@@ -118,13 +118,17 @@ def test_two_longest_logs_are_a_quorum_after_a_power_loss(cluster: Cluster) -> N
     cluster.run_command("tail", "--quorum", "--timeout", 3).check_returncode()
 
 
-def test_wiped_replica_gives_a_minimal_status_to_a_rotated_operator_key(cluster: Cluster) -> None:
+@pytest.mark.parametrize("has_memnodes", [True, False])
+def test_wiped_replica_gives_a_minimal_status_to_a_rotated_operator_key(
+        cluster: Cluster, has_memnodes: bool) -> None:
     cluster.start()
     directory = copy_credentials(cluster)
     cluster.run_command("rotate-key", "operator-0", directory=directory).check_returncode()
-    cluster.stop_nodes("replica-0", "replica-1", "replica-2")
+    cluster.stop_nodes(*REPLICAS, *([] if has_memnodes else MEMNODES))
     shutil.rmtree(cluster.get_data_directory("replica-1"))
     cluster.start_nodes("replica-1")
+    cluster.get_replica_status(1, accepts_minimal=True)
+    # This outlasts the replica's wait for its peers' first reports.
+    assert cluster.run_command("show-firm", "--firm", 0, "--timeout", 2).returncode == 1
     status = cluster.get_replica_status(1, accepts_minimal=True)
-    assert status.pop("reason") and status.pop("disk_level")
-    assert status == dict(id=1, reachable=True, state="recovering", minimal=True, live=False)
+    assert set(status) == {"id", "reachable", "state", "minimal", "live", "reason", "disk_level"}

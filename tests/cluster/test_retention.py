@@ -520,7 +520,7 @@ def test_disk_reserve_applies_to_the_volume_of_the_segments(small_disk: Path,
     shutil.rmtree(segment_directory, ignore_errors=True)
     segment_directory.symlink_to(small_disk)
     cluster.start_nodes(*NODES)
-    assert cluster.get_replica_status(1)["disk_level"] == "full"
+    assert cluster.get_replica_status(1, accepts_minimal=True)["disk_level"] == "full"
     assert "FAILURE  disk space" in cluster.run_command("preflight").stdout
 
 

@@ -37,8 +37,9 @@ link::ListenerOptions make_listener_options(const config::ClusterConfig& config,
 
 }  // namespace
 
-InterimStatus::InterimStatus(const config::ClusterConfig& config, link::Credentials credentials,
-                             RegistryPointer registry, std::string json)
+InterimStatus::InterimStatus(const config::ClusterConfig& config,
+                             const link::Credentials& credentials, RegistryPointer registry,
+                             std::string json)
     : json_(std::move(json)),
       listener_(restrict_to_operators(credentials, config, std::move(registry)),
                 make_listener_options(config, credentials.identity, thread_.get_poller())) {

@@ -12,7 +12,7 @@ namespace slotlog::replica {
 class InterimStatus final : private Stage {
  public:
   // `credentials` are the replica's; `registry` decides the operators' keys.
-  InterimStatus(const config::ClusterConfig& config, link::Credentials credentials,
+  InterimStatus(const config::ClusterConfig& config, const link::Credentials& credentials,
                 RegistryPointer registry, std::string json);
   ~InterimStatus() override { thread_.stop_thread(); }
 

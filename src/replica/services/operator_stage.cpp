@@ -65,6 +65,7 @@ void OperatorStage::handle_request(Connection& connection, const Query& query) {
   } else if constexpr (!std::is_same_v<Query, CommandQuery>) {
     freshness = connection.freshness.get_freshness();
   }
+  if (freshness == Freshness::kVotePending) return;
   std::optional<RegistryAnswer> answer = keys_->answer_query(query);
   if (!answer) return;
   answer->durable_index = status_->get_durable_index();
