@@ -107,7 +107,6 @@ std::shared_ptr<BlockRead> OutputFiles::read_block(std::uint32_t firm, std::uint
       read->block = load_block(firm, sequence, end_sequence, *cache);
     } catch (const std::system_error& error) {
       context_->report_event(fmt::format("cannot read output: {}; retrying", error.what()));
-      std::this_thread::sleep_for(kRetryDelay);
     }
     read->is_done.store(true);
     on_progress_();
@@ -119,18 +118,21 @@ std::shared_ptr<const OutputBlock> OutputFiles::load_block(std::uint32_t firm,
                                                            std::uint64_t sequence,
                                                            std::uint64_t end_sequence,
                                                            TableCache& cache) {
+  const bool awaited_index = stored_->awaits_index();
   std::optional<StoredOutput::BlockRead> read = find_block(firm, sequence, cache);
+  // A reader gives up on the messages that two engines skip, so they skip none that may arrive.
+  if ((!read || read->block.first_sequence > sequence) &&
+      (awaited_index || stored_->awaits_index())) {
+    return nullptr;
+  }
   if (read && read->block.first_sequence < end_sequence) {
-    OutputBlock& block = read->block;
-    if (!block.records.empty()) return std::make_shared<OutputBlock>(std::move(block));
-    context_->report_event(
-        fmt::format("cannot read messages {} to {} of firm {} from {}: wrong digest",
-                    block.first_sequence, block.end_sequence - 1, firm,
-                    get_file_path(context_->directory, FileKind::kOutput, read->segment).string()));
-    if (context_->damaged_segments.get_size() < kMaxDamageReportCount) {
+    if (!read->block.records.empty()) return std::make_shared<OutputBlock>(std::move(read->block));
+    if (read->state == StoredOutput::State::kComplete &&
+        context_->damaged_segments.get_size() < kMaxDamageReportCount) {
       context_->damaged_segments.push_value(read->segment);
     }
-    end_sequence = block.end_sequence;
+    if (read->state != StoredOutput::State::kLost) return nullptr;
+    end_sequence = read->block.end_sequence;
   }
   return std::make_shared<OutputBlock>(OutputBlock{end_sequence, end_sequence, {}});
 }

@@ -12,7 +12,7 @@ namespace slotlog::engine {
 
 struct BlockRead {
   std::atomic<bool> is_done = false;
-  // An empty one at the end of the messages that are damaged or missing. Null if the read must be
+  // An empty one at the end of the messages that are lost. Null if the read must be
   // repeated.
   std::shared_ptr<const OutputBlock> block;
 };

@@ -10,6 +10,7 @@ namespace {
 static_assert(kMaxBlockBytes <= protocol::kMaxOutputChunkBytes);
 constexpr std::uint64_t kCacheBytes = 32 * kMebibyte;
 constexpr std::uint64_t kMaxBacklogBytes = 256 * kMebibyte;
+constexpr Duration kReadRetryDelay = std::chrono::milliseconds(100);
 
 std::size_t find_record_offset(const OutputBlock& block, std::uint64_t sequence) {
   ByteSpan rest = block.records;
@@ -120,6 +121,7 @@ std::shared_ptr<const OutputBlock> OutputHistory::find_block(OutputCursor& curso
     if (!cursor.pending_read->is_done.load()) return nullptr;
     std::shared_ptr<const OutputBlock> block = std::exchange(cursor.pending_read, nullptr)->block;
     cursor.has_skipped_gap |= block && cursor.next_sequence < block->first_sequence;
+    if (!block) cursor.retry_time = MonotonicTime::clock::now() + kReadRetryDelay;
     return block;
   }
   const auto& [open_block, cached_blocks] = firms_[cursor.firm];
@@ -130,6 +132,7 @@ std::shared_ptr<const OutputBlock> OutputHistory::find_block(OutputCursor& curso
                                                  &OutputBlock::end_sequence);
     return cached == cached_blocks.end() ? open_block : *cached;
   }
+  if (MonotonicTime::clock::now() < cursor.retry_time) return nullptr;
   if (!cursor.table_cache) cursor.table_cache = std::make_shared<TableCache>();
   cursor.pending_read = files_.read_block(cursor.firm, cursor.next_sequence, first_cached_sequence,
                                           cursor.table_cache);

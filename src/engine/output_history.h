@@ -18,6 +18,8 @@ struct OutputCursor {
   std::shared_ptr<const OutputBlock> block;
   std::size_t offset = 0;
   std::shared_ptr<BlockRead> pending_read;
+  // Of a read that must be repeated.
+  MonotonicTime retry_time{};
   std::shared_ptr<TableCache> table_cache;
   // It has passed messages that no intact block had.
   bool has_skipped_gap = false;

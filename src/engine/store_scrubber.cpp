@@ -59,9 +59,9 @@ void StoreScrubber::start_segment(const StoredSegment& segment) {
 }
 
 void StoreScrubber::mark_damaged(FileKind kind, std::uint64_t first_index) {
+  if (kind == FileKind::kOutput) return store_->set_segment_complete(first_index, false);
   store_->report_event(fmt::format(
       "repairing {}", get_file_path(store_->get_directory(), kind, first_index).string()));
-  if (kind == FileKind::kOutput) return store_->set_segment_complete(first_index, false);
   if (const auto index = store_->get_output().find_index(first_index)) store_->add_index(*index);
 }
 

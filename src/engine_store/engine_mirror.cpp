@@ -44,10 +44,11 @@ std::size_t EngineMirror::poll_mirror(const EngineLedger& ledger, MonotonicTime 
   is_complete_ = false;
   // A failure leaves it false.
   bool is_complete = fetch_snapshots();
-  is_complete &= expect_imported_output(ledger);
+  bool has_indexes = expect_imported_output(ledger);
   if (planned_version_ != store_->get_version()) plan_segments(ledger);
-  is_complete &= fetch_indexes();
-  is_complete &= select_segment(now);
+  has_indexes &= fetch_indexes();
+  store_->get_output().set_awaits_index(!has_indexes);
+  is_complete &= select_segment(now) && has_indexes;
   const std::size_t work_count = advance_fetch(now) + (store_->get_version() - version);
   client_->send_requests();
   is_complete_ = is_complete && version == store_->get_version();
@@ -74,6 +75,8 @@ bool EngineMirror::fetch_snapshots() {
       ++snapshot_count_;
     }
     checked_snapshots_.clear();
+    // It replaces the uncertified segments by those of its chain.
+    store_->get_output().set_awaits_index(true);
     store_->complete_snapshot(snapshot.get_index(), *bytes);
     store_->save_manifest();
     planned_import_ = {};
@@ -165,6 +168,7 @@ bool EngineMirror::select_segment(MonotonicTime now) {
     if (!fetch_ && (retry == retry_times_.end() || now >= retry->second)) {
       fetch_.emplace(store_->get_directory(), *index, *client_);
       fetch_start_time_ = now;
+      has_all_sources_ = client_->are_all_reachable();
     }
     if (fetch_ && !is_complete) break;
   }
@@ -188,12 +192,15 @@ std::size_t EngineMirror::advance_fetch(MonotonicTime now) try {
           extent->first_sequence, extent->end_sequence - 1, extent->firm,
           get_file_path(store_->get_directory(), FileKind::kOutput, name.first_index).string()));
     }
+    if (has_all_sources_ && client_->are_all_reachable()) {
+      store_->get_output().set_state(name.first_index, StoredOutput::State::kLost);
+    }
     retry_times_[name.first_index] =
         now + std::max(kMinRetryDelay, kRetryDelayFactor * (now - fetch_start_time_));
   } else {
     store_->set_segment_complete(name.first_index, true);
   }
-  if (fetch_->has_written()) ++segment_count_;
+  if (fetch_->has_written() || !fetch_->get_missing_extent()) ++segment_count_;
   fetch_.reset();
   return 1;
 } catch (const std::system_error&) {

@@ -64,6 +64,8 @@ class EngineMirror {
   std::map<std::uint64_t, MonotonicTime> retry_times_;
   std::optional<SegmentFetch> fetch_;
   MonotonicTime fetch_start_time_{};
+  // They were reachable at that time.
+  bool has_all_sources_ = false;
 };
 
 }  // namespace slotlog::engine

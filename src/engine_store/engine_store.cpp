@@ -67,7 +67,13 @@ void EngineStore::load_indexes() {
   }
   for (StoredSegment& segment : manifest_.segments) {
     segment.is_complete &= output_.find_index(segment.name.first_index) != nullptr;
+    publish_state(segment);
   }
+}
+
+void EngineStore::publish_state(const StoredSegment& segment) {
+  using enum StoredOutput::State;
+  output_.set_state(segment.name.first_index, segment.is_complete ? kComplete : kFetching);
 }
 
 void EngineStore::discard_void_data(const config::ClusterConfig& config) {
@@ -280,6 +286,7 @@ void EngineStore::list_segment(const StoredSegment& segment) {
       std::ranges::partition_point(
           segments, [&](const auto& held) { return held.name.first_index < name.first_index; }),
       segment);
+  publish_state(segment);
   ++version_;
 }
 
@@ -389,6 +396,11 @@ void EngineStore::set_segment_complete(std::uint64_t first_index, bool is_comple
   const StoredSegment* listed = find_segment(first_index);
   if (listed == nullptr || listed->is_complete == is_complete) return;
   manifest_.segments[listed - manifest_.segments.data()].is_complete = is_complete;
+  publish_state(*listed);
+  if (!is_complete) {
+    report_event_(fmt::format("repairing {}",
+                              get_file_path(directory_, FileKind::kOutput, first_index).string()));
+  }
   ++version_;
 }
 

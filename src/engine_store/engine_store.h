@@ -25,6 +25,7 @@ class EngineStore {
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
   // Any thread may use the result.
   [[nodiscard]] const StoredOutput& get_output() const { return output_; }
+  [[nodiscard]] StoredOutput& get_output() { return output_; }
   void report_event(std::string_view text) const { report_event_(text); }
   void save_manifest();
   // For the migration of a directory whose output is certified up to `certified_index`.
@@ -76,6 +77,7 @@ class EngineStore {
  private:
   void discard_void_data(const config::ClusterConfig& config);
   void load_indexes();
+  void publish_state(const StoredSegment& segment);
   void list_segment(const StoredSegment& segment);
   // Their files stay.
   void unlist_segments(std::uint64_t first_index, std::uint64_t last_index);

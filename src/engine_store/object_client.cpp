@@ -109,6 +109,10 @@ bool ObjectClient::is_reachable(const Source& source) const {
   return source.channel.get_link() != nullptr && now_ - kEngineStallTimeout < source.heartbeat_time;
 }
 
+bool ObjectClient::are_all_reachable() const {
+  return std::cmp_equal(std::popcount(get_reachable_sources()), sources_.size());
+}
+
 fetch::SourceSet ObjectClient::get_reachable_sources() const {
   fetch::SourceSet sources = 0;
   for (std::size_t number = 0; number < sources_.size(); ++number) {
@@ -130,8 +134,7 @@ std::optional<ByteVector> ObjectClient::poll_object(const fetch::ObjectName& nam
   object.poll_time = now_;
   if (!object.download && now_ >= object.retry_time && has_reachable_source()) {
     object.download = start_download(name, size);
-    object.has_all_sources =
-        std::cmp_equal(std::popcount(get_reachable_sources()), sources_.size());
+    object.has_all_sources = are_all_reachable();
   }
   if (!object.download || object.download->get_outcome() == fetch::Outcome::kPending) return {};
   const auto download = std::exchange(object.download, nullptr);

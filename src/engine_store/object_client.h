@@ -34,6 +34,7 @@ class ObjectClient {
   [[nodiscard]] std::span<Source> get_sources() { return sources_; }
   [[nodiscard]] bool is_reachable(const Source& source) const;
   [[nodiscard]] bool has_reachable_source() const { return get_reachable_sources() != 0; }
+  [[nodiscard]] bool are_all_reachable() const;
 
   // The caller polls the result's outcome.
   [[nodiscard]] std::shared_ptr<fetch::DigestDownload> start_download(const fetch::ObjectName& name,

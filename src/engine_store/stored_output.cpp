@@ -27,6 +27,13 @@ void StoredOutput::add_index(std::shared_ptr<const SegmentIndex> index) {
 void StoredOutput::remove_index(std::uint64_t first_index) {
   const std::lock_guard lock(mutex_);
   indexes_.erase(first_index);
+  states_.erase(first_index);
+}
+
+void StoredOutput::set_state(std::uint64_t first_index, State state) {
+  const std::lock_guard lock(mutex_);
+  states_[first_index] = state;
+  if (state == State::kComplete) states_.erase(first_index);
 }
 
 std::shared_ptr<const SegmentIndex> StoredOutput::find_index(std::uint64_t first_index) const {
@@ -49,6 +56,7 @@ std::optional<StoredOutput::BlockRead> StoredOutput::read_block(std::uint32_t fi
                                                                 TableCache& cache) const {
   std::optional<Extent> extent;
   std::uint64_t segment = 0;
+  State state = State::kComplete;
   {
     const std::lock_guard lock(mutex_);
     for (auto entry = indexes_.rbegin(); entry != indexes_.rend(); ++entry) {
@@ -60,19 +68,22 @@ std::optional<StoredOutput::BlockRead> StoredOutput::read_block(std::uint32_t fi
       extent = *table;
       segment = index.name.first_index;
     }
+    if (const auto found = states_.find(segment); found != states_.end()) state = found->second;
   }
   if (!extent) return std::nullopt;
   const std::filesystem::path path = get_file_path(directory_, FileKind::kOutput, segment);
   if (cache.table != extent->object) {
     const std::optional<ByteVector> table = read_object(path, extent->offset, extent->object);
-    if (!table) return BlockRead{{extent->first_sequence, extent->end_sequence, {}}, segment};
+    if (!table)
+      return BlockRead{{extent->first_sequence, extent->end_sequence, {}}, segment, state};
     cache = {extent->object, decode_list<Extent>(*table)};
   }
   const Extent& block =
       *std::ranges::upper_bound(cache.blocks, sequence, {}, &Extent::end_sequence);
   return BlockRead{{block.first_sequence, block.end_sequence,
                     read_object(path, block.offset, block.object).value_or(ByteVector())},
-                   segment};
+                   segment,
+                   state};
 }
 
 MessageReader::MessageReader(const std::filesystem::path& directory) : output_(directory) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -19,11 +20,20 @@ struct TableCache {
 // Thread-safe.
 class StoredOutput {
  public:
+  enum class State : std::uint8_t {
+    kComplete,
+    kFetching,
+    // All sources were reachable, and none has supplied a missing block.
+    kLost,
+  };
+
   struct BlockRead {
     // It has no records if the messages from its first to its end sequence are damaged.
     OutputBlock block;
     // The first index of its segment.
     std::uint64_t segment = 0;
+    // Before the read.
+    State state = State::kComplete;
   };
 
   // It starts without segments.
@@ -31,6 +41,10 @@ class StoredOutput {
 
   void add_index(std::shared_ptr<const SegmentIndex> index);
   void remove_index(std::uint64_t first_index);
+  void set_state(std::uint64_t first_index, State state);
+  // Whether a source may yet supply a segment that has no index here.
+  [[nodiscard]] bool awaits_index() const { return awaits_index_.load(); }
+  void set_awaits_index(bool awaits_index) { awaits_index_.store(awaits_index); }
   [[nodiscard]] std::shared_ptr<const SegmentIndex> find_index(std::uint64_t first_index) const;
   [[nodiscard]] std::shared_ptr<const SegmentIndex> find_index(const crypto::Digest& digest) const;
 
@@ -43,8 +57,10 @@ class StoredOutput {
  private:
   std::filesystem::path directory_;
   mutable std::mutex mutex_;
-  // By first index.
+  // Both are by first index. The second omits State::kComplete.
   std::map<std::uint64_t, std::shared_ptr<const SegmentIndex>> indexes_;
+  std::map<std::uint64_t, State> states_;
+  std::atomic<bool> awaits_index_ = false;
 };
 
 // Reads the messages of a directory that no process changes.

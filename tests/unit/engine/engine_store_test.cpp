@@ -53,6 +53,15 @@ TEST_F(EngineStoreTest, NoByteLimitCutsIntoThePreviousDay) {
   EXPECT_THAT(list_output_indexes(0), ElementsAre(201, 301, 401));
 }
 
+TEST_F(EngineStoreTest, ADamagedBlockIsNotRead) {
+  for (const std::uint64_t index : {100, 200}) store_interval(index);
+  flip_bit(get_output_path(0, 1), 500);
+  MessageReader reader(store_->get_directory());
+  EXPECT_FALSE(reader.find_message(0, 1));
+  EXPECT_TRUE(reader.find_message(0, 2));
+  EXPECT_THAT(list_damaged_files(store_->get_directory()), ElementsAre(get_output_path(0, 1)));
+}
+
 TEST_F(EngineStoreTest, AReplayNeverReplacesCertifiedFiles) {
   store_interval(100);
   certify_snapshot(100, 101);

@@ -124,6 +124,23 @@ TEST_F(OutputRepairTest, ADeletedSegmentIsFetched) {
   read_output_without(1);
 }
 
+TEST_F(OutputRepairTest, AStreamWaitsForOutputThatTwoEnginesAreFetching) {
+  for (const std::uint32_t replica : {0, 1}) {
+    std::filesystem::remove_all(get_engine_directory(replica) / "output");
+  }
+  // The third engine is stopped, so these two cannot know that the output is lost.
+  start_engine(0);
+  commit_up_to(350);
+  const OutputStreamHandle stream = reader_->open_stream({.firm = 0});
+  run_until([&] { return reader_->get_statistics()[0].is_connected; });
+  wait_for_reports(0, 5);
+  start_engine(1);
+  wait_for_reports(1, 20);
+  EXPECT_LE(reader_->get_status(stream), OutputStreamStatus::kOpen);
+  start_engine(2);
+  read_to_end(stream);
+}
+
 TEST_F(OutputRepairTest, TwoDamagedCopiesCompleteEachOther) {
   flip_bit(get_output_path(0, 1), 100);
   flip_bit(get_output_path(1, 1), 40'000);
