@@ -9,6 +9,8 @@ using namespace protocol;
 using Slot = OutputStreamTable::Slot;
 
 constexpr std::size_t kMaxReadsPerPoll = 16;
+// With more streams than this, the channel changes to a link with large rings.
+constexpr std::size_t kMaxSmallLinkStreamCount = 16;
 // An engine that is replaying may not know a firm's key yet, so a refusal is not final.
 constexpr Duration kRetryInterval = std::chrono::milliseconds(50);
 
@@ -16,6 +18,12 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(50);
 
 void EngineChannel::open_stream(Slot& slot) {
   if (!channel_) dial_engine(slot);
+  if (streams_->get_stream_count() > kMaxSmallLinkStreamCount &&
+      !std::exchange(has_large_rings_, true)) {
+    drop_link();
+    channel_->request_large_rings();
+    dial_engine(slot);
+  }
   // An engine with a limit on a firm's streams must refuse the newest.
   if (!reopen_queue_.is_empty()) return reopen_queue_.add_stream(slot.stream.get_id());
   send_open(slot);
@@ -147,15 +155,19 @@ std::size_t EngineChannel::read_responses(link::Link& link) {
     if (!is_intact) channel_->count_malformed_message();
   }
   if (!is_intact || (is_closed && record_count == 0)) {
-    channel_->drop_link();
-    // The reports of a replaced liar would vote beside those of the next one.
-    durable_index_ = {};
-    streams_->visit_active_slots([this](Slot& slot) { slot.stream.reset_copy(engine_); });
-  } else if (consumed_bytes_ >= credited_bytes_ + kOutputRingBytes / 4) {
+    drop_link();
+  } else if (consumed_bytes_ >= credited_bytes_ + link::kSmallOutputRings.to_dialer_bytes / 4) {
     credited_bytes_ = consumed_bytes_;
     send_request(RingCredit{consumed_bytes_});
   }
   return record_count;
+}
+
+void EngineChannel::drop_link() {
+  channel_->drop_link();
+  // The reports of a replaced liar would vote beside those of the next one.
+  durable_index_ = {};
+  streams_->visit_active_slots([this](Slot& slot) { slot.stream.reset_copy(engine_); });
 }
 
 bool EngineChannel::handle_record(ByteSpan record) {

@@ -49,6 +49,7 @@ class EngineChannel {
  private:
   [[nodiscard]] link::Link* get_link() const { return channel_ ? channel_->get_link() : nullptr; }
   void dial_engine(const OutputStreamTable::Slot& slot);
+  void drop_link();
   void send_open(OutputStreamTable::Slot& slot);
   // A stream of the firm whose id follows the dialer's, in cyclic order. Null without streams.
   const OutputStreamTable::Slot* find_next_dialer();
@@ -76,6 +77,7 @@ class EngineChannel {
   bool is_durable_;
   protocol::LogIndex durable_index_{};
   std::optional<ReplicaChannel> channel_;
+  bool has_large_rings_ = false;
   MonotonicTime retry_time_{};
   ReopenQueue reopen_queue_;
   protocol::EngineState engine_state_ = protocol::EngineState::kUnreachable;

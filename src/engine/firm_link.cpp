@@ -15,9 +15,10 @@ constexpr std::size_t kMaxQueuedOpens = 512;
 constexpr Duration kHeartbeatInterval = Duration(kEngineStallTimeout) / 8;
 // A record takes responses until it has this size, so the last one may add a whole chunk.
 constexpr std::size_t kFullRecordBytes = 32 * 1024;
-constexpr std::size_t kMaxUnreadRingBytes = kOutputRingBytes / 4 * 3;
+// A record is sent only while this much of the ring is free.
+constexpr std::size_t kReservedRingBytes = 200 * 1024;
 static_assert(ring::get_record_footprint(2 * (kFullRecordBytes + kMaxOutputChunkBytes)) <
-              kOutputRingBytes - kMaxUnreadRingBytes);
+              kReservedRingBytes);
 
 }  // namespace
 
@@ -181,7 +182,7 @@ void FirmLink::append_response(const Response& response) {
 // A heartbeat is not work: it must not keep an idle thread spinning.
 std::size_t FirmLink::send_responses(MonotonicTime now, MonotonicTime key_time,
                                      const OutputHeartbeat& heartbeat) {
-  if (sent_bytes_ > consumed_bytes_ + kMaxUnreadRingBytes) return 0;
+  if (sent_bytes_ + kReservedRingBytes > consumed_bytes_ + link_->get_send_ring_bytes()) return 0;
   record_.clear();
   for (std::size_t count = streams_.size(); count > 0 && record_.size() < kFullRecordBytes;
        --count) {

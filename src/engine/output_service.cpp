@@ -16,8 +16,6 @@ constexpr std::size_t kMaxLinksPerIdentity = 64;
 // Requests that wait for their firm's time share cause no wake-up.
 constexpr Duration kMaxSleep = std::chrono::milliseconds(50);
 
-static_assert(protocol::kOutputRingBytes == link::kEngineFirmRingBytes);
-
 link::ListenerOptions make_listener_options(const Context& context, link::Poller& poller) {
   const config::ClusterConfig& config = context.config;
   create_directories_durably(config::get_engine_socket_path(config, context.replica).parent_path());

@@ -18,7 +18,7 @@ RingSizes choose_default_ring_sizes(const LinkRequest& request) {
       return {16 * kMebibyte, 16 * kMebibyte};
     case Role::kFirm:
       if (request.acceptor_role == Role::kEngine) {
-        return {kEngineFirmRingBytes, kEngineFirmRingBytes};
+        return request.carries_many_sessions ? kLargeOutputRings : kSmallOutputRings;
       }
       return request.carries_many_sessions ? RingSizes{2 * kMebibyte, 512 * kKibibyte}
                                            : RingSizes{128 * kKibibyte, 64 * kKibibyte};

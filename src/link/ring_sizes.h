@@ -32,8 +32,9 @@ struct RingSizes {
   std::size_t to_dialer_bytes = 0;
 };
 
-// Each ring of a link between a firm and an engine.
-inline constexpr std::size_t kEngineFirmRingBytes = std::size_t{1} << 20;
+// Of a link between a firm and an engine. The large ones hold a request for each of 4,096 streams.
+inline constexpr RingSizes kSmallOutputRings{std::size_t{64} << 10, std::size_t{512} << 10};
+inline constexpr RingSizes kLargeOutputRings{std::size_t{1} << 20, std::size_t{1} << 20};
 
 [[nodiscard]] RingSizes choose_default_ring_sizes(const LinkRequest& request);
 

@@ -20,8 +20,6 @@ inline constexpr std::uint64_t kMaxOutputSequence = std::numeric_limits<std::int
 inline constexpr std::uint64_t kOutputWindowBytes = 256 * 1024;
 inline constexpr std::size_t kMaxOutputChunkBytes = 40 * 1024;
 inline constexpr std::size_t kMaxOutputStreamsPerLink = 4096;
-// Each direction of a firm's link. It holds a request for each stream.
-inline constexpr std::size_t kOutputRingBytes = 1024 * 1024;
 
 // One message of a firm's output. Its sequence follows from its position.
 struct OutputRecord {

@@ -16,14 +16,15 @@ class ReturnPathTest : public EngineTest {
     run_until([&] { return reader_->get_status(stream) == status; });
   }
 
-  link::Connector dial_engine(const link::PeerIdentity& identity) {
+  link::Connector dial_engine(const link::PeerIdentity& identity, bool has_large_rings = true) {
     return {config::load_credentials(config_, identity),
             {.endpoint = config::get_engine_endpoint(config_, config::Transport::kSharedMemory, {}),
-             .peer = {link::Role::kEngine, 0}}};
+             .peer = {link::Role::kEngine, 0},
+             .carries_many_sessions = has_large_rings}};
   }
 
-  std::unique_ptr<link::Link> connect_firm(std::uint32_t firm) {
-    link::Connector connector = dial_engine({link::Role::kFirm, firm});
+  std::unique_ptr<link::Link> connect_firm(std::uint32_t firm, bool has_large_rings = true) {
+    link::Connector connector = dial_engine({link::Role::kFirm, firm}, has_large_rings);
     std::unique_ptr<link::Link> link;
     run_until([&] { return (link = connector.take_link()) != nullptr; });
     return link;
@@ -192,6 +193,35 @@ TEST_F(ReturnPathTest, AFirmHasABoundedNumberOfStreams) {
   });
   wait_for_status(reader_->open_stream({.firm = 0}), OutputStreamStatus::kRejected);
   wait_for_status(reader_->open_stream({.firm = 1}), OutputStreamStatus::kOpen);
+}
+
+TEST_F(ReturnPathTest, AnEngineServesMoreThanAThousandReaders) {
+  start_engine(0);
+  commit_up_to(2);
+  std::vector<std::unique_ptr<link::Link>> links;
+  for (std::uint32_t count = 0; count < 1008; ++count) {
+    const std::uint32_t firm = count % client::MockCluster::kFirmCount;
+    links.push_back(connect_firm(firm, /*has_large_rings=*/false));
+    ASSERT_TRUE(links.back()) << count;
+    link::Link& link = *links.back();
+    ASSERT_FALSE(
+        is_request_refused(link, {1, FirmId{firm}, 1, sign_request(firm, FirmId{firm}, link)}));
+  }
+}
+
+TEST_F(ReturnPathTest, AStreamContinuesWhenItsReaderChangesToLargeRings) {
+  start_engines();
+  commit_up_to(50);
+  const OutputStreamHandle stream = reader_->open_stream({.firm = 0});
+  read_to_end(stream);
+  // Their requests exceed the small ring.
+  OutputStreamHandle last_stream{};
+  for (std::uint32_t count = 0; count < 1400; ++count)
+    last_stream = reader_->open_stream({.firm = 2 + count % 14});
+  wait_for_status(last_stream, OutputStreamStatus::kOpen);
+  commit_up_to(150);
+  read_to_end(stream);
+  EXPECT_EQ(message_counts_[stream], 75U);
 }
 
 // The last link is like a gateway's: dialed by firm 0, and then used for firm 1.

@@ -239,7 +239,7 @@ TEST_F(SnapshotTest, ASecondDivergenceStopsTheEngine) {
   run_until([&] { return get_status(2).divergence_count == 1; });
   hosts_[2].machine.false_output_index = 150;
   last_index_ = 200;
-  EXPECT_THAT([&] { run_until([] { return false; }); },
+  EXPECT_THAT([&] { run_until([&] { return get_status(2).restored_snapshot_index == 200; }); },
               testing::ThrowsMessage<InputError>(testing::HasSubstr("at index 200 differs")));
 }
 
