@@ -61,3 +61,6 @@ but would carry only about 100 KiB per round trip.
 One run on a 32-vCPU virtual machine with a load average above 60, an `-O1` build and shared memory, so only CPU times mean anything.
 For 16.2M messages of the example exchange (948 MiB), the thread that hashes and writes them took 1.21 s, which is 0.22 cores at 3M/s. The
 applying thread hashes nothing, and the serving thread no longer computes a checksum per block.
+
+In a second such run, a wiped engine fetched 505 MB in seven segments in 1.08 s, or 470 MB/s, with 0.94 s of CPU time in all on its snapshot thread. That one thread
+copies, hashes and writes each block, so it is probably the limit. An optimized build on an idle host was not measured.

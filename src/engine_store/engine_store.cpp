@@ -326,15 +326,15 @@ void EngineStore::install_staged_files(std::uint64_t first_index) {
 }
 
 void EngineStore::add_segments(std::span<const WrittenSegment> segments) {
-  auto written = segments | std::views::filter([](const WrittenSegment& segment) {
-                   return !segment.index.tables.empty();
-                 });
-  for (const WrittenSegment& segment : written) stage_segment(segment);
+  for (const WrittenSegment& segment : segments) {
+    if (!segment.index.tables.empty()) stage_segment(segment);
+  }
   for (const WrittenSegment& segment : segments) {
     unlist_segments(segment.index.name.first_index, segment.index.name.last_index);
     remove_segment_files(segment.index.name.first_index, segment.index.name.last_index);
   }
-  for (const WrittenSegment& segment : written) {
+  for (const WrittenSegment& segment : segments) {
+    if (segment.index.tables.empty()) continue;
     list_segment({segment.index.name, true});
     staged_indexes_.push_back(std::make_shared<SegmentIndex>(segment.index));
   }
