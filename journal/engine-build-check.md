@@ -47,5 +47,6 @@ The checksum decides, and the stored output only names the message. A check that
 
 The digest of the output chains the segments between snapshots, so engines that cut once at different indexes never agree again. Options that must be equal
 were therefore not enough, even with a health condition. Each engine logs its intervals, and all use the median: one wrong or lying engine
-changes nothing, and a rolling change takes effect with the second engine. The default in bytes follows `checkpoint_interval_bytes`, which is equal on
-all nodes; `retention_bytes`, the first choice, may differ between hosts.
+changes nothing, and a rolling change takes effect with the second engine. The default in bytes was at first 8 checkpoint intervals alone.
+A disk of 128 MiB with `retention_bytes` of 8 MiB then still filled, after 38,369 of 40,000 orders of 4 KB, because the replica holds up to three intervals.
+It is now also bounded by `retention_bytes`. That setting may differ between hosts, which the median makes harmless.

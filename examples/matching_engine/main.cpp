@@ -132,7 +132,7 @@ int main(int argument_count, char** arguments) try {
                  "Log entries between snapshots; the engines use their median")
       ->check(CLI::PositiveNumber);
   app.add_option("--snapshot-interval-bytes", options.snapshot_interval_bytes,
-                 "The same in bytes of log, such as 1GiB; 0 for 8 checkpoint intervals")
+                 "The same in bytes of log, such as 1GiB; 0 derives it from cluster.toml")
       ->transform(CLI::AsSizeValue(false));
   app.add_option("--output-retention", options.output_retention_bytes,
                  "The stored output from which firms can resume, such as 16GiB")

@@ -74,7 +74,8 @@ struct Settings {
   }
   // What an engine declares unless it sets EngineOptions::snapshot_interval_bytes.
   [[nodiscard]] std::uint64_t get_snapshot_interval_bytes() const {
-    return std::max(16 * kMebibyte, 8 * checkpoint_interval_bytes);
+    const std::uint64_t limit = retention_bytes == 0 ? UINT64_MAX : retention_bytes;
+    return std::max(16 * kMebibyte, std::min(8 * checkpoint_interval_bytes, limit));
   }
   bool operator==(const Settings&) const = default;
 };
