@@ -32,8 +32,9 @@ The checksum decides, and the stored output only names the message. A check that
 - **The check runs inside the normal replay.** A separate dry run would double the time of every restart. Snapshots are the only effect that outlives
   a failed check, so the engine skips them while it checks, and replays once more only if it skipped one.
 - **Only a failed check reads the stored output,** in a second replay, so naming the message costs a normal restart nothing.
-- **The engines' records reach the state machine as ticks.** Hiding them would have let a build without a mark start when only records follow its
-  snapshot, but a program may count on consecutive indexes.
+- **The engines' records reach the state machine as ticks.** A program may count on consecutive indexes, so they are not hidden. But digests follow every snapshot, so at first
+  no new build could start from an archive that ends at a close. Assuming that records have no output would be wrong for a timer that fires at one. Waiting for another entry
+  before serving such output would chain snapshots at an interval of 1. So an engine declares `answers_records` before it first serves it.
 - **An engine with a mark never trusts its peers' builds.** At first it did, but one of the two may lie.
 - **The mark is a prefix of the messages, not of the entries.** A batch can end inside an entry, and more messages after all served ones contradict nothing.
 - **The hash leaves out the libraries beside libc.** With them, a second site with another patch of libc could not start without making output void.

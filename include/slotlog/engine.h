@@ -98,7 +98,8 @@ struct EngineOptions {
   // Receives one line of text per notable event, on a thread of its own. May be empty.
   std::function<void(std::string_view)> report_event;
   // A snapshot also follows once the entries since the previous one have this many bytes. The
-  // median applies here too. 0 selects the lower of retention_bytes and 8 times checkpoint_interval_bytes, but at least 16 MiB.
+  // median applies here too. 0 selects the lower of retention_bytes and 8 times
+  // checkpoint_interval_bytes, but at least 16 MiB.
   std::uint64_t snapshot_interval_bytes = 0;
   // Whatever determines the rules besides the program's files, such as a table that it loads. It is
   // part of the build hash, so a change is checked like a new build.

@@ -29,7 +29,7 @@ void BuildCheck::restart_check() {
   if (has_passed()) return;
   phase_ = Phase::kStarting;
   wait_reason_.clear();
-  restored_index_ = state_->get_index();
+  restored_index_ = last_record_index_ = state_->get_index();
   checksum_ = state_->get_mark().checksum;
   comparison_.reset();
   if (names_difference_) comparison_.emplace(context_->directory, state_->get_message_counts());
@@ -69,9 +69,12 @@ void BuildCheck::check_without_mark(const EngineLedger& ledger) {
   if (const auto progress = feed_->get_progress(); progress && progress->caught_up_time_ns != 0) {
     served_index_ = std::min(served_index_, get_value(progress->committed_index));
   }
+  const std::uint64_t last_silent_index =
+      ledger.engines[context_->replica].declaration.answers_records ? restored_index_
+                                                                    : last_record_index_;
   if (has_build(context_->replica) ||
       std::ranges::all_of(list_peers(context_->replica), has_build) ||
-      restored_index_ >= served_index_) {
+      last_silent_index >= served_index_) {
     return pass_check(ledger);
   }
   wait_for_snapshot(
@@ -126,6 +129,7 @@ void BuildCheck::pass_check(const EngineLedger& ledger) {
   wait_reason_.clear();
   comparison_.reset();
   declaration_.acceptance_index = ledger.acceptance_index;
+  declaration_.answers_records |= ledger.engines[context_->replica].declaration.answers_records;
   set_last_legacy_index(get_last_legacy_index() ? get_last_legacy_index()
                                                 : find_declared_legacy_index(ledger));
 }
@@ -140,6 +144,20 @@ void BuildCheck::set_last_legacy_index(std::optional<LogIndex> index) {
   if (has_passed()) context_->set_declaration(declaration_);
 }
 
+void BuildCheck::scan_entries(std::span<const Entry> entries) {
+  for (const Entry& entry : entries) {
+    if (entry.engine_record.empty() || entry.index != last_record_index_ + 1) return;
+    ++last_record_index_;
+  }
+}
+
+bool BuildCheck::permit_record_output() {
+  if (!std::exchange(declaration_.answers_records, true) && has_passed()) {
+    context_->set_declaration(declaration_);
+  }
+  return phase_ != Phase::kServing || context_->is_declaration_durable();
+}
+
 void BuildCheck::check_acceptance(const EngineLedger& ledger) const {
   if (!has_passed() || ledger.acceptance_index <= declaration_.acceptance_index) return;
   throw std::runtime_error(
@@ -150,8 +168,7 @@ void BuildCheck::check_acceptance(const EngineLedger& ledger) const {
 // A recovery must not remove the declaration of a build that has served.
 bool BuildCheck::start_serving() {
   if (phase_ != Phase::kDeclaring) return phase_ == Phase::kServing;
-  if (!context_->is_declaration_durable.load() || !context_->is_state_confirmed.load())
-    return false;
+  if (!context_->is_declaration_durable() || !context_->is_state_confirmed.load()) return false;
   phase_ = Phase::kServing;
   served_index_ = state_->get_index();
   mark_.store_mark(state_->get_mark());

@@ -28,6 +28,11 @@ class BuildCheck {
   [[nodiscard]] Action advance_check();
   // Call before `batch`, the state's latest output, can reach a firm.
   void handle_output(const OutputBatch& batch);
+  // Takes the entries that the feed delivers during Action::kWait.
+  void scan_entries(std::span<const Entry> entries);
+  // Only engine records follow the latest snapshot, and they have output. Returns whether that may
+  // reach a firm, which needs EngineDeclaration::answers_records in the log.
+  bool permit_record_output();
   // Throws std::runtime_error if the state's `ledger` has a later AdminAction::kAcceptBuild than
   // the one under which the engine started.
   void check_acceptance(const protocol::EngineLedger& ledger) const;
@@ -70,6 +75,8 @@ class BuildCheck {
   std::uint64_t restored_index_ = 0;
   // No process of this engine has served the output of a later entry. UINT64_MAX while unknown.
   std::uint64_t served_index_;
+  // Only engine records are between `restored_index_` and this index.
+  std::uint64_t last_record_index_ = 0;
   // Of the replay's output. It stays once it equals the mark's.
   std::uint64_t checksum_ = 0;
   bool has_skipped_snapshot_ = false;

@@ -90,6 +90,16 @@ void Context::publish_registry(const protocol::Registry& registry) {
   ++registry_version_;
 }
 
+bool Context::is_declaration_durable() const {
+  const std::lock_guard lock(mutex_);
+  return declaration_ && declaration_ == durable_declaration_;
+}
+
+void Context::set_durable_declaration(const protocol::EngineDeclaration& declaration) {
+  const std::lock_guard lock(mutex_);
+  durable_declaration_ = declaration;
+}
+
 std::map<protocol::LogIndex, protocol::LogIndex> Context::get_void_output() const {
   const std::lock_guard lock(mutex_);
   return registry_.get_void_output();

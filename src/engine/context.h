@@ -64,6 +64,9 @@ class Context {
   // The snapshot thread has it logged, and logs no other record before that.
   [[nodiscard]] std::optional<protocol::EngineDeclaration> get_declaration() const;
   void set_declaration(const protocol::EngineDeclaration& declaration);
+  // Whether the latest one is on the replica's disk.
+  [[nodiscard]] bool is_declaration_durable() const;
+  void set_durable_declaration(const protocol::EngineDeclaration& declaration);
 
   // As firms see it.
   [[nodiscard]] protocol::EngineState get_state(MonotonicTime now) const {
@@ -93,8 +96,6 @@ class Context {
 
   // Written by the snapshot thread. The number of its latest Restore.
   std::atomic<std::uint64_t> restore_number = 0;
-  // The ledger's entry with this engine's declaration is on the replica's disk.
-  std::atomic<bool> is_declaration_durable = false;
   // The state agrees with the certificates that existed at the start, and contradicts none.
   std::atomic<bool> is_state_confirmed = false;
   // Nothing awaits a fetch, a repair or its import.
@@ -116,6 +117,7 @@ class Context {
   protocol::Registry registry_;
   std::optional<protocol::EngineLedger> ledger_;
   std::optional<protocol::EngineDeclaration> declaration_;
+  std::optional<protocol::EngineDeclaration> durable_declaration_;
   mutable std::map<link::PeerIdentity, ring::RefusalCounters> refusal_counters_;
   std::atomic<std::uint64_t> registry_version_ = 0;
   // The application's callback may block, for example on stderr.

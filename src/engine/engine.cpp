@@ -53,7 +53,7 @@ class Engine::Implementation final : private StateListener {
   // The next build's check, and an offline replay, name a difference by the stored messages.
   ~Implementation() {
     const std::optional<std::uint64_t> index = check_.get_served_index();
-    if (!index || *index > state_.get_index()) return;
+    if (!index || *index > state_.get_index() || !held_commands_.empty()) return;
     output_.push_command(SegmentEnd{*index});
     snapshots_.store_last_segment({*index, restore_.number, {}});
   }
@@ -104,12 +104,27 @@ class Engine::Implementation final : private StateListener {
   }
 
   void handle_command(OutputCommand command) override {
-    if (const auto* batch = std::get_if<OutputBatch>(&command)) {
+    const auto* batch = std::get_if<OutputBatch>(&command);
+    if (batch != nullptr) {
       check_.handle_output(*batch);
     } else {
       context_.previous_day_first_index.store(state_.get_days().get_previous_day_first_index());
     }
+    if (!held_commands_.empty() ||
+        (batch != nullptr && follows_snapshot_ && !check_.permit_record_output())) [[unlikely]] {
+      return held_commands_.push_back(std::move(command));
+    }
     output_.push_command(std::move(command));
+  }
+
+  // Returns false while commands remain held.
+  bool release_commands() {
+    if (held_commands_.empty()) return true;
+    if (!check_.permit_record_output()) return false;
+    for (OutputCommand& command : std::exchange(held_commands_, {})) {
+      output_.push_command(std::move(command));
+    }
+    return true;
   }
 
   void restore_state() {
@@ -119,6 +134,7 @@ class Engine::Implementation final : private StateListener {
     }
     schedule_.restart_schedule(state_.get_index(), state_.get_ledger());
     is_snapshot_due_ = false;
+    follows_snapshot_ = true;
     restored_index_ = state_.get_index();
     context_.applied_index.store(restored_index_);
     check_.restart_check();
@@ -142,7 +158,7 @@ class Engine::Implementation final : private StateListener {
     }
     if (action == BuildCheck::Action::kWait) {
       entries_ = {};
-      static_cast<void>(feed_.wait_for_entries(timeout));
+      check_.scan_entries(feed_.wait_for_entries(timeout));
       return false;
     }
     if (is_searching_legacy_index_) {
@@ -161,7 +177,7 @@ class Engine::Implementation final : private StateListener {
 
   // Returns false if it could neither apply nor wait for entries.
   bool run_step(Duration timeout) {
-    if (restore_.number == 0 || !output_.has_room()) return false;
+    if (restore_.number == 0 || !output_.has_room() || !release_commands()) return false;
     if (!prepare_step(timeout)) return true;
     if (!take_due_snapshot()) return false;
     if (entries_.empty())
@@ -182,6 +198,7 @@ class Engine::Implementation final : private StateListener {
         is_searching_legacy_index_ = true;
         break;
       }
+      follows_snapshot_ &= !entry.engine_record.empty();
       state_.apply_entry(entry, last_legacy_index.value_or(protocol::LogIndex{}));
       applied_timestamp_ns_ = entry.timestamp_ns;
       is_snapshot_due_ = schedule_.needs_snapshot(entry) || is_at_import_index() ||
@@ -208,7 +225,8 @@ class Engine::Implementation final : private StateListener {
     schedule_.restart_schedule(state_.get_index(), state_.get_ledger());
     if (!check_.has_passed()) return check_.skip_snapshot();
     state_.flush_output();
-    output_.push_command(SegmentEnd{state_.get_index(), is_at_import_index()});
+    handle_command(SegmentEnd{state_.get_index(), is_at_import_index()});
+    follows_snapshot_ = true;
     const MonotonicTime start_time = Clock::now();
     SavedState saved{state_.get_index(), restore_.number, snapshots_.take_buffer()};
     state_.save_snapshot(saved.bytes);
@@ -230,6 +248,10 @@ class Engine::Implementation final : private StateListener {
   bool is_searching_legacy_index_ = false;
   SnapshotSchedule schedule_;
   bool is_snapshot_due_ = false;
+  // The entries since the latest snapshot are all engine records.
+  bool follows_snapshot_ = true;
+  // They wait for BuildCheck::permit_record_output().
+  std::vector<OutputCommand> held_commands_;
   // The latest one. It keeps its snapshot until the check has passed.
   Restore restore_;
   std::uint64_t restored_index_ = 0;

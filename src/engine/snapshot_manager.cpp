@@ -205,7 +205,7 @@ void SnapshotManager::submit_next_record() {
   const EngineLedger& ledger = get_ledger();
   if (ledger_link_.is_current() && ledger.engines[context_->replica].declaration_index <=
                                        ledger_link_.get_answer()->durable_index) {
-    context_->is_declaration_durable.store(true);
+    context_->set_durable_declaration(*declaration);
   }
   const std::optional<EngineImport>& imported = importer_.get_record();
   // A migrated engine's chain of output is comparable only from the first import on.

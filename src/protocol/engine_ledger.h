@@ -28,6 +28,8 @@ struct EngineDeclaration {
   std::uint64_t snapshot_interval = 0;
   std::uint64_t snapshot_interval_bytes = 0;
   bool answers_halted_orders = false;
+  // If false, the engine has served no output of the records that directly follow a snapshot.
+  bool answers_records = false;
   // The EngineLedger::acceptance_index when the engine started. It serves nothing past a later one.
   LogIndex acceptance_index{};
   // The engine clears Entry::is_legacy above this index.

@@ -210,6 +210,28 @@ def test_new_build_without_a_mark_waits(exchange: Exchange, how: str) -> None:
         assert exchange.read_texts(reader, 1) == ["fill"]
 
 
+@pytest.mark.parametrize("answers_ticks", [False, True])
+def test_records_after_a_snapshot_need_a_check_only_if_they_were_answered(
+        exchange: Exchange, answers_ticks: bool) -> None:
+    exchange.send_texts("fill")
+    if answers_ticks:
+        exchange.send_texts("answer-ticks")
+    with exchange.open_reader() as reader:
+        index = exchange.log_command("snapshot")
+        wait_until(lambda: all(engine["snapshot_index"] == index
+                               for engine in exchange.cluster.get_status()["engines"]),
+                   "all engines have the snapshot")
+        if answers_ticks:
+            wait_until(lambda: any(message.log_index > index for message in reader.wait()),
+                       "a record after the snapshot is answered")
+    exchange.stop_engines("power-loss")
+    exchange.start_engines(exchange.make_build("--change", "fill"))
+    if answers_ticks:
+        exchange.wait_for_build_hash()
+    else:
+        exchange.check_output("fill")
+
+
 def test_wiped_host_starts_a_new_build_from_the_next_snapshot(exchange: Exchange) -> None:
     exchange.send_texts("fill")
     exchange.stop_engines("wipe", [2])

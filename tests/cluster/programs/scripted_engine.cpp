@@ -42,6 +42,7 @@ class ScriptedEngineCommand final : public cli::Command, private StateMachine {
     // 0 for none.
     std::uint64_t timer_ns = 0;
     std::uint32_t private_value = 0;
+    bool answers_ticks = false;
   };
 
   cli::ExitCode print_replay() {
@@ -62,6 +63,8 @@ class ScriptedEngineCommand final : public cli::Command, private StateMachine {
     }
     const ByteSpan bytes = entry.payload.empty() ? get_operator_message(entry) : entry.payload;
     const std::string text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    if (text == "answer-ticks") state_.answers_ticks = true;
+    if (state_.answers_ticks && entry.kind == EntryKind::kTick) send_text("tick");
     if (text == ignored_text_) return;
     if (text == changed_text_) return send_text("changed");
     if (text == "crash") std::raise(SIGKILL);
