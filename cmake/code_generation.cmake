@@ -18,6 +18,9 @@ if(SLOTLOG_LTO AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # and reorder a copy of it with a store to one. See journal/link-time-optimization.md.
   set(SLOTLOG_LTO_COMPILE_OPTIONS -flto -ffat-lto-objects -fno-strict-aliasing)
   add_link_options($<IF:$<BOOL:$<TARGET_PROPERTY:SLOTLOG_USES_LTO>>,-flto=auto,-fno-lto>)
+  # An archive's index lists members of std::string that only the intermediate form defines. Unless
+  # libstdc++ has resolved them, ld loads such an object again at each mention of its archive.
+  add_link_options(LINKER:--push-state,--no-as-needed,-lstdc++,--pop-state)
 endif()
 
 function(slotlog_optimize_at_link_time target)

@@ -30,6 +30,16 @@ class TradingDays : public FirmScenario {
     send_request(sign_entry(entry, buffer));
     cluster_->run_for(300ms);
   }
+  // Until the network's filter changes, the replicas' close of the client's session lacks its
+  // echoes.
+  void block_close_entry() {
+    const Order order = make_next_order();
+    const Digest digest =
+        compute_order_digest({order.session, order.sequence, EntryType::kSessionClose});
+    drop_messages<Echo>([digest](const Envelope&, const Echo& echo) {
+      return !std::ranges::search(echo.descriptors, digest).empty();
+    });
+  }
   void declare_halted_orders(ReplicaId engine, bool answers_halted_orders) {
     cluster_->engines.queue_record(
         engine, EngineDeclaration{.answers_halted_orders = answers_halted_orders});
@@ -65,11 +75,7 @@ TEST_P(TradingDays, NoOrderFollowsTheCloseOfItsDay) {
   const Order order = make_next_order();
   const std::size_t order_count = count_type(EntryType::kOrder);
   const std::uint64_t view_change_count = cluster_->count_view_changes();
-  const Digest close_digest =
-      compute_order_digest({order.session, order.sequence, EntryType::kSessionClose});
-  drop_messages<Echo>([&](const Envelope&, const Echo& echo) {
-    return !std::ranges::search(echo.descriptors, close_digest).empty();
-  });
+  block_close_entry();
   commit_command({kCloseDay});
   wait_for_replication();
   send_with_and_without_signature(order);
@@ -127,10 +133,12 @@ TEST_P(TradingDays, RestartedReplicasEndTheSessionsOfAClosedDay) {
   open_day_session();
   get_client().pause_process();
   const std::size_t close_count = count_type(EntryType::kSessionClose);
-  cluster_->administrator.queue_command({kCloseDay});
-  wait_until("the day closes", [&] { return get_registry().get_day().number == 2; });
+  block_close_entry();
+  commit_command({kCloseDay});
+  wait_for_replication();
   for (ReplicaProcess& replica : cluster_->replicas) replica.kill_process();
   ASSERT_EQ(count_type(EntryType::kSessionClose), close_count);
+  get_network().set_filter([](const Envelope&) { return true; });
   for (ReplicaProcess& replica : cluster_->replicas) replica.start_process();
   wait_for_count(EntryType::kSessionClose, close_count + 1);
 }
