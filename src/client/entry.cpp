@@ -7,7 +7,7 @@ std::optional<AdminCommand> decode_command(const Entry& entry) {
   const auto decoded = protocol::decode_command_payload(entry.signed_command);
   if (!decoded) return std::nullopt;
   const AdminCommand& command = decoded->signed_command.command;
-  if (command.action == AdminAction::kCloseDay) return protocol::make_close_command(std::nullopt);
+  if (command.action == AdminAction::kCloseDay) return AdminCommand{AdminAction::kCloseDay};
   if (command.action == AdminAction::kSendMessage) {
     return AdminCommand{.action = command.action, .key = command.key};
   }

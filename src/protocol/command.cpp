@@ -54,12 +54,6 @@ AdminCommand set_nonce(AdminCommand command, std::uint32_t nonce) {
   return command;
 }
 
-AdminCommand make_close_command(std::optional<LogIndex> last_legacy_index) {
-  AdminCommand command{AdminAction::kCloseDay};
-  if (last_legacy_index) write_value(command.key.data(), CloseFields{true, *last_legacy_index});
-  return command;
-}
-
 std::optional<LogIndex> find_last_legacy_index(const AdminCommand& command) {
   ByteSpan bytes = command.key;
   CloseFields fields;

@@ -56,9 +56,7 @@ constexpr bool is_valid(const SignedCommand& signed_command) {
 // removes the nonce.
 AdminCommand set_nonce(AdminCommand command, std::uint32_t nonce);
 
-// AdminAction::kCloseDay, with the engines' LegacyBoundary in its unused `key`. Since 0.4.0, its
-// `subject` is the day that it closes.
-AdminCommand make_close_command(std::optional<LogIndex> last_legacy_index);
+// The last legacy index that an earlier release stored in the `key` of AdminAction::kCloseDay.
 std::optional<LogIndex> find_last_legacy_index(const AdminCommand& command);
 
 // A command on its way to the log.
