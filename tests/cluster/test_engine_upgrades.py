@@ -13,7 +13,7 @@ from typing import Any
 import pytest
 
 from harness.cluster import NODES, REPLICA_IDS, Cluster
-from harness.engines import wait_for_states
+from harness.engines import start_engines, wait_for_states
 from harness.gateway import Gateway
 from harness.process import Process
 from harness.python_package import load_package
@@ -425,3 +425,33 @@ def test_timer_that_is_already_due_gets_one_tick(exchange: Exchange) -> None:
     with exchange.open_reader() as reader:
         exchange.send_texts("timer 0")
         assert exchange.read_texts(reader, 1)[0].startswith("fired")
+
+
+def test_example_replays_its_own_output(cluster: Cluster) -> None:
+    cluster.start()
+    engines = start_engines(cluster)
+    wait_for_states(cluster, *["running"] * 3)
+    subprocess.run([cluster.bin_directory / "order_driver", cluster.directory, "--firms", "2",
+                    "--rate", "1000", "--duration", "0.1"], check=True, capture_output=True)
+    index = json.loads(cluster.read_output("snapshot"))["index"]
+    wait_until(lambda: cluster.get_status()["engines"][0]["snapshot_index"] == index,
+               "engine-0 has the snapshot")
+    engines[0].terminate()
+    report = json.loads(subprocess.check_output(
+        [cluster.bin_directory / "matching_engine", "--replay", cluster.directory / "replica-0"]))
+    assert report["first_index"] == 1 and report["last_index"] >= index
+    assert report["equal_messages"] > 0 and report["difference"] is None
+
+
+def test_example_outlives_the_reader_of_its_reports(cluster: Cluster) -> None:
+    cluster.start()
+    read_end, write_end = os.pipe()
+    os.close(read_end)
+    with subprocess.Popen([cluster.bin_directory / "matching_engine", cluster.directory,
+                           "--replica", "0"], stdout=write_end, stderr=write_end) as engine:
+        os.close(write_end)
+        try:
+            wait_for_states(cluster, "running", "absent", "absent")
+        finally:
+            engine.terminate()
+    assert engine.returncode == 0
