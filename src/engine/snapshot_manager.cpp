@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "base/whole_file.h"
 #include "config/layout.h"
@@ -100,7 +100,8 @@ void SnapshotManager::restore_at_start_up() {
   if (!std::ranges::all_of(snapshots, &StoredSnapshot::is_certified)) {
     if (!ledger_link_.get_answer()) return;
     bool is_usable = true;
-    for (const EngineCertificate& certificate : get_ledger().certificates | std::views::reverse) {
+    for (const EngineCertificate& certificate :
+         boost::adaptors::reverse(get_ledger().certificates)) {
       const StoredSnapshot* own = store_.find_snapshot(get_value(certificate.digest.index));
       if (own != nullptr && own->is_complete && own->digest == certificate.digest) {
         store_.confirm_snapshot(certificate);
@@ -173,7 +174,7 @@ void SnapshotManager::store_saved_state(MonotonicTime now) {
 
 // A digest covers all output so far, so a certificate also decides for the earlier snapshots.
 void SnapshotManager::compare_with_certificates(MonotonicTime now) {
-  for (const EngineCertificate& certificate : get_ledger().certificates | std::views::reverse) {
+  for (const EngineCertificate& certificate : boost::adaptors::reverse(get_ledger().certificates)) {
     const std::uint64_t index = get_value(certificate.digest.index);
     if (divergence_ || index <= confirmed_index_ || index > passed_index_) continue;
     const auto own = own_digests_.find(index);

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "base/whole_file.h"
 #include "engine_store/object_server.h"
@@ -143,7 +143,7 @@ void EngineMirror::plan_segments(const EngineLedger& ledger) {
   const auto add_missing_index = [this](const ObjectDigest& digest) {
     if (digest != ObjectDigest{} && digest != trimmed_index_) missing_indexes_.push_back(digest);
   };
-  for (const auto& [name, is_complete] : manifest.segments | std::views::reverse) {
+  for (const auto& [name, is_complete] : boost::adaptors::reverse(manifest.segments)) {
     const auto index = store_->get_output().find_index(name.first_index);
     if (!index) missing_indexes_.push_back(name.index);
     if (index && !is_complete) incomplete_segments_.push_back(index);

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "base/whole_file.h"
 #include "storage/format/ownership.h"
@@ -406,7 +406,7 @@ void EngineStore::set_segment_complete(std::uint64_t first_index, bool is_comple
 
 void EngineStore::trim_output(std::uint64_t max_bytes, std::uint64_t first_kept_index) {
   std::uint64_t newer_bytes = 0;
-  for (const auto& [name, is_complete] : manifest_.segments | std::views::reverse) {
+  for (const auto& [name, is_complete] : boost::adaptors::reverse(manifest_.segments)) {
     const bool is_newest = newer_bytes == 0;
     newer_bytes += name.output_size;
     if (is_newest || newer_bytes <= max_bytes || name.last_index >= first_kept_index) continue;

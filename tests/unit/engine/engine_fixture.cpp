@@ -209,8 +209,10 @@ void EngineTest::log_record(const AttributedRecord& record) {
 void EngineTest::serve_log(link::Link& link, const Host& host) {
   const auto cursor = cursors_.find(link.get_channel_binding());
   if (cursor == cursors_.end()) return;
-  auto& [request, sent_bytes, pending_query, reported_durable_index] = cursor->second;
-  if (const auto query = std::exchange(pending_query, std::nullopt);
+  Subscribe& request = cursor->second.request;
+  std::uint64_t& sent_bytes = cursor->second.sent_bytes;
+  std::optional<std::uint64_t>& reported_durable_index = cursor->second.reported_durable_index;
+  if (const auto query = std::exchange(cursor->second.pending_query, std::nullopt);
       query && host.answers_progress_queries) {
     cluster_.send_message<SubscriberResponse>(
         link, ProgressAnswer{query->time_ns, LogIndex{last_index_}});
