@@ -20,12 +20,13 @@ ONLY_SHM = pytest.mark.parametrize("transport", ["shm"])
 
 
 def start_exchange(cluster: Cluster, archive: Path, *engine_arguments: object,
-                   command_prefix: str = "", **settings: object) -> Exchange:
+                   command_prefix: object = "", **settings: object) -> Exchange:
     """Replica N archives to archive/N, which refuses to replace a file."""
     for replica_id in REPLICA_IDS:
         (archive / str(replica_id)).mkdir(parents=True)
     command = f'test ! -e {archive}/$2/"${{1##*/}}" && cp "$1" {archive}/$2/'
-    cluster.start(archive_command=command_prefix + command, disconnect_timeout_us=0, **settings)
+    cluster.start(archive_command=f"{command_prefix}{command}", disconnect_timeout_us=0,
+                  **settings)
     exchange = Exchange(cluster, *engine_arguments)
     exchange.start_engines(*REPLICA_IDS)
     exchange.wait_for_equal_states(*REPLICA_IDS)
