@@ -17,7 +17,8 @@ from harness.engines import start_engines, wait_for_states
 from harness.gateway import Gateway
 from harness.process import Process
 from harness.python_package import load_package
-from harness.standby import start_standby, wait_until_copied
+from harness.standby import (continue_at_second_site, read_report, start_standby,
+                             wait_until_copied)
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
@@ -273,6 +274,52 @@ def test_changed_build_waits_at_the_second_site(exchange: Exchange, tmp_path: Pa
     exchange.stop_engines()
     exchange.start_engines(exchange.old_build)
     exchange.check_output("fill")
+
+
+@pytest.mark.parametrize("source", ["copy", "archive", "log"])
+def test_upgrade_after_a_close_keeps_the_earlier_output_at_the_second_site(
+        exchange: Exchange, tmp_path: Path, source: str) -> None:
+    """The source `log` is a copy that has lost the engines' files."""
+    cluster = exchange.cluster
+    (tmp_path / "archive").mkdir()
+    cluster.stop_nodes(*reversed(NODES))
+    cluster.set_setting("archive_command", f'test "$2" != 0 || cp "$1" {tmp_path}/archive/')
+    cluster.start_nodes(*NODES)
+    exchange.wait_until_running()
+    standby = start_standby(cluster, tmp_path / "copy")
+    exchange.send_texts("fill")
+    close_index = exchange.log_command("close-day")
+    exchange.stop_engines()
+    last_index = cluster.get_replica_status(0)["committed_index"]
+    new_build = exchange.make_build("--change", "fill")
+    exchange.start_engines(new_build)
+    wait_until(lambda: cluster.get_replica_status(0)["archived_index"] >= last_index + 2,
+               "replica 0 has archived the declarations of two engines")
+    wait_until_copied(cluster, standby)
+    wait_until(lambda: read_report(standby)["snapshot_index"] == close_index,
+               "the copy has the snapshot")
+    standby.kill()
+    exchange.stop_engines("kill")
+    if source == "log":
+        shutil.rmtree(tmp_path / "copy" / "engine")
+
+    continue_at_second_site(cluster, tmp_path / source.replace("log", "copy"), "--set",
+                            "archive_command=true")
+    cluster.start_nodes(*NODES)
+    exchange.start_engines(new_build)
+    if source == "log":
+        with exchange.open_reader() as reader:
+            def has_stopped() -> bool:
+                assert not reader.wait(0.1)
+                return all(engine["state"] in ("failed", "diverged")
+                           for engine in cluster.get_status()["engines"] or [{"state": ""}])
+
+            wait_until(has_stopped, "the engines have contradicted the certificate")
+            assert not reader.wait(0.5)
+        return
+    exchange.wait_until_running()
+    exchange.send_texts("later")
+    exchange.check_output("fill", "later")
 
 
 def test_engine_without_the_rules_version_stops_at_its_index(exchange: Exchange) -> None:
