@@ -78,6 +78,13 @@ One flush per pass, instead of one per response, lost: flushes above 256 KiB tak
 
 A table's digest is flat, and certificates of stored logs fix it, so one thread's SHA-256 bounds a table.
 
+## A link that passes only pings
+
+The repair's test drops five of every seven messages, so one request in six gets its response. The smallest window has four requests, and the second ping
+was always the one that passed. It proved the loss, the window was sent again, and no byte ever arrived. A smaller window does not help, because the
+request always directly follows the message that passed. So the message that passes must carry data: after two lost windows, one full chunk is outstanding
+and is repeated with its sequence number. A second response shows that the link is only slow and ends that mode, and eight repetitions bound what a stalled link queues.
+
 ## Mistakes on the way
 
 - A download began at the tick after an offer. Under a test whose base advanced in every tick, the table was always gone by then. It now begins with the offer.

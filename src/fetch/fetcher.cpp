@@ -71,7 +71,10 @@ bool Fetcher::poll_downloads(MonotonicTime now) {
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     SourceState& source = sources_[index];
     if (source.is_local()) has_read |= read_local_source(index);
-    if (const auto sequence = source.window.take_ping(now_)) send_request(source, {*sequence});
+    if (const auto sequence = source.window.take_ping(now_)) {
+      const ReadRequest& latest = source.latest_request;
+      send_request(source, *sequence == latest.sequence ? latest : ReadRequest{*sequence});
+    }
   }
   return has_read || std::ranges::any_of(sources_, [](const SourceState& source) {
            return !source.unanswered_requests.empty();
@@ -276,7 +279,9 @@ void Fetcher::send_requests(std::size_t source) {
     const auto size =
         static_cast<std::uint32_t>(std::min<std::uint64_t>(chunk_size, end_offset - offset));
     ++stream.outstanding_count;
-    send_request(sources_[source], {window.add_request(stream.id, size, now_), name, offset, size});
+    ReadRequest& request = sources_[source].latest_request;
+    request = {window.add_request(stream.id, size, now_), name, offset, size};
+    send_request(sources_[source], request);
     offset += size;
   }
 }

@@ -40,6 +40,7 @@ class Fetcher {
   struct SourceState {
     Source endpoint;
     RequestWindow window;
+    ReadRequest latest_request{};
     // Of a local source.
     std::deque<ReadRequest> unanswered_requests;
 

@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kMinChunkSize = 4 * kKibibyte;
 // So that the link is busy while a response is handled.
 constexpr std::size_t kChunksPerWindow = 4;
+// Bounds the duplicates that a stalled link queues.
+constexpr std::size_t kMaxRepetitionCount = 8;
 
 }  // namespace
 
@@ -24,6 +26,7 @@ std::size_t RequestWindow::get_min_window() const {
 
 // A chunk takes a part of the target delay on the link, because that time looks like a queue.
 std::uint32_t RequestWindow::get_chunk_size() const {
+  if (is_lossy()) return is_empty() ? settings_.max_chunk_size : 0;
   const std::size_t chunk_count =
       std::min(kChunksPerWindow * (1 + base_round_trip_ / settings_.target_queue_delay),
                kMaxOutstandingRequests);
@@ -39,6 +42,7 @@ std::uint64_t RequestWindow::add_request(std::uint64_t stream, std::uint32_t siz
   if (is_empty()) activity_time_ = now;
   requests_.push_back({next_sequence_, stream, size, now});
   requested_bytes_ += size;
+  repetition_count_ = 0;
   return next_sequence_++;
 }
 
@@ -48,6 +52,7 @@ std::optional<std::uint64_t> RequestWindow::take_ping(MonotonicTime now) {
     return std::nullopt;
   }
   ping_time_ = now;
+  if (is_lossy() && ++repetition_count_ <= kMaxRepetitionCount) return requests_.back().sequence;
   return next_sequence_++;
 }
 
@@ -64,15 +69,19 @@ std::optional<RequestWindow::Request> RequestWindow::take_lost_request(std::uint
   }
   const Request request = pop_request();
   shrink_window(request.size / 2);
+  if (is_empty()) ++lost_window_count_;
   return request;
 }
 
 std::optional<RequestWindow::Request> RequestWindow::take_answered_request(std::uint64_t sequence,
                                                                            MonotonicTime now) {
+  // A second response shows that the request was repeated needlessly.
+  if (sequence + 1 == first_unanswered_sequence_) lost_window_count_ = 0;
   if (sequence < first_unanswered_sequence_ || sequence >= next_sequence_) return std::nullopt;
   first_unanswered_sequence_ = sequence + 1;
   activity_time_ = now;
   if (is_empty() || requests_.front().sequence != sequence) return std::nullopt;
+  if (repetition_count_ == 0) lost_window_count_ = 0;
   const Duration round_trip = now - requests_.front().send_time;
   // The smallest window builds no queue, so a delay that remains at it is that of the path.
   const bool is_minimal = window_bytes_ == get_min_window() && requested_bytes_ <= window_bytes_;

@@ -11,6 +11,10 @@ namespace slotlog::fetch {
 //
 // No timeout declares a request lost. Only the response to a later request or ping does, because
 // the channel keeps the order. So nothing is repeated that is still in transit.
+//
+// A channel can lose every request and pass only pings. After two such windows in a row, one
+// request at a time is outstanding and is sent in place of the pings, until a repetition proves
+// needless.
 class RequestWindow {
  public:
   struct Request {
@@ -27,7 +31,7 @@ class RequestWindow {
   [[nodiscard]] std::uint32_t get_chunk_size() const;
   // Returns the request's sequence number.
   std::uint64_t add_request(std::uint64_t stream, std::uint32_t size, MonotonicTime now);
-  // Returns the sequence number of a ping, if one is due.
+  // Returns the sequence number of a ping, or of the latest request to repeat, if one is due.
   std::optional<std::uint64_t> take_ping(MonotonicTime now);
 
   // For the response with `sequence`, call the first until it returns nothing, and then the second.
@@ -54,6 +58,7 @@ class RequestWindow {
   void adapt_window(std::size_t size, Duration round_trip, MonotonicTime now);
   void shrink_window(std::size_t size);
   [[nodiscard]] std::size_t get_min_window() const;
+  [[nodiscard]] bool is_lossy() const { return lost_window_count_ >= 2; }
 
   Settings settings_;
   std::uint64_t next_sequence_;
@@ -68,6 +73,9 @@ class RequestWindow {
   // Of the latest response, or of the request that ended an idle period.
   MonotonicTime activity_time_{};
   MonotonicTime ping_time_{};
+  std::size_t lost_window_count_ = 0;
+  // Of the latest request.
+  std::size_t repetition_count_ = 0;
 
   Duration interval_duration_{};
   std::uint64_t interval_byte_count_ = 0;

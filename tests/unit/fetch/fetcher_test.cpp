@@ -94,6 +94,23 @@ TEST(Fetcher, RecoversFromLostMessages) {
   expect_object(*download, object);
 }
 
+// The round trip exceeds the interval of the repetitions.
+TEST(Fetcher, StopsRepeatingRequestsOnceALinkLosesNone) {
+  FetchNetwork network(1);
+  network.peers[0].one_way_delay = 100ms;
+  const MonotonicTime end_time = network.now + 2s;
+  network.peers[0].is_lost = [&](ByteSpan message) {
+    const auto decoded = protocol::decode_message<Message>(message).value();
+    const auto* request = std::get_if<ReadRequest>(&decoded);
+    return network.now < end_time && request != nullptr && request->size != 0;
+  };
+  const ByteVector object = make_object(8'000'000);
+  const auto download = network.add_object(object);
+  EXPECT_LT(network.run_until_idle(), 8.0);
+  expect_object(*download, object);
+  EXPECT_LT(network.peers[0].sent_byte_count, object.size() + 4 * kMaxChunkSize);
+}
+
 // The correct source needs 2 s.
 TEST(Fetcher, FaultySourceCausesABoundedDelay) {
   const ByteVector object = make_object(20'000'000);

@@ -230,11 +230,15 @@ TEST_F(RepairTest, ReaderServesNoDamagedBytesAndStartsTheRepair) {
   expect_repaired(replicas[0]);
 }
 
-TEST_F(RepairTest, AllSegmentsAreRefetchedOverALossyLink) {
+class LossyRepairTest : public RepairTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasOutages, LossyRepairTest, testing::Bool());
+
+TEST_P(LossyRepairTest, AllSegmentsAreRefetchedOverALossyLink) {
   replicas[0].shut_down();
   fs::remove_all(paths[0].parent_path());
   ASSERT_EQ(replicas[0].start().damage, "");
   network.is_lost = [this, count = 0](auto...) mutable {
+    if (!GetParam()) return ++count % 7 < 5;
     // The links are down for five of seven steps, and lose single messages in between.
     return now.time_since_epoch() / std::chrono::milliseconds(50) % 7 < 5 || ++count % 11 == 0;
   };
