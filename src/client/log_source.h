@@ -50,10 +50,6 @@ class LogSource {
   [[nodiscard]] const std::optional<protocol::ProgressAnswer>& get_progress() const {
     return progress_;
   }
-  // The latest answer to an EngineLedgerQuery.
-  [[nodiscard]] const std::optional<protocol::EngineLedgerAnswer>& get_ledger_answer() const {
-    return ledger_answer_;
-  }
   [[nodiscard]] bool is_connected() const { return channel_.get_link() != nullptr; }
   // When the next poll is due without new input; `now` if the ring may have unread messages.
   [[nodiscard]] MonotonicTime get_next_deadline(MonotonicTime now) const;
@@ -68,9 +64,7 @@ class LogSource {
   void handle_message(const protocol::LogError& error, MonotonicTime now);
   void handle_message(const protocol::ExtractAnswer& /*answer*/, MonotonicTime /*now*/) {}
   void handle_message(const protocol::ProgressAnswer& answer, MonotonicTime now);
-  void handle_message(const protocol::EngineLedgerAnswer& answer, MonotonicTime /*now*/) {
-    ledger_answer_ = answer;
-  }
+  void handle_message(const protocol::EngineLedgerAnswer& /*answer*/, MonotonicTime /*now*/) {}
   void send_periodic_requests(link::Link& link, MonotonicTime now);
   template <class Request>
   void send_request(link::Link& link, const Request& request);
@@ -79,7 +73,6 @@ class LogSource {
   ReplicaChannel channel_;
   LogStream stream_;
   std::optional<protocol::ProgressAnswer> progress_;
-  std::optional<protocol::EngineLedgerAnswer> ledger_answer_;
   MonotonicTime next_progress_query_time_ = MonotonicTime::max();
   MonotonicTime next_demand_time_;
   MonotonicTime subscription_time_{};

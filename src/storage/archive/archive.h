@@ -26,10 +26,6 @@ class Archive {
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   [[nodiscard]] const std::vector<SegmentFile>& get_segments() const { return segments_; }
   [[nodiscard]] const ArchiveManifest& get_manifest() const { return manifest_; }
-  // Empty if neither the caller nor the manifest states them.
-  [[nodiscard]] const FirstVoidIndexes& get_first_void_indexes() const {
-    return first_void_indexes_;
-  }
   // A replica or a standby may be appending to the last segment.
   [[nodiscard]] bool may_grow() const { return may_grow_; }
   // With the generation that wrote the last valid block.

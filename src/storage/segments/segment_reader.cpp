@@ -71,18 +71,6 @@ SegmentSalt SegmentReader::find_salt() {
   return *salt_;
 }
 
-std::optional<protocol::LogTip> SegmentReader::find_tip() {
-  std::optional<protocol::LogTip> tip;
-  for (std::uint64_t end = align_up(get_file_size(), kFrameSize); !tip && end > 0;
-       end -= kFrameSize) {
-    for (auto block = read_block(end - kFrameSize); block;
-         block = read_block(block->get_end_offset())) {
-      tip = block->header.tip;
-    }
-  }
-  return tip;
-}
-
 std::optional<BlockHeader> SegmentReader::find_last_header() {
   std::optional<BlockHeader> last;
   for (std::uint64_t end = get_file_size(); !last && end > 0;) {

@@ -31,8 +31,6 @@ class SegmentReader {
   std::optional<BlockHeader> read_header(std::uint64_t offset);
   // The salt of the first valid block among those whose offsets need no earlier header.
   SegmentSalt find_salt();
-  // The log after the last valid block of the last frame that has one.
-  std::optional<protocol::LogTip> find_tip();
   // The header of the last valid block, even if a damaged one precedes it.
   std::optional<BlockHeader> find_last_header();
   // Whether a read of any segment has had a media error, which may be transient.
