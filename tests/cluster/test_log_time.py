@@ -7,7 +7,7 @@ import pytest
 
 from harness.clocks import set_clock_offset, start_with_offset_clock
 from harness.cluster import MEMNODES, REPLICA_IDS, REPLICAS, Cluster
-from harness.waiting import wait_until
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
@@ -108,6 +108,7 @@ def test_timestamps_follow_a_correction_of_all_clocks(cluster: Cluster, error_se
     set_clock_offset(cluster, 0, *REPLICA_IDS)
     offset_seconds = correct_time(cluster)
     assert (offset_seconds > 0) == (error_seconds > 0)
+    assert abs(offset_seconds - max(error_seconds, 0)) <= TIMEOUT_SECONDS
     check_timestamp_is_current(cluster, offset_seconds)
     wait_until(lambda: "clock" not in cluster.read_output("status"), "no warning remains")
     assert correct_time(cluster) == offset_seconds

@@ -127,7 +127,10 @@ def test_two_days_under_load_with_the_leader_killed_during_the_close(cluster: Cl
         assert submitter.count_outcomes("unknown") == 0
     cluster.wait_for_entry(cluster.get_last_acknowledged_index(), leader)
     log = cluster.read_log(leader)
-    assert "order" not in [entry["type"] for entry in log[result["index"]:]]
+    # The firms keep sending, and the example exchange answers orders during a halt.
+    halt_index = max(entry["index"] for entry in log if entry.get("action") == "halt")
+    assert halt_index < result["index"]
+    assert "order" not in [entry["type"] for entry in log[halt_index:]]
     for submitter in submitters:
         for submission in submitter.get_session().submissions:
             if submission.index is not None:

@@ -21,5 +21,8 @@ foreach(range RANGE 3)
   add_test(NAME simulation.seeds_${first}_to_${last}
            COMMAND slotlog-simulator --seeds ${first}..${last})
 endforeach()
+# These found faults in starts: late writes of a killed start, and a partial raise on a lagging node.
+add_test(NAME simulation.seed_96169 COMMAND slotlog-simulator --seed 96169)
+add_test(NAME simulation.seed_96933 COMMAND slotlog-simulator --seed 96933)
 # A lying leader renews its pair before the two correct replicas have chosen each other.
 add_test(NAME simulation.seed_883408 COMMAND slotlog-simulator --seed 883408)

@@ -147,8 +147,9 @@ TEST_P(OverlappingStarts, StartIsNotIntactAfterAnotherProcessHasStarted) {
         ASSERT_FALSE(complete_start(get_twin()).is_superseded);
         set_unreachable_node(get_twin(), kNoNode);
         resume_start(get_original(), interruption);
-        // A raise that reached one node before the other claim may still complete.
-        const bool may_precede = interruption == Interruption::kNone && request_count > kClaimEnd;
+        // A raise that reached node 0 before the twin's claim completes at node 2, which lacks it.
+        const bool may_precede =
+            interruption == Interruption::kNone && request_count > kClaimEnd && node == 2;
         EXPECT_TRUE(!starts_intact(get_original()) || may_precede);
         ReplicaProcess& older = interruption == Interruption::kNone ? get_original() : get_twin();
         wait_until("the older process is superseded", [&] { return is_superseded(older); });

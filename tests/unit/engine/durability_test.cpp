@@ -1,3 +1,7 @@
+#include <malloc.h>
+
+#include <thread>
+
 #include "engine/output_history.h"
 #include "engine_store/engine_store.h"
 #include "unit/engine/engine_fixture.h"
@@ -138,6 +142,43 @@ TEST_F(DurabilityTest, ALostManifestLosesNoFile) {
   start_engine(2);
   for (const std::uint32_t replica : {0, 1}) wait_until_healthy(replica);
   read_output_without(2);
+}
+
+// An allocation that outlives each block would fragment the heap.
+TEST_F(DurabilityTest, AStoredBlockKeepsNoMemory) {
+#ifdef SLOTLOG_SANITIZED
+  GTEST_SKIP() << "mallinfo2() does not count a sanitizer's allocations";
+#endif
+  constexpr std::size_t kBlocksPerSegment = 100;
+  // These blocks exceed the cache.
+  constexpr std::size_t kSegmentCount = 25;
+  // The size of a block's location.
+  constexpr std::size_t kMaxBytesPerBlock = sizeof(Extent);
+  reader_.reset();
+  Context context(options_);
+  const EngineStore store(context.directory, config_, [](std::string_view /*text*/) {});
+  OutputHistory history(context, store.get_output(), [] {});
+  history.restart_history({});
+  std::uint64_t index = 0;
+  const ByteVector payload(kMaxOutputSize);
+  const auto store_segments = [&] {
+    for (std::size_t count = 0; count < kSegmentCount; ++count) {
+      const ByteVector record =
+          encode_list(std::vector{protocol::OutputRecord{protocol::LogIndex{++index}, payload}});
+      for (std::size_t size = 0; size < kBlocksPerSegment * kMaxBlockBytes; size += record.size()) {
+        history.append_record(0, record);
+      }
+      history.finish_segment(index, /*ends_chain=*/false);
+      ASSERT_TRUE(
+          client::run_until([&] { return context.finished_segments.pop_value().has_value(); },
+                            [] { std::this_thread::sleep_for(std::chrono::milliseconds(1)); }));
+    }
+  };
+  store_segments();
+  const std::size_t initial_bytes = mallinfo2().uordblks;
+  store_segments();
+  EXPECT_LT(mallinfo2().uordblks,
+            initial_bytes + kSegmentCount * kBlocksPerSegment * kMaxBytesPerBlock);
 }
 
 TEST_F(DurabilityTest, OutputBeyondTheCacheIsReadFromTheOpenSegment) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/whole_file.h"
 #include "engine_store/indexed_files.h"
 #include "engine_store/stored_output.h"
@@ -145,6 +147,34 @@ TEST_F(ImportTest, ABlockThatWasDamagedBeforeTheUpgradeIsReplaced) {
   start_engines();
   wait_until_all_healthy();
   expect_output_from_only(0);
+}
+
+// Expected to fail: the two holders' copies differ, so the log certifies no block of the segment.
+TEST_F(ImportTest, ADamagedBlockAtOneOfTwoHoldersLosesNoOtherBlock) {
+  for (const std::uint32_t replica : {0, 1}) write_old_directory(replica, whole_output_);
+  write_old_directory(2, {{201, 300}});
+  flip_bit(get_output_path(0, 101), 5000);
+  start_engines();
+  wait_until_all_healthy();
+  stop_and_trim(200);
+  const auto has_message = [&](std::uint32_t replica, std::uint64_t sequence) {
+    return MessageReader(get_engine_directory(replica)).find_message(0, sequence).has_value();
+  };
+  EXPECT_TRUE(has_message(2, 50));
+  EXPECT_TRUE(has_message(0, 100) && has_message(1, 100));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_message(2, 100)), "has_message");
+}
+
+TEST_F(ImportTest, AnEngineThatLacksManySegmentsFetchesThemAcrossARestart) {
+  Ranges segments;
+  for (std::uint64_t index = 1; index < 300; index += 10) segments.emplace_back(index, index + 9);
+  for (const std::uint32_t replica : {0, 1}) write_old_directory(replica, segments);
+  write_old_directory(2, {segments.back()});
+  start_engines();
+  run_until([&] { return list_output_indexes(2).size() > 3; });
+  start_engine(2);
+  wait_until_all_healthy();
+  expect_output_from_only(2);
 }
 
 TEST_F(ImportTest, OneEnginesOutputIsKeptButNotCopied) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/whole_file.h"
 #include "config/config_file.h"
 #include "config/link_setup.h"
@@ -148,6 +150,68 @@ TEST_F(SnapshotTest, TwoWipedEnginesFetchTheOnlyCopy) {
   start_engines();
   for (const std::uint32_t replica : {1, 2}) wait_until_healthy(replica);
   read_output_without(0);
+}
+
+class UntrimmedLogTest : public EngineTest {
+ protected:
+  UntrimmedLogTest() {
+    start_engines();
+    for (std::uint64_t index = 100; index <= 600; index += 100) commit_up_to(index);
+    hosts_[0].engine.reset();
+  }
+
+  // Their replicas are slow at first, so a snapshot is available before their replay ends.
+  void wipe_and_restart_two_engines() {
+    for (const std::uint32_t replica : {1, 2}) {
+      wipe_host(replica, 0);
+      hosts_.at(replica).max_sent_index = 50;
+    }
+    start_engines();
+    for (const std::uint32_t replica : {1, 2}) wait_for_reports(replica, 20);
+    for (Host& host : hosts_) host.max_sent_index = last_index_;
+    commit_up_to(600);
+  }
+};
+
+TEST_F(UntrimmedLogTest, TwoWipedEnginesLoseNoOutput) {
+  wipe_and_restart_two_engines();
+  for (const std::uint32_t replica : {1, 2}) wait_until_healthy(replica);
+  read_output_without(0);
+}
+
+// Expected to fail: an engine that has restored a snapshot does not replay the entries below it.
+TEST_F(UntrimmedLogTest, TwoWipedEnginesRecomputeASegmentThatTheThirdHasLost) {
+  std::filesystem::remove(get_output_path(0, 101));
+  wipe_and_restart_two_engines();
+  wait_for_reports(1, 20);
+  const bool has_segment = MessageReader(get_engine_directory(1)).find_message(0, 51).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_segment), "has_segment");
+
+  // Without a peer that offers a snapshot, they do replay.
+  hosts_[0].engine.reset();
+  for (const std::uint32_t replica : {1, 2}) wipe_host(replica, 0);
+  for (const std::uint32_t replica : {1, 2}) start_engine(replica);
+  commit_up_to(600);
+  start_engine(0);
+  wait_until_healthy(0);
+  read_output_without(1);
+}
+
+TEST_F(SnapshotTest, AWipedEngineRecoversTheGapInAPeersOutput) {
+  start_engines();
+  commit_up_to(100);
+  hosts_[1].engine.reset();
+  for (std::uint64_t index = 200; index <= 600; index += 100) commit_up_to(index);
+  wipe_host(2, 0);
+  hosts_[1].max_sent_index = 100;
+  start_engine(1);
+  commit_up_to(600);
+  hosts_[2].max_sent_index = 150;
+  start_engine(2);
+  wait_for_reports(2, 20);
+  for (Host& host : hosts_) host.max_sent_index = last_index_;
+  commit_up_to(600);
+  read_to_end(reader_->open_stream({.firm = 0}));
 }
 
 TEST_F(SnapshotTest, AWipedEngineFetchesOnlyWhatItRetains) {

@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "link/channel.h"
 #include "link/shm/unix_messages.h"
 #include "unit/link/forked_process.h"
 #include "unit/link/link_fixture.h"
@@ -103,6 +104,40 @@ TEST(FuseDescriptorTest, IsRefusedWithoutWaitingForItsClose) {
   file.blocks_close.notify_all();
   EXPECT_EQ(result.get().status, UnixMessage::Status::kFailed);
   wait_until([&] { return reservation.use_count() == 1; });
+}
+
+class BlockedDialerTest : public LinkFixture {};
+INSTANTIATE_TEST_SUITE_P(Unix, BlockedDialerTest, testing::Values(TestTransport::kSharedMemory));
+
+// The acceptor answers each attempt with a file whose close blocks one thread of the dialer.
+TEST_P(BlockedDialerTest, StopsDialingAnAcceptorThatHasBlocked192Threads) {
+  constexpr std::size_t kMaxBlockedCount = 192;
+  FuseFile file;
+  if (!file.is_mounted()) GTEST_SKIP() << "mounting FUSE needs /dev/fuse and CAP_SYS_ADMIN";
+  // Above the sockets, so that the dialer's threads do not copy it into their descriptor tables.
+  const FileDescriptor descriptor(::fcntl(file.open_file().get(), F_DUPFD_CLOEXEC, 900));
+  ListeningSocket socket(endpoint);
+  std::vector<FileDescriptor> connections;
+  file.blocks_close = true;
+  const Connector connector(make_test_credentials(kTestFirm),
+                            {.endpoint = endpoint,
+                             .peer = kTestReplica,
+                             .handshake_timeout = kTestTimeout,
+                             .max_retry_delay = std::chrono::microseconds(500)});
+  wait_until([&] {
+    if (FileDescriptor connection = socket.accept_connection().socket; connection.is_open()) {
+      EXPECT_TRUE(send_unix_message(connection.get(), HandshakeFrame{}, descriptor.get()));
+      connections.push_back(std::move(connection));
+      return connections.size() > kMaxBlockedCount;
+    }
+    const auto failure = connector.get_last_failure();
+    return failure && failure->message.ends_with("too many failed handshakes");
+  });
+  EXPECT_LE(connections.size(), kMaxBlockedCount);
+  file.blocks_close = false;
+  file.blocks_close.notify_all();
+  connections.clear();
+  wait_until([&] { return socket.accept_connection().socket.is_open(); });
 }
 
 // Expected to fail: no signal ends a `close` that the FUSE server has begun to handle.

@@ -3,7 +3,9 @@
 #include <deque>
 
 #include "base/errors.h"
+#include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
+#include "storage/format/manifest.h"
 #include "storage/offline/log_recovery.h"
 #include "storage/offline/verification.h"
 #include "storage/segments/segment_format.h"
@@ -78,10 +80,9 @@ TEST_F(OperatorTest, VerificationNamesTheFileAndOffsetOfAnyFlippedBit) {
   std::mt19937 random(1);
   for (const auto& entry : fs::recursive_directory_iterator(replicas[1].options.data_directory)) {
     for (int count = 0; entry.is_regular_file() && entry.file_size() > 0 && count < 4; ++count) {
-      // The manifest's two copies are followed by unused space.
-      const std::uint64_t offset = entry.path().filename() == "manifest"
-                                       ? count % 2 * entry.file_size() / 2 + random() % 64
-                                       : random() % entry.file_size();
+      // The next test covers every byte of the manifest that is in use.
+      if (entry.path().filename() == "manifest") break;
+      const std::uint64_t offset = random() % entry.file_size();
       flip_bit(entry, offset);
       const auto damage = verify_replicas(options, 2).replicas[ReplicaId{1}].damage;
       flip_bit(entry, offset);
@@ -89,6 +90,32 @@ TEST_F(OperatorTest, VerificationNamesTheFileAndOffsetOfAnyFlippedBit) {
       EXPECT_EQ(damage[0].path, entry.path());
       const bool is_segment = entry.path().extension() == ".segment";
       EXPECT_EQ(damage[0].offset, is_segment ? align_down(offset, kBlockAlignment) : 0);
+    }
+  }
+}
+
+TEST_F(OperatorTest, VerificationNamesTheManifestForAnyFlippedBitOfACopy) {
+  start_replicas({20, 20, 20});
+  replicas[1].write_checkpoint();
+  replicas[1].shut_down();
+  const fs::path& directory = replicas[1].options.data_directory;
+  const fs::path path = get_manifest_path(directory);
+  const ByteVector contents = read_whole_file(path).value();
+  // Each half starts with a copy, and the rest of it is unused.
+  for (const std::size_t first_offset : {std::size_t{0}, contents.size() / 2}) {
+    ByteSpan input = ByteSpan(contents).subspan(first_offset);
+    ByteSpan copy;
+    ASSERT_TRUE(read_value(input, copy));
+    const std::size_t end_offset = contents.size() - input.size();
+    for (std::size_t offset = first_offset; offset < end_offset; ++offset) {
+      flip_bit(path, offset);
+      EXPECT_TRUE(is_manifest_damaged(directory)) << offset;
+      if (offset == first_offset || offset + 1 == end_offset) {
+        const auto damage = verify_replicas(options, 2).replicas[ReplicaId{1}].damage;
+        ASSERT_EQ(damage.size(), 1U) << offset;
+        EXPECT_EQ(damage[0].path, path);
+      }
+      flip_bit(path, offset);
     }
   }
 }
