@@ -29,7 +29,6 @@ class SlotDirectory {
   explicit SlotDirectory(std::uint32_t firm_count)
       : owners_(firm_count), input_times_(firm_count) {}
 
-  [[nodiscard]] std::size_t get_slot_count() const { return owners_.get_slot_count(); }
   [[nodiscard]] bool has_slot(protocol::SessionSlot slot) const { return owners_.has_slot(slot); }
 
   [[nodiscard]] ConnectionId get_owner(protocol::SessionSlot slot) const {

@@ -53,8 +53,6 @@ class StageThread {
   [[nodiscard]] bool has_capacity_error() const { return has_capacity_error_; }
   // Follows stop_thread(). Throws the exception that ended the thread, if any.
   void rethrow_failure() const;
-  // Follows stop_thread().
-  [[nodiscard]] bool has_failed() const { return failure_ != nullptr; }
 
  private:
   link::PassResult run_pass();

@@ -28,7 +28,6 @@ class SegmentRewrite {
   [[nodiscard]] std::uint64_t get_next_batch_number() const {
     return appender_.get_tip().position.batch_number + 1;
   }
-  [[nodiscard]] const RepairRange& get_range() const { return range_; }
   [[nodiscard]] bool is_complete() const { return appender_.get_tip() == range_.end; }
 
   // Ignores records after the range. False proves that these or earlier records were wrong.
