@@ -160,14 +160,16 @@ class UntrimmedLogTest : public EngineTest {
     hosts_[0].engine.reset();
   }
 
-  // Their replicas are slow at first, so a snapshot is available before their replay ends.
+  // Their replicas are slow at first, so they restore a snapshot before their replay ends.
   void wipe_and_restart_two_engines() {
     for (const std::uint32_t replica : {1, 2}) {
       wipe_host(replica, 0);
       hosts_.at(replica).max_sent_index = 50;
     }
     start_engines();
-    for (const std::uint32_t replica : {1, 2}) wait_for_reports(replica, 20);
+    for (const std::uint32_t replica : {1, 2}) {
+      run_until([&] { return get_status(replica).restored_snapshot_index == 600; });
+    }
     for (Host& host : hosts_) host.max_sent_index = last_index_;
     commit_up_to(600);
   }
