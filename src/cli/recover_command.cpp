@@ -51,6 +51,14 @@ class RecoverCommand final : public Command {
       admin::import_recovery(config, *import_directory_);
       return ExitCode::kSuccess;
     }
+    if (!is_confirmed_ && !export_directory_ && migrate::has_old_nodes(config)) {
+      spdlog::error(
+          "nothing was changed: the report needs converted files, and {} has those of an earlier "
+          "release. Start and stop each node with this release, after which the earlier one "
+          "refuses them, or run that release's `recover`",
+          directory_.string());
+      return ExitCode::kFailure;
+    }
     migrate::migrate_nodes(config);
     if (!export_directory_) return recover_cluster(config);
     admin::export_local_replicas(config, *export_directory_);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/node_file.h"
 #include "config/layout.h"
 #include "migrate/node_migration.h"
@@ -40,6 +42,20 @@ void migrate_directories(const config::ClusterConfig& config,
   }
 }
 
+std::vector<link::PeerIdentity> list_nodes() {
+  std::vector<link::PeerIdentity> nodes;
+  for (std::uint32_t id = 0; id < config::kNodeCount; ++id) {
+    nodes.push_back({link::Role::kMemnode, id});
+    nodes.push_back({link::Role::kReplica, id});
+  }
+  return nodes;
+}
+
+config::ClusterConfig make_next_config(config::ClusterConfig config) {
+  ++config.generation;
+  return config;
+}
+
 }  // namespace
 
 void migrate_replica(const config::ClusterConfig& config, protocol::ReplicaId id) {
@@ -51,14 +67,14 @@ void migrate_memnode(const config::ClusterConfig& config, protocol::MemnodeId id
 }
 
 void migrate_nodes(const config::ClusterConfig& config) {
-  config::ClusterConfig next_config = config;
-  ++next_config.generation;
-  std::vector<link::PeerIdentity> nodes;
-  for (std::uint32_t id = 0; id < config::kNodeCount; ++id) {
-    nodes.push_back({link::Role::kMemnode, id});
-    nodes.push_back({link::Role::kReplica, id});
-  }
-  migrate_directories(next_config, nodes);
+  migrate_directories(make_next_config(config), list_nodes());
+}
+
+bool has_old_nodes(const config::ClusterConfig& config) {
+  const config::ClusterConfig next_config = make_next_config(config);
+  return std::ranges::any_of(list_nodes(), [&](const link::PeerIdentity& node) {
+    return static_cast<bool>(prepare_conversion(next_config, node));
+  });
 }
 
 }  // namespace slotlog::migrate

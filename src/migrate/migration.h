@@ -18,5 +18,7 @@ void migrate_memnode(const config::ClusterConfig& config, protocol::MemnodeId id
 // For `recover`: converts the directories of all six nodes, or none if one is foreign or in use.
 // They may be of the next generation.
 void migrate_nodes(const config::ClusterConfig& config);
+// Whether migrate_nodes() would change a file.
+[[nodiscard]] bool has_old_nodes(const config::ClusterConfig& config);
 
 }  // namespace slotlog::migrate

@@ -51,6 +51,10 @@ def read_converted_state(cluster: Cluster, node: str) -> tuple[str, dict[int, by
     """The report of `recover`, which shows each replica's log and votes, and the manifest."""
     directory = cluster.get_data_directory(node)
     assert not [path for pattern in OLD_FILE_PATTERNS for path in directory.glob(pattern)]
+    # An export converts the other five nodes, even if it then refuses a killed one.
+    export_directory = cluster.directory.with_name("export")
+    cluster.run_command("recover", "--export", export_directory)
+    shutil.rmtree(export_directory, ignore_errors=True)
     report = cluster.run_command("recover").stdout
     assert "Lost: no acknowledged order" in report and "not intact" not in report, report
     return report, read_manifest(directory)
@@ -106,3 +110,12 @@ def test_damaged_buffer_header_stays_damage(cluster: Cluster, archive_name: str,
     cluster.wait_for_full_view()
     assert "recovering" in cluster.nodes["replica-0"].read_stderr()
     assert "recovering" not in cluster.nodes["replica-1"].read_stderr()
+
+
+def test_recover_converts_no_file_without_confirm(cluster: Cluster) -> None:
+    extract_fixture(cluster, "0.3.0-stopped.tar.xz")
+    digests = hash_stored_files(cluster)
+    result = cluster.run_command("recover")
+    assert hash_stored_files(cluster) == digests
+    assert result.returncode == 1 and "earlier release" in result.stderr
+    assert "Lost: no acknowledged order" in cluster.read_output("recover", "--confirm")
