@@ -5,6 +5,8 @@
 #include <boost/asio/post.hpp>
 #include <thread>
 
+#include "engine_store/replica_reserve.h"
+
 namespace slotlog::engine {
 namespace {
 
@@ -72,6 +74,9 @@ void OutputFiles::finish_segment(std::uint64_t index, bool ends_chain) {
 void OutputFiles::write_buffer() {
   while (!has_abandoned_write_) {
     try {
+      if (!buffered_blocks_.empty()) {
+        check_replica_reserve(context_->directory, context_->config.settings.disk_reserve_bytes);
+      }
       segment_writer_->write_buffer();
       if (buffered_blocks_.empty()) return;
       const auto file = std::make_shared<File>(segment_writer_->get_path(), O_RDONLY);

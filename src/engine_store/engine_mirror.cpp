@@ -6,6 +6,7 @@
 
 #include "base/whole_file.h"
 #include "engine_store/object_server.h"
+#include "engine_store/replica_reserve.h"
 
 namespace slotlog::engine {
 namespace {
@@ -183,6 +184,7 @@ std::size_t EngineMirror::advance_fetch(MonotonicTime now) try {
     fetch_.reset();
     return 1;
   }
+  check_replica_reserve(store_->get_directory(), store_->get_disk_reserve_bytes());
   const std::size_t work_count = fetch_->poll_fetch();
   if (!fetch_->has_ended()) return work_count;
   if (const std::optional<Extent>& extent = fetch_->get_missing_extent()) {

@@ -31,7 +31,9 @@ void rename_existing_file(const fs::path& source, const fs::path& target) {
 
 EngineStore::EngineStore(fs::path directory, const config::ClusterConfig& config,
                          ReportEvent report_event)
-    : directory_(std::move(directory)), report_event_(std::move(report_event)) {
+    : directory_(std::move(directory)),
+      disk_reserve_bytes_(config.settings.disk_reserve_bytes),
+      report_event_(std::move(report_event)) {
   manifest_ = read_manifest(directory_).value_or(Manifest{config.get_cluster_id()});
   storage::check_cluster(manifest_.cluster, config.get_cluster_id(),
                          storage::get_manifest_path(directory_).string());

@@ -27,6 +27,7 @@ class EngineStore {
   [[nodiscard]] const StoredOutput& get_output() const { return output_; }
   [[nodiscard]] StoredOutput& get_output() { return output_; }
   void report_event(std::string_view text) const { report_event_(text); }
+  [[nodiscard]] std::uint64_t get_disk_reserve_bytes() const { return disk_reserve_bytes_; }
   void save_manifest();
   // For the migration of a directory whose output is certified up to `certified_index`.
   void mark_migrated(std::uint64_t certified_index);
@@ -90,6 +91,7 @@ class EngineStore {
   void remove_snapshots(const Predicate& should_remove);
 
   std::filesystem::path directory_;
+  std::uint64_t disk_reserve_bytes_;
   ReportEvent report_event_;
   Manifest manifest_;
   StoredOutput output_{directory_};

@@ -19,9 +19,10 @@ from harness.cluster import MEMNODES, NODES, REPLICA_IDS, REPLICAS, Cluster
 from harness.disks import Disks
 from harness.exchange import Exchange
 from harness.load import Load
+from harness.ouch import format_enter_order
 from harness.storage import (flip_bit, list_segments, start_with_blockable_syncs,
                              wait_until_durable, wait_until_verified)
-from harness.waiting import wait_until
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 ONLY_SHM = pytest.mark.parametrize("transport", ["shm"])
 RETENTION = {"retention_bytes": 1 << 20, "segment_bytes": 256 << 10,
@@ -583,6 +584,33 @@ def test_engines_certify_a_snapshot_on_full_disks(small_disk: Path, cluster: Clu
                "the replicas trim their logs")
     cluster.wait_for_full_view()
     cluster.commit_orders(10, firm=1)
+    exchange.stop_engines(*REPLICA_IDS)
+
+
+@ONLY_SHM
+def test_engine_output_leaves_the_reserve_to_the_replica(small_disk: Path,
+                                                         cluster: Cluster) -> None:
+    reserve_bytes = 8 << 20
+    cluster.initialize(disk_reserve_bytes=reserve_bytes)
+    move_to_disk(cluster, small_disk, "replica-0")
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    # Their answers take more than reserve_bytes.
+    orders = "".join(f"{format_enter_order(token).hex()}\n" for token in range(1, 130_000))
+    assert cluster.run_command("submit", "--firm", 0, "--hex", "--timeout", TIMEOUT_SECONDS,
+                               stdin=orders).returncode == 0
+    wait_until_durable(cluster)
+    allocate_file(small_disk / "padding", shutil.disk_usage(small_disk).free - reserve_bytes)
+
+    exchange = Exchange(cluster)
+    exchange.start_engines(*REPLICA_IDS)
+    wait_until(lambda: "cannot store output" in exchange.engines[0].read_stderr(),
+               "engine 0 waits for disk space")
+    assert shutil.disk_usage(small_disk).free > reserve_bytes // 3
+    cluster.stop_nodes("replica-0")
+    cluster.start_nodes("replica-0")
+    (small_disk / "padding").unlink()
+    cluster.wait_until_healthy()
     exchange.stop_engines(*REPLICA_IDS)
 
 

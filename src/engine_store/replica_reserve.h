@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+namespace slotlog::engine {
+
+// Call it before a write of output to `engine_directory`. Throws std::system_error if the replica
+// shares that volume and needs the remaining space. `reserve_bytes` is disk_reserve_bytes.
+void check_replica_reserve(const std::filesystem::path& engine_directory,
+                           std::uint64_t reserve_bytes);
+
+}  // namespace slotlog::engine
