@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 #include <map>
+#include <vector>
 
 #include "crypto/digest.h"
 #include "protocol/ids.h"
@@ -53,7 +54,9 @@ struct CommandHistory {
   // By the number of the closed day.
   std::map<std::uint64_t, Close> closes;
   // Contiguous, because the ordering thread copies the registry at each command.
-  boost::container::flat_map<std::uint64_t, EarlierEntry> messages;
+  boost::container::flat_map<std::uint64_t, EarlierEntry, std::less<>,
+                             std::vector<std::pair<std::uint64_t, EarlierEntry>>>
+      messages;
 };
 
 }  // namespace slotlog::protocol
