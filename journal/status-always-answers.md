@@ -27,3 +27,14 @@ every client. It is now joined at exit unless it hangs.
 
 A replica that is catching up cannot tell a rotated key from a valid one, so it tells every operator only its state, its reason and its `disk_level`, because a full disk may be why it never catches up. It uses the condition under which it
 refuses subscribers, and also waits for the memory nodes: a test showed that a wiped directory looks intact until they have answered. Requiring a confirmed catch-up instead would hide all diagnostics exactly when no quorum exists.
+
+## The interim listener and name servers
+
+The listener that answers `status` while the threads stop resolved the replica's own host name anew. With a silent name server, SIGTERM then took 60 s; the teardown of
+`test_links_return_while_no_name_resolves` showed it.
+
+| Option | Result |
+|---|---|
+| The interim listener skips an address that is a name | Rejected. `status` over the network would not answer in the clusters that use names |
+| The old listener hands over its sockets | Rejected. The replica that follows an installation listens anew too, so three owners would pass them on |
+| **A process resolves each host that it listens on once** | Chosen. A listener never followed a change of its own address; that needs a restart, as before |

@@ -18,7 +18,9 @@
 #include <cerrno>
 #include <climits>
 #include <cstring>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <system_error>
 #include <utility>
 #include <vector>
@@ -156,6 +158,17 @@ std::vector<SocketAddress> find_listen_addresses(const NetworkEndpoint& endpoint
   return {resolve_endpoint({"0.0.0.0", endpoint.port}), resolve_endpoint({"::", endpoint.port})};
 }
 
+// As find_listen_addresses(), but a process resolves each host once: a replica listens anew while
+// it stops and after an installation, and must not wait for a name server then.
+std::vector<SocketAddress> get_listen_addresses(const NetworkEndpoint& endpoint) {
+  static std::mutex mutex;
+  static std::map<std::string, std::vector<SocketAddress>> addresses_by_host;
+  const std::scoped_lock lock(mutex);
+  std::vector<SocketAddress>& addresses = addresses_by_host[endpoint.host];
+  if (addresses.empty()) addresses = find_listen_addresses(endpoint);
+  return addresses;
+}
+
 in_port_t& get_port(SocketAddress& address) {
   static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
   return reinterpret_cast<sockaddr_in&>(address.storage).sin_port;
@@ -290,7 +303,7 @@ void ListeningSocket::bind_unix_socket(const UnixEndpoint& endpoint) {
 
 // A name may also have addresses of other machines, or of a family that this one has disabled.
 void ListeningSocket::bind_tcp_sockets(NetworkEndpoint& endpoint, TcpTimers timers) {
-  std::vector<SocketAddress> addresses = find_listen_addresses(endpoint);
+  std::vector<SocketAddress> addresses = get_listen_addresses(endpoint);
   for (SocketAddress& address : addresses) {
     try {
       FileDescriptor socket = open_tcp_socket(address, timers);
