@@ -28,6 +28,7 @@ SnapshotIntervals get_snapshot_intervals(const EngineLedger& ledger) {
 
 void SnapshotSchedule::restart_schedule(std::uint64_t index, const EngineLedger& ledger) {
   byte_count_ = 0;
+  record_count_ = 0;
   snapshot_index_ = index;
   update_intervals(index, ledger);
 }

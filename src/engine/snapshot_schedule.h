@@ -23,8 +23,11 @@ class SnapshotSchedule {
 
   // Whether a snapshot follows `entry`, which is the next one.
   [[nodiscard]] bool needs_snapshot(const Entry& entry) const {
-    // Otherwise the digests of one snapshot could cause the next.
-    if (!entry.engine_record.empty()) return entry.index == next_multiple_ && byte_count_ != 0;
+    if (!entry.engine_record.empty()) {
+      // Without `byte_count_`, the digests of one snapshot could cause the next.
+      return (entry.index == next_multiple_ && byte_count_ != 0) ||
+             record_count_ + 1 >= kMaxRecordCount;
+    }
     return entry.index == next_multiple_ ||
            byte_count_ + count_bytes(entry) >= intervals_.byte_count ||
            (entry.kind == EntryKind::kAdministration && requests_snapshot(entry));
@@ -32,7 +35,10 @@ class SnapshotSchedule {
   // `entry` was applied, and needs no snapshot. `ledger` includes it. Returns true if one follows
   // anyway, because a multiple of the interval that it declares has passed since the latest one.
   [[nodiscard]] bool add_entry(const Entry& entry, const protocol::EngineLedger& ledger) {
-    if (!entry.engine_record.empty()) return update_intervals(entry.index, ledger);
+    if (!entry.engine_record.empty()) {
+      ++record_count_;
+      return update_intervals(entry.index, ledger);
+    }
     byte_count_ += count_bytes(entry);
     return false;
   }
@@ -40,6 +46,8 @@ class SnapshotSchedule {
  private:
   // About the size of an entry's header in a segment.
   static constexpr std::uint64_t kEntryOverheadBytes = 64;
+  // Lets the replicas trim a faulty engine's records, each of which can take a page on disk.
+  static constexpr std::uint64_t kMaxRecordCount = 4096;
 
   static std::uint64_t count_bytes(const Entry& entry) {
     return kEntryOverheadBytes + entry.payload.size() + entry.signed_command.size();
@@ -52,6 +60,8 @@ class SnapshotSchedule {
   std::uint64_t next_multiple_ = intervals_.entry_count;
   // Of the entries since the latest snapshot, without the engines' records.
   std::uint64_t byte_count_ = 0;
+  // The engines' records since the latest snapshot.
+  std::uint64_t record_count_ = 0;
 };
 
 }  // namespace slotlog::engine

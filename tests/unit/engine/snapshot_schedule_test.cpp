@@ -75,6 +75,11 @@ TEST_F(SnapshotScheduleTest, DigestsCauseNoSnapshotOnAnIdleLog) {
   EXPECT_THAT(snapshot_indexes_, ElementsAre(3, 7));
 }
 
+TEST_F(SnapshotScheduleTest, FloodOfRecordsCausesSnapshotsOnAnIdleLog) {
+  for (std::uint64_t interval = 1; interval <= 10'000; ++interval) add_declaration(0, interval);
+  EXPECT_THAT(snapshot_indexes_, ElementsAre(4096, 8192));
+}
+
 TEST_F(SnapshotScheduleTest, RecordAtAMultipleEndsAnIntervalWithOrders) {
   add_declaration(0, 4);
   add_declaration(1, 4);
