@@ -13,6 +13,19 @@ const SegmentName* find_overlap(const SegmentList& list, const SegmentName& name
   return found != list.end() && found->first_index <= name.last_index ? &*found : nullptr;
 }
 
+// The median of the indexes inside `name` at which a segment of `list` starts, or follows one's
+// end. Splitting there rewrites each message a logarithmic number of times.
+std::optional<std::uint64_t> find_middle_boundary(const SegmentList& list,
+                                                  const SegmentName& name) {
+  std::vector<std::uint64_t> boundaries;
+  for (auto other = std::ranges::lower_bound(list, name.first_index, {}, &SegmentName::last_index);
+       other != list.end() && other->first_index <= name.last_index; ++other) {
+    if (other->first_index > name.first_index) boundaries.push_back(other->first_index);
+    if (other->last_index < name.last_index) boundaries.push_back(other->last_index + 1);
+  }
+  return boundaries.empty() ? std::nullopt : std::optional(boundaries[boundaries.size() / 2]);
+}
+
 // Two valid lists never share segments that overlap each other, so the result is valid too.
 SegmentList compute_agreed_list(const SegmentList& base, const std::vector<SegmentList>& lists) {
   std::map<std::uint64_t, SegmentName> agreed;
@@ -65,20 +78,20 @@ void OutputImporter::poll_import(const EngineLedger& ledger) {
   bool has_all_lists = true;
   std::vector<SegmentList> lists;
   std::set<crypto::Digest> used_lists{ledger.imported_output.digest};
-  std::set<std::uint64_t> boundaries;
-  const auto add_boundaries = [&](const SegmentList& list) {
-    for (const SegmentName& name : list) boundaries.insert({name.first_index, name.last_index + 1});
-  };
-  add_boundaries(*base);
+  bool have_peers_logged = true;
   for (const ReplicaId peer : list_peers(engine_)) {
     const ObjectDigest& digest = ledger.engines[peer].latest_import.held;
     const SegmentList* list = mirror_->poll_list(digest);
     has_all_lists &= list != nullptr;
-    add_boundaries(lists.emplace_back(list == nullptr ? SegmentList() : *list));
+    have_peers_logged &= digest != ObjectDigest{};
+    lists.push_back(list == nullptr ? SegmentList() : *list);
     used_lists.insert(digest.digest);
   }
   SegmentList held;
-  if (!list_held_segments(import_index, *base, boundaries, held)) return;
+  // In a new cluster, the correct peer's list makes those of a faulty peer irrelevant.
+  const bool may_split = manifest.is_migrated || (have_peers_logged && has_all_lists);
+  if (!list_held_segments(import_index, *base, may_split ? lists : std::span<SegmentList>(), held))
+    return;
   const bool is_split = !awaits_split(held, lists[0]) && !awaits_split(held, lists[1]);
   lists.push_back(held);
   const SegmentList agreed = compute_agreed_list(*base, lists);
@@ -94,15 +107,23 @@ void OutputImporter::poll_import(const EngineLedger& ledger) {
 }
 
 bool OutputImporter::list_held_segments(std::uint64_t last_index, const SegmentList& base,
-                                        const std::set<std::uint64_t>& boundaries,
+                                        std::span<const SegmentList> peer_lists,
                                         SegmentList& held) {
   for (const auto& [name, is_complete] : store_->find_segments(0, last_index)) {
     const SegmentName* certified = find_overlap(base, name);
     const auto index = store_->get_output().find_index(name.first_index);
     if (!index || (certified != nullptr && *certified == name)) continue;
-    const auto boundary = boundaries.upper_bound(name.first_index);
-    if (!index->is_imported || (boundary != boundaries.end() && *boundary <= name.last_index)) {
-      split_segment(*index, boundaries);
+    std::optional<std::uint64_t> boundary = find_middle_boundary(base, name);
+    if (index->is_imported && std::ranges::none_of(peer_lists, [&name = name](const auto& list) {
+          const SegmentName* other = find_overlap(list, name);
+          return other != nullptr && *other == name;
+        })) {
+      for (const SegmentList& list : peer_lists) {
+        if (!boundary) boundary = find_middle_boundary(list, name);
+      }
+    }
+    if (!index->is_imported || boundary) {
+      rewrite_segment(*index, boundary);
       return false;
     }
     if (certified == nullptr) held.push_back(name);
@@ -110,8 +131,8 @@ bool OutputImporter::list_held_segments(std::uint64_t last_index, const SegmentL
   return true;
 }
 
-void OutputImporter::split_segment(const SegmentIndex& index,
-                                   const std::set<std::uint64_t>& boundaries) {
+void OutputImporter::rewrite_segment(const SegmentIndex& index,
+                                     std::optional<std::uint64_t> boundary) {
   const std::filesystem::path& directory = store_->get_directory();
   const auto path = get_file_path(directory, FileKind::kOutput, index.name.first_index);
   std::vector<Extent> blocks;
@@ -123,14 +144,12 @@ void OutputImporter::split_segment(const SegmentIndex& index,
     return read_object(path, blocks[number].offset, blocks[number].object);
   };
   std::vector<WrittenSegment> pieces;
-  for (std::uint64_t first_index = index.name.first_index; first_index <= index.name.last_index;) {
-    const auto boundary = boundaries.upper_bound(first_index);
-    const std::uint64_t last_index =
-        std::min(index.name.last_index, boundary == boundaries.end() ? UINT64_MAX : *boundary - 1);
+  const auto add_piece = [&](std::uint64_t first_index, std::uint64_t last_index) {
     pieces.push_back(
         write_imported_segment(directory, first_index, last_index, blocks, load_block));
-    first_index = last_index + 1;
-  }
+  };
+  if (boundary) add_piece(index.name.first_index, *boundary - 1);
+  add_piece(boundary.value_or(index.name.first_index), index.name.last_index);
   store_->add_segments(pieces);
 }
 

@@ -5,8 +5,8 @@
 namespace slotlog::engine {
 
 // Has the output up to EngineLedger::import_index certified. Each engine logs a list of the
-// segments that it holds, and the list of those that two engines hold. A segment is split at each
-// boundary in a peer's list, so that equal messages give equal segments.
+// segments that it holds, and the list of those that two engines hold. A segment that no peer holds
+// is split at each boundary in a peer's list, so that equal messages give equal segments.
 class OutputImporter {
  public:
   // The references must outlive this object.
@@ -23,8 +23,9 @@ class OutputImporter {
  private:
   // Returns false if it has rewritten a segment instead.
   bool list_held_segments(std::uint64_t last_index, const SegmentList& base,
-                          const std::set<std::uint64_t>& boundaries, SegmentList& held);
-  void split_segment(const SegmentIndex& index, const std::set<std::uint64_t>& boundaries);
+                          std::span<const SegmentList> peer_lists, SegmentList& held);
+  // As an imported segment, or as two of which the second starts at `boundary`.
+  void rewrite_segment(const SegmentIndex& index, std::optional<std::uint64_t> boundary);
 
   protocol::ReplicaId engine_;
   EngineStore* store_;

@@ -141,6 +141,22 @@ TEST_F(ImportTest, SegmentsWithDifferentBoundariesAreCertified) {
   expect_output_from_only(2);
 }
 
+// A faulty engine can log such a list in any cluster that has no certificate yet.
+TEST_F(ImportTest, OneEnginesListDoesNotSplitSegmentsThatTheOthersAgreeOn) {
+  Ranges segments;
+  for (std::uint64_t index = 1; index < 300; index += 20) segments.emplace_back(index, index + 19);
+  write_old_directory(2, segments);
+  start_engine(2);
+  run_until([&] { return ledger_.import_index != LogIndex{}; });
+  for (const std::uint32_t replica : {0, 1}) {
+    hosts_[replica].first_index = 1;
+    start_engine(replica);
+  }
+  wait_until_all_healthy();
+  EXPECT_THAT(list_output_indexes(0), testing::ElementsAre(1, 101, 201, 301));
+  expect_output_from_only(2);
+}
+
 TEST_F(ImportTest, ABlockThatWasDamagedBeforeTheUpgradeIsReplaced) {
   for (const std::uint32_t replica : {0, 1, 2}) write_old_directory(replica, whole_output_);
   flip_bit(get_output_path(0, 101), 5000);
