@@ -162,9 +162,11 @@ void Session::handle_response(ReplicaId replica, const protocol::SessionState& s
                               MonotonicTime now) {
   if (get_slot(state.session) != parameters_.slot || has_ended()) return;
   is_history_pending_[replica] = false;
-  next_generations_[replica] =
-      std::max(next_generations_[replica], get_generation(state.session) + 1);
-  is_slot_open_[replica] = state.is_open && !state.is_abandoned;
+  // Links may reorder, and a report of an earlier generation says nothing about the current one.
+  if (get_generation(state.session) + 1 >= next_generations_[replica]) {
+    next_generations_[replica] = get_generation(state.session) + 1;
+    is_slot_open_[replica] = state.is_open && !state.is_abandoned;
+  }
   if (is_slot_open_[replica]) {
     first_use_report_time_ = first_use_report_time_.value_or(now);
     last_use_report_time_ = now;

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from harness.administration import copy_credentials
-from harness.cluster import Cluster
+from harness.cluster import REPLICAS, Cluster
 from harness.python_package import load_package, wait_for_status
 
 
@@ -46,6 +46,31 @@ def test_shared_link_takes_no_number_of_another_host(cluster: Cluster,
         assert submitter.finish() == 0
     cluster.check_promises()
     assert list_opens(cluster, 1) == [(0, 1), (1, 1)]
+
+
+@pytest.mark.parametrize("transport", ["network"])
+def test_withdrawn_open_does_not_free_a_live_number(cluster: Cluster,
+                                                    monkeypatch: pytest.MonkeyPatch) -> None:
+    """The loser of two simultaneous opens also takes the slot's attachment, and then drops it."""
+    cluster.start(disconnect_timeout_us=60_000_000, network_path="tcp")
+    slotlog = load_package(cluster, monkeypatch)
+    with (slotlog.Client(copy_credentials(cluster, "first")) as winner,
+          slotlog.Client(copy_credentials(cluster, "second")) as loser):
+        # The winner is not polled afterwards, so it does not attach again.
+        wait_for_status(winner, winner.open_session(0), slotlog.SessionStatus.OPEN)
+        wait_for_status(loser, loser.open_session(0, 7), slotlog.SessionStatus.OPEN)
+        # Without answers, the loser sends its attachment and no open.
+        for replica in REPLICAS:
+            cluster.nodes[replica].pause()
+        session = loser.open_session(0, 0)
+        loser.wait(0)
+        loser.close_session(session)
+        for replica in REPLICAS:
+            cluster.nodes[replica].resume()
+        wait_for_status(loser, loser.open_session(0, 6), slotlog.SessionStatus.OPEN)
+        cluster.commit_orders(1)
+    cluster.check_promises()
+    assert list_opens(cluster, 0) == [(0, 1), (7, 1), (6, 1), (1, 1)]
 
 
 def test_restarted_process_gets_its_number_again(cluster: Cluster) -> None:

@@ -41,9 +41,10 @@ void SessionMonitor::note_heartbeat(SessionSlot slot) {
   activity.reconnect_deadline = MonotonicTime::max();
 }
 
+// A client whose open has lost detaches, which leaves the winner's slot without a link for a while.
 bool SessionMonitor::is_abandoned(SessionSlot slot) const {
   return activity_[slot].silent_scan_count > kScansPerTimeout ||
-         !context_.environment.has_link(slot);
+         (!context_.environment.has_link(slot) && !has_client(slot));
 }
 
 void SessionMonitor::note_link_loss(std::span<const SessionSlot> slots, bool is_key_void) {

@@ -580,6 +580,20 @@ TEST_F(SessionTest, OwnOpenDoesNotEndASessionThatMayNotSupersede) {
   EXPECT_EQ(session.get_status(), SessionStatus::kOpen);
 }
 
+TEST_F(SessionTest, ReorderedReportDoesNotFreeASlotThatIsInUse) {
+  Process& process = *processes_.emplace_back(std::make_unique<Process>(0, false));
+  process.session.forbid_superseding(1s);
+  for (const ReplicaId replica : kReplicaIds) process.session.handle_connect(replica, now_);
+  for (const std::uint64_t generation : {1, 0}) {
+    const SessionState state{.session = make_session_id(kSlot, generation),
+                             .is_open = generation == 1};
+    for (const ReplicaId replica : kReplicaIds) {
+      process.session.handle_response(replica, state, now_);
+    }
+  }
+  EXPECT_EQ(process.attach_count, 0);
+}
+
 TEST_F(SessionTest, OpenCompletesWhenOneReplicaLagsAndAnotherWithholdsItsAcknowledgment) {
   constexpr ReplicaId kSlowReplica{1};
   std::deque<std::pair<MonotonicTime, Acknowledgment>> delayed;
