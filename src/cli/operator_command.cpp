@@ -23,6 +23,8 @@ ExitCode OperatorCommand::run() {
     fmt::print("{}", format_result(result));
   } catch (const std::exception& error) {
     const auto& outcome = client.get_last_outcome();
+    // A refusal, such as that of a repeated removal, also confirms the commands that it rests on.
+    if (!outcome && dynamic_cast<const InputError*>(&error) != nullptr) client.wait_until_durable();
     if (!outcome) throw;
     // Never an InputError, whose exit status means that the log is unchanged.
     throw std::runtime_error(fmt::format(

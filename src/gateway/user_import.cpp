@@ -118,6 +118,8 @@ ImportResult import_user_files(admin::OperatorClient& client, const fs::path& ga
       } else {
         import_reservation(client, path);
       }
+      // An earlier run may have logged the file, and failed before the disks had the entry.
+      client.wait_until_durable();
       retire_file(path);
     } catch (const InputError& error) {
       result.errors.push_back(fmt::format(

@@ -20,6 +20,8 @@ from harness.waiting import wait_until
 on_shared_memory = pytest.mark.parametrize("transport", ["shm"])
 # Small payloads keep the log in its first segment.
 PAYLOAD_SIZE = 16
+PASSWORD_HASH = ("$argon2id$v=19$m=4096,t=1,p=1$tL+SdJLxrSHMp6WikDVWwA"
+                 "$ckcwukqLw/AuOQWWuMMKkVzJuDVOubSuQ1walVtrBhQ")
 
 
 @pytest.fixture
@@ -189,3 +191,27 @@ def test_commands_take_effect_while_the_disks_stall(cluster: Cluster, disks: Dis
     disks.resume_syncs("replica-0", "replica-2")
     assert json.loads(cluster.read_output(*commands[-1])) == {"index": len(actions)}
     disks.resume_syncs("replica-1")
+
+
+@on_shared_memory
+def test_refusal_does_not_confirm_an_unsynced_command(cluster: Cluster, disks: Disks) -> None:
+    cluster.read_output("gateway-user", "ACME", "--firm", 0)
+    disks.stall_syncs(*REPLICAS)
+    removal = ("gateway-user", "ACME", "--remove")
+    for _ in range(2):
+        assert_failure(cluster.run_command(*removal, "--timeout", 3), 1, "is unknown: two disks")
+    disks.resume_syncs(*REPLICAS)
+    assert_failure(cluster.run_command(*removal), 2, "there is no user ACME")
+
+
+@on_shared_memory
+def test_user_file_stays_until_two_disks_have_its_user(cluster: Cluster, disks: Disks) -> None:
+    path = cluster.directory / "gateway-users" / "ACME.toml"
+    path.parent.mkdir()
+    path.write_text(f'firm = 0\nsession = 7\npassword_hash = "{PASSWORD_HASH}"\n')
+    disks.stall_syncs(*REPLICAS)
+    for _ in range(2):
+        result = cluster.run_command("import-gateway-users", cluster.directory, "--timeout", 3)
+        assert_failure(result, 1, "is unknown: two disks")
+    assert path.exists()
+    disks.resume_syncs(*REPLICAS)
