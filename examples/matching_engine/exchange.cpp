@@ -28,11 +28,20 @@ std::uint64_t get_book_key(const OrderState& order) {
   return std::bit_cast<std::uint64_t>(order.stock);
 }
 
+std::optional<Side> parse_side(char side) {
+  if (side == 'B') return Side::kBuy;
+  return side == 'S' || side == 'T' || side == 'E' ? std::optional(Side::kSell) : std::nullopt;
+}
+
+// The open shares beyond `new_size`, which includes the executed shares.
+std::uint32_t count_excess_shares(const OrderState& order, std::uint32_t new_size) {
+  const std::uint32_t size = order.executed_shares + order.open_shares;
+  return size - std::clamp(new_size, order.executed_shares, size);
+}
+
 std::optional<RejectReason> find_defect(const ouch::EnterOrder& request) {
   const ouch::OrderTerms& terms = request.terms;
-  if (terms.side != 'B' && terms.side != 'S' && terms.side != 'T' && terms.side != 'E') {
-    return RejectReason::kOther;
-  }
+  if (!parse_side(terms.side)) return RejectReason::kOther;
   if (terms.shares == 0 || terms.shares > ouch::kMaxShares) return RejectReason::kShares;
   if (terms.stock[0] < 'A' || terms.stock[0] > 'Z') return RejectReason::kStock;
   if (terms.price == 0 || terms.price > ouch::kMaxPrice) return RejectReason::kPrice;
@@ -231,6 +240,9 @@ void Exchange::handle_order(const slotlog::Entry& entry) {
     // Replacing is unsupported, so the existing order stays. The missing side makes this reject the
     // replacement and use up its token, as OUCH requires.
     enter_order(entry, {.terms = {.token = replace->replacement_token, .side = ' '}});
+  } else if (const auto modify = ouch::decode_message<ouch::ModifyOrder>(entry.payload);
+             modify && checks_all_fields_) {
+    modify_order(entry, *modify);
   } else {
     ++statistics_.ignored_count;
   }
@@ -288,10 +300,19 @@ Order* Exchange::find_order(const slotlog::Entry& entry, const ouch::Token& toke
 void Exchange::cancel_order(const slotlog::Entry& entry, const ouch::CancelOrder& request) {
   Order* found = find_order(entry, request.token);
   if (found == nullptr) return;
-  Order& order = *found;
-  const std::uint32_t new_size = std::max<std::uint32_t>(request.shares, order.executed_shares);
-  const std::uint32_t size = order.executed_shares + order.open_shares;
-  if (new_size < size) cancel_shares(order, size - new_size, CancelReason::kUser);
+  const std::uint32_t decrement_shares = count_excess_shares(*found, request.shares);
+  if (decrement_shares > 0) cancel_shares(*found, decrement_shares, CancelReason::kUser);
+}
+
+// It never increases an order. OUCH has no answer for a request that would change the book's side.
+void Exchange::modify_order(const slotlog::Entry& entry, const ouch::ModifyOrder& request) {
+  Order* order = find_order(entry, request.token);
+  if (order == nullptr || parse_side(request.side) != order->side) return;
+  order->open_shares -= count_excess_shares(*order, request.shares);
+  send_message(order->firm,
+               ouch::Modified{
+                   .token = order->token, .side = request.side, .open_shares = order->open_shares});
+  if (order->open_shares == 0) remove_order(*order);
 }
 
 void Exchange::cancel_session_orders(const slotlog::SessionIdentity& session) {

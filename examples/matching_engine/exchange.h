@@ -76,6 +76,7 @@ class Exchange final : public slotlog::StateMachine {
   void handle_order(const slotlog::Entry& entry);
   void enter_order(const slotlog::Entry& entry, const ouch::EnterOrder& request);
   void cancel_order(const slotlog::Entry& entry, const ouch::CancelOrder& request);
+  void modify_order(const slotlog::Entry& entry, const ouch::ModifyOrder& request);
   // The open order with `token` in the account of `entry`, or null.
   [[nodiscard]] Order* find_order(const slotlog::Entry& entry, const ouch::Token& token) const;
   void cancel_session_orders(const slotlog::SessionIdentity& session);
@@ -89,8 +90,9 @@ class Exchange final : public slotlog::StateMachine {
   void send_message(std::uint32_t firm, Message message);
 
   bool is_halted_ = false;
-  // Releases before 0.4 accepted malformed fields and ignored a Replace Order, and a replay must
-  // repeat their output. They logged no engine record, so the first one ends their rules.
+  // Releases before 0.4 accepted malformed fields and ignored Replace and Modify Order, and a
+  // replay must repeat their output. They logged no engine record, so the first one ends their
+  // rules.
   bool checks_all_fields_ = false;
   Statistics statistics_;
   OrderPool pool_;

@@ -89,6 +89,14 @@ struct ReplaceOrder {
   std::array<std::byte, 18> new_terms{};
 };
 
+struct ModifyOrder {
+  char type = 'M';
+  Token token{};
+  char side = 'B';
+  // As in CancelOrder.
+  Integer shares = 0;
+};
+
 struct Accepted {
   char type = 'A';
   LongInteger timestamp = 0;
@@ -117,6 +125,14 @@ struct Canceled {
   CancelReason reason{};
 };
 
+struct Modified {
+  char type = 'M';
+  LongInteger timestamp = 0;
+  Token token{};
+  char side = 'B';
+  Integer open_shares = 0;
+};
+
 struct Rejected {
   char type = 'J';
   LongInteger timestamp = 0;
@@ -126,7 +142,7 @@ struct Rejected {
 
 static_assert(sizeof(EnterOrder) == 49 && sizeof(CancelOrder) == 19 && sizeof(ReplaceOrder) == 47 &&
               sizeof(Accepted) == 66 && sizeof(Executed) == 40 && sizeof(Canceled) == 28 &&
-              sizeof(Rejected) == 24);
+              sizeof(Rejected) == 24 && sizeof(ModifyOrder) == 20 && sizeof(Modified) == 28);
 
 template <class Message>
 std::span<const std::byte> get_bytes(const Message& message) {

@@ -249,6 +249,26 @@ TEST(ExchangeTest, RejectsAReplacementAndKeepsTheOrder) {
   EXPECT_THAT(test.apply_order({}, make_cancel("A")), ElementsAre("0 canceled A 10 U"));
 }
 
+TEST(ExchangeTest, ModifyReducesAnOrderAndKeepsItsPriority) {
+  TestExchange test;
+  const auto modify_order = [&](std::string_view token, char side, std::uint32_t shares) {
+    return test.apply_order(
+        {},
+        ouch::ModifyOrder{.token = pad_text<ouch::Token>(token), .side = side, .shares = shares});
+  };
+  test.apply_order({}, make_enter("A", 'S', 100, 50));
+  test.apply_order({}, make_enter("B", 'S', 100, 50));
+  test.apply_order({1}, make_enter("C", 'B', 30, 50));
+  EXPECT_THAT(modify_order("A", 'S', 40), IsEmpty());
+  apply_engine_record(test);
+  EXPECT_THAT(modify_order("A", 'B', 40), IsEmpty());
+  EXPECT_THAT(modify_order("A", 'T', 500), ElementsAre("0 modified A T 70"));
+  EXPECT_THAT(modify_order("A", 'S', 40), ElementsAre("0 modified A S 10"));
+  EXPECT_EQ(test.apply_order({1}, make_enter("D", 'B', 30, 50)).at(1), "0 executed A 10@50 A");
+  EXPECT_THAT(modify_order("B", 'S', 5), ElementsAre("0 modified B S 0"));
+  EXPECT_EQ(test.exchange.get_open_order_count(), 0U);
+}
+
 TEST(ExchangeTest, AppliesAHaltedCancelAndRejectsAHaltedOrder) {
   TestExchange test;
   test.apply_order({}, make_enter("A", 'B', 10, 50));

@@ -79,6 +79,10 @@ class TestExchange final : private slotlog::OutputWriter {
       return fmt::format("canceled {} {} {}", trim_token(message->token),
                          message->decrement_shares.value(), static_cast<char>(message->reason));
     }
+    if (const auto message = ouch::decode_message<ouch::Modified>(payload)) {
+      return fmt::format("modified {} {} {}", trim_token(message->token), message->side,
+                         message->open_shares.value());
+    }
     const auto message = ouch::decode_message<ouch::Rejected>(payload).value();
     return fmt::format("rejected {} {}", trim_token(message.token),
                        static_cast<char>(message.reason));
