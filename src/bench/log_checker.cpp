@@ -18,7 +18,7 @@ std::uint64_t get_session_key(const SessionIdentity& identity) {
 }  // namespace
 
 void LogChecker::add_entry(const Entry& entry) {
-  if (entry.kind != EntryKind::kOrder) return;
+  if (entry.kind != EntryKind::kOrder && entry.kind != EntryKind::kHaltedOrder) return;
   const auto [found, is_new] = sessions_.try_emplace(get_session_key(entry.session));
   DeliveredSession& session = found->second;
   if (session.mismatch) return;

@@ -15,7 +15,7 @@ constexpr Duration kPacketCost = std::chrono::milliseconds(10);
 constexpr Duration kPacketBurst = 1000 * kPacketCost;
 constexpr const char* kHaltReason =
     "trading is halted, and the engines do not answer halted orders: no order of this connection "
-    "commits after the resume";
+    "commits from now on";
 
 }  // namespace
 

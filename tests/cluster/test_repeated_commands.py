@@ -59,6 +59,20 @@ def test_only_an_order_or_a_resume_starts_a_day_to_close(cluster: Cluster) -> No
     assert [first, second, third, fourth] == list(enumerate(list_indexes(cluster, "close_day"), 1))
 
 
+def test_halted_orders_start_no_day_to_close(cluster: Cluster) -> None:
+    cluster.start()
+    start_engines(cluster)
+    cluster.wait_until_healthy()
+    cluster.read_output("halt")
+    first = close_day(cluster)
+    cluster.commit_orders(1)
+    cluster.read_output("halt")
+    assert close_day(cluster) == first
+    cluster.read_output("resume")
+    cluster.read_output("halt")
+    assert close_day(cluster)[0] == 2
+
+
 def test_ticks_are_not_orders(cluster: Cluster) -> None:
     cluster.start()
     start_engines(cluster, "scripted_engine")

@@ -76,9 +76,13 @@ RegistryAnswer KeyStore::answer_query(const RegistryQuery& query) const {
 RegistryAnswer KeyStore::answer_query(const DayQuery& query) const {
   const RegistryPointer registry = shared_registry_->get_registry();
   RegistryAnswer answer = make_answer({query.request_id}, *registry);
-  answer.state.is_day_used =
-      registry->is_day_resumed() ||
-      shared_registry_->get_last_order_index() > registry->get_day().previous_close_index;
+  const TradingDay& day = registry->get_day();
+  // Firms may send halted orders at any time, so those must not turn a repeat into another close.
+  const bool is_halted_since_close =
+      registry->is_halted() && day.state_index < day.previous_close_index;
+  answer.state.is_day_used = registry->is_day_resumed() ||
+                             (!is_halted_since_close &&
+                              shared_registry_->get_last_order_index() > day.previous_close_index);
   return answer;
 }
 

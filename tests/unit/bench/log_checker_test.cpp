@@ -44,6 +44,11 @@ TEST_F(LogCheckerTest, AcceptsTheLogWithOrWithoutTheUnknownOrder) {
   EXPECT_EQ(find_mismatch(), "");
 }
 
+TEST_F(LogCheckerTest, CountsAHaltedOrder) {
+  log[1].kind = EntryKind::kHaltedOrder;
+  EXPECT_EQ(find_mismatch(), "");
+}
+
 TEST_F(LogCheckerTest, DetectsALostPrefix) {
   log.erase(log.begin());
   EXPECT_THAT(find_mismatch(), HasSubstr("3 of the 4"));
