@@ -37,7 +37,8 @@ class TradingDays : public FirmScenario {
     const Digest digest =
         compute_order_digest({order.session, order.sequence, EntryType::kSessionClose});
     drop_messages<Echo>([digest](const Envelope&, const Echo& echo) {
-      return !std::ranges::search(echo.descriptors, digest).empty();
+      return std::search(echo.descriptors.begin(), echo.descriptors.end(), digest.begin(),
+                         digest.end()) != echo.descriptors.end();
     });
   }
   void declare_halted_orders(ReplicaId engine, bool answers_halted_orders) {
