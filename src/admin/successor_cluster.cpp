@@ -111,13 +111,13 @@ EngineStart restore_engines(const ClusterConfig& config, const storage::Archive&
     }
   }
   const std::optional<engine::CopiedState> state = files.find_state(usable, ledger);
-  if (!state) return {.has_certificates = !certificates.empty()};
+  if (!state) return {};
   for (const protocol::ReplicaId id : protocol::kReplicaIds) {
     engine::EngineStore store(config::get_engine_directory(config, id), config,
                               [](std::string_view) {});
     files.install_state(*state, store);
   }
-  return {true, get_value(state->certificate.digest.index), state->last_missing_index};
+  return {get_value(state->certificate.digest.index), state->last_missing_index};
 }
 
 // The predecessor's cluster.toml may be older than the log's `add-firm` and `rotate-key` commands.

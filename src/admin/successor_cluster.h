@@ -6,8 +6,6 @@ namespace slotlog::admin {
 
 // What the new cluster's engines start from.
 struct EngineStart {
-  // Whether the log has certified a snapshot.
-  bool has_certificates = false;
   // 0 if they must replay the log.
   std::uint64_t snapshot_index = 0;
   // The last entry whose output the copy lacks; 0 if there is none.

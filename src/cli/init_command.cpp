@@ -90,10 +90,11 @@ class InitCommand final : public Command {
           "cannot start. To run any, start no node: add the archived files to the copy's "
           "`segments`, and run init again in an empty directory.\n",
           first_index);
-    } else if (engines.has_certificates) {
+    } else {
       std::cerr
-          << "warning: the copy has no certified snapshot, so the engines replay the log from "
-             "index 1, and need the builds that applied it.\n";
+          << "warning: the copy has no certified snapshot, so any engines replay the log from "
+             "index 1. A build with other rules than those that applied it can change output "
+             "that firms have received.\n";
     }
     if (engines.last_missing_index > 0) {
       std::cerr << fmt::format(

@@ -42,6 +42,11 @@ BuildCheck::Action BuildCheck::advance_check() {
   }
   const std::optional<EngineLedger> ledger = context_->get_ledger();
   if (!ledger) return Action::kWait;
+  // Another build may have answered the entries below a certificate, by rules that this one lacks.
+  if (LogIndex{restored_index_} < ledger->certificates[0].digest.index &&
+      context_->awaits_start_snapshot.load()) {
+    return Action::kWait;
+  }
   const EngineLedger::Engine& logged = ledger->engines[context_->replica];
   if (logged.declaration_index == LogIndex{}) {
     mark_.store_mark(OutputMark{});

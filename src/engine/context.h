@@ -98,6 +98,9 @@ class Context {
   std::atomic<std::uint64_t> restore_number = 0;
   // The state agrees with the certificates that existed at the start, and contradicts none.
   std::atomic<bool> is_state_confirmed = false;
+  // False once the state has the certified snapshot that was the newest at the start, or no peer
+  // supplies it.
+  std::atomic<bool> awaits_start_snapshot = true;
   // Nothing awaits a fetch, a repair or its import.
   std::atomic<bool> has_complete_store = false;
   // See EngineMirror::get_fetched_segment_count().

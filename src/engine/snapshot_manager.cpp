@@ -19,6 +19,8 @@ constexpr Duration kDiskRetryDelay = std::chrono::seconds(1);
 constexpr Duration kSubmissionTimeout = std::chrono::milliseconds(200);
 // How long both peers may lack the certified state that a diverged engine needs.
 constexpr Duration kAbsentStateTimeout = std::chrono::seconds(5);
+// How long a starting engine waits for both peers before it replays certified entries instead.
+constexpr Duration kConnectTimeout = std::chrono::seconds(5);
 // After a restore, the feed has this long to resume before a growing lag counts.
 constexpr Duration kResumeTimeout = std::chrono::seconds(1);
 constexpr Duration kLastSegmentTimeout = std::chrono::seconds(5);
@@ -34,6 +36,7 @@ EngineStore open_store(Context& context) {
 SnapshotManager::SnapshotManager(Context& context)
     : context_(&context),
       store_(open_store(context)),
+      connect_deadline_(MonotonicTime::clock::now() + kConnectTimeout),
       thread_("engine-snapshot", poller_, link::IdleMode::kSleep, kTickInterval,
               std::bind_front(&SnapshotManager::run_pass, this)) {}
 
@@ -237,7 +240,7 @@ void SnapshotManager::request_snapshot(MonotonicTime now) {
   }
   const bool should_skip =
       should_skip_entries(newest_index - std::min(newest_index, applied_index), now);
-  if (divergence_ || should_skip || context_->is_stalled.load() ||
+  if (poll_start_snapshot(now) || divergence_ || should_skip || context_->is_stalled.load() ||
       context_->needs_snapshot.load()) {
     mirror_.expect_snapshot(get_ledger(), min_index);
   } else if (newest_index == confirmed_index_ && newest_index != 0) {
@@ -258,6 +261,26 @@ void SnapshotManager::request_snapshot(MonotonicTime now) {
                     "computed them",
                     divergence_->index));
   }
+}
+
+// Returns whether to fetch it. If no peer has the imported output, only a replay can supply that.
+bool SnapshotManager::poll_start_snapshot(MonotonicTime now) {
+  if (!required_index_ || !context_->awaits_start_snapshot.load()) return false;
+  const ObjectClient& client = peers_.get_client();
+  const auto is_unavailable = [&](const ObjectDigest& object) {
+    return client.is_absent(object.digest) ||
+           (now >= connect_deadline_ &&
+            (client.has_failed(object.digest) || !client.has_reachable_source()));
+  };
+  const EngineLedger& ledger = get_ledger();
+  const bool needs_import = LogIndex{passed_index_} < ledger.import_index;
+  const bool has_list = !needs_import || mirror_.poll_list(ledger.imported_output) != nullptr;
+  if (passed_index_ >= *required_index_ || is_unavailable(ledger.certificates[0].digest.snapshot) ||
+      (needs_import && is_unavailable(ledger.imported_output))) {
+    context_->awaits_start_snapshot.store(false);
+    return false;
+  }
+  return has_list;
 }
 
 // The entries that commit during a restore do not count, or a slow one would cause the next.

@@ -78,6 +78,7 @@ class SnapshotManager {
   void compare_with_certificates(MonotonicTime now);
   void submit_next_record();
   void request_snapshot(MonotonicTime now);
+  [[nodiscard]] bool poll_start_snapshot(MonotonicTime now);
   [[nodiscard]] bool should_skip_entries(std::uint64_t lag, MonotonicTime now);
   bool restore_snapshot(StoredSnapshot snapshot);
   void report_divergence(std::uint32_t certified_version);
@@ -133,6 +134,7 @@ class SnapshotManager {
   // As last written; 0 before that.
   std::uint64_t retain_from_index_ = 0;
   std::uint64_t published_version_ = 0;
+  MonotonicTime connect_deadline_;
   MonotonicTime tick_time_{};
   // After a disk error.
   MonotonicTime retry_time_{};

@@ -246,6 +246,33 @@ def test_wiped_host_starts_a_new_build_from_the_next_snapshot(exchange: Exchange
     exchange.check_output("fill")
 
 
+@pytest.mark.parametrize("how", ["wipe", "stop"])
+@pytest.mark.parametrize("lowest_rules", [0, 1])
+def test_new_build_replays_no_entry_below_a_certified_snapshot(exchange: Exchange, how: str,
+                                                               lowest_rules: int) -> None:
+    """Engine 2 misses two upgrades. The last build cannot reproduce the first entries."""
+    states = ("running", "running", "absent" if how == "wipe" else "unreachable")
+    exchange.stop_engines(how, [2])
+    exchange.send_texts("fill")
+    exchange.stop_engines("stop", [0, 1])
+    exchange.start_engines(exchange.make_build("--highest-rules", 1), [0, 1])
+    wait_for_states(exchange.cluster, *states)
+    exchange.log_command("set-rules", 1, "--force")
+    exchange.log_command("snapshot")
+    exchange.log_command("snapshot")
+    exchange.stop_engines("stop", [0, 1])
+    new_build = exchange.make_build("--lowest-rules", lowest_rules, "--highest-rules", 1,
+                                    "--change", "fill")
+    exchange.start_engines(new_build, [0, 1])
+    wait_for_states(exchange.cluster, *states)
+    exchange.start_engines(new_build, [2])
+    exchange.wait_until_running()
+    assert exchange.cluster.get_status()["engines"][2]["divergence_count"] == 0
+    exchange.stop_engines("stop", [0])
+    exchange.send_texts("b")
+    exchange.check_output("fill", "b!")
+
+
 def test_one_wrong_build_is_rolled_back(exchange: Exchange) -> None:
     exchange.stop_engines("stop", [2])
     exchange.start_engines(exchange.make_build("--change", "fill"), [2])
@@ -396,6 +423,19 @@ def test_runbook_for_an_entry_that_stops_all_engines(exchange: Exchange, text: s
                                          NEW=exchange.make_build("--change", text))
         assert f"message={text.encode().hex()}" in output
         assert exchange.read_texts(reader, 2) == ["changed", "b"]
+
+
+@pytest.mark.parametrize("heading", ["Rolling upgrade", "An entry that stops all engines"])
+def test_runbook_replays_no_entry_of_earlier_rules(exchange: Exchange, heading: str) -> None:
+    exchange.send_texts("fill")
+    exchange.follow_runbook("Restart from a snapshot", NEW=exchange.make_build("--ignore", "fill"))
+    index = exchange.log_command("send-message", "a" if heading == "Rolling upgrade" else "throw")
+    if heading != "Rolling upgrade":
+        for engine in exchange.engines.values():
+            engine.wait_for_exit()
+    exchange.follow_runbook(heading, APPLIED_INDEX=index, NEW=exchange.make_build(
+        "--ignore", "fill", "--change", "throw", "--highest-rules", 1))
+    exchange.check_output("fill", "a" if heading == "Rolling upgrade" else "changed")
 
 
 def test_runbook_for_accepting_a_build(exchange: Exchange) -> None:

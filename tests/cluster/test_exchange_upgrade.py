@@ -204,7 +204,9 @@ def test_failover_keeps_delivered_output(cluster: Cluster, tmp_path: Path, versi
     cluster.cut_power(*NODES)
 
     predecessor, cluster.directory = cluster.directory, cluster.directory.with_name("successor")
-    cluster.read_output("init", "--from-cluster", predecessor, "--from-archive", tmp_path / "copy")
+    result = cluster.run_command("init", "--from-cluster", predecessor, "--from-archive",
+                                 tmp_path / "copy")
+    assert result.returncode == 0 and "the copy has no certified snapshot" in result.stderr
     cluster.start_nodes(*NODES)
     exchange = Exchange(cluster)
     if not closes_day:

@@ -22,10 +22,12 @@ class ScriptedEngineCommand final : public cli::Command, private StateMachine {
     parser.add_option("--state-version", version_, "It also reads the version before");
     parser.add_option("--snapshot-interval", options_.snapshot_interval, "In entries");
     parser.add_option("--configuration", options_.rules_configuration, "Changes the build hash");
+    parser.add_option("--lowest-rules", lowest_rules_, "It lacks the versions below");
     parser.add_option("--highest-rules", highest_rules_, "Version N appends N exclamation marks");
     parser.add_option("--change", changed_text_, "The text that it answers with \"changed\"");
     parser.add_option("--ignore", ignored_text_, "The text that it does not answer");
     parser.add_option("--replay", archive_, "Compare a replay of this log with its stored output");
+    parser.add_option("--from", from_index_, "The replay starts at the newest snapshot below it");
   }
 
   cli::ExitCode run() override {
@@ -46,7 +48,8 @@ class ScriptedEngineCommand final : public cli::Command, private StateMachine {
   };
 
   cli::ExitCode print_replay() {
-    const ReplayResult result = replay_archive({.archive = *archive_}, *this);
+    const ReplayResult result =
+        replay_archive({.archive = *archive_, .from_index = from_index_}, *this);
     fmt::print("{} equal, {} unchecked\n", result.equal_message_count,
                result.unchecked_message_count);
     if (result.difference) throw std::runtime_error(describe_difference(*result.difference));
@@ -96,13 +99,17 @@ class ScriptedEngineCommand final : public cli::Command, private StateMachine {
     return version + 1 == version_;
   }
 
-  [[nodiscard]] RulesVersions get_rules_versions() const override { return {0, highest_rules_}; }
+  [[nodiscard]] RulesVersions get_rules_versions() const override {
+    return {lowest_rules_, highest_rules_};
+  }
   void set_rules_version(std::uint32_t version) override { rules_version_ = version; }
 
   EngineOptions options_;
   std::optional<std::filesystem::path> archive_;
+  std::uint64_t from_index_ = 1;
   std::optional<std::string> changed_text_;
   std::optional<std::string> ignored_text_;
+  std::uint32_t lowest_rules_ = 0;
   std::uint32_t highest_rules_ = 0;
   std::uint32_t rules_version_ = 0;
   std::uint32_t version_ = 0;
