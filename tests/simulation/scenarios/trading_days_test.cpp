@@ -96,11 +96,16 @@ TEST_P(TradingDays, CloseDropsPendingOrdersOnlyOfSessionsThatNamedTheDay) {
     // A command ends the firm's direct status.
     commit_command({kResume});
     send_request(order, std::array{kLeader, kFollower});
+    // The replicas' close would otherwise take the order's sequence first.
+    block_close_entry();
     commit_command({kCloseDay});
+    wait_for_replication();
     const std::size_t order_count = count_type(EntryType::kOrder);
     get_replica(kOtherFollower).kill_process();
     cluster_->run_for(200ms);
     EXPECT_EQ(count_type(EntryType::kOrder), order_count + (names_day ? 0 : 1));
+    get_network().set_filter([](const Envelope&) { return true; });
+    cluster_->run_for(1s);
     EXPECT_EQ(cluster_->world.checker.get_entries().back().acknowledgment.digest == close_digest,
               names_day);
   }
