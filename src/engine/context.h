@@ -108,6 +108,8 @@ class Context {
   std::atomic<std::uint64_t> stored_snapshot_bytes = 0;
   std::atomic<std::uint64_t> stored_output_bytes = 0;
 
+  // Written by the OutputFiles. The size of the file of the segment that has not ended.
+  std::atomic<std::uint64_t> open_segment_bytes = 0;
   // From the OutputFiles to the snapshot thread. The second holds first indexes.
   Mailbox<FinishedSegment> finished_segments;
   Mailbox<std::uint64_t> damaged_segments;

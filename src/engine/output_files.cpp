@@ -35,6 +35,7 @@ void OutputFiles::restart_chain(std::uint64_t index, std::uint64_t restore_numbe
       std::filesystem::remove(segment_writer_->get_path(), error);
     }
     has_abandoned_write_ = false;
+    context_->open_segment_bytes.store(0);
     chain_digest_ = output;
     segment_ = segment;
     segment_writer_.emplace(context_->directory, segment->first_index);
@@ -66,6 +67,7 @@ void OutputFiles::finish_segment(std::uint64_t index, bool ends_chain) {
       context_->finished_segments.push_value(
           {segment_->restore_number, std::move(written), chain_digest_, segment_});
     }
+    context_->open_segment_bytes.store(0);
     segment_ = next;
     segment_writer_.emplace(context_->directory, next->first_index);
   });
@@ -95,7 +97,10 @@ void OutputFiles::write_buffer() {
         is_stopping_.load() || segment_->restore_number != context_->restore_number.load();
     std::this_thread::sleep_for(kRetryDelay);
   }
-  for (const Extent& block : buffered_blocks_) backlog_bytes_ -= block.object.size;
+  for (const Extent& block : buffered_blocks_) {
+    backlog_bytes_ -= block.object.size;
+    context_->open_segment_bytes += block.object.size;
+  }
   buffered_blocks_.clear();
   on_progress_();
 }

@@ -183,7 +183,7 @@ void SnapshotManager::compare_with_certificates(MonotonicTime now) {
     const auto own = own_digests_.find(index);
     if (own == own_digests_.end() || own->second != certificate.digest) {
       const bool is_known = own != own_digests_.end();
-      divergence_ = {index, is_known && own->second.output == certificate.digest.output,
+      divergence_ = {index, is_known, is_known && own->second.output == certificate.digest.output,
                      is_known && own->second.snapshot == certificate.digest.snapshot,
                      now + kAbsentStateTimeout};
       context_->is_state_confirmed.store(false);
@@ -295,7 +295,7 @@ bool SnapshotManager::restore_snapshot(StoredSnapshot snapshot) {
   std::optional<ByteVector> bytes = store_.load_snapshot(snapshot.get_index());
   if (!bytes) return false;
   const std::uint32_t version = read_state_version(*bytes);
-  if (divergence_) report_divergence(version);
+  if (divergence_ && divergence_->has_own_digest) report_divergence(version);
   if (context_->restore_number.load() == 0) {
     state_version_ = version;
     offer_buffer({}, std::max(kFirstBufferBytes, bytes->size()));
@@ -373,7 +373,7 @@ void SnapshotManager::compare_with_peers() {
   for (const ObjectClient::Source& peer : peers_.get_client().get_sources()) {
     if (!peers_.get_client().is_reachable(peer)) continue;
     ++peer_count;
-    if (peers_.compare_marks(peer) || divergence_ ||
+    if (peers_.compare_marks(peer) || (divergence_ && divergence_->has_own_digest) ||
         std::ranges::any_of(
             own_digests_, [&](const auto& own) { return is_disputed(own.second, peer.engine); })) {
       ++differing_count;
@@ -390,8 +390,12 @@ void SnapshotManager::publish_status() {
   if (std::exchange(published_version_, store_.get_version()) != store_.get_version()) {
     std::uint64_t snapshot_bytes = 0;
     std::uint64_t output_bytes = 0;
-    for (const auto& snapshot : manifest.snapshots) snapshot_bytes += snapshot.digest.snapshot.size;
-    for (const auto& segment : manifest.segments) output_bytes += segment.name.output_size;
+    for (const StoredSnapshot& snapshot : manifest.snapshots) {
+      if (snapshot.is_complete) snapshot_bytes += snapshot.digest.snapshot.size;
+    }
+    for (const auto& [name, is_complete] : manifest.segments) {
+      if (is_complete) output_bytes += name.output_size;
+    }
     context_->stored_snapshot_bytes.store(snapshot_bytes);
     context_->stored_output_bytes.store(output_bytes);
   }

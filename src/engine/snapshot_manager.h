@@ -62,6 +62,8 @@ class SnapshotManager {
   // The certificate at `index` contradicts this engine's digest.
   struct Divergence {
     std::uint64_t index = 0;
+    // If false, the engine deleted that snapshot before a restart, so nothing is known to differ.
+    bool has_own_digest = false;
     bool has_equal_output = false;
     bool has_equal_state = false;
     // While the certified state is obtainable, it advances.

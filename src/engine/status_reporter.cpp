@@ -77,7 +77,7 @@ void StatusReporter::send_report(EngineState state, std::uint8_t peer_count,
       .peer_count = peer_count,
       .divergence_count = status.divergence_count,
       .snapshot_bytes = context_->stored_snapshot_bytes.load(),
-      .output_bytes = context_->stored_output_bytes.load(),
+      .output_bytes = context_->stored_output_bytes.load() + context_->open_segment_bytes.load(),
       .error = std::as_bytes(std::span(error.substr(0, EngineReport::kMaxErrorSize)))});
 }
 
