@@ -333,14 +333,15 @@ TEST_F(SnapshotTest, AnEngineServesNothingBeforeItsReplayIsConfirmed) {
   // The replay reaches the end of the log, but cannot store its snapshot.
   for (const std::uint32_t replica : {0, 1}) {
     start_engine(replica);
-    std::filesystem::create_directory(get_snapshot_path(replica, 100));
+    // The engine would delete an empty directory when it abandons the fetch of that snapshot.
+    std::filesystem::create_directories(get_snapshot_path(replica, 100) / "child");
   }
   const OutputStreamHandle stream = reader_->open_stream({.firm = 0});
   run_until([&] { return get_status(0).applied_index + get_status(1).applied_index == 300; });
   wait_for_reports(0, 20);
   EXPECT_EQ(message_counts_[stream], 0U);
   for (const std::uint32_t replica : {0, 1})
-    std::filesystem::remove(get_snapshot_path(replica, 100));
+    std::filesystem::remove_all(get_snapshot_path(replica, 100));
   read_to_end(stream);
 }
 
