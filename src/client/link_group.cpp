@@ -328,7 +328,9 @@ std::size_t LinkGroup::maintain_group(MonotonicTime now) {
   detect_rejection(now);
   maintain_sessions(now);
   flush_links();
-  if (!is_shared() && sessions_.front()->get_session().has_ended()) {
+  // A session whose number is in use continues with the next one, on these links.
+  if (!is_shared() && sessions_.front()->get_session().has_ended() &&
+      context_->colliding_sessions.empty()) {
     for (Connection& connection : connections_) connection.channel.close_channel();
   }
   return work_count;

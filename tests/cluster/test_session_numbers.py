@@ -7,6 +7,7 @@ import pytest
 from harness.administration import copy_credentials
 from harness.cluster import REPLICAS, Cluster
 from harness.python_package import load_package, wait_for_status
+from harness.waiting import wait_until
 
 
 def list_opens(cluster: Cluster, firm: int) -> list[tuple[int, int]]:
@@ -71,6 +72,21 @@ def test_withdrawn_open_does_not_free_a_live_number(cluster: Cluster,
         cluster.commit_orders(1)
     cluster.check_promises()
     assert list_opens(cluster, 0) == [(0, 1), (7, 1), (6, 1), (1, 1)]
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+def test_simultaneous_processes_all_get_a_number(cluster: Cluster) -> None:
+    cluster.start()
+    directories = [copy_credentials(cluster, f"copy-{index}") for index in range(4)]
+    submitters = [cluster.start_submitter(firm, directory=directory)
+                  for firm in range(8) for directory in directories]
+    for submitter in submitters:
+        submitter.send_orders(1)
+    wait_until(lambda: all(submitter.count_outcomes("committed") for submitter in submitters),
+               "every process has committed an order")
+    for submitter in submitters:
+        submitter.send_orders(1)
+    assert [submitter.finish() for submitter in submitters] == [0] * len(submitters)
 
 
 def test_restarted_process_gets_its_number_again(cluster: Cluster) -> None:
