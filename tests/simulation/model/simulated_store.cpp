@@ -142,13 +142,15 @@ bool SimulatedStore::start_sync() {
 }
 
 void SimulatedStore::store_synced_buffer() {
-  if (!sync_) return;
+  if (!sync_ || sync_->is_stored) return;
+  sync_->is_stored = true;
   image_->buffer = sync_->buffer;
   for (const BatchPointer& batch : sync_->publications) observer_->observe_publication(batch);
 }
 
 void SimulatedStore::finish_sync() {
-  if (!sync_) return;
+  // The caller may be the round of a sync that sync_buffer() has replaced.
+  if (!sync_ || !sync_->is_stored) return;
   image_->disk.is_recovering = sync_->buffer.is_recovering;
   synced_number_ = sync_->group_number;
   synced_commit_count_ = sync_->committed_count;

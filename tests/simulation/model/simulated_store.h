@@ -85,6 +85,7 @@ class SimulatedStore final : public protocol::Store,
     Buffer buffer;
     std::size_t committed_count = 0;
     std::vector<BatchPointer> publications;
+    bool is_stored = false;
   };
 
   [[nodiscard]] std::uint64_t get_group_number() const override { return group_number_; }
