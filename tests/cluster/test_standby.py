@@ -226,7 +226,9 @@ def test_engines_replay_a_copy_without_snapshots(cluster: Cluster, tmp_path: Pat
     continue_at_second_site(cluster, tmp_path / "copy")
     cluster.start_nodes(*NODES)
     exchange.start_engines(*REPLICA_IDS)
-    assert exchange.wait_for_equal_states(*REPLICA_IDS)["restored_index"] == 0
+    exchange.wait_for_equal_states(*REPLICA_IDS)
+    # An engine may fetch the snapshot that a faster one has recomputed.
+    assert 0 in [exchange.read_report(engine_id)["restored_index"] for engine_id in REPLICA_IDS]
     assert exchange.read_output(0) == delivered
 
 
