@@ -182,7 +182,29 @@ def test_engines_without_early_output_do_not_outvote_the_third(cluster: Cluster,
     assert_engines_wait(exchange, *REPLICA_IDS)
     for engine_id in REPLICA_IDS:
         store_legacy_index(exchange, engine_id, 20)
+    # Alone, an engine cannot fetch a peer's snapshot in place of its replay.
+    for engine_id in (0, 1):
+        exchange.start_engines(engine_id)
+        exchange.wait_for_equal_states(engine_id)
+        exchange.stop_engines(engine_id)
     assert read_firm_output(exchange) == delivered
+
+
+@pytest.mark.xfail(strict=True, reason="uncertified output is neither fetched nor recomputed")
+@pytest.mark.parametrize("transport", ["shm"])
+def test_wiped_engines_keep_uncertified_output_if_one_replays_first(cluster: Cluster) -> None:
+    delivered = start_upgraded_cluster(cluster, "0.3.0-after-snapshot")
+    exchange = Exchange(cluster)
+    delete_output(exchange, 0, 1)
+    close_day_and_wipe_engines(exchange)
+    assert_engines_wait(exchange, *REPLICA_IDS)
+    for engine_id in REPLICA_IDS:
+        store_legacy_index(exchange, engine_id, 20)
+    exchange.start_engines(0)
+    exchange.wait_for_equal_states(0)
+    exchange.start_engines(1, 2)
+    exchange.wait_for_equal_states(*REPLICA_IDS)
+    assert exchange.read_output(0) == delivered
 
 
 @pytest.mark.parametrize("transport", ["shm"])

@@ -302,7 +302,8 @@ TEST_F(SnapshotTest, ASecondDivergenceStopsTheEngine) {
   hosts_[2].machine.false_output_index = 50;
   start_engines();
   commit_up_to(110);
-  run_until([&] { return get_status(2).divergence_count == 1; });
+  run_until([&] { return get_status(2).restored_snapshot_index == 100; });
+  EXPECT_EQ(get_status(2).divergence_count, 1U);
   hosts_[2].machine.false_output_index = 150;
   last_index_ = 200;
   EXPECT_THAT([&] { run_until([&] { return get_status(2).restored_snapshot_index == 200; }); },
