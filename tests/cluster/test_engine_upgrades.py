@@ -164,7 +164,6 @@ def exchange(cluster: Cluster, monkeypatch: pytest.MonkeyPatch,
         path.unlink()
 
 
-@pytest.mark.smoke
 @pytest.mark.parametrize("how, change, is_same_file", [
     ("stop", "--change", False), ("stop", "--ignore", False), ("kill", "--change", False),
     ("kill", "--change", True)])

@@ -24,5 +24,7 @@ endforeach()
 # These found faults in starts: late writes of a killed start, and a partial raise on a lagging node.
 add_test(NAME simulation.seed_96169 COMMAND slotlog-simulator --seed 96169)
 add_test(NAME simulation.seed_96933 COMMAND slotlog-simulator --seed 96933)
+# A replica takes a new epoch during a sync.
+add_test(NAME simulation.seed_97136 COMMAND slotlog-simulator --seed 97136)
 # A lying leader renews its pair before the two correct replicas have chosen each other.
 add_test(NAME simulation.seed_883408 COMMAND slotlog-simulator --seed 883408)
