@@ -50,6 +50,9 @@ class Harness {
       check_storage(storage);
     } catch (const InputError&) {
       // The buffer's format version or generation was altered.
+    } catch (const std::runtime_error& error) {
+      // The manifest is the only file whose damage may prevent a start.
+      if (!std::string_view(error.what()).starts_with("both copies in")) throw;
     }
   }
 
