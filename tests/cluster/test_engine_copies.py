@@ -68,7 +68,10 @@ def start_another_build(exchange: Exchange, directory: Path) -> None:
 
 def check_second_site(exchange: Exchange, snapshot_index: int, delivered: str) -> None:
     exchange.start_engines(*REPLICA_IDS)
-    assert exchange.wait_for_equal_states(*REPLICA_IDS)["restored_index"] == snapshot_index
+    exchange.wait_for_equal_states(*REPLICA_IDS)
+    # An engine may also fetch a later snapshot that a faster one has recomputed.
+    assert snapshot_index == min(exchange.read_report(engine_id)["restored_index"]
+                                 for engine_id in REPLICA_IDS)
     assert exchange.read_output(0) == delivered
     commit_fills(exchange)
     output = exchange.read_output(0)

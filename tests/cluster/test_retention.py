@@ -473,7 +473,11 @@ def test_archive_frees_a_disk_without_a_block_for_the_manifest(small_disk: Path,
     cluster.commit_orders(3000, payload_size=1000)
     wait_until_durable(cluster)
     wait_until(lambda: cluster.get_replica_status(2)["retention_error"], "the command has failed")
-    allocate_file(small_disk / "padding", shutil.disk_usage(small_disk).free)
+    # The replica still writes, so the free space is no size to allocate.
+    with (small_disk / "padding").open("wb", buffering=0) as padding:
+        with pytest.raises(OSError, match="No space left"):
+            while True:
+                padding.write(bytes(4096))
     archive.mkdir()
     wait_until(lambda: len(list(archive.glob("*.segment"))) > 3, "replica 2 archives again")
     assert get_first_index(cluster, 2) > 1
