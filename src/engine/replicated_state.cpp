@@ -99,6 +99,13 @@ void ReplicatedState::apply_entry(const Entry& entry, LogIndex last_legacy_index
   if (!rules_version_) [[unlikely]] {
     select_rules();
   }
+  if (entry.kind == EntryKind::kHaltedOrder && !state_machine_->answers_halted_orders())
+      [[unlikely]] {
+    throw InputError(fmt::format(
+        "index {} is a halted order, but answers_halted_orders() of this program is false: start a "
+        "program that answers halted orders",
+        index_));
+  }
   if (!entry.engine_record.empty()) [[unlikely]] {
     registry_.apply_entry({kCommandSession, 0, EntryType::kTick, entry.engine_record},
                           LogIndex{index_});

@@ -26,6 +26,7 @@ class ScriptedEngineCommand final : public cli::Command, private StateMachine {
     parser.add_option("--highest-rules", highest_rules_, "Version N appends N exclamation marks");
     parser.add_option("--change", changed_text_, "The text that it answers with \"changed\"");
     parser.add_option("--ignore", ignored_text_, "The text that it does not answer");
+    parser.add_flag("--halted-orders", answers_halted_orders_, "Otherwise it ignores them");
     parser.add_option("--replay", archive_, "Compare a replay of this log with its stored output");
     parser.add_option("--from", from_index_, "The replay starts at the newest snapshot below it");
   }
@@ -69,6 +70,7 @@ class ScriptedEngineCommand final : public cli::Command, private StateMachine {
     if (text == "answer-ticks") state_.answers_ticks = true;
     if (state_.answers_ticks && entry.kind == EntryKind::kTick) send_text("tick");
     if (text == ignored_text_) return;
+    if (entry.kind == EntryKind::kHaltedOrder && !answers_halted_orders_) return;
     if (text == changed_text_) return send_text("changed");
     if (text == "crash") std::raise(SIGKILL);
     if (text == "throw") throw std::runtime_error("cannot apply \"throw\"");
@@ -103,6 +105,7 @@ class ScriptedEngineCommand final : public cli::Command, private StateMachine {
     return {lowest_rules_, highest_rules_};
   }
   void set_rules_version(std::uint32_t version) override { rules_version_ = version; }
+  [[nodiscard]] bool answers_halted_orders() const override { return answers_halted_orders_; }
 
   EngineOptions options_;
   std::optional<std::filesystem::path> archive_;
@@ -113,6 +116,7 @@ class ScriptedEngineCommand final : public cli::Command, private StateMachine {
   std::uint32_t highest_rules_ = 0;
   std::uint32_t rules_version_ = 0;
   std::uint32_t version_ = 0;
+  bool answers_halted_orders_ = false;
   State state_;
 };
 
