@@ -120,13 +120,11 @@ class TailCommand final : public Command {
   }
 
   static void report_archive_limits(const storage::Archive& archive, bool has_config) {
-    const storage::ArchiveManifest& manifest = archive.get_manifest();
     const std::string path = archive.get_directory();
-    if (!has_config && (manifest.parts.empty() || !manifest.damaged_paths.empty())) {
-      spdlog::warn(
-          "{} has no undamaged manifest, so it is unknown whether a recovery replaced any of its "
-          "entries; give DIR to check that",
-          path);
+    // The manifest names only the recoveries before its replica's last start.
+    if (!has_config) {
+      spdlog::warn("it is unknown whether a recovery has replaced entries of {}; give DIR to check",
+                   path);
     }
     const storage::ArchivedRange listed = archive.find_listed_range();
     if (!listed.is_empty() && listed.first < archive.get_start().next_index) {

@@ -1,6 +1,7 @@
 #include "cli/verify_archive.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
@@ -58,7 +59,31 @@ Json describe_manifest(const storage::Archive& archive) {
           {"file_count", file_count}};
 }
 
-void print_text(const Json& report) {
+// A question that the files at hand cannot answer.
+struct Unknown {
+  std::string_view key;
+  std::string_view text;
+};
+
+constexpr Unknown kFirstFiles{"first_files", "its first files are missing"};
+constexpr Unknown kLastFiles{"last_files", "its last files are missing"};
+constexpr Unknown kLaterDays{"later_days", "later trading days are missing"};
+constexpr Unknown kVoidEntries{"void_entries", "a recovery has replaced any of its entries"};
+
+// An archive cannot show that nothing followed its last file. Only its replica's record does.
+std::vector<Unknown> list_unknowns(const storage::Archive& archive, bool has_config,
+                                   bool has_record) {
+  std::vector<Unknown> unknowns;
+  if (archive.get_manifest().parts.empty()) {
+    unknowns = {kFirstFiles, kLastFiles};
+  } else if (archive.may_grow() ? !has_config : !has_record) {
+    unknowns = {storage::ends_with_trading_day(archive) ? kLaterDays : kLastFiles};
+  }
+  if (!has_config) unknowns.push_back(kVoidEntries);
+  return unknowns;
+}
+
+void print_text(const Json& report, const std::vector<Unknown>& unknowns) {
   const auto get_text = [](const Json& value) {
     return value.is_string() ? value.get<std::string>() : value.dump();
   };
@@ -79,10 +104,8 @@ void print_text(const Json& report) {
     fmt::print("lacks the archived indexes {} to {}\n", get_text(range["first_index"]),
                get_text(range["last_index"]));
   }
+  for (const Unknown& unknown : unknowns) fmt::print("it is unknown whether {}\n", unknown.text);
   if (!report["verified"].get<bool>()) return fmt::print("verification failed\n");
-  if (report["manifest"].is_null()) {
-    fmt::print("no manifest: it is unknown whether first or last files are missing\n");
-  }
   const std::string omission = report["archived_index"] > report["last_index"]
                                    ? fmt::format(", but lacks the archived indexes {} to {}",
                                                  report["last_index"].get<std::uint64_t>() + 1,
@@ -114,8 +137,13 @@ ExitCode run_archive_verification(const std::filesystem::path& path,
   }
   const Json comparisons =
       config ? compare_with_replicas(archive, *config, result.damage) : Json::array();
+  const bool has_record = archived_index != protocol::LogIndex{};
+  const std::vector<Unknown> unknowns = list_unknowns(archive, config.has_value(), has_record);
+  const bool may_lack_end_of_day = !parts.empty() && !archive.may_grow() && !has_record &&
+                                   !storage::ends_with_trading_day(archive);
+  const bool has_whole_days = missing_ranges.empty() && !may_lack_end_of_day;
   const bool has_passed = result.damage.empty() &&
-                          (missing_ranges.empty() || options.allows_partial_days) &&
+                          (has_whole_days || options.allows_partial_days) &&
                           std::all_of(comparisons.begin(), comparisons.end(),
                                       [](const Json& entry) { return entry["equal"] == true; });
   Json report{{"verified", has_passed},
@@ -127,6 +155,7 @@ ExitCode run_archive_verification(const std::filesystem::path& path,
               {"segment_count", result.segment_count},
               {"manifest", describe_manifest(archive)},
               {"missing_ranges", Json::array()},
+              {"unknown", Json::array()},
               {"damage", Json::array()},
               {"comparisons", comparisons}};
   for (const storage::Damage& damage : result.damage) {
@@ -137,10 +166,17 @@ ExitCode run_archive_verification(const std::filesystem::path& path,
     report["missing_ranges"].push_back(
         {{"first_index", get_value(range.first)}, {"last_index", get_value(range.last)}});
   }
+  for (const Unknown& unknown : unknowns) report["unknown"].push_back(unknown.key);
   if (options.prints_json) {
     fmt::print("{}\n", report.dump(-1, ' ', false, Json::error_handler_t::replace));
   } else {
-    print_text(report);
+    print_text(report, unknowns);
+  }
+  if (may_lack_end_of_day && !options.allows_partial_days) {
+    spdlog::error(
+        "{} ends within a trading day; verify it with the DIR of the replica that wrote it, or add "
+        "--partial to accept that",
+        path.string());
   }
   return has_passed ? ExitCode::kSuccess : ExitCode::kFailure;
 }

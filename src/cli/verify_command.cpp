@@ -123,7 +123,7 @@ class VerifyCommand final : public Command {
                     "Without a cluster directory, give PATH as DIR")
         .set_value_name("PATH");
     parser.add_flag("--partial", allows_partial_days_,
-                    "Accept an archive that was split within a trading day");
+                    "Accept an archive that starts or ends within a trading day");
     parser.add_flag("--json", prints_json_, "Print one JSON object");
     parser.set_footer(
         "Reads the data directories under DIR; the cluster may be running. Exits with 1 if a file "

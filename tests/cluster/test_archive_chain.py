@@ -553,6 +553,44 @@ def test_verify_fails_for_a_missing_first_or_last_file(cluster: Cluster, tmp_pat
     cluster.read_output("verify", "--archive", archive, "--partial")
 
 
+def test_verify_does_not_pass_an_archive_whose_end_is_unknown(cluster: Cluster,
+                                                              tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    archive_trading_day(cluster, archive)
+    assert json.loads(cluster.read_output("verify", "--archive", archive,
+                                          "--json"))["unknown"] == []
+    result = run_without_cluster(cluster, "verify", archive, "--json")
+    assert result.returncode == 0, result
+    assert json.loads(result.stdout)["unknown"] == ["later_days", "void_entries"]
+
+    for pattern in ("*.segment", "*.manifest"):
+        max(archive.glob(pattern)).unlink()
+    text = "unknown whether its last files are missing"
+    assert_failure(run_without_cluster(cluster, "verify", archive), 1, text)
+    assert_failure(run_without_cluster(cluster, "verify", archive, "--partial"), 0, text)
+    # On another host, DIR lacks the record of the archive's replica.
+    shutil.rmtree(cluster.get_data_directory("replica-0"))
+    assert_failure(cluster.run_command("verify", "--archive", archive), 1, text)
+
+
+def test_readers_without_a_cluster_do_not_claim_that_entries_are_valid(cluster: Cluster,
+                                                                       tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    archive_trading_day(cluster, archive)
+    text = "unknown whether a recovery has replaced"
+    assert text not in cluster.run_command("tail", "--archive", archive).stderr
+    # The manifest cannot name this recovery, because replica 0 has not started since.
+    for node in REPLICAS[:2]:
+        shutil.rmtree(cluster.get_data_directory(node))
+    for segment in list_segments(cluster, "replica-2")[1:]:
+        segment.unlink()
+    shutil.rmtree(cluster.get_data_directory("replica-2") / "checkpoints")
+    cluster.read_output("recover", "--confirm")
+    assert_failure(cluster.run_command("tail", "--archive", archive), 1, "a recovery replaced")
+    assert text in run_without_cluster(cluster, "tail", "--archive", archive).stderr
+    assert text in run_without_cluster(cluster, "verify", archive).stdout
+
+
 def test_verify_accepts_an_archive_that_is_split_by_day(cluster: Cluster, tmp_path: Path) -> None:
     archive = tmp_path / "archive"
     archive_trading_day(cluster, archive)

@@ -123,7 +123,7 @@ def test_archives_are_read_and_verified_offline(cluster: Cluster, tmp_path: Path
     report = json.loads(cluster.read_output("verify", "--archive", archive, "--json"))
     assert (report["first_index"], report["last_index"]) == (1, len(entries))
     assert {"replica": 0, "last_index": len(entries), "equal": True} in report["comparisons"]
-    assert cluster.run_command("verify", directory=archive).returncode == 0
+    assert cluster.run_command("verify", "--partial", directory=archive).returncode == 0
 
     # The replicas' segments have different boundaries.
     shared_archive = tmp_path / "shared"

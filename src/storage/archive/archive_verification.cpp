@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/parallel.h"
 #include "storage/segments/segment_verification.h"
 
@@ -129,19 +131,27 @@ std::vector<Damage> check_listed_files(const Archive& archive) {
   return damage;
 }
 
+bool ends_with_trading_day(const Archive& archive) {
+  return std::ranges::any_of(archive.get_manifest().parts, [&](const ManifestPart& part) {
+    const ArchivedRange range = archive.get_valid_range(part, part.range);
+    return part.ends_day && !range.is_empty() && range.last == get_last_index(archive.get_tip());
+  });
+}
+
 std::vector<ArchivedRange> find_missing_day_ranges(const Archive& archive,
                                                    protocol::LogIndex archived_index) {
   ArchivedRange before{archive.get_start().next_index, get_last_index(archive.get_start())};
   ArchivedRange after{archive.get_tip().next_index, get_last_index(archive.get_tip())};
-  bool ends_day = archive.get_manifest().parts.empty() || archive.may_grow();
   for (const ManifestPart& part : archive.get_manifest().parts) {
     const ArchivedRange range = archive.get_valid_range(part, part.range);
     if (range.is_empty()) continue;
     before.first = std::min(before.first, range.first);
     after.last = std::max(after.last, range.last);
-    ends_day |= part.ends_day && range.last == get_last_index(archive.get_tip());
   }
-  if (!ends_day) after.last = std::max(after.last, archived_index);
+  if (!archive.get_manifest().parts.empty() && !archive.may_grow() &&
+      !ends_with_trading_day(archive)) {
+    after.last = std::max(after.last, archived_index);
+  }
   std::vector<ArchivedRange> ranges{before, after};
   std::erase_if(ranges, std::mem_fn(&ArchivedRange::is_empty));
   return ranges;

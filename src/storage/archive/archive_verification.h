@@ -12,6 +12,9 @@ ReplicaVerification verify_archive(const Archive& archive, std::size_t thread_co
 // parts. A segment may be missing if other files have its entries.
 std::vector<Damage> check_listed_files(const Archive& archive);
 
+// Whether the manifest states that the archive's last entry completes a closed day.
+bool ends_with_trading_day(const Archive& archive);
+
 // The entries that the archive held of its first trading day, by its manifest, and that precede its
 // start. With `archived_index`, up to which its writer has archived, the same for its last day.
 std::vector<ArchivedRange> find_missing_day_ranges(const Archive& archive,
