@@ -29,7 +29,7 @@ DEPENDENCIES: dict[str, list[str]] = {
     "audit": ["engine_store"],
     "replica": ["consensus", "engine_store"],
     "admin": ["migrate"],
-    "bench": ["admin", "client"],
+    "bench": ["admin", "engine"],
     "cli": ["audit", "bench", "gateway", "replica"],
 }
 

@@ -1,1 +1,2 @@
-slotlog_add_library(bench slotlog_client slotlog_config nlohmann_json::nlohmann_json spdlog::spdlog)
+slotlog_add_library(bench slotlog_admin slotlog_client slotlog_config slotlog_engine
+                    nlohmann_json::nlohmann_json spdlog::spdlog)

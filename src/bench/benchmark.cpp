@@ -9,6 +9,7 @@
 
 #include "base/core_count.h"
 #include "base/shutdown_signal.h"
+#include "bench/answer_meter.h"
 
 namespace slotlog::bench {
 namespace {
@@ -78,10 +79,11 @@ std::future<void> start_thread(Generator& generator) {
   });
 }
 
-void start_run(SharedRunState& shared) {
+void start_run(SharedRunState& shared, std::optional<AnswerMeter>& answers) {
   while (shared.opening_count > 0 && !wait_for_shutdown(std::chrono::milliseconds(1))) {
   }
   const MonotonicTime start_time = Clock::now() + kStartDelay;
+  if (answers) answers->set_start_time(start_time);
   shared.start_time = start_time;
   std::this_thread::sleep_until(start_time);
   if (!is_shutdown_requested()) std::fputs("started\n", stderr);
@@ -100,10 +102,10 @@ void log_progress(const Generators& generators, const SharedRunState& shared) {
 }
 
 void run_generators(Generators& generators, SharedRunState& shared,
-                    const std::function<void()>& on_progress) {
+                    std::optional<AnswerMeter>& answers, const std::function<void()>& on_progress) {
   std::vector<std::future<void>> threads(generators.size());
   std::ranges::transform(generators, threads.begin(), start_thread);
-  start_run(shared);
+  start_run(shared, answers);
   MonotonicTime progress_time = Clock::now() + kProgressInterval;
   for (std::future<void>& thread : threads) {
     while (thread.wait_until(progress_time) == std::future_status::timeout) {
@@ -117,6 +119,10 @@ void run_generators(Generators& generators, SharedRunState& shared,
 
 Report measure_workload(const BenchmarkOptions& options, Workload workload,
                         std::vector<SessionHistory>& histories) {
+  GeneratorOptions generator_options = options.generator;
+  generator_options.is_spinning &= count_available_cores() >= kMinCoresForSpinning;
+  std::optional<AnswerMeter> answers;
+  if (options.engines != nullptr) answers.emplace(generator_options, workload, *options.engines);
   const std::size_t firm_count = workload.firms.size();
   const std::size_t max_thread_count = choose_thread_count(options, workload);
   // Only with shared connections does each further lane cost a thread system calls.
@@ -124,14 +130,12 @@ Report measure_workload(const BenchmarkOptions& options, Workload workload,
                                 shares_connections(options.generator) ? options.lane_count : 1);
   Report report{.thread_count = groups.size()};
   spdlog::info("opening {} sessions; generator threads: {}", firm_count, report.thread_count);
-  GeneratorOptions generator_options = options.generator;
-  generator_options.is_spinning &= count_available_cores() >= kMinCoresForSpinning;
   SharedRunState shared(workload.duration, report.thread_count);
   Generators generators;
   for (auto& firms : groups) {
     generators.emplace_back(generator_options, std::move(firms), shared, generators.size());
   }
-  run_generators(generators, shared, options.on_progress);
+  run_generators(generators, shared, answers, options.on_progress);
 
   for (const Generator& generator : generators) generator.add_results(report, histories);
   const Duration run_time = std::max(Clock::now() - shared.start_time.load(), Duration(1));
@@ -142,6 +146,7 @@ Report measure_workload(const BenchmarkOptions& options, Workload workload,
   report.max_commit_gap = shared.commit_gaps.get_max_gap();
   report.windows = shared.windows.take_summaries();
   report.windows.resize(count_windows(scheduled_time));
+  if (answers) answers->add_results(report, histories);
   return report;
 }
 

@@ -6,11 +6,15 @@
 
 namespace slotlog::bench {
 
+class EchoEngines;
+
 struct BenchmarkOptions {
   GeneratorOptions generator;
   std::uint32_t lane_count = 1;
   // By default, chosen from the workload and the available cores.
   std::optional<std::uint32_t> thread_count;
+  // If set, the latency runs to the answers of these engines, which the run stops at its end.
+  EchoEngines* engines = nullptr;
   // Called about once a second during the run.
   std::function<void()> on_progress = [] {};
 };

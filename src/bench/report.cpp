@@ -70,8 +70,12 @@ std::string format_quantiles_row(std::string_view name, const LatencyHistogram& 
 
 }  // namespace
 
+bool Report::is_verified() const {
+  return bench::is_verified(replicas) && (!answers || answers->mismatch.empty());
+}
+
 bool Report::is_success() const {
-  return counts.committed == counts.get_submitted() && is_verified(replicas);
+  return counts.committed == counts.get_submitted() && is_verified();
 }
 
 std::string format_json(const Report& report) {
@@ -80,7 +84,7 @@ std::string format_json(const Report& report) {
                {"refused", report.counts.refused},
                {"unknown", report.counts.unknown},
                {"throughput", compute_throughput(report)},
-               {"verified", is_verified(report.replicas)},
+               {"verified", report.is_verified()},
                {"latency_us", make_quantiles_json(report.latency)},
                {"max_commit_gap_us", to_microseconds(report.max_commit_gap)},
                {"submit_delay_us", make_quantiles_json(report.submit_delay)},
@@ -103,6 +107,14 @@ std::string format_json(const Report& report) {
   for (const auto& [firm, summary] : report.firms) {
     json["firms"].push_back(make_summary_json("id", firm, summary));
   }
+  if (report.answers) {
+    json["answered"] = report.answers->answer_count;
+    json["answer_mismatch"] = report.answers->mismatch;
+    for (const auto& [name, latency] : report.stages) {
+      json["stages_us"][name] = make_quantiles_json(latency);
+    }
+    json["stages_us"]["answer"] = json["latency_us"];
+  }
   if (!report.timeline.get_intervals().empty()) {
     json["timeline"] = make_timeline_json(report.timeline);
   }
@@ -121,14 +133,21 @@ std::string format_table(const Report& report) {
       fmt::group_digits(static_cast<std::uint64_t>(compute_throughput(report))),
       get_elapsed_seconds(report), report.firms.size(), to_microseconds(report.max_commit_gap),
       "Latency (us)", "p50", "p90", "p99", "p99.9", "max");
-  table += format_quantiles_row("  to commit", report.latency);
+  table += format_quantiles_row(report.answers ? "  to answer" : "  to commit", report.latency);
+  for (auto stage = report.stages.rbegin(); stage != report.stages.rend(); ++stage) {
+    table += format_quantiles_row("  to " + stage->name, stage->latency);
+  }
   table += format_quantiles_row("  to submission", report.submit_delay);
   table += format_quantiles_row("    back pressure", report.back_pressure);
   table += format_quantiles_row("    generator lag", report.generator_lag);
-  table += fmt::format("\nVerification  {}\n", is_verified(report.replicas) ? "passed" : "FAILED");
+  table += fmt::format("\nVerification  {}\n", report.is_verified() ? "passed" : "FAILED");
   for (std::size_t id = 0; const ReplicaVerdict& replica : report.replicas) {
     table += fmt::format("  replica-{}   {}{}{}\n", id++, get_verdict_name(replica.verdict),
                          replica.reason.empty() ? "" : ": ", replica.reason);
+  }
+  if (const auto& answers = report.answers) {
+    table += fmt::format("  answers     {}\n",
+                         answers->mismatch.empty() ? "verified" : "mismatch: " + answers->mismatch);
   }
   return table;
 }

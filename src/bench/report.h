@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "bench/commit_timeline.h"
@@ -17,9 +18,25 @@ struct OrderCounts {
   [[nodiscard]] std::uint64_t get_submitted() const { return committed + refused + unknown; }
 };
 
+struct AnswerSummary {
+  std::uint64_t answer_count = 0;
+  // Empty if every committed order got its answer.
+  std::string mismatch;
+};
+
+// The time from the orders' scheduled times until they reach a point on the way to their answers.
+struct StageLatency {
+  std::string name;
+  LatencyHistogram latency;
+};
+
 struct Report {
   OrderCounts counts;
-  // The workload's duration, or the time of the last commit if that is later.
+  // Set if the latencies, also those of `windows` and `firms`, run to the orders' answers.
+  std::optional<AnswerSummary> answers;
+  // Those between the submission and the answer, in order.
+  std::vector<StageLatency> stages;
+  // The workload's duration, or the time of the last commit or answer if that is later.
   Duration elapsed{};
   LatencyHistogram latency;
   // From an order's scheduled time to its submission, and the two parts of that time.
@@ -34,6 +51,8 @@ struct Report {
   std::vector<ReplicaVerdict> replicas;
   std::size_t thread_count = 0;
 
+  // Whether the log, and any answers, match the acknowledged orders.
+  [[nodiscard]] bool is_verified() const;
   // Whether every order committed and was verified.
   [[nodiscard]] bool is_success() const;
 };

@@ -41,6 +41,10 @@ class TraceSource final : public ArrivalSource {
     return arrivals_[next_index_++];
   }
 
+  [[nodiscard]] std::unique_ptr<ArrivalSource> clone_source() const override {
+    return std::make_unique<TraceSource>(*this);
+  }
+
  private:
   std::vector<Arrival> arrivals_;
   std::size_t next_index_ = 0;

@@ -32,6 +32,10 @@ class PoissonSource final : public ArrivalSource {
                    size_ ? *size_ : draw_standard_size()};
   }
 
+  [[nodiscard]] std::unique_ptr<ArrivalSource> clone_source() const override {
+    return std::make_unique<PoissonSource>(*this);
+  }
+
  private:
   std::uint32_t draw_standard_size() {
     const std::uint32_t per_mille = draw_uniform(0, 999);

@@ -23,6 +23,8 @@ class ArrivalSource {
   virtual ~ArrivalSource() = default;
   // Returns nothing after the last order.
   virtual std::optional<Arrival> take_arrival() = 0;
+  // A source of the same remaining arrivals.
+  [[nodiscard]] virtual std::unique_ptr<ArrivalSource> clone_source() const = 0;
 };
 
 struct FirmLoad {

@@ -4,6 +4,7 @@
 #include "admin/local_cluster.h"
 #include "base/shutdown_signal.h"
 #include "bench/benchmark.h"
+#include "bench/echo_engines.h"
 #include "bench/trace.h"
 #include "cli/command.h"
 #include "cli/standard_output.h"
@@ -21,6 +22,10 @@ class BenchCommand final : public Command {
   void add_options(OptionParser& parser) override {
     parser.add_option("DIR", directory_, "A running cluster; by default, a temporary one");
     add_workload_options(parser);
+    parser
+        .add_option("--until", until_,
+                    "Measure to the commit (default), or to two equal answers of echoing engines")
+        .set_choices({"commit", "answer"});
     parser.add_option("--transport", transport_, "The temporary cluster's transport (default shm)")
         .set_choices({"shm", "network", "rdma"});
     parser.add_option("--set", settings_, "Override settings of the temporary cluster")
@@ -106,7 +111,14 @@ class BenchCommand final : public Command {
     return config::parse_transport(transport_.value_or("shm"));
   }
 
+  [[nodiscard]] bool measures_answers() const { return until_ == "answer"; }
+
   bench::Report run_on_existing_cluster(const std::filesystem::path& directory) {
+    if (measures_answers()) {
+      throw InputError(
+          "answers are measured only on a temporary cluster, because the echoing engines would log "
+          "their build and certify their state in the log of DIR; omit DIR");
+    }
     const config::ClusterConfig config = config::load_cluster_config(directory);
     if (!settings_.empty()) throw InputError("--set applies only to a temporary cluster; omit DIR");
     if (transport_ && get_transport() != config.get_transport(link::Role::kFirm)) {
@@ -136,6 +148,11 @@ class BenchCommand final : public Command {
     options_.on_progress = [&nodes] {
       for (const std::string& exit : nodes.collect_exits()) spdlog::warn("{}", exit);
     };
+    std::optional<bench::EchoEngines> engines;
+    if (measures_answers()) {
+      options_.engines = &engines.emplace(cluster.get_config());
+      engines->wait_until_running(kClusterStartTimeout);
+    }
     return run_workload(cluster.get_config(), std::move(workload));
   }
 
@@ -160,6 +177,7 @@ class BenchCommand final : public Command {
   std::optional<Duration> duration_;
   std::optional<std::uint32_t> firm_count_;
   std::optional<std::string> transport_;
+  std::optional<std::string> until_;
   std::vector<std::string> settings_;
   bool prints_json_ = false;
   bench::PoissonOptions poisson_;

@@ -1,0 +1,90 @@
+#include "bench/echo_engines.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include "admin/status_query.h"
+#include "base/shutdown_signal.h"
+#include "client/second_highest.h"
+
+namespace slotlog::bench {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(20);
+constexpr Duration kStatusTimeout = std::chrono::seconds(1);
+
+}  // namespace
+
+class EchoEngines::Machine final : public StateMachine {
+ public:
+  explicit Machine(std::size_t max_answer_size) : max_answer_size_(max_answer_size) {}
+
+  void apply_entry(const Entry& entry, OutputWriter& output) override {
+    if (entry.kind != EntryKind::kOrder) return;
+    output.send_message(entry.session.firm,
+                        entry.payload.first(std::min(entry.payload.size(), max_answer_size_)));
+    if (!is_sampled(entry.index)) return;
+    apply_times_.resize(entry.index / kSampleInterval, MonotonicTime::max());
+    apply_times_.push_back(Clock::now());
+  }
+  void save_state(std::vector<std::byte>& /*bytes*/) const override {}
+  void restore_state(std::span<const std::byte> /*bytes*/) override {}
+
+  [[nodiscard]] ApplyTimes take_apply_times() { return std::move(apply_times_); }
+
+ private:
+  std::size_t max_answer_size_;
+  ApplyTimes apply_times_;
+};
+
+EchoEngines::EchoEngines(config::ClusterConfig config, std::size_t max_answer_size)
+    : config_(std::move(config)) {
+  for (std::uint32_t replica = 0; replica < protocol::kReplicaCount; ++replica) {
+    threads_.push_back(
+        std::async(std::launch::async, &EchoEngines::run_engine, this, replica, max_answer_size));
+  }
+}
+
+void EchoEngines::run_engine(std::uint32_t replica, std::size_t max_answer_size) try {
+  ::pthread_setname_np(::pthread_self(), "engine-apply");
+  Machine machine(max_answer_size);
+  Engine engine({.cluster_directory = config_.directory, .replica = replica}, machine);
+  while (!is_stopping_.load()) engine.run_for(kPollInterval);
+  apply_times_.at(replica) = machine.take_apply_times();
+} catch (const std::exception& error) {
+  spdlog::error("engine-{} has failed: {}", replica, error.what());
+  request_shutdown();
+}
+
+void EchoEngines::wait_until_running(Duration timeout) const {
+  const MonotonicTime deadline = Clock::now() + timeout;
+  const auto is_running = [](const admin::Json& engine) { return engine["state"] == "running"; };
+  while (!wait_for_shutdown(kPollInterval)) {
+    const admin::Json engines = admin::query_cluster_status(config_, kStatusTimeout)["engines"];
+    if (std::count_if(engines.begin(), engines.end(), is_running) == protocol::kReplicaCount)
+      return;
+    if (Clock::now() > deadline) {
+      throw std::runtime_error(fmt::format("the engines are not running after {:.0f} s: {}",
+                                           Seconds(timeout).count(), engines.dump()));
+    }
+  }
+}
+
+void EchoEngines::stop_engines() {
+  is_stopping_.store(true);
+  threads_.clear();
+}
+
+std::optional<MonotonicTime> EchoEngines::find_apply_time(std::uint64_t index) const {
+  std::array<MonotonicTime, protocol::kReplicaCount> times;
+  std::ranges::transform(apply_times_, times.begin(), [&](const ApplyTimes& samples) {
+    const std::uint64_t sample_index = index / kSampleInterval;
+    return sample_index < samples.size() ? samples[sample_index] : MonotonicTime::max();
+  });
+  const MonotonicTime time = client::get_second_highest(times);
+  return time == MonotonicTime::max() ? std::nullopt : std::optional(time);
+}
+
+}  // namespace slotlog::bench
