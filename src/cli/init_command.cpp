@@ -93,8 +93,8 @@ class InitCommand final : public Command {
     } else {
       std::cerr
           << "warning: the copy has no certified snapshot, so any engines replay the log from "
-             "index 1. A build with other rules than those that applied it can change output "
-             "that firms have received.\n";
+             "index 1. Unless that log names their build, they serve nothing until `slotlog "
+             "accept-build` makes the earlier output void.\n";
     }
     if (engines.last_missing_index > 0) {
       std::cerr << fmt::format(

@@ -13,6 +13,17 @@ namespace slotlog::engine {
 
 using namespace protocol;
 
+namespace {
+
+// The last entry that the latest failover copied from another site; 0 without a failover.
+std::uint64_t get_last_copied_index(const config::ClusterConfig& config) {
+  const std::size_t count =
+      std::min(config.predecessor_generations.size(), config.generation_first_indexes.size());
+  return count == 0 ? 0 : config.generation_first_indexes[count - 1] - 1;
+}
+
+}  // namespace
+
 BuildCheck::BuildCheck(Context& context, const ReplicatedState& state, const LogFeed& feed)
     : context_(&context),
       state_(&state),
@@ -48,7 +59,10 @@ BuildCheck::Action BuildCheck::advance_check() {
     return Action::kWait;
   }
   const EngineLedger::Engine& logged = ledger->engines[context_->replica];
-  if (logged.declaration_index == LogIndex{}) {
+  // The other site's engines may have answered a copied entry before they logged a build, or under
+  // a release that logged none.
+  if (logged.declaration_index == LogIndex{} &&
+      restored_index_ >= get_last_copied_index(context_->config)) {
     mark_.store_mark(OutputMark{});
     pass_check(*ledger);
   } else if (ledger->accepted_build_hash == declaration_.build_hash &&
@@ -81,6 +95,13 @@ void BuildCheck::check_without_mark(const EngineLedger& ledger) {
       std::ranges::all_of(list_peers(context_->replica), has_build) ||
       last_silent_index >= served_index_) {
     return pass_check(ledger);
+  }
+  if (ledger.engines[context_->replica].declaration_index == LogIndex{}) {
+    return wait_for_snapshot(fmt::format(
+        "the log was copied from another site and names no build of this engine, so nothing shows "
+        "what firms received after index {}; waiting. If two engines run, run `slotlog snapshot "
+        "DIR`; or make that output void with `slotlog accept-build DIR {}`",
+        restored_index_, encode_hex(declaration_.build_hash)));
   }
   wait_for_snapshot(
       fmt::format("this build is new, and nothing shows what the previous one served after index "

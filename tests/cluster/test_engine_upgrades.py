@@ -34,13 +34,15 @@ start_engine() { echo "service start $1 $2"; read -r; }
 class Exchange:
     """A cluster whose scripted engines echo each operator's message to firm 0."""
 
-    def __init__(self, cluster: Cluster, package: Any, work_directory: Path) -> None:
+    def __init__(self, cluster: Cluster, package: Any, work_directory: Path,
+                 is_started: bool = False) -> None:
         self.cluster = cluster
         self.package = package
         self.engines: dict[int, Process] = {}
         self._work_directory = work_directory
         self.old_build = cluster.bin_directory / "scripted_engine"
-        cluster.start()
+        if not is_started:
+            cluster.start()
         self.start_engines(self.old_build)
         self.wait_until_running()
 
@@ -300,6 +302,30 @@ def test_changed_build_waits_at_the_second_site(exchange: Exchange, tmp_path: Pa
     exchange.stop_engines()
     exchange.start_engines(exchange.old_build)
     exchange.check_output("fill")
+
+
+def test_failover_from_a_log_without_a_build_needs_accept_build(
+        cluster: Cluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+    """Like a copy of an earlier release, this one ends before the engines' first record."""
+    cluster.start()
+    standby = start_standby(cluster, tmp_path / "copy")
+    cluster.read_output("send-message", "fill")
+    wait_until_copied(cluster, standby)
+    standby.terminate()
+    exchange = Exchange(cluster, load_package(cluster, monkeypatch), tmp_path, is_started=True)
+    exchange.check_output("fill")
+    exchange.stop_engines("kill")
+    warnings = continue_at_second_site(cluster, tmp_path / "copy")
+    cluster.start_nodes(*NODES)
+    changed_build = exchange.make_build("--change", "fill")
+    exchange.start_engines(changed_build)
+    build_hash = exchange.wait_for_build_hash()
+    for engine in cluster.get_status()["engines"]:
+        assert engine["applied_index"] == 0 and "names no build" in engine["reason"]
+    assert json.loads(cluster.read_output("accept-build", build_hash))["first_void_index"] == 1
+    exchange.wait_until_running()
+    exchange.check_output("changed")
+    assert "accept-build" in warnings
 
 
 @pytest.mark.parametrize("source", ["copy", "archive", "log"])

@@ -1,5 +1,6 @@
 """A replay of the example exchange reproduces the output that an earlier release delivered."""
 
+import re
 import shutil
 from pathlib import Path
 
@@ -207,6 +208,18 @@ def test_wiped_engines_keep_uncertified_output_if_one_replays_first(cluster: Clu
     assert exchange.read_output(0) == delivered
 
 
+def accept_unchecked_build(exchange: Exchange) -> None:
+    """Starts and stops all engines, which must apply nothing before the command."""
+    exchange.start_engines(*REPLICA_IDS)
+    for engine in exchange.engines.values():
+        wait_until(lambda: "names no build" in engine.read_stderr(), "the engine gives its reason")
+    assert [exchange.read_report(index)["applied_index"] for index in REPLICA_IDS] == [0] * 3
+    match = re.search(r"accept-build DIR (\w{64})", exchange.engines[0].read_stderr())
+    assert match
+    exchange.stop_engines(*REPLICA_IDS)
+    exchange.cluster.read_output("accept-build", match[1])
+
+
 @pytest.mark.parametrize("transport", ["shm"])
 @pytest.mark.parametrize(("version", "closes_day"), [
     *((version, True) for version in VERSIONS), ("0.2.0", False),
@@ -232,6 +245,7 @@ def test_failover_keeps_delivered_output(cluster: Cluster, tmp_path: Path, versi
     cluster.start_nodes(*NODES)
     exchange = Exchange(cluster)
     if not closes_day:
+        accept_unchecked_build(exchange)
         assert_engines_wait(exchange, *REPLICA_IDS)
         for engine_id in REPLICA_IDS:
             store_legacy_index(exchange, engine_id, LAST_LEGACY_INDEXES[version])

@@ -10,7 +10,7 @@ import pytest
 from harness.administration import copy_credentials
 from harness.audit import assert_failure, link_replica_to_fork, start_fork
 from harness.cluster import NODES, Cluster
-from harness.engines import start_engines
+from harness.engines import start_engines, wait_for_states
 from harness.gateway import Gateway, format_login
 from harness.gateway_steps import add_user, create_gateway, enter_order, log_in
 from harness.released_data import GATEWAY_USERS, TWO_DAY_VERSIONS, extract_fixture, read_passwords
@@ -306,10 +306,13 @@ def test_second_site_has_the_users(cluster: Cluster, tmp_path: Path, is_key_logg
         (cluster.directory / "keys/gateway-0.key").unlink()
     first_config = path.read_text()
     cluster.start_nodes(*NODES)
+    engines = start_engines(cluster)
+    wait_for_states(cluster, *["running"] * 3)
     standby = start_standby(cluster, tmp_path / "standby")
     request = add_user(cluster, "ALICE", 2, "--session", 4)
     wait_until_copied(cluster, standby)
-    assert standby.terminate() == 0
+    for process in (standby, *engines):
+        assert process.terminate() == 0
     cluster.cut_power(*NODES)
     path.write_text(first_config)
     predecessor, cluster.directory = cluster.directory, tmp_path / "second-site"

@@ -71,8 +71,10 @@ void MockCluster::start_listener(ReplicaId replica, const config::ClusterConfig&
                             .allowed_roles = {Role::kFirm, Role::kSubscriber, Role::kEngine}});
 }
 
-void MockCluster::set_generation(std::uint64_t generation) {
+void MockCluster::set_generation(std::uint64_t generation,
+                                 std::vector<std::uint64_t> first_indexes) {
   config::ClusterConfig config = config_;
+  config.generation_first_indexes = std::move(first_indexes);
   config.generation = generation;
   for (const ReplicaId replica : kReplicaIds) {
     start_listener(replica, config);

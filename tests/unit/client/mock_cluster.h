@@ -33,7 +33,7 @@ class MockCluster {
   // Closes its links and its listener.
   void stop_replica(protocol::ReplicaId replica);
   // Restarts the listeners with another cluster generation.
-  void set_generation(std::uint64_t generation);
+  void set_generation(std::uint64_t generation, std::vector<std::uint64_t> first_indexes = {});
 
   template <class Channel, class Message>
   void send_message(link::Link& link, const Message& message) {

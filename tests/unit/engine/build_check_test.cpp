@@ -1,3 +1,4 @@
+#include "config/config_file.h"
 #include "unit/engine/engine_fixture.h"
 
 namespace slotlog::engine {
@@ -31,6 +32,18 @@ TEST_F(BuildCheckTest, ANewBuildWithoutAMarkServesNothing) {
   });
   wait_for_reports(0, 5);
   EXPECT_EQ(get_status(0).applied_index, 100U);
+  EXPECT_EQ(hosts_[0].report.state, EngineState::kLagging);
+}
+
+TEST_F(BuildCheckTest, ACopiedLogWithoutABuildIsNotReplayed) {
+  config_.predecessor_generations = {config_.generation};
+  config_.generation_first_indexes = {51};
+  cluster_.set_generation(config_.generation += 10, config_.generation_first_indexes);
+  config::save_cluster_config(config_);
+  last_index_ = 50;
+  start_engine(0);
+  wait_for_reports(0, 5);
+  EXPECT_EQ(get_status(0).applied_index, 0U);
   EXPECT_EQ(hosts_[0].report.state, EngineState::kLagging);
 }
 
