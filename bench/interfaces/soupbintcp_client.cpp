@@ -17,8 +17,7 @@ constexpr std::size_t kMaxBufferedBytes = std::size_t{64} * 1024;
 
 SoupBinTcpClient::SoupBinTcpClient(const std::filesystem::path& cluster_directory,
                                    std::uint32_t firm, std::uint16_t port)
-    : socket_(link::start_tcp_connect(link::resolve_endpoint({"127.0.0.1", port}))),
-      reader_(socket_.get()) {
+    : socket_(link::start_tcp_connect(link::resolve_endpoint({"127.0.0.1", port})), nullptr) {
   const std::string name = std::to_string(firm);
   const std::string password = gateway::generate_password();
   admin::OperatorClient client({.cluster_directory = cluster_directory});
@@ -35,13 +34,18 @@ bool SoupBinTcpClient::queue_order(ByteSpan payload) {
 }
 
 void SoupBinTcpClient::send_output() {
-  if (has_output() && !gateway::send_output(socket_.get(), output_)) {
+  if (socket_.has_unsent_output() && !socket_.send_output({}))
     throw_system_error("send to the gateway");
-  }
+  if (socket_.has_unsent_output()) return;
+  if (!socket_.send_output(output_)) throw_system_error("send to the gateway");
+  output_.clear();
 }
 
 void SoupBinTcpClient::receive_input() {
-  if (!reader_.receive_input()) throw std::runtime_error("the gateway closed the connection");
+  thread_local gateway::ReceiveBuffer buffer;
+  const ByteSpan input = socket_.receive_input(buffer, buffer.bytes.size());
+  input_.insert(input_.end(), input.begin(), input.end());
+  if (socket_.has_input_ended()) throw std::runtime_error("the gateway closed the connection");
 }
 
 }  // namespace slotlog::bench

@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
-#include "gateway/packet_reader.h"
-#include "gateway/peer.h"
+#include "gateway/client_socket.h"
+#include "gateway/soupbintcp.h"
 
 namespace slotlog::bench {
 
@@ -14,9 +14,9 @@ class SoupBinTcpClient {
   SoupBinTcpClient(const std::filesystem::path& cluster_directory, std::uint32_t firm,
                    std::uint16_t port);
 
-  [[nodiscard]] int get_socket() const { return socket_.get(); }
+  [[nodiscard]] int get_socket() const { return socket_.get_descriptor(); }
   [[nodiscard]] bool is_logged_in() const { return is_logged_in_; }
-  [[nodiscard]] bool has_output() const { return !output_.empty(); }
+  [[nodiscard]] bool has_output() const { return !output_.empty() || socket_.has_unsent_output(); }
 
   // Returns false under back pressure, and before Login Accepted.
   bool queue_order(ByteSpan payload);
@@ -26,19 +26,22 @@ class SoupBinTcpClient {
   template <class Handler>
   void receive_messages(const Handler& handler) {
     receive_input();
-    for (auto result = reader_.peek_packet(); auto* packet = std::get_if<gateway::Packet>(&result);
-         result = reader_.peek_packet()) {
+    ByteSpan rest = input_;
+    for (auto result = gateway::parse_packet(rest);
+         auto* packet = std::get_if<gateway::Packet>(&result);
+         result = gateway::parse_packet(rest)) {
       is_logged_in_ |= packet->type == gateway::PacketType::kLoginAccepted;
       if (packet->type == gateway::PacketType::kSequencedData) handler(packet->payload);
-      reader_.consume_packet(*packet);
+      rest = rest.subspan(gateway::kPacketHeaderSize + packet->payload.size());
     }
+    input_.erase(input_.begin(), input_.end() - std::ssize(rest));
   }
 
  private:
   void receive_input();
 
-  FileDescriptor socket_;
-  gateway::PacketReader reader_;
+  gateway::ClientSocket socket_;
+  ByteVector input_;
   ByteVector output_;
   bool is_logged_in_ = false;
 };

@@ -2,6 +2,7 @@
 
 #include <iostream>
 
+#include "base/errors.h"
 #include "base/shutdown_signal.h"
 #include "cli/command.h"
 #include "config/layout.h"
@@ -33,11 +34,22 @@ class GatewayCommand final : public Command {
     parser.add_cluster_directory(options_.cluster_directory);
     parser
         .add_option("--host", options_.endpoint.host,
-                    "The address to listen on. SoupBinTCP has no encryption")
+                    "The address to listen on. Without TLS, passwords cross it in the clear")
         .set_value_name("ADDRESS");
     parser.add_option("--port", options_.endpoint.port, "The TCP port; 0 selects a free one");
     parser.add_option("--max-connections", options_.max_connection_count, "Open connections")
         .set_range(1, 4000);
+    parser.add_option("--tls-certificate", options_.tls_certificate_path,
+                      "A PEM certificate chain. Every client must then use TLS");
+    parser.add_option("--tls-key", options_.tls_key_path, "The certificate's PEM key");
+    parser
+        .add_option("--workers", options_.worker_count,
+                    "Threads that serve connections; one per 150,000 orders/s")
+        .set_range(1, 64);
+    parser
+        .add_option("--login-threads", options_.login_thread_count,
+                    "Threads that check passwords, about 500 per second each")
+        .set_range(1, 64);
     parser.add_flag("--durable", options_.is_durable,
                     "Send a message only once two replicas have its entry on disk");
     const auto add_timeout = [&](const std::string& name, Duration& value,
@@ -54,6 +66,9 @@ class GatewayCommand final : public Command {
   }
 
   ExitCode run() override {
+    if (options_.tls_certificate_path.has_value() != options_.tls_key_path.has_value()) {
+      throw InputError("--tls-certificate and --tls-key require each other");
+    }
     import_users(options_.cluster_directory);
     install_shutdown_handler();
     gateway::Gateway gateway(options_);

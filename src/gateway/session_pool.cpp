@@ -2,14 +2,12 @@
 
 namespace slotlog::gateway {
 
-std::optional<SessionHandle> SessionPool::try_open_session(const SessionSlot& slot,
-                                                           const std::string& username,
-                                                           std::uint32_t day_number) {
-  if (has_session(slot) || usernames_.contains(username)) return std::nullopt;
-  const SessionHandle session =
-      client_->open_session({.firm = slot.firm, .number = slot.number, .trading_day = day_number});
-  sessions_.emplace(slot, UserSession{session, username});
-  usernames_.insert(username);
+SessionHandle SessionPool::open_session(const Account& account) {
+  const SessionHandle session = client_->open_session({.firm = account.slot.firm,
+                                                       .number = account.slot.number,
+                                                       .trading_day = account.day_number});
+  sessions_.emplace(account.slot, UserSession{session, account.username});
+  usernames_.insert(account.username);
   return session;
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 #include <vector>
 
@@ -16,15 +15,15 @@ class SessionPool {
  public:
   explicit SessionPool(Client& client) : client_(&client) {}
 
-  // Returns nothing while `slot` or `username` has a session. Throws what Client::open_session()
-  // throws.
-  [[nodiscard]] std::optional<SessionHandle> try_open_session(const SessionSlot& slot,
-                                                              const std::string& username,
-                                                              std::uint32_t day_number);
+  // Whether neither the account's slot nor its user has a session.
+  [[nodiscard]] bool is_free(const Account& account) const {
+    return !sessions_.contains(account.slot) && !usernames_.contains(account.username);
+  }
+  // Requires is_free(). Throws what Client::open_session() throws.
+  [[nodiscard]] SessionHandle open_session(const Account& account);
   // `slot` must have a session that was not closed before.
   void close_session(const SessionSlot& slot);
   void release_ended_sessions();
-  [[nodiscard]] bool has_session(const SessionSlot& slot) const { return sessions_.contains(slot); }
   [[nodiscard]] bool is_empty() const { return sessions_.empty(); }
 
  private:

@@ -1,11 +1,6 @@
 #include "gateway/socket_drainer.h"
 
-#include <sys/socket.h>
-
 #include <algorithm>
-#include <cerrno>
-
-#include "gateway/peer.h"
 
 namespace slotlog::gateway {
 
@@ -13,9 +8,9 @@ SocketDrainer::SocketDrainer(const GatewayOptions& options)
     : options_(&options),
       thread_([this](const std::stop_token& stop_token) { run_passes(stop_token); }) {}
 
-void SocketDrainer::add_socket(FileDescriptor socket, ByteVector unsent_output) {
+void SocketDrainer::add_socket(ClientSocket socket) {
   const std::lock_guard lock(mutex_);
-  new_sockets_.push_back({std::move(socket), std::move(unsent_output)});
+  new_sockets_.push_back({std::move(socket)});
   is_output_delivered_ = false;
   has_changed_.notify_all();
 }
@@ -26,26 +21,15 @@ void SocketDrainer::wait_for_delivery(MonotonicTime deadline) {
 }
 
 bool SocketDrainer::run_step(DrainingSocket& entry) const {
-  constexpr std::size_t kMaxDiscardedBytes = 1 << 20;
-  const int socket = entry.socket.get();
-  if (!entry.unsent_output.empty() && !send_output(socket, entry.unsent_output)) return true;
-  if (entry.unsent_output.empty() && !std::exchange(entry.is_half_closed, true)) {
-    ::shutdown(socket, SHUT_WR);
-  }
-  // With MSG_TRUNC, TCP discards the bytes and does not access the buffer.
-  const ssize_t size = ::recv(socket, nullptr, kMaxDiscardedBytes, MSG_TRUNC);
-  if (size < 0 ? errno != EAGAIN : size == 0 && entry.is_half_closed) return true;
+  if (!entry.socket.drain_socket()) return true;
   const MonotonicTime now = MonotonicTime::clock::now();
-  const std::size_t undelivered_bytes = entry.unsent_output.size() + get_queued_bytes(socket);
-  if (std::exchange(entry.undelivered_bytes, undelivered_bytes) > undelivered_bytes) {
-    entry.last_progress_time = now;
-  }
+  if (entry.socket.check_delivery_progress()) entry.last_progress_time = now;
   return now - entry.last_progress_time > options_->idle_timeout;
 }
 
 void SocketDrainer::run_passes(const std::stop_token& stop_token) {
   const auto is_delivered = [](const DrainingSocket& entry) {
-    return entry.undelivered_bytes == 0;
+    return entry.socket.is_output_delivered();
   };
   const auto is_finished = [this](DrainingSocket& entry) { return run_step(entry); };
   // Oldest first.

@@ -5,8 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/bytes.h"
-#include "base/file_descriptor.h"
+#include "gateway/client_socket.h"
 #include "gateway/options.h"
 
 namespace slotlog::gateway {
@@ -19,20 +18,17 @@ class SocketDrainer {
   // `options` must outlive the drainer.
   explicit SocketDrainer(const GatewayOptions& options);
 
-  // Thread-safe. The socket is closed early if its client receives nothing for the idle timeout, or
-  // if more sockets than the connection limit are draining.
-  void add_socket(FileDescriptor socket, ByteVector unsent_output);
+  // Thread-safe. Requires ClientSocket::end_output(). The socket is closed early if its client
+  // receives nothing for the idle timeout, or if more sockets than the connection limit are
+  // draining.
+  void add_socket(ClientSocket socket);
   // Waits until each client has acknowledged all output, or until `deadline`.
   void wait_for_delivery(MonotonicTime deadline);
 
  private:
   struct DrainingSocket {
-    FileDescriptor socket;
-    ByteVector unsent_output;
-    // In `unsent_output` and in the kernel, as of the latest step.
-    std::size_t undelivered_bytes = SIZE_MAX;
-    MonotonicTime last_progress_time{};
-    bool is_half_closed = false;
+    ClientSocket socket;
+    MonotonicTime last_progress_time = MonotonicTime::clock::now();
   };
 
   // Returns whether the socket can be closed.

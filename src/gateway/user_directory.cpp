@@ -11,32 +11,22 @@
 #include "gateway/user_name.h"
 
 namespace slotlog::gateway {
+namespace {
+
+constexpr Duration kLinkIdleTimeout = std::chrono::milliseconds(500);
+
+}  // namespace
 
 std::optional<Authentication> UserDirectory::authenticate_user(const LoginRequest& request,
                                                                MonotonicTime arrival_time,
-                                                               MonotonicTime deadline) {
+                                                               Duration timeout) {
   static const std::string unknown_user_hash = crypto::hash_password(generate_password());
+  const Disconnection rejection{Cause::kNotAuthorized, "wrong user name or password"};
   const auto name = try_parse_user_name(request.username);
-  if (!name) return Authentication{};
-  // The file is read for each login, so a new key needs no restart.
-  const crypto::SecretKey key =
-      config::read_key_file(config::get_key_path(config_.directory, kGatewayIdentity));
-  if (std::exchange(link_key_, key.get_public_key()) != key.get_public_key() || !links_) {
-    links_.emplace(config_, kGatewayIdentity, std::vector{key});
-  }
-  if (arrival_time >= round_time_) {
-    round_time_ = MonotonicTime::clock::now();
-    ++round_;
-  }
-  protocol::RegistryState state;
-  try {
-    state = links_->query_gateway_user({.round = round_, .name = *name}, deadline);
-  } catch (const std::runtime_error&) {
-    if (!links_->is_refused()) return std::nullopt;
-    close_links();
-    throw;
-  }
-  const protocol::GatewayUser& user = state.gateway_user;
+  if (!name) return rejection;
+  const std::optional<protocol::RegistryState> state = query_user(*name, arrival_time, timeout);
+  if (!state) return std::nullopt;
+  const protocol::GatewayUser& user = state->gateway_user;
   if (user == protocol::GatewayUser{} && has_user_file(config_.directory, *name)) {
     throw InputError(fmt::format(
         "the file of user {} is not in the log; `slotlog import-gateway-users` imports it or names "
@@ -46,9 +36,40 @@ std::optional<Authentication> UserDirectory::authenticate_user(const LoginReques
   const bool is_match = crypto::verify_password(
       user.is_active ? decrypt_password_hash(config_, user.password_hash) : unknown_user_hash,
       convert_to_upper_case(request.password));
-  if (!user.is_active || !is_match) return Authentication{};
-  return Authentication{SessionSlot{get_value(user.firm), user.session_number},
-                        static_cast<std::uint32_t>(state.day.number)};
+  if (!user.is_active || !is_match) return rejection;
+  return Account{.username = format_user_name(*name),
+                 .slot = {get_value(user.firm), user.session_number},
+                 .output = {.firm = get_value(user.firm)},
+                 .day_number = static_cast<std::uint32_t>(state->day.number)};
+}
+
+std::optional<protocol::RegistryState> UserDirectory::query_user(
+    const protocol::GatewayUserName& name, MonotonicTime arrival_time, Duration timeout) {
+  // The file is read for each login, so a new key needs no restart.
+  const crypto::SecretKey key =
+      config::read_key_file(config::get_key_path(config_.directory, kGatewayIdentity));
+  const MonotonicTime deadline = MonotonicTime::clock::now() + timeout;
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(link_key_, key.get_public_key()) != key.get_public_key() || !links_) {
+    links_.emplace(config_, kGatewayIdentity, std::vector{key});
+  }
+  query_time_ = MonotonicTime::clock::now();
+  if (arrival_time >= round_time_) {
+    round_time_ = query_time_;
+    ++round_;
+  }
+  try {
+    return links_->query_gateway_user({.round = round_, .name = name}, deadline);
+  } catch (const std::runtime_error&) {
+    if (!links_->is_refused()) return std::nullopt;
+    links_.reset();
+    throw;
+  }
+}
+
+void UserDirectory::close_idle_links() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (lock && MonotonicTime::clock::now() - query_time_ >= kLinkIdleTimeout) links_.reset();
 }
 
 }  // namespace slotlog::gateway

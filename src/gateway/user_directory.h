@@ -1,7 +1,11 @@
 #pragma once
 
+#include <mutex>
+
 #include "admin/operator_links.h"
+#include "gateway/disconnection.h"
 #include "gateway/soupbintcp.h"
+#include "slotlog/output_reader.h"
 
 namespace slotlog::gateway {
 
@@ -14,35 +18,47 @@ struct SessionSlot {
   auto operator<=>(const SessionSlot&) const = default;
 };
 
-struct Authentication {
-  // Empty if the name or the password is wrong.
-  std::optional<SessionSlot> slot;
+// What an authenticated user may do.
+struct Account {
+  // In upper case.
+  std::string username;
+  SessionSlot slot;
+  // The stream that the user reads. Its login sets the sequence and the generations.
+  OutputStreamOptions output;
   // The trading day at some time after the login's arrival.
   std::uint32_t day_number = 1;
 };
 
+// The user's account, or why its login is rejected.
+using Authentication = std::variant<Account, Disconnection>;
+
 // Looks up the logged users at two current replicas. It keeps no copy, so a change applies to the
-// next login.
+// next login. Thread-safe: lookups take turns on one set of links, and hashing is concurrent.
 class UserDirectory {
  public:
   explicit UserDirectory(config::ClusterConfig config) : config_(std::move(config)) {}
 
   // The result reflects every command that had committed at `arrival_time`. It hashes the password
-  // whether or not the user exists. Returns nothing if two replicas have not answered by
-  // `deadline`. Throws if the gateway's key is unusable, or the user's file awaits its import.
+  // whether or not the user exists. Returns nothing if two replicas have not answered within
+  // `timeout`. Throws if the gateway's key is unusable, or the user's file awaits its import.
   [[nodiscard]] std::optional<Authentication> authenticate_user(const LoginRequest& request,
                                                                 MonotonicTime arrival_time,
-                                                                MonotonicTime deadline);
+                                                                Duration timeout);
   // Only authenticate_user() polls the links, so they must not stay open while it is not called.
-  void close_links() { links_.reset(); }
+  void close_idle_links();
 
  private:
-  config::ClusterConfig config_;
+  std::optional<protocol::RegistryState> query_user(const protocol::GatewayUserName& name,
+                                                    MonotonicTime arrival_time, Duration timeout);
+
+  const config::ClusterConfig config_;
+  std::mutex mutex_;
   crypto::PublicKey link_key_{};
   std::optional<admin::OperatorLinks> links_;
   // See GatewayUserQuery::round. The logins that arrived before it began share a round.
   std::uint64_t round_ = 0;
   MonotonicTime round_time_{};
+  MonotonicTime query_time_{};
 };
 
 }  // namespace slotlog::gateway

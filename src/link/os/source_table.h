@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 #include <map>
+#include <optional>
 #include <string>
 
 namespace slotlog::link {
@@ -34,13 +35,14 @@ class SourceTable {
     --size_;
   }
 
-  // Erases the oldest value of the source that has the most. Returns false if there is none.
-  bool evict_value() {
+  // Removes and returns the oldest value of the source that has the most, if there is any.
+  std::optional<Value> evict_value() {
     const auto list =
         std::ranges::max_element(lists_, {}, [](const auto& entry) { return entry.second.size(); });
-    if (list == lists_.end()) return false;
+    if (list == lists_.end()) return std::nullopt;
+    std::optional<Value> value = std::move(list->second.front());
     erase_value({list, list->second.begin()});
-    return true;
+    return value;
   }
 
   [[nodiscard]] std::size_t get_size() const { return size_; }

@@ -100,7 +100,8 @@ class Gateway:
     def start(self) -> None:
         """A restart keeps the port."""
         self.process = self._cluster.nodes[self._name] = self._cluster.start_command(
-            "gateway", "--port", self.port, *self._arguments, directory=self._directory)
+            "gateway", "--port", self.port, "--workers=3", "--login-threads=2", *self._arguments,
+            directory=self._directory)
         wait_until(lambda: self.process.read_stdout().endswith("\n"), "the gateway listens")
         self.port = int(self.process.read_stdout().removeprefix("ready 127.0.0.1:"))
 

@@ -1,0 +1,164 @@
+#include "gateway/order_stage.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gateway/output_stage.h"
+#include "gateway/worker.h"
+
+namespace slotlog::gateway {
+namespace {
+
+// How often a session tries again while it waits for what no event announces, such as a rate limit.
+constexpr Duration kRetryInterval = std::chrono::milliseconds(1);
+
+// After a recovery the replicas reject every session of this process. Its exit lets a supervisor
+// start one with the new cluster.toml.
+void check_generation(const Client& client) try {
+  const auto recovery = client.find_recovery(client.get_cluster_generation());
+  if (!recovery || recovery->cluster_generation == 0) return;
+  throw RecoveryError(
+      fmt::format("`slotlog recover` has started cluster generation {}: restart the gateway",
+                  recovery->cluster_generation),
+      *recovery);
+} catch (const InputError& error) {
+  spdlog::warn("{}", error.what());
+}
+
+template <class Key>
+void erase_id(std::multimap<Key, ConnectionId>& ids, const Key& key, ConnectionId id) {
+  auto position = ids.lower_bound(key);
+  while (position->second != id) ++position;
+  ids.erase(position);
+}
+
+}  // namespace
+
+OrderStage::OrderStage(const GatewayOptions& options, const SessionNames& session_names,
+                       Queues& queues)
+    : queues_(&queues), context_(options, session_names, queues.orders_to_output) {
+  queues.acceptor_to_orders.set_target(*this);
+  for (WorkerQueues& worker : queues.workers) worker.to_orders.set_target(*this);
+}
+
+void OrderStage::run_pass() {
+  context_.client.wait(waiting_entries_.empty() ? kTimerInterval : kRetryInterval);
+  context_.sessions.release_ended_sessions();
+  step_waiting_sessions();
+  for (WorkerQueues& worker : queues_->workers) worker.to_orders.run_tasks();
+  context_.client.flush();
+  queues_->acceptor_to_orders.run_tasks();
+  if (const MonotonicTime now = MonotonicTime::clock::now(); now >= timer_time_) handle_timers(now);
+  for (WorkerQueues& worker : queues_->workers) worker.from_orders.flush_tasks();
+  queues_->orders_to_output.flush_tasks();
+  if (is_shutting_down_ && context_.sessions.is_empty()) has_shut_down_ = true;
+}
+
+template <class Update>
+void OrderStage::update_session(ConnectionId id, const Update& update) {
+  const auto position = entries_.find(id);
+  if (position == entries_.end() || position->second.session.is_closed()) return;
+  update(position->second.session);
+  schedule_entry(position->second);
+}
+
+void OrderStage::schedule_entry(Entry& entry) {
+  if (entry.session.is_waiting() && !std::exchange(entry.is_waiting, true)) {
+    waiting_entries_.push_back(&entry);
+  }
+}
+
+void OrderStage::start_login(Login login) {
+  const ConnectionId id = login.address.id;
+  ids_by_slot_.emplace(login.account.slot, id);
+  ids_by_username_.emplace(login.account.username, id);
+  entries_.emplace(id, Entry{OrderSession(context_, std::move(login))});
+  update_session(id, [this](OrderSession& session) {
+    if (is_shutting_down_) return session.close_connection(kShutdown);
+    session.check_session_name();
+    replace_other_logins(session);
+    session.run_step();
+  });
+}
+
+// The worker of an earlier connection decides whether its waiting orders are submitted. The new
+// login waits for the end of that session.
+void OrderStage::replace_other_logins(OrderSession& session) {
+  const Login& login = session.get_login();
+  const auto replace_logins = [&](auto ids) {
+    for (auto position = ids.first; position != ids.second && !session.is_closed(); ++position) {
+      const OrderSession& other = entries_.at(position->second).session;
+      if (&other == &session || other.is_closed()) continue;
+      if (other.get_login().arrival_time > login.arrival_time) {
+        return session.close_connection(kReplacedLogin);
+      }
+      const ConnectionAddress& address = other.get_login().address;
+      Worker::post_update(address.queues->from_orders, address.id, [](Connection& connection) {
+        connection.abort_connection(kReplacedLogin);
+      });
+    }
+  };
+  replace_logins(ids_by_slot_.equal_range(login.account.slot));
+  replace_logins(ids_by_username_.equal_range(login.account.username));
+}
+
+void OrderStage::confirm_login(ConnectionId id) {
+  update_session(id, [](OrderSession& session) { session.confirm_login(); });
+}
+
+void OrderStage::submit_orders(ConnectionId id, ByteSpan packets) {
+  update_session(id, [packets](OrderSession& session) { session.submit_orders(packets); });
+}
+
+void OrderStage::end_input(ConnectionId id, const Disconnection& disconnection) {
+  update_session(id, [&](OrderSession& session) { session.end_input(disconnection); });
+}
+
+void OrderStage::abort_input(ConnectionId id, const Disconnection& disconnection,
+                             std::size_t unread_bytes) {
+  update_session(
+      id, [&](OrderSession& session) { session.close_connection(disconnection, unread_bytes); });
+}
+
+void OrderStage::shut_down() {
+  is_shutting_down_ = true;
+  for (const auto& [id, entry] : entries_) abort_input(id, kShutdown, 0);
+}
+
+void OrderStage::step_waiting_sessions() {
+  std::erase_if(waiting_entries_, [&](Entry* entry) {
+    const bool is_served = entry->session.run_step();
+    if (entry->session.is_closed()) {
+      remove_session(entry->session.get_login());
+      return true;
+    }
+    entry->is_waiting = entry->session.is_waiting();
+    if (entry->is_waiting && is_served) served_entries_.push_back(entry);
+    return !entry->is_waiting || is_served;
+  });
+  waiting_entries_.insert(waiting_entries_.end(), served_entries_.begin(), served_entries_.end());
+  served_entries_.clear();
+}
+
+void OrderStage::remove_session(const Login& login) {
+  const ConnectionId id = login.address.id;
+  erase_id(ids_by_slot_, login.account.slot, id);
+  erase_id(ids_by_username_, login.account.username, id);
+  entries_.erase(id);
+}
+
+void OrderStage::handle_timers(MonotonicTime now) {
+  timer_time_ = now + kTimerInterval;
+  for (auto& [id, entry] : entries_) {
+    entry.session.handle_timer(now);
+    schedule_entry(entry);
+  }
+  std::error_code ignored_error;
+  const auto write_time = std::filesystem::last_write_time(
+      context_.options->cluster_directory / "cluster.toml", ignored_error);
+  const bool has_config_changed = std::exchange(config_write_time_, write_time) != write_time;
+  if (std::exchange(context_.has_rejected_session, false) || has_config_changed) {
+    check_generation(context_.client);
+  }
+}
+
+}  // namespace slotlog::gateway

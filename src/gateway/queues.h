@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "gateway/task_queue.h"
+
+namespace slotlog::gateway {
+
+class OrderStage;
+class OutputStage;
+class Worker;
+
+// Never reused, so a task for a connection that has ended finds none.
+enum class ConnectionId : std::uint64_t {};
+
+// How many bytes of a connection's packets may be between its socket and the log, and between the
+// engines and its socket. The receiving thread returns credit in quarters of a window.
+inline constexpr std::size_t kInputWindowBytes = 64 * kKibibyte;
+inline constexpr std::size_t kOutputWindowBytes = 256 * kKibibyte;
+
+struct WorkerQueues {
+  TaskQueue<Worker> from_acceptor;
+  TaskQueue<Worker> from_orders;
+  TaskQueue<Worker> from_output;
+  TaskQueue<OrderStage> to_orders;
+  TaskQueue<OutputStage> to_output;
+};
+
+// Everything that the gateway's threads send each other. A login and the end of a connection both
+// travel from the worker to the order stage, to the output stage and back, behind the connection's
+// orders and messages.
+struct Queues {
+  explicit Queues(std::size_t worker_count) : workers(worker_count) {}
+
+  std::vector<WorkerQueues> workers;
+  TaskQueue<OrderStage> acceptor_to_orders;
+  TaskQueue<OutputStage> orders_to_output;
+};
+
+// How the stages reach a connection.
+struct ConnectionAddress {
+  ConnectionId id{};
+  WorkerQueues* queues = nullptr;
+};
+
+}  // namespace slotlog::gateway
