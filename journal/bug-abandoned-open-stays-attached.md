@@ -1,4 +1,4 @@
-# An abandoned open stayed attached (partly fixed)
+# An abandoned open stayed attached
 
 **Found by.** An independent test of clients and connectors, by a model.
 
@@ -10,7 +10,7 @@ return of the session's client, because they name only the slot.
 
 **Fix.** It detaches wherever it has sent an `Attach`.
 
-**Open.** The entry still waits for the disconnect timeout. If a `Detach` counted as a closed link, an abandoned open would
-disconnect a live owner that polls less often than every 250 ms.
+The entry then still waited for the disconnect timeout: if every `Detach` counted as a closed link, an abandoned open would
+disconnect a live owner that polls less often than every 250 ms. [Claims per link](bug-killed-loser-frees-live-number.md) fixed that.
 
-**Tests.** `SessionTest.CloseBeforeTheAttachResultDetaches` and, expected to fail, `test_abandoned_open_does_not_delay_the_disconnect`.
+**Tests.** `SessionTest.CloseBeforeTheAttachResultDetaches`, `test_abandoned_open_does_not_delay_the_disconnect`.

@@ -12,6 +12,6 @@ an earlier generation could mark the current one as closed.
 earlier generation is open. The same test then superseded none of 512.
 
 Waiting for the disconnect entry instead was rejected: a restarted process with `may_supersede = false` would be refused for 250 ms.
-One case remains: a loser that is killed before it detaches closes the slot's link, and the slot looks abandoned until the winner attaches again.
+A loser that is killed before it detaches needed [a further fix](bug-killed-loser-frees-live-number.md).
 
 **Tests.** `test_withdrawn_open_does_not_free_a_live_number`, `ReorderedReportDoesNotFreeASlotThatIsInUse`.

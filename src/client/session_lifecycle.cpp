@@ -106,7 +106,8 @@ void Session::send_query(ReplicaId replica) {
   const bool includes_history = is_ending || (needs_history && !is_history_pending_[replica]);
   is_history_pending_[replica] |= includes_history;
   send_message(*environment_, replica,
-               protocol::SessionQuery{parameters_.slot, includes_history, is_probing()});
+               protocol::SessionQuery{parameters_.slot, includes_history, is_probing(),
+                                      get_generation(window_.get_session())});
 }
 
 void Session::send_queries() {
@@ -235,8 +236,6 @@ void Session::send_open_if_slot_is_free(std::uint64_t generation) {
     if (bindings_[replica] == Binding::kRequested) environment_->send_attach(replica);
   }
   start_generation(generation);
-  // A replica reports to, and watches the link of, only a client that has sent more than probes.
-  send_queries();
 }
 
 void Session::start_generation(std::uint64_t generation) {
@@ -246,6 +245,9 @@ void Session::start_generation(std::uint64_t generation) {
   window_.restart(protocol::make_session_id(parameters_.slot, generation));
   digested_count_ = 0;
   has_foreign_open_ = {};
+  // Claims the generation before the open can commit, so that the replicas watch this client's
+  // links.
+  send_queries();
   if (get_named_day() == 0) return send_entry(EntryType::kSessionOpen, parameters_.nonce, 0);
   ByteVector payload;
   protocol::append_value(payload, protocol::DayOpenPayload{parameters_.nonce, get_named_day()});
@@ -314,7 +316,8 @@ void Session::end_session(Phase phase) {
   pacer_ = {};
   for (const ReplicaId replica : kReplicaIds) {
     const Binding binding = std::exchange(bindings_[replica], Binding::kDisconnected);
-    if (binding == Binding::kAttached || (binding == Binding::kRequested && has_sent_attach)) {
+    if (binding == Binding::kAttached || binding == Binding::kLost ||
+        (binding == Binding::kRequested && has_sent_attach)) {
       send_message(*environment_, replica, protocol::Detach{parameters_.slot});
     }
   }

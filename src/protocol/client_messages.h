@@ -29,6 +29,8 @@ struct SessionQuery {
   bool includes_history = false;
   // The sender is not the session's client. The query is no heartbeat, and asks for `is_abandoned`.
   bool is_probe = false;
+  // The generation that the sender has opened or is opening; 0 before it has chosen one.
+  std::uint64_t generation = 0;
 };
 
 // A resend of all of a session's unacknowledged orders, which replicas forward to each other.

@@ -224,8 +224,6 @@ def wait_for_attachments(cluster: Cluster, clients: list[Any], numbers: list[int
     wait_until(are_attached, f"only the sessions {numbers} are attached")
 
 
-@pytest.mark.xfail(reason="the abandoned open has taken the slot from the link that closes",
-                   raises=AssertionError, strict=True)
 def test_abandoned_open_does_not_delay_the_disconnect(cluster: Cluster, slotlog: ModuleType,
                                                       client: Any, session: Any) -> None:
     with slotlog.Client(copy_credentials(cluster)) as owner:

@@ -89,6 +89,31 @@ def test_simultaneous_processes_all_get_a_number(cluster: Cluster) -> None:
     assert [submitter.finish() for submitter in submitters] == [0] * len(submitters)
 
 
+@pytest.mark.parametrize("transport", ["network"])
+def test_killed_loser_does_not_free_a_live_number(cluster: Cluster,
+                                                  monkeypatch: pytest.MonkeyPatch) -> None:
+    """The loser's links close while they have the slot's attachment."""
+    cluster.start(disconnect_timeout_us=60_000_000)
+    slotlog = load_package(cluster, monkeypatch)
+    with slotlog.Client(copy_credentials(cluster, "first")) as winner:
+        # The winner is not polled afterwards, so it does not attach again.
+        wait_for_status(winner, winner.open_session(0), slotlog.SessionStatus.OPEN)
+        with slotlog.Client(copy_credentials(cluster, "second")) as loser:
+            wait_for_status(loser, loser.open_session(0, 7), slotlog.SessionStatus.OPEN)
+            # One pass sends the attachment, and the open would follow in a later one.
+            loser.open_session(0, 0)
+            loser.wait(0)
+            cluster.commit_orders(1, firm=1)
+        wait_until(lambda: any(entry["type"] == "session_disconnect" and entry["session"] == 7
+                               for entry in cluster.read_log(0)), "the loser is disconnected")
+        cluster.commit_orders(1)
+        disconnects = [entry["session"] for entry in cluster.read_log(0)
+                       if entry["type"] == "session_disconnect"]
+    cluster.check_promises()
+    assert list_opens(cluster, 0) == [(0, 1), (7, 1), (1, 1)]
+    assert disconnects == [7]
+
+
 def test_restarted_process_gets_its_number_again(cluster: Cluster) -> None:
     cluster.start()
     for _ in range(3):

@@ -65,4 +65,9 @@ std::uint64_t Lane::get_commit_count(SessionSlot slot) const {
   return components_->context.table.get_commit_count(slot);
 }
 
+std::uint64_t Lane::get_generation(SessionSlot slot) const {
+  const LaneContext& context = components_->context;
+  return context.has_slot(slot) ? context.table.get_cursor(slot).generation : 0;
+}
+
 }  // namespace slotlog::consensus

@@ -28,7 +28,7 @@ class Lane {
   virtual void handle_order(const protocol::Order& order, const protocol::Digest& digest);
   virtual void handle_signed_orders(const protocol::SignedOrders& orders);
   void handle_session_query(const protocol::SessionQuery& query);
-  // The link that `slots` were attached to has closed. `is_key_void` says that a command has
+  // The sessions of `slots` have lost their last link. `is_key_void` says that a command has
   // replaced or revoked the link's key, after which the replica closes it.
   void handle_link_loss(std::span<const protocol::SessionSlot> slots, bool is_key_void);
   // From an operator's link, valid, and for lane 0. The lane verifies the signature.
@@ -51,6 +51,8 @@ class Lane {
   [[nodiscard]] virtual MonotonicTime get_next_deadline() const;
   // SessionTable::get_commit_count() for one of this lane's slots.
   [[nodiscard]] std::uint64_t get_commit_count(protocol::SessionSlot slot) const;
+  // The committed generation of one of this lane's slots.
+  [[nodiscard]] std::uint64_t get_generation(protocol::SessionSlot slot) const;
 
  private:
   class Components;

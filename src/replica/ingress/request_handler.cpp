@@ -81,6 +81,9 @@ void RequestHandler::handle_request(Connection& connection, const SessionQuery& 
   if (!has_proved_key(connection, query.slot)) {
     drop_record(connection, DropReason::kUnattached);
   } else if (check_request_rate(connection, query.slot)) {
+    if (!query.is_probe && connection.proved_slots.contains(query.slot)) {
+      claims_.record_claim(query.slot, connection.id, query.generation);
+    }
     connections_->requester = &connection;
     lane_->handle_session_query(query);
     connections_->requester = nullptr;
@@ -128,9 +131,13 @@ bool RequestHandler::admit_verification(Connection& connection, FirmId firm) {
 }
 
 void RequestHandler::handle_request(Connection& connection, const Detach& detach) {
-  if (!check_attached(connection, detach.slot)) return;
-  slots_->clear_owner(detach.slot, connection.id);
-  connection.proved_slots[detach.slot] = false;
+  if (!release_slot(connection, detach.slot)) {
+    static_cast<void>(check_attached(connection, detach.slot));
+    return;
+  }
+  const auto proved = connection.proved_slots.find(detach.slot);
+  if (proved != connection.proved_slots.end()) proved->second = false;
+  report_link_loss(connection, {detach.slot});
 }
 
 std::size_t RequestHandler::handle_attach_verdicts() {
@@ -189,10 +196,23 @@ void RequestHandler::detach_all_slots(const Connection& connection) {
   revocation_.follow_registry();
   std::vector<SessionSlot> slots;
   for (const auto& [slot, is_attached] : connection.proved_slots) {
-    if (slots_->get_owner(slot) != connection.id) continue;
-    slots_->clear_owner(slot, connection.id);
-    slots.push_back(slot);
+    if (release_slot(connection, slot)) slots.push_back(slot);
   }
+  for (const SessionSlot slot : connection.revoked_slots) release_slot(connection, slot);
+  report_link_loss(connection, std::move(slots));
+}
+
+bool RequestHandler::release_slot(const Connection& connection, SessionSlot slot) {
+  const bool is_owner = slots_->get_owner(slot) == connection.id;
+  if (is_owner) slots_->clear_owner(slot, connection.id);
+  return claims_.release_claim(slot, connection.id) || is_owner;
+}
+
+void RequestHandler::report_link_loss(const Connection& connection,
+                                      std::vector<SessionSlot> slots) {
+  std::erase_if(slots, [this](SessionSlot slot) {
+    return claims_.has_claim(slot, lane_->get_generation(slot));
+  });
   lane_->handle_link_loss(slots, revocation_.is_key_void(connection));
 }
 

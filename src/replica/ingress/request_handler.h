@@ -4,6 +4,7 @@
 #include "replica/ingress/connection_table.h"
 #include "replica/ingress/firm_limits.h"
 #include "replica/ingress/key_revocation.h"
+#include "replica/ingress/slot_claims.h"
 #include "replica/runtime/channels.h"
 #include "replica/status/shared_status.h"
 
@@ -52,6 +53,10 @@ class RequestHandler {
 
   [[nodiscard]] bool admit_verification(Connection& connection, protocol::FirmId firm);
   void attach_slot(Connection& connection, protocol::SessionSlot slot);
+  // Ends the connection's attachment and claim. Returns whether it had either.
+  bool release_slot(const Connection& connection, protocol::SessionSlot slot);
+  // Tells the lane about each of the released `slots` whose session has no other link.
+  void report_link_loss(const Connection& connection, std::vector<protocol::SessionSlot> slots);
   void refuse_attach(Connection& connection, protocol::AttachResult result, Duration work);
   void report_if_superseded(Connection& connection, protocol::SessionSlot slot, bool& is_attached);
   [[nodiscard]] bool check_attached(Connection& connection, protocol::SessionSlot slot);
@@ -70,6 +75,7 @@ class RequestHandler {
   FirmLimits* limits_;
   SharedStatus* shared_status_;
   KeyRevocation revocation_;
+  SlotClaims claims_;
   LatencySampler* latency_sampler_;
   MonotonicTime now_{};
   std::size_t record_size_ = 0;
