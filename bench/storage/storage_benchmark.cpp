@@ -90,7 +90,7 @@ class Fixture {
     for (const std::uint64_t end = table.get_log_size() + byte_count; table.get_log_size() < end;) {
       const std::uint64_t interval_count = table.get_log_size() / kCheckpointInterval;
       prepare_batch(8);
-      table.apply_batch(commit_batch());
+      table.apply_batch(commit_batch().record);
       if (table.get_log_size() / kCheckpointInterval == interval_count) continue;
       storage->get_checkpoint_store().save_checkpoint(
           {table.get_tip().position}, get_last_index(table.get_tip()), table.encode_table());
@@ -139,7 +139,7 @@ void time_commit(benchmark::State& state) {
     fixture.storage->sync_buffer();
     std::atomic<int>().exchange(1);
     state.SetIterationTime(Seconds(Clock::now() - start).count());
-    fixture.table.apply_batch(batch);
+    fixture.table.apply_batch(batch.record);
   }
 }
 BENCHMARK(time_commit)

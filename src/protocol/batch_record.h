@@ -43,6 +43,9 @@ constexpr bool is_valid(const BatchHeader& header) {
          header.record_size <= kMaxBatchRecordSize;
 }
 
+// Whether the batch's position covers a digest of each order.
+constexpr bool has_order_digests(const BatchHeader& /*header*/) { return true; }
+
 constexpr LogTip get_tip(const BatchHeader& header) {
   return {header.position, LogIndex{get_value(header.first_index) + header.order_count},
           header.timestamp_ns};

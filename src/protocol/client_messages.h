@@ -5,7 +5,7 @@
 
 #include "crypto/signature.h"
 #include "protocol/codec.h"
-#include "protocol/order.h"
+#include "protocol/order_batch.h"
 #include "protocol/registry.h"
 
 namespace slotlog::protocol {
@@ -48,7 +48,7 @@ struct SignedOrders {
 
 bool is_valid(const SignedOrders& message);
 
-using ClientRequest = std::variant<Order, SignedOrders, Attach, Detach, SessionQuery>;
+using ClientRequest = std::variant<Order, SignedOrders, Attach, Detach, SessionQuery, OrderBatch>;
 
 // kWrongLane: the slot's firm and the link's firm are in different lanes.
 enum class AttachStatus : std::uint8_t {
@@ -124,6 +124,16 @@ struct CommittedThrough {
 struct PreparedAcknowledgment {
   Acknowledgment order;
   CommittedThrough committed;
+};
+
+// Exactly the orders of the OrderBatch `number` that this connection carried have consecutive
+// indexes. It counts as an Acknowledgment of each, or as a PreparedAcknowledgment.
+struct BatchAcknowledgment {
+  std::uint64_t number = 0;
+  LogIndex first_index{};
+  // Has a value only if `is_only_prepared`.
+  CommittedThrough committed;
+  bool is_only_prepared = false;
 };
 
 using ClientResponse = std::variant<Acknowledgment, Liveness, AttachResult, SessionState,

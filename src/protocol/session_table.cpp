@@ -12,6 +12,8 @@ constexpr std::uint32_t kFormatWithoutEvents = 1;
 constexpr std::uint32_t kFormatWithEvents = 2;
 // EncodedEvents is followed by a list of the slots whose session named a day.
 constexpr std::uint32_t kFormatWithDays = 3;
+// That list is followed by one of the 16-bit payload size of each order of each history.
+constexpr std::uint32_t kFormatWithSizes = 4;
 
 struct EncodedHeader {
   std::uint32_t format_version = 0;
@@ -57,12 +59,14 @@ void SessionTable::throw_unknown_firm(FirmId firm) const {
 std::optional<SessionTable> SessionTable::decode_table(ByteSpan bytes, std::uint32_t firm_count) {
   EncodedHeader header;
   if (!read_value(bytes, header) || header.format_version < kFormatWithoutEvents ||
-      header.format_version > kFormatWithDays) {
+      header.format_version > kFormatWithSizes) {
     return {};
   }
   SessionTable table(firm_count);
   if (header.format_version >= kFormatWithEvents && !table.decode_events(bytes)) return {};
   if (header.format_version >= kFormatWithDays && !table.decode_day_slots(bytes)) return {};
+  ByteSpan sizes;
+  if (header.format_version >= kFormatWithSizes && !read_value(bytes, sizes)) return {};
   table.tip_ = header.tip;
   table.log_size_ = header.log_size;
   for (EncodedSlot encoded; !bytes.empty();) {
@@ -72,15 +76,19 @@ std::optional<SessionTable> SessionTable::decode_table(ByteSpan bytes, std::uint
     cursor.generation = encoded.generation;
     cursor.next_sequence = encoded.next_sequence;
     cursor.is_open = encoded.is_open;
-    History& history = table.histories_[encoded.slot];
+    OrderHistory& history = table.histories_[encoded.slot];
     history = {};
     table.events_[encoded.slot].open = encoded.open;
     table.events_[encoded.slot].close = encoded.close;
-    if (!visit_list<Acknowledgment>(encoded.history, [&](const Acknowledgment& order) {
-          append_order(history, order);
-          table.last_order_index_ = std::max(table.last_order_index_, order.index);
-        })) {
-      return {};
+    for (Acknowledgment order; !encoded.history.empty();) {
+      std::uint16_t size = 0;
+      if (!read_value(encoded.history, order) ||
+          (header.format_version >= kFormatWithSizes && !read_value(sizes, size)) ||
+          size > kMaxPayloadSize) {
+        return {};
+      }
+      history.append_acknowledgment(order, size);
+      table.last_order_index_ = std::max(table.last_order_index_, order.index);
     }
   }
   return table;
@@ -142,18 +150,31 @@ ByteVector SessionTable::encode_disconnects() const {
   return bytes;
 }
 
+ByteVector SessionTable::encode_payload_sizes() const {
+  ByteVector sizes;
+  for (std::uint32_t index = 0; index < get_slot_count(); ++index) {
+    const SessionSlot slot{index};
+    if (cursors_[slot].generation != 0) histories_[slot].append_payload_sizes(sizes);
+  }
+  const auto is_zero = [](std::byte value) { return value == std::byte{}; };
+  return std::ranges::all_of(sizes, is_zero) ? ByteVector() : sizes;
+}
+
 ByteVector SessionTable::encode_table() const {
+  const ByteVector sizes = encode_payload_sizes();
   const ByteVector disconnects = encode_disconnects();
   const ByteVector day_slots = encode_day_slots();
   std::uint32_t format = kFormatWithoutEvents;
   if (!disconnects.empty() || registry_.get_entry_count() > 0) format = kFormatWithEvents;
   if (!day_slots.empty()) format = kFormatWithDays;
+  if (!sizes.empty()) format = kFormatWithSizes;
   ByteVector bytes;
   append_value(bytes, EncodedHeader{format, tip_, log_size_});
   if (format >= kFormatWithEvents) {
     append_value(bytes, EncodedEvents{registry_.encode_registry(), disconnects});
   }
   if (format >= kFormatWithDays) append_value(bytes, ByteSpan(day_slots));
+  if (format >= kFormatWithSizes) append_value(bytes, ByteSpan(sizes));
   for (std::uint32_t index = 0; index < get_slot_count(); ++index) {
     const SessionSlot slot{index};
     const SessionCursor& cursor = cursors_[slot];
@@ -165,11 +186,17 @@ ByteVector SessionTable::encode_table() const {
   return bytes;
 }
 
-[[gnu::flatten]] void SessionTable::apply_batch(const DigestedBatch& batch) {
-  const BatchHeader& header = batch.record.header;
-  visit_entries(batch, [this](const Order& order, const Acknowledgment& acknowledgment) {
-    apply_order(order, acknowledgment);
-    if (order.type == EntryType::kOrder) last_order_index_ = acknowledgment.index;
+[[gnu::flatten]] void SessionTable::apply_batch(const BatchRecord& batch) {
+  const BatchHeader& header = batch.header;
+  std::uint64_t index = get_value(header.first_index);
+  visit_list<Order>(batch.get_orders(), [&](const Order& entry) {
+    apply_entry(entry, LogIndex{index}, has_order_digests(header));
+    if (entry.type == EntryType::kOrder) [[likely]] {
+      last_order_index_ = LogIndex{index};
+    } else if (entry.session == kCommandSession && is_event(entry.sequence)) {
+      apply_command(entry, LogIndex{index});
+    }
+    ++index;
   });
   tip_ = protocol::get_tip(header);
   log_size_ += header.record_size;
@@ -188,51 +215,37 @@ SessionTable SessionTable::copy_lane(LaneId lane, std::uint32_t lane_count) cons
   return copy;
 }
 
-void SessionTable::apply_other_entry(Order order, Acknowledgment acknowledgment) {
-  SessionEvents& events = events_[get_slot(order.session)];
-  if (is_open(order.type)) {
-    events.open = acknowledgment;
-    events.names_day = order.type == EntryType::kDaySessionOpen;
+[[gnu::noinline]] void SessionTable::apply_digested_entry(const Acknowledgment& entry,
+                                                          EntryType type,
+                                                          std::size_t payload_size) {
+  const SessionSlot slot = get_slot(entry.session);
+  require_slot(slot);
+  cursors_[slot].advance_past({entry.session, entry.sequence, type});
+  SessionEvents& events = events_[slot];
+  if (type == EntryType::kOrder) {
+    histories_[slot].append_acknowledgment(entry, payload_size);
+  } else if (is_open(type)) {
+    events.open = entry;
+    events.names_day = type == EntryType::kDaySessionOpen;
     events.disconnect_index = {};
-  } else if (order.type == EntryType::kSessionClose) {
-    events.close = acknowledgment;
-  } else if (order.type == EntryType::kSessionDisconnect) {
-    events.disconnect_index = acknowledgment.index;
-  } else {
-    registry_.apply_entry(order, acknowledgment.index);
+    histories_[slot].reserve_memory();
+  } else if (type == EntryType::kSessionClose) {
+    events.close = entry;
+    histories_[slot].release_payloads();
+  } else if (type == EntryType::kSessionDisconnect) {
+    events.disconnect_index = entry.index;
   }
 }
 
-const Acknowledgment* SessionTable::find_acknowledgment(SessionId session,
-                                                        std::uint64_t sequence) const {
-  const History& history = histories_[get_slot(session)];
+std::optional<Acknowledgment> SessionTable::find_acknowledgment(SessionId session,
+                                                                std::uint64_t sequence) const {
   const SessionEvents& events = events_[get_slot(session)];
-  const auto is_match = [&](const Acknowledgment& acknowledgment) {
-    return acknowledgment.sequence == sequence && acknowledgment.session == session &&
-           acknowledgment.index != LogIndex{};
-  };
-  if (is_match(events.open)) return &events.open;
-  if (is_match(events.close)) return &events.close;
-  if (history.orders.empty()) return nullptr;
-  const Acknowledgment& newest = history.orders[(history.order_count - 1) % kSessionWindow];
-  if (newest.session == session) {
-    const std::uint64_t age = newest.sequence - sequence;
-    const Acknowledgment& found = history.orders[(history.order_count - 1 - age) % kSessionWindow];
-    return is_match(found) ? &found : nullptr;
+  for (const Acknowledgment& entry : {events.open, events.close}) {
+    if (entry.sequence == sequence && entry.session == session && entry.index != LogIndex{}) {
+      return entry;
+    }
   }
-  const auto found = std::ranges::find_if(history.orders, is_match);
-  return found == history.orders.end() ? nullptr : &*found;
-}
-
-ByteVector SessionTable::encode_history(SessionSlot slot) const {
-  const History& history = histories_[slot];
-  const std::uint64_t count = std::min<std::uint64_t>(history.order_count, kSessionWindow);
-  ByteVector bytes(count * get_encoded_size(Acknowledgment{}));
-  std::byte* end = bytes.data();
-  for (std::uint64_t number = history.order_count - count; number < history.order_count; ++number) {
-    end = write_value(end, history.orders[number % kSessionWindow]);
-  }
-  return bytes;
+  return histories_[get_slot(session)].find_acknowledgment(session, sequence);
 }
 
 }  // namespace slotlog::protocol

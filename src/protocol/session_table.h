@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "base/errors.h"
-#include "base/prefetch.h"
 #include "protocol/batch_record.h"
+#include "protocol/order_history.h"
 #include "protocol/registry.h"
 #include "protocol/session_cursor.h"
 #include "protocol/slot_map.h"
@@ -56,42 +56,40 @@ class SessionTable {
   }
   // Rises by one with each order and open that is applied to `slot`, in any generation.
   [[nodiscard]] std::uint64_t get_commit_count(SessionSlot slot) const {
-    return histories_[slot].order_count + cursors_[slot].generation;
+    return histories_[slot].get_order_count() + cursors_[slot].generation;
   }
   // Of the whole table; 0 if it has no order.
   [[nodiscard]] LogIndex get_last_order_index() const { return last_order_index_; }
   [[nodiscard]] const Registry& get_registry() const { return registry_; }
 
-  // Starts loading what the commit of this pending entry will write.
-  void prefetch_history(SessionSlot slot, std::uint64_t sequence) const {
-    const History& history = histories_[slot];
-    if (history.orders.empty()) return;
-    const std::uint64_t number = history.order_count + sequence - cursors_[slot].next_sequence;
-    const Acknowledgment& entry = history.orders[number % kSessionWindow];
-    prefetch_for_write(&entry.session);
-    prefetch_for_write(&entry.index);
-  }
-
   // Applies the committed successor of the tip.
-  void apply_batch(const DigestedBatch& batch);
+  void apply_batch(const BatchRecord& batch);
 
   // A lane's copy has only that lane's slots and the registry, and its tip is not maintained. An
   // entry of kCommandSession goes to apply_entry() in lane 0, and to apply_command() in every lane.
   [[nodiscard]] SessionTable copy_lane(LaneId lane, std::uint32_t lane_count) const;
-  void apply_entry(const Acknowledgment& entry, EntryType type) {
-    const Order order{entry.session, entry.sequence, type};
-    if (entry.session != kCommandSession) [[likely]] {
-      return apply_order(order, entry);
+  // `has_order_digest` is has_order_digests() of the entry's batch.
+  void apply_entry(const Order& entry, LogIndex index, bool has_order_digest = false) {
+    if (entry.type != EntryType::kOrder || has_order_digest) [[unlikely]] {
+      return apply_digested_entry(
+          {entry.session, entry.sequence, compute_order_digest(entry), index}, entry.type, 0);
     }
-    cursors_[get_slot(kCommandSession)].advance_past(order);
+    const SessionSlot slot = get_slot(entry.session);
+    require_slot(slot);
+    cursors_[slot].advance_past(entry);
+    histories_[slot].append_order(entry, index);
   }
+  // The same for an entry whose digest is known.
+  void apply_digested_entry(const Acknowledgment& entry, EntryType type, std::size_t payload_size);
   void apply_command(const Order& entry, LogIndex index) { registry_.apply_entry(entry, index); }
 
-  // Finds the slot's latest open or close, or one of its last kSessionWindow orders.
-  [[nodiscard]] const Acknowledgment* find_acknowledgment(SessionId session,
-                                                          std::uint64_t sequence) const;
+  // Finds the slot's latest open or close, or an order that may still be outstanding.
+  [[nodiscard]] std::optional<Acknowledgment> find_acknowledgment(SessionId session,
+                                                                  std::uint64_t sequence) const;
   // The encoded Acknowledgments of the slot's last kSessionWindow orders, oldest first.
-  [[nodiscard]] ByteVector encode_history(SessionSlot slot) const;
+  [[nodiscard]] ByteVector encode_history(SessionSlot slot) const {
+    return histories_[slot].encode_acknowledgments();
+  }
 
  private:
   struct SessionEvents {
@@ -101,44 +99,20 @@ class SessionTable {
     bool names_day = false;
   };
 
-  struct History {
-    std::uint64_t order_count = 0;
-    // Order number n of the slot is at n % kSessionWindow. Empty until the first order.
-    std::vector<Acknowledgment> orders;
-  };
-
-  // Inline, so that the acknowledgment stays in registers. Reloading it from the stack would wait
-  // for every earlier store's cache miss.
-  void apply_order(const Order& order, const Acknowledgment& acknowledgment) {
-    const SessionSlot slot = get_slot(order.session);
-    require_slot(slot);
-    cursors_[slot].advance_past(order);
-    if (order.type == EntryType::kOrder) {
-      append_order(histories_[slot], acknowledgment);
-    } else {
-      apply_other_entry(order, acknowledgment);
-    }
-  }
-
-  // By value, so that the caller's copies do not have to be in memory.
-  [[gnu::noinline]] void apply_other_entry(Order order, Acknowledgment acknowledgment);
   [[nodiscard]] ByteVector encode_disconnects() const;
   [[nodiscard]] ByteVector encode_day_slots() const;
+  // Empty if no history has a payload size above 0.
+  [[nodiscard]] ByteVector encode_payload_sizes() const;
   [[nodiscard]] bool decode_events(ByteSpan& bytes);
   [[nodiscard]] bool decode_day_slots(ByteSpan& bytes);
   [[noreturn]] void throw_unknown_firm(FirmId firm) const;
-
-  static void append_order(History& history, const Acknowledgment& acknowledgment) {
-    if (history.orders.empty()) history.orders.resize(kSessionWindow);
-    history.orders[history.order_count++ % kSessionWindow] = acknowledgment;
-  }
 
   LogTip tip_;
   std::uint64_t log_size_ = 0;
   // Not encoded, because the histories determine it.
   LogIndex last_order_index_{};
   SlotMap<SessionCursor> cursors_;
-  SlotMap<History> histories_;
+  SlotMap<OrderHistory> histories_;
   SlotMap<SessionEvents> events_;
   Registry registry_;
 };

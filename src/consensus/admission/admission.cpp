@@ -28,7 +28,6 @@ Admission::Admission(LaneContext& context, PendingOrders& pending, EchoSender& e
     if (!is_signed) acknowledge_again(order.session, order.sequence);
     return;
   }
-  context_.table.prefetch_history(slot, order.sequence);
   PendingOrder* version = is_signed ? nullptr : pending_.hold_order(order, digest, is_signed);
   if (version == nullptr) version = hold_unusual_order(order, digest, is_signed);
   if (version == nullptr) return;
@@ -125,7 +124,7 @@ void Admission::acknowledge_again(SessionId session, std::uint64_t sequence) {
       !table.get_cursor(get_slot(session)).is_resolved(session, sequence)) {
     return;
   }
-  if (const Acknowledgment* acknowledgment = table.find_acknowledgment(session, sequence)) {
+  if (const auto acknowledgment = table.find_acknowledgment(session, sequence)) {
     context_.environment.send_acknowledgment(*acknowledgment);
   }
 }
@@ -226,9 +225,8 @@ void Admission::reset_voted_log(ByteSpan entries) {
     }
   }
   visit_list<LaneEntry>(entries, [this](const LaneEntry& entry) {
-    const Acknowledgment& key = entry.acknowledgment;
-    context_.table.require_slot(get_slot(key.session));
-    slots_[get_slot(key.session)].voted.advance_past({key.session, key.sequence, entry.type});
+    context_.table.require_slot(get_slot(entry.session));
+    slots_[get_slot(entry.session)].voted.advance_past({entry.session, entry.sequence, entry.type});
   });
 }
 

@@ -47,7 +47,8 @@ void LaneLog::resume_blocks(std::uint64_t next_number) {
   context_.send_to_core(
       BlockReport{run_number_, block, has_command, ends_batch, block_digest, is_direct});
   if (entries_.reserve() < orders.size()) entries_.set_capacity(2 * entries_.capacity());
-  for (const PendingOrder* order : orders) entries_.push_back({order->descriptor, order->type});
+  for (const PendingOrder* order : orders)
+    entries_.push_back({order->descriptor, order->type, order->payload_size});
   blocks_.push_back({orders.size(), context_.get_time(), is_direct});
   return true;
 }
@@ -105,42 +106,41 @@ void LaneLog::visit_indexed_entries(std::size_t offset, std::size_t count, LogIn
       [this](const Entry& entry, const Acknowledgment& acknowledgment) {
         if (pending_.has_backlog()) {
           pending_.prefetch_version(acknowledgment.session, acknowledgment.sequence);
-          context_.table.prefetch_history(get_slot(acknowledgment.session),
-                                          acknowledgment.sequence);
         }
         if (entry.has_prepared_acknowledgment && !admission_.is_resent(entry.descriptor)) return;
         if (context_.may_report_commits()) context_.environment.send_acknowledgment(acknowledgment);
       });
-  visit_indexed_entries(0, entry_count, input.first_index,
-                        [this](const Entry& entry, const Acknowledgment& acknowledgment) {
-                          apply_entry(acknowledgment, entry.type);
-                        });
+  visit_indexed_entries(
+      0, entry_count, input.first_index,
+      [this](const Entry& entry, const Acknowledgment& acknowledgment) {
+        context_.table.apply_digested_entry(acknowledgment, entry.type, entry.payload_size);
+        release_entry({acknowledgment.session, acknowledgment.sequence, entry.type});
+      });
   entries_.erase_begin(entry_count);
 }
 
 // No client waits for the old orders that a replica fetches, and a resend gets an answer.
 void LaneLog::commit_entries(const CommitEntries& input) {
-  visit_list<LaneEntry>(input.entries, [this](const LaneEntry& entry) {
-    const Acknowledgment& acknowledgment = entry.acknowledgment;
-    context_.table.require_slot(get_slot(acknowledgment.session));
-    context_.table.prefetch_history(get_slot(acknowledgment.session), acknowledgment.sequence);
-  });
-  visit_list<LaneEntry>(input.entries, [this](const LaneEntry& entry) {
-    const bool was_held = apply_entry(entry.acknowledgment, entry.type);
-    if (context_.phase == Phase::kActive || (was_held && context_.may_report_commits())) {
-      context_.environment.send_acknowledgment(entry.acknowledgment);
-    }
+  visit_list<LaneRun>(input.runs, [this](const LaneRun& run) {
+    std::uint64_t index = get_value(run.first_index);
+    visit_list<Order>(run.entries, [&](const Order& entry) {
+      context_.table.apply_entry(entry, LogIndex{index}, run.has_order_digests);
+      const bool was_held = release_entry({entry.session, entry.sequence, entry.type});
+      if (context_.phase == Phase::kActive || (was_held && context_.may_report_commits())) {
+        context_.environment.send_acknowledgment(
+            {entry.session, entry.sequence, compute_order_digest(entry), LogIndex{index}});
+      }
+      ++index;
+    });
   });
 }
 
-bool LaneLog::apply_entry(const Acknowledgment& acknowledgment, EntryType type) {
-  context_.table.apply_entry(acknowledgment, type);
-  if (type != EntryType::kOrder && acknowledgment.session != kCommandSession) [[unlikely]] {
-    context_.firms_with_session_changes.push_back(get_firm(acknowledgment.session));
+bool LaneLog::release_entry(const LaneEntry& entry) {
+  if (entry.type != EntryType::kOrder && entry.session != kCommandSession) [[unlikely]] {
+    context_.firms_with_session_changes.push_back(get_firm(entry.session));
   }
-  const bool was_held =
-      pending_.remove_resolved(context_.table.get_cursor(get_slot(acknowledgment.session)),
-                               acknowledgment.session, acknowledgment.sequence);
+  const bool was_held = pending_.remove_resolved(context_.table.get_cursor(get_slot(entry.session)),
+                                                 entry.session, entry.sequence);
   ++context_.status.committed_count;
   context_.status.unheld_count += !was_held;
   return was_held;

@@ -14,6 +14,7 @@ class LaneLog {
   struct Entry {
     OrderDescriptor descriptor;
     EntryType type = EntryType::kOrder;
+    std::uint16_t payload_size = 0;
     bool has_prepared_acknowledgment = false;
   };
   struct Block {
@@ -64,8 +65,8 @@ class LaneLog {
   template <class Visitor>
   void visit_indexed_entries(std::size_t offset, std::size_t count, LogIndex first_index,
                              const Visitor& visitor);
-  // Returns whether the lane held a version of the entry.
-  bool apply_entry(const Acknowledgment& acknowledgment, EntryType type);
+  // Call after the table has applied the entry. Returns whether the lane held a version of it.
+  bool release_entry(const LaneEntry& entry);
 
   LaneContext& context_;
   PendingOrders& pending_;

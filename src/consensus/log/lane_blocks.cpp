@@ -9,6 +9,7 @@ constexpr std::size_t kRangeSize = get_encoded_size(BlockRange{});
 constexpr std::size_t kEntrySize = get_encoded_size(LaneEntry{});
 constexpr std::size_t kMaxEntryListSize = kMaxLaneInputSize - 1 - get_encoded_size(CommitEntries{});
 static_assert(kMaxBatchOrderCount * kEntrySize <= kMaxEntryListSize);
+static_assert(get_encoded_size(LaneRun{}) + kMaxBlockSize <= kMaxEntryListSize);
 
 // Returns false, and adds nothing, if the batch has ended or would exceed a limit.
 bool add_block(LaneBlocks::Cut& cut, const BlockReport& report) {
@@ -58,9 +59,12 @@ void LaneBlocks::suspend_lanes() {
   }
 }
 
-void LaneBlocks::add_voted_batch(const DigestedBatch& batch) {
+void LaneBlocks::add_voted_batch(const BatchRecord& batch) {
   SLOTLOG_ASSERT(!tip_);
-  add_entries(batch);
+  visit_list<Order>(batch.get_orders(), [this](const Order& entry) {
+    append_value(get_lane_state(entry).entries,
+                 LaneEntry{entry.session, entry.sequence, entry.type});
+  });
   send_entries<VotedEntries>();
 }
 
@@ -180,26 +184,38 @@ void LaneBlocks::commit_oldest_cut() {
   if (prepared_count_ > 0) --prepared_count_;
 }
 
-void LaneBlocks::add_committed_batch(const DigestedBatch& batch) {
-  const std::size_t size = batch.order_digests.size() * kEntrySize;
-  if (std::ranges::any_of(lanes_, [size](const LaneState& lane) {
-        return lane.entries.size() + size > kMaxEntryListSize;
-      })) {
-    send_committed_entries();
-  }
-  add_entries(batch);
+LaneBlocks::LaneState& LaneBlocks::get_lane_state(const Order& entry) {
+  return lanes_[get_value(get_lane(get_firm(entry.session), context_.settings.lane_count))];
+}
+
+void LaneBlocks::add_committed_batch(const BatchRecord& batch) {
+  LaneRun run{batch.header.first_index, has_order_digests(batch.header),
+              batch.get_orders().first(0)};
+  LaneState* run_lane = nullptr;
+  std::uint64_t index = get_value(run.first_index);
+  visit_list<Order>(batch.get_orders(), [&](const Order& entry) {
+    LaneState& lane = get_lane_state(entry);
+    const std::size_t size = get_encoded_size(entry);
+    if (run_lane != nullptr && (run_lane != &lane || run.entries.size() + size > kMaxBlockSize)) {
+      add_run(*run_lane, run);
+      run.first_index = LogIndex{index};
+      run.entries = run.entries.last(0);
+    }
+    run_lane = &lane;
+    run.entries = {run.entries.data(), run.entries.size() + size};
+    ++index;
+  });
+  add_run(*run_lane, run);
+}
+
+void LaneBlocks::add_run(LaneState& lane, const LaneRun& run) {
+  if (lane.entries.size() + get_encoded_size(run) > kMaxEntryListSize) send_committed_entries();
+  has_entries_ = true;
+  append_value(lane.entries, run);
 }
 
 void LaneBlocks::send_committed_entries() {
   if (has_entries_) send_entries<CommitEntries>();
-}
-
-void LaneBlocks::add_entries(const DigestedBatch& batch) {
-  has_entries_ = true;
-  visit_entries(batch, [this](const Order& order, const Acknowledgment& acknowledgment) {
-    const LaneId lane = get_lane(get_firm(order.session), context_.settings.lane_count);
-    append_value(lanes_[get_value(lane)].entries, LaneEntry{acknowledgment, order.type});
-  });
 }
 
 template <class Input>

@@ -39,7 +39,7 @@ class LaneBlocks {
 
   void suspend_lanes();
   // After suspend_lanes(), gives the lanes each uncommitted batch up to the base, in log order.
-  void add_voted_batch(const DigestedBatch& batch);
+  void add_voted_batch(const BatchRecord& batch);
   // Each lane continues with the first block of its range, or with block 0 if there are no ranges.
   void resume_lanes(const Position& base, ByteSpan ranges);
   // Null unless the lanes are running.
@@ -67,7 +67,7 @@ class LaneBlocks {
   // Commits that batch in the lanes.
   void commit_oldest_cut();
   // Collects the entries of a committed batch that the lanes did not build.
-  void add_committed_batch(const DigestedBatch& batch);
+  void add_committed_batch(const BatchRecord& batch);
   void send_committed_entries();
 
  private:
@@ -77,7 +77,7 @@ class LaneBlocks {
     std::uint64_t next_number = 0;
     // The store frees a lane's blocks only up to the last one that a batch refers to.
     BlockHandle last_published{};
-    // Encoded LaneEntries that are not sent yet.
+    // Encoded LaneEntries or LaneRuns that are not sent yet.
     ByteVector entries;
   };
   struct TakenCut {
@@ -91,7 +91,8 @@ class LaneBlocks {
   // Sends an Input to each lane that has blocks in `cut`.
   template <class Input>
   void send_blocks(const TakenCut& cut);
-  void add_entries(const DigestedBatch& batch);
+  LaneState& get_lane_state(const Order& entry);
+  void add_run(LaneState& lane, const LaneRun& run);
   template <class Input>
   void send_entries();
 

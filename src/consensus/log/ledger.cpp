@@ -24,7 +24,7 @@ void Ledger::rebase_lanes(const Position& base, ByteSpan ranges) {
   lanes_.suspend_lanes();
   tree_.collect_path(base, path_);
   for (const BatchTree::Node* node : path_) {
-    lanes_.add_voted_batch(context_.store.get_batch(node->handle));
+    lanes_.add_voted_batch(context_.store.get_batch(node->handle).record);
   }
   lanes_.resume_lanes(base, ranges);
 }
@@ -99,7 +99,7 @@ void Ledger::commit_batch(const BatchTree::Node& node) {
     const Position* lane_tip = is_cut ? nullptr : lanes_.find_tip();
     if (lane_tip != nullptr && !tree_.extends(*lane_tip, position)) lanes_.suspend_lanes();
     const DigestedBatch batch = context_.store.get_batch(node.handle);
-    if (!is_cut) lanes_.add_committed_batch(batch);
+    if (!is_cut) lanes_.add_committed_batch(batch.record);
     collect_commands(batch);
   }
   log_size_ += tree_.count_bytes(position);

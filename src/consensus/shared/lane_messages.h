@@ -46,8 +46,18 @@ struct SuspendBlocks {
 
 // A log entry without its payload.
 struct LaneEntry {
-  protocol::Acknowledgment acknowledgment;
+  protocol::SessionId session{};
+  std::uint64_t sequence = 0;
   protocol::EntryType type = protocol::EntryType::kOrder;
+};
+
+// Consecutive entries of one committed batch.
+struct LaneRun {
+  protocol::LogIndex first_index{};
+  // protocol::has_order_digests().
+  bool has_order_digests = false;
+  // Encoded Orders, at most kMaxBlockSize bytes.
+  ByteSpan entries;
 };
 
 // Precedes ResumeBlocks: the lane's next entries in the uncommitted log that its blocks will
@@ -77,8 +87,8 @@ struct CommitBlocks {
 
 // The lane's entries of committed batches that do not consist of its present blocks.
 struct CommitEntries {
-  // Encoded LaneEntries.
-  ByteSpan entries;
+  // Encoded LaneRuns.
+  ByteSpan runs;
 };
 
 // An entry of kCommandSession. To every lane, after the other entries of its batch. Unless it is a
@@ -173,7 +183,7 @@ using LaneReport =
     std::variant<BlockReport, LaneStatus, LaneSuspicion, PeerFault, SlowMember, MissingOrder>;
 
 // A list of entries is sent before it would exceed this.
-inline constexpr std::size_t kMaxLaneInputSize = 32 * 1024;
+inline constexpr std::size_t kMaxLaneInputSize = 62 * 1024;
 inline constexpr std::size_t kMaxLaneReportSize = 1024;
 
 }  // namespace slotlog::consensus

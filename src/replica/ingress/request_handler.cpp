@@ -67,6 +67,13 @@ void RequestHandler::handle_request(Connection& connection, const Order& order) 
   lane_->handle_order(order, compute_order_digest(order));
 }
 
+void RequestHandler::handle_request(Connection& connection, const OrderBatch& batch) {
+  if (!visit_list<Order>(batch.orders,
+                         [&](const Order& order) { handle_request(connection, order); })) {
+    drop_record(connection, DropReason::kMalformed);
+  }
+}
+
 void RequestHandler::handle_request(Connection& connection, const SignedOrders& orders) {
   const SessionSlot slot = get_slot(orders.session);
   // A delayed client signs each order once, which its commits pay for.

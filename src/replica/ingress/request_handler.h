@@ -46,6 +46,7 @@ class RequestHandler {
   template <class Variant>
   void handle_message(Connection& connection, ByteSpan message);
   void handle_request(Connection& connection, const protocol::Order& order);
+  void handle_request(Connection& connection, const protocol::OrderBatch& batch);
   void handle_request(Connection& connection, const protocol::SignedOrders& orders);
   void handle_request(Connection& connection, const protocol::Attach& attach);
   void handle_request(Connection& connection, const protocol::Detach& detach);

@@ -269,7 +269,7 @@ void LogCopy::install_table(const Checkpoint& checkpoint, ByteSpan encoded_table
     if (!verify_batch_record(record, table.get_tip(), digests)) {
       throw std::runtime_error("the log does not continue the checkpoint that two replicas signed");
     }
-    table.apply_batch({record, digests});
+    table.apply_batch(record);
     store_table(table.get_tip().position, table.encode_table());
   }
   restore_table();
@@ -296,7 +296,7 @@ void LogCopy::append_records(ByteSpan records) {
 
 void LogCopy::apply_to_table(const DigestedBatch& batch) {
   const std::uint64_t interval_count = table_->get_log_size() / checkpoint_interval_bytes_;
-  table_->apply_batch(batch);
+  table_->apply_batch(batch.record);
   if (table_->get_log_size() / checkpoint_interval_bytes_ != interval_count) store_checkpoint();
 }
 

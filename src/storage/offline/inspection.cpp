@@ -54,7 +54,7 @@ void apply_records(ByteSpan records, const std::string& path, SessionTable& tabl
           "another history or release, and no file was changed",
           path, get_batch_count(table) + 1));
     }
-    table.apply_batch({*record, digests});
+    table.apply_batch(*record);
   } while (!records.empty());
 }
 
@@ -139,7 +139,7 @@ class BufferReplay {
     if (!verify_batch_record(batch.record, table.get_tip(), digests_) || !has_digests(batch)) {
       return false;
     }
-    table.apply_batch(batch);
+    table.apply_batch(batch.record);
     inspection_->pending_end = end_offset;
     return true;
   }

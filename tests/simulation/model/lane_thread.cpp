@@ -85,6 +85,10 @@ void ReplicaProcess::LaneThread::handle_request(Address client, const Order& ord
     lane_.handle_order(order, compute_order_digest(order));
 }
 
+void ReplicaProcess::LaneThread::handle_request(Address client, const OrderBatch& batch) {
+  visit_list<Order>(batch.orders, [&](const Order& order) { handle_request(client, order); });
+}
+
 void ReplicaProcess::LaneThread::handle_request(Address client, const SignedOrders& orders) {
   if (is_attached(client, get_slot(orders.session))) lane_.handle_signed_orders(orders);
 }

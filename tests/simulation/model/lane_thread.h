@@ -34,6 +34,7 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
   void run_pass();
   void handle_message(const Envelope& envelope);
   void handle_request(Address client, const protocol::Order& order);
+  void handle_request(Address client, const protocol::OrderBatch& batch);
   void handle_request(Address client, const protocol::SignedOrders& orders);
   void handle_request(Address client, const protocol::Attach& attach);
   void handle_request(Address client, const protocol::Detach& detach);

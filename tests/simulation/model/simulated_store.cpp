@@ -77,7 +77,7 @@ StoredState SimulatedStore::load_state() const {
                     .table = load_newest_table(image_->disk, parameters_->get_firm_count())};
   for (auto index = state.table.get_tip().position.batch_number; index < committed_.size();
        ++index) {
-    state.table.apply_batch(committed_[index]->get_digested_batch());
+    state.table.apply_batch(committed_[index]->get_digested_batch().record);
   }
   const Buffer* buffer = find_buffer();
   if (buffer != nullptr) state.buffer_epoch = buffer->epoch;

@@ -10,8 +10,15 @@ using namespace protocol;
 
 void FakeReplicas::handle_request(ReplicaId replica, LinkId link, ByteSpan request) {
   ClientMessageBundle::visit_messages(request, [&](ByteSpan encoded) {
-    EXPECT_TRUE(dispatch_message<ClientRequest>(
-        encoded, [&](const auto& message) { handle_message(replica, link, message); }));
+    EXPECT_TRUE(
+        dispatch_message<ClientRequest>(encoded, [&]<class Message>(const Message& message) {
+          if constexpr (std::is_same_v<Message, OrderBatch>) {
+            visit_list<Order>(message.orders,
+                              [&](const Order& order) { handle_message(replica, link, order); });
+          } else {
+            handle_message(replica, link, message);
+          }
+        }));
   });
   while (commit_next_candidate()) {
   }
@@ -25,7 +32,7 @@ void FakeReplicas::handle_message(ReplicaId replica, LinkId link, const Order& o
                                   bool is_signed) {
   const SessionSlot slot = get_slot(order.session);
   if (!is_attached(replica, link, slot)) return;
-  if (const Acknowledgment* found = table_.find_acknowledgment(order.session, order.sequence)) {
+  if (const auto found = table_.find_acknowledgment(order.session, order.sequence)) {
     sender_(replica, link, *found);
   }
   if (table_.get_cursor(slot).is_resolved(order.session, order.sequence)) return;
@@ -76,7 +83,7 @@ bool FakeReplicas::commit_next_candidate() {
     ByteSpan record = records_.emplace_back(
         make_batch_record(table_.get_tip(), records_.size() + 1, {&order, 1}));
     log_.push_back({order.session, order.sequence, digest, table_.get_tip().next_index});
-    table_.apply_batch({read_batch_record(record).value(), {&digest, 1}});
+    table_.apply_batch(read_batch_record(record).value());
     ClientResponse response = log_.back();
     if (prepared_view && order.type == EntryType::kOrder) {
       response = PreparedAcknowledgment{log_.back(), {*prepared_view}};

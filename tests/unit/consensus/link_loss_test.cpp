@@ -28,7 +28,8 @@ class LinkLossTest : public testing::Test, private LaneEnvironment {
   LinkLossTest() {
     for (std::uint32_t firm = 0; firm < kFirmCount; ++firm) {
       slots_.push_back(make_session_slot(FirmId{firm}, 0));
-      table_.apply_entry({.session = make_session_id(slots_.back(), 1)}, EntryType::kSessionOpen);
+      table_.apply_digested_entry({.session = make_session_id(slots_.back(), 1)},
+                                  EntryType::kSessionOpen, 0);
     }
     while (!is_full_view(view_) || get_leader(view_) != kLeader) view_ = View{get_value(view_) + 1};
     LaneEnvironment& environment = *this;

@@ -15,8 +15,7 @@ constexpr SessionId kSecond = make_session_id(kSlot, 2);
 void commit_order(SessionTable& table, const Order& order) {
   const ByteVector bytes = make_batch_record(table.get_tip(), 0, {&order, 1});
   ByteSpan input = bytes;
-  const Digest digest = compute_order_digest(order);
-  table.apply_batch({*read_batch_record(input), {&digest, 1}});
+  table.apply_batch(*read_batch_record(input));
 }
 
 SessionTable make_table(std::uint64_t order_count) {
@@ -32,9 +31,9 @@ TEST(SessionTableTest, KeepsExactlyTheLastWindowOfAcknowledgments) {
   const std::uint64_t order_count = kSessionWindow + 10;
   const SessionTable table = make_table(order_count);
   for (std::uint64_t sequence = 1; sequence <= order_count + 1; ++sequence) {
-    const Acknowledgment* found = table.find_acknowledgment(kFirst, sequence);
-    ASSERT_EQ(found != nullptr, sequence > 10 && sequence <= order_count) << sequence;
-    if (found != nullptr) {
+    const auto found = table.find_acknowledgment(kFirst, sequence);
+    ASSERT_EQ(found.has_value(), sequence > 10 && sequence <= order_count) << sequence;
+    if (found.has_value()) {
       EXPECT_EQ(found->index, LogIndex{sequence + 1});
     }
   }
@@ -55,7 +54,7 @@ TEST(SessionTableTest, HistoryOutlivesItsGeneration) {
   SessionTable table = make_table(2);
   commit_order(table, make_open(kSecond));
   commit_order(table, make_order(kSecond, 1));
-  ASSERT_NE(table.find_acknowledgment(kFirst, 2), nullptr);
+  ASSERT_TRUE(table.find_acknowledgment(kFirst, 2));
   EXPECT_EQ(table.find_acknowledgment(kFirst, 2)->index, LogIndex{3});
   EXPECT_EQ(table.encode_history(kSlot).size(), 3 * get_encoded_size(Acknowledgment{}));
 }

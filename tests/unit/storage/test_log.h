@@ -36,7 +36,7 @@ class TestLog {
   protocol::SessionTable make_table(std::uint64_t batch_count) {
     protocol::SessionTable table(kTestFirmCount);
     for (std::uint64_t number = 1; number <= batch_count; ++number) {
-      table.apply_batch(get_batch(number));
+      table.apply_batch(get_batch(number).record);
     }
     return table;
   }
