@@ -29,11 +29,22 @@ inline constexpr std::uint64_t kEarlierDaysOutputBytes = std::uint64_t{16} << 30
 // SHA-256.
 using StateDigest = std::array<std::byte, 32>;
 
+// The engine's implementation overrides every method. The defaults serve test doubles.
 class OutputWriter {
  public:
   // Appends a message to the firm's output. Throws std::invalid_argument unless `payload` has 1 to
   // kMaxOutputSize bytes and `firm` is below 65,536.
   virtual void send_message(std::uint32_t firm, std::span<const std::byte> payload) = 0;
+  // The same for the firm of `session`. It also appends the message to the output of that session
+  // number, which has sequences of its own. The generation is ignored.
+  virtual void send_session_message(const SessionIdentity& session,
+                                    std::span<const std::byte> payload) {
+    send_message(session.firm, payload);
+  }
+  // Appends a message to a public stream. Throws std::invalid_argument unless `stream` is in
+  // StateMachine::list_public_streams() and `payload` has 1 to kMaxOutputSize bytes.
+  virtual void publish_message(std::string_view /*stream*/,
+                               std::span<const std::byte> /*payload*/) {}
 
  protected:
   ~OutputWriter() = default;
@@ -79,6 +90,10 @@ class StateMachine {
   // Whether apply_entry() answers an EntryKind::kHaltedOrder. Orders commit during a halt only if
   // two engines have declared this. Constant for a program.
   [[nodiscard]] virtual bool answers_halted_orders() const { return false; }
+
+  // The streams that it publishes to, and that the engine serves. A name has 1 to 32 letters,
+  // digits, '-', '_' and '.'. Constant for a program.
+  [[nodiscard]] virtual std::vector<std::string> list_public_streams() const { return {}; }
 };
 
 struct EngineOptions {

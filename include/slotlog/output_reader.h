@@ -36,6 +36,15 @@ struct OutputStreamOptions {
   // The get_output_generation() that the caller stored with that message. After `slotlog
   // accept-build`, poll() throws RecoveryError unless this or `previous_index` proves it valid.
   std::uint32_t from_output_generation = 0;
+  // Selects only what the engine has addressed to this session number of `firm`, with sequences of
+  // its own.
+  std::optional<std::uint32_t> session_number;
+  // Selects the public stream with this name, in place of a firm's output.
+  std::string public_stream;
+  // The key that opens the stream, such as "subscriber-1". By default the firm's, and
+  // "subscriber-0" for a public stream. A subscriber's key reads all output, and cannot trade. The
+  // key of any firm, and "gateway-0", read public streams.
+  std::string key_name;
 };
 
 // The streams of one OutputReader are numbered from 0 in the order of the open_stream() calls.
@@ -47,8 +56,8 @@ enum class OutputStreamStatus : std::uint8_t {
   kOpen,
   // Two engines no longer have the next message. The stream never skips one.
   kNotRetained,
-  // Two engines rejected the firm, its key or the cluster generation, or the previous message is
-  // void.
+  // Two engines rejected the firm, the stream's name, the key or the cluster generation, or the
+  // previous message is void.
   kRejected,
 };
 

@@ -29,6 +29,7 @@ struct OutputDifference {
     std::vector<std::byte> payload;
   };
 
+  // 65,536 or more for the output of a session number and for a public stream.
   std::uint32_t firm = 0;
   std::uint64_t sequence = 0;
   // One is missing if only the other side has a message with that sequence so far.

@@ -1,5 +1,6 @@
 #include "client/engine_channel.h"
 
+#include "config/key_owner.h"
 #include "config/link_setup.h"
 
 namespace slotlog::client {
@@ -33,11 +34,12 @@ void EngineChannel::send_open(Slot& slot) {
   const link::Link* link = get_link();
   if (link == nullptr) return;
   const OutputStream& stream = slot.stream;
-  const FirmId firm{stream.get_firm()};
-  send_request(OpenOutput{
-      stream.get_id(), firm, stream.get_next_sequence(),
-      slot.firm_key.sign_message(make_output_statement(firm, link->get_channel_binding())),
-      is_durable_, stream.get_previous_index(), stream.get_output_generation()});
+  const OutputSource& source = stream.get_source();
+  send_request(
+      OpenOutput{stream.get_id(), source.output_id, source.reader, stream.get_next_sequence(),
+                 slot.reader_key.sign_message(
+                     make_output_statement(source.output_id, link->get_channel_binding())),
+                 is_durable_, stream.get_previous_index(), stream.get_output_generation()});
 }
 
 void EngineChannel::close_stream(const OutputStream& stream) {
@@ -91,15 +93,17 @@ EngineStatistics EngineChannel::get_statistics() const {
 
 void EngineChannel::dial_engine(const Slot& slot) {
   const auto config = config_->get_config();
+  dialer_ = slot.stream.get_source().reader;
+  const link::PeerIdentity identity = config::make_identity(dialer_);
   const link::Credentials credentials = config::redirect_to_engines(
-      *config, config::make_credentials(config_, {link::Role::kFirm, slot.stream.get_firm()},
-                                        slot.firm_key));
+      *config, config::make_credentials(config_, identity, slot.reader_key));
   if (channel_) return channel_->dial_with(credentials);
   // The credentials report only an address that differs from the initial one.
   const link::ConnectorOptions options{
       .endpoint = config::get_engine_endpoint(config_->get_initial_config(),
-                                              config->settings.firm_transport, engine_),
-      .peer = {link::Role::kEngine, get_value(engine_)}};
+                                              config->get_transport(identity.role), engine_),
+      .peer = {link::Role::kEngine, get_value(engine_)},
+      .link_index = link::kOutputLinkIndex};
   channel_.emplace(credentials, options, *poller_);
 }
 
@@ -108,7 +112,7 @@ void EngineChannel::retry_refused_streams() {
   if (failure && link::is_permanent(failure->reason)) return handle_rejection(failure->reason);
   if (channel_->needs_other_quota()) {
     const Slot* successor = find_next_dialer();
-    if (successor != nullptr && successor->stream.get_firm() != channel_->get_dialer_id()) {
+    if (successor != nullptr && successor->stream.get_source().reader != dialer_) {
       dial_engine(*successor);
     }
   }
@@ -119,8 +123,9 @@ void EngineChannel::retry_refused_streams() {
 }
 
 const Slot* EngineChannel::find_next_dialer() {
-  const auto get_distance = [this](const Slot& slot) -> std::uint32_t {
-    return slot.stream.get_firm() - channel_->get_dialer_id() - 1;
+  const auto get_distance = [this](const Slot& slot) {
+    const KeyOwner& reader = slot.stream.get_source().reader;
+    return std::pair(reader <= dialer_, reader);
   };
   const Slot* successor = nullptr;
   streams_->visit_active_slots([&](const Slot& slot) {
@@ -134,7 +139,7 @@ void EngineChannel::handle_rejection(link::FailureReason reason) {
   const bool is_about_firm = link::is_key_refusal(reason);
   const Slot* successor = find_next_dialer();
   streams_->visit_active_slots([&](Slot& slot) {
-    if (!is_about_firm || slot.firm_key.get_public_key() == channel_->get_dialer_key()) {
+    if (!is_about_firm || slot.reader_key.get_public_key() == channel_->get_dialer_key()) {
       slot.stream.handle_refusal(engine_);
       streams_->mark_changed(slot);
     }

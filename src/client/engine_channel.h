@@ -77,6 +77,7 @@ class EngineChannel {
   bool is_durable_;
   protocol::LogIndex durable_index_{};
   std::optional<ReplicaChannel> channel_;
+  protocol::KeyOwner dialer_;
   bool has_large_rings_ = false;
   MonotonicTime retry_time_{};
   ReopenQueue reopen_queue_;

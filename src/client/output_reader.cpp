@@ -10,6 +10,7 @@
 #include "client/second_highest.h"
 #include "config/config_file.h"
 #include "config/key_file.h"
+#include "config/key_owner.h"
 #include "link/polling_loop.h"
 
 namespace slotlog {
@@ -28,9 +29,9 @@ constexpr Duration kStallGracePeriod = std::chrono::seconds(1);
 
 std::string describe_void_output(const OutputStream& stream) {
   return fmt::format(
-      "sequence {} of firm {} does not continue output generation {}: `slotlog accept-build` has "
+      "sequence {} of {} does not continue output generation {}: `slotlog accept-build` has "
       "made the output from index {} on void",
-      stream.get_next_sequence(), stream.get_firm(), stream.get_output_generation(),
+      stream.get_next_sequence(), stream.get_source().description, stream.get_output_generation(),
       stream.get_first_void_index());
 }
 
@@ -57,13 +58,14 @@ class OutputReader::Implementation {
       throw InputError(fmt::format("the OutputReader already has its maximum of {} streams",
                                    protocol::kMaxOutputStreamsPerLink));
     }
+    const client::OutputSource source = client::select_output_source(options);
     client::check_resumption(
         config_->get_initial_config(), options.from_generation,
         client::find_previous_index(options),
-        fmt::format("sequence {} of firm {}", options.from_sequence, options.firm));
+        fmt::format("sequence {} of {}", options.from_sequence, source.description));
     OutputStreamTable::Slot& slot = streams_.add_stream(
         options,
-        config::load_secret_key(*config_->reload_config(), {link::Role::kFirm, options.firm}));
+        config::load_secret_key(*config_->reload_config(), config::make_identity(source.reader)));
     for (EngineChannel& channel : channels_) channel.open_stream(slot);
     return OutputStreamHandle{slot.stream.get_id()};
   }
@@ -258,18 +260,21 @@ std::string OutputReader::explain_status(OutputStreamHandle stream) const {
   if (state.get_status() == OutputStreamStatus::kOpen) return "";
   if (state.get_first_void_index() != 0) return describe_void_output(state);
   if (state.get_status() == OutputStreamStatus::kNotRetained) {
-    return fmt::format("two engines no longer have message {} of firm {}",
-                       state.get_next_sequence(), state.get_firm());
+    return fmt::format("two engines no longer have message {} of {}", state.get_next_sequence(),
+                       state.get_source().description);
   }
   if (!state.has_ended() && state.has_two_answers()) {
-    return fmt::format("fewer than two engines have sent message {} of firm {}",
-                       state.get_next_sequence(), state.get_firm());
+    return fmt::format("fewer than two engines have sent message {} of {}",
+                       state.get_next_sequence(), state.get_source().description);
   }
-  std::string text = state.has_ended() ? fmt::format(
-                                             "two engines rejected the key of firm {}, its number "
-                                             "of streams or its cluster generation",
-                                             state.get_firm())
-                                       : "fewer than two engines have answered";
+  std::string text = "fewer than two engines have answered";
+  if (const client::OutputSource& source = state.get_source(); state.has_ended()) {
+    text = fmt::format(
+        "two engines {}rejected the key of {} {}, its number of streams or its cluster generation",
+        protocol::is_public_output(source.output_id) ? "have no " + source.description + ", or "
+                                                     : "",
+        link::get_role_name(config::make_identity(source.reader).role), source.reader.id);
+  }
   for (const EngineStatistics& engine : get_statistics()) {
     if (!engine.connect_error.empty()) text += "; " + engine.connect_error;
   }

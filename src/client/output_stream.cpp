@@ -25,6 +25,7 @@ bool are_equal(const std::optional<Message>& left, const std::optional<Message>&
 OutputStream::OutputStream(OutputStreamHandle handle, const OutputStreamOptions& options)
     : handle_(handle),
       firm_(options.firm),
+      source_(select_output_source(options)),
       next_sequence_(options.from_sequence),
       previous_index_{find_previous_index(options).value_or(get_value(kUnknownMessageIndex))},
       output_generation_(options.from_output_generation) {}

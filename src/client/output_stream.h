@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/output_source.h"
 #include "protocol/engine_messages.h"
 #include "slotlog/output_reader.h"
 
@@ -37,7 +38,7 @@ class OutputStream {
 
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   [[nodiscard]] std::uint64_t get_id() const { return protocol::get_value(handle_); }
-  [[nodiscard]] std::uint32_t get_firm() const { return firm_; }
+  [[nodiscard]] const OutputSource& get_source() const { return source_; }
   [[nodiscard]] OutputStreamStatus get_status() const { return status_; }
   [[nodiscard]] bool has_ended() const {
     return status_ == OutputStreamStatus::kNotRetained || status_ == OutputStreamStatus::kRejected;
@@ -101,6 +102,7 @@ class OutputStream {
 
   OutputStreamHandle handle_;
   std::uint32_t firm_;
+  OutputSource source_;
   OutputStreamStatus status_ = OutputStreamStatus::kOpening;
   bool is_paused_ = false;
   bool is_held_back_ = false;

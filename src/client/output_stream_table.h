@@ -15,13 +15,13 @@ class OutputStreamTable {
  public:
   struct Slot {
     OutputStream stream;
-    crypto::SecretKey firm_key;
+    crypto::SecretKey reader_key;
     bool is_changed = false;
   };
 
-  Slot& add_stream(const OutputStreamOptions& options, const crypto::SecretKey& firm_key) {
+  Slot& add_stream(const OutputStreamOptions& options, const crypto::SecretKey& reader_key) {
     const OutputStreamHandle handle{next_id_};
-    return *(slots_[next_id_++] = std::make_unique<Slot>(Slot{{handle, options}, firm_key}));
+    return *(slots_[next_id_++] = std::make_unique<Slot>(Slot{{handle, options}, reader_key}));
   }
 
   // The stream's memory lasts until clear_changes(), because messages may point into it.

@@ -206,10 +206,10 @@ void BuildCheck::handle_output(const OutputBatch& batch) {
     return update_mark();
   }
   const std::uint64_t served_checksum = mark_.get_mark().value_or(OutputMark{}).checksum;
-  batch.visit_records([&](std::uint32_t firm, const OutputRecord& record) {
+  batch.visit_records([&](OutputId output_id, const OutputRecord& record) {
     if (checksum_ == served_checksum) return;
-    checksum_ = extend_output_checksum(checksum_, firm, record);
-    if (comparison_) comparison_->compare_message(firm, record);
+    checksum_ = extend_output_checksum(checksum_, output_id, record);
+    if (comparison_) comparison_->compare_message(output_id, record);
   });
 }
 

@@ -42,11 +42,13 @@ void deliver_event(const EngineOptions& options, std::string_view text,
 
 }  // namespace
 
-Context::Context(const EngineOptions& engine_options)
+Context::Context(const EngineOptions& engine_options,
+                 const std::vector<std::string>& public_stream_names)
     : options(engine_options),
       config(load_checked_config(options)),
       replica(static_cast<protocol::ReplicaId>(options.replica)),
       directory(config::get_engine_directory(config, replica)),
+      public_streams(public_stream_names),
       live_config_(std::make_shared<config::LiveConfig>(config)),
       credentials_(config::redirect_to_engines(
           config, config::make_credentials(

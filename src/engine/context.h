@@ -9,6 +9,7 @@
 #include "config/live_config.h"
 #include "engine/mailbox.h"
 #include "engine/progress.h"
+#include "engine/public_streams.h"
 #include "engine_store/segment_writer.h"
 #include "link/identity.h"
 #include "link/link.h"
@@ -35,7 +36,8 @@ struct FinishedSegment {
 class Context {
  public:
   // Throws InputError.
-  explicit Context(const EngineOptions& engine_options);
+  explicit Context(const EngineOptions& engine_options,
+                   const std::vector<std::string>& public_stream_names = {});
 
   [[nodiscard]] storage::DirectoryOwner get_directory_owner() const {
     return {config.cluster_id, storage::OwnerRole::kEngine, options.replica};
@@ -84,6 +86,7 @@ class Context {
   const config::ClusterConfig config;
   const protocol::ReplicaId replica;
   const std::filesystem::path directory;
+  const PublicStreams public_streams;
 
   // Written by the thread that applies entries.
   std::atomic<std::uint64_t> applied_index = 0;

@@ -5,7 +5,7 @@
 
 namespace slotlog::engine {
 
-void DayHistory::close_day(std::uint64_t index, std::vector<std::uint64_t> message_counts) {
+void DayHistory::close_day(std::uint64_t index, MessageCounts message_counts) {
   close_indexes.push_back(index);
   previous_close_counts = std::exchange(close_counts, std::move(message_counts));
 }
@@ -15,12 +15,9 @@ std::uint32_t DayHistory::find_day_number(std::uint64_t index) const {
                                     close_indexes.begin() + 1);
 }
 
-OutputDay DayHistory::get_current_day(std::uint32_t firm) const {
-  const auto get_next_sequence = [firm](const std::vector<std::uint64_t>& counts) {
-    return (firm < counts.size() ? counts[firm] : 0) + 1;
-  };
-  return {get_day_number(), get_next_sequence(close_counts),
-          get_next_sequence(previous_close_counts)};
+OutputDay DayHistory::get_current_day(OutputId output_id) const {
+  return {get_day_number(), close_counts.get_value(output_id) + 1,
+          previous_close_counts.get_value(output_id) + 1};
 }
 
 }  // namespace slotlog::engine

@@ -39,7 +39,7 @@ File lock_directory(const Context& context) {
 class Engine::Implementation final : private StateListener {
  public:
   Implementation(const EngineOptions& options, StateMachine& state_machine)
-      : context_(options),
+      : context_(options, state_machine.list_public_streams()),
         lock_(lock_directory(context_)),
         snapshots_(context_),
         output_(context_, snapshots_.get_output(),

@@ -37,11 +37,11 @@ void FirmLink::check_keys() {
   for (Stream& stream : streams_) {
     if (stream.deferred_request) {
       admit_deferred_request(stream, MonotonicTime::clock::now());
-    } else if (stream.permit && !gate_->is_key_valid(stream.cursor.firm, *stream.permit)) {
+    } else if (stream.permit && !gate_->is_key_valid(stream.reader, *stream.permit)) {
       stream.permit = nullptr;
     }
   }
-  if (gate_->is_key_valid(owner_firm_, owner_key_)) return;
+  if (gate_->is_key_valid(owner_, owner_key_)) return;
   // A stream's signature over the channel binding proves its key on this link, as a handshake does.
   const auto successor =
       std::ranges::find_if(streams_, [](const Stream& stream) { return stream.permit != nullptr; });
@@ -49,7 +49,7 @@ void FirmLink::check_keys() {
     is_broken_ = true;
     return;
   }
-  owner_firm_ = successor->cursor.firm;
+  owner_ = successor->reader;
   owner_key_ = *successor->permit;
 }
 
@@ -62,7 +62,7 @@ std::size_t FirmLink::read_requests(MonotonicTime now, ring::ReadBuffer& read_bu
   std::size_t request_count = 0;
   for (; request_count < kRequestsPerPass && link_->has_input(); ++request_count) {
     if (queued_open_count_ >= kMaxQueuedOpens) break;
-    if (!gate_->may_send_requests(owner_firm_, usage_, now)) break;
+    if (!gate_->may_send_requests(owner_, usage_, now)) break;
     const std::optional<ByteSpan> record = link_->receive(read_buffer);
     check_lost_requests();
     if (!record || is_broken_) break;
@@ -76,10 +76,10 @@ std::size_t FirmLink::read_requests(MonotonicTime now, ring::ReadBuffer& read_bu
 
 std::size_t FirmLink::open_queued_streams(MonotonicTime now) {
   std::size_t open_count = 0;
-  for (auto& [firm, queue] : open_queues_) {
+  for (auto& [reader, queue] : open_queues_) {
     while (open_count < kRequestsPerPass && !queue.requests.empty() &&
-           (now >= queue.deadline || gate_->has_budget(firm, now)) &&
-           gate_->may_send_requests(owner_firm_, usage_, now)) {
+           (now >= queue.deadline || gate_->has_budget(reader, now)) &&
+           gate_->may_send_requests(owner_, usage_, now)) {
       open_stream(queue.requests.front(), now);
       queue.requests.pop_front();
       queue.deadline = now + StreamGate::kGuaranteedOpenInterval;
@@ -106,12 +106,12 @@ void FirmLink::refuse_message() {
 void FirmLink::handle_request(const OpenOutput& request, MonotonicTime now) {
   if (request.from_sequence == 0) return refuse_message();
   is_durable_ |= request.is_durable;
-  const std::uint32_t firm = get_value(request.firm);
-  if (!open_queues_.contains(firm)) {
-    if (gate_->has_budget(firm, now)) return open_stream(request, now);
-    open_queues_[firm].deadline = now + StreamGate::kGuaranteedOpenInterval;
+  const KeyOwner reader = request.reader;
+  if (!open_queues_.contains(reader)) {
+    if (gate_->has_budget(reader, now)) return open_stream(request, now);
+    open_queues_[reader].deadline = now + StreamGate::kGuaranteedOpenInterval;
   }
-  auto& requests = open_queues_[firm].requests;
+  auto& requests = open_queues_[reader].requests;
   if (std::ranges::count(requests, request.stream_id, &OpenOutput::stream_id) != 0) return;
   requests.push_back(request);
   ++queued_open_count_;
@@ -127,14 +127,15 @@ void FirmLink::open_stream(const OpenOutput& request, MonotonicTime now) {
   }
   const auto stream =
       streams_.insert(position, {.id = request.stream_id,
-                                 .cursor = {get_value(request.firm), request.from_sequence},
+                                 .reader = request.reader,
+                                 .cursor = {request.output_id, request.from_sequence},
                                  .deferred_request = std::make_unique<OpenOutput>(request),
                                  .refusal_time = MonotonicTime::clock::now()});
   admit_deferred_request(*stream, now);
 }
 
 void FirmLink::admit_deferred_request(Stream& stream, MonotonicTime now) {
-  stream.permit = gate_->admit_stream(*stream.deferred_request, owner_firm_, usage_,
+  stream.permit = gate_->admit_stream(*stream.deferred_request, owner_, usage_,
                                       link_->get_channel_binding(), now);
   if (!stream.permit) return;
   stream.output_generation = gate_->get_output_generation();
@@ -149,14 +150,14 @@ void FirmLink::handle_request(const OutputCredit& credit, MonotonicTime /*now*/)
   stream->consumed_bytes = credit.consumed_bytes;
   // The other two engines have delivered the messages in between.
   if (credit.next_sequence > stream->cursor.next_sequence) {
-    stream->cursor = {stream->cursor.firm, credit.next_sequence};
+    stream->cursor = {stream->cursor.output_id, credit.next_sequence};
   }
 }
 
 void FirmLink::handle_request(const CloseOutput& request, MonotonicTime /*now*/) {
   const auto stream = find_stream(request.stream_id);
   if (stream != streams_.end()) streams_.erase(stream);
-  for (auto& [firm, queue] : open_queues_) {
+  for (auto& [reader, queue] : open_queues_) {
     queued_open_count_ -= std::erase_if(queue.requests, [&](const OpenOutput& queued) {
       return queued.stream_id == request.stream_id;
     });
@@ -216,16 +217,17 @@ std::size_t FirmLink::send_responses(MonotonicTime now, MonotonicTime key_time,
 void FirmLink::append_chunk(Stream& stream) {
   OutputCursor& cursor = stream.cursor;
   const bool knows_day = stream.sent_day_number == history_->get_days().get_day_number();
-  const std::uint64_t last_sequence = history_->get_last_sequence(cursor.firm);
+  const std::uint64_t last_sequence = history_->get_last_sequence(cursor.output_id);
   const bool is_at_end = cursor.next_sequence > last_sequence;
   const bool has_credit = stream.sent_bytes < stream.consumed_bytes + kOutputWindowBytes;
   // A chunk without records needs no credit, and reports the day and the last sequence.
   const bool needs_report = !knows_day || (is_at_end && stream.sent_last_sequence != last_sequence);
   if (!needs_report && (is_at_end || !has_credit)) return;
   OutputChunk chunk =
-      has_credit ? history_->read_chunk(cursor)
-                 : OutputChunk{.last_sequence = last_sequence,
-                               .current_day = history_->get_days().get_current_day(cursor.firm)};
+      has_credit
+          ? history_->read_chunk(cursor)
+          : OutputChunk{.last_sequence = last_sequence,
+                        .current_day = history_->get_days().get_current_day(cursor.output_id)};
   if (!has_credit) chunk.first_sequence = cursor.next_sequence;
   if (cursor.next_sequence == stream.sent_sequence && !needs_report) return;
   stream.sent_last_sequence = last_sequence;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "config/key_owner.h"
 #include "engine/output_history.h"
 #include "engine/stream_gate.h"
 #include "link/link.h"
@@ -22,7 +23,7 @@ class FirmLink {
         history_(&history),
         gate_(&gate),
         refusals_(&refusals),
-        owner_firm_(link_->get_peer().id),
+        owner_(config::find_key_owner(link_->get_peer()).value()),
         owner_key_(link_->get_peer_key()) {}
 
   // Reads a few requests and sends at most one ring record. Returns the work count. `key_time` is
@@ -40,6 +41,7 @@ class FirmLink {
  private:
   struct Stream {
     std::uint64_t id = 0;
+    protocol::KeyOwner reader;
     OutputCursor cursor;
     std::uint64_t sent_bytes = 0;
     std::uint64_t consumed_bytes = 0;
@@ -89,7 +91,7 @@ class FirmLink {
   ring::RefusalCounters* refusals_;
   // The firm that is charged for invalid signatures: the dialer, and after its key becomes void,
   // the firm of a stream.
-  std::uint32_t owner_firm_;
+  protocol::KeyOwner owner_;
   crypto::PublicKey owner_key_;
   StreamGate::LinkUsage usage_;
   bool is_broken_ = false;
@@ -101,7 +103,7 @@ class FirmLink {
   // In order of id.
   std::vector<Stream> streams_;
   // By firm. The link is read meanwhile, so a firm without budget delays no other firm on it.
-  std::map<std::uint32_t, OpenQueue> open_queues_;
+  std::map<protocol::KeyOwner, OpenQueue> open_queues_;
   std::size_t queued_open_count_ = 0;
   // Where the next pass starts, so that all streams get their turn.
   std::size_t next_stream_index_ = 0;

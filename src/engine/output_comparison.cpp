@@ -34,15 +34,16 @@ std::string describe_message(const std::optional<OutputDifference::Message>& mes
 }  // namespace
 
 std::string describe_difference(const OutputDifference& difference) {
-  return fmt::format("message {} of firm {} differs at index {}: stored {}, replayed {}",
-                     difference.sequence, difference.firm, get_first_index(difference),
-                     describe_message(difference.stored), describe_message(difference.replayed));
+  return fmt::format("message {} of {} differs at index {}: stored {}, replayed {}",
+                     difference.sequence, protocol::describe_output(difference.firm),
+                     get_first_index(difference), describe_message(difference.stored),
+                     describe_message(difference.replayed));
 }
 
 namespace engine {
 
 OutputComparison::OutputComparison(const std::filesystem::path& directory,
-                                   std::vector<std::uint64_t> message_counts)
+                                   MessageCounts message_counts)
     : reader_(directory), message_counts_(std::move(message_counts)) {
   const Manifest manifest = read_manifest(directory).value_or(Manifest{});
   if (!manifest.segments.empty()) first_complete_index_ = manifest.segments[0].name.first_index;
@@ -55,28 +56,25 @@ OutputComparison::OutputComparison(const std::filesystem::path& directory,
       continue;
     }
     for (const Extent& table : index->tables) {
-      if (table.firm >= stored_end_sequences_.size()) stored_end_sequences_.resize(table.firm + 1);
-      stored_end_sequences_[table.firm] = table.end_sequence;
+      stored_end_sequences_[table.output_id] = table.end_sequence;
     }
   }
-  message_counts_.resize(std::max(message_counts_.size(), stored_end_sequences_.size()));
 }
 
-bool OutputComparison::is_surplus(std::uint32_t firm, std::uint64_t sequence,
+bool OutputComparison::is_surplus(OutputId output_id, std::uint64_t sequence,
                                   std::uint64_t index) const {
   return index >= first_complete_index_ && index <= last_complete_index_ &&
-         (firm >= stored_end_sequences_.size() || sequence >= stored_end_sequences_[firm]);
+         sequence >= stored_end_sequences_.get_value(output_id);
 }
 
-void OutputComparison::compare_message(std::uint32_t firm, const OutputRecord& record) {
+void OutputComparison::compare_message(OutputId output_id, const OutputRecord& record) {
   if (difference_) return;
-  if (firm >= message_counts_.size()) message_counts_.resize(firm + 1);
-  const std::uint64_t sequence = ++message_counts_[firm];
-  const std::optional<OutputRecord> stored = reader_.find_message(firm, sequence);
+  const std::uint64_t sequence = ++message_counts_[output_id];
+  const std::optional<OutputRecord> stored = reader_.find_message(output_id, sequence);
   if (stored && stored->index == record.index && are_equal_bytes(stored->payload, record.payload)) {
     ++equal_count_;
-  } else if (stored || is_surplus(firm, sequence, get_value(record.index))) {
-    difference_ = {firm, sequence, copy_message(stored), copy_message(record)};
+  } else if (stored || is_surplus(output_id, sequence, get_value(record.index))) {
+    difference_ = {output_id, sequence, copy_message(stored), copy_message(record)};
   } else {
     ++unchecked_count_;
   }
@@ -84,11 +82,11 @@ void OutputComparison::compare_message(std::uint32_t firm, const OutputRecord& r
 
 std::optional<OutputDifference> OutputComparison::find_first_difference(std::uint64_t last_index) {
   std::optional<OutputDifference> first = difference_;
-  for (std::uint32_t firm = 0; firm < stored_end_sequences_.size(); ++firm) {
-    const std::uint64_t sequence = message_counts_[firm] + 1;
-    const std::optional<OutputRecord> stored = reader_.find_message(firm, sequence);
+  for (const OutputId output_id : stored_end_sequences_.list_ids()) {
+    const std::uint64_t sequence = message_counts_[output_id] + 1;
+    const std::optional<OutputRecord> stored = reader_.find_message(output_id, sequence);
     if (stored && get_value(stored->index) < (first ? get_first_index(*first) : last_index + 1)) {
-      first = {firm, sequence, copy_message(stored), std::nullopt};
+      first = {output_id, sequence, copy_message(stored), std::nullopt};
     }
   }
   return first;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/output_map.h"
 #include "engine_store/stored_output.h"
 #include "slotlog/replay.h"
 
@@ -8,13 +9,12 @@ namespace slotlog::engine {
 // Finds the first message in which a replay differs from an engine directory's stored output.
 class OutputComparison {
  public:
-  // The replay starts where firm N has `message_counts[N]` messages. Throws InputError if
+  // The replay starts after `message_counts` messages. Throws InputError if
   // `directory` has no valid manifest.
-  OutputComparison(const std::filesystem::path& directory,
-                   std::vector<std::uint64_t> message_counts);
+  OutputComparison(const std::filesystem::path& directory, MessageCounts message_counts);
 
   // Takes the replay's next message. It has no effect after a difference.
-  void compare_message(std::uint32_t firm, const protocol::OutputRecord& record);
+  void compare_message(OutputId output_id, const protocol::OutputRecord& record);
   [[nodiscard]] bool has_difference() const { return difference_.has_value(); }
   // The replay has ended after the entry `last_index`. This also finds the messages that it lacks.
   [[nodiscard]] std::optional<OutputDifference> find_first_difference(std::uint64_t last_index);
@@ -23,13 +23,12 @@ class OutputComparison {
   [[nodiscard]] std::uint64_t get_unchecked_count() const { return unchecked_count_; }
 
  private:
-  [[nodiscard]] bool is_surplus(std::uint32_t firm, std::uint64_t sequence,
+  [[nodiscard]] bool is_surplus(OutputId output_id, std::uint64_t sequence,
                                 std::uint64_t index) const;
 
   MessageReader reader_;
-  // Both are indexed by firm.
-  std::vector<std::uint64_t> message_counts_;
-  std::vector<std::uint64_t> stored_end_sequences_;
+  MessageCounts message_counts_;
+  MessageCounts stored_end_sequences_;
   // Every message of the entries in this range is stored.
   std::uint64_t first_complete_index_ = 0;
   std::uint64_t last_complete_index_ = 0;

@@ -42,10 +42,10 @@ void OutputFiles::restart_chain(std::uint64_t index, std::uint64_t restore_numbe
   });
 }
 
-void OutputFiles::append_block(std::uint32_t firm, std::shared_ptr<const OutputBlock> block) {
+void OutputFiles::append_block(OutputId output_id, std::shared_ptr<const OutputBlock> block) {
   backlog_bytes_ += block->records.size();
-  boost::asio::post(writer_, [this, firm, block = std::move(block)] {
-    buffered_blocks_.push_back(segment_writer_->append_block(firm, *block));
+  boost::asio::post(writer_, [this, output_id, block = std::move(block)] {
+    buffered_blocks_.push_back(segment_writer_->append_block(output_id, *block));
     if (segment_writer_->is_buffer_full()) write_buffer();
   });
 }
@@ -85,7 +85,7 @@ void OutputFiles::write_buffer() {
       const std::lock_guard lock(segment_->mutex);
       segment_->file = file;
       for (const Extent& block : buffered_blocks_)
-        segment_->firm_blocks[block.firm].push_back(block);
+        segment_->output_blocks[block.output_id].push_back(block);
       break;
     } catch (const std::system_error& error) {
       if (const MonotonicTime now = MonotonicTime::clock::now(); now >= next_report_time_) {
@@ -105,16 +105,16 @@ void OutputFiles::write_buffer() {
   on_progress_();
 }
 
-std::shared_ptr<BlockRead> OutputFiles::read_block(std::uint32_t firm, std::uint64_t sequence,
+std::shared_ptr<BlockRead> OutputFiles::read_block(OutputId output_id, std::uint64_t sequence,
                                                    std::uint64_t end_sequence,
                                                    std::shared_ptr<TableCache> cache) {
   auto result = std::make_shared<BlockRead>();
-  boost::asio::post(reader_, [this, firm, sequence, end_sequence, cache = std::move(cache),
+  boost::asio::post(reader_, [this, output_id, sequence, end_sequence, cache = std::move(cache),
                               weak_read = std::weak_ptr(result)] {
     const std::shared_ptr<BlockRead> read = weak_read.lock();
     if (!read) return;
     try {
-      read->block = load_block(firm, sequence, end_sequence, *cache);
+      read->block = load_block(output_id, sequence, end_sequence, *cache);
     } catch (const std::system_error& error) {
       context_->report_event(fmt::format("cannot read output: {}; retrying", error.what()));
     }
@@ -124,12 +124,12 @@ std::shared_ptr<BlockRead> OutputFiles::read_block(std::uint32_t firm, std::uint
   return result;
 }
 
-std::shared_ptr<const OutputBlock> OutputFiles::load_block(std::uint32_t firm,
+std::shared_ptr<const OutputBlock> OutputFiles::load_block(OutputId output_id,
                                                            std::uint64_t sequence,
                                                            std::uint64_t end_sequence,
                                                            TableCache& cache) {
   const bool awaited_index = stored_->awaits_index();
-  std::optional<StoredOutput::BlockRead> read = find_block(firm, sequence, cache);
+  std::optional<StoredOutput::BlockRead> read = find_block(output_id, sequence, cache);
   // A reader gives up on the messages that two engines skip, so they skip none that may arrive.
   if ((!read || read->block.first_sequence > sequence) &&
       (awaited_index || stored_->awaits_index())) {
@@ -147,7 +147,7 @@ std::shared_ptr<const OutputBlock> OutputFiles::load_block(std::uint32_t firm,
   return std::make_shared<OutputBlock>(OutputBlock{end_sequence, end_sequence, {}});
 }
 
-std::optional<StoredOutput::BlockRead> OutputFiles::find_block(std::uint32_t firm,
+std::optional<StoredOutput::BlockRead> OutputFiles::find_block(OutputId output_id,
                                                                std::uint64_t sequence,
                                                                TableCache& cache) {
   std::vector<std::shared_ptr<OpenSegment>> segments;
@@ -160,10 +160,10 @@ std::optional<StoredOutput::BlockRead> OutputFiles::find_block(std::uint32_t fir
   if (segments.empty()) return std::nullopt;
   // The stored segments from there on are those that a replay has yet to reach.
   const std::uint64_t end_index = segments.front()->first_index;
-  if (auto read = stored_->read_block(firm, sequence, end_index, cache)) return read;
+  if (auto read = stored_->read_block(output_id, sequence, end_index, cache)) return read;
   for (const std::shared_ptr<OpenSegment>& segment : segments) {
     std::unique_lock lock(segment->mutex);
-    const std::vector<Extent>& blocks = segment->firm_blocks[firm];
+    const std::vector<Extent>& blocks = segment->output_blocks[output_id];
     const auto found = std::ranges::upper_bound(blocks, sequence, {}, &Extent::end_sequence);
     if (found == blocks.end()) continue;
     const Extent block = *found;

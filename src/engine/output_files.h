@@ -27,7 +27,7 @@ struct OpenSegment {
   std::mutex mutex;
   // It stays valid when the file is renamed.
   std::shared_ptr<const File> file;
-  std::map<std::uint32_t, std::vector<Extent>> firm_blocks;
+  std::map<OutputId, std::vector<Extent>> output_blocks;
 };
 
 // Hashes and writes the output, and reads it back, on background threads. A failed write is
@@ -40,24 +40,24 @@ class OutputFiles {
 
   // The next segment follows the entry `index`, and the one whose index has the digest `output`.
   void restart_chain(std::uint64_t index, std::uint64_t restore_number, const ObjectDigest& output);
-  void append_block(std::uint32_t firm, std::shared_ptr<const OutputBlock> block);
+  void append_block(OutputId output_id, std::shared_ptr<const OutputBlock> block);
   // Passes the segment to Context::finished_segments once it is synced.
   void finish_segment(std::uint64_t index, bool ends_chain);
   // The appended bytes that cannot be read back yet.
   [[nodiscard]] std::uint64_t get_backlog_bytes() const { return backlog_bytes_.load(); }
 
-  // Reads the firm's first block that ends above `sequence`. The messages from `end_sequence` on
+  // Reads the output's first block that ends above `sequence`. The messages from `end_sequence` on
   // may be unwritten. Dropping the result cancels the read.
-  std::shared_ptr<BlockRead> read_block(std::uint32_t firm, std::uint64_t sequence,
+  std::shared_ptr<BlockRead> read_block(OutputId output_id, std::uint64_t sequence,
                                         std::uint64_t end_sequence,
                                         std::shared_ptr<TableCache> cache);
 
  private:
   void write_buffer();
-  [[nodiscard]] std::optional<StoredOutput::BlockRead> find_block(std::uint32_t firm,
+  [[nodiscard]] std::optional<StoredOutput::BlockRead> find_block(OutputId output_id,
                                                                   std::uint64_t sequence,
                                                                   TableCache& cache);
-  [[nodiscard]] std::shared_ptr<const OutputBlock> load_block(std::uint32_t firm,
+  [[nodiscard]] std::shared_ptr<const OutputBlock> load_block(OutputId output_id,
                                                               std::uint64_t sequence,
                                                               std::uint64_t end_sequence,
                                                               TableCache& cache);

@@ -24,30 +24,31 @@ std::size_t find_record_offset(const OutputBlock& block, std::uint64_t sequence)
 }  // namespace
 
 void OutputHistory::restart_history(const OutputRestart& restart) {
-  firms_.clear();
+  recent_blocks_ = {};
   last_sequences_ = restart.message_counts;
-  for (const std::uint64_t count : last_sequences_) {
-    *firms_.emplace_back().open_block = {count + 1, count + 1, {}};
+  for (const OutputId output_id : last_sequences_.list_ids()) {
+    const std::uint64_t sequence = last_sequences_.get_value(output_id) + 1;
+    *recent_blocks_[output_id].open_block = {sequence, sequence, {}};
   }
   days_ = restart.days;
-  cached_firms_.clear();
+  cached_ids_.clear();
   cached_bytes_ = cached_capacity_ = 0;
   files_.restart_chain(restart.index, restart.restore_number, restart.output);
 }
 
-void OutputHistory::append_record(std::uint32_t firm, ByteSpan record) {
-  const std::shared_ptr<OutputBlock>& block = get_firm(firm).open_block;
+void OutputHistory::append_record(OutputId output_id, ByteSpan record) {
+  const std::shared_ptr<OutputBlock>& block = recent_blocks_[output_id].open_block;
   if (block->records.size() + record.size() > kMaxBlockBytes) {
-    seal_block(firm);
+    seal_block(output_id);
     block->records.reserve(kMaxBlockBytes);
   }
   block->records.insert(block->records.end(), record.begin(), record.end());
-  last_sequences_[firm] = block->end_sequence++;
+  last_sequences_[output_id] = block->end_sequence++;
 }
 
 void OutputHistory::finish_segment(std::uint64_t index, bool ends_chain) {
-  for (std::uint32_t firm = 0; firm < firms_.size(); ++firm) {
-    if (!firms_[firm].open_block->records.empty()) seal_block(firm);
+  for (const OutputId output_id : recent_blocks_.list_ids()) {
+    if (!recent_blocks_[output_id].open_block->records.empty()) seal_block(output_id);
   }
   files_.finish_segment(index, ends_chain);
 }
@@ -55,8 +56,8 @@ void OutputHistory::finish_segment(std::uint64_t index, bool ends_chain) {
 bool OutputHistory::has_room() const { return files_.get_backlog_bytes() < kMaxBacklogBytes; }
 
 protocol::OutputChunk OutputHistory::read_chunk(OutputCursor& cursor) {
-  protocol::OutputChunk chunk{.last_sequence = get_last_sequence(cursor.firm),
-                              .current_day = days_.get_current_day(cursor.firm)};
+  protocol::OutputChunk chunk{.last_sequence = get_last_sequence(cursor.output_id),
+                              .current_day = days_.get_current_day(cursor.output_id)};
   const bool has_block = cursor.next_sequence <= chunk.last_sequence && locate_block(cursor);
   chunk.first_sequence = cursor.next_sequence;
   if (!has_block) return chunk;
@@ -71,23 +72,15 @@ protocol::OutputChunk OutputHistory::read_chunk(OutputCursor& cursor) {
   return chunk;
 }
 
-OutputHistory::Firm& OutputHistory::get_firm(std::uint32_t firm) {
-  if (firm >= firms_.size()) {
-    firms_.resize(firm + 1);
-    last_sequences_.resize(firm + 1);
-  }
-  return firms_[firm];
-}
-
-void OutputHistory::seal_block(std::uint32_t firm) {
-  Firm& output = firms_[firm];
+void OutputHistory::seal_block(OutputId output_id) {
+  RecentBlocks& output = recent_blocks_[output_id];
   const std::uint64_t end_sequence = output.open_block->end_sequence;
   const std::shared_ptr<const OutputBlock> block =
       std::exchange(output.open_block,
                     std::make_shared<OutputBlock>(OutputBlock{end_sequence, end_sequence, {}}));
-  files_.append_block(firm, block);
+  files_.append_block(output_id, block);
   output.cached_blocks.push_back(block);
-  cached_firms_.push_back(firm);
+  cached_ids_.push_back(output_id);
   cached_bytes_ += block->records.size();
   cached_capacity_ += block->records.capacity();
   trim_cache();
@@ -95,13 +88,13 @@ void OutputHistory::seal_block(std::uint32_t firm) {
 
 void OutputHistory::trim_cache() {
   while (cached_capacity_ > kCacheBytes) {
-    auto& blocks = firms_[cached_firms_.front()].cached_blocks;
+    auto& blocks = recent_blocks_[cached_ids_.front()].cached_blocks;
     const ByteVector& records = blocks.front()->records;
     if (cached_bytes_ - records.size() < files_.get_backlog_bytes()) return;
     cached_bytes_ -= records.size();
     cached_capacity_ -= records.capacity();
     blocks.pop_front();
-    cached_firms_.pop_front();
+    cached_ids_.pop_front();
   }
 }
 
@@ -124,7 +117,7 @@ std::shared_ptr<const OutputBlock> OutputHistory::find_block(OutputCursor& curso
     if (!block) cursor.retry_time = MonotonicTime::clock::now() + kReadRetryDelay;
     return block;
   }
-  const auto& [open_block, cached_blocks] = firms_[cursor.firm];
+  const auto& [open_block, cached_blocks] = recent_blocks_[cursor.output_id];
   const std::uint64_t first_cached_sequence =
       cached_blocks.empty() ? open_block->first_sequence : cached_blocks.front()->first_sequence;
   if (cursor.next_sequence >= first_cached_sequence) {
@@ -134,8 +127,8 @@ std::shared_ptr<const OutputBlock> OutputHistory::find_block(OutputCursor& curso
   }
   if (MonotonicTime::clock::now() < cursor.retry_time) return nullptr;
   if (!cursor.table_cache) cursor.table_cache = std::make_shared<TableCache>();
-  cursor.pending_read = files_.read_block(cursor.firm, cursor.next_sequence, first_cached_sequence,
-                                          cursor.table_cache);
+  cursor.pending_read = files_.read_block(cursor.output_id, cursor.next_sequence,
+                                          first_cached_sequence, cursor.table_cache);
   return nullptr;
 }
 

@@ -10,9 +10,9 @@
 
 namespace slotlog::engine {
 
-// A reader's position in one firm's output.
+// A reader's position in one output.
 struct OutputCursor {
-  std::uint32_t firm = 0;
+  OutputId output_id = 0;
   std::uint64_t next_sequence = 1;
   // If set, the record with `next_sequence` starts, or will start, at `offset` of this block.
   std::shared_ptr<const OutputBlock> block;
@@ -37,12 +37,11 @@ struct OutputRestart {
   std::uint64_t restore_number = 0;
   // The EngineDigest::output at `index`.
   ObjectDigest output;
-  // Indexed by firm.
-  std::vector<std::uint64_t> message_counts;
+  MessageCounts message_counts;
   DayHistory days;
 };
 
-// Every firm's output by sequence. The newest blocks are in memory and the others on disk. No
+// Every output by sequence. The newest blocks are in memory and the others on disk. No
 // method blocks.
 class OutputHistory {
  public:
@@ -53,7 +52,7 @@ class OutputHistory {
   // Invalidates all cursors.
   void restart_history(const OutputRestart& restart);
   // `record` is an encoded OutputRecord.
-  void append_record(std::uint32_t firm, ByteSpan record);
+  void append_record(OutputId output_id, ByteSpan record);
   // Follows the output of the entry `index`, at which a snapshot was taken.
   void finish_segment(std::uint64_t index, bool ends_chain);
   // No block may hold records of two days.
@@ -62,33 +61,32 @@ class OutputHistory {
   // False while the disk is too far behind.
   [[nodiscard]] bool has_room() const;
 
-  [[nodiscard]] std::uint64_t get_last_sequence(std::uint32_t firm) const {
-    return firm < last_sequences_.size() ? last_sequences_[firm] : 0;
+  [[nodiscard]] std::uint64_t get_last_sequence(OutputId output_id) const {
+    return last_sequences_.get_value(output_id);
   }
   // Moves `cursor` past the messages that this engine lacks, and returns the chunk at that position
   // with `stream_id` unset. It has no records if they have not been produced or read yet.
   protocol::OutputChunk read_chunk(OutputCursor& cursor);
 
  private:
-  struct Firm {
+  struct RecentBlocks {
     std::shared_ptr<OutputBlock> open_block = std::make_shared<OutputBlock>();
     // Those directly before it, oldest first.
     std::deque<std::shared_ptr<const OutputBlock>> cached_blocks;
   };
 
-  Firm& get_firm(std::uint32_t firm);
-  void seal_block(std::uint32_t firm);
+  void seal_block(OutputId output_id);
   void trim_cache();
   bool locate_block(OutputCursor& cursor);
   std::shared_ptr<const OutputBlock> find_block(OutputCursor& cursor);
 
   OutputFiles files_;
-  // Both are indexed by firm. The second is dense because every pass scans it.
-  std::vector<Firm> firms_;
-  std::vector<std::uint64_t> last_sequences_;
+  OutputMap<RecentBlocks> recent_blocks_;
+  // It is separate because every pass scans it.
+  MessageCounts last_sequences_;
   DayHistory days_;
-  // The firm of each cached block, in file order. The cache has every block that is not written.
-  std::deque<std::uint32_t> cached_firms_;
+  // The output of each cached block, in file order. The cache has every block that is not written.
+  std::deque<OutputId> cached_ids_;
   std::uint64_t cached_bytes_ = 0;
   std::uint64_t cached_capacity_ = 0;
 };

@@ -26,7 +26,8 @@ link::ListenerOptions make_listener_options(const Context& context, link::Poller
         config, uses_rdma ? Transport::kRdma : Transport::kNetwork, context.replica));
   }
   return {.endpoints = endpoints,
-          .allowed_roles = {link::Role::kFirm, link::Role::kEngine, link::Role::kSubscriber},
+          .allowed_roles = {link::Role::kFirm, link::Role::kEngine, link::Role::kSubscriber,
+                            link::Role::kGateway},
           .on_link_ready = [&poller] { poller.wake(); },
           .get_key_time =
               [&context](const link::PeerIdentity& peer) {
@@ -96,7 +97,9 @@ std::size_t OutputService::update_links() {
   std::unique_ptr<link::Link> link = listener_.take_link();
   if (!link) return 0;
   // During the replay after a start, a subscriber's key may be valid that later entries make void.
-  if (const link::Role role = link->get_peer().role; role != link::Role::kFirm) {
+  if (const link::Role role = link->get_peer().role;
+      role == link::Role::kEngine ||
+      (role == link::Role::kSubscriber && link->get_link_index() != link::kOutputLinkIndex)) {
     if (role == link::Role::kEngine || context_->progress.get_caught_up_time() != MonotonicTime{}) {
       on_peer_link_(std::move(link));
     }

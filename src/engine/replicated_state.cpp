@@ -16,11 +16,13 @@ constexpr std::size_t kFullBatchBytes = 32 * 1024;
 constexpr std::uint64_t kMarkIntervalNs = 1'000'000'000;
 constexpr std::size_t kMaxMarkCount = 8;
 constexpr std::uint64_t kExtensionFlag = std::uint64_t{1} << 63;
+constexpr std::uint64_t kOtherCountsFlag = std::uint64_t{1} << 62;
 constexpr const char* kUnknownFormatError = "the accepted snapshot has an unknown format";
 
 // The state machine's bytes follow.
 struct SnapshotHeader {
-  // With kExtensionFlag, a SnapshotExtension comes before those bytes.
+  // With kExtensionFlag a SnapshotExtension comes before those bytes, and with kOtherCountsFlag
+  // then a list of OtherCounts.
   std::uint64_t index = 0;
   std::uint64_t output_checksum = 0;
   ByteSpan message_counts;
@@ -36,9 +38,23 @@ struct SnapshotExtension {
   ByteSpan previous_close_counts;
 };
 
+// Of a session number or a public stream.
+struct OtherCounts {
+  OutputId output_id = 0;
+  std::uint64_t message_count = 0;
+  std::uint64_t close_count = 0;
+  std::uint64_t previous_close_count = 0;
+};
+
+struct SnapshotHeaders {
+  SnapshotHeader header;
+  SnapshotExtension extension;
+  ByteSpan other_counts;
+};
+
 // The same bytes as an OutputBatch::FirmRecord.
-struct FirmMessage {
-  std::uint32_t firm = 0;
+struct BatchedMessage {
+  OutputId output_id = 0;
   std::uint32_t record_size = 0;
   OutputRecord record;
 };
@@ -52,21 +68,22 @@ std::vector<std::uint64_t> decode_numbers(ByteSpan bytes) {
 }
 
 // Advances `snapshot` to the state machine's bytes.
-std::pair<SnapshotHeader, SnapshotExtension> read_headers(ByteSpan& snapshot) {
-  SnapshotHeader header;
-  SnapshotExtension extension;
+SnapshotHeaders read_headers(ByteSpan& snapshot) {
+  SnapshotHeaders headers;
+  auto& [header, extension, other_counts] = headers;
   if (!read_value(snapshot, header) ||
-      ((header.index & kExtensionFlag) != 0 && !read_value(snapshot, extension))) {
+      ((header.index & kExtensionFlag) != 0 && !read_value(snapshot, extension)) ||
+      ((header.index & kOtherCountsFlag) != 0 && !read_value(snapshot, other_counts))) {
     throw std::runtime_error(kUnknownFormatError);
   }
-  header.index &= ~kExtensionFlag;
-  return {header, extension};
+  header.index &= ~(kExtensionFlag | kOtherCountsFlag);
+  return headers;
 }
 
 }  // namespace
 
 std::uint32_t read_state_version(ByteSpan snapshot) {
-  return read_headers(snapshot).second.state_version;
+  return read_headers(snapshot).extension.state_version;
 }
 
 bool is_day_close(const Entry& entry) {
@@ -74,10 +91,10 @@ bool is_day_close(const Entry& entry) {
   return command && command->action == AdminAction::kCloseDay;
 }
 
-std::uint64_t extend_output_checksum(std::uint64_t checksum, std::uint32_t firm,
+std::uint64_t extend_output_checksum(std::uint64_t checksum, OutputId output_id,
                                      const OutputRecord& record) {
   return storage::compute_checksum(record.payload,
-                                   checksum + get_value(record.index) * kMaxFirmCount + firm);
+                                   checksum + get_value(record.index) * kMaxFirmCount + output_id);
 }
 
 void ReplicatedState::apply_entry(const Entry& entry, LogIndex last_legacy_index) {
@@ -155,14 +172,25 @@ void ReplicatedState::flush_output() {
 void ReplicatedState::save_snapshot(ByteVector& snapshot) const {
   snapshot.clear();
   const ByteVector registry = registry_.encode_registry();
-  const SnapshotExtension extension{
-      state_machine_->get_state_version(), encode_numbers(days_.close_indexes),
-      encode_numbers(days_.close_counts), encode_numbers(days_.previous_close_counts)};
+  const SnapshotExtension extension{state_machine_->get_state_version(),
+                                    encode_numbers(days_.close_indexes),
+                                    encode_numbers(days_.close_counts.get_firm_values()),
+                                    encode_numbers(days_.previous_close_counts.get_firm_values())};
   const bool has_extension = extension.state_version != 0 || !days_.close_indexes.empty();
+  ByteVector other_counts;
+  for (const OutputId id : message_counts_.list_ids()) {
+    if (id < kMaxFirmCount) continue;
+    append_value(other_counts,
+                 OtherCounts{id, message_counts_.get_value(id), days_.close_counts.get_value(id),
+                             days_.previous_close_counts.get_value(id)});
+  }
+  const std::uint64_t flags =
+      (has_extension ? kExtensionFlag : 0) | (other_counts.empty() ? 0 : kOtherCountsFlag);
   append_value(snapshot,
-               SnapshotHeader{index_ | (has_extension ? kExtensionFlag : 0), output_checksum_,
-                              encode_numbers(message_counts_), registry});
+               SnapshotHeader{index_ | flags, output_checksum_,
+                              encode_numbers(message_counts_.get_firm_values()), registry});
   if (has_extension) append_value(snapshot, extension);
+  if (!other_counts.empty()) append_value(snapshot, ByteSpan(other_counts));
   state_machine_->save_state(snapshot);
 }
 
@@ -170,7 +198,7 @@ void ReplicatedState::restore_snapshot(ByteSpan snapshot, std::uint64_t restore_
                                        const ObjectDigest& output) {
   if (snapshot.empty())
     return listener_->handle_command(OutputRestart{.restore_number = restore_number});
-  const auto [header, extension] = read_headers(snapshot);
+  const auto [header, extension, other_counts] = read_headers(snapshot);
   std::optional<Registry> registry = Registry::decode_registry(header.registry);
   if (!registry) throw std::runtime_error(kUnknownFormatError);
   restore_machine(extension.state_version, snapshot);
@@ -180,9 +208,15 @@ void ReplicatedState::restore_snapshot(ByteSpan snapshot, std::uint64_t restore_
   rules_version_.reset();
   output_checksum_ = header.output_checksum;
   marks_.clear();
-  message_counts_ = decode_numbers(header.message_counts);
-  days_ = {decode_numbers(extension.close_indexes), decode_numbers(extension.close_counts),
-           decode_numbers(extension.previous_close_counts)};
+  message_counts_ = MessageCounts(decode_numbers(header.message_counts));
+  days_ = {decode_numbers(extension.close_indexes),
+           MessageCounts(decode_numbers(extension.close_counts)),
+           MessageCounts(decode_numbers(extension.previous_close_counts))};
+  visit_list<OtherCounts>(other_counts, [this](const OtherCounts& counts) {
+    message_counts_[counts.output_id] = counts.message_count;
+    days_.close_counts[counts.output_id] = counts.close_count;
+    days_.previous_close_counts[counts.output_id] = counts.previous_close_count;
+  });
   registry_ = std::move(*registry);
   listener_->handle_registry(registry_);
   listener_->handle_command(OutputRestart{index_, restore_number, output, message_counts_, days_});
@@ -199,17 +233,42 @@ void ReplicatedState::restore_machine(std::uint32_t version, ByteSpan state) {
 }
 
 void ReplicatedState::send_message(std::uint32_t firm, ByteSpan payload) {
-  const OutputRecord record{LogIndex{index_}, payload};
-  if (firm >= kMaxFirmCount || !is_valid(record)) {
+  if (firm >= kMaxFirmCount || !is_valid(OutputRecord{.payload = payload})) {
     throw std::invalid_argument(fmt::format(
         "send_message got firm {} and {} bytes, expected a firm below {} and 1 to {} bytes", firm,
         payload.size(), kMaxFirmCount, kMaxOutputSize));
   }
-  if (firm >= message_counts_.size()) message_counts_.resize(firm + 1);
-  ++message_counts_[firm];
-  output_checksum_ = extend_output_checksum(output_checksum_, firm, record);
+  append_message(firm, payload);
+}
 
-  const FirmMessage message{firm, static_cast<std::uint32_t>(get_encoded_size(record)), record};
+void ReplicatedState::send_session_message(const SessionIdentity& session, ByteSpan payload) {
+  if (session.number >= kSessionsPerFirm) {
+    throw std::invalid_argument(
+        fmt::format("send_session_message got session number {}, expected one below {}",
+                    session.number, kSessionsPerFirm));
+  }
+  send_message(session.firm, payload);
+  append_message(make_session_output_id(session.firm, session.number), payload);
+}
+
+void ReplicatedState::publish_message(std::string_view stream, ByteSpan payload) {
+  const std::optional<OutputId> output_id = public_streams_.find_id(stream);
+  if (!output_id || !is_valid(OutputRecord{.payload = payload})) {
+    throw std::invalid_argument(
+        fmt::format("publish_message got stream '{}' and {} bytes, expected a name from "
+                    "list_public_streams() and 1 to {} bytes",
+                    stream, payload.size(), kMaxOutputSize));
+  }
+  append_message(*output_id, payload);
+}
+
+void ReplicatedState::append_message(OutputId output_id, ByteSpan payload) {
+  const OutputRecord record{LogIndex{index_}, payload};
+  ++message_counts_[output_id];
+  output_checksum_ = extend_output_checksum(output_checksum_, output_id, record);
+
+  const BatchedMessage message{output_id, static_cast<std::uint32_t>(get_encoded_size(record)),
+                               record};
   const std::size_t end = batch_size_ + get_encoded_size(message);
   if (end > batch_.size()) batch_.resize(end);
   write_value(batch_.data() + std::exchange(batch_size_, end), message);

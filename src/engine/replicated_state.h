@@ -14,7 +14,7 @@ namespace slotlog::engine {
 [[nodiscard]] bool is_day_close(const Entry& entry);
 
 // The checksum of all output, after one more message.
-[[nodiscard]] std::uint64_t extend_output_checksum(std::uint64_t checksum, std::uint32_t firm,
+[[nodiscard]] std::uint64_t extend_output_checksum(std::uint64_t checksum, OutputId output_id,
                                                    const protocol::OutputRecord& record);
 
 class StateListener {
@@ -28,13 +28,15 @@ class StateListener {
 };
 
 // The state machine together with what the engine derives from the same entries: the firms' keys,
-// each firm's message count, the ends of the days and a checksum of all output. A snapshot is its
+// each output's message count, the ends of the days and a checksum of all output. A snapshot is its
 // encoding.
 class ReplicatedState final : private OutputWriter {
  public:
-  // The references must outlive this object.
+  // The references must outlive this object. Throws InputError for an invalid stream name.
   ReplicatedState(StateMachine& state_machine, StateListener& listener)
-      : state_machine_(&state_machine), listener_(&listener) {}
+      : state_machine_(&state_machine),
+        listener_(&listener),
+        public_streams_(state_machine.list_public_streams()) {}
 
   // Clears Entry::is_legacy above `last_legacy_index`. Throws InputError if the state machine lacks
   // the entry's rules version.
@@ -58,10 +60,7 @@ class ReplicatedState final : private OutputWriter {
   [[nodiscard]] protocol::OutputMark get_mark() const {
     return {protocol::LogIndex{index_}, output_checksum_};
   }
-  // Indexed by firm.
-  [[nodiscard]] const std::vector<std::uint64_t>& get_message_counts() const {
-    return message_counts_;
-  }
+  [[nodiscard]] const MessageCounts& get_message_counts() const { return message_counts_; }
   [[nodiscard]] const DayHistory& get_days() const { return days_; }
   [[nodiscard]] const StateMachine& get_state_machine() const { return *state_machine_; }
   // Both are as of get_index().
@@ -74,12 +73,16 @@ class ReplicatedState final : private OutputWriter {
 
  private:
   void send_message(std::uint32_t firm, ByteSpan payload) override;
+  void send_session_message(const SessionIdentity& session, ByteSpan payload) override;
+  void publish_message(std::string_view stream, ByteSpan payload) override;
+  void append_message(OutputId output_id, ByteSpan payload);
   void apply_command(const Entry& entry);
   void select_rules();
   void restore_machine(std::uint32_t version, ByteSpan state);
 
   StateMachine* state_machine_;
   StateListener* listener_;
+  PublicStreams public_streams_;
   std::uint64_t index_ = 0;
   std::uint64_t timestamp_ns_ = 0;
   std::optional<std::uint64_t> timer_before_tick_;
@@ -87,8 +90,7 @@ class ReplicatedState final : private OutputWriter {
   std::optional<std::uint32_t> rules_version_;
   protocol::Registry registry_;
   DayHistory days_;
-  // Indexed by firm.
-  std::vector<std::uint64_t> message_counts_;
+  MessageCounts message_counts_;
   // Makes engines whose states are equal but whose output differed disagree on the next snapshot.
   std::uint64_t output_checksum_ = 0;
   std::deque<protocol::OutputMark> marks_;

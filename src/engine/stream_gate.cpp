@@ -1,16 +1,19 @@
 #include "engine/stream_gate.h"
 
+#include "config/key_owner.h"
+
 namespace slotlog::engine {
 namespace {
 
 constexpr long kMaxStreamsPerFirm = 256;
+constexpr long kMaxStreamsPerOtherKey = 4096;
 // Five times a signature check. The burst lets a firm open 2,500 streams at once.
 constexpr Duration kOpenCharge = std::chrono::microseconds(400);
 constexpr Duration kMaxBurst = std::chrono::seconds(1);
 
-bool is_within_budget(const std::map<std::uint32_t, MonotonicTime>& end_times, std::uint32_t firm,
-                      MonotonicTime now) {
-  const auto found = end_times.find(firm);
+bool is_within_budget(const std::map<StreamGate::Reader, MonotonicTime>& end_times,
+                      StreamGate::Reader reader, MonotonicTime now) {
+  const auto found = end_times.find(reader);
   return found == end_times.end() || found->second <= now + kMaxBurst;
 }
 
@@ -20,32 +23,39 @@ void charge_check(MonotonicTime& end_time, MonotonicTime now) {
 
 }  // namespace
 
-bool StreamGate::has_budget(std::uint32_t firm, MonotonicTime now) const {
-  return is_within_budget(charge_end_times_, firm, now);
+bool StreamGate::has_budget(Reader reader, MonotonicTime now) const {
+  return is_within_budget(charge_end_times_, reader, now);
 }
 
-bool StreamGate::may_send_requests(std::uint32_t link_firm, const LinkUsage& usage,
-                                   MonotonicTime now) const {
+bool StreamGate::may_send_requests(Reader dialer, const LinkUsage& usage, MonotonicTime now) const {
   return now >= usage.last_failure_time + kGuaranteedOpenInterval ||
-         is_within_budget(failure_charge_end_times_, link_firm, now);
+         is_within_budget(failure_charge_end_times_, dialer, now);
 }
 
-StreamGate::Permit StreamGate::admit_stream(const protocol::OpenOutput& request,
-                                            std::uint32_t link_firm, LinkUsage& usage,
-                                            ByteSpan channel_binding, MonotonicTime now) {
-  const std::uint32_t firm = get_value(request.firm);
-  const auto key = context_->find_public_key({link::Role::kFirm, firm});
-  if (!key || !crypto::verify_signature(*key, make_output_statement(request.firm, channel_binding),
-                                        request.signature)) {
-    charge_check(charge_end_times_[link_firm], now);
-    charge_check(failure_charge_end_times_[link_firm], now);
+StreamGate::Permit StreamGate::admit_stream(const protocol::OpenOutput& request, Reader dialer,
+                                            LinkUsage& usage, ByteSpan channel_binding,
+                                            MonotonicTime now) {
+  const Reader reader = request.reader;
+  const auto key = context_->find_public_key(config::make_identity(reader));
+  if (!key || !crypto::verify_signature(
+                  *key, protocol::make_output_statement(request.output_id, channel_binding),
+                  request.signature)) {
+    charge_check(charge_end_times_[dialer], now);
+    charge_check(failure_charge_end_times_[dialer], now);
     usage.last_failure_time = now;
     return nullptr;
   }
-  charge_check(charge_end_times_[firm], now);
-  Permit& permit = permits_[firm];
+  charge_check(charge_end_times_[reader], now);
+  if (!may_read_output(reader, request.output_id) ||
+      (protocol::is_public_output(request.output_id) &&
+       !context_->public_streams.has_id(request.output_id))) {
+    return nullptr;
+  }
+  Permit& permit = permits_[reader];
   if (!permit || *permit != *key) permit = std::make_shared<const crypto::PublicKey>(*key);
-  return permit.use_count() <= kMaxStreamsPerFirm ? permit : nullptr;
+  const long max_count =
+      reader.role == protocol::KeyRole::kFirm ? kMaxStreamsPerFirm : kMaxStreamsPerOtherKey;
+  return permit.use_count() <= max_count ? permit : nullptr;
 }
 
 std::uint32_t StreamGate::get_output_generation() const {
@@ -67,8 +77,8 @@ protocol::LogIndex StreamGate::find_first_void_index(const protocol::OpenOutput&
   return protocol::LogIndex{is_lost ? 1U : 0U};
 }
 
-bool StreamGate::is_key_valid(std::uint32_t firm, const crypto::PublicKey& key) const {
-  return context_->find_public_key({link::Role::kFirm, firm}) == key;
+bool StreamGate::is_key_valid(Reader reader, const crypto::PublicKey& key) const {
+  return context_->find_public_key(config::make_identity(reader)) == key;
 }
 
 }  // namespace slotlog::engine

@@ -18,6 +18,8 @@ class StreamGate {
   // cannot starve it.
   static constexpr Duration kGuaranteedOpenInterval = std::chrono::milliseconds(100);
 
+  using Reader = protocol::KeyOwner;
+
   // What the gate records about one link's requests.
   struct LinkUsage {
     MonotonicTime last_failure_time = MonotonicTime::min();
@@ -26,30 +28,30 @@ class StreamGate {
   // `context` must outlive the gate.
   explicit StreamGate(const Context& context) : context_(&context) {}
 
-  // False while `firm` has used up its share of time for signature checks.
-  [[nodiscard]] bool has_budget(std::uint32_t firm, MonotonicTime now) const;
-  // False while failed checks alone have used up the share of `link_firm`, unless this link has had
+  // False while `reader` has used up its share of time for signature checks.
+  [[nodiscard]] bool has_budget(Reader reader, MonotonicTime now) const;
+  // False while failed checks alone have used up the share of `dialer`, unless this link has had
   // none lately.
-  [[nodiscard]] bool may_send_requests(std::uint32_t link_firm, const LinkUsage& usage,
+  [[nodiscard]] bool may_send_requests(Reader dialer, const LinkUsage& usage,
                                        MonotonicTime now) const;
-  // Returns null for a refusal. The time is charged to `request.firm` if the signature is valid,
-  // and otherwise to `link_firm`, which authenticated the link.
-  [[nodiscard]] Permit admit_stream(const protocol::OpenOutput& request, std::uint32_t link_firm,
+  // Returns null for a refusal. The time is charged to `request.reader` if the signature is valid,
+  // and otherwise to `dialer`, which authenticated the link.
+  [[nodiscard]] Permit admit_stream(const protocol::OpenOutput& request, Reader dialer,
                                     LinkUsage& usage, ByteSpan channel_binding, MonotonicTime now);
   // False once the firm is revoked or has another key.
   // The number of builds that the operator has accepted.
   [[nodiscard]] std::uint32_t get_output_generation() const;
   // Where the output became void that the reader may have received; 0 if none did.
   [[nodiscard]] protocol::LogIndex find_first_void_index(const protocol::OpenOutput& request) const;
-  [[nodiscard]] bool is_key_valid(std::uint32_t firm, const crypto::PublicKey& key) const;
+  [[nodiscard]] bool is_key_valid(Reader reader, const crypto::PublicKey& key) const;
 
  private:
   const Context* context_;
-  // Per firm. Each stream holds a copy, so use_count() counts them.
-  std::map<std::uint32_t, Permit> permits_;
-  // Per firm, the end of the time that was charged for all its checks, and for the failed ones.
-  std::map<std::uint32_t, MonotonicTime> charge_end_times_;
-  std::map<std::uint32_t, MonotonicTime> failure_charge_end_times_;
+  // Per reader. Each stream holds a copy, so use_count() counts them.
+  std::map<Reader, Permit> permits_;
+  // Per reader, the end of the time that was charged for all its checks, and for the failed ones.
+  std::map<Reader, MonotonicTime> charge_end_times_;
+  std::map<Reader, MonotonicTime> failure_charge_end_times_;
 };
 
 }  // namespace slotlog::engine

@@ -190,8 +190,8 @@ std::size_t EngineMirror::advance_fetch(MonotonicTime now) try {
   if (const std::optional<Extent>& extent = fetch_->get_missing_extent()) {
     if (!retry_times_.contains(name.first_index)) {
       store_->report_event(fmt::format(
-          "cannot read messages {} to {} of firm {} from {}, and no peer has supplied them",
-          extent->first_sequence, extent->end_sequence - 1, extent->firm,
+          "cannot read messages {} to {} of {} from {}, and no peer has supplied them",
+          extent->first_sequence, extent->end_sequence - 1, describe_output(extent->output_id),
           get_file_path(store_->get_directory(), FileKind::kOutput, name.first_index).string()));
     }
     if (has_all_sources_ && client_->are_all_reachable()) {

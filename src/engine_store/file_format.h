@@ -6,16 +6,18 @@
 
 #include "base/file_io.h"
 #include "protocol/engine_ledger.h"
+#include "protocol/output_id.h"
 #include "storage/format/manifest.h"
 
 // The files of an engine's directory. A certificate names a snapshot and the newest SegmentIndex by
-// their SHA-256. That index names the previous one and a table for each firm, and a table names the
-// firm's blocks. All of these bytes depend only on the log, so any source can supply them.
+// their SHA-256. That index names the previous one and a table for each OutputId, and a table names
+// its blocks. All of these bytes depend only on the log, so any source can supply them.
 namespace slotlog::engine {
 
 using protocol::ObjectDigest;
+using protocol::OutputId;
 
-// A block is consecutive OutputRecords of one firm. It is sent as one chunk.
+// A block is consecutive OutputRecords of one OutputId. It is sent as one chunk.
 inline constexpr std::size_t kMaxBlockBytes = 32 * 1024;
 
 enum class FileKind : std::uint8_t {
@@ -29,9 +31,9 @@ enum class FileKind : std::uint8_t {
   kList,
 };
 
-// A block, or a table, which is a list of the Extents of one firm's blocks in order of sequence.
+// A block, or a table, which is a list of the Extents of one output's blocks in order of sequence.
 struct Extent {
-  std::uint32_t firm = 0;
+  OutputId output_id = 0;
   std::uint64_t first_sequence = 0;
   std::uint64_t end_sequence = 0;
   // In the segment's kOutput file.
@@ -56,7 +58,7 @@ struct SegmentIndex {
   bool is_imported = false;
   // The previous segment's index. Empty at the start of the chain.
   ObjectDigest previous;
-  // In order of firm.
+  // In order of output id.
   std::vector<Extent> tables;
 };
 

@@ -24,9 +24,9 @@ std::filesystem::path make_temporary_path(const std::filesystem::path& directory
 SegmentWriter::SegmentWriter(const std::filesystem::path& directory, std::uint64_t first_index)
     : path_(make_temporary_path(directory, first_index)), first_index_(first_index) {}
 
-Extent SegmentWriter::append_block(std::uint32_t firm, const OutputBlock& block) {
+Extent SegmentWriter::append_block(OutputId output_id, const OutputBlock& block) {
   return blocks_.emplace_back(
-      append_extent({firm, block.first_sequence, block.end_sequence}, block.records));
+      append_extent({output_id, block.first_sequence, block.end_sequence}, block.records));
 }
 
 Extent SegmentWriter::append_extent(Extent extent, ByteSpan bytes) {
@@ -42,11 +42,11 @@ Extent SegmentWriter::append_extent(Extent extent, ByteSpan bytes) {
 WrittenSegment SegmentWriter::append_tables(std::uint64_t last_index, bool is_imported,
                                             const ObjectDigest& previous) {
   SegmentIndex index{{first_index_, last_index}, is_imported, previous, {}};
-  std::ranges::stable_sort(blocks_, {}, &Extent::firm);
+  std::ranges::stable_sort(blocks_, {}, &Extent::output_id);
   for (auto first = blocks_.begin(); first != blocks_.end();) {
-    const auto end = std::ranges::upper_bound(blocks_, first->firm, {}, &Extent::firm);
+    const auto end = std::ranges::upper_bound(blocks_, first->output_id, {}, &Extent::output_id);
     index.tables.push_back(
-        append_extent({first->firm, first->first_sequence, std::prev(end)->end_sequence},
+        append_extent({first->output_id, first->first_sequence, std::prev(end)->end_sequence},
                       encode_list(std::vector(first, end))));
     first = end;
   }
@@ -77,10 +77,10 @@ WrittenSegment write_imported_segment(const std::filesystem::path& directory,
                                       std::span<const Extent> blocks,
                                       const BlockLoader& load_block) {
   SegmentWriter writer(directory, first_index);
-  std::uint32_t open_firm = 0;
+  OutputId open_id = 0;
   OutputBlock open_block;
   const auto seal_block = [&] {
-    if (!open_block.records.empty()) writer.append_block(open_firm, open_block);
+    if (!open_block.records.empty()) writer.append_block(open_id, open_block);
     open_block.records.clear();
     if (writer.is_buffer_full()) writer.write_buffer();
   };
@@ -91,10 +91,10 @@ WrittenSegment write_imported_segment(const std::filesystem::path& directory,
     protocol::visit_list<protocol::OutputRecord>(records, [&](const auto& record) {
       const std::uint64_t sequence = next_sequence++;
       if (get_value(record.index) < first_index || get_value(record.index) > last_index) return;
-      if (block.firm != open_firm || sequence != open_block.end_sequence ||
+      if (block.output_id != open_id || sequence != open_block.end_sequence ||
           open_block.records.size() + protocol::get_encoded_size(record) > kMaxBlockBytes) {
         seal_block();
-        open_firm = block.firm;
+        open_id = block.output_id;
         open_block.first_sequence = sequence;
       }
       protocol::append_value(open_block.records, record);

@@ -27,7 +27,7 @@ class SegmentWriter {
   // The file gets a temporary name in the engine directory `directory`.
   SegmentWriter(const std::filesystem::path& directory, std::uint64_t first_index);
 
-  Extent append_block(std::uint32_t firm, const OutputBlock& block);
+  Extent append_block(OutputId output_id, const OutputBlock& block);
   // Ends the segment. It has no tables, and no file, if it has no blocks.
   [[nodiscard]] WrittenSegment append_tables(std::uint64_t last_index, bool is_imported,
                                              const ObjectDigest& previous);

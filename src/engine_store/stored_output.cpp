@@ -50,7 +50,7 @@ std::shared_ptr<const SegmentIndex> StoredOutput::find_index(const crypto::Diges
   return found == indexes_.rend() ? nullptr : found->second;
 }
 
-std::optional<StoredOutput::BlockRead> StoredOutput::read_block(std::uint32_t firm,
+std::optional<StoredOutput::BlockRead> StoredOutput::read_block(OutputId output_id,
                                                                 std::uint64_t sequence,
                                                                 std::uint64_t end_index,
                                                                 TableCache& cache) const {
@@ -61,8 +61,9 @@ std::optional<StoredOutput::BlockRead> StoredOutput::read_block(std::uint32_t fi
     const std::lock_guard lock(mutex_);
     for (auto entry = indexes_.rbegin(); entry != indexes_.rend(); ++entry) {
       const SegmentIndex& index = *entry->second;
-      const auto table = std::ranges::lower_bound(index.tables, firm, {}, &Extent::firm);
-      if (index.name.last_index >= end_index || table == index.tables.end() || table->firm != firm)
+      const auto table = std::ranges::lower_bound(index.tables, output_id, {}, &Extent::output_id);
+      if (index.name.last_index >= end_index || table == index.tables.end() ||
+          table->output_id != output_id)
         continue;
       if (table->end_sequence <= sequence) break;
       extent = *table;
@@ -99,12 +100,12 @@ MessageReader::MessageReader(const std::filesystem::path& directory) : output_(d
   }
 }
 
-std::optional<protocol::OutputRecord> MessageReader::find_message(std::uint32_t firm,
+std::optional<protocol::OutputRecord> MessageReader::find_message(OutputId output_id,
                                                                   std::uint64_t sequence) {
-  auto& [table, block, records] = firms_[firm];
+  auto& [table, block, records] = positions_[output_id];
   if (sequence < block.first_sequence || sequence >= block.end_sequence) {
     std::optional<StoredOutput::BlockRead> read =
-        output_.read_block(firm, sequence, UINT64_MAX, table);
+        output_.read_block(output_id, sequence, UINT64_MAX, table);
     if (!read) return std::nullopt;
     block = std::move(read->block);
     records = decode_list<protocol::OutputRecord>(block.records);

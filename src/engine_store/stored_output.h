@@ -10,13 +10,13 @@
 
 namespace slotlog::engine {
 
-// The table that one reader of a firm's output used last.
+// The table that one reader of an output used last.
 struct TableCache {
   ObjectDigest table;
   std::vector<Extent> blocks;
 };
 
-// The indexes of a directory's listed segments, through which it finds a firm's messages.
+// The indexes of a directory's listed segments, through which it finds an output's messages.
 // Thread-safe.
 class StoredOutput {
  public:
@@ -48,9 +48,9 @@ class StoredOutput {
   [[nodiscard]] std::shared_ptr<const SegmentIndex> find_index(std::uint64_t first_index) const;
   [[nodiscard]] std::shared_ptr<const SegmentIndex> find_index(const crypto::Digest& digest) const;
 
-  // The firm's first block that ends above `sequence`, among the segments that end below
+  // The output's first block that ends above `sequence`, among the segments that end below
   // `end_index`. It blocks, and throws std::system_error for a failure other than damage.
-  [[nodiscard]] std::optional<BlockRead> read_block(std::uint32_t firm, std::uint64_t sequence,
+  [[nodiscard]] std::optional<BlockRead> read_block(OutputId output_id, std::uint64_t sequence,
                                                     std::uint64_t end_index,
                                                     TableCache& cache) const;
 
@@ -70,19 +70,19 @@ class MessageReader {
   explicit MessageReader(const std::filesystem::path& directory);
 
   // Nothing if that message is not stored or is damaged. The result is valid until the next call
-  // for the firm. Ascending sequences read each block once.
-  [[nodiscard]] std::optional<protocol::OutputRecord> find_message(std::uint32_t firm,
+  // for `output_id`. Ascending sequences read each block once.
+  [[nodiscard]] std::optional<protocol::OutputRecord> find_message(OutputId output_id,
                                                                    std::uint64_t sequence);
 
  private:
-  struct Firm {
+  struct Position {
     TableCache table;
     OutputBlock block;
     std::vector<protocol::OutputRecord> records;
   };
 
   StoredOutput output_;
-  std::map<std::uint32_t, Firm> firms_;
+  std::map<OutputId, Position> positions_;
 };
 
 // Reads the tables of a segment, and then its blocks in file order.

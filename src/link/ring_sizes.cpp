@@ -13,13 +13,14 @@ bool is_valid_ring_size(std::size_t ring_bytes) {
 
 RingSizes choose_default_ring_sizes(const LinkRequest& request) {
   if (request.acceptor_role == Role::kMemnode) return {256 * kKibibyte, 256 * kKibibyte};
+  if (request.acceptor_role == Role::kEngine &&
+      (request.dialer_role == Role::kFirm || request.link_index == kOutputLinkIndex)) {
+    return request.carries_many_sessions ? kLargeOutputRings : kSmallOutputRings;
+  }
   switch (request.dialer_role) {
     case Role::kReplica:
       return {16 * kMebibyte, 16 * kMebibyte};
     case Role::kFirm:
-      if (request.acceptor_role == Role::kEngine) {
-        return request.carries_many_sessions ? kLargeOutputRings : kSmallOutputRings;
-      }
       return request.carries_many_sessions ? RingSizes{2 * kMebibyte, 512 * kKibibyte}
                                            : RingSizes{128 * kKibibyte, 64 * kKibibyte};
     case Role::kSubscriber:

@@ -32,7 +32,11 @@ struct RingSizes {
   std::size_t to_dialer_bytes = 0;
 };
 
-// Of a link between a firm and an engine. The large ones hold a request for each of 4,096 streams.
+// Marks a link to an engine on which a key other than a firm's reads output.
+inline constexpr std::uint8_t kOutputLinkIndex = 2;
+
+// Of a link between a reader and an engine. The large ones hold a request for each of 4,096
+// streams.
 inline constexpr RingSizes kSmallOutputRings{std::size_t{64} << 10, std::size_t{512} << 10};
 inline constexpr RingSizes kLargeOutputRings{std::size_t{1} << 20, std::size_t{1} << 20};
 

@@ -5,10 +5,10 @@
 
 namespace slotlog::protocol {
 
-ByteVector make_output_statement(FirmId firm, ByteSpan channel_binding) {
+ByteVector make_output_statement(OutputId output_id, ByteSpan channel_binding) {
   ByteVector bytes;
   append_value(bytes, Domain::kReadOutput);
-  append_value(bytes, firm);
+  append_value(bytes, output_id);
   append_value(bytes, channel_binding);
   return bytes;
 }

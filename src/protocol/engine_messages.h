@@ -8,6 +8,7 @@
 #include "crypto/signature.h"
 #include "protocol/engine_state.h"
 #include "protocol/ids.h"
+#include "protocol/output_id.h"
 #include "slotlog/types.h"
 
 // Messages on an engine's links. A firm reads its output, and a peer engine its snapshots.
@@ -33,10 +34,11 @@ constexpr bool is_valid(const OutputRecord& record) {
 
 inline constexpr LogIndex kUnknownMessageIndex{std::numeric_limits<std::uint64_t>::max()};
 
-// `signature` is the firm's, over make_output_statement(). So one link can carry many firms.
+// `signature` is that of `reader`, over make_output_statement(). So one link can carry many firms.
 struct OpenOutput {
   std::uint64_t stream_id = 0;
-  FirmId firm{};
+  OutputId output_id = 0;
+  KeyOwner reader;
   std::uint64_t from_sequence = 1;
   crypto::Signature signature{};
   // The reader waits for OutputHeartbeat::durable_index.
@@ -83,7 +85,8 @@ struct OutputChunk {
   std::uint32_t output_generation = 0;
 };
 
-// Ends a stream: the signature is not the firm's, or the firm has too many streams.
+// Ends a stream: the signature is wrong, the reader may not read that output or has too many
+// streams, or the public stream is unknown.
 struct OutputRefusal {
   std::uint64_t stream_id = 0;
   // Unless 0, the cause is that the reader's previous message may be void, from this index on.
@@ -120,6 +123,6 @@ struct PeerFetch {
 // Between an engine and a peer or standby that has dialed it.
 using EnginePeerMessage = std::variant<PeerMarks, PeerFetch>;
 
-ByteVector make_output_statement(FirmId firm, ByteSpan channel_binding);
+ByteVector make_output_statement(OutputId output_id, ByteSpan channel_binding);
 
 }  // namespace slotlog::protocol

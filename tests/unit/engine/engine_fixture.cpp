@@ -21,7 +21,11 @@ void SumMachine::apply_entry(const Entry& entry, OutputWriter& output) {
   ByteVector message(message_size / 2);
   message.resize(message_size, fill_byte);
   write_value(message.data(), entry.index == false_output_index ? 0 : sum);
-  output.send_message(static_cast<std::uint32_t>(entry.index % kActiveFirmCount), message);
+  const auto firm = static_cast<std::uint32_t>(entry.index % kActiveFirmCount);
+  if (!publishes) return output.send_message(firm, message);
+  output.send_session_message({firm, static_cast<std::uint32_t>(entry.index % 4)}, message);
+  const std::uint64_t index = entry.index == false_output_index ? 0 : entry.index;
+  output.publish_message("indexes", std::as_bytes(std::span(&index, 1)));
 }
 
 void SumMachine::save_state(ByteVector& bytes) const {

@@ -23,6 +23,9 @@ class SumMachine final : public StateMachine {
   void restore_state(ByteSpan bytes) override;
   [[nodiscard]] std::uint32_t get_state_version() const override { return state_version; }
   [[nodiscard]] std::optional<std::uint64_t> get_timer_ns() const override { return timer_ns; }
+  [[nodiscard]] std::vector<std::string> list_public_streams() const override {
+    return {"indexes", "idle"};
+  }
   bool upgrade_state(std::uint32_t /*version*/, ByteSpan bytes) override {
     restore_state(bytes);
     return true;
@@ -36,6 +39,8 @@ class SumMachine final : public StateMachine {
   std::byte fill_byte{};
   // At this index it sends a false message, with no effect on the state.
   std::uint64_t false_output_index = 0;
+  // Entry N then is answered to session number N % 4, and N is published to "indexes".
+  bool publishes = false;
   // Called at the start of restore_state().
   std::function<void()> on_restore;
 };

@@ -32,7 +32,8 @@ class ReturnPathTest : public EngineTest {
 
   crypto::Signature sign_request(std::uint32_t signer, FirmId firm, const link::Link& link) {
     return config::load_credentials(config_, {link::Role::kFirm, signer})
-        .secret_key.sign_message(make_output_statement(firm, link.get_channel_binding()));
+        .secret_key.sign_message(
+            make_output_statement(get_value(firm), link.get_channel_binding()));
   }
 
   bool is_request_refused(link::Link& link, const OpenOutput& request) {
@@ -155,10 +156,28 @@ TEST_F(ReturnPathTest, AFirmReadsOnlyOutputThatItsKeySignedForThisLink) {
   const std::unique_ptr<link::Link> owner_link = connect_firm(0);
   const std::unique_ptr<link::Link> link = connect_firm(1);
   const FirmId firm{0};
-  EXPECT_TRUE(is_request_refused(*link, {1, firm, 1, sign_request(1, firm, *link)}));
-  EXPECT_TRUE(is_request_refused(*link, {2, firm, 1, sign_request(0, firm, *owner_link)}));
-  EXPECT_TRUE(is_request_refused(*link, {3, FirmId{~0U}, 1, sign_request(1, FirmId{~0U}, *link)}));
-  EXPECT_FALSE(is_request_refused(*link, {4, firm, 1, sign_request(0, firm, *link)}));
+  EXPECT_TRUE(is_request_refused(*link, {1, 0, {}, 1, sign_request(1, firm, *link)}));
+  EXPECT_TRUE(is_request_refused(*link, {2, 0, {}, 1, sign_request(0, firm, *owner_link)}));
+  EXPECT_TRUE(is_request_refused(
+      *link, {3, ~0U, {KeyRole::kFirm, ~0U}, 1, sign_request(1, FirmId{~0U}, *link)}));
+  EXPECT_FALSE(is_request_refused(*link, {4, 0, {}, 1, sign_request(0, firm, *link)}));
+}
+
+TEST_F(ReturnPathTest, RefusesAValidSignatureOfAKeyThatMayNotReadTheOutput) {
+  start_engines();
+  commit_up_to(10);
+  const auto link = connect_firm(1);
+  std::uint64_t stream_id = 0;
+  const auto is_refused = [&](OutputId output_id) {
+    return is_request_refused(*link, {++stream_id,
+                                      output_id,
+                                      {KeyRole::kFirm, 1},
+                                      1,
+                                      sign_request(1, FirmId{output_id}, *link)});
+  };
+  EXPECT_TRUE(is_refused(0));
+  EXPECT_TRUE(is_refused(make_session_output_id(0, 1)));
+  EXPECT_FALSE(is_refused(make_session_output_id(1, 0)));
 }
 
 TEST_F(ReturnPathTest, AnInvalidRequestEndsOnlyItsLink) {
@@ -204,8 +223,8 @@ TEST_F(ReturnPathTest, AnEngineServesMoreThanAThousandReaders) {
     links.push_back(connect_firm(firm, /*has_large_rings=*/false));
     ASSERT_TRUE(links.back()) << count;
     link::Link& link = *links.back();
-    ASSERT_FALSE(
-        is_request_refused(link, {1, FirmId{firm}, 1, sign_request(firm, FirmId{firm}, link)}));
+    ASSERT_FALSE(is_request_refused(
+        link, {1, firm, {KeyRole::kFirm, firm}, 1, sign_request(firm, FirmId{firm}, link)}));
   }
 }
 
@@ -235,7 +254,7 @@ TEST_F(ReturnPathTest, AbandonedOpensOfAFirmWithoutBudgetDelayNoOtherFirm) {
   for (const auto& link : links) {
     const crypto::Signature signature = sign_request(0, FirmId{0}, *link);
     for (std::uint64_t id = 0; id < kOpenCount; ++id) {
-      link->send(encode_message<OutputRequest>(OpenOutput{id, FirmId{0}, 1, signature}, buffer));
+      link->send(encode_message<OutputRequest>(OpenOutput{id, 0, {}, 1, signature}, buffer));
       link->send(encode_message<OutputRequest>(CloseOutput{id}, buffer));
     }
     link->flush();
@@ -245,7 +264,9 @@ TEST_F(ReturnPathTest, AbandonedOpensOfAFirmWithoutBudgetDelayNoOtherFirm) {
   ring::ReadBuffer read_buffer(link::kMaxRecordBytes);
   for (const std::uint32_t firm : {1U, 0U}) {
     cluster_.send_message<OutputRequest>(
-        link, OpenOutput{++stream_id, FirmId{firm}, 1, sign_request(firm, FirmId{firm}, link)});
+        link,
+        OpenOutput{
+            ++stream_id, firm, {KeyRole::kFirm, firm}, 1, sign_request(firm, FirmId{firm}, link)});
     bool is_open = false;
     run_until([&] {
       visit_list<ByteSpan>(link.receive(read_buffer).value_or(ByteSpan()), [&](ByteSpan bytes) {

@@ -1,0 +1,47 @@
+#include "client/output_source.h"
+
+#include <fmt/format.h>
+
+#include "config/key_owner.h"
+
+namespace slotlog::client {
+
+using namespace protocol;
+
+OutputSource select_output_source(const OutputStreamOptions& options) {
+  OutputSource source;
+  if (!options.public_stream.empty()) {
+    if (options.firm != 0 || options.session_number) {
+      throw InputError(
+          fmt::format("public_stream is '{}', so firm and session_number must be unset",
+                      options.public_stream));
+    }
+    source = {make_public_output_id(options.public_stream),
+              {KeyRole::kSubscriber, 0},
+              "stream " + options.public_stream};
+  } else {
+    if (options.firm >= kMaxFirmCount) {
+      throw InputError(
+          fmt::format("firm is {}, expected 0 to {}", options.firm, kMaxFirmCount - 1));
+    }
+    if (options.session_number >= kSessionsPerFirm) {
+      throw InputError(fmt::format("session_number is {}, expected 0 to {}",
+                                   *options.session_number, kSessionsPerFirm - 1));
+    }
+    const OutputId id = options.session_number
+                            ? make_session_output_id(options.firm, *options.session_number)
+                            : options.firm;
+    source = {id, {KeyRole::kFirm, options.firm}, describe_output(id)};
+  }
+  if (options.key_name.empty()) return source;
+  const std::optional<KeyOwner> reader =
+      config::find_key_owner(link::parse_identity(options.key_name));
+  if (!reader || !may_read_output(*reader, source.output_id)) {
+    throw InputError(fmt::format("the key {} may not read the output of {}", options.key_name,
+                                 source.description));
+  }
+  source.reader = *reader;
+  return source;
+}
+
+}  // namespace slotlog::client

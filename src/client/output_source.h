@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "link/identity.h"
+#include "protocol/output_id.h"
+#include "slotlog/output_reader.h"
+
+namespace slotlog::client {
+
+// What a stream reads, and with which key.
+struct OutputSource {
+  protocol::OutputId output_id = 0;
+  protocol::KeyOwner reader;
+  // For example "firm 3" or "stream itch".
+  std::string description;
+};
+
+// Throws InputError for an invalid name or number, and for a key that may not read that output.
+[[nodiscard]] OutputSource select_output_source(const OutputStreamOptions& options);
+
+}  // namespace slotlog::client

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/output_id.h"
+
+namespace slotlog::engine {
+
+// The streams that a state machine declares.
+class PublicStreams {
+ public:
+  // Throws InputError for an invalid name, and for two names with one id.
+  explicit PublicStreams(const std::vector<std::string>& names);
+
+  [[nodiscard]] std::optional<protocol::OutputId> find_id(std::string_view name) const {
+    const auto found = ids_.find(name);
+    return found == ids_.end() ? std::nullopt : std::optional(found->second);
+  }
+  [[nodiscard]] bool has_id(protocol::OutputId id) const { return names_.contains(id); }
+
+ private:
+  std::map<std::string, protocol::OutputId, std::less<>> ids_;
+  std::map<protocol::OutputId, std::string> names_;
+};
+
+}  // namespace slotlog::engine
