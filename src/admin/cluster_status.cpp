@@ -116,6 +116,8 @@ Json make_cluster_status(Json memnodes, Json replicas) {
   Json problems = list_health_problems(status);
   status["healthy"] = problems.empty();
   status["problems"] = std::move(problems);
+  status["tolerates_fault"] = tolerates_fault(status);
+  status["has_three_copies"] = has_three_copies(status);
   for (Json& replica : status["replicas"]) replica.erase("session_bitmaps");
   return status;
 }

@@ -31,6 +31,10 @@ std::vector<Node> list_reachable(const Json& status, std::initializer_list<std::
   return nodes;
 }
 
+bool is_engine_backfilling(const Json& engine) {
+  return get_field(engine, "state") == "lagging" && get_field(engine, "backfilling") == true;
+}
+
 void check_replicas(const Json& status, Messages& messages) {
   if (std::string problem = find_missing_member(status); !problem.empty()) {
     messages.push_back(std::move(problem));
@@ -86,7 +90,7 @@ void check_settings(const Json& status, Messages& messages) {
   }
 }
 
-// Such a replica votes until its buffer is full, and cannot serve all of its log.
+// Such a replica votes until its buffer is full.
 void check_disks(const Json& status, Messages& messages) {
   for (const Node& replica : list_reachable(status, {"replica"})) {
     if (const Json error = replica.get_field("disk_error"); error.is_string() && error != "") {
@@ -95,6 +99,12 @@ void check_disks(const Json& status, Messages& messages) {
     } else if (replica.get_field("disk_stalled") == true) {
       messages.push_back(fmt::format("{} has stopped syncing its log", replica.name));
     }
+  }
+}
+
+// A node that lacks old entries or output can replace a failed one, but not its files.
+void check_history(const Json& status, Messages& messages) {
+  for (const Node& replica : list_reachable(status, {"replica"})) {
     if (const std::uint64_t count = get_number(*replica.entry, "damaged_segment_count");
         count > 0) {
       messages.push_back(fmt::format("{} has {} segments that await repair", replica.name, count));
@@ -103,6 +113,11 @@ void check_disks(const Json& status, Messages& messages) {
       messages.push_back(fmt::format("{} is fetching the retained entries before index {}",
                                      replica.name, get_number(*replica.entry, "first_index")));
     }
+  }
+  for (const Json& engine : status.at("engines")) {
+    if (!is_engine_backfilling(engine)) continue;
+    messages.push_back(
+        fmt::format("engine-{} is fetching stored output", get_number(engine, "id")));
   }
 }
 
@@ -128,7 +143,8 @@ void check_clocks(const Json& status, Messages& messages) {
 void check_engines(const Json& status, Messages& messages) {
   for (const Json& engine : status.at("engines")) {
     const std::uint64_t id = get_number(engine, "id");
-    if (const Json state = get_field(engine, "state"); state != "running") {
+    if (const Json state = get_field(engine, "state");
+        state != "running" && !is_engine_backfilling(engine)) {
       messages.push_back(fmt::format("the state of engine-{} is {}", id, format_value(state)));
     } else if (get_number(engine, "peer_count") < 2) {
       messages.push_back(fmt::format("engine-{} does not hear from both other engines", id));
@@ -149,6 +165,7 @@ constexpr auto kConditions = std::to_array<Condition>({
     {"links", check_links},
     {"settings", check_settings},
     {"disks", check_disks},
+    {"history", check_history},
     {"files", check_files},
     {"clocks", check_clocks},
     {"firms", check_firm_coverage},
@@ -174,6 +191,21 @@ Json list_health_problems(const Json& status) {
     }
   }
   return problems;
+}
+
+bool tolerates_fault(const Json& status) {
+  return find_health_problem(status, std::array{std::string("history")}).empty();
+}
+
+// A replica outside the full view, or an engine that does not run, may lack any part of it.
+bool has_three_copies(const Json& status) {
+  const auto affects_copies = [](const Json& problem) {
+    const Json& condition = problem.at("condition");
+    return condition == "replicas" || condition == "disks" || condition == "history" ||
+           condition == "engines";
+  };
+  const Json& problems = status.at("problems");
+  return std::none_of(problems.begin(), problems.end(), affects_copies);
 }
 
 std::string find_health_problem(const Json& status,

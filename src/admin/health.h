@@ -20,4 +20,9 @@ namespace slotlog::admin {
 [[nodiscard]] std::string find_health_problem(const Json& status,
                                               std::span<const std::string> ignored_conditions = {});
 
+// Both read the "problems" of `status`. Whether any one node may stop without a refusal, and
+// whether each host has the retained log and output.
+[[nodiscard]] bool tolerates_fault(const Json& status);
+[[nodiscard]] bool has_three_copies(const Json& status);
+
 }  // namespace slotlog::admin

@@ -138,6 +138,9 @@ std::string format_status_table(const Json& status) {
   if (const std::string problems = find_health_problem(status); !problems.empty()) {
     notes += fmt::format("{}Not healthy:\n{}\n", notes.empty() ? "" : "\n", problems);
   }
+  if (status["tolerates_fault"] == true && status["has_three_copies"] != true) {
+    notes += "It tolerates a fault, but has fewer than three copies of its history.\n";
+  }
   if (status.contains("advice")) notes += fmt::format("\n{}\n", format_value(status["advice"]));
   return fmt::format(
       "The cluster is {}.{}\n\n{}{}{}", status["available"] == true ? "available" : "unavailable",

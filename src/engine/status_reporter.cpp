@@ -21,9 +21,8 @@ void StatusReporter::report_progress(MonotonicTime now, std::string_view wait_re
   progress.set_marks(state_->list_marks());
   EngineState state = context_->get_state(now);
   // An operator must not replace another host before this engine has the stored output.
-  if (state == EngineState::kRunning && !context_->has_complete_store.load()) {
-    state = EngineState::kLagging;
-  }
+  is_backfilling_ = state == EngineState::kRunning && !context_->has_complete_store.load();
+  if (is_backfilling_) state = EngineState::kLagging;
   if (std::exchange(reported_state_, state) != state) {
     context_->report_event(fmt::format("the engine's state is {} at index {}",
                                        get_engine_state_name(state), state_->get_index()));
@@ -78,6 +77,7 @@ void StatusReporter::send_report(EngineState state, std::uint8_t peer_count,
       .divergence_count = status.divergence_count,
       .snapshot_bytes = context_->stored_snapshot_bytes.load(),
       .output_bytes = context_->stored_output_bytes.load() + context_->open_segment_bytes.load(),
+      .is_backfilling = is_backfilling_,
       .error = std::as_bytes(std::span(error.substr(0, EngineReport::kMaxErrorSize)))});
 }
 

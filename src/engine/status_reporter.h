@@ -29,6 +29,7 @@ class StatusReporter {
   LogFeed* feed_;
   BuildCheck* check_;
   std::string reported_reason_;
+  bool is_backfilling_ = false;
   MonotonicTime report_time_{};
   // The answer whose committed index the state has yet to reach.
   protocol::ProgressAnswer target_progress_;

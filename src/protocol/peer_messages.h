@@ -247,12 +247,17 @@ struct LogProgress {
   std::uint64_t next_batch_number = 0;
   // The checkpoint whose table the sender is downloading; 0 if there is none.
   std::uint64_t table_batch_number = 0;
+  // SessionTable::get_log_size() of the checkpointed log.
+  std::uint64_t log_size = 0;
 };
 
-// Answers a LogProgress that precedes the sender's log. The log continues `certificate`.
+// Answers a LogProgress that precedes the sender's log, or is far behind its end. The log continues
+// `certificate`.
 struct CheckpointOffer {
   std::uint64_t first_batch_number = 0;
   CheckpointCertificate certificate;
+  // The offer stands even if the sender has the requester's next batch.
+  bool is_far_ahead = false;
 };
 
 using PeerMessage =

@@ -61,6 +61,8 @@ struct EngineReport {
   // Of the engine's files.
   std::uint64_t snapshot_bytes = 0;
   std::uint64_t output_bytes = 0;
+  // It serves firms, and is kLagging only because it fetches stored output.
+  bool is_backfilling = false;
   // The exception's text if the state is kFailed, or else what the engine waits for.
   ByteSpan error;
 };

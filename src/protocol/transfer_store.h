@@ -25,6 +25,8 @@ class TransferStore {
   // Earlier batches are trimmed.
   [[nodiscard]] virtual std::uint64_t get_first_batch_number() const = 0;
   [[nodiscard]] virtual std::optional<CheckpointCertificate> find_base_certificate() const = 0;
+  // Of the newest stored table that has one.
+  [[nodiscard]] virtual std::optional<CheckpointCertificate> find_newest_certificate() const = 0;
 
   // Postpones the trimming of `batch_number` and later batches, for a bounded time and size.
   // Replaces the previous hold of `peer`.

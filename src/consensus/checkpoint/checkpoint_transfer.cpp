@@ -47,17 +47,22 @@ bool CheckpointTransfer::handle_message(ReplicaId source, ByteSpan message) {
   return true;
 }
 
+// A peer that holds most of the log fetches the rest, because a backfill would rewrite what it has.
 void CheckpointTransfer::handle_progress(ReplicaId source, const LogProgress& progress) {
   const std::uint64_t first_batch_number = store_->get_first_batch_number();
   const std::uint64_t previous =
       std::exchange(peers_[source].next_batch_number, progress.next_batch_number);
-  if (progress.next_batch_number >= first_batch_number) {
-    if (progress.next_batch_number > previous) {
-      store_->hold_batches(source, progress.next_batch_number);
-    }
-  } else if (const auto certificate = store_->find_base_certificate()) {
-    send_message(source, CheckpointOffer{first_batch_number, *certificate});
-    if (progress.table_batch_number != 0) {
+  const bool is_trimmed = progress.next_batch_number < first_batch_number;
+  const bool is_far_ahead = log_size_ - std::min(log_size_, progress.log_size) >
+                            std::max(settings_.max_replay_bytes, progress.log_size);
+  if (!is_trimmed && progress.next_batch_number > previous) {
+    store_->hold_batches(source, progress.next_batch_number);
+  }
+  if (!is_trimmed && !is_far_ahead) return;
+  if (const auto certificate =
+          is_far_ahead ? store_->find_newest_certificate() : store_->find_base_certificate()) {
+    send_message(source, CheckpointOffer{first_batch_number, *certificate, is_far_ahead});
+    if (is_trimmed && progress.table_batch_number != 0) {
       store_->hold_batches(source, progress.table_batch_number + 1);
     }
   }
@@ -66,10 +71,9 @@ void CheckpointTransfer::handle_progress(ReplicaId source, const LogProgress& pr
 // The certificate bounds the claim, so a faulty peer cannot inflate the distance to catch up.
 void CheckpointTransfer::handle_offer(ReplicaId source, const CheckpointOffer& offer) {
   Peer& peer = peers_[source];
-  if (offer.first_batch_number <= next_batch_number_ ||
-      offer.first_batch_number - 1 > offer.certificate.checkpoint.position.batch_number) {
-    return;
-  }
+  const std::uint64_t end = offer.certificate.checkpoint.position.batch_number + 1;
+  const std::uint64_t first_batch_number = offer.is_far_ahead ? end : offer.first_batch_number;
+  if (first_batch_number <= next_batch_number_ || offer.first_batch_number > end) return;
   if (peer.offer.first_batch_number == 0 || offer.certificate != peer.offer.certificate) {
     if (std::exchange(peer.has_verified_in_tick, true) ||
         !authenticator_->verify_certificate(offer.certificate)) {
@@ -78,7 +82,8 @@ void CheckpointTransfer::handle_offer(ReplicaId source, const CheckpointOffer& o
     peer.offer.certificate = offer.certificate;
     peer.offer.has_current_keys = authenticator_->verify_with_current_keys(offer.certificate);
   }
-  peer.offer.first_batch_number = offer.first_batch_number;
+  peer.offer.first_batch_number = first_batch_number;
+  peer.offer.retained_batch_number = offer.first_batch_number;
   peer.offer.tick = tick_;
   // The peer may have removed this table by the next tick.
   if (needs_checkpoint_) start_download(source);
@@ -128,7 +133,8 @@ void CheckpointTransfer::run_tick(std::uint64_t next_batch_number, const FetchPr
   if (!is_report_due) return;
   for (const ReplicaId id : peer_ids_) {
     const auto& download = peers_[peers_[id].download ? id : get_third_replica(id_, id)].download;
-    send_message(id, LogProgress{next_batch_number, download ? download->get_batch_number() : 0});
+    send_message(
+        id, LogProgress{next_batch_number, download ? download->get_batch_number() : 0, log_size_});
   }
 }
 
@@ -199,9 +205,12 @@ void CheckpointTransfer::start_download(ReplicaId peer_id) {
 // deliver its own.
 void CheckpointTransfer::install_table(Peer& peer) {
   std::optional<TableDownload>& download = peer.download;
+  const std::uint64_t retained_batch_number =
+      std::max(peers_[peer_ids_[0]].offer.retained_batch_number,
+               peers_[peer_ids_[1]].offer.retained_batch_number);
   if (!download || download->table->get_outcome() != fetch::Outcome::kVerified ||
       !download->is_confirmed ||
-      (download->get_batch_number() + 1 < get_highest_offer() && !has_timed_out(*download))) {
+      (download->get_batch_number() + 1 < retained_batch_number && !has_timed_out(*download))) {
     return;
   }
   store_->request_installation(

@@ -8,9 +8,10 @@
 
 namespace slotlog::consensus {
 
-// Installs a peer's checkpoint when the batches that this replica needs are trimmed. It also offers
-// the base checkpoint to such a peer, and holds back trimming for a peer that is advancing. Like
-// the Checkpointer, it has no I/O, thread or clock and runs off the ordering thread.
+// Installs a peer's checkpoint when the batches that this replica needs are trimmed, or are most of
+// a long log. It also offers a checkpoint to such a peer, and holds back trimming for a peer that
+// is advancing. Like the Checkpointer, it has no I/O, thread or clock and runs off the ordering
+// thread.
 //
 // An installation leaves a gap in the local log, so one faulty peer must not cause it: either both
 // peers offer a checkpoint, or one does and the other serves too few batches. A certificate with a
@@ -29,11 +30,15 @@ class CheckpointTransfer {
   // Call at least once per tick. `next_batch_number` follows this replica's committed log.
   void run_timers(MonotonicTime now, std::uint64_t next_batch_number,
                   const FetchProgress& progress);
+  // SessionTable::get_log_size() of the checkpointed log.
+  void set_log_size(std::uint64_t log_size) { log_size_ = log_size; }
 
  private:
   struct Offer {
-    // The first batch that the peer claims to have; 0 without a current offer.
+    // The first batch that the peer proposes to serve; 0 without a current offer.
     std::uint64_t first_batch_number = 0;
+    // The first batch that the peer claims to have.
+    std::uint64_t retained_batch_number = 0;
     std::uint64_t tick = 0;
     protocol::CheckpointCertificate certificate;
     // No signature of `certificate` is that of a former key.
@@ -94,6 +99,7 @@ class CheckpointTransfer {
   MonotonicTime next_tick_time_{};
   std::uint64_t tick_ = 0;
   std::uint64_t next_batch_number_ = 0;
+  std::uint64_t log_size_ = 0;
   // Observes the peer without an offer, while the other has one.
   std::optional<CatchUpEstimator> estimator_;
   bool needs_checkpoint_ = false;

@@ -12,6 +12,8 @@ struct TransferSettings {
   std::uint32_t timeout_tick_count = 30;
   // A peer that serves this much of the log per timeout is fast enough at any distance.
   std::uint64_t sufficient_fetch_bytes = std::uint64_t{16} << 20;
+  // A replica that lacks more than this, and more than it has, is offered the newest checkpoint.
+  std::uint64_t max_replay_bytes = std::uint64_t{512} << 20;
 };
 
 }  // namespace slotlog::consensus

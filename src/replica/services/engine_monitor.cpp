@@ -87,6 +87,7 @@ std::optional<EngineSummary> EngineMonitor::get_summary(bool has_files) const {
     summary.error.clear();
   }
   summary.report.peer_count = 0;
+  summary.report.is_backfilling = false;
   return summary;
 }
 

@@ -14,6 +14,13 @@ constexpr std::size_t kObjectResponsesPerPass = 32;
 constexpr Duration kBusyPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kIdlePollInterval = consensus::Checkpointer::kResendInterval;
 
+// The newest certified checkpoint can be two intervals old, and an installation restarts the
+// replica's threads, so a shorter distance is fetched sooner.
+consensus::TransferSettings make_transfer_settings(std::uint64_t checkpoint_interval_bytes) {
+  return {.max_replay_bytes =
+              std::max<std::uint64_t>(4 * checkpoint_interval_bytes, 64 * kMebibyte)};
+}
+
 }  // namespace
 
 SyncStage::SyncStage(storage::ReplicaStorage& storage, Channels& channels, link::Poller& poller)
@@ -64,7 +71,8 @@ MaintenanceStage::MaintenanceStage(protocol::ReplicaId id, std::uint64_t checkpo
       reader_(storage.create_reader()),
       checkpointer_(id, checkpoint_interval_bytes, authenticator, storage.get_checkpoint_store(),
                     storage.take_stored_checkpoints(), send_),
-      transfer_(id, {}, checkpointer_.get_slot_count(), authenticator, storage.get_transfer_store(),
+      transfer_(id, make_transfer_settings(checkpoint_interval_bytes),
+                checkpointer_.get_slot_count(), authenticator, storage.get_transfer_store(),
                 storage.get_fetcher(), send_) {
   storage.connect_peers(send_);
 }
@@ -79,6 +87,7 @@ std::size_t MaintenanceStage::run_pass(MonotonicTime now) {
     }
     checkpointer_.run_timers(now);
     const consensus::Status status = shared_status_->get_core_status(now);
+    transfer_.set_log_size(checkpointer_.get_table().get_log_size());
     // A checkpointer that replays the local log needs nothing that the peers have trimmed.
     if (is_current) {
       transfer_.run_timers(now, checkpointer_.get_next_batch_number(), status.fetch);

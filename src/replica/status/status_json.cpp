@@ -169,7 +169,8 @@ Json make_engine_json(const EngineSummary& engine) {
             {"peer_count", report.peer_count},
             {"divergence_count", report.divergence_count},
             {"snapshot_bytes", report.snapshot_bytes},
-            {"output_bytes", report.output_bytes}};
+            {"output_bytes", report.output_bytes},
+            {"backfilling", report.is_backfilling}};
   if (engine.declaration) json.update(make_declaration_json(*engine.declaration));
   return json;
 }

@@ -71,6 +71,14 @@ std::optional<CheckpointCertificate> TableIndex::find_base_certificate() const {
   return base == tables_.end() ? std::nullopt : std::optional(certificates_.at(base->first));
 }
 
+std::optional<CheckpointCertificate> TableIndex::find_newest_certificate() const {
+  const std::scoped_lock lock(mutex_);
+  for (auto table = tables_.rbegin(); table != tables_.rend(); ++table) {
+    if (certificates_.contains(table->first)) return certificates_.at(table->first);
+  }
+  return std::nullopt;
+}
+
 LogIndex TableIndex::get_last_trimmable_index() const {
   const std::scoped_lock lock(mutex_);
   const auto base = find_base();

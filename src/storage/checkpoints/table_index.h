@@ -30,6 +30,8 @@ class TableIndex {
   void advance_base_past_limit();
 
   [[nodiscard]] std::optional<protocol::CheckpointCertificate> find_base_certificate() const;
+  // Of the newest table that has one.
+  [[nodiscard]] std::optional<protocol::CheckpointCertificate> find_newest_certificate() const;
   // The last entry that may be trimmed; 0 if there is none. The log after it starts at or before
   // the base and the second newest table, which replaces a damaged newest one.
   [[nodiscard]] protocol::LogIndex get_last_trimmable_index() const;

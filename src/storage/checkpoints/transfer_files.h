@@ -20,6 +20,10 @@ class TransferFiles final : public protocol::TransferStore {
   [[nodiscard]] std::uint64_t get_first_batch_number() const override;
   [[nodiscard]] std::optional<protocol::CheckpointCertificate> find_base_certificate()
       const override;
+  [[nodiscard]] std::optional<protocol::CheckpointCertificate> find_newest_certificate()
+      const override {
+    return tables_->find_newest_certificate();
+  }
   void hold_batches(protocol::ReplicaId peer, std::uint64_t batch_number) override;
   void request_installation(protocol::CertifiedTable checkpoint) override;
 

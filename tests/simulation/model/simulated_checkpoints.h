@@ -54,6 +54,10 @@ class SimulatedCheckpoints final : public protocol::CheckpointStore,
   [[nodiscard]] std::uint64_t get_first_batch_number() const override {
     return disk_->trimmed_batch_count + 1;
   }
+  [[nodiscard]] std::optional<protocol::CheckpointCertificate> find_newest_certificate()
+      const override {
+    return index_.find_newest_certificate();
+  }
   [[nodiscard]] std::optional<protocol::CheckpointCertificate> find_base_certificate()
       const override;
   void hold_batches(protocol::ReplicaId peer, std::uint64_t batch_number) override {

@@ -56,6 +56,9 @@ struct Node final : TransferStore, fetch::ObjectStore {
   std::optional<CheckpointCertificate> find_base_certificate() const override {
     return base ? std::optional(base->certificate) : std::nullopt;
   }
+  std::optional<CheckpointCertificate> find_newest_certificate() const override {
+    return find_base_certificate();
+  }
   fetch::ReadResult read_object(const fetch::ObjectName& name, std::uint64_t offset,
                                 MutableByteSpan output) override {
     if (base && base->certificate.checkpoint.position.batch_number == name.last) {
@@ -171,6 +174,43 @@ TEST_F(CheckpointTransferTest, TwoOffersNeedNoTimeout) {
   run_ticks(2);
   EXPECT_EQ(get_installed_batch_number(), 100U);
   EXPECT_EQ(get_node(kCorrect).holds.back(), 101U);
+}
+
+class LongLogTest : public CheckpointTransferTest {
+ protected:
+  // The peer retains its whole log.
+  void extend_log(ReplicaId id, std::uint64_t batch_number, std::uint64_t log_size) {
+    get_node(id).base = make_checkpoint(batch_number);
+    get_node(id).transfer.set_log_size(log_size);
+  }
+};
+
+TEST_F(LongLogTest, EmptyReplicaInstallsACheckpointOfARetainedLog) {
+  extend_log(kCorrect, 9000, kSettings.max_replay_bytes + 1);
+  extend_log(kFaulty, 9000, kSettings.max_replay_bytes + 1);
+  run_ticks(3, 10);
+  EXPECT_EQ(get_installed_batch_number(), 9000U);
+}
+
+TEST_F(LongLogTest, ShortDistanceIsFetched) {
+  extend_log(kCorrect, 9000, kSettings.max_replay_bytes);
+  extend_log(kFaulty, 9000, kSettings.max_replay_bytes);
+  run_ticks(100, 10);
+  EXPECT_EQ(get_installed_batch_number(), 0U);
+}
+
+TEST_F(LongLogTest, ReplicaWithHalfOfTheLogFetchesTheRest) {
+  get_node(kFetcher).transfer.set_log_size(4 * kSettings.max_replay_bytes);
+  extend_log(kCorrect, 9000, 8 * kSettings.max_replay_bytes);
+  extend_log(kFaulty, 9000, 8 * kSettings.max_replay_bytes);
+  run_ticks(100, 10);
+  EXPECT_EQ(get_installed_batch_number(), 0U);
+}
+
+TEST_F(LongLogTest, OnePeersClaimOfALongLogCausesNoInstallation) {
+  extend_log(kFaulty, 9000, 8 * kSettings.max_replay_bytes);
+  run_ticks(100, 10);
+  EXPECT_EQ(get_installed_batch_number(), 0U);
 }
 
 TEST_F(CheckpointTransferTest, OneOfferIsIgnoredWhileTheOtherPeerServesTheLog) {
