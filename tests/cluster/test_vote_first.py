@@ -4,20 +4,21 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.rejoining import WIPED_ID, WIPED_NODE, wipe_replica
-from harness.storage import wait_until_verified
+from harness.storage import list_segments, wait_until_verified
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
 
 def test_empty_replica_joins_before_its_backfill(cluster: Cluster) -> None:
-    """Nothing is trimmed. A `segment_bytes` above the disk's headroom pauses the backfill."""
+    """Nothing is trimmed. The peers cannot serve their first segment until the replica votes."""
     cluster.start(segment_bytes=8 << 20)
-    cluster.read_output("bench", "--rate", 6000, "--duration", 4, "--firms", 4,
-                        "--size", 4096)
-    cluster.wait_until_healthy()
+    cluster.read_output("bench", "--rate", 8000, "--duration", 3, "--firms", 4, "--size", 4096)
+    wait_until_verified(cluster)
     wipe_replica(cluster)
-    cluster.set_setting("segment_bytes", 1 << 40)
+    paths = [list_segments(cluster, node)[0] for node in ("replica-0", "replica-1")]
+    for path in paths:
+        path.rename(cluster.directory / f"{path.parents[2].name}.segment")
     cluster.start_nodes(WIPED_NODE)
     cluster.wait_until_healthy("--ignore", "history")
     assert cluster.get_replica_status(WIPED_ID)["first_index"] > 1
@@ -27,11 +28,9 @@ def test_empty_replica_joins_before_its_backfill(cluster: Cluster) -> None:
 
     cluster.kill_nodes("replica-0")
     cluster.commit_orders(10, firm=4)
+    for path in paths:
+        (cluster.directory / f"{path.parents[2].name}.segment").rename(path)
     cluster.start_nodes("replica-0")
-    cluster.wait_for_full_view()
-    cluster.stop_nodes(WIPED_NODE)
-    cluster.set_setting("segment_bytes", 8 << 20)
-    cluster.start_nodes(WIPED_NODE)
     wait_until(lambda: cluster.get_status()["has_three_copies"], "the backfill has ended")
     assert cluster.get_replica_status(WIPED_ID)["first_index"] == 1
     wait_until_verified(cluster)

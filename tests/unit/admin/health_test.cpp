@@ -50,7 +50,7 @@ TEST_F(HealthTest, NamesDamagedSegmentsAndAnUnconfirmedMemoryNode) {
   replicas_[0]["damaged_segment_count"] = 3U;
   EXPECT_EQ(find_problem(),
             "[memnodes] memnode-1 has not had its state confirmed by memnode-2\n"
-            "[disks] replica-0 has 3 segments that await repair");
+            "[history] replica-0 has 3 segments that await repair");
 }
 
 TEST_F(HealthTest, AClockWarningCountsOnlyIfTwoClocksDisagree) {
