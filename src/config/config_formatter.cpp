@@ -1,15 +1,25 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <boost/locale/utf.hpp>
 #include <sstream>
 
+#include "base/errors.h"
 #include "base/hex.h"
 #include "config/config_file.h"
 #include "config/settings_table.h"
 
 namespace slotlog::config {
 
+// TOML cannot represent other bytes, and toml++ would replace or drop them.
 std::string quote_string(const std::string& text) {
+  namespace utf = boost::locale::utf;
+  for (auto position = text.begin(); position != text.end();) {
+    const auto offset = position - text.begin();
+    if (utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, text.end()))) continue;
+    throw InputError(fmt::format("the text has byte 0x{:02X} at offset {}, expected UTF-8",
+                                 static_cast<unsigned char>(text[offset]), offset));
+  }
   std::ostringstream output;
   output << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
   return output.str();

@@ -303,6 +303,8 @@ bool SnapshotManager::restore_snapshot(StoredSnapshot snapshot) {
   passed_index_ = confirmed_index_ = snapshot.get_index();
   own_digests_.clear();
   divergence_.reset();
+  // A status that shows this restore must also show its cause.
+  publish_counts();
   is_restoring_.store(true);
   restores_.push_value({++context_->restore_number, std::move(*bytes), snapshot.digest.output});
   return true;
@@ -400,12 +402,17 @@ void SnapshotManager::publish_status() {
     context_->stored_output_bytes.store(output_bytes);
   }
   const StoredSnapshot certified = store_.get_certified_snapshot();
+  publish_counts();
   const std::lock_guard lock(status_mutex_);
-  status_ = {.accepted_snapshot_index = certified.get_index(),
-             .accepted_snapshot_digest = certified.digest.snapshot.digest,
-             .fetched_snapshot_count = mirror_.get_fetched_snapshot_count(),
-             .damaged_snapshot_count = store_.get_damaged_snapshot_count(),
-             .divergence_count = divergence_count_};
+  status_.accepted_snapshot_index = certified.get_index();
+  status_.accepted_snapshot_digest = certified.digest.snapshot.digest;
+}
+
+void SnapshotManager::publish_counts() {
+  const std::lock_guard lock(status_mutex_);
+  status_.fetched_snapshot_count = mirror_.get_fetched_snapshot_count();
+  status_.damaged_snapshot_count = store_.get_damaged_snapshot_count();
+  status_.divergence_count = divergence_count_;
 }
 
 }  // namespace slotlog::engine

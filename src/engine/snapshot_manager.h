@@ -90,6 +90,7 @@ class SnapshotManager {
   void write_retain_from_index(std::uint64_t index);
   void compare_with_peers();
   void publish_status();
+  void publish_counts();
 
   Context* context_;
   Mailbox<SavedState> saved_states_;

@@ -71,6 +71,22 @@ TEST(ConfigFile, StoresTheTextOfASettingAsGiven) {
   }
 }
 
+TEST(ConfigFile, RefusesASettingThatIsNotUtf8) {
+  // Latin-1, a lone continuation byte, a truncated sequence, an overlong one, and a surrogate.
+  for (const std::string bytes : {"\xE9x", "\x80", "\xE2\x82", "\xC0\xAF", "\xED\xA0\x80"}) {
+    for (const std::string& value : {"cp /" + bytes, "'ab/" + bytes + "'"}) {
+      Settings settings;
+      EXPECT_THAT([&] { apply_setting(settings, "archive_command=" + value); },
+                  testing::ThrowsMessage<InputError>(
+                      AllOf(HasSubstr("archive_command"), HasSubstr("offset 4, expected UTF-8"))));
+    }
+  }
+  const std::string command = "cp /\xC3\xA9\xE2\x82\xAC\xF0\x9F\x93\x81";
+  Settings settings;
+  apply_setting(settings, "archive_command=" + command);
+  EXPECT_EQ(settings.archive_command, command);
+}
+
 TEST(ConfigFile, AcceptsASettingAsTheFileSpellsIt) {
   for (const char* assignment : {"socket_directory = /run/a", R"(socket_directory = "/run/a")",
                                  "socket_directory='/run/a'", " socket_directory= /run/a "}) {

@@ -299,15 +299,16 @@ TEST_F(SnapshotTest, ARestoreThatOutlastsFourIntervalsIsNotRepeated) {
 }
 
 TEST_F(SnapshotTest, ASecondDivergenceStopsTheEngine) {
-  hosts_[2].machine.false_output_index = 50;
-  start_engines();
-  commit_up_to(110);
-  run_until([&] { return get_status(2).restored_snapshot_index == 100; });
-  EXPECT_EQ(get_status(2).divergence_count, 1U);
+  // An engine that starts late fetches the first snapshot, and applies no entry below it.
   hosts_[2].machine.false_output_index = 150;
-  last_index_ = 200;
-  EXPECT_THAT([&] { run_until([&] { return get_status(2).restored_snapshot_index == 200; }); },
-              testing::ThrowsMessage<InputError>(testing::HasSubstr("at index 200 differs")));
+  start_engines();
+  commit_up_to(210);
+  run_until([&] { return get_status(2).restored_snapshot_index == 200; });
+  EXPECT_EQ(get_status(2).divergence_count, 1U);
+  hosts_[2].machine.false_output_index = 250;
+  last_index_ = 300;
+  EXPECT_THAT([&] { run_until([&] { return get_status(2).restored_snapshot_index == 300; }); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("at index 300 differs")));
 }
 
 // As after a failover to wiped engines that run another program.
