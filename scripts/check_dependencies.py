@@ -29,7 +29,7 @@ DEPENDENCIES: dict[str, list[str]] = {
     "audit": ["engine_store"],
     "replica": ["consensus", "engine_store"],
     "admin": ["migrate"],
-    "bench": ["admin", "engine"],
+    "bench": ["engine", "gateway"],
     "cli": ["audit", "bench", "gateway", "replica"],
 }
 

@@ -1,84 +1,66 @@
-// An open-loop load of many SoupBinTCP firms on gateways. measure_gateways.py runs it.
+// The load of `slotlog bench --interface gateway` for running gateways of any release, behind which
+// echo_engine answers. measure_gateways.py runs it.
 
 #include <fmt/format.h>
 
-#include <future>
-#include <list>
+#include <fstream>
 
+#include "base/errors.h"
+#include "base/shutdown_signal.h"
+#include "bench/gateway_load.h"
 #include "cli/command.h"
-#include "gateway_load.h"
+#include "cli/standard_output.h"
 
 namespace slotlog::bench {
 namespace {
 
-using Microseconds = std::chrono::duration<double, std::micro>;
-
-// Lets every thread start before the first order.
-constexpr Duration kStartDelay = std::chrono::milliseconds(20);
+std::vector<GatewayLogin> read_logins(const std::filesystem::path& path) {
+  std::vector<GatewayLogin> logins;
+  std::ifstream file(path);
+  for (GatewayLogin login;
+       file >> login.endpoint.host >> login.endpoint.port >> login.user_name >> login.password;) {
+    logins.push_back(login);
+  }
+  if (logins.empty() || !file.eof()) {
+    throw InputError(fmt::format("{}: line {} is not HOST PORT USER PASSWORD", path.string(),
+                                 logins.size() + 1));
+  }
+  return logins;
+}
 
 class GatewayBenchmarkCommand final : public cli::Command {
  public:
   void add_options(cli::OptionParser& parser) override {
-    parser.add_cluster_directory(cluster_directory_);
-    parser.add_option("--port", ports_, "A gateway's port on 127.0.0.1; may be repeated")
+    parser
+        .add_option("USERS", users_path_,
+                    "A line of HOST PORT USER PASSWORD for each firm, the busiest first. The firms "
+                    "must have no output yet")
         .set_required();
-    parser.add_option("--rate", rates_, "Orders per second; may be repeated").set_required();
-    parser.add_option("--firms", workload_.firm_count, "Firms, which have no output yet");
-    parser.add_option("--threads", thread_count_, "Load threads per gateway").set_range(1, 64);
-    parser.add_option("--duration", workload_.duration, "Per rate").set_range(0.01, 3600);
+    parser.add_option("--rate", workload_.rate, "Orders per second").set_range(0.001, 1e9);
+    parser.add_option("--duration", workload_.duration, "How long to send").set_range(0.01, 3600);
+    parser.add_option("--size", workload_.payload_size, "Payload size (default: the standard mix)")
+        .set_range(1, kMaxOrderSize);
+    parser.add_option("--seed", workload_.seed, "Determines arrivals and sizes");
+    parser.add_option("--threads", options_.thread_count, "Generator threads").set_range(1, 1024);
   }
 
   cli::ExitCode run() override {
-    for (std::size_t index = 0; auto& firms : divide_firms()) {
-      const auto port = static_cast<std::uint16_t>(std::stoul(ports_.at(index++ / thread_count_)));
-      loads_.emplace_back(cluster_directory_, port, std::move(firms));
-    }
-    run_threads([](GatewayLoad& load) { load.log_in_firms(); });
-    for (const std::string& rate : rates_) measure_rate(std::stod(rate));
-    return cli::ExitCode::kSuccess;
+    install_shutdown_handler();
+    const std::vector<GatewayLogin> logins = read_logins(users_path_);
+    workload_.firm_count = static_cast<std::uint32_t>(logins.size());
+    const GatewayLoadOptions gateway{.get_login = [&](std::uint32_t firm) { return logins[firm]; },
+                                     .max_answer_size = 64};
+    const Report report =
+        run_gateway_load(options_, gateway, make_poisson_workload(workload_)).report;
+    const bool is_complete = report.counts.committed == report.counts.get_submitted();
+    return cli::write_standard_output(format_json(report)) && is_complete ? cli::ExitCode::kSuccess
+                                                                          : cli::ExitCode::kFailure;
   }
 
  private:
-  // Each gateway gets about the same rate, and so does each of its threads.
-  [[nodiscard]] std::vector<std::vector<std::uint32_t>> divide_firms() const {
-    std::vector<std::vector<std::uint32_t>> groups;
-    for (auto& share : partition_firms(make_poisson_workload(workload_).firms, ports_.size())) {
-      for (const auto& part : partition_firms(std::move(share), thread_count_)) {
-        std::ranges::transform(part, std::back_inserter(groups.emplace_back()), &FirmLoad::firm);
-      }
-    }
-    return groups;
-  }
-
-  void run_threads(const std::function<void(GatewayLoad&)>& function) {
-    std::vector<std::future<void>> threads;
-    threads.reserve(loads_.size());
-    for (GatewayLoad& load : loads_) {
-      threads.push_back(std::async(std::launch::async, function, std::ref(load)));
-    }
-    for (std::future<void>& thread : threads) thread.get();
-  }
-
-  void measure_rate(double rate) {
-    workload_.rate = rate;
-    Workload workload = make_poisson_workload(workload_);
-    const MonotonicTime start_time = MonotonicTime::clock::now() + kStartDelay;
-    run_threads([&](GatewayLoad& load) { load.run_load(workload, start_time); });
-    const Duration elapsed = MonotonicTime::clock::now() - start_time;
-    LatencyHistogram latency;
-    for (const GatewayLoad& load : loads_) latency.add_histogram(load.get_latency());
-    fmt::print("{:.0f} {:.0f} {:.0f} {:.0f}\n", rate,
-               static_cast<double>(latency.get_count()) / Seconds(elapsed).count(),
-               Microseconds(latency.compute_quantile(0.5)).count(),
-               Microseconds(latency.compute_quantile(0.99)).count());
-  }
-
-  std::filesystem::path cluster_directory_;
-  std::vector<std::string> ports_;
-  std::vector<std::string> rates_;
-  std::uint32_t thread_count_ = 1;
-  PoissonOptions workload_{.duration = std::chrono::seconds(1), .payload_size = 64};
-  std::list<GatewayLoad> loads_;
+  std::filesystem::path users_path_;
+  BenchmarkOptions options_{.generator = {.is_spinning = true}};
+  PoissonOptions workload_;
 };
 
 }  // namespace
@@ -87,6 +69,8 @@ class GatewayBenchmarkCommand final : public cli::Command {
 int main(int argument_count, char** arguments) {
   slotlog::bench::GatewayBenchmarkCommand command;
   return slotlog::cli::run_program(
-      "Prints the offered and the answered orders per second, and p50 and p99 in microseconds",
+      "Prints the JSON report of `slotlog bench`. It checks each answer but reads no replica's "
+      "log, "
+      "so `verified` is false",
       command, argument_count, arguments);
 }

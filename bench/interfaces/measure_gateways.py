@@ -1,17 +1,21 @@
 #!/usr/bin/env python3
-"""Loads gateways with SoupBinTCP firms, on a new local cluster under TMPDIR for each gateway count.
+"""Loads the gateways of any release as `slotlog bench --interface gateway` loads its own.
 
-The firms have Zipf shares and send 64 B orders in an open loop. Engines echo them, and each answer
-is checked. The answered rate counts until the last answer.
+Each row has a new local cluster under TMPDIR. Engines echo the first 64 B of each order, and each
+answer is checked. The answered rate counts until the last answer.
 """
 
 import argparse
+import itertools
+import json
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+OWN_BIN_DIRECTORY = REPOSITORY / "build/release/bin"
 sys.path.insert(0, str(REPOSITORY / "tests" / "cluster"))
 
 from harness.cluster import NODES, Cluster  # noqa: E402
@@ -21,43 +25,63 @@ from harness.gateway import Gateway  # noqa: E402
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--bin-directory", type=Path, default=REPOSITORY / "build/release/bin")
+    parser.add_argument("--bin-directory", type=Path, default=OWN_BIN_DIRECTORY,
+                        help="slotlog and echo_engine of the release to measure")
+    parser.add_argument("--generator", type=Path, default=OWN_BIN_DIRECTORY / "gateway_benchmark")
     parser.add_argument("--transport", choices=("shm", "network"), default="shm")
-    parser.add_argument("--gateways", type=int, nargs="+", default=[1, 2, 4])
-    parser.add_argument("--rate", type=int, nargs="+", default=[100_000, 750_000, 1_500_000])
+    parser.add_argument("--gateways", type=int, nargs="+", default=[1])
+    parser.add_argument("--rate", type=int, nargs="+", default=[100_000, 1_500_000])
     parser.add_argument("--firms", type=int, default=600)
-    parser.add_argument("--threads", type=int, default=4, help="load threads, for all gateways")
-    parser.add_argument("--duration", type=float, default=0.5, help="seconds per rate")
+    parser.add_argument("--size", default="64", help="bytes per order, or mix")
+    parser.add_argument("--threads", type=int, help="generator threads (default: by rate)")
+    parser.add_argument("--duration", type=float, default=1, help="seconds per row")
     return parser.parse_args()
 
 
-def measure_gateways(cluster: Cluster, gateway_count: int, arguments: argparse.Namespace) -> str:
+def assign_ports(ports: list[int], firm_count: int) -> list[int]:
+    """Returns each firm's port, so that the gateways get about equal parts of Zipf shares."""
+    shares = dict.fromkeys(ports, 0.0)
+    firm_ports = []
+    for rank in range(1, firm_count + 1):
+        firm_ports.append(min(ports, key=shares.__getitem__))
+        shares[firm_ports[-1]] += 1 / rank
+    return firm_ports
+
+
+def measure_gateways(cluster: Cluster, gateway_count: int, rate: int,
+                     arguments: argparse.Namespace) -> list[float]:
     cluster.read_output("init", "--firms", arguments.firms, "--transport", arguments.transport)
     cluster.register_cluster_id()
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
     start_engines(cluster, "echo_engine")
-    command: list[object] = [
-        cluster.bin_directory / "gateway_benchmark", cluster.directory, "--firms", arguments.firms,
-        "--threads", max(1, arguments.threads // gateway_count), "--duration", arguments.duration]
-    for index in range(gateway_count):
-        # The first firms are silent while the later ones' users are logged.
-        gateway = Gateway(cluster, "--idle-timeout=600", name=f"gateway-{index}")
-        command += ["--port", gateway.port]
-    for rate in arguments.rate:
-        command += ["--rate", rate]
-    return subprocess.check_output(list(map(str, command)), text=True)
+    gateways = [Gateway(cluster, name=f"gateway-{index}") for index in range(gateway_count)]
+    ports = assign_ports([gateway.port for gateway in gateways], arguments.firms)
+    with ThreadPoolExecutor(4) as executor:
+        users = executor.map(gateways[0].get_credentials, range(arguments.firms))
+    users_path = cluster.directory / "users.txt"
+    users_path.write_text("".join(
+        f"127.0.0.1 {port} {name} {password}\n" for port, (name, password) in zip(ports, users)))
+    command = [arguments.generator, users_path, "--rate", rate, "--duration", arguments.duration]
+    if arguments.size != "mix":
+        command += ["--size", arguments.size]
+    if arguments.threads:
+        command += ["--threads", arguments.threads]
+    report = json.loads(subprocess.check_output(list(map(str, command))))
+    return [report["throughput"], report["latency_us"]["p50"], report["latency_us"]["p99"],
+            report["generator_lag_us"]["p50"], report["read_lag_us"]["p50"]]
 
 
 def main() -> None:
     arguments = parse_arguments()
-    print("gateways offered_per_second answered_per_second p50_us p99_us")
-    for gateway_count in arguments.gateways:
+    print("gateways offered_per_second answered_per_second p50_us p99_us generator_lag_p50_us "
+          "read_lag_p50_us")
+    for gateway_count, rate in itertools.product(arguments.gateways, arguments.rate):
         cluster = Cluster(arguments.bin_directory.resolve(), Path(tempfile.mkdtemp()),
                           arguments.transport)
         try:
-            for row in measure_gateways(cluster, gateway_count, arguments).splitlines():
-                print(gateway_count, row, flush=True)
+            row = measure_gateways(cluster, gateway_count, rate, arguments)
+            print(gateway_count, rate, *map(round, row), flush=True)
         finally:
             cluster.release_resources(keeps_files=False)
 

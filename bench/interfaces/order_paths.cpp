@@ -1,9 +1,10 @@
 #include "order_paths.h"
 
+#include "bench/gateway_users.h"
+#include "bench/soupbintcp_client.h"
 #include "slotlog/client.h"
 #include "slotlog/output_reader.h"
 #include "slotlog/slotlog.h"
-#include "soupbintcp_client.h"
 
 namespace slotlog::bench {
 namespace {
@@ -103,9 +104,15 @@ class CPath final : public OrderPath {
 class GatewayPath final : public OrderPath {
  public:
   explicit GatewayPath(const PathOptions& options)
-      : client_(options.cluster_directory, options.firm, options.gateway_port) {}
+      : client_({{"127.0.0.1", options.gateway_port},
+                 get_user_name(options.firm),
+                 add_gateway_users(options.cluster_directory, std::array{options.firm})}) {}
 
-  bool send_order(ByteSpan payload) override { return client_.queue_order(payload); }
+  bool send_order(ByteSpan payload) override {
+    if (!client_.has_room()) return false;
+    client_.queue_order(payload);
+    return true;
+  }
 
   void collect_completions(std::vector<std::uint64_t>& numbers) override {
     client_.send_output();

@@ -18,7 +18,9 @@ using namespace protocol;
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr Duration kCommandInterval = 5ms;
+// A command usually commits within the first of the doubling intervals.
+constexpr Duration kMinCommandInterval = 200us;
+constexpr Duration kMaxCommandInterval = 5ms;
 constexpr Duration kStatusInterval = 20ms;
 constexpr Duration kStatusTimeout = 2s;
 
@@ -129,8 +131,8 @@ RegistryState OperatorClient::send_until_committed(const AdminCommand& command, 
                                                    std::optional<SignedCommand>& sent) {
   const KeyOwner owner =
       find_key_owner(command).value_or(KeyOwner{KeyRole::kFirm, command.subject});
-  for (; Clock::now() + kCommandInterval < deadline_;
-       std::this_thread::sleep_for(kCommandInterval)) {
+  for (Duration interval = kMinCommandInterval; Clock::now() + kMaxCommandInterval < deadline_;
+       interval = std::min(2 * interval, kMaxCommandInterval)) {
     const RegistryState state =
         links_->query_registry({.owner = owner, .command = command}, deadline_).state;
     if (sent && sent->number <= state.last_command.number) {
@@ -154,6 +156,7 @@ RegistryState OperatorClient::send_until_committed(const AdminCommand& command, 
                           former == former_keys_.end() ? key_ : *former);
     }
     links_->send_request(CommandRequest{*sent, message});
+    std::this_thread::sleep_for(interval);
   }
   throw std::runtime_error("the command has not committed within the timeout");
 }

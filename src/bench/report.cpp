@@ -115,6 +115,10 @@ std::string format_json(const Report& report) {
     }
     json["stages_us"]["answer"] = json["latency_us"];
   }
+  if (report.gateway) {
+    json["read_lag_us"] = make_quantiles_json(report.gateway->read_lag);
+    json["login_s"] = Seconds(report.gateway->login_time).count();
+  }
   if (!report.timeline.get_intervals().empty()) {
     json["timeline"] = make_timeline_json(report.timeline);
   }
@@ -134,6 +138,7 @@ std::string format_table(const Report& report) {
       get_elapsed_seconds(report), report.firms.size(), to_microseconds(report.max_commit_gap),
       "Latency (us)", "p50", "p90", "p99", "p99.9", "max");
   table += format_quantiles_row(report.answers ? "  to answer" : "  to commit", report.latency);
+  if (report.gateway) table += format_quantiles_row("    read lag", report.gateway->read_lag);
   for (auto stage = report.stages.rbegin(); stage != report.stages.rend(); ++stage) {
     table += format_quantiles_row("  to " + stage->name, stage->latency);
   }

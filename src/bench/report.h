@@ -30,10 +30,19 @@ struct StageLatency {
   LatencyHistogram latency;
 };
 
+struct GatewaySummary {
+  // From the first connection to the last Login Accepted.
+  Duration login_time{};
+  // From an answer's arrival in its firm's socket until a generator thread has read it.
+  LatencyHistogram read_lag;
+};
+
 struct Report {
   OrderCounts counts;
   // Set if the latencies, also those of `windows` and `firms`, run to the orders' answers.
   std::optional<AnswerSummary> answers;
+  // Set if the orders passed a gateway.
+  std::optional<GatewaySummary> gateway;
   // Those between the submission and the answer, in order.
   std::vector<StageLatency> stages;
   // The workload's duration, or the time of the last commit or answer if that is later.

@@ -5,6 +5,7 @@
 #include "base/shutdown_signal.h"
 #include "bench/benchmark.h"
 #include "bench/echo_engines.h"
+#include "bench/gateway_benchmark.h"
 #include "bench/trace.h"
 #include "cli/command.h"
 #include "cli/standard_output.h"
@@ -26,6 +27,13 @@ class BenchCommand final : public Command {
         .add_option("--until", until_,
                     "Measure to the commit (default), or to two equal answers of echoing engines")
         .set_choices({"commit", "answer"});
+    parser
+        .add_option("--interface", interface_,
+                    "Submit with the client library (default), or over SoupBinTCP to one gateway, "
+                    "which implies --until answer")
+        .set_choices({"client", "gateway"});
+    parser.add_option("--gateway-option", gateway_arguments_, "An argument of `slotlog gateway`")
+        .set_value_name("ARGUMENT");
     parser.add_option("--transport", transport_, "The temporary cluster's transport (default shm)")
         .set_choices({"shm", "network", "rdma"});
     parser.add_option("--set", settings_, "Override settings of the temporary cluster")
@@ -54,6 +62,7 @@ class BenchCommand final : public Command {
   }
 
   ExitCode run() override {
+    check_interface_options();
     install_shutdown_handler();
     const bench::Report report =
         directory_ ? run_on_existing_cluster(*directory_) : run_on_temporary_cluster();
@@ -111,7 +120,22 @@ class BenchCommand final : public Command {
     return config::parse_transport(transport_.value_or("shm"));
   }
 
-  [[nodiscard]] bool measures_answers() const { return until_ == "answer"; }
+  [[nodiscard]] bool measures_answers() const { return until_ == "answer" || uses_gateway(); }
+  [[nodiscard]] bool uses_gateway() const { return interface_ == "gateway"; }
+
+  void check_interface_options() const {
+    if (!uses_gateway()) {
+      if (gateway_arguments_.empty()) return;
+      throw InputError("--gateway-option requires --interface gateway");
+    }
+    if (until_ == "commit") {
+      throw InputError("--interface gateway excludes --until commit: a gateway reports no commit");
+    }
+    const bench::GeneratorOptions& generator = options_.generator;
+    if (generator.has_client_per_firm || generator.client.uses_connection_per_session) {
+      throw InputError("--interface gateway excludes --client-per-firm and --connection-per-firm");
+    }
+  }
 
   bench::Report run_on_existing_cluster(const std::filesystem::path& directory) {
     if (measures_answers()) {
@@ -164,7 +188,9 @@ class BenchCommand final : public Command {
     options_.lane_count = static_cast<std::uint32_t>(config.settings.lane_count);
     generator.uses_network =
         config.get_transport(link::Role::kFirm) != config::Transport::kSharedMemory;
-    bench::Report report = bench::run_benchmark(options_, std::move(workload));
+    bench::Report report = uses_gateway() ? bench::run_gateway_benchmark(
+                                                options_, gateway_arguments_, std::move(workload))
+                                          : bench::run_benchmark(options_, std::move(workload));
     if (const link::RdmaCounts counts = link::get_rdma_counts(); counts.post_count != 0) {
       spdlog::info("RDMA work of this process: {} posts, {} completions, {} bytes",
                    counts.post_count, counts.completion_count, counts.byte_count);
@@ -178,6 +204,8 @@ class BenchCommand final : public Command {
   std::optional<std::uint32_t> firm_count_;
   std::optional<std::string> transport_;
   std::optional<std::string> until_;
+  std::optional<std::string> interface_;
+  std::vector<std::string> gateway_arguments_;
   std::vector<std::string> settings_;
   bool prints_json_ = false;
   bench::PoissonOptions poisson_;

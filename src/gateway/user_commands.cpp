@@ -12,11 +12,11 @@ namespace {
 
 using namespace protocol;
 
-void commit_change(admin::OperatorClient& client, AdminAction action,
-                   const GatewayUserChange& change) {
+void log_change(admin::OperatorClient& client, AdminAction action,
+                const GatewayUserChange& change) {
   ByteVector message;
   append_value(message, change);
-  client.commit_command({.action = action, .key = crypto::compute_digest({message})}, message);
+  client.log_command({.action = action, .key = crypto::compute_digest({message})}, message);
 }
 
 void check_session_number(const GatewaySessions& sessions, const GatewayUserChange& change) {
@@ -63,7 +63,7 @@ std::string generate_password() {
 
 // A concurrent command can make the entry ineffective, so the result is read back. The encryption
 // is randomized, which makes the logged hash identify this call.
-void set_user(admin::OperatorClient& client, GatewayUserChange change,
+void log_user(admin::OperatorClient& client, GatewayUserChange change,
               const std::string& password_hash) {
   change.password_hash = crypto::seal_password_hash(password_hash, provide_gateway_key(client));
   for (;;) {
@@ -74,21 +74,29 @@ void set_user(admin::OperatorClient& client, GatewayUserChange change,
       return check_imported_user(client.get_config(), user, change, password_hash);
     }
     check_session_number(state.gateway_sessions, change);
-    commit_change(client, AdminAction::kSetGatewayUser, change);
+    log_change(client, AdminAction::kSetGatewayUser, change);
   }
+}
+
+void set_user(admin::OperatorClient& client, const GatewayUserChange& change,
+              const std::string& password_hash) {
+  log_user(client, change, password_hash);
+  client.wait_until_durable();
 }
 
 void remove_user(admin::OperatorClient& client, const GatewayUserName& name) {
   if (!client.query_gateway_user(name, {}).gateway_user.is_active) {
     throw InputError(fmt::format("there is no user {}", format_user_name(name)));
   }
-  commit_change(client, AdminAction::kRemoveGatewayUser, {.name = name});
+  log_change(client, AdminAction::kRemoveGatewayUser, {.name = name});
+  client.wait_until_durable();
 }
 
 void reserve_session(admin::OperatorClient& client, const GatewayUserChange& change) {
   const RegistryState state = client.query_gateway_user(change.name, change.firm);
   if (state.gateway_sessions.at(change.session_number) == GatewaySession{}) {
-    commit_change(client, AdminAction::kRemoveGatewayUser, change);
+    log_change(client, AdminAction::kRemoveGatewayUser, change);
+    client.wait_until_durable();
   }
 }
 

@@ -11,7 +11,10 @@ namespace slotlog::gateway {
 
 // Adds or replaces a user, with `password_hash` encrypted in place of the one in `change`. An
 // import succeeds without an entry if the log has an equal user.
-void set_user(admin::OperatorClient& client, protocol::GatewayUserChange change,
+void set_user(admin::OperatorClient& client, const protocol::GatewayUserChange& change,
+              const std::string& password_hash);
+// The same without the wait for the disks.
+void log_user(admin::OperatorClient& client, protocol::GatewayUserChange change,
               const std::string& password_hash);
 void remove_user(admin::OperatorClient& client, const protocol::GatewayUserName& name);
 // Imports the session number of a removed user, unless the log knows a user of that number.
