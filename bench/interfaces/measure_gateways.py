@@ -20,7 +20,7 @@ sys.path.insert(0, str(REPOSITORY / "tests" / "cluster"))
 
 from harness.cluster import NODES, Cluster  # noqa: E402
 from harness.engines import start_engines  # noqa: E402
-from harness.gateway import Gateway  # noqa: E402
+from harness.waiting import wait_until  # noqa: E402
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -36,6 +36,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--threads", type=int, help="generator threads (default: by rate)")
     parser.add_argument("--duration", type=float, default=1, help="seconds per row")
     return parser.parse_args()
+
+
+def start_gateway(cluster: Cluster) -> int:
+    """Returns its port. Unlike a test's gateway, it has the release's default options."""
+    gateway = cluster.start_command("gateway", "--port", 0)
+    wait_until(lambda: gateway.read_stdout().endswith("\n"), "the gateway listens")
+    return int(gateway.read_stdout().rpartition(":")[2])
+
+
+def add_user(cluster: Cluster, firm: int) -> str:
+    return f"{firm} {cluster.read_output('gateway-user', firm, '--firm', firm).strip()}"
 
 
 def assign_ports(ports: list[int], firm_count: int) -> list[int]:
@@ -55,13 +66,11 @@ def measure_gateways(cluster: Cluster, gateway_count: int, rate: int,
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
     start_engines(cluster, "echo_engine")
-    gateways = [Gateway(cluster, name=f"gateway-{index}") for index in range(gateway_count)]
-    ports = assign_ports([gateway.port for gateway in gateways], arguments.firms)
+    ports = assign_ports([start_gateway(cluster) for _ in range(gateway_count)], arguments.firms)
     with ThreadPoolExecutor(4) as executor:
-        users = executor.map(gateways[0].get_credentials, range(arguments.firms))
+        users = executor.map(lambda firm: add_user(cluster, firm), range(arguments.firms))
     users_path = cluster.directory / "users.txt"
-    users_path.write_text("".join(
-        f"127.0.0.1 {port} {name} {password}\n" for port, (name, password) in zip(ports, users)))
+    users_path.write_text("".join(f"127.0.0.1 {port} {user}\n" for port, user in zip(ports, users)))
     command = [arguments.generator, users_path, "--rate", rate, "--duration", arguments.duration]
     if arguments.size != "mix":
         command += ["--size", arguments.size]

@@ -12,8 +12,8 @@ namespace slotlog::bench {
 namespace {
 
 // An order and its answer cost a thread about 7 us in the kernel, until a connection's orders
-// share a segment. So a thread at this rate is idle for two thirds of the time.
-constexpr double kTargetRatePerThread = 50'000;
+// share a segment. So a thread at this rate is idle for four fifths of the time.
+constexpr double kTargetRatePerThread = 25'000;
 // The gateway needs as many cores for the same system calls, and the cluster the rest.
 constexpr std::size_t kCoresPerThread = 4;
 constexpr double kMaxSampleCount = 1'000'000;

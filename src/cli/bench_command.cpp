@@ -165,7 +165,10 @@ class BenchCommand final : public Command {
     for (const std::string& setting : settings_) config::apply_setting(plan.settings, setting);
     const admin::TemporaryCluster cluster(plan);
     spdlog::info("starting a temporary cluster in {}", cluster.get_config().directory.string());
-    admin::LocalCluster nodes(cluster.get_config());
+    admin::LaunchOptions launch;
+    // Each gateway user would add three lines to stderr.
+    if (uses_gateway()) launch.log_directory = cluster.get_config().directory;
+    admin::LocalCluster nodes(cluster.get_config(), launch);
     if (!nodes.wait_until_ready(kClusterStartTimeout)) {
       throw std::runtime_error("interrupted while the cluster was starting");
     }
