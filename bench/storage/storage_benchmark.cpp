@@ -47,7 +47,6 @@ class Fixture {
   // Computes the next batch, in memory that is then in the cache as the core's orders are.
   void prepare_batch(std::size_t order_count) {
     orders_.clear();
-    digests_.clear();
     while (orders_.size() < order_count) {
       const SessionSlot slot =
           make_session_slot(static_cast<FirmId>(order_number_ % kFirmCount), 0);
@@ -56,10 +55,10 @@ class Fixture {
           {make_session_id(slot, 1), sequence,
            sequence == 0 ? EntryType::kSessionOpen : EntryType::kOrder,
            ByteSpan(payload_).first(sequence == 0 ? kSessionNonceSize : kPayloadSize)});
-      digests_.push_back(compute_order_digest(orders_.back()));
     }
     const auto block_order_count = static_cast<BlockOrderCount>(order_count);
     record_ = make_batch_record(table.get_tip(), 0, orders_, {&block_order_count, 1});
+    static_cast<void>(compute_batch_digests(record_, digests_));
   }
 
   // A lane's and the ordering thread's calls for a batch of one block.
@@ -68,12 +67,11 @@ class Fixture {
     const BatchRecord record = read_batch_record(bytes).value();
     const ByteSpan orders = record.get_orders();
     BlockStore& blocks = storage->get_block_store(LaneId{});
-    const BatchSpace space =
-        retry_while_full([&] { return blocks.reserve_block(orders.size(), digests_.size()); });
-    std::ranges::copy(orders, space.record.begin());
-    std::ranges::copy(digests_, space.order_digests.begin());
-    const StoredBlock block{blocks.publish_block(), static_cast<std::uint32_t>(orders.size()),
-                            record.header.order_count};
+    const MutableByteSpan space =
+        retry_while_full([&] { return blocks.reserve_block(orders.size()); });
+    std::ranges::copy(orders, space.begin());
+    const StoredBlock block{blocks.publish_block(digests_.front()),
+                            static_cast<std::uint32_t>(orders.size()), record.header.order_count};
 
     Store& store = storage->get_store();
     const BatchHandle handle = retry_while_full([&] {

@@ -22,7 +22,7 @@ static_assert(protocol::get_value(EntryKind::kOrder) == get_value(EntryType::kOr
               protocol::get_value(EntryKind::kTick) == get_value(EntryType::kTick));
 
 EntryKind get_kind(EntryType type, const protocol::BatchHeader& header) {
-  if (type == EntryType::kOrder && header.is_halted) return EntryKind::kHaltedOrder;
+  if (type == EntryType::kOrder && is_halted(header)) return EntryKind::kHaltedOrder;
   return is_open(type) ? EntryKind::kSessionOpen : static_cast<EntryKind>(type);
 }
 

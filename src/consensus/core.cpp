@@ -59,8 +59,8 @@ void Core::handle_memnode_message(MemnodeId source, ByteSpan message) {
 }
 
 void Core::handle_fetch_response(ReplicaId source, const FetchResponse& response,
-                                 std::span<const Digest> order_digests) {
-  components_->catch_up.handle_response(source, response, order_digests);
+                                 std::span<const Digest> digests) {
+  components_->catch_up.handle_response(source, response, digests);
 }
 
 void Core::finish_pass() {

@@ -50,9 +50,9 @@ class Core {
   virtual void handle_peer_message(protocol::ReplicaId source, ByteSpan message);
   virtual void handle_memnode_message(protocol::MemnodeId source, ByteSpan message);
   // Replaces handle_peer_message() where another thread has run verify_record_chain() on the
-  // response's records. `order_digests` is empty if that failed.
+  // response's records. `digests` is empty if that failed.
   void handle_fetch_response(protocol::ReplicaId source, const protocol::FetchResponse& response,
-                             std::span<const protocol::Digest> order_digests);
+                             std::span<const protocol::Digest> digests);
 
   // Runs due timers, and sends proposals and votes. Cheap when there is nothing to do.
   virtual void finish_pass();

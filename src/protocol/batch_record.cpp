@@ -18,10 +18,20 @@ Position hash_position(Domain domain, const Position& parent, std::uint64_t time
   return {parent.batch_number + 1, crypto::compute_digest({prefix, std::as_bytes(digests)})};
 }
 
+// The block digest of disk format 2.
+Digest combine_order_digests(std::span<const Digest> order_digests) {
+  if (order_digests.size() == 1) return order_digests.front();
+  constexpr std::array kPrefix{static_cast<std::byte>(Domain::kBlockOfDigests)};
+  return crypto::compute_digest({kPrefix, std::as_bytes(order_digests)});
+}
+
 // Returns nothing if the blocks do not partition the orders.
 std::optional<Position> find_position(const DigestedBatch& batch, const Position& parent) {
   const BatchHeader& header = batch.record.header;
-  std::span<const Digest> remaining = batch.order_digests;
+  std::span<const Digest> remaining = batch.digests;
+  if (!has_order_digests(header)) {
+    return compute_position(parent, header.timestamp_ns, remaining, is_halted(header));
+  }
   if (header.block_count == 0) {
     return hash_position(Domain::kChainOfOrders, parent, header.timestamp_ns, remaining);
   }
@@ -29,11 +39,35 @@ std::optional<Position> find_position(const DigestedBatch& batch, const Position
   ByteSpan counts = batch.record.get_block_order_counts();
   for (BlockOrderCount count = 0; read_value(counts, count); remaining = remaining.subspan(count)) {
     if (count == 0 || count > remaining.size()) return std::nullopt;
-    block_digests.push_back(compute_block_digest(remaining.first(count)));
+    block_digests.push_back(combine_order_digests(remaining.first(count)));
   }
   if (!remaining.empty()) return std::nullopt;
-  return compute_position(parent, header.timestamp_ns, {block_digests.data(), block_digests.size()},
-                          header.is_halted);
+  return compute_position(parent, header.timestamp_ns,
+                          {block_digests.data(), block_digests.size()});
+}
+
+bool append_order_digests(const BatchRecord& record, std::vector<Digest>& digests) {
+  const std::size_t expected_count = digests.size() + record.header.order_count;
+  return visit_list<Order>(
+             record.get_orders(),
+             [&](const Order& order) { digests.push_back(compute_order_digest(order)); }) &&
+         digests.size() == expected_count;
+}
+
+bool append_block_digests(const BatchRecord& record, std::vector<Digest>& digests) {
+  ByteSpan orders = record.get_orders();
+  ByteSpan counts = record.get_block_order_counts();
+  std::size_t order_count = 0;
+  for (BlockOrderCount count = 0; read_value(counts, count); order_count += count) {
+    const ByteSpan start = orders;
+    if (count == 0) return false;
+    Order order;
+    for (std::size_t index = 0; index < count; ++index) {
+      if (!read_value(orders, order)) return false;
+    }
+    digests.push_back(compute_block_digest(start.first(start.size() - orders.size())));
+  }
+  return orders.empty() && order_count == record.header.order_count;
 }
 
 }  // namespace
@@ -47,10 +81,9 @@ std::optional<BatchRecord> read_batch_record(ByteSpan& input) {
   return record;
 }
 
-Digest compute_block_digest(std::span<const Digest> order_digests) {
-  if (order_digests.size() == 1) return order_digests.front();
+Digest compute_block_digest(ByteSpan orders) {
   constexpr std::array kPrefix{static_cast<std::byte>(Domain::kBlock)};
-  return crypto::compute_digest({kPrefix, std::as_bytes(order_digests)});
+  return crypto::compute_digest({kPrefix, orders});
 }
 
 Position compute_position(const Position& parent, std::uint64_t timestamp_ns,
@@ -63,14 +96,12 @@ bool is_child_of(const DigestedBatch& batch, const Position& parent) {
   return find_position(batch, parent) == batch.record.header.position;
 }
 
-bool compute_order_digests(ByteSpan records, std::vector<Digest>& order_digests) {
-  order_digests.clear();
+bool compute_batch_digests(ByteSpan records, std::vector<Digest>& digests) {
+  digests.clear();
   while (const auto record = read_batch_record(records)) {
-    const std::size_t expected_count = order_digests.size() + record->header.order_count;
-    const bool is_decoded = visit_list<Order>(record->get_orders(), [&](const Order& order) {
-      order_digests.push_back(compute_order_digest(order));
-    });
-    if (!is_decoded || order_digests.size() != expected_count) return false;
+    const auto append =
+        has_order_digests(record->header) ? append_order_digests : append_block_digests;
+    if (!append(*record, digests)) return false;
   }
   return records.empty();
 }
@@ -81,10 +112,10 @@ bool verify_digested_batch(const DigestedBatch& batch, const LogTip& parent) {
          is_child_of(batch, parent.position);
 }
 
-bool verify_record_chain(ByteSpan records, std::vector<Digest>& order_digests) {
+bool verify_record_chain(ByteSpan records, std::vector<Digest>& digests) {
   std::optional<LogTip> parent;
-  return compute_order_digests(records, order_digests) &&
-         visit_batches(records, order_digests, [&](const DigestedBatch& batch) {
+  return compute_batch_digests(records, digests) &&
+         visit_batches(records, digests, [&](const DigestedBatch& batch) {
            const bool is_valid = !parent || verify_digested_batch(batch, *parent);
            parent = get_tip(batch.record.header);
            return is_valid;
@@ -92,23 +123,35 @@ bool verify_record_chain(ByteSpan records, std::vector<Digest>& order_digests) {
 }
 
 bool verify_batch_record(const BatchRecord& record, const LogTip& parent,
-                         std::vector<Digest>& order_digests) {
-  return compute_order_digests(record.bytes, order_digests) &&
-         verify_digested_batch({record, order_digests}, parent);
+                         std::vector<Digest>& digests) {
+  return compute_batch_digests(record.bytes, digests) &&
+         verify_digested_batch({record, digests}, parent);
 }
 
 ByteVector make_batch_record(const LogTip& parent, std::uint64_t timestamp_ns,
                              std::span<const Order> orders,
-                             std::span<const BlockOrderCount> block_order_counts) {
+                             std::span<const BlockOrderCount> block_order_counts, BatchForm form) {
   ByteVector record(kBatchHeaderSize);
   for (const BlockOrderCount count : block_order_counts) append_value(record, count);
-  std::vector<Digest> digests;
-  for (const Order& order : orders) {
-    digests.push_back(compute_order_digest(order));
-    append_value(record, order);
-  }
   BatchHeader header = make_batch_header(parent, {}, timestamp_ns, orders.size(),
                                          block_order_counts.size(), record.size());
+  header.form = block_order_counts.empty() ? BatchForm::kOrderDigests : form;
+  std::vector<Digest> digests;
+  for (const Order& order : orders) {
+    append_value(record, order);
+    if (has_order_digests(header)) digests.push_back(compute_order_digest(order));
+  }
+  header.record_size = static_cast<std::uint32_t>(record.size());
+  if (!has_order_digests(header)) {
+    ByteSpan remaining = BatchRecord{header, record}.get_orders();
+    for (const BlockOrderCount count : block_order_counts) {
+      std::size_t size = 0;
+      for (const Order& order : orders.first(count)) size += get_encoded_size(order);
+      digests.push_back(compute_block_digest(remaining.first(size)));
+      remaining = remaining.subspan(size);
+      orders = orders.subspan(count);
+    }
+  }
   header.position = find_position({{header, record}, digests}, parent.position).value();
   write_value(record.data(), header);
   return record;

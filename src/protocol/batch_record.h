@@ -12,14 +12,23 @@
 // subscribers. A batch of disk format 1 has no blocks.
 namespace slotlog::protocol {
 
+// The chain covers the form, because each has its own domains.
+enum class BatchForm : std::uint8_t {
+  // Of disk formats 1 and 2: a block's digest is computed from a digest of each order.
+  kOrderDigests = 0,
+  // A block's digest is one hash of its bytes.
+  kBlockDigests = 1,
+  // The same, between a halt and its resume. A reader that starts here needs no earlier entry to
+  // know that, and the digests of orders and blocks do not depend on it.
+  kHalted = 2,
+};
+
 struct BatchHeader {
   // Includes the header.
   std::uint32_t record_size = 0;
   std::uint16_t order_count = 0;
   std::uint8_t block_count = 0;
-  // The batch lies between a halt and its resume. A reader that starts here needs no earlier entry
-  // to know that, and the digests of orders and blocks do not depend on it.
-  bool is_halted = false;
+  BatchForm form = BatchForm::kOrderDigests;
   Position position;
   LogIndex first_index{};
   std::uint64_t timestamp_ns = 0;
@@ -29,6 +38,15 @@ inline constexpr std::size_t kBatchHeaderSize = get_encoded_size(BatchHeader{});
 
 using BlockOrderCount = std::uint16_t;
 
+constexpr bool is_halted(const BatchHeader& header) { return header.form == BatchForm::kHalted; }
+constexpr bool has_order_digests(const BatchHeader& header) {
+  return header.form == BatchForm::kOrderDigests;
+}
+// Of DigestedBatch::digests.
+constexpr std::size_t count_digests(const BatchHeader& header) {
+  return has_order_digests(header) ? header.order_count : header.block_count;
+}
+
 // The bytes of a record that precede its orders.
 constexpr std::size_t get_orders_offset(std::size_t block_count) {
   return kBatchHeaderSize + block_count * sizeof(BlockOrderCount);
@@ -36,15 +54,12 @@ constexpr std::size_t get_orders_offset(std::size_t block_count) {
 
 constexpr bool is_valid(const BatchHeader& header) {
   return header.order_count > 0 && header.order_count <= kMaxBatchOrderCount &&
-         header.block_count <= kMaxBatchBlockCount &&
-         (header.block_count > 0 || !header.is_halted) &&
+         header.block_count <= kMaxBatchBlockCount && header.form <= BatchForm::kHalted &&
+         (header.block_count > 0 || has_order_digests(header)) &&
          header.record_size >=
              get_orders_offset(header.block_count) + header.order_count * kOrderHeaderSize &&
          header.record_size <= kMaxBatchRecordSize;
 }
-
-// Whether the batch's position covers a digest of each order.
-constexpr bool has_order_digests(const BatchHeader& /*header*/) { return true; }
 
 constexpr LogTip get_tip(const BatchHeader& header) {
   return {header.position, LogIndex{get_value(header.first_index) + header.order_count},
@@ -59,7 +74,7 @@ constexpr BatchHeader make_batch_header(const LogTip& parent, const Position& po
   return {static_cast<std::uint32_t>(record_size),
           static_cast<std::uint16_t>(order_count),
           static_cast<std::uint8_t>(block_count),
-          is_halted,
+          is_halted ? BatchForm::kHalted : BatchForm::kBlockDigests,
           position,
           parent.next_index,
           timestamp_ns};
@@ -80,17 +95,17 @@ struct BatchRecord {
   }
 };
 
-// A valid record with the digest of each of its orders.
+// A valid record with the digest of each block or, if has_order_digests(), of each order.
 struct DigestedBatch {
   BatchRecord record;
-  std::span<const Digest> order_digests;
+  std::span<const Digest> digests;
 };
 
 // Frames the first record of `input` and advances `input`. Checks only the header's bounds.
 std::optional<BatchRecord> read_batch_record(ByteSpan& input);
 
-// `order_digests` is not empty. The digest of a block of one order is that of the order.
-Digest compute_block_digest(std::span<const Digest> order_digests);
+// `orders` are the block's encoded orders, as a record stores them.
+Digest compute_block_digest(ByteSpan orders);
 
 // The position of the batch with these blocks that follows `parent`.
 Position compute_position(const Position& parent, std::uint64_t timestamp_ns,
@@ -100,51 +115,40 @@ Position compute_position(const Position& parent, std::uint64_t timestamp_ns,
 [[nodiscard]] bool is_child_of(const DigestedBatch& batch, const Position& parent);
 
 // Checks that every byte of `record` is that of the successor of `parent` at the position in its
-// header. Replaces the contents of `order_digests`.
+// header. Replaces the contents of `digests`.
 [[nodiscard]] bool verify_batch_record(const BatchRecord& record, const LogTip& parent,
-                                       std::vector<Digest>& order_digests);
+                                       std::vector<Digest>& digests);
 
-// As verify_batch_record(), given the digests of the record's orders.
+// As verify_batch_record(), given the record's digests.
 [[nodiscard]] bool verify_digested_batch(const DigestedBatch& batch, const LogTip& parent);
 
-// Replaces the contents of `order_digests` by those of consecutive records. False if a record is
+// Replaces the contents of `digests` by those of consecutive records. False if a record is
 // malformed or its header miscounts its orders.
-[[nodiscard]] bool compute_order_digests(ByteSpan records, std::vector<Digest>& order_digests);
+[[nodiscard]] bool compute_batch_digests(ByteSpan records, std::vector<Digest>& digests);
 
-// As compute_order_digests(), and checks that each record but the first continues the one before
+// As compute_batch_digests(), and checks that each record but the first continues the one before
 // it.
-[[nodiscard]] bool verify_record_chain(ByteSpan records, std::vector<Digest>& order_digests);
+[[nodiscard]] bool verify_record_chain(ByteSpan records, std::vector<Digest>& digests);
 
 // Calls `visitor` with each DigestedBatch of consecutive records while it returns true. False if it
-// does not, if a record is cut, or if `order_digests` is too short.
+// does not, if a record is cut, or if `digests` is too short.
 template <class Visitor>
-bool visit_batches(ByteSpan records, std::span<const Digest> order_digests,
-                   const Visitor& visitor) {
+bool visit_batches(ByteSpan records, std::span<const Digest> digests, const Visitor& visitor) {
   while (const auto record = read_batch_record(records)) {
-    const std::size_t count = record->header.order_count;
-    if (count > order_digests.size() ||
-        !visitor(DigestedBatch{*record, order_digests.first(count)})) {
+    const std::size_t count = count_digests(record->header);
+    if (count > digests.size() || !visitor(DigestedBatch{*record, digests.first(count)})) {
       return false;
     }
-    order_digests = order_digests.subspan(count);
+    digests = digests.subspan(count);
   }
   return records.empty();
 }
 
-// Calls `visitor` with each Order of `batch` and its Acknowledgment.
-template <class Visitor>
-void visit_entries(const DigestedBatch& batch, const Visitor& visitor) {
-  const Digest* digest = batch.order_digests.data();
-  std::uint64_t index = get_value(batch.record.header.first_index);
-  visit_list<Order>(batch.record.get_orders(), [&](const Order& order) {
-    visitor(order, Acknowledgment{order.session, order.sequence, *digest++, LogIndex{index++}});
-  });
-}
-
 // Builds the successor of `parent` from scratch, for tools and tests. `block_order_counts` sums to
-// the number of orders, or is empty for a batch without blocks.
+// the number of orders, or is empty for a batch of disk format 1, whatever `form` is.
 ByteVector make_batch_record(const LogTip& parent, std::uint64_t timestamp_ns,
                              std::span<const Order> orders,
-                             std::span<const BlockOrderCount> block_order_counts = {});
+                             std::span<const BlockOrderCount> block_order_counts = {},
+                             BatchForm form = BatchForm::kBlockDigests);
 
 }  // namespace slotlog::protocol

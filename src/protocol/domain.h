@@ -14,9 +14,11 @@ enum class Domain : std::uint8_t {
   kCheckpoint = 5,
   kSignedOrders = 6,
   kAttach = 7,
-  kBlock = 8,
+  // Of a batch with BatchForm::kOrderDigests.
+  kBlockOfDigests = 8,
   kChainOfBlocks = 9,
   kChainOfHaltedBlocks = 10,
+  kBlock = 11,
   kReadOutput = 16,
   kSnapshot = 17,
   kOutputSegment = 18,

@@ -49,7 +49,7 @@ std::optional<ExtractClaim> ExtractScanner::add_batch(const BatchRecord& record)
   std::uint64_t index = get_value(header.first_index);
   visit_list<Order>(record.get_orders(), [&](const Order& entry) {
     const ExtractedOrder order{LogIndex{index++}, header.timestamp_ns, entry.session,
-                               entry.sequence,    entry.payload,       header.is_halted};
+                               entry.sequence,    entry.payload,       is_halted(header)};
     if (entry.type == EntryType::kOrder && is_selected(order, claim_.query)) {
       hasher_.add_order(order);
     }

@@ -48,7 +48,8 @@ struct StoredState {
 
 struct BatchSpace {
   MutableByteSpan record;
-  std::span<Digest> order_digests;
+  // For DigestedBatch::digests.
+  std::span<Digest> digests;
 };
 
 // Identifies a block in its lane's BlockStore. Later blocks have higher handles, all above 0.
@@ -68,11 +69,10 @@ class BlockStore {
  public:
   virtual ~BlockStore() = default;
 
-  // Returns nothing while the region is full. Otherwise publish_block() is the next call, and
-  // `record` takes the encoded orders.
-  virtual std::optional<BatchSpace> reserve_block(std::size_t byte_count,
-                                                  std::size_t order_count) = 0;
-  virtual BlockHandle publish_block() = 0;
+  // Returns the space for the encoded orders, or nothing while the region is full. Otherwise
+  // publish_block() is the next call, with their compute_block_digest().
+  virtual std::optional<MutableByteSpan> reserve_block(std::size_t byte_count) = 0;
+  virtual BlockHandle publish_block(const Digest& digest) = 0;
   // Frees the blocks that this process published after `handle`. No batch refers to them.
   virtual void discard_blocks_after(BlockHandle handle) = 0;
   // An engine's record is pending, so for a short time batches may use part of the disk's reserve.
@@ -98,8 +98,7 @@ class Store {
   virtual void save_vote_record(const VoteRecord& record) = 0;
 
   // Returns nothing while the buffer is full. Otherwise publish_batch() is the next call.
-  virtual std::optional<BatchSpace> reserve_batch(std::size_t record_size,
-                                                  std::size_t order_count) = 0;
+  virtual std::optional<BatchSpace> reserve_batch(const BatchHeader& header) = 0;
   virtual BatchHandle publish_batch() = 0;
   // Publishes the batch that consists of `blocks`, which follow every block of their lanes that an
   // earlier call named. Returns nothing while the buffer is full.

@@ -40,35 +40,32 @@ QueuedStore::Group& QueuedStore::open_group() {
   return groups_.back();
 }
 
-QueuedStore::Publication* QueuedStore::add_publication(std::size_t record_size,
-                                                       std::size_t order_count) {
+QueuedStore::Publication* QueuedStore::add_publication(const BatchHeader& header) {
   if (cursors_->is_disk_full.load(std::memory_order_relaxed)) return nullptr;
-  const std::uint64_t end = head_ + get_entry_size(record_size, order_count);
+  const std::uint64_t end = head_ + get_entry_size(header);
   if (end > space_limit_.load(std::memory_order_acquire)) {
     // The space that the writer has freed is usable once a sync has stored the new tail.
     if (get_synced_number() == get_group_number()) open_group();
     return nullptr;
   }
   return &open_group().publications.emplace_back(
-      Publication{.handle = BatchHandle{std::exchange(head_, end)}});
+      Publication{.handle = BatchHandle{std::exchange(head_, end)}, .header = header});
 }
 
-std::optional<BatchSpace> QueuedStore::reserve_batch(std::size_t record_size,
-                                                     std::size_t order_count) {
-  Publication* publication = add_publication(record_size, order_count);
+std::optional<BatchSpace> QueuedStore::reserve_batch(const BatchHeader& header) {
+  Publication* publication = add_publication(header);
   if (publication == nullptr) return std::nullopt;
-  publication->record.resize(record_size);
-  publication->order_digests.resize(order_count);
-  return BatchSpace{publication->record, publication->order_digests};
+  publication->record.resize(header.record_size);
+  publication->digests.resize(count_digests(header));
+  return BatchSpace{publication->record, publication->digests};
 }
 
 BatchHandle QueuedStore::publish_batch() { return groups_.back().publications.back().handle; }
 
 std::optional<BatchHandle> QueuedStore::publish_cut(const BatchHeader& header,
                                                     std::span<const StoredBlock> blocks) {
-  Publication* publication = add_publication(header.record_size, header.order_count);
+  Publication* publication = add_publication(header);
   if (publication == nullptr) return std::nullopt;
-  publication->header = header;
   publication->blocks.assign(blocks.begin(), blocks.end());
   return publication->handle;
 }
@@ -80,13 +77,13 @@ DigestedBatch QueuedStore::get_batch(BatchHandle handle) {
   const Publication* source = &find_publication(handle);
   if (!source->blocks.empty()) {
     read_batch_.record.resize(source->header.record_size);
-    read_batch_.order_digests.resize(source->header.order_count);
+    read_batch_.digests.resize(count_digests(source->header));
     target_->get_buffer().get_block_regions().merge_blocks(
-        source->header, source->blocks, {read_batch_.record, read_batch_.order_digests});
+        source->header, source->blocks, {read_batch_.record, read_batch_.digests});
     source = &read_batch_;
   }
   ByteSpan input = source->record;
-  return {read_batch_record(input).value_or(BatchRecord{}), source->order_digests};
+  return {read_batch_record(input).value_or(BatchRecord{}), source->digests};
 }
 
 const QueuedStore::Publication& QueuedStore::find_publication(BatchHandle handle) const {
@@ -162,11 +159,10 @@ BatchHandle QueuedStore::apply_publication(const Publication& publication) {
     SLOTLOG_ASSERT(handle.has_value());
     return *handle;
   }
-  const auto space =
-      target_->reserve_batch(publication.record.size(), publication.order_digests.size());
+  const auto space = target_->reserve_batch(publication.header);
   SLOTLOG_ASSERT(space.has_value());
   copy_bytes(publication.record, space->record.data());
-  std::ranges::copy(publication.order_digests, space->order_digests.begin());
+  std::ranges::copy(publication.digests, space->digests.begin());
   return target_->publish_batch();
 }
 

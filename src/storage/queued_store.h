@@ -29,8 +29,7 @@ class QueuedStore final : public protocol::Store, public protocol::SyncQueue {
   void finish_recovery() override;
   void save_view_record(const protocol::ViewRecord& record) override;
   void save_vote_record(const protocol::VoteRecord& record) override;
-  std::optional<protocol::BatchSpace> reserve_batch(std::size_t record_size,
-                                                    std::size_t order_count) override;
+  std::optional<protocol::BatchSpace> reserve_batch(const protocol::BatchHeader& header) override;
   protocol::BatchHandle publish_batch() override;
   std::optional<protocol::BatchHandle> publish_cut(
       const protocol::BatchHeader& header, std::span<const protocol::StoredBlock> blocks) override;
@@ -56,7 +55,7 @@ class QueuedStore final : public protocol::Store, public protocol::SyncQueue {
     protocol::BatchHeader header;
     std::vector<protocol::StoredBlock> blocks;
     ByteVector record;
-    std::vector<protocol::Digest> order_digests;
+    std::vector<protocol::Digest> digests;
   };
   struct Resolution {
     protocol::BatchHandle handle{};
@@ -75,7 +74,7 @@ class QueuedStore final : public protocol::Store, public protocol::SyncQueue {
 
   Group& open_group();
   // Returns null while the buffer is full.
-  Publication* add_publication(std::size_t record_size, std::size_t order_count);
+  Publication* add_publication(const protocol::BatchHeader& header);
   [[nodiscard]] const Publication& find_publication(protocol::BatchHandle handle) const;
   void apply_group(const Group& group);
   protocol::BatchHandle apply_publication(const Publication& publication);

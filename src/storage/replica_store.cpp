@@ -53,9 +53,9 @@ void ReplicaStore::save_vote_record(const protocol::VoteRecord& record) {
   header_->set_vote_record(record);
 }
 
-std::optional<protocol::BatchSpace> ReplicaStore::reserve_batch(std::size_t record_size,
-                                                                std::size_t order_count) {
-  return buffer_.reserve_batch(record_size, order_count);
+std::optional<protocol::BatchSpace> ReplicaStore::reserve_batch(
+    const protocol::BatchHeader& header) {
+  return buffer_.reserve_batch(header);
 }
 
 BatchHandle ReplicaStore::publish_batch() { return buffer_.publish_batch(); }

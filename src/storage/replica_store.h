@@ -20,8 +20,7 @@ class ReplicaStore final : public protocol::Store {
   void finish_recovery() override;
   void save_view_record(const protocol::ViewRecord& record) override;
   void save_vote_record(const protocol::VoteRecord& record) override;
-  std::optional<protocol::BatchSpace> reserve_batch(std::size_t record_size,
-                                                    std::size_t order_count) override;
+  std::optional<protocol::BatchSpace> reserve_batch(const protocol::BatchHeader& header) override;
   protocol::BatchHandle publish_batch() override;
   std::optional<protocol::BatchHandle> publish_cut(
       const protocol::BatchHeader& header, std::span<const protocol::StoredBlock> blocks) override;

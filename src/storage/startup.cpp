@@ -6,7 +6,6 @@
 
 #include "base/errors.h"
 #include "storage/checkpoints/installation.h"
-#include "storage/format/order_digests.h"
 #include "storage/format/ownership.h"
 #include "storage/offline/generation.h"
 #include "storage/segments/log_start.h"
@@ -83,16 +82,16 @@ void restore_uncommitted_batches(const ShutdownRecord& record, protocol::Store& 
   for (const ByteVector& bytes : record.uncommitted_batches) {
     ByteSpan input = bytes;
     const auto batch = protocol::read_batch_record(input);
-    if (!batch || !compute_order_digests(*batch, digests)) {
+    if (!batch || !protocol::compute_batch_digests(batch->bytes, digests)) {
       throw std::runtime_error("the shutdown record holds a malformed batch");
     }
-    const auto space = store.reserve_batch(bytes.size(), digests.size());
+    const auto space = store.reserve_batch(batch->header);
     if (!space) {
       throw InputError(
           "the uncommitted batches of the shutdown record exceed write_ahead_buffer_bytes");
     }
     copy_bytes(bytes, space->record.data());
-    std::ranges::copy(digests, space->order_digests.begin());
+    std::ranges::copy(digests, space->digests.begin());
     store.publish_batch();
   }
 }

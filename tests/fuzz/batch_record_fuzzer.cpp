@@ -11,8 +11,8 @@ namespace {
 
 bool is_first_record_of_log(ByteSpan input) {
   const std::optional<BatchRecord> record = read_batch_record(input);
-  std::vector<Digest> order_digests;
-  return record && verify_batch_record(*record, LogTip{}, order_digests) && input.empty();
+  std::vector<Digest> digests;
+  return record && verify_batch_record(*record, LogTip{}, digests) && input.empty();
 }
 
 void check_damaged_record(FuzzedDataProvider& provider) {
@@ -33,7 +33,9 @@ void check_damaged_record(FuzzedDataProvider& provider) {
     block_order_counts.push_back(static_cast<BlockOrderCount>(
         provider.ConsumeIntegralInRange<std::size_t>(1, remaining_count)));
   }
-  ByteVector record = make_batch_record(LogTip{}, timestamp_ns, orders, block_order_counts);
+  const BatchForm form = provider.PickValueInArray(
+      {BatchForm::kOrderDigests, BatchForm::kBlockDigests, BatchForm::kHalted});
+  ByteVector record = make_batch_record(LogTip{}, timestamp_ns, orders, block_order_counts, form);
   fuzz::check_property(is_first_record_of_log(record), "a built record verifies");
 
   const auto offset = provider.ConsumeIntegralInRange<std::size_t>(0, record.size() - 1);

@@ -60,10 +60,10 @@ class Harness {
   void commit_batch(ReplicaStorage& storage, std::uint64_t batch_number) {
     const DigestedBatch batch = log_.get_batch(batch_number);
     Store& store = storage.get_store();
-    const auto space = store.reserve_batch(batch.record.bytes.size(), batch.order_digests.size());
+    const auto space = store.reserve_batch(batch.record.header);
     if (!space) std::abort();
     std::ranges::copy(batch.record.bytes, space->record.begin());
-    std::ranges::copy(batch.order_digests, space->order_digests.begin());
+    std::ranges::copy(batch.digests, space->digests.begin());
     store.commit_batch(store.publish_batch());
   }
 

@@ -19,10 +19,10 @@ class CatchUp {
     for (PeerFetch& fetch : fetches_) fetch.clear_commit_claims();
   }
 
-  // `order_digests` is the result of verify_record_chain(), or empty if that has not succeeded.
+  // `digests` is the result of verify_record_chain(), or empty if that has not succeeded.
   void handle_response(ReplicaId source, const FetchResponse& response,
-                       std::span<const Digest> order_digests = {}) {
-    get_fetch(source).handle_response(response, order_digests);
+                       std::span<const Digest> digests = {}) {
+    get_fetch(source).handle_response(response, digests);
   }
   void handle_position(ReplicaId source, const Position& position) {
     get_fetch(get_third_replica(context_.get_id(), source)).add_confirmation(position);

@@ -10,8 +10,8 @@ constexpr Duration kLaneBacklogDelay = std::chrono::microseconds(50);
 }  // namespace
 
 void FetchedLog::append_records(ReplicaId source, const FetchResponse& response,
-                                std::span<const Digest> order_digests) {
-  staged_.append_records(response.records, order_digests,
+                                std::span<const Digest> digests) {
+  staged_.append_records(response.records, digests,
                          response.is_committed ? std::optional(source) : std::nullopt);
 }
 

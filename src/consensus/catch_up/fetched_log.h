@@ -26,7 +26,7 @@ class FetchedLog {
 
   // Requires that the records continue the staged chain.
   void append_records(ReplicaId source, const FetchResponse& response,
-                      std::span<const Digest> order_digests);
+                      std::span<const Digest> digests);
   void clear_committers() { staged_.clear_committers(); }
   void discard_unproved();
   void discard_all();

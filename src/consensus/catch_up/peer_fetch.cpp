@@ -11,13 +11,12 @@ constexpr std::size_t kQueriesPerStagingLimit = 16;
 // They are kept through view changes, which withdraw the evidence and may lower the target.
 constexpr Duration kMinStagingLifetime = 1s;
 
-// `order_digests` is the result of verify_record_chain(), which covers all records but the first.
-bool continues_chain(ByteSpan records, std::span<const Digest> order_digests,
-                     const LogTip& parent) {
+// `digests` is the result of verify_record_chain(), which covers all records but the first.
+bool continues_chain(ByteSpan records, std::span<const Digest> digests, const LogTip& parent) {
   if (records.empty()) return true;
   const auto first = read_batch_record(records);
-  return first && !order_digests.empty() &&
-         verify_digested_batch({*first, order_digests.first(first->header.order_count)}, parent);
+  return first && !digests.empty() &&
+         verify_digested_batch({*first, digests.first(count_digests(first->header))}, parent);
 }
 
 }  // namespace
@@ -97,8 +96,7 @@ void PeerFetch::restart_fetch() {
   context_.clock.request_pass();
 }
 
-void PeerFetch::handle_response(const FetchResponse& response,
-                                std::span<const Digest> order_digests) {
+void PeerFetch::handle_response(const FetchResponse& response, std::span<const Digest> digests) {
   if (!source_.is_expected(response)) return source_.skip_response(response);
   last_response_time_ = context_.get_time();
   const bool is_needed = !source_.is_abandoned();
@@ -110,18 +108,18 @@ void PeerFetch::handle_response(const FetchResponse& response,
       return finish_request(/*is_answered=*/true);
     }
   }
-  if (!source_.add_response(response) || (is_needed && !add_records(response, order_digests))) {
+  if (!source_.add_response(response) || (is_needed && !add_records(response, digests))) {
     scan_.reset();
     return restart_fetch();
   }
   if (response.is_last && source_.has_request()) finish_request(/*is_answered=*/true);
 }
 
-bool PeerFetch::add_records(const FetchResponse& response, std::span<const Digest> order_digests) {
-  if (order_digests.empty() && verify_record_chain(response.records, order_digests_)) {
-    order_digests = order_digests_;
+bool PeerFetch::add_records(const FetchResponse& response, std::span<const Digest> digests) {
+  if (digests.empty() && verify_record_chain(response.records, digests_)) {
+    digests = digests_;
   }
-  if (!continues_chain(response.records, order_digests, get_received_tip())) {
+  if (!continues_chain(response.records, digests, get_received_tip())) {
     // An uncommitted branch may have been abandoned since it was fetched.
     const StagedBatches::Batch* parent =
         fetched_.get_staged().find_batch(fetched_.get_tip_number());
@@ -133,15 +131,14 @@ bool PeerFetch::add_records(const FetchResponse& response, std::span<const Diges
   }
   for (ByteSpan rest = response.records; read_batch_record(rest);) ++progress_.batch_count;
   progress_.byte_count += response.records.size();
-  if (scan_) return scan_records(response.records, order_digests);
-  stage_records(response, order_digests);
+  if (scan_) return scan_records(response.records, digests);
+  stage_records(response, digests);
   return true;
 }
 
-bool PeerFetch::scan_records(ByteSpan records, std::span<const Digest> order_digests) {
-  const bool is_valid = visit_batches(records, order_digests, [&](const DigestedBatch& batch) {
-    return scan_->append_batch(batch);
-  });
+bool PeerFetch::scan_records(ByteSpan records, std::span<const Digest> digests) {
+  const bool is_valid = visit_batches(
+      records, digests, [&](const DigestedBatch& batch) { return scan_->append_batch(batch); });
   if (!is_valid) return false;
   if (scan_->is_complete()) anchors_ = scan_->list_committed_positions();
   // An empty response may mean that the peer has abandoned the branch of an outdated target.
@@ -153,11 +150,10 @@ bool PeerFetch::scan_records(ByteSpan records, std::span<const Digest> order_dig
   return true;
 }
 
-void PeerFetch::stage_records(const FetchResponse& response,
-                              std::span<const Digest> order_digests) {
+void PeerFetch::stage_records(const FetchResponse& response, std::span<const Digest> digests) {
   const StagedBatches& staged = fetched_.get_staged();
   const std::uint64_t parent_number = fetched_.get_tip_number();
-  fetched_.append_records(source_.get_peer(), response, order_digests);
+  fetched_.append_records(source_.get_peer(), response, digests);
   if (unqueried_byte_count_ == 0) query_deadline_ = context_.get_time() + kMaxQueryDelay;
   unqueried_byte_count_ += response.records.size();
   for (std::uint64_t number = fetched_.get_tip_number(); number > parent_number; --number) {

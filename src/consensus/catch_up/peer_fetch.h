@@ -35,8 +35,8 @@ class PeerFetch {
   }
   [[nodiscard]] const PeerFetchProgress& get_progress() const { return progress_; }
 
-  // `order_digests` is the result of verify_record_chain(), or empty if that has not succeeded.
-  void handle_response(const FetchResponse& response, std::span<const Digest> order_digests);
+  // `digests` is the result of verify_record_chain(), or empty if that has not succeeded.
+  void handle_response(const FetchResponse& response, std::span<const Digest> digests);
   void handle_checkpoint(const CheckpointCertificate& certificate);
   // The other peer reports `position` committed.
   void add_confirmation(const Position& position) {
@@ -68,9 +68,9 @@ class PeerFetch {
   bool request_batches(const Position& target);
   void await_evidence(bool is_staging_full);
   void restart_fetch();
-  bool add_records(const FetchResponse& response, std::span<const Digest> order_digests);
-  bool scan_records(ByteSpan records, std::span<const Digest> order_digests);
-  void stage_records(const FetchResponse& response, std::span<const Digest> order_digests);
+  bool add_records(const FetchResponse& response, std::span<const Digest> digests);
+  bool scan_records(ByteSpan records, std::span<const Digest> digests);
+  void stage_records(const FetchResponse& response, std::span<const Digest> digests);
   void finish_request(bool is_answered);
   void apply_evidence();
   void restart_queries();
@@ -87,7 +87,7 @@ class PeerFetch {
   std::deque<Position> anchors_;
   // The batch number of the peer's last certificate with a former key's signature.
   std::uint64_t skipped_checkpoint_number_ = 0;
-  std::vector<Digest> order_digests_;
+  std::vector<Digest> digests_;
 
   PeerFetchProgress progress_;
   // The time of the previous pass, if the fetch waited for the peer in it.

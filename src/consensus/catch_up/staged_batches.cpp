@@ -34,12 +34,11 @@ void StagedBatches::reset_base(const LogTip& base) {
   chunks_.clear();
 }
 
-void StagedBatches::append_records(ByteSpan records, std::span<const Digest> order_digests,
+void StagedBatches::append_records(ByteSpan records, std::span<const Digest> digests,
                                    std::optional<ReplicaId> committer) {
   if (records.empty()) return;
-  chunks_.push_back({end_offset_,
-                     {records.begin(), records.end()},
-                     {order_digests.begin(), order_digests.end()}});
+  chunks_.push_back(
+      {end_offset_, {records.begin(), records.end()}, {digests.begin(), digests.end()}});
   visit_batches(chunks_.back().records, chunks_.back().digests, [&](const DigestedBatch& batch) {
     batches_.push_back({batch, committer, end_offset_});
     end_offset_ += batch.record.bytes.size();

@@ -36,7 +36,7 @@ class StagedBatches {
   // Discards every batch.
   void reset_base(const protocol::LogTip& base);
   // Requires that the records continue the chain, and have these digests.
-  void append_records(ByteSpan records, std::span<const protocol::Digest> order_digests,
+  void append_records(ByteSpan records, std::span<const protocol::Digest> digests,
                       std::optional<protocol::ReplicaId> committer);
   void clear_committers() {
     for (Batch& batch : batches_) batch.committer.reset();

@@ -25,23 +25,22 @@ void LaneLog::resume_blocks(std::uint64_t next_number) {
   std::size_t byte_count = 0;
   for (const PendingOrder* order : orders) byte_count += kOrderHeaderSize + order->payload_size;
   SLOTLOG_ASSERT(byte_count <= kMaxBlockSize);
-  const std::optional<BatchSpace> space = store_.reserve_block(byte_count, orders.size());
+  const std::optional<MutableByteSpan> space = store_.reserve_block(byte_count);
   context_.status.has_failed_append = !space;
   if (!space) {
     retry_time_ = context_.get_time() + context_.timeout / 8;
     context_.clock.request_pass_at(retry_time_);
     return false;
   }
-  Digest* digest = space->order_digests.data();
-  std::byte* end = space->record.data();
+  std::byte* end = space->data();
   bool has_command = false;
   for (const PendingOrder* order : orders) {
-    *digest++ = order->descriptor.digest;
     end = write_value(end, order->get_order());
     has_command |= order->descriptor.session == kCommandSession;
   }
-  const Digest block_digest = compute_block_digest(space->order_digests);
-  const StoredBlock block{store_.publish_block(), static_cast<std::uint32_t>(byte_count),
+  const Digest block_digest = compute_block_digest(*space);
+  const StoredBlock block{store_.publish_block(block_digest),
+                          static_cast<std::uint32_t>(byte_count),
                           static_cast<std::uint16_t>(orders.size()), context_.lane};
   const bool ends_batch = orders.back()->type == EntryType::kAdministration;
   context_.send_to_core(

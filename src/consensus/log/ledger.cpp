@@ -64,11 +64,10 @@ std::optional<LogTip> Ledger::append_cut(const Propose& cut) {
 
 bool Ledger::append_batch(const Position& parent, const DigestedBatch& batch) {
   if (tree_.contains(batch.record.header.position)) return true;
-  const auto space =
-      context_.store.reserve_batch(batch.record.bytes.size(), batch.order_digests.size());
+  const auto space = context_.store.reserve_batch(batch.record.header);
   if (!space) return false;
   copy_bytes(batch.record.bytes, space->record.data());
-  copy_bytes(std::as_bytes(batch.order_digests), space->order_digests.data());
+  copy_bytes(std::as_bytes(batch.digests), space->digests.data());
   add_node(parent, batch.record.header, context_.store.publish_batch());
   return true;
 }
@@ -109,9 +108,11 @@ void Ledger::commit_batch(const BatchTree::Node& node) {
 }
 
 void Ledger::collect_commands(const DigestedBatch& batch) {
-  visit_entries(batch, [this](const Order& order, const Acknowledgment& entry) {
-    if (order.session == kCommandSession)
-      append_value(commands_, CommitCommand{order, entry.index});
+  std::uint64_t index = get_value(batch.record.header.first_index);
+  visit_list<Order>(batch.record.get_orders(), [&](const Order& entry) {
+    if (entry.session == kCommandSession)
+      append_value(commands_, CommitCommand{entry, LogIndex{index}});
+    ++index;
   });
 }
 

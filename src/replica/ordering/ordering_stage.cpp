@@ -105,8 +105,7 @@ void OrderingStage::handle_received(ReplicaId peer, ByteSpan message) {
 }
 
 void OrderingStage::handle_received(ReplicaId peer, const DigestedResponse& digested) {
-  core_->handle_fetch_response(peer, digested.response,
-                               crypto::cast_to_digests(digested.order_digests));
+  core_->handle_fetch_response(peer, digested.response, crypto::cast_to_digests(digested.digests));
 }
 
 std::size_t OrderingStage::read_memnode(MemnodeId node) {

@@ -87,7 +87,7 @@ struct SignerChannel {
 
 struct DigestedResponse {
   protocol::FetchResponse response;
-  ByteSpan order_digests;
+  ByteSpan digests;
 };
 
 // An encoded PeerMessage, or a FetchResponse that the log service has hashed.

@@ -12,7 +12,7 @@ void ResponseHasher::add_response(const protocol::FetchResponse& response) {
   job.response = response;
   job.response.records = job.records;
   boost::asio::post(*pool_, [&job, poller = poller_] {
-    if (!protocol::verify_record_chain(job.records, job.order_digests)) job.order_digests.clear();
+    if (!protocol::verify_record_chain(job.records, job.digests)) job.digests.clear();
     job.is_finished.store(true, std::memory_order_release);
     poller->wake();
   });
@@ -25,7 +25,7 @@ bool ResponseHasher::has_result() const {
 void ResponseHasher::pass_result(MessageQueue& queue) {
   Job& job = jobs_[passed_count_++ % jobs_.size()];
   queue.push_message<ReceivedMessage>(
-      DigestedResponse{job.response, std::as_bytes(std::span(job.order_digests))});
+      DigestedResponse{job.response, std::as_bytes(std::span(job.digests))});
   job.is_finished.store(false, std::memory_order_relaxed);
 }
 

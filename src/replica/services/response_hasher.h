@@ -28,7 +28,7 @@ class ResponseHasher {
     protocol::FetchResponse response;
     ByteVector records;
     // Empty if the records do not form a chain.
-    std::vector<protocol::Digest> order_digests;
+    std::vector<protocol::Digest> digests;
     std::atomic<bool> is_finished = false;
   };
 

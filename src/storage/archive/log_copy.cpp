@@ -24,7 +24,7 @@ constexpr std::size_t kBytesPerHashTask = 512 * 1024;
 
 struct HashTask {
   ByteSpan records;
-  std::vector<Digest> order_digests;
+  std::vector<Digest> digests;
   bool is_decoded = false;
 };
 
@@ -279,12 +279,11 @@ void LogCopy::append_records(ByteSpan records) {
   if (!has_segment_) records = start_with_records(records);
   std::vector<HashTask> tasks = split_records(records);
   run_in_parallel(tasks.size(), kHashThreadCount, [&](std::size_t index) {
-    tasks[index].is_decoded =
-        compute_order_digests(tasks[index].records, tasks[index].order_digests);
+    tasks[index].is_decoded = compute_batch_digests(tasks[index].records, tasks[index].digests);
   });
   for (const HashTask& task : tasks) {
     if (!task.is_decoded) throw std::runtime_error("a batch record is malformed");
-    visit_batches(task.records, task.order_digests, [this](const DigestedBatch& batch) {
+    visit_batches(task.records, task.digests, [this](const DigestedBatch& batch) {
       stage_batch(batch);
       return true;
     });

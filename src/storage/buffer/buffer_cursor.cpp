@@ -35,7 +35,8 @@ void BufferCursor::read_batch(Entry entry) {
   const std::uint64_t capacity = memory_.get_lane_regions().get_layout().capacity;
   is_overrun_ = std::ranges::any_of(entry.get_blocks(), [&](const protocol::StoredBlock& block) {
     const auto& write_limit = cursors_->lanes[get_value(block.lane)].write_limit;
-    return write_limit.load(std::memory_order_acquire) > get_block_offset(block) + capacity;
+    return write_limit.load(std::memory_order_acquire) >
+           get_block_offset(batch.record.header, block) + capacity;
   });
   if (!is_overrun_) batch_ = batch;
 }

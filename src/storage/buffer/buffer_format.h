@@ -126,7 +126,7 @@ static_assert(sizeof(BufferHeader) <= kBufferHeaderSize);
 
 enum class EntryState : std::uint8_t { kUncommitted, kCommitted, kDiscarded };
 
-// Followed by the order digests and the batch record or, in a *cut*, by the encoded batch header
+// Followed by the digests and the batch record or, in a *cut*, by the encoded batch header
 // and the StoredBlocks. Then padding to a cache line.
 struct EntryHeader {
   // The EntryState in the low byte. Above it, in a buffer on disk, the number of the sync that
@@ -138,7 +138,9 @@ struct EntryHeader {
   std::uint32_t record_size = 0;
   std::uint16_t order_count = 0;
   // 0 unless the entry is a cut.
-  std::uint16_t block_count = 0;
+  std::uint8_t block_count = 0;
+  // Of an entry that is not a cut. 0 if there is one for each order.
+  std::uint8_t block_digest_count = 0;
 };
 
 constexpr std::uint64_t make_state_word(EntryState state, std::uint64_t sync_number) {
@@ -153,9 +155,13 @@ constexpr std::uint64_t make_state_guard(EntryState state) {
   return (std::uint64_t{0xF0} ^ static_cast<std::uint8_t>(state)) << kStateGuardShift;
 }
 
-constexpr std::uint64_t get_entry_size(std::uint64_t record_size, std::uint64_t order_count) {
-  return align_up(sizeof(EntryHeader) + order_count * sizeof(protocol::Digest) + record_size,
+constexpr std::uint64_t get_entry_size(std::uint64_t record_size, std::uint64_t digest_count) {
+  return align_up(sizeof(EntryHeader) + digest_count * sizeof(protocol::Digest) + record_size,
                   kCacheLineSize);
+}
+
+constexpr std::uint64_t get_entry_size(const protocol::BatchHeader& header) {
+  return get_entry_size(header.record_size, count_digests(header));
 }
 
 constexpr std::uint64_t get_cut_size(std::uint64_t block_count) {
@@ -184,13 +190,14 @@ class Entry {
   [[nodiscard]] bool is_cut() const { return get_header().block_count != 0; }
   [[nodiscard]] std::uint64_t get_size() const {
     return is_cut() ? get_cut_size(get_header().block_count)
-                    : get_entry_size(get_header().record_size, get_header().order_count);
+                    : get_entry_size(get_header().record_size, get_digest_count());
   }
   // Whether the entry is within the limits of a batch, and so within the buffer's memory.
   [[nodiscard]] bool has_valid_size() const {
     return get_header().record_size <= protocol::kMaxBatchRecordSize &&
            get_header().order_count <= protocol::kMaxBatchOrderCount &&
-           get_header().block_count <= protocol::kMaxBatchBlockCount;
+           get_header().block_count <= protocol::kMaxBatchBlockCount &&
+           get_header().block_digest_count <= protocol::kMaxBatchBlockCount;
   }
 
   [[nodiscard]] EntryState get_state() const {
@@ -210,7 +217,7 @@ class Entry {
   // Of an entry that is not a cut.
   [[nodiscard]] protocol::BatchSpace get_space() const {
     const std::span digests(reinterpret_cast<protocol::Digest*>(address_ + sizeof(EntryHeader)),
-                            get_header().order_count);
+                            get_digest_count());
     return {{address_ + sizeof(EntryHeader) + digests.size_bytes(), get_header().record_size},
             digests};
   }
@@ -233,6 +240,10 @@ class Entry {
   }
 
  private:
+  [[nodiscard]] std::uint64_t get_digest_count() const {
+    const EntryHeader& header = get_header();
+    return header.block_digest_count == 0 ? header.order_count : header.block_digest_count;
+  }
   [[nodiscard]] std::atomic_ref<std::uint64_t> get_state_word() const {
     return std::atomic_ref(get_header().state_word);
   }

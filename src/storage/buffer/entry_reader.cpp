@@ -16,14 +16,14 @@ DigestedBatch EntryReader::read_batch(Entry entry) {
   const BatchHeader header = entry.get_batch_header();
   if (!entry.is_cut()) {
     const BatchSpace space = entry.get_space();
-    return {{header, space.record}, space.order_digests};
+    return {{header, space.record}, space.digests};
   }
   record_.resize(kMaxBatchRecordSize);
-  order_digests_.resize(kMaxBatchOrderCount);
+  digests_.resize(kMaxBatchOrderCount);
   const BatchSpace space{std::span(record_).first(header.record_size),
-                         std::span(order_digests_).first(header.order_count)};
+                         std::span(digests_).first(count_digests(header))};
   regions_.merge_blocks(header, entry.get_blocks(), space);
-  return {{header, space.record}, space.order_digests};
+  return {{header, space.record}, space.digests};
 }
 
 void EntryReader::copy_record(Entry entry, MutableByteSpan output) const {

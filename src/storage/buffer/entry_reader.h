@@ -19,7 +19,7 @@ class EntryReader {
  private:
   LaneRegions regions_;
   ByteVector record_;
-  std::vector<protocol::Digest> order_digests_;
+  std::vector<protocol::Digest> digests_;
 };
 
 }  // namespace slotlog::storage

@@ -4,17 +4,16 @@ namespace slotlog::storage {
 
 using namespace protocol;
 
-std::optional<BatchSpace> LaneBuffer::reserve_block(std::size_t byte_count,
-                                                    std::size_t order_count) {
-  reserved_size_ = get_block_size(byte_count, order_count);
+std::optional<MutableByteSpan> LaneBuffer::reserve_block(std::size_t byte_count) {
+  reserved_size_ = get_block_size(byte_count);
   const std::uint64_t end = head_ + reserved_size_;
   if (end > write_limit_ && !extend_write_limit(end)) return std::nullopt;
-  std::byte* address = regions_.get_address(lane_, head_);
-  const std::span digests(reinterpret_cast<Digest*>(address), order_count);
-  return BatchSpace{{address + digests.size_bytes(), byte_count}, digests};
+  reserved_address_ = regions_.get_address(lane_, head_);
+  return MutableByteSpan(reserved_address_ + sizeof(Digest), byte_count);
 }
 
-BlockHandle LaneBuffer::publish_block() {
+BlockHandle LaneBuffer::publish_block(const Digest& digest) {
+  write_value(reserved_address_, digest);
   head_ += reserved_size_;
   prefetcher_.prefetch_space(head_, write_limit_, [this](std::uint64_t offset) {
     return regions_.get_address(lane_, offset);

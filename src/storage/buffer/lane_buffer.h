@@ -14,9 +14,8 @@ class alignas(2 * kCacheLineSize) LaneBuffer final : public protocol::BlockStore
              BufferCursors& buffer_cursors)
       : regions_(regions), lane_(lane), cursors_(&cursors), buffer_cursors_(&buffer_cursors) {}
 
-  std::optional<protocol::BatchSpace> reserve_block(std::size_t byte_count,
-                                                    std::size_t order_count) override;
-  protocol::BlockHandle publish_block() override;
+  std::optional<MutableByteSpan> reserve_block(std::size_t byte_count) override;
+  protocol::BlockHandle publish_block(const protocol::Digest& digest) override;
   void discard_blocks_after(protocol::BlockHandle handle) override {
     head_ = std::max(initial_head_, get_value(handle));
   }
@@ -34,6 +33,7 @@ class alignas(2 * kCacheLineSize) LaneBuffer final : public protocol::BlockStore
   std::uint64_t write_limit_ = cursors_->write_limit;
   std::uint64_t initial_head_ = write_limit_;
   std::uint64_t head_ = write_limit_;
+  std::byte* reserved_address_ = nullptr;
   std::uint64_t reserved_size_ = 0;
   WritePrefetcher prefetcher_;
 };

@@ -11,8 +11,11 @@ bool LaneRegions::can_merge(const BatchHeader& header, std::span<const StoredBlo
   std::size_t record_size = get_orders_offset(blocks.size());
   for (const StoredBlock& block : blocks) {
     if (get_value(block.lane) >= layout_.lane_count || block.byte_count > kMaxBlockSize ||
-        block.order_count > kMaxBlockOrderCount || get_value(block.handle) % kCacheLineSize != 0 ||
-        get_block_offset(block) >= get_value(block.handle) || get_value(block.handle) > INT64_MAX) {
+        block.order_count > kMaxBlockOrderCount ||
+        get_block_size(block.byte_count, count_digests(header, block)) > kRegionMargin ||
+        get_value(block.handle) % kCacheLineSize != 0 ||
+        get_block_offset(header, block) >= get_value(block.handle) ||
+        get_value(block.handle) > INT64_MAX) {
       return false;
     }
     order_count += block.order_count;
@@ -26,10 +29,10 @@ void LaneRegions::merge_blocks(const BatchHeader& header, std::span<const Stored
                                const BatchSpace& output) const {
   std::byte* order_count = write_value(output.record.data(), header);
   MutableByteSpan orders = output.record.subspan(get_orders_offset(blocks.size()));
-  MutableByteSpan digests = std::as_writable_bytes(output.order_digests);
+  MutableByteSpan digests = std::as_writable_bytes(output.digests);
   for (const StoredBlock& block : blocks) {
-    const std::byte* source = get_address(block.lane, get_block_offset(block));
-    const std::size_t digests_size = block.order_count * sizeof(Digest);
+    const std::byte* source = get_address(block.lane, get_block_offset(header, block));
+    const std::size_t digests_size = count_digests(header, block) * sizeof(Digest);
     order_count = write_value(order_count, BlockOrderCount{block.order_count});
     if (!digests.empty()) {
       copy_optimistically(digests.first(digests_size), source);

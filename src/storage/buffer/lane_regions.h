@@ -4,29 +4,36 @@
 #include "protocol/store.h"
 #include "storage/format/aligned_buffer.h"
 
-// The memory layout of the lanes' regions. Each is a circular sequence of blocks: the order
-// digests, the encoded orders, and padding to a cache line. Offsets and margins work as for the
+// The memory layout of the lanes' regions. Each is a circular sequence of blocks: the block's
+// digest, the encoded orders, and padding to a cache line. Offsets and margins work as for the
 // entries. A BlockHandle is the offset of its block's end.
 namespace slotlog::storage {
 
-constexpr std::uint64_t get_block_size(std::uint64_t byte_count, std::uint64_t order_count) {
-  return align_up(order_count * sizeof(protocol::Digest) + byte_count, kCacheLineSize);
+constexpr std::uint64_t get_block_size(std::uint64_t byte_count, std::uint64_t digest_count = 1) {
+  return align_up(digest_count * sizeof(protocol::Digest) + byte_count, kCacheLineSize);
 }
 
-constexpr std::uint64_t get_block_offset(const protocol::StoredBlock& block) {
-  return get_value(block.handle) - get_block_size(block.byte_count, block.order_count);
+// `header` is that of the block's batch. Disk format 2 stored a digest of each order.
+constexpr std::uint64_t count_digests(const protocol::BatchHeader& header,
+                                      const protocol::StoredBlock& block) {
+  return has_order_digests(header) ? block.order_count : 1;
 }
+
+constexpr std::uint64_t get_block_offset(const protocol::BatchHeader& header,
+                                         const protocol::StoredBlock& block) {
+  return get_value(block.handle) - get_block_size(block.byte_count, count_digests(header, block));
+}
+
+// Part of the format: it locates the regions of a buffer that an earlier release left.
+inline constexpr std::uint64_t kRegionMargin = 68 * 1024;
+static_assert(get_block_size(protocol::kMaxBlockSize) <= kRegionMargin);
 
 struct RegionLayout {
   std::uint64_t lane_count = 0;
   // Of each region. A multiple of kDirectIoAlignment.
   std::uint64_t capacity = 0;
 
-  [[nodiscard]] constexpr std::uint64_t get_region_size() const {
-    return capacity +
-           align_up(get_block_size(protocol::kMaxBlockSize, protocol::kMaxBlockOrderCount),
-                    kDirectIoAlignment);
-  }
+  [[nodiscard]] constexpr std::uint64_t get_region_size() const { return capacity + kRegionMargin; }
   [[nodiscard]] constexpr std::uint64_t get_total_size() const {
     return lane_count * get_region_size();
   }

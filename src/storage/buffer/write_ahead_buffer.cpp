@@ -45,7 +45,8 @@ void WriteAheadBuffer::create_lanes(std::uint32_t lane_count) {
   memory_.visit_entries(reusable_tail_, head_, [&](std::uint64_t offset, Entry entry) {
     for (const protocol::StoredBlock& block : entry.get_blocks()) {
       auto& free_offset = free_offsets[get_value(block.lane)];
-      if (!free_offset && offset >= cursors_->durable_offset) free_offset = get_block_offset(block);
+      if (!free_offset && offset >= cursors_->durable_offset)
+        free_offset = get_block_offset(entry.get_batch_header(), block);
       heads[get_value(block.lane)] = get_value(block.handle);
     }
     return true;
@@ -83,11 +84,13 @@ std::optional<Entry> WriteAheadBuffer::reserve_entry(const EntryHeader& header,
   return entry;
 }
 
-std::optional<protocol::BatchSpace> WriteAheadBuffer::reserve_batch(std::size_t record_size,
-                                                                    std::size_t order_count) {
-  const auto entry = reserve_entry({.record_size = static_cast<std::uint32_t>(record_size),
-                                    .order_count = static_cast<std::uint16_t>(order_count)},
-                                   get_entry_size(record_size, order_count));
+std::optional<protocol::BatchSpace> WriteAheadBuffer::reserve_batch(
+    const protocol::BatchHeader& header) {
+  const auto entry = reserve_entry(
+      {.record_size = header.record_size,
+       .order_count = header.order_count,
+       .block_digest_count = has_order_digests(header) ? std::uint8_t{0} : header.block_count},
+      get_entry_size(header));
   return entry ? std::optional(entry->get_space()) : std::nullopt;
 }
 
@@ -103,7 +106,7 @@ std::optional<BatchHandle> WriteAheadBuffer::publish_cut(
     protocol::write_value(entry->get_cut_header().data(), header);
     std::ranges::copy(blocks, entry->get_blocks().begin());
   } else {
-    const auto space = reserve_batch(header.record_size, header.order_count);
+    const auto space = reserve_batch(header);
     if (!space) return std::nullopt;
     regions_.merge_blocks(header, blocks, *space);
     for (const protocol::StoredBlock& block : blocks) {

@@ -28,8 +28,7 @@ class alignas(2 * kCacheLineSize) WriteAheadBuffer {
     return lanes_.at(get_value(lane));
   }
 
-  std::optional<protocol::BatchSpace> reserve_batch(std::size_t record_size,
-                                                    std::size_t order_count);
+  std::optional<protocol::BatchSpace> reserve_batch(const protocol::BatchHeader& header);
   protocol::BatchHandle publish_batch();
   std::optional<protocol::BatchHandle> publish_cut(const protocol::BatchHeader& header,
                                                    std::span<const protocol::StoredBlock> blocks);

@@ -75,7 +75,7 @@ std::optional<ShutdownRecord> decode_shutdown_record(ByteSpan bytes) {
   for (ByteSpan remaining = encoded->uncommitted_batches; !remaining.empty();) {
     const auto batch = protocol::read_batch_record(remaining);
     if (batch) refuse_unknown_entries({*batch}, "the shutdown record");
-    if (!batch || !protocol::compute_order_digests(batch->bytes, digests)) {
+    if (!batch || !protocol::compute_batch_digests(batch->bytes, digests)) {
       refuse_envelope_body(EnvelopeType::kShutdownRecord);
     }
     record.uncommitted_batches.emplace_back(batch->bytes.begin(), batch->bytes.end());

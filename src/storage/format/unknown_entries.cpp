@@ -30,19 +30,37 @@ bool is_known(const Order& order) {
          decode_record_payload(order.payload).has_value();
 }
 
+// Whether the block that holds the entry at `index` in `batch` matches its digest. No release with
+// order digests has an entry that this program does not know.
+bool is_undamaged(const DigestedBatch& batch, std::size_t index) {
+  if (has_order_digests(batch.record.header)) return false;
+  ByteSpan orders = batch.record.get_orders();
+  ByteSpan counts = batch.record.get_block_order_counts();
+  for (const Digest& digest : batch.digests) {
+    const ByteSpan start = orders;
+    BlockOrderCount count = 0;
+    if (!read_value(counts, count)) return false;
+    UncheckedOrder fields;
+    for (std::size_t step = 0; step < count; ++step) {
+      if (!read_value(orders, fields)) return false;
+    }
+    if (index < count) {
+      return digest == compute_block_digest(start.first(start.size() - orders.size()));
+    }
+    index -= count;
+  }
+  return false;
+}
+
 }  // namespace
 
 void refuse_unknown_entries(const DigestedBatch& batch, std::string_view subject) {
-  const std::span<const Digest> digests = batch.order_digests;
   ByteSpan orders = batch.record.get_orders();
   UncheckedOrder fields;
   for (std::size_t index = 0; read_value(orders, fields); ++index) {
     const Order order{fields.session, fields.sequence, EntryType{fields.type}, fields.payload};
     if (is_known(order)) continue;
-    if (!digests.empty() &&
-        (index >= digests.size() || digests[index] != compute_order_digest(order))) {
-      return;
-    }
+    if (!batch.digests.empty() && !is_undamaged(batch, index)) return;
     throw InputError(fmt::format(
         "{} has an undamaged entry of kind {} at index {} that this program does not understand; "
         "run the release that wrote it",

@@ -8,7 +8,6 @@
 #include "base/read_error_guard.h"
 #include "storage/buffer/entry_reader.h"
 #include "storage/checkpoints/checkpoint_files.h"
-#include "storage/format/order_digests.h"
 #include "storage/format/unknown_entries.h"
 #include "storage/offline/generation.h"
 #include "storage/segments/log_start.h"
@@ -118,7 +117,7 @@ class BufferReplay {
     if (entry.get_state() != EntryState::kUncommitted) return false;
     const DigestedBatch batch = reader_.read_batch(entry);
     refuse_unknown_entries(batch, kBufferName);
-    return compute_order_digests(batch.record, digests_) && has_digests(batch);
+    return compute_batch_digests(batch.record.bytes, digests_) && has_digests(batch);
   }
 
  private:
@@ -145,7 +144,7 @@ class BufferReplay {
   }
 
   [[nodiscard]] bool has_digests(const DigestedBatch& batch) const {
-    return std::ranges::equal(batch.order_digests, digests_);
+    return std::ranges::equal(batch.digests, digests_);
   }
 
   Inspection* inspection_;

@@ -120,7 +120,7 @@ std::optional<BatchRecord> LogRecovery::read_kept_batch(const LogTip& parent) {
       continue;
     }
     const auto record = replicas_[id]->read_batch(batch_number);
-    if (record && verify_batch_record(*record, parent, order_digests_)) return record;
+    if (record && verify_batch_record(*record, parent, digests_)) return record;
   }
   return std::nullopt;
 }

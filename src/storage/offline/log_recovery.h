@@ -48,7 +48,7 @@ class LogRecovery {
   StoppedReplicas replicas_;
   RecoveryEvidence evidence_;
   RecoveryPlan plan_;
-  std::vector<protocol::Digest> order_digests_;
+  std::vector<protocol::Digest> digests_;
 };
 
 }  // namespace slotlog::storage

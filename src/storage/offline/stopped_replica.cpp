@@ -4,7 +4,6 @@
 
 #include "protocol/view.h"
 #include "storage/buffer/entry_reader.h"
-#include "storage/format/order_digests.h"
 #include "storage/format/replica_lock.h"
 #include "storage/offline/generation.h"
 
@@ -132,7 +131,7 @@ void StoppedReplica::extend_to_claim(const std::vector<BatchRecord>& uncommitted
   for (auto record = uncommitted_batches.rbegin(); record != uncommitted_batches.rend(); ++record) {
     if (is_next_on_path(committed_tip_.position)) break;
     if (!is_next_on_path(record->header.position)) continue;
-    if (!compute_order_digests(*record, child_digests)) return;
+    if (!compute_batch_digests(record->bytes, child_digests)) return;
     path.push_back(*record);
   }
   if (path.empty() || !is_next_on_path(committed_tip_.position)) return;

@@ -1,7 +1,5 @@
 #include "storage/segments/committed_log_reader.h"
 
-#include "storage/format/order_digests.h"
-
 namespace slotlog::storage {
 namespace {
 
@@ -89,8 +87,8 @@ std::optional<DigestedBatch> CommittedLogReader::read_digested_batch(std::uint64
     return batch;
   }
   const auto record = protocol::read_batch_record(segment_records);
-  if (!record || !compute_order_digests(*record, order_digests_)) return std::nullopt;
-  return DigestedBatch{*record, order_digests_};
+  if (!record || !protocol::compute_batch_digests(record->bytes, digests_)) return std::nullopt;
+  return DigestedBatch{*record, digests_};
 }
 
 CommittedLogReader::Location CommittedLogReader::find_batch(LogTarget target) {

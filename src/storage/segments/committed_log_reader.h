@@ -44,7 +44,7 @@ class CommittedLogReader final : public LogReader {
   BufferCursor buffer_cursor_;
   SegmentCursor segment_cursor_;
   ByteVector records_;
-  std::vector<protocol::Digest> order_digests_;
+  std::vector<protocol::Digest> digests_;
 };
 
 }  // namespace slotlog::storage

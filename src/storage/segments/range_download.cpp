@@ -71,8 +71,8 @@ bool RangeDownload::frame_records() {
     const auto record = read_batch_record(remaining);
     if (!record) return remaining.size() < kMaxBatchRecordSize;
     // A false begin then costs no further transfer.
-    std::vector<Digest> order_digests;
-    if (byte_count_ == 0 && !verify_batch_record(*record, get_range().begin, order_digests)) {
+    std::vector<Digest> digests;
+    if (byte_count_ == 0 && !verify_batch_record(*record, get_range().begin, digests)) {
       return false;
     }
     framed_size_ += record->bytes.size();
@@ -93,11 +93,11 @@ bool RangeDownload::start_job() {
   Job job{std::exchange(received_, std::move(spare_buffer_))};
   const auto append_records = [this,
                                records = ByteSpan(job.records)](std::shared_future<bool> previous) {
-    std::vector<Digest> order_digests;
-    const bool is_chain = verify_record_chain(records, order_digests);
+    std::vector<Digest> digests;
+    const bool is_chain = verify_record_chain(records, digests);
     // Each job would otherwise keep all of its predecessors alive.
     const bool is_previous_valid = !previous.valid() || std::exchange(previous, {}).get();
-    return is_chain && is_previous_valid && rewrite_->append_chain(records, order_digests);
+    return is_chain && is_previous_valid && rewrite_->append_chain(records, digests);
   };
   job.is_valid = std::async(std::launch::async, append_records,
                             jobs_.empty() ? std::shared_future<bool>() : jobs_.back().is_valid);

@@ -33,14 +33,12 @@ SegmentRewrite::~SegmentRewrite() {
 }
 
 bool SegmentRewrite::append_records(ByteSpan records) {
-  return protocol::verify_record_chain(records, order_digests_) &&
-         append_chain(records, order_digests_);
+  return protocol::verify_record_chain(records, digests_) && append_chain(records, digests_);
 }
 
-bool SegmentRewrite::append_chain(ByteSpan records,
-                                  std::span<const protocol::Digest> order_digests) {
+bool SegmentRewrite::append_chain(ByteSpan records, std::span<const protocol::Digest> digests) {
   bool is_first = true;
-  return protocol::visit_batches(records, order_digests, [&](const protocol::DigestedBatch& batch) {
+  return protocol::visit_batches(records, digests, [&](const protocol::DigestedBatch& batch) {
     return is_complete() || ((!std::exchange(is_first, false) ||
                               verify_digested_batch(batch, appender_.get_tip())) &&
                              append_record(batch.record));

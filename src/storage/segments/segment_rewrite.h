@@ -33,8 +33,7 @@ class SegmentRewrite {
   // Ignores records after the range. False proves that these or earlier records were wrong.
   [[nodiscard]] bool append_records(ByteSpan records);
   // The same for records that verify_record_chain() has accepted, with its digests.
-  [[nodiscard]] bool append_chain(ByteSpan records,
-                                  std::span<const protocol::Digest> order_digests);
+  [[nodiscard]] bool append_chain(ByteSpan records, std::span<const protocol::Digest> digests);
   // The range's end with its true timestamp, if append_records() failed only on that timestamp.
   [[nodiscard]] std::optional<protocol::LogTip> get_corrected_end() const { return corrected_end_; }
   // Requires is_complete(). The file gets the time of its last batch, from which retention counts.
@@ -49,7 +48,7 @@ class SegmentRewrite {
   std::filesystem::path temporary_path_;
   std::optional<protocol::LogTip> corrected_end_;
   SegmentAppender appender_;
-  std::vector<protocol::Digest> order_digests_;
+  std::vector<protocol::Digest> digests_;
 };
 
 }  // namespace slotlog::storage

@@ -63,7 +63,7 @@ void Checker::check_commit(ReplicaId replica, const BatchPointer& batch) {
     return;
   }
   const StoredBatch& expected = *batches_[position.batch_number - 1];
-  if (batch->bytes != expected.bytes || batch->order_digests != expected.order_digests) {
+  if (batch->bytes != expected.bytes || batch->digests != expected.digests) {
     throw Violation("P2: replica {} committed {} where a correct replica committed {}",
                     get_value(replica), format_position(position),
                     format_position(expected.header.position));
@@ -75,7 +75,7 @@ void Checker::append_batch(const BatchPointer& batch) {
   const LogTip parent = batches_.empty() ? LogTip{} : get_tip(batches_.back()->header);
   const BatchRecord record = batch->get_digested_batch().record;
   std::vector<Digest> digests;
-  if (!verify_batch_record(record, parent, digests) || digests != batch->order_digests) {
+  if (!verify_batch_record(record, parent, digests) || digests != batch->digests) {
     throw Violation("P2: committed batch {} is not a valid successor of {}",
                     format_position(position), format_position(parent.position));
   }
@@ -86,9 +86,8 @@ void Checker::append_batch(const BatchPointer& batch) {
   }
   events_.check_batch(record.header);
   batches_.push_back(batch);
-  auto digest = digests.begin();
   visit_list<Order>(record.get_orders(),
-                    [&](const Order& order) { append_entry(order, *digest++); });
+                    [&](const Order& order) { append_entry(order, compute_order_digest(order)); });
 }
 
 void Checker::append_entry(const Order& order, const Digest& digest) {

@@ -41,7 +41,7 @@ void EventChecker::record_entry(const Order& order) {
 }
 
 void EventChecker::check_batch(const BatchHeader& header) const {
-  if (header.is_halted != registry_.is_halted()) {
+  if (is_halted(header) != registry_.is_halted()) {
     throw Violation("P2: batch {} has a false mark of a halt", header.position.batch_number);
   }
 }

@@ -17,15 +17,15 @@ class SimulatedBlockStore final : public protocol::BlockStore {
   SimulatedBlockStore(std::size_t capacity, std::function<void()> prepare_write)
       : capacity_(capacity), prepare_write_(std::move(prepare_write)) {}
 
-  std::optional<protocol::BatchSpace> reserve_block(std::size_t byte_count,
-                                                    std::size_t order_count) override {
+  std::optional<MutableByteSpan> reserve_block(std::size_t byte_count) override {
     if (!blocks_.empty() && head_ - taken_end_ + byte_count > capacity_) return std::nullopt;
-    reserved_ = {{}, ByteVector(byte_count), std::vector<protocol::Digest>(order_count)};
-    return protocol::BatchSpace{reserved_.bytes, reserved_.order_digests};
+    reserved_ = {{}, ByteVector(byte_count)};
+    return MutableByteSpan(reserved_.bytes);
   }
 
-  protocol::BlockHandle publish_block() override {
+  protocol::BlockHandle publish_block(const protocol::Digest& digest) override {
     prepare_write_();
+    reserved_.digests = {digest};
     head_ += reserved_.bytes.size();
     blocks_[head_] = std::exchange(reserved_, {});
     return protocol::BlockHandle{head_};
@@ -38,16 +38,15 @@ class SimulatedBlockStore final : public protocol::BlockStore {
     blocks_.clear();
   }
 
-  // Appends the block's orders and digests to `batch`.
+  // Appends the block's orders and digest to `batch`.
   void move_block(const protocol::StoredBlock& block, StoredBatch& batch) {
     const auto found = blocks_.find(get_value(block.handle));
-    if (found == blocks_.end() || found->second.bytes.size() != block.byte_count ||
-        found->second.order_digests.size() != block.order_count) {
+    if (found == blocks_.end() || found->second.bytes.size() != block.byte_count) {
       throw Violation("store: a cut names block {}, which its lane does not hold",
                       get_value(block.handle));
     }
     std::ranges::copy(found->second.bytes, std::back_inserter(batch.bytes));
-    std::ranges::copy(found->second.order_digests, std::back_inserter(batch.order_digests));
+    std::ranges::copy(found->second.digests, std::back_inserter(batch.digests));
     taken_end_ = found->first;
     blocks_.erase(blocks_.begin(), std::next(found));
   }

@@ -13,7 +13,7 @@ using namespace protocol;
 using State = BufferEntry::State;
 
 std::size_t get_footprint(const StoredBatch& batch) {
-  return batch.bytes.size() + batch.order_digests.size() * sizeof(Digest);
+  return batch.bytes.size() + batch.digests.size() * sizeof(Digest);
 }
 
 }  // namespace
@@ -182,14 +182,13 @@ void SimulatedStore::save_vote_record(const VoteRecord& record) {
   begin_write().vote_record = record;
 }
 
-std::optional<BatchSpace> SimulatedStore::reserve_batch(std::size_t record_size,
-                                                        std::size_t order_count) {
+std::optional<BatchSpace> SimulatedStore::reserve_batch(const BatchHeader& header) {
   begin_write();
   auto batch = std::make_shared<StoredBatch>(
-      StoredBatch{{}, ByteVector(record_size), std::vector<Digest>(order_count)});
+      StoredBatch{{}, ByteVector(header.record_size), std::vector<Digest>(count_digests(header))});
   if (used_bytes_ + get_footprint(*batch) > parameters_->buffer_bytes) return std::nullopt;
   reserved_ = std::move(batch);
-  return BatchSpace{reserved_->bytes, reserved_->order_digests};
+  return BatchSpace{reserved_->bytes, reserved_->digests};
 }
 
 BatchHandle SimulatedStore::publish_batch() {
@@ -212,9 +211,9 @@ BatchHandle SimulatedStore::publish_batch() {
 
 std::optional<BatchHandle> SimulatedStore::publish_cut(const BatchHeader& header,
                                                        std::span<const StoredBlock> blocks) {
-  if (!reserve_batch(header.record_size, header.order_count)) return std::nullopt;
+  if (!reserve_batch(header)) return std::nullopt;
   reserved_->bytes.clear();
-  reserved_->order_digests.clear();
+  reserved_->digests.clear();
   append_value(reserved_->bytes, header);
   for (const StoredBlock& block : blocks)
     append_value(reserved_->bytes, BlockOrderCount{block.order_count});

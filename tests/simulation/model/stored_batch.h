@@ -9,10 +9,10 @@ namespace slotlog::simulation {
 struct StoredBatch {
   protocol::BatchHeader header;
   ByteVector bytes;
-  std::vector<protocol::Digest> order_digests;
+  std::vector<protocol::Digest> digests;
 
   [[nodiscard]] protocol::DigestedBatch get_digested_batch() const {
-    return {{header, bytes}, order_digests};
+    return {{header, bytes}, digests};
   }
 };
 

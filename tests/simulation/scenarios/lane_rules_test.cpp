@@ -34,20 +34,25 @@ class LaneRules : public ScriptedPeers {
             command_payload_};
   }
 
+  static Digest hash_block(std::initializer_list<Order> entries) {
+    ByteVector bytes;
+    for (const Order& entry : entries) append_value(bytes, entry);
+    return compute_block_digest(bytes);
+  }
+
   // Returns the block's digest.
   Digest send_block(std::uint64_t number, std::initializer_list<Order> entries,
                     ReplicaId source = kLiar) {
     ByteVector slots;
     ByteVector descriptors;
-    std::vector<Digest> digests;
     for (const Order& entry : entries) {
-      digests.push_back(compute_order_digest(entry));
       append_value(slots, kDescribedEntry);
-      append_value(descriptors, OrderDescriptor{entry.session, entry.sequence, digests.back()});
+      append_value(descriptors,
+                   OrderDescriptor{entry.session, entry.sequence, compute_order_digest(entry)});
     }
     receive_lane_message(source, ProposeBlock{view_, number, slots, descriptors, command_count_});
     run_passes();
-    return compute_block_digest(digests);
+    return hash_block(entries);
   }
 
   Position send_cut(const Position& parent, BlockRange range, const std::vector<Digest>& digests) {
@@ -82,7 +87,7 @@ class LaneRules : public ScriptedPeers {
 TEST_F(LaneRules, CutWaitsForAllOfItsBlocks) {
   start_member();
   const Digest first = send_block(0, {kOpen, kFirstOrder});
-  const Position position = send_cut({}, {0, 2}, {first, compute_order_digest(kSecondOrder)});
+  const Position position = send_cut({}, {0, 2}, {first, hash_block({kSecondOrder})});
   expect_vote({});
   send_block(1, {kSecondOrder});
   expect_vote(position);
@@ -121,7 +126,7 @@ TEST_F(LaneRules, CutThatRepeatsABlockOfItsParentIsRefused) {
 
 TEST_F(LaneRules, CutWithADigestOfNoRangeIsRefused) {
   start_member();
-  send_cut({}, {0, 1}, {send_block(0, {kOpen}), compute_order_digest(kFirstOrder)});
+  send_cut({}, {0, 1}, {send_block(0, {kOpen}), hash_block({kFirstOrder})});
   expect_refusal();
 }
 

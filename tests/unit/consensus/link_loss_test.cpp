@@ -18,8 +18,8 @@ constexpr std::uint32_t kFirmCount = 8;
 constexpr ReplicaId kLeader{0};
 
 struct FullBlockStore final : BlockStore {
-  std::optional<BatchSpace> reserve_block(std::size_t, std::size_t) override { return {}; }
-  BlockHandle publish_block() override { return {}; }
+  std::optional<MutableByteSpan> reserve_block(std::size_t) override { return {}; }
+  BlockHandle publish_block(const Digest&) override { return {}; }
   void discard_blocks_after(BlockHandle) override {}
 };
 

@@ -49,8 +49,8 @@ class RecordingLane final : public consensus::Lane {
 };
 
 struct FullBlockStore final : BlockStore {
-  std::optional<BatchSpace> reserve_block(std::size_t, std::size_t) override { return {}; }
-  BlockHandle publish_block() override { return {}; }
+  std::optional<MutableByteSpan> reserve_block(std::size_t) override { return {}; }
+  BlockHandle publish_block(const Digest&) override { return {}; }
   void discard_blocks_after(BlockHandle) override {}
 };
 

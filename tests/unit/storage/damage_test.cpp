@@ -125,7 +125,7 @@ TEST_F(DamageTest, FlippedBitInACommittedBufferEntryIsDamage) {
   replica.save_files("whole");
   const DigestedBatch first = log.get_batch(1);
   const std::uint64_t size =
-      sizeof(EntryHeader) + first.order_digests.size_bytes() + first.record.bytes.size();
+      sizeof(EntryHeader) + first.digests.size_bytes() + first.record.bytes.size();
   for (std::uint64_t offset = offsetof(EntryHeader, record_size); offset < size; offset += 3) {
     flip_bit(replica.options.buffer_path, kBufferHeaderSize + offset);
     ASSERT_NE(replica.start().damage, "") << offset;

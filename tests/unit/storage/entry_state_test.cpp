@@ -44,7 +44,7 @@ TEST_P(EntryStates, FlippedBitIsDamageOrChangesNothing) {
       replica.crash();
       replica.restore_files("whole");
     }
-    entry_offset += get_entry_size(batch.record.bytes.size(), batch.order_digests.size());
+    entry_offset += get_entry_size(batch.record.bytes.size(), batch.digests.size());
   }
   EXPECT_EQ(replica.start().damage, "");
 }
@@ -96,7 +96,7 @@ TEST_F(SharedMemoryHeader, FlippedBitIsDamageOrChangesNothing) {
 
 TEST_F(SharedMemoryHeader, HeadAtAnEarlierEntryIsDamage) {
   const DigestedBatch first = log_.get_batch(1);
-  const std::array head{get_entry_size(first.record.bytes.size(), first.order_digests.size())};
+  const std::array head{get_entry_size(first.record.bytes.size(), first.digests.size())};
   File(replica_.options.buffer_path, O_RDWR)
       .write_at(offsetof(BufferHeader, head), std::as_bytes(std::span(head)));
   EXPECT_NE(replica_.open_storage().damage, "");

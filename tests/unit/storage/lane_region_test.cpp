@@ -24,7 +24,7 @@ class LaneRegionTest : public testing::Test {
   void expect_batch(BatchHandle handle, std::uint64_t batch_number) {
     const DigestedBatch batch = replica.get_store().get_batch(handle);
     EXPECT_EQ(check_records(batch.record.bytes, log, batch_number), 1U);
-    EXPECT_TRUE(std::ranges::equal(batch.order_digests, log.get_batch(batch_number).order_digests));
+    EXPECT_TRUE(std::ranges::equal(batch.digests, log.get_batch(batch_number).digests));
   }
 
   // Kills the process with two uncommitted cuts, restarts it with `lane_count` lanes, fills the
@@ -101,8 +101,8 @@ TEST_F(LaneRegionTest, DiscardedCutsAndBlocksFreeTheirSpace) {
   BlockStore& blocks = replica.get_storage().get_block_store(LaneId{0});
   for (int lap = 0; lap < 3; ++lap) {
     int block_count = 0;
-    for (; blocks.reserve_block(kMaxBlockSize, kMaxBlockOrderCount); ++block_count) {
-      blocks.publish_block();
+    for (; blocks.reserve_block(kMaxBlockSize); ++block_count) {
+      blocks.publish_block({});
     }
     EXPECT_GT(block_count, 4);
     blocks.discard_blocks_after(BlockHandle{});

@@ -25,7 +25,7 @@ TEST(ReaderTest, FindsEveryBatchByNumberAndByIndex) {
     EXPECT_EQ(check_records(reader->read_batches(number, UINT64_MAX, 0), log, number), 1U);
     EXPECT_EQ(check_records(reader->read_batches(number, number, SIZE_MAX), log, number), 1U);
     const DigestedBatch batch = reader->read_digested_batch(number).value_or(DigestedBatch{});
-    EXPECT_TRUE(std::ranges::equal(batch.order_digests, expected.order_digests));
+    EXPECT_TRUE(std::ranges::equal(batch.digests, expected.digests));
   }
   EXPECT_EQ(replica.get_storage().get_status().damaged_segment_count, 0U);
 }

@@ -41,10 +41,11 @@ class RefusalTest : public testing::Test {
 
   // Publishes the successor of `tip`, which then becomes its tip.
   BatchHandle publish_order(const Order& order) {
-    const ByteVector bytes = make_batch_record(tip, tip.timestamp_ns, {&order, 1});
-    const Digest digest = compute_order_digest(order);
+    const ByteVector bytes =
+        make_batch_record(tip, tip.timestamp_ns, {&order, 1}, std::array<BlockOrderCount, 1>{1});
     ByteSpan input = bytes;
     const BatchRecord record = read_batch_record(input).value_or(BatchRecord{});
+    const Digest digest = compute_block_digest(record.get_orders());
     tip = get_tip(record.header);
     return replica.publish_batch({record, {&digest, 1}});
   }
@@ -256,7 +257,7 @@ TEST_F(RefusalTest, PayloadThatImitatesABlockHeaderIsNotDecoded) {
   finish_block({.cluster = replica.options.owner.cluster, .offset = forged_offset}, kNoSalt,
                forged);
   ByteVector payload(kMaxPayloadSize, std::byte{1});
-  const std::size_t prefix_size = kBlockRecordsOffset + kBatchHeaderSize + kOrderHeaderSize;
+  const std::size_t prefix_size = kBlockRecordsOffset + get_orders_offset(1) + kOrderHeaderSize;
   std::copy_n(forged.begin(), kBlockRecordsOffset, payload.end() - prefix_size);
   for (std::uint64_t sequence = 1000; sequence < 1002; ++sequence) {
     replica.get_store().commit_batch(

@@ -43,7 +43,7 @@ class RestartTest : public testing::TestWithParam<bool> {
     for (const std::size_t index : {0, 1}) {
       const DigestedBatch batch = replica.get_store().get_batch(state.uncommitted_batches[index]);
       check_records(batch.record.bytes, log, 36 + index);
-      EXPECT_TRUE(std::ranges::equal(batch.order_digests, log.get_batch(36 + index).order_digests));
+      EXPECT_TRUE(std::ranges::equal(batch.digests, log.get_batch(36 + index).digests));
     }
     replica.expect_log();
   }

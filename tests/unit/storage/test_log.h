@@ -59,7 +59,6 @@ class TestLog {
       order = sequence_ == 0 ? make_open(session)
                              : Order{session, sequence_, EntryType::kOrder, payload};
       ++sequence_;
-      batch.digests.push_back(compute_order_digest(order));
     }
     const std::uint64_t timestamp_ns = batch_number + (batch_number >= fork_batch_number_ ? 1 : 0);
     std::vector<BlockOrderCount> block_order_counts;
@@ -69,6 +68,7 @@ class TestLog {
           1 + random_() % std::min(remaining, max_block_order_count_)));
     }
     batch.bytes = make_batch_record(tip_, timestamp_ns, orders, block_order_counts);
+    static_cast<void>(compute_batch_digests(batch.bytes, batch.digests));
     ByteSpan input = batch.bytes;
     static_cast<void>(read_value(input, batch.header));
     tip_ = protocol::get_tip(batch.header);

@@ -65,7 +65,7 @@ std::optional<BatchHandle> TestReplica::try_publish_cut(const DigestedBatch& bat
   const BatchHeader& header = batch.record.header;
   std::vector<StoredBlock> blocks;
   ByteSpan orders = batch.record.get_orders();
-  std::span<const Digest> digests = batch.order_digests;
+  std::span<const Digest> digests = batch.digests;
   visit_list<BlockOrderCount>(batch.record.get_block_order_counts(), [&](BlockOrderCount count) {
     const ByteSpan start = orders;
     Order order;
@@ -74,13 +74,12 @@ std::optional<BatchHandle> TestReplica::try_publish_cut(const DigestedBatch& bat
     const auto lane =
         static_cast<LaneId>((header.position.batch_number + blocks.size()) % options.lane_count);
     BlockStore& store = storage_->get_block_store(lane);
-    if (const auto space = store.reserve_block(bytes.size(), count)) {
-      std::ranges::copy(bytes, space->record.begin());
-      std::ranges::copy(digests.first(count), space->order_digests.begin());
-      blocks.push_back(
-          {store.publish_block(), static_cast<std::uint32_t>(bytes.size()), count, lane});
+    if (const auto space = store.reserve_block(bytes.size())) {
+      std::ranges::copy(bytes, space->begin());
+      blocks.push_back({store.publish_block(digests.front()),
+                        static_cast<std::uint32_t>(bytes.size()), count, lane});
     }
-    digests = digests.subspan(count);
+    digests = digests.subspan(1);
   });
   const auto handle =
       blocks.size() == header.block_count ? get_store().publish_cut(header, blocks) : std::nullopt;
@@ -96,12 +95,12 @@ std::optional<BatchHandle> TestReplica::try_publish_cut(const DigestedBatch& bat
 }
 
 std::optional<BatchHandle> TestReplica::try_publish_batch(const DigestedBatch& batch) {
-  if (batch.record.header.block_count > 0 && options.lane_count > 0) return try_publish_cut(batch);
-  const auto space =
-      get_store().reserve_batch(batch.record.bytes.size(), batch.order_digests.size());
+  if (!has_order_digests(batch.record.header) && options.lane_count > 0)
+    return try_publish_cut(batch);
+  const auto space = get_store().reserve_batch(batch.record.header);
   if (!space) return std::nullopt;
   std::ranges::copy(batch.record.bytes, space->record.begin());
-  std::ranges::copy(batch.order_digests, space->order_digests.begin());
+  std::ranges::copy(batch.digests, space->digests.begin());
   return get_store().publish_batch();
 }
 
