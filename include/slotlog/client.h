@@ -20,8 +20,7 @@ namespace slotlog {
 struct ClientOptions {
   // Holds cluster.toml and the key file of each firm that opens a session.
   std::filesystem::path cluster_directory;
-  // Over the network, sessions share connections unless this is set. Over shared
-  // memory, each session always has its own rings.
+  // The sessions of a lane share their links unless this is set.
   bool uses_connection_per_session = false;
 };
 

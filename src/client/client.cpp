@@ -119,7 +119,7 @@ std::string Client::explain_refusal(SessionHandle session) const {
           "the replicas closed the session: an operator suspended firm {} or changed its key",
           identity.firm);
     }
-    const std::string& rejection = linked.get_rejection();
+    const std::string rejection = linked.describe_rejection();
     return fmt::format("two replicas rejected firm {}: {}", identity.firm,
                        rejection.empty() ? "unknown firm or wrong key" : rejection);
   }

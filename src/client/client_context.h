@@ -27,6 +27,8 @@ struct ClientContext {
   // As at construction. `live_config` has the current keys and addresses.
   config::ClusterConfig config;
   std::shared_ptr<config::LiveConfig> live_config = std::make_shared<config::LiveConfig>(config);
+  bool uses_shared_memory =
+      config.get_transport(link::Role::kFirm) == config::Transport::kSharedMemory;
   link::Poller poller;
   WriteOrder write_order;
   ResendPolicy resend_policy;

@@ -43,9 +43,7 @@ void check_session_number(const SessionOptions& options, client::SessionNumberSe
 Client::Implementation::Implementation(const ClientOptions& options)
     : context_(config::load_cluster_config(options.cluster_directory), std::random_device()()),
       polling_loop_(context_.poller, {.mode = context_.config.settings.idle_mode}),
-      shares_links_(context_.config.get_transport(link::Role::kFirm) !=
-                        config::Transport::kSharedMemory &&
-                    !options.uses_connection_per_session) {}
+      shares_links_(!options.uses_connection_per_session) {}
 
 SessionHandle Client::Implementation::open_session(const SessionOptions& options) {
   const link::PeerIdentity firm{link::Role::kFirm, options.firm};
@@ -192,9 +190,8 @@ std::size_t Client::Implementation::run_pass(MonotonicTime now) {
     start_up_deadline_ += pause;
   context_.status_change_count = 0;
   std::size_t work_count = submitting_sessions_.size();
-  // The flush comes first, so that hashing overlaps the replicas' work.
   flush_links();
-  for (LinkedSession* linked : submitting_sessions_) linked->get_session().digest_new_orders(now);
+  for (LinkedSession* linked : submitting_sessions_) linked->get_session().start_new_orders(now);
   submitting_sessions_.clear();
 
   if (pause != Duration{}) [[unlikely]] {

@@ -76,7 +76,7 @@ class Client::Implementation {
   // Indexed by handle. Null after release_session().
   std::vector<std::shared_ptr<client::LinkedSession>> sessions_;
   std::vector<client::LinkGroup*> polled_groups_;
-  // Sessions with orders that are not yet flushed and hashed.
+  // Sessions with orders that are not yet flushed, and have no timers.
   std::vector<client::LinkedSession*> submitting_sessions_;
   std::size_t next_maintained_group_ = 0;
   MonotonicTime next_maintenance_time_{};

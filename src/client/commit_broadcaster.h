@@ -2,38 +2,39 @@
 
 #include <vector>
 
-#include "base/time.h"
-#include "protocol/client_messages.h"
+#include "client/session.h"
 
 namespace slotlog::client {
-
-class LinkedSession;
 
 // A CommittedThrough covers every session of its link. This passes it to the few that have an order
 // with some acknowledgments, but not enough.
 class CommitBroadcaster {
  public:
   // Each session is listed at most once, so note_acknowledgment() does not allocate.
-  void reserve_sessions(std::size_t session_count) { sessions_.reserve(session_count); }
-  void remove_session(const LinkedSession& session) { std::erase(sessions_, &session); }
-
-  void record_message(protocol::ReplicaId replica, const protocol::CommittedThrough& committed,
-                      MonotonicTime now) {
-    if (committed.view > latest_[replica].view) [[unlikely]] {
-      broadcast_messages(now);
-    }
-    latest_[replica] = std::max(latest_[replica], committed);
+  void reserve_session() {
+    if (++session_count_ > sessions_.capacity()) sessions_.reserve(2 * session_count_);
   }
-  // Call when the link to `replica` ends.
-  void forget_replica(protocol::ReplicaId replica) { latest_[replica] = {}; }
+  void remove_session(const Session& session) {
+    --session_count_;
+    std::erase(sessions_, &session);
+  }
+
   // Call after `session` has handled an acknowledgment.
-  void note_acknowledgment(LinkedSession& session);
-  // Call after reading the links, and before any response that must not overtake a commit.
-  void broadcast_messages(MonotonicTime now);
+  void note_acknowledgment(Session& session) {
+    if (session.has_partial_acknowledgment() && !session.exchange_is_listed(true)) {
+      sessions_.push_back(&session);
+    }
+  }
+  void broadcast_reports(const CommitReports& reports, MonotonicTime now) {
+    std::erase_if(sessions_, [&](Session* session) {
+      if (session->has_partial_acknowledgment()) session->handle_committed_through(reports, now);
+      return !session->has_partial_acknowledgment() && session->exchange_is_listed(false);
+    });
+  }
 
  private:
-  protocol::PerReplica<protocol::CommittedThrough> latest_;
-  std::vector<LinkedSession*> sessions_;
+  std::vector<Session*> sessions_;
+  std::size_t session_count_ = 0;
 };
 
 }  // namespace slotlog::client

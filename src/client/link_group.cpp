@@ -6,6 +6,7 @@
 
 #include "client/linked_session.h"
 #include "protocol/codec.h"
+#include "protocol/message_bundle.h"
 #include "ring/geometry.h"
 
 namespace slotlog::client {
@@ -36,15 +37,25 @@ constexpr std::int64_t kMinBacklogCredit = 4;
 constexpr std::size_t kAcknowledgmentFootprint =
     ring::get_record_footprint(1 + protocol::get_encoded_size(protocol::PreparedAcknowledgment{}));
 
-// That of an RDMA link, which is the largest.
+// That of a batch of one order on an RDMA link, which is the largest.
 std::uint32_t get_order_footprint(std::size_t payload_size) {
-  return static_cast<std::uint32_t>(
-      ring::get_record_footprint(OrderWindow::kMessageOverhead + payload_size + link::kSealBytes));
+  return static_cast<std::uint32_t>(ring::get_record_footprint(
+      BatchWriter::kOverhead + protocol::kOrderHeaderSize + payload_size + link::kSealBytes));
 }
 
 // Leaves room for heartbeats, queries and attachments.
 std::uint32_t get_usable_bytes(std::size_t ring_bytes) {
   return static_cast<std::uint32_t>(ring_bytes - ring_bytes / 8);
+}
+
+// Not the sizes that the replicas offer: a faulty one could throttle the client with a small ring.
+link::RingSizes get_ring_sizes(LinkSharing sharing) {
+  return link::choose_default_ring_sizes(
+      {link::Role::kReplica, link::Role::kFirm, sharing == LinkSharing::kManyFirms});
+}
+
+std::uint32_t get_max_outstanding_count(LinkSharing sharing) {
+  return get_usable_bytes(get_ring_sizes(sharing).to_dialer_bytes) / kAcknowledgmentFootprint;
 }
 
 }  // namespace
@@ -54,6 +65,7 @@ LinkGroup::LinkGroup(ClientContext& context, const link::Credentials& credential
     : context_(&context),
       sharing_(sharing),
       link_firm_{credentials.identity.id},
+      multiplexer_(*this, get_max_outstanding_count(sharing)),
       connections_{
           {{.channel = {context.config, credentials, ReplicaId{0}, sharing, context.poller}},
            {.channel = {context.config, credentials, ReplicaId{1}, sharing, context.poller}},
@@ -63,12 +75,9 @@ LinkGroup::LinkGroup(ClientContext& context, const link::Credentials& credential
 }
 
 void LinkGroup::set_ring_limits() {
-  // Not the sizes that the replicas offer: a faulty one could throttle the client with a small
-  // ring.
-  const link::RingSizes sizes = link::choose_default_ring_sizes(
-      {link::Role::kReplica, link::Role::kFirm, sharing_ == LinkSharing::kManyFirms});
+  const link::RingSizes sizes = get_ring_sizes(sharing_);
   max_outstanding_ring_bytes_ = get_usable_bytes(sizes.to_acceptor_bytes);
-  max_outstanding_count_ = get_usable_bytes(sizes.to_dialer_bytes) / kAcknowledgmentFootprint;
+  max_outstanding_count_ = get_max_outstanding_count(sharing_);
   max_read_credit_ = static_cast<std::int64_t>(2 * sizes.to_dialer_bytes / ring::kLineSize);
 }
 
@@ -80,17 +89,13 @@ bool LinkGroup::admit_firm(const link::Credentials& credentials) {
   set_ring_limits();
   for (Connection& connection : connections_) connection.channel.request_large_rings();
   redial_with(sessions_.back()->get_credentials());
+  multiplexer_.set_max_order_count(max_outstanding_count_);
   return true;
 }
 
 void LinkGroup::add_session(LinkedSession& session) {
   sessions_.push_back(&session);
-  if (is_shared()) {
-    const std::size_t index = get_value(session.get_slot());
-    sessions_by_slot_.resize(std::max(sessions_by_slot_.size(), index + 1));
-    sessions_by_slot_[index] = &session;
-    broadcaster_.reserve_sessions(sessions_.capacity());
-  }
+  multiplexer_.add_session(session.get_session());
   // The links may need the new session's key.
   next_rejection_check_time_ = {};
   begin_transition();
@@ -104,13 +109,7 @@ void LinkGroup::remove_session(const LinkedSession& session) {
     }
   }
   sessions_.erase(position);
-  broadcaster_.remove_session(session);
-  std::ranges::replace(sessions_by_slot_, &session, nullptr);
-}
-
-LinkedSession* LinkGroup::find_session(protocol::SessionSlot slot) const {
-  if (!is_shared()) return sessions_.front();
-  return get_value(slot) < sessions_by_slot_.size() ? sessions_by_slot_[get_value(slot)] : nullptr;
+  multiplexer_.remove_session(session.get_session());
 }
 
 bool LinkGroup::is_active() const {
@@ -128,7 +127,7 @@ bool LinkGroup::has_capacity(std::size_t payload_size) const {
 
 bool LinkGroup::reserve_capacity(std::size_t payload_size) {
   if (!has_capacity(payload_size)) return false;
-  ++outstanding_count_;
+  if (outstanding_count_++ == 0) multiplexer_.clear_batches();
   outstanding_ring_bytes_ += get_order_footprint(payload_size);
   return true;
 }
@@ -139,46 +138,35 @@ void LinkGroup::release_capacity(std::size_t payload_size) {
 }
 
 void LinkGroup::send_request(ReplicaId replica, ByteSpan request) {
-  if (request[0] == protocol::kMessageType<protocol::ClientRequest, protocol::Order>) {
-    protocol::PerReplica<bool> recipients;
-    recipients[replica] = true;
-    return send_order(recipients, request);
-  }
-  send_bundle();
-  Connection& connection = get_connection(replica);
-  connection.channel.get_link()->send(request);
-  connection.read_credit += kCreditPerOtherRequest;
-  needs_flush_ = true;
+  multiplexer_.send_request(replica, request);
 }
 
-// A single session's first order leaves at once. Further ones before the flush are a burst, which
-// costs both ends less as one record.
-void LinkGroup::send_order(protocol::PerReplica<bool> recipients, ByteSpan request) {
-  if (std::exchange(needs_flush_, true) || is_shared()) {
-    if (recipients.values != bundle_recipients_.values || !bundle_->add_message(request)) {
-      send_bundle();
-      bundle_recipients_ = recipients;
-      if (!bundle_->add_message(request)) return send_record(recipients, request, 1);
-    }
-    ++bundled_count_;
-  } else {
-    send_record(recipients, request, 1);
+// On shared memory, a single session's first order leaves at once. Further ones before the flush
+// are a burst, which costs both ends less as one batch.
+void LinkGroup::send_order(Session& session, protocol::PerReplica<bool> recipients,
+                           ByteSpan order) {
+  multiplexer_.add_order(session, recipients, order);
+  if (!std::exchange(needs_flush_, true) && sessions_.size() == 1 && context_->uses_shared_memory) {
+    multiplexer_.send_batch();
   }
 }
 
-void LinkGroup::send_bundle() {
-  if (bundled_count_ == 0) return;
-  send_record(bundle_recipients_, bundle_->take_record(), std::exchange(bundled_count_, 0));
-}
-
-void LinkGroup::send_record(protocol::PerReplica<bool> recipients, ByteSpan record,
+void LinkGroup::send_record(protocol::PerReplica<bool> recipients, ByteSpan request,
                             std::size_t order_count) {
+  const std::int64_t credit = order_count == 0
+                                  ? kCreditPerOtherRequest
+                                  : kCreditPerOrder * static_cast<std::int64_t>(order_count);
   for (const ReplicaId replica : context_->write_order.get_replicas()) {
     if (!recipients[replica]) continue;
     Connection& connection = get_connection(replica);
-    connection.channel.get_link()->send(record);
-    connection.read_credit += kCreditPerOrder * static_cast<std::int64_t>(order_count);
+    connection.channel.get_link()->send(request);
+    connection.read_credit += credit;
   }
+  needs_flush_ = true;
+}
+
+void LinkGroup::count_false_acknowledgment(ReplicaId replica) {
+  ++context_->false_acknowledgment_counts[replica];
 }
 
 ByteSpan LinkGroup::get_channel_binding(ReplicaId replica) const {
@@ -186,8 +174,9 @@ ByteSpan LinkGroup::get_channel_binding(ReplicaId replica) const {
 }
 
 void LinkGroup::flush_links() {
-  if (!std::exchange(needs_flush_, false)) return;
-  send_bundle();
+  if (!needs_flush_) return;
+  multiplexer_.send_batch();
+  needs_flush_ = false;
   for (const ReplicaId replica : context_->write_order.get_replicas()) {
     if (link::Link* link = get_channel(replica).get_link()) link->flush();
   }
@@ -205,7 +194,7 @@ std::size_t LinkGroup::poll_links(MonotonicTime now) {
     const link::Link* link = get_channel(replica).get_link();
     if (link != nullptr && link->has_input()) work_count += read_responses(replica, now);
   }
-  if (work_count > 0 && is_shared()) broadcaster_.broadcast_messages(now);
+  if (work_count > 0) multiplexer_.apply_commit_reports(now);
   if (is_in_transition_) work_count += attach_sessions(now);
   flush_links();
   return work_count;
@@ -227,7 +216,7 @@ bool LinkGroup::read_backlog(MonotonicTime now) {
     const std::size_t work_count = read_responses(replica, now);
     has_backlog |= work_count > 0 || initial_credit - connection.read_credit >= kMinBacklogCredit;
   }
-  broadcaster_.broadcast_messages(now);
+  multiplexer_.apply_commit_reports(now);
   flush_links();
   return has_backlog;
 }
@@ -242,55 +231,12 @@ void LinkGroup::route_response(ReplicaId replica, const protocol::Liveness& live
   context_->write_order.record_leader(replica, liveness.leader);
 }
 
-void LinkGroup::route_response(ReplicaId replica, const protocol::CommittedThrough& committed,
-                               MonotonicTime now) {
-  if (is_shared()) return broadcaster_.record_message(replica, committed, now);
-  if (outstanding_count_ == 0) return;
-  sessions_.front()->get_session().handle_response(replica, committed, now);
-  sessions_.front()->publish_status();
-}
-
-template <class Message>
-void LinkGroup::route_acknowledgment(ReplicaId replica, protocol::SessionId session,
-                                     const Message& acknowledgment, MonotonicTime now) {
-  LinkedSession* linked = find_session(get_slot(session));
-  if (linked == nullptr) return;
-  // Under load a heartbeat may wait behind acknowledgments, which prove as much.
-  if (linked->get_session().handle_response(replica, acknowledgment, now)) {
+// Under load a heartbeat may wait behind acknowledgments, which prove as much.
+template <class Response>
+void LinkGroup::route_response(ReplicaId replica, const Response& response, MonotonicTime now) {
+  if (multiplexer_.handle_response(replica, response, now)) {
     context_->availability.record_live_report(replica, now);
   }
-  if (is_shared()) broadcaster_.note_acknowledgment(*linked);
-  linked->publish_status();
-}
-
-void LinkGroup::route_response(ReplicaId replica, const protocol::Acknowledgment& acknowledgment,
-                               MonotonicTime now) {
-  route_acknowledgment(replica, acknowledgment.session, acknowledgment, now);
-}
-
-void LinkGroup::route_response(ReplicaId replica,
-                               const protocol::PreparedAcknowledgment& acknowledgment,
-                               MonotonicTime now) {
-  if (is_shared()) broadcaster_.record_message(replica, acknowledgment.committed, now);
-  route_acknowledgment(replica, acknowledgment.order.session, acknowledgment, now);
-}
-
-void LinkGroup::route_response(ReplicaId replica, const protocol::AttachResult& result,
-                               MonotonicTime now) {
-  LinkedSession* linked = find_session(result.slot);
-  if (linked == nullptr) return;
-  linked->handle_attach_result(replica, result, now);
-  linked->publish_status();
-}
-
-void LinkGroup::route_response(ReplicaId replica, const protocol::SessionState& state,
-                               MonotonicTime now) {
-  LinkedSession* linked = find_session(get_slot(state.session));
-  if (linked == nullptr) return;
-  if (is_shared()) broadcaster_.broadcast_messages(now);
-  linked->get_session().handle_response(replica, state, now);
-  if (is_shared()) broadcaster_.note_acknowledgment(*linked);
-  linked->publish_status();
 }
 
 std::size_t LinkGroup::read_responses(ReplicaId replica, MonotonicTime now) {
@@ -323,7 +269,7 @@ std::size_t LinkGroup::maintain_group(MonotonicTime now) {
   prefetch_responses();
   std::size_t work_count = 0;
   for (const ReplicaId replica : kReplicaIds) work_count += maintain_connection(replica, now);
-  broadcaster_.broadcast_messages(now);
+  multiplexer_.apply_commit_reports(now);
   work_count += attach_sessions(now);
   detect_rejection(now);
   maintain_sessions(now);
@@ -360,10 +306,8 @@ std::size_t LinkGroup::maintain_connection(ReplicaId replica, MonotonicTime now)
 }
 
 void LinkGroup::drop_link(ReplicaId replica) {
-  send_bundle();
-  broadcaster_.forget_replica(replica);
+  multiplexer_.handle_disconnect(replica, MonotonicTime::clock::now());
   durable_indexes_[replica] = {};
-  for (LinkedSession* linked : sessions_) linked->get_session().handle_disconnect(replica);
   get_connection(replica).channel.drop_link();
 }
 

@@ -6,17 +6,15 @@
 #include <vector>
 
 #include "client/client_context.h"
-#include "client/commit_broadcaster.h"
 #include "client/replica_channel.h"
-#include "protocol/client_messages.h"
-#include "protocol/message_bundle.h"
+#include "client/session_multiplexer.h"
 
 namespace slotlog::client {
 
 class LinkedSession;
 
 // One link to each replica, and the sessions that those three links carry.
-class LinkGroup {
+class LinkGroup final : private MultiplexerEnvironment {
  public:
   // The links authenticate with `credentials`. With LinkSharing::kNone, the group takes one
   // session.
@@ -43,8 +41,8 @@ class LinkGroup {
 
   // The link to `replica` must be connected.
   void send_request(protocol::ReplicaId replica, ByteSpan request);
-  // The same for an encoded Order, and each replica that is marked in `recipients`.
-  void send_order(protocol::PerReplica<bool> recipients, ByteSpan request);
+  // See SessionEnvironment::send_order().
+  void send_order(Session& session, protocol::PerReplica<bool> recipients, ByteSpan order);
   [[nodiscard]] ByteSpan get_channel_binding(protocol::ReplicaId replica) const;
   [[nodiscard]] protocol::FirmId get_link_firm() const { return link_firm_; }
   void flush_links();
@@ -95,26 +93,15 @@ class LinkGroup {
   void set_ring_limits();
   void redial_with(const link::Credentials& credentials);
 
-  void send_bundle();
-  void send_record(protocol::PerReplica<bool> recipients, ByteSpan record, std::size_t order_count);
+  void send_record(protocol::PerReplica<bool> recipients, ByteSpan request,
+                   std::size_t order_count) override;
+  void count_false_acknowledgment(protocol::ReplicaId replica) override;
   // Returns a work count. Heartbeats are not work, so that an idle client sleeps.
   std::size_t read_responses(protocol::ReplicaId replica, MonotonicTime now);
   void route_response(protocol::ReplicaId replica, const protocol::Liveness& liveness,
                       MonotonicTime now);
-  void route_response(protocol::ReplicaId replica, const protocol::CommittedThrough& committed,
-                      MonotonicTime now);
-  void route_response(protocol::ReplicaId replica, const protocol::Acknowledgment& acknowledgment,
-                      MonotonicTime now);
-  void route_response(protocol::ReplicaId replica,
-                      const protocol::PreparedAcknowledgment& acknowledgment, MonotonicTime now);
-  void route_response(protocol::ReplicaId replica, const protocol::AttachResult& result,
-                      MonotonicTime now);
-  void route_response(protocol::ReplicaId replica, const protocol::SessionState& state,
-                      MonotonicTime now);
-  template <class Message>
-  void route_acknowledgment(protocol::ReplicaId replica, protocol::SessionId session,
-                            const Message& acknowledgment, MonotonicTime now);
-  [[nodiscard]] LinkedSession* find_session(protocol::SessionSlot slot) const;
+  template <class Response>
+  void route_response(protocol::ReplicaId replica, const Response& response, MonotonicTime now);
 
   std::size_t maintain_connection(protocol::ReplicaId replica, MonotonicTime now);
   std::size_t attach_sessions(MonotonicTime now);
@@ -134,19 +121,11 @@ class LinkGroup {
   bool is_in_transition_ = false;
   bool needs_flush_ = false;
   LinkSharing sharing_;
-  protocol::PerReplica<bool> bundle_recipients_;
   protocol::FirmId link_firm_;
-  // The orders that wait for the flush. An empty bundle is not touched.
-  std::size_t bundled_count_ = 0;
-  std::unique_ptr<protocol::ClientMessageBundle> bundle_ =
-      std::make_unique<protocol::ClientMessageBundle>();
+  SessionMultiplexer multiplexer_;
   std::vector<LinkedSession*> sessions_;
   std::array<Connection, protocol::kReplicaCount> connections_;
   std::int64_t max_read_credit_ = 0;
-  // Used only if the group is shared.
-  CommitBroadcaster broadcaster_;
-  // Indexed by slot, in a shared group.
-  std::vector<LinkedSession*> sessions_by_slot_;
   // The latest report on each open link.
   protocol::PerReplica<protocol::LogIndex> durable_indexes_;
   MonotonicTime next_rejection_check_time_{};

@@ -70,12 +70,9 @@ void LinkedSession::publish_status() {
   if (session_.has_ended()) number_lock_.release_lock();
 }
 
-void LinkedSession::handle_attach_result(protocol::ReplicaId replica,
-                                         const protocol::AttachResult& result, MonotonicTime now) {
-  if (session_.has_ended()) return;
-  session_.handle_response(replica, result, now);
-  if (!session_.has_ended() || result.status != protocol::AttachStatus::kWrongLane) return;
-  rejection_ = fmt::format(
+std::string LinkedSession::describe_rejection() const {
+  if (!session_.has_wrong_lane()) return rejection_;
+  return fmt::format(
       "lane_count is {} in this client's cluster.toml, but differs on the replicas; copy their "
       "cluster.toml to {}",
       context_->config.settings.lane_count, context_->config.directory.string());
@@ -91,8 +88,8 @@ void LinkedSession::send_request(protocol::ReplicaId replica, ByteSpan request) 
   group_->send_request(replica, request);
 }
 
-void LinkedSession::send_order(protocol::PerReplica<bool> recipients, ByteSpan request) {
-  group_->send_order(recipients, request);
+void LinkedSession::send_order(protocol::PerReplica<bool> recipients, ByteSpan order) {
+  group_->send_order(session_, recipients, order);
 }
 
 link::SendProgress LinkedSession::get_send_progress(protocol::ReplicaId replica) const {

@@ -27,9 +27,6 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   [[nodiscard]] LinkGroup& get_group() const { return *group_; }
   [[nodiscard]] protocol::SessionSlot get_slot() const { return slot_; }
 
-  // Whether its group's CommitBroadcaster lists it. Returns the previous value.
-  bool exchange_is_listed(bool is_listed) { return std::exchange(is_listed_, is_listed); }
-
   // Starts loading the members that an order touches.
   void prefetch_members() const {
     for (std::size_t offset = 0; offset < kHotBytes; offset += alignof(LinkedSession)) {
@@ -39,13 +36,10 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
 
   // Call after anything that may have changed the session's status.
   void publish_status();
-  // Passes `result` to the session, and keeps the cause of a rejection.
-  void handle_attach_result(protocol::ReplicaId replica, const protocol::AttachResult& result,
-                            MonotonicTime now);
   // Ends the session as kRejected, unless it has ended.
   void reject_session(const std::string& reason);
   // Why the session was rejected. Empty for an unknown firm or a wrong key.
-  [[nodiscard]] const std::string& get_rejection() const { return rejection_; }
+  [[nodiscard]] std::string describe_rejection() const;
   [[nodiscard]] const link::Credentials& get_credentials() const { return *credentials_; }
   [[nodiscard]] const SessionOptions& get_options() const { return options_; }
 
@@ -53,11 +47,12 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   static constexpr std::size_t kHotBytes = 320;
 
   void send_request(protocol::ReplicaId replica, ByteSpan request) override;
-  void send_order(protocol::PerReplica<bool> recipients, ByteSpan request) override;
+  void send_order(protocol::PerReplica<bool> recipients, ByteSpan order) override;
   [[nodiscard]] link::SendProgress get_send_progress(protocol::ReplicaId replica) const override;
   void send_attach(protocol::ReplicaId replica) override;
   void send_key_proof(protocol::ReplicaId replica) override;
   void report_slot_in_use() override;
+  void report_status() override { publish_status(); }
   void report_result(const OrderResult& result) override;
   void count_false_acknowledgment(protocol::ReplicaId replica) override;
   [[nodiscard]] bool needs_key_proof(protocol::ReplicaId replica) const;
@@ -68,7 +63,6 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   SessionHandle handle_;
   protocol::SessionSlot slot_;
   SessionStatus published_status_ = SessionStatus::kOpening;
-  bool is_listed_ = false;
   std::uint32_t published_notice_count_ = 0;
   SessionNumberLock number_lock_;
   // Allocated separately to keep the rarely used keys out of this object's cache lines.

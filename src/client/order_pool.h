@@ -4,24 +4,22 @@
 #include <vector>
 
 #include "base/time.h"
-#include "protocol/order.h"
+#include "client/acknowledgment_set.h"
 
 namespace slotlog::client {
 
 // One unacknowledged log entry.
 struct alignas(64) PendingOrder {
-  protocol::Digest digest{};
-  // The index that each replica acknowledged with this digest, or 0.
-  protocol::PerReplica<protocol::LogIndex> acknowledged_indexes;
-  std::uint16_t payload_size = 0;
-  protocol::EntryType type = protocol::EntryType::kOrder;
-  // Whether that was a prepared acknowledgment, of the latest view that the replica has named.
-  protocol::PerReplica<bool> is_only_prepared;
+  AcknowledgmentSet acknowledgments;
   std::uint64_t user_data = 0;
   MonotonicTime send_time{};
   // The encoded request, in `short_message` if it fits.
   std::byte* message = nullptr;
-  std::array<std::byte, 168> short_message{};
+  std::uint16_t payload_size = 0;
+  protocol::EntryType type = protocol::EntryType::kOrder;
+  bool has_digest = false;
+  std::array<std::byte, 164> short_message{};
+  protocol::Digest digest{};
 };
 
 // The PendingOrders of all sessions of a client. The one freed last is taken first, so they stay in

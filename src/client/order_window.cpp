@@ -42,8 +42,8 @@ ByteSpan OrderWindow::push_order(protocol::EntryType type, ByteSpan payload,
                                  std::uint64_t user_data) {
   const std::size_t message_size = kMessageOverhead + payload.size();
   PendingOrder& order = pool_->take_order();
-  order.acknowledged_indexes = {};
-  order.is_only_prepared = {};
+  order.acknowledgments = {};
+  order.has_digest = false;
   order.payload_size = static_cast<std::uint16_t>(payload.size());
   order.type = type;
   order.user_data = user_data;
@@ -94,6 +94,14 @@ ByteSpan OrderWindow::get_message(std::size_t offset) const {
 protocol::Order OrderWindow::get_order(std::size_t offset) const {
   return {session_, first_sequence_ + offset, get_pending(offset).type,
           get_message(offset).subspan(kMessageOverhead)};
+}
+
+const protocol::Digest& OrderWindow::get_digest(std::size_t offset) {
+  PendingOrder& pending = get_pending(offset);
+  if (!std::exchange(pending.has_digest, true)) {
+    pending.digest = protocol::compute_order_digest(get_order(offset));
+  }
+  return pending.digest;
 }
 
 }  // namespace slotlog::client

@@ -34,7 +34,7 @@ class OrderWindow {
            payload_bytes_ + payload_size <= protocol::kSessionWindowBytes;
   }
 
-  // Requires has_capacity(). Returns the encoded ClientRequest. The digest is left to the caller.
+  // Requires has_capacity(). Returns the encoded ClientRequest.
   ByteSpan push_order(protocol::EntryType type, ByteSpan payload, std::uint64_t user_data);
   void pop_order();
 
@@ -44,6 +44,8 @@ class OrderWindow {
   }
   [[nodiscard]] ByteSpan get_message(std::size_t offset) const;
   [[nodiscard]] protocol::Order get_order(std::size_t offset) const;
+  // Computed at the first call. An order that is acknowledged with its batch needs none.
+  [[nodiscard]] const protocol::Digest& get_digest(std::size_t offset);
 
  private:
   static constexpr std::uint32_t kInlineSlotCount = 4;

@@ -23,6 +23,13 @@ struct OrderResult {
   std::size_t payload_size = 0;
 };
 
+// An order, and the index that an acknowledgment of its batch gives it.
+struct OrderPosition {
+  protocol::SessionId session{};
+  std::uint64_t sequence = 0;
+  protocol::LogIndex index{};
+};
+
 // The outputs of a Session. No method may call back into it.
 class SessionEnvironment {
  public:
@@ -30,12 +37,9 @@ class SessionEnvironment {
 
   // `request` is an encoded ClientRequest. It may be lost.
   virtual void send_request(protocol::ReplicaId replica, ByteSpan request) = 0;
-  // Sends an encoded Order to each replica that is marked in `recipients`.
-  virtual void send_order(protocol::PerReplica<bool> recipients, ByteSpan request) {
-    for (const protocol::ReplicaId replica : protocol::kReplicaIds) {
-      if (recipients[replica]) send_request(replica, request);
-    }
-  }
+  // The first transmission of the latest order, encoded as in an OrderBatch, to each replica that
+  // is marked in `recipients`. No later request may overtake it.
+  virtual void send_order(protocol::PerReplica<bool> recipients, ByteSpan order) = 0;
   // Of the link to `replica`, which is connected.
   [[nodiscard]] virtual link::SendProgress get_send_progress(
       protocol::ReplicaId /*replica*/) const {
@@ -47,6 +51,8 @@ class SessionEnvironment {
   virtual void send_key_proof(protocol::ReplicaId /*replica*/) {}
   // The session is about to end without having opened, because another client has its slot.
   virtual void report_slot_in_use() {}
+  // The status or the count of notices may have changed through a response.
+  virtual void report_status() {}
   // Called once per accepted order, in sequence order.
   virtual void report_result(const OrderResult& result) = 0;
   virtual void count_false_acknowledgment(protocol::ReplicaId replica) = 0;
@@ -95,21 +101,26 @@ class Session {
                        const protocol::PreparedAcknowledgment& acknowledgment, MonotonicTime now);
   bool handle_response(protocol::ReplicaId replica, const protocol::Acknowledgment& acknowledgment,
                        MonotonicTime now);
-  void handle_response(protocol::ReplicaId replica, const protocol::CommittedThrough& committed,
-                       MonotonicTime now);
   void handle_response(protocol::ReplicaId replica, const protocol::AttachResult& result,
                        MonotonicTime now);
   void handle_response(protocol::ReplicaId replica, const protocol::SessionState& state,
                        MonotonicTime now);
   // The same as a CommittedThrough from each replica.
-  void handle_committed_through(const protocol::PerReplica<protocol::CommittedThrough>& committed,
-                                MonotonicTime now);
+  void handle_committed_through(const CommitReports& reports, MonotonicTime now);
+  // One replica has acknowledged the batch with `order`: as committed, or else with `prepared`.
+  // Returns whether the order is outstanding.
+  bool acknowledge_order(protocol::ReplicaId replica, const OrderPosition& order,
+                         const std::optional<protocol::CommittedThrough>& prepared,
+                         MonotonicTime now);
+  // The acknowledgments of the replicas in `has_answered` suffice for the batch with `order`.
+  void accept_order(const OrderPosition& order, protocol::PerReplica<bool> has_answered,
+                    MonotonicTime now);
 
   // Call after handling the available responses. Does nothing before get_deadline().
   void handle_timers(MonotonicTime now);
   // Cancels the backoff. Call when the cluster becomes available.
   void restart_timers(MonotonicTime now);
-  // MonotonicTime::min() while new orders await digest_new_orders() or handle_timers().
+  // MonotonicTime::min() while new orders await start_new_orders() or handle_timers().
   [[nodiscard]] MonotonicTime get_deadline() const {
     return has_new_orders() ? MonotonicTime::min()
                             : std::min({resend_deadline_, probe_deadline_, heartbeat_deadline_,
@@ -119,10 +130,12 @@ class Session {
   // What submit_order() would return. Never kUnavailable.
   [[nodiscard]] SubmitStatus check_order(std::size_t payload_size) const;
   SubmitStatus submit_order(ByteSpan payload, std::uint64_t user_data);
-  // Hashes the orders submitted since the last call and starts their timers. This is separate from
-  // submit_order() so that it overlaps with the replicas' work.
-  void digest_new_orders(MonotonicTime now);
-  [[nodiscard]] bool has_new_orders() const { return digested_count_ < window_.get_size(); }
+  // Starts the timers of the orders submitted since the last call, so that submit_order() reads no
+  // clock.
+  void start_new_orders(MonotonicTime now) {
+    if (has_new_orders()) start_timers(now);
+  }
+  [[nodiscard]] bool has_new_orders() const { return started_count_ < window_.get_size(); }
 
   // Call before handle_connect(). See SessionOptions::may_supersede. The session first waits for
   // `slot_timeout`, in which the replicas may notice that the slot's client has ended.
@@ -143,9 +156,21 @@ class Session {
     return phase_ < Phase::kOpen || !window_.is_empty();
   }
   // Whether a replica has acknowledged the oldest entry, which is not accepted yet.
-  [[nodiscard]] bool has_partial_acknowledgment() const;
+  [[nodiscard]] bool has_partial_acknowledgment() const {
+    return !window_.is_empty() && !window_.get_pending(0).acknowledgments.is_empty();
+  }
+  // Whether a CommitBroadcaster lists the session. Returns the previous value.
+  bool exchange_is_listed(bool is_listed) { return std::exchange(is_listed_, is_listed); }
+  // Whether the session was rejected for its lane.
+  [[nodiscard]] bool has_wrong_lane() const { return has_wrong_lane_; }
   // The generation is 0 until the open has committed.
-  [[nodiscard]] protocol::SessionId get_id() const;
+  [[nodiscard]] protocol::SessionId get_id() const {
+    return protocol::make_session_id(parameters_.slot, opened_generation_);
+  }
+  // Of the latest entry. Requires one that is outstanding.
+  [[nodiscard]] OrderPosition get_last_position() const {
+    return {window_.get_session(), window_.get_first_sequence() + window_.get_size() - 1};
+  }
   [[nodiscard]] std::size_t get_outstanding_count() const { return outstanding_count_; }
   [[nodiscard]] const SessionReports& get_reports() const { return reports_; }
   [[nodiscard]] std::uint32_t get_named_day() const { return parameters_.trading_day; }
@@ -178,19 +203,19 @@ class Session {
   [[nodiscard]] std::size_t count_bindings(Binding binding) const;
 
   // session_orders.cpp
-  void send_entry(protocol::EntryType type, ByteSpan payload, std::uint64_t user_data);
-  // Returns the entry if it is pending with that digest.
-  PendingOrder* match_acknowledgment(protocol::ReplicaId replica,
-                                     const protocol::Acknowledgment& acknowledgment,
-                                     MonotonicTime now);
+  // An open or a close.
+  void send_entry(protocol::EntryType type, ByteSpan payload);
+  void start_timers(MonotonicTime now);
+  [[nodiscard]] protocol::PerReplica<bool> list_connected_replicas() const;
+  // The entry's offset in the window, if it is pending.
+  [[nodiscard]] std::optional<std::size_t> find_offset(const OrderPosition& entry) const;
+  // Whether the entry is pending with that digest.
+  bool match_digest(protocol::ReplicaId replica, const protocol::Acknowledgment& acknowledgment);
   void advance_committed_through(protocol::ReplicaId replica,
                                  const protocol::CommittedThrough& committed);
   // Forgets the replica's CommittedThrough, and the prepared acknowledgments that it does not
   // cover.
   void forget_prepared_orders(protocol::ReplicaId replica);
-  [[nodiscard]] bool is_committed_by(protocol::ReplicaId replica, const PendingOrder& order) const;
-  // 0 if the acknowledgments do not suffice.
-  [[nodiscard]] protocol::LogIndex find_accepted_index(const PendingOrder& order) const;
   void commit_acknowledged_entries(MonotonicTime now);
   void commit_oldest_entry(protocol::LogIndex index, MonotonicTime now);
   void pop_oldest_entry(protocol::LogIndex index);
@@ -243,8 +268,9 @@ class Session {
   bool is_halted_ = false;
   // Two replicas have reported a delay, so orders are signed without a timeout.
   bool is_delayed_ = false;
+  bool is_listed_ = false;
   protocol::PerReplica<Binding> bindings_;
-  std::uint32_t digested_count_ = 0;
+  std::uint32_t started_count_ = 0;
   std::uint32_t outstanding_count_ = 0;
   // Consecutive resend timeouts without a commit, which set the backoff. The count also restarts
   // with each open and whenever the cluster becomes available.
@@ -258,8 +284,7 @@ class Session {
   std::uint32_t notice_count_ = 0;
   OrderPacer pacer_;
   OrderWindow window_;
-  // The highest from each replica.
-  protocol::PerReplica<protocol::CommittedThrough> committed_through_;
+  CommitReports committed_through_;
 
   const protocol::Authenticator* authenticator_;
   SessionParameters parameters_;
@@ -274,6 +299,7 @@ class Session {
   MonotonicTime last_use_report_time_{};
   bool defers_next_attach_ = false;
   bool has_history_ = false;
+  bool has_wrong_lane_ = false;
   // The highest generation that each replica reported, plus 1. 0 before its first report.
   protocol::PerReplica<std::uint64_t> next_generations_;
   // As each replica last reported. Valid where `next_generations_` is not 0.

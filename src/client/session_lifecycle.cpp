@@ -45,10 +45,6 @@ SessionStatus Session::get_status() const {
   return phase_ == Phase::kOpen ? SessionStatus::kOpen : SessionStatus::kOpening;
 }
 
-protocol::SessionId Session::get_id() const {
-  return protocol::make_session_id(parameters_.slot, opened_generation_);
-}
-
 std::size_t Session::count_bindings(Binding binding) const {
   return std::ranges::count(bindings_.values, binding);
 }
@@ -69,7 +65,7 @@ void Session::handle_connect(ReplicaId replica, MonotonicTime now) {
 void Session::handle_disconnect(ReplicaId replica) {
   bindings_[replica] = Binding::kDisconnected;
   for (std::size_t offset = 0; offset < window_.get_size(); ++offset) {
-    window_.get_pending(offset).acknowledged_indexes[replica] = {};
+    window_.get_pending(offset).acknowledgments.forget_replica(replica);
   }
   forget_prepared_orders(replica);
   next_generations_[replica] = 0;
@@ -127,7 +123,9 @@ void Session::handle_response(ReplicaId replica, const protocol::AttachResult& r
     schedule_probe(now);
   } else {
     bindings_[replica] = Binding::kRejected;
-    if (count_bindings(Binding::kRejected) >= 2) reject_session();
+    if (count_bindings(Binding::kRejected) < 2) return;
+    has_wrong_lane_ = result.status == protocol::AttachStatus::kWrongLane;
+    reject_session();
   }
 }
 
@@ -198,6 +196,7 @@ void Session::handle_response(ReplicaId replica, const protocol::SessionState& s
     attach_replica(replica);
     schedule_probe(now);
   }
+  environment_->report_status();
 }
 
 // `replica` has committed the oldest entry, but has not acknowledged it even after a resend.
@@ -205,7 +204,7 @@ bool Session::has_lost_attachment(ReplicaId replica, const protocol::SessionStat
   return bindings_[replica] == Binding::kAttached && unanswered_counts_[replica] > 0 &&
          !window_.is_empty() && state.session == get_id() && opened_generation_ > 0 &&
          state.next_sequence > window_.get_first_sequence() &&
-         window_.get_pending(0).acknowledged_indexes[replica] == protocol::LogIndex{};
+         !window_.get_pending(0).acknowledgments.has_acknowledgment(replica);
 }
 
 void Session::send_open(std::uint64_t generation) {
@@ -243,15 +242,15 @@ void Session::start_generation(std::uint64_t generation) {
   // A later attempt keeps the backoff, so that it ends up waiting for the slower acknowledgment.
   if (std::exchange(phase_, Phase::kOpening) == Phase::kQuerying) resend_count_ = 0;
   window_.restart(protocol::make_session_id(parameters_.slot, generation));
-  digested_count_ = 0;
+  started_count_ = 0;
   has_foreign_open_ = {};
   // Claims the generation before the open can commit, so that the replicas watch this client's
   // links.
   send_queries();
-  if (get_named_day() == 0) return send_entry(EntryType::kSessionOpen, parameters_.nonce, 0);
+  if (get_named_day() == 0) return send_entry(EntryType::kSessionOpen, parameters_.nonce);
   ByteVector payload;
   protocol::append_value(payload, protocol::DayOpenPayload{parameters_.nonce, get_named_day()});
-  send_entry(EntryType::kDaySessionOpen, payload, 0);
+  send_entry(EntryType::kDaySessionOpen, payload);
 }
 
 void Session::handle_foreign_open(ReplicaId replica) {
@@ -268,6 +267,7 @@ void Session::handle_committed_open(MonotonicTime now) {
     send_queries();
     resend_deadline_ = now + policy_->draw_backoff(0);
   }
+  environment_->report_status();
 }
 
 // Between this session's open and its first order, all correct replicas hold the same history.
@@ -299,7 +299,7 @@ void Session::request_abort() {
 void Session::send_close_if_requested() {
   if (!is_close_requested_ || phase_ != Phase::kOpen || !window_.has_capacity(0)) return;
   phase_ = Phase::kClosing;
-  send_entry(EntryType::kSessionClose, {}, 0);
+  send_entry(EntryType::kSessionClose, {});
 }
 
 void Session::reject_session() {
@@ -321,6 +321,7 @@ void Session::end_session(Phase phase) {
       send_message(*environment_, replica, protocol::Detach{parameters_.slot});
     }
   }
+  environment_->report_status();
 }
 
 }  // namespace slotlog::client

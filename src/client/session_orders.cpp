@@ -39,85 +39,106 @@ SubmitStatus Session::check_order(std::size_t payload_size) const {
 SubmitStatus Session::submit_order(ByteSpan payload, std::uint64_t user_data) {
   const SubmitStatus status = check_order(payload.size());
   if (status == SubmitStatus::kAccepted) {
-    send_entry(EntryType::kOrder, payload, user_data);
+    const ByteSpan request = window_.push_order(EntryType::kOrder, payload, user_data);
+    environment_->send_order(list_connected_replicas(), request.subspan(1));
     ++outstanding_count_;
     pacer_.charge_order();
   }
   return status;
 }
 
-void Session::send_entry(EntryType type, ByteSpan payload, std::uint64_t user_data) {
-  protocol::PerReplica<bool> recipients;
+protocol::PerReplica<bool> Session::list_connected_replicas() const {
+  protocol::PerReplica<bool> is_connected;
   for (const ReplicaId replica : kReplicaIds) {
-    recipients[replica] = bindings_[replica] != Binding::kDisconnected;
+    is_connected[replica] = bindings_[replica] != Binding::kDisconnected;
   }
-  environment_->send_order(recipients, window_.push_order(type, payload, user_data));
+  return is_connected;
 }
 
-void Session::digest_new_orders(MonotonicTime now) {
-  if (!has_new_orders()) return;
-  if (digested_count_ == 0) resend_deadline_ = now + policy_->get_timeout();
-  for (; has_new_orders(); ++digested_count_) {
-    PendingOrder& order = window_.get_pending(digested_count_);
-    order.digest = protocol::compute_order_digest(window_.get_order(digested_count_));
-    order.send_time = now;
+void Session::send_entry(EntryType type, ByteSpan payload) {
+  const ByteSpan request = window_.push_order(type, payload, 0);
+  for (const ReplicaId replica : kReplicaIds) {
+    if (bindings_[replica] != Binding::kDisconnected) environment_->send_request(replica, request);
   }
+}
+
+void Session::start_timers(MonotonicTime now) {
+  if (started_count_ == 0) resend_deadline_ = now + policy_->get_timeout();
+  for (; has_new_orders(); ++started_count_) window_.get_pending(started_count_).send_time = now;
   if (is_delayed_) sign_delayed_orders(now);
 }
 
-PendingOrder* Session::match_acknowledgment(ReplicaId replica,
-                                            const protocol::Acknowledgment& acknowledgment,
-                                            MonotonicTime now) {
+std::optional<std::size_t> Session::find_offset(const OrderPosition& entry) const {
+  const std::uint64_t offset = entry.sequence - window_.get_first_sequence();
+  if (entry.session != window_.get_session() || offset >= window_.get_size()) return std::nullopt;
+  return offset;
+}
+
+bool Session::match_digest(ReplicaId replica, const protocol::Acknowledgment& acknowledgment) {
   unanswered_counts_[replica] = 0;
-  const std::uint64_t offset = acknowledgment.sequence - window_.get_first_sequence();
-  if (acknowledgment.session != window_.get_session() || offset >= window_.get_size())
-    return nullptr;
-  digest_new_orders(now);
-  PendingOrder& order = window_.get_pending(offset);
-  if (acknowledgment.digest == order.digest) return &order;
-  if (is_open(order.type)) {
+  const auto offset = find_offset({acknowledgment.session, acknowledgment.sequence});
+  if (!offset) return false;
+  if (acknowledgment.digest == window_.get_digest(*offset)) return true;
+  if (is_open(window_.get_pending(*offset).type)) {
     handle_foreign_open(replica);
   } else if (!is_close_digest(acknowledgment)) {
     environment_->count_false_acknowledgment(replica);
   }
-  return nullptr;
+  return false;
 }
 
 bool Session::handle_response(ReplicaId replica, const protocol::Acknowledgment& acknowledgment,
                               MonotonicTime now) {
-  PendingOrder* order = match_acknowledgment(replica, acknowledgment, now);
-  if (order == nullptr) return false;
-  order->acknowledged_indexes[replica] = acknowledgment.index;
-  order->is_only_prepared[replica] = false;
+  const auto& [session, sequence, digest, index] = acknowledgment;
+  return match_digest(replica, acknowledgment) &&
+         acknowledge_order(replica, {session, sequence, index}, std::nullopt, now);
+}
+
+bool Session::handle_response(ReplicaId replica,
+                              const protocol::PreparedAcknowledgment& acknowledgment,
+                              MonotonicTime now) {
+  const auto& [session, sequence, digest, index] = acknowledgment.order;
+  return match_digest(replica, acknowledgment.order) &&
+         acknowledge_order(replica, {session, sequence, index}, acknowledgment.committed, now);
+}
+
+// Links may reorder, so a prepared acknowledgment of an earlier view does not count.
+bool Session::acknowledge_order(ReplicaId replica, const OrderPosition& order,
+                                const std::optional<protocol::CommittedThrough>& prepared,
+                                MonotonicTime now) {
+  unanswered_counts_[replica] = 0;
+  const auto offset = find_offset(order);
+  if (!offset) return false;
+  start_new_orders(now);
+  if (prepared) advance_committed_through(replica, *prepared);
+  if (!prepared || prepared->view == committed_through_[replica].view) {
+    window_.get_pending(*offset).acknowledgments.add_acknowledgment(replica, order.index,
+                                                                    prepared.has_value());
+  }
   commit_acknowledged_entries(now);
   return true;
 }
 
-// Links may reorder, so it replaces no committed acknowledgment, and none of a later view.
-bool Session::handle_response(ReplicaId replica,
-                              const protocol::PreparedAcknowledgment& acknowledgment,
-                              MonotonicTime now) {
-  advance_committed_through(replica, acknowledgment.committed);
-  PendingOrder* order = match_acknowledgment(replica, acknowledgment.order, now);
-  if (order != nullptr && order->acknowledged_indexes[replica] == LogIndex{} &&
-      acknowledgment.committed.view == committed_through_[replica].view) {
-    order->acknowledged_indexes[replica] = acknowledgment.order.index;
-    order->is_only_prepared[replica] = true;
+void Session::accept_order(const OrderPosition& order, protocol::PerReplica<bool> has_answered,
+                           MonotonicTime now) {
+  for (const ReplicaId replica : kReplicaIds) {
+    if (has_answered[replica]) unanswered_counts_[replica] = 0;
   }
-  commit_acknowledged_entries(now);
-  return order != nullptr;
+  const auto offset = find_offset(order);
+  if (!offset) return;
+  start_new_orders(now);
+  if (*offset == 0) [[likely]] {
+    commit_oldest_entry(order.index, now);
+    return commit_acknowledged_entries(now);
+  }
+  // The index is final, and the outcome waits for those of the earlier orders.
+  for (const ReplicaId replica : kReplicaIds) {
+    window_.get_pending(*offset).acknowledgments.add_acknowledgment(replica, order.index, false);
+  }
 }
 
-void Session::handle_response(ReplicaId replica, const protocol::CommittedThrough& committed,
-                              MonotonicTime now) {
-  advance_committed_through(replica, committed);
-  commit_acknowledged_entries(now);
-}
-
-void Session::handle_committed_through(
-    const protocol::PerReplica<protocol::CommittedThrough>& committed, MonotonicTime now) {
-  for (const ReplicaId replica : kReplicaIds)
-    advance_committed_through(replica, committed[replica]);
+void Session::handle_committed_through(const CommitReports& reports, MonotonicTime now) {
+  for (const ReplicaId replica : kReplicaIds) advance_committed_through(replica, reports[replica]);
   commit_acknowledged_entries(now);
 }
 
@@ -132,47 +153,15 @@ void Session::advance_committed_through(ReplicaId replica,
 
 void Session::forget_prepared_orders(ReplicaId replica) {
   for (std::size_t offset = 0; offset < window_.get_size(); ++offset) {
-    PendingOrder& order = window_.get_pending(offset);
-    if (!is_committed_by(replica, order)) order.acknowledged_indexes[replica] = {};
-    order.is_only_prepared[replica] = false;
+    window_.get_pending(offset).acknowledgments.forget_uncommitted(replica, committed_through_);
   }
   committed_through_[replica] = {};
 }
 
-bool Session::is_committed_by(ReplicaId replica, const PendingOrder& order) const {
-  return !order.is_only_prepared[replica] ||
-         order.acknowledged_indexes[replica] <= committed_through_[replica].index;
-}
-
-bool Session::has_partial_acknowledgment() const {
-  return !window_.is_empty() &&
-         std::ranges::max(window_.get_pending(0).acknowledged_indexes.values) != LogIndex{};
-}
-
-// A committed acknowledgment also counts as a prepared one of any view.
-LogIndex Session::find_accepted_index(const PendingOrder& order) const {
-  const LogIndex index = find_agreed_value(order.acknowledged_indexes);
-  if (index == LogIndex{}) return {};
-  unsigned committed_count = 0;
-  unsigned prepared_count = 0;
-  protocol::View prepared_view{};
-  for (const ReplicaId replica : kReplicaIds) {
-    if (order.acknowledged_indexes[replica] != index) continue;
-    if (is_committed_by(replica, order)) {
-      ++committed_count;
-    } else if (prepared_count == 0 || committed_through_[replica].view == prepared_view) {
-      prepared_view = committed_through_[replica].view;
-      ++prepared_count;
-    }
-  }
-  const bool is_accepted =
-      committed_count >= 2 || committed_count + prepared_count == protocol::kReplicaCount;
-  return is_accepted ? index : LogIndex{};
-}
-
 void Session::commit_acknowledged_entries(MonotonicTime now) {
-  while (digested_count_ > 0) {
-    const LogIndex index = find_accepted_index(window_.get_pending(0));
+  while (started_count_ > 0) {
+    const LogIndex index =
+        window_.get_pending(0).acknowledgments.find_accepted_index(committed_through_);
     if (index == LogIndex{}) break;
     commit_oldest_entry(index, now);
   }
@@ -181,10 +170,8 @@ void Session::commit_acknowledged_entries(MonotonicTime now) {
 
 void Session::commit_oldest_entry(LogIndex index, MonotonicTime now) {
   const PendingOrder& order = window_.get_pending(0);
-  // A correct replica may have prepared the order at another index in an earlier view.
   for (const ReplicaId replica : kReplicaIds) {
-    const LogIndex acknowledged = order.acknowledged_indexes[replica];
-    if (acknowledged != index && acknowledged != LogIndex{} && is_committed_by(replica, order)) {
+    if (order.acknowledgments.is_false(replica, index, committed_through_)) [[unlikely]] {
       environment_->count_false_acknowledgment(replica);
     }
   }
@@ -198,7 +185,7 @@ void Session::commit_oldest_entry(LogIndex index, MonotonicTime now) {
   // one more timeout.
   resend_count_ = 0;
   resend_deadline_ =
-      digested_count_ == 0
+      started_count_ == 0
           ? MonotonicTime::max()
           : std::max(window_.get_pending(0).send_time, last_resend_time_) + policy_->get_timeout();
 
@@ -216,11 +203,11 @@ void Session::pop_oldest_entry(LogIndex index) {
         {window_.get_first_sequence(), index, order.user_data, order.payload_size});
   }
   window_.pop_order();
-  if (digested_count_ > 0) --digested_count_;
+  if (started_count_ > 0) --started_count_;
 }
 
 void Session::handle_timers(MonotonicTime now) {
-  digest_new_orders(now);
+  start_new_orders(now);
   if (now >= probe_deadline_) handle_probe_timeout(now);
   if (now >= resend_deadline_) handle_resend_timeout(now);
   handle_liveness_timers(now);
@@ -341,7 +328,7 @@ void Session::resend_signed(protocol::PerReplica<bool> is_skipped) {
   digests.clear();
   orders.clear();
   for (std::size_t offset = 0; offset < window_.get_size(); ++offset) {
-    digests.push_back(window_.get_pending(offset).digest);
+    digests.push_back(window_.get_digest(offset));
     protocol::append_value(orders, window_.get_order(offset));
   }
   const ByteSpan message = protocol::encode_message<protocol::ClientRequest>(

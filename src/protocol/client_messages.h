@@ -137,6 +137,6 @@ struct BatchAcknowledgment {
 };
 
 using ClientResponse = std::variant<Acknowledgment, Liveness, AttachResult, SessionState,
-                                    PreparedAcknowledgment, CommittedThrough>;
+                                    PreparedAcknowledgment, CommittedThrough, BatchAcknowledgment>;
 
 }  // namespace slotlog::protocol

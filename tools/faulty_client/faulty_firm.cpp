@@ -18,6 +18,7 @@ FaultyFirm::FaultyFirm(const config::ClusterConfig& config, protocol::SessionSlo
       authenticator_(config.get_cluster_id(), keyring_),
       policy_(config.settings.client_resend_timeout, 1),
       session_({.slot = slot, .nonce = client::generate_nonce()}, authenticator_, policy_, *this) {
+  multiplexer_.add_session(session_);
   for (const ReplicaId replica : kReplicaIds) {
     channels_.emplace_back(config, credentials_, replica, client::LinkSharing::kNone, poller_);
   }
@@ -27,6 +28,8 @@ void FaultyFirm::poll_links(bool is_idle) {
   const MonotonicTime now = std::chrono::steady_clock::now();
   poller_.poll_network();
   for (const ReplicaId replica : kReplicaIds) poll_link(replica, now);
+  multiplexer_.apply_commit_reports(now);
+  multiplexer_.send_batch();
   session_.handle_timers(now);
   for (const ReplicaId replica : kReplicaIds) {
     if (link::Link* link = get_link(replica)) link->flush();
@@ -36,14 +39,17 @@ void FaultyFirm::poll_links(bool is_idle) {
 
 void FaultyFirm::poll_link(ReplicaId replica, MonotonicTime now) {
   client::ReplicaChannel& channel = channels_[get_value(replica)];
-  if (channel.adopt_link()) session_.handle_connect(replica, now);
+  if (channel.adopt_link()) {
+    multiplexer_.handle_disconnect(replica, now);
+    session_.handle_connect(replica, now);
+  }
   link::Link* link = channel.get_link();
   if (link == nullptr) return;
   const auto handle_message = [&](ByteSpan message) {
     std::ignore =
         protocol::dispatch_message<protocol::ClientResponse>(message, [&](const auto& response) {
           if constexpr (!std::is_same_v<decltype(response), const protocol::Liveness&>) {
-            session_.handle_response(replica, response, now);
+            multiplexer_.handle_response(replica, response, now);
           }
         });
   };
@@ -58,8 +64,20 @@ void FaultyFirm::drop_links() {
 }
 
 void FaultyFirm::send_request(ReplicaId replica, ByteSpan request) {
-  link::Link* link = get_link(replica);
-  if (link != nullptr && !(is_omitting_ && replica == omitted_replica_)) link->send(request);
+  multiplexer_.send_request(replica, request);
+}
+
+void FaultyFirm::send_order(protocol::PerReplica<bool> recipients, ByteSpan order) {
+  multiplexer_.add_order(session_, recipients, order);
+}
+
+void FaultyFirm::send_record(protocol::PerReplica<bool> recipients, ByteSpan request,
+                             std::size_t /*order_count*/) {
+  recipients[omitted_replica_] &= !is_omitting_;
+  for (const ReplicaId replica : kReplicaIds) {
+    link::Link* link = get_link(replica);
+    if (link != nullptr && recipients[replica]) link->send(request);
+  }
 }
 
 void FaultyFirm::send_attach(ReplicaId replica) {

@@ -4,14 +4,15 @@
 #include <vector>
 
 #include "client/replica_channel.h"
-#include "client/session.h"
+#include "client/session_multiplexer.h"
 #include "link/idle_strategy.h"
 #include "protocol/codec.h"
 
 namespace slotlog::faulty_client {
 
 // A correct session of one firm, with raw access to its links.
-class FaultyFirm final : private client::SessionEnvironment {
+class FaultyFirm final : private client::SessionEnvironment,
+                         private client::MultiplexerEnvironment {
  public:
   // Requests to `omitted_replica` are dropped once the session is
   // open, if a behavior asks for it.
@@ -43,6 +44,9 @@ class FaultyFirm final : private client::SessionEnvironment {
   }
 
  private:
+  void send_order(protocol::PerReplica<bool> recipients, ByteSpan order) override;
+  void send_record(protocol::PerReplica<bool> recipients, ByteSpan request,
+                   std::size_t order_count) override;
   void send_attach(protocol::ReplicaId replica) override;
   void report_result(const client::OrderResult& result) override;
   void count_false_acknowledgment(protocol::ReplicaId /*replica*/) override {}
@@ -55,6 +59,7 @@ class FaultyFirm final : private client::SessionEnvironment {
   protocol::Authenticator authenticator_;
   client::ResendPolicy policy_;
   client::Session session_;
+  client::SessionMultiplexer multiplexer_{*this, protocol::kSessionWindow};
   link::Poller poller_;
   link::IdleStrategy idle_strategy_{poller_};
   std::vector<client::ReplicaChannel> channels_;

@@ -50,9 +50,12 @@ std::string CorrectClient::describe_state() const {
 
 void CorrectClient::create_state() {
   const auto seed = static_cast<std::uint32_t>(world_.random.draw_bits());
+  // Responses to an earlier process may still arrive, so each process has other batch numbers.
+  const auto first_number = static_cast<client::BatchNumber>(seed * 0x9E37'79B9'7F4A'7C15);
   memory_ = std::make_unique<Memory>(
       Memory{.policy = client::ResendPolicy(world_.parameters.resend_timeout, seed),
-             .availability = client::Availability(world_.parameters.grace_period)});
+             .availability = client::Availability(world_.parameters.grace_period),
+             .multiplexer = {*this, kSessionWindow, first_number}});
   keyring_.follow_registry(world_.events.get_registry());
   open_session();
 }
@@ -69,8 +72,10 @@ void CorrectClient::open_session() {
         static_cast<std::uint32_t>(world_.events.get_registry().get_day().number);
   }
   client::SessionEnvironment& environment = *this;
+  if (memory_->session) memory_->multiplexer.remove_session(*memory_->session);
   memory_->session =
       std::make_unique<client::Session>(parameters, authenticator_, memory_->policy, environment);
+  memory_->multiplexer.add_session(*memory_->session);
   memory_->new_links.assign(kReplicaIds.begin(), kReplicaIds.end());
 }
 
@@ -81,11 +86,14 @@ void CorrectClient::run_pass(std::deque<Envelope>& inbox) {
     static_cast<void>(dispatch_message<ClientResponse>(
         inbox.front().bytes, [&](const auto& response) { handle_response(replica, response); }));
   }
+  memory_->multiplexer.apply_commit_reports(get_time());
   if (memory_->session->has_ended()) open_session();
   for (const ReplicaId replica : std::exchange(memory_->new_links, {})) {
+    memory_->multiplexer.handle_disconnect(replica, get_time());
     memory_->session->handle_connect(replica, get_time());
   }
   if (get_time() >= memory_->next_order_time) submit_orders();
+  memory_->multiplexer.send_batch();
   memory_->session->handle_timers(get_time());
 }
 
@@ -105,7 +113,7 @@ void CorrectClient::handle_response(ReplicaId replica, const Liveness& liveness)
 
 template <class Response>
 void CorrectClient::handle_response(ReplicaId replica, const Response& response) {
-  memory_->session->handle_response(replica, response, get_time());
+  memory_->multiplexer.handle_response(replica, response, get_time());
 }
 
 void CorrectClient::submit_orders() {
@@ -128,11 +136,23 @@ void CorrectClient::submit_orders() {
 }
 
 void CorrectClient::send_request(ReplicaId replica, ByteSpan request) {
+  memory_->multiplexer.send_request(replica, request);
+}
+
+void CorrectClient::send_order(PerReplica<bool> recipients, ByteSpan order) {
+  world_.checker.record_submission(decode_value<Order>(order).value());
+  memory_->multiplexer.add_order(*memory_->session, recipients, order);
+}
+
+void CorrectClient::send_record(PerReplica<bool> recipients, ByteSpan request,
+                                std::size_t /*order_count*/) {
   const auto decoded = decode_message<ClientRequest>(request);
   if (const auto* order = decoded ? std::get_if<Order>(&*decoded) : nullptr) {
     world_.checker.record_submission(*order);
   }
-  send_bytes(make_address(replica), request);
+  for (const ReplicaId replica : kReplicaIds) {
+    if (recipients[replica]) send_bytes(make_address(replica), request);
+  }
 }
 
 // The position of a message is its departure time.
@@ -145,6 +165,7 @@ link::SendProgress CorrectClient::get_send_progress(ReplicaId replica) const {
 }
 
 void CorrectClient::send_attach(ReplicaId replica) {
+  memory_->multiplexer.send_batch();
   send_message<ClientRequest>(make_address(replica), Attach{slot_});
 }
 

@@ -1,14 +1,16 @@
 #pragma once
 
 #include "client/availability.h"
-#include "client/session.h"
+#include "client/session_multiplexer.h"
 #include "simulation/model/process.h"
 
 namespace slotlog::simulation {
 
 // One firm that submits random orders through the real session logic. When its process restarts or
 // its session ends, it opens the next generation.
-class CorrectClient final : public Process, private client::SessionEnvironment {
+class CorrectClient final : public Process,
+                            private client::SessionEnvironment,
+                            private client::MultiplexerEnvironment {
  public:
   CorrectClient(World& world, protocol::FirmId firm) : Process(world, make_address(firm)) {}
 
@@ -37,6 +39,7 @@ class CorrectClient final : public Process, private client::SessionEnvironment {
   struct Memory {
     client::ResendPolicy policy;
     client::Availability availability;
+    client::SessionMultiplexer multiplexer;
     std::unique_ptr<client::Session> session;
     // The payloads of the session's unresolved orders, oldest first.
     std::deque<ByteVector> payloads;
@@ -58,6 +61,9 @@ class CorrectClient final : public Process, private client::SessionEnvironment {
   void submit_orders();
 
   void send_request(protocol::ReplicaId replica, ByteSpan request) override;
+  void send_order(protocol::PerReplica<bool> recipients, ByteSpan order) override;
+  void send_record(protocol::PerReplica<bool> recipients, ByteSpan request,
+                   std::size_t order_count) override;
   [[nodiscard]] link::SendProgress get_send_progress(protocol::ReplicaId replica) const override;
   void send_attach(protocol::ReplicaId replica) override;
   void report_result(const client::OrderResult& result) override;

@@ -389,8 +389,7 @@ TEST_P(Administration, KeyRotationDuringSignedResendsBlamesNoReplica) {
   drop_client_messages([&](const Envelope& sent) {
     const bool is_resend = sent.bytes[0] == kMessageType<ClientRequest, SignedOrders>;
     has_resent |= is_resend;
-    return sent.destination != make_address(kFollower) &&
-           (is_resend || sent.bytes[0] == kMessageType<ClientRequest, Order>);
+    return sent.destination != make_address(kFollower) && (is_resend || has_unsigned_orders(sent));
   });
   get_client().set_remaining_orders(-1ULL);
   for (std::uint8_t count = 1; count <= 30; ++count) {

@@ -80,7 +80,7 @@ class LatencyBound : public Scenario {
                             const std::function<ReplicaId()>& get_replica_id) {
     get_network().set_filter([=](const Envelope& envelope) {
       return envelope.source.role != Role::kClient || envelope.source.index < first_firm ||
-             envelope.bytes[0] != kMessageType<ClientRequest, Order> ||
+             !has_unsigned_orders(envelope) ||
              envelope.destination != make_address(get_replica_id());
     });
   }
@@ -211,8 +211,7 @@ TEST_P(LatencyBound, ShortDelaysOfMostOrdersMakeAFirmSign) {
   get_network().set_filter([&](const Envelope& envelope) {
     const bool is_delayed = envelope.source == cluster_->clients[0].get_address() &&
                             envelope.destination == make_address(kLeader) &&
-                            envelope.bytes[0] == kMessageType<ClientRequest, Order> &&
-                            ++order_count % 3 != 0;
+                            has_unsigned_orders(envelope) && ++order_count % 3 != 0;
     if (is_delayed) deliver_later(envelope, 2ms);
     return !is_delayed;
   });
@@ -233,8 +232,9 @@ TEST_P(LatencyBound, LongDelaysOfFewOrdersMakeAFirmSign) {
       return true;
     }
     const ClientRequest request = decode_message<ClientRequest>(envelope.bytes).value();
-    const auto* order = std::get_if<Order>(&request);
-    const bool is_delayed = order != nullptr && order->sequence % 64 == 0;
+    const auto* batch = std::get_if<OrderBatch>(&request);
+    const bool is_delayed =
+        batch != nullptr && decode_value<Order>(batch->orders).value().sequence % 64 == 0;
     if (is_delayed) deliver_later(envelope, 200ms);
     return !is_delayed;
   });

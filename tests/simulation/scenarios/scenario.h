@@ -10,6 +10,12 @@ namespace slotlog::simulation {
 using namespace std::chrono_literals;
 using namespace protocol;
 
+// `request` is from a client.
+inline bool has_unsigned_orders(const Envelope& request) {
+  return request.bytes[0] == kMessageType<ClientRequest, Order> ||
+         request.bytes[0] == kMessageType<ClientRequest, OrderBatch>;
+}
+
 // A scripted run on healthy links, once per pair path. The checker of the seeded runs applies
 // throughout. Set SLOTLOG_TRACE=1 to print every message, and SLOTLOG_SEED for another default
 // seed.

@@ -140,8 +140,7 @@ TEST_P(ClientTest, CommitsTheOrdersOfManyFirms) {
     EXPECT_EQ(get_value(get_firm(entry.session)), outcome.user_data % MockCluster::kFirmCount);
     EXPECT_EQ(entry.sequence, 1 + outcome.user_data / MockCluster::kFirmCount);
   }
-  expect_link_count(GetParam() == Transport::kNetwork ? cluster_.get_config().settings.lane_count
-                                                      : MockCluster::kFirmCount);
+  expect_link_count(cluster_.get_config().settings.lane_count);
 }
 
 TEST_P(ClientTest, AsksForLargeRingsOnlyWithASecondFirmInALane) {
@@ -150,18 +149,17 @@ TEST_P(ClientTest, AsksForLargeRingsOnlyWithASecondFirmInALane) {
       return link->get_send_ring_bytes() >= 512 * kKibibyte;
     });
   };
-  const bool is_network = GetParam() == Transport::kNetwork;
   const SessionHandle first_session = open_session(0);
   commit_order(open_session(0));
-  expect_link_count(is_network ? 1 : 2);
+  expect_link_count(1);
   EXPECT_EQ(count_large_links(), 0);
 
   const auto lane_count = static_cast<std::uint32_t>(cluster_.get_config().settings.lane_count);
   commit_order(open_session(lane_count));
   commit_order(open_session(2 * lane_count));
   commit_order(first_session);
-  expect_link_count(is_network ? 2 : 4);
-  EXPECT_EQ(count_large_links(), is_network ? 1 : 0);
+  expect_link_count(2);
+  EXPECT_EQ(count_large_links(), 1);
 }
 
 TEST_P(ClientTest, UsesAConnectionPerSessionOnRequest) {

@@ -1,4 +1,4 @@
-#include "client/session.h"
+#include "client/session_multiplexer.h"
 
 #include <gtest/gtest.h>
 
@@ -33,14 +33,25 @@ struct Message {
 };
 
 // One client process, whose links are queues.
-struct Process final : SessionEnvironment {
+struct Process final : SessionEnvironment, MultiplexerEnvironment {
   Process(std::uint8_t nonce, bool fetches_history, Duration heartbeat_interval = {})
       : policy(kResendTimeout, nonce + 1U),
         session({kSlot, {std::byte{nonce}}, fetches_history, heartbeat_interval}, authenticator,
-                policy, *this) {}
+                policy, *this) {
+    multiplexer.add_session(session);
+  }
 
   void send_request(ReplicaId replica, ByteSpan request) override {
-    requests.push_back({replica, {request.begin(), request.end()}});
+    multiplexer.send_request(replica, request);
+  }
+  void send_order(PerReplica<bool> recipients, ByteSpan order) override {
+    multiplexer.add_order(session, recipients, order);
+    multiplexer.send_batch();
+  }
+  void send_record(PerReplica<bool> recipients, ByteSpan request, std::size_t) override {
+    for (const ReplicaId replica : kReplicaIds) {
+      if (recipients[replica]) requests.push_back({replica, {request.begin(), request.end()}});
+    }
   }
   void send_attach(ReplicaId replica) override {
     ByteVector buffer;
@@ -64,6 +75,7 @@ struct Process final : SessionEnvironment {
   Authenticator authenticator{{}, keyring};
   ResendPolicy policy;
   Session session;
+  SessionMultiplexer multiplexer{*this, kSessionWindow};
   std::deque<Message> requests;
   std::deque<Message> responses;
   std::vector<OrderResult> results;
@@ -104,10 +116,11 @@ class SessionTest : public testing::Test {
     for (const Message& message : std::exchange(process.responses, {})) {
       EXPECT_TRUE(dispatch_message<ClientResponse>(message.bytes, [&](const auto& response) {
         if constexpr (!std::is_same_v<decltype(response), const Liveness&>) {
-          process.session.handle_response(message.replica, response, now_);
+          process.multiplexer.handle_response(message.replica, response, now_);
         }
       }));
     }
+    process.multiplexer.apply_commit_reports(now_);
     if (now_ >= process.session.get_deadline()) process.session.handle_timers(now_);
     for (const Message& message : std::exchange(process.requests, {})) {
       if (filter_request_(message)) replicas_.handle_request(message.replica, link, message.bytes);
@@ -230,7 +243,8 @@ class PreparedOrderTest : public SessionTest {
 
   template <class Response>
   void send_response(std::uint8_t replica, const Response& response) {
-    process_.session.handle_response(ReplicaId{replica}, response, now_);
+    process_.multiplexer.handle_response(ReplicaId{replica}, response, now_);
+    process_.multiplexer.apply_commit_reports(now_);
   }
   void send_prepared(std::uint8_t replica, std::uint64_t view) {
     send_response(replica, PreparedAcknowledgment{order_, {View{view}}});
@@ -291,6 +305,7 @@ TEST_F(PreparedOrderTest, CommitOutlastsTheSendersView) {
 
 TEST_F(PreparedOrderTest, ClaimOfALiarDoesNotOutlastItsLink) {
   send_response(1, CommittedThrough{View{18}, LogIndex{UINT64_MAX}});
+  process_.multiplexer.handle_disconnect(ReplicaId{1}, now_);
   process_.session.handle_connect(ReplicaId{1}, now_);
   send_response(0, order_);
   send_prepared(1, 18);
