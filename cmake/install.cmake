@@ -15,6 +15,7 @@ install(DIRECTORY docs TYPE DOC)
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN *.service)
 install(FILES deploy/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME slotlog.conf)
 install(FILES deploy/prometheus/alerts.yml deploy/prometheus/prometheus.yml
+              deploy/grafana/gateway.json
         DESTINATION ${CMAKE_INSTALL_DATADIR}/slotlog)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/slotlog)

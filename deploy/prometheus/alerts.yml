@@ -227,3 +227,66 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A source sends data that no correct program sends
+
+  # For the gateways' job, whose name starts with "gateway-slotlog".
+  - name: slotlog-gateway
+    rules:
+      - alert: SlotlogGatewayDown
+        expr: up{job=~"gateway-slotlog.*"} == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: A gateway does not answer
+
+      - alert: SlotlogGatewayCutOff
+        expr: slotlog_gateway_cluster_reachable == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: A gateway gets no answer from two replicas, so it rejects logins
+
+      - alert: SlotlogGatewayOutputStalled
+        expr: slotlog_gateway_output_stalled == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: A gateway gets no output from two engines, so its users get no answers
+
+      - alert: SlotlogGatewayHighLatency
+        expr: >-
+          histogram_quantile(0.5, rate(slotlog_gateway_answer_latency_seconds_bucket[1m])) > 0.02
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The median answer through a gateway takes over 20 ms
+
+      - alert: SlotlogGatewayDropsOrders
+        expr: increase(slotlog_gateway_disconnections_total{cause="order_timeout"}[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway has disconnected a user whose orders the log did not take
+
+      - alert: SlotlogGatewayNearlyFull
+        expr: slotlog_gateway_connections > 0.9 * slotlog_gateway_connection_limit
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway has over 90% of its maximum of connections
+
+      - alert: SlotlogGatewayFailedLogins
+        expr: increase(slotlog_gateway_rejections_total{cause="not_authorized"}[5m]) > 100
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway rejects many names, passwords or source addresses
+
+      - alert: SlotlogGatewayCertificateExpiring
+        expr: slotlog_gateway_certificate_expiry_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway's TLS certificate expires within 14 days
+
+      - alert: SlotlogGatewayFalseMessages
+        expr: increase(slotlog_gateway_false_messages_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: An engine has sent a gateway output that differs from the other two's

@@ -525,3 +525,97 @@ tests:
           - exp_labels: {job: slotlog, instance: a, severity: warning}
             exp_annotations:
               summary: An engine does not hear from a running peer, which its snapshots may need
+
+  # A gateway is healthy for five minutes, and then has every problem.
+  - interval: 30s
+    input_series:
+      - series: 'up{job="gateway-slotlog"}'
+        values: 1x10 0x10
+      - series: 'slotlog_gateway_cluster_reachable{job="g"}'
+        values: 1x10 0x10
+      - series: 'slotlog_gateway_output_stalled{job="g"}'
+        values: 0x10 1x10
+      - series: 'slotlog_gateway_answer_latency_seconds_bucket{job="g", le="0.02"}'
+        values: 0+100x10 1000x9
+      - series: 'slotlog_gateway_answer_latency_seconds_bucket{job="g", le="0.05"}'
+        values: 0+100x20
+      - series: 'slotlog_gateway_answer_latency_seconds_bucket{job="g", le="+Inf"}'
+        values: 0+100x20
+      - series: 'slotlog_gateway_disconnections_total{job="g", cause="order_timeout"}'
+        values: 0x15 1x5
+      - series: 'slotlog_gateway_disconnections_total{job="g", cause="logout"}'
+        values: 0+9x20
+      - series: 'slotlog_gateway_connections{job="g"}'
+        values: 90x10 91x10
+      - series: 'slotlog_gateway_connection_limit{job="g"}'
+        values: 100x20
+      - series: 'slotlog_gateway_rejections_total{job="g", cause="not_authorized"}'
+        values: 0+1x10 50+50x10
+      - series: 'slotlog_gateway_certificate_expiry_seconds{job="g"}'
+        values: 1210000x20
+      - series: 'slotlog_gateway_false_messages_total{job="g", engine="1"}'
+        values: 0x10 1x10
+    alert_rule_test:
+      - {eval_time: 5m, alertname: SlotlogGatewayDown}
+      - eval_time: 10m
+        alertname: SlotlogGatewayDown
+        exp_alerts:
+          - exp_labels: {job: gateway-slotlog, severity: critical}
+            exp_annotations:
+              summary: A gateway does not answer
+      - {eval_time: 5m, alertname: SlotlogGatewayCutOff}
+      - eval_time: 10m
+        alertname: SlotlogGatewayCutOff
+        exp_alerts:
+          - exp_labels: {job: g, severity: critical}
+            exp_annotations:
+              summary: A gateway gets no answer from two replicas, so it rejects logins
+      - {eval_time: 5m, alertname: SlotlogGatewayOutputStalled}
+      - eval_time: 10m
+        alertname: SlotlogGatewayOutputStalled
+        exp_alerts:
+          - exp_labels: {job: g, severity: critical}
+            exp_annotations:
+              summary: A gateway gets no output from two engines, so its users get no answers
+      - {eval_time: 5m, alertname: SlotlogGatewayHighLatency}
+      - eval_time: 10m
+        alertname: SlotlogGatewayHighLatency
+        exp_alerts:
+          - exp_labels: {job: g, severity: warning}
+            exp_annotations:
+              summary: The median answer through a gateway takes over 20 ms
+      - {eval_time: 5m, alertname: SlotlogGatewayDropsOrders}
+      - eval_time: 10m
+        alertname: SlotlogGatewayDropsOrders
+        exp_alerts:
+          - exp_labels: {job: g, cause: order_timeout, severity: warning}
+            exp_annotations:
+              summary: A gateway has disconnected a user whose orders the log did not take
+      - {eval_time: 5m, alertname: SlotlogGatewayNearlyFull}
+      - eval_time: 10m
+        alertname: SlotlogGatewayNearlyFull
+        exp_alerts:
+          - exp_labels: {job: g, severity: warning}
+            exp_annotations:
+              summary: A gateway has over 90% of its maximum of connections
+      - {eval_time: 5m, alertname: SlotlogGatewayFailedLogins}
+      - eval_time: 10m
+        alertname: SlotlogGatewayFailedLogins
+        exp_alerts:
+          - exp_labels: {job: g, cause: not_authorized, severity: warning}
+            exp_annotations:
+              summary: A gateway rejects many names, passwords or source addresses
+      - {eval_time: 5m, alertname: SlotlogGatewayCertificateExpiring}
+      - eval_time: 10m
+        alertname: SlotlogGatewayCertificateExpiring
+        exp_alerts:
+          - exp_labels: {job: g, severity: warning}
+            exp_annotations:
+              summary: A gateway's TLS certificate expires within 14 days
+      - {eval_time: 5m, alertname: SlotlogGatewayFalseMessages}
+      - eval_time: 10m
+        alertname: SlotlogGatewayFalseMessages
+        exp_alerts:
+          - exp_labels: {job: g, engine: "1", severity: warning}
+            exp_annotations:
+              summary: An engine has sent a gateway output that differs from the other two's

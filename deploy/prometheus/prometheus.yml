@@ -11,3 +11,8 @@ scrape_configs:
   - job_name: slotlog
     static_configs:
       - targets: ["10.0.0.1:9400", "10.0.0.2:9401", "10.0.0.3:9402"]
+
+  # The gateways, each with `--metrics 0.0.0.0:9410`. Their job's name starts with "gateway-slotlog".
+  - job_name: gateway-slotlog
+    static_configs:
+      - targets: ["10.0.0.7:9410"]

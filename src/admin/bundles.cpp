@@ -21,7 +21,8 @@ void copy_into_bundle(const config::ClusterConfig& config, const fs::path& sourc
 
 }  // namespace
 
-fs::path write_bundles(const config::ClusterConfig& config) {
+fs::path write_bundles(const config::ClusterConfig& config,
+                       const std::set<std::uint32_t>& gateway_firms) {
   fs::path bundles_directory = config.directory / "bundles";
   for (const link::PeerIdentity& identity : config::list_identities(config)) {
     const bool is_node = config::is_node(identity.role);
@@ -42,6 +43,11 @@ fs::path write_bundles(const config::ClusterConfig& config) {
     for (const auto& entry : fs::directory_iterator(directory)) {
       if (entry.path().filename() != "lost+found") copy_into_bundle(config, entry.path(), bundle);
     }
+  }
+  for (const std::uint32_t firm : gateway_firms) {
+    const fs::path bundle = bundles_directory / link::format_identity({link::Role::kGateway, 0});
+    copy_into_bundle(config, config::get_key_path(config.directory, {link::Role::kFirm, firm}),
+                     bundle);
   }
   return bundles_directory;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "config/cluster_config.h"
 
@@ -8,8 +9,9 @@ namespace slotlog::admin {
 
 // Writes one cluster directory per key holder under DIR/bundles, and returns that path:
 // host-<name> for the nodes of each host, with their genesis records, and firm-N, subscriber-N and
-// operator-N. Each holds cluster.toml and only its own secret keys. The nodes must have addresses
-// and must never have run.
-std::filesystem::path write_bundles(const config::ClusterConfig& config);
+// operator-N. Each holds cluster.toml and only its own secret keys. gateway-0 also gets the keys of
+// `gateway_firms`. The nodes must have addresses and must never have run.
+std::filesystem::path write_bundles(const config::ClusterConfig& config,
+                                    const std::set<std::uint32_t>& gateway_firms);
 
 }  // namespace slotlog::admin

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "admin/health.h"
 
@@ -67,6 +68,28 @@ Json take_engines(Json& replicas) {
   return has_engine ? engines : Json::array();
 }
 
+// The gateways that two replicas hear or have heard, by name, each with its second newest report.
+Json take_gateways(Json& replicas) {
+  std::map<std::string, std::vector<Json>> reports_by_name;
+  for (Json& replica : replicas) {
+    const Json reports = get_field(replica, "gateways");
+    replica.erase("gateways");
+    if (!reports.is_object()) continue;
+    for (const auto& [name, report] : reports.items()) {
+      if (report.is_object()) reports_by_name[name].push_back(report);
+    }
+  }
+  Json gateways = Json::array();
+  for (auto& [name, reports] : reports_by_name) {
+    if (reports.size() < 2) continue;
+    std::ranges::sort(reports, {},
+                      [](const Json& report) { return get_number(report, "report_age_ms"); });
+    Json& gateway = gateways.emplace_back(Json{{"name", name}});
+    for (const auto& [key, value] : reports[1].items()) gateway.emplace(key, Json(value));
+  }
+  return gateways;
+}
+
 }  // namespace
 
 Json get_field(const Json& node, const char* key) { return node.value(key, Json()); }
@@ -111,8 +134,10 @@ Json make_cluster_status(Json memnodes, Json replicas) {
   }
   status["memnodes"] = std::move(memnodes);
   Json engines = take_engines(replicas);
+  Json gateways = take_gateways(replicas);
   status["replicas"] = std::move(replicas);
   status["engines"] = std::move(engines);
+  status["gateways"] = std::move(gateways);
   Json problems = list_health_problems(status);
   status["healthy"] = problems.empty();
   status["problems"] = std::move(problems);

@@ -55,6 +55,9 @@ class OperatorClient {
                                              protocol::FirmId firm) {
     return links_->query_gateway_user({.name = name, .firm = firm}, deadline_);
   }
+  protocol::RegistryState query_next_gateway_user(const protocol::GatewayUserName& previous_name) {
+    return links_->query_next_gateway_user(previous_name, deadline_);
+  }
   bool is_key_retired(const crypto::PublicKey& key) {
     return links_->is_key_retired(key, deadline_);
   }

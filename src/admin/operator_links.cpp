@@ -95,6 +95,11 @@ RegistryState OperatorLinks::query_gateway_user(GatewayUserQuery query, Monotoni
   return run_query(query, deadline).state;
 }
 
+RegistryState OperatorLinks::query_next_gateway_user(const GatewayUserName& previous_name,
+                                                     MonotonicTime deadline) {
+  return run_query(NextGatewayUserQuery{++request_id_, previous_name}, deadline).state;
+}
+
 void OperatorLinks::wait_until_durable(MonotonicTime deadline) {
   const auto is_durable = [this](const Answers& answers) {
     std::array<LogIndex, kReplicaCount> reports{};

@@ -27,6 +27,8 @@ class OperatorLinks {
   bool is_key_retired(const crypto::PublicKey& key, MonotonicTime deadline);
   protocol::RegistryState query_gateway_user(protocol::GatewayUserQuery query,
                                              MonotonicTime deadline);
+  protocol::RegistryState query_next_gateway_user(const protocol::GatewayUserName& previous_name,
+                                                  MonotonicTime deadline);
   // Waits until two disks have every command that the queries so far have shown. Throws
   // std::runtime_error at `deadline`.
   void wait_until_durable(MonotonicTime deadline);

@@ -59,6 +59,18 @@ Row make_engine_row(const Json& engine) {
   return row;
 }
 
+std::string format_gateways(const Json& gateways) {
+  if (gateways.empty()) return {};
+  std::vector<Row> rows{{"GATEWAY", "STATE", "USERS", "ORDERS", "MESSAGES"}};
+  for (const Json& gateway : gateways) {
+    Row& row = rows.emplace_back();
+    for (const char* key : {"name", "state", "user_count", "order_count", "message_count"}) {
+      row.push_back(format_value(get_field(gateway, key)));
+    }
+  }
+  return "\n" + format_rows(rows);
+}
+
 // Empty unless two replicas report a halt.
 std::string format_halt(const Json& replicas) {
   const auto has_state = [&](std::string_view state) {
@@ -142,9 +154,11 @@ std::string format_status_table(const Json& status) {
     notes += "It tolerates a fault, but has fewer than three copies of its history.\n";
   }
   if (status.contains("advice")) notes += fmt::format("\n{}\n", format_value(status["advice"]));
-  return fmt::format(
-      "The cluster is {}.{}\n\n{}{}{}", status["available"] == true ? "available" : "unavailable",
-      format_halt(status["replicas"]), format_rows(rows), notes.empty() ? "" : "\n", notes);
+  return fmt::format("The cluster is {}.{}\n\n{}{}{}",
+                     status["available"] == true ? "available" : "unavailable",
+                     format_halt(status["replicas"]),
+                     format_rows(rows) + format_gateways(get_field(status, "gateways")),
+                     notes.empty() ? "" : "\n", notes);
 }
 
 }  // namespace slotlog::admin

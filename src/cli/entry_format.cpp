@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 
 #include "base/hex.h"
+#include "gateway/source_networks.h"
 #include "gateway/user_name.h"
 #include "protocol/command.h"
 #include "protocol/engine_ledger.h"
@@ -28,10 +29,16 @@ std::string format_gateway_user(const Entry& entry, bool is_json) {
   const auto change = protocol::decode_value<protocol::GatewayUserChange>(request.message).value();
   std::string text = fmt::format(fmt::runtime(is_json ? R"(, "user": "{}")" : " user={}"),
                                  gateway::format_user_name(change.name));
-  if (request.signed_command.command.action == AdminAction::kSetGatewayUser) {
+  if (request.signed_command.command.action == AdminAction::kSetGatewayUser &&
+      change.sets_account) {
     text += fmt::format(fmt::runtime(is_json ? R"(, "user_firm": {})" : " user_firm={}"),
                         protocol::get_value(change.firm));
   }
+  if (change.sets_networks) {
+    text += fmt::format(fmt::runtime(is_json ? R"(, "user_allow": "{}")" : " user_allow={}"),
+                        gateway::format_networks(change.networks));
+  }
+  if (change.disconnects) text += is_json ? R"(, "user_disconnect": true)" : " user_disconnect";
   return text;
 }
 

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/shutdown_signal.h"
 #include "cli/command.h"
+#include "cli/metrics_option.h"
 #include "config/layout.h"
 #include "gateway/gateway.h"
 #include "gateway/user_import.h"
@@ -37,8 +38,10 @@ class GatewayCommand final : public Command {
                     "The address to listen on. Without TLS, passwords cross it in the clear")
         .set_value_name("ADDRESS");
     parser.add_option("--port", options_.endpoint.port, "The TCP port; 0 selects a free one");
+    parser.add_option("--name", options_.name,
+                      "The gateway's name in `slotlog status` (default: HOSTNAME/ADDRESS:PORT)");
     parser.add_option("--max-connections", options_.max_connection_count, "Open connections")
-        .set_range(1, 4000);
+        .set_range(1, 20000);
     parser.add_option("--tls-certificate", options_.tls_certificate_path,
                       "A PEM certificate chain. Every client must then use TLS");
     parser.add_option("--tls-key", options_.tls_key_path, "The certificate's PEM key");
@@ -61,6 +64,8 @@ class GatewayCommand final : public Command {
                 "How long a client may send nothing, or read nothing");
     add_timeout("--order-timeout", options_.order_timeout,
                 "How long the log may refuse a connection's next order");
+    parser.add_option("--metrics", metrics_endpoint_, "Serve metrics to Prometheus here")
+        .set_value_name("HOST:PORT");
     parser.set_footer(
         "Prints 'ready HOST:PORT' when it listens. Add users with `slotlog gateway-user`.");
   }
@@ -72,6 +77,8 @@ class GatewayCommand final : public Command {
     import_users(options_.cluster_directory);
     install_shutdown_handler();
     gateway::Gateway gateway(options_);
+    const auto metrics_server =
+        start_metrics_server(metrics_endpoint_, [&] { return gateway.format_metrics(); });
     std::cout << "ready " << link::format_endpoint(gateway.get_endpoint()) << std::endl;
     gateway.run_until_shutdown();
     return ExitCode::kSuccess;
@@ -79,6 +86,7 @@ class GatewayCommand final : public Command {
 
  private:
   gateway::GatewayOptions options_;
+  std::optional<std::string> metrics_endpoint_;
 };
 
 const bool kIsRegistered = register_command("gateway", "Serve firms over SoupBinTCP 3.00",

@@ -6,14 +6,22 @@
 #include "cli/standard_output.h"
 #include "config/layout.h"
 #include "gateway/gateway_key.h"
+#include "gateway/source_networks.h"
 #include "gateway/user_commands.h"
 #include "gateway/user_import.h"
 #include "gateway/user_name.h"
+#include "gateway/user_table.h"
 
 namespace slotlog::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+void print_password(const std::string& line) {
+  if (!write_standard_output(line + "\n")) {
+    throw std::runtime_error("stdout is closed, so the password is lost; run the command again");
+  }
+}
 
 class GatewayUserCommand final : public OperatorCommand {
   void add_own_options(OptionParser& parser) override {
@@ -25,15 +33,31 @@ class GatewayUserCommand final : public OperatorCommand {
                     "The firm's session number for this user (default: its present one, or the "
                     "highest that no user has had)")
         .set_range(0, protocol::kSessionsPerFirm - 1);
-    parser.add_flag("--remove", removes_user_, "Remove the user").exclude_option(firm);
+    const Option allow =
+        parser
+            .add_option("--allow", networks_,
+                        "The only addresses that may log in, such as 10.1.0.0/16,192.0.2.7, or "
+                        "`any` (default: the present ones)")
+            .set_value_name("NETWORKS");
+    parser.add_flag("--disconnect", disconnects_user_,
+                    "End the user's connection at every gateway");
+    parser.add_flag("--remove", removes_user_, "Remove the user")
+        .exclude_option(firm)
+        .exclude_option(allow);
     parser.set_footer(
-        "Prints a new password once, and logs only its encrypted hash. An existing user is "
+        "--firm prints a new password once, and logs only its encrypted hash. An existing user is "
         "replaced.\nExample: slotlog gateway-user demo ACME --firm 0");
   }
 
   admin::Json run_operation(admin::OperatorClient& client) override {
     const protocol::GatewayUserName name = gateway::parse_user_name(name_);
-    if (!removes_user_ && !firm_) throw InputError("either --firm or --remove is required");
+    if (!removes_user_ && !firm_ && !networks_ && !disconnects_user_) {
+      throw InputError("one of --allow, --disconnect, --firm or --remove is required");
+    }
+    if (session_number_ && !firm_) throw InputError("--session requires --firm");
+    protocol::GatewayUserChange change{
+        .name = name, .sets_networks = networks_.has_value(), .disconnects = disconnects_user_};
+    if (networks_) change.networks = gateway::parse_networks(*networks_);
     if (firm_) config::check_identity(client.get_config(), {link::Role::kFirm, *firm_});
     // The users of an earlier release keep their session numbers.
     const fs::path& directory = client.get_config().directory;
@@ -41,18 +65,20 @@ class GatewayUserCommand final : public OperatorCommand {
       spdlog::warn("{}", error);
     }
     if (removes_user_) {
-      gateway::remove_user(client, name);
+      gateway::remove_user(client, change);
       gateway::retire_user_file(directory, name);
       return {};
     }
-    protocol::GatewayUserChange change{.name = name, .firm = protocol::FirmId{*firm_}};
+    if (!firm_) {
+      gateway::update_user(client, change);
+      return {};
+    }
+    change.firm = protocol::FirmId{*firm_};
     if (session_number_) change.session_number = static_cast<std::uint8_t>(*session_number_);
     const std::string password = gateway::generate_password();
     gateway::set_user(client, change, crypto::hash_password(password));
     gateway::retire_user_file(directory, name);
-    if (!write_standard_output(password + "\n")) {
-      throw std::runtime_error("stdout is closed, so the password is lost; run the command again");
-    }
+    print_password(password);
     return {};
   }
 
@@ -63,34 +89,59 @@ class GatewayUserCommand final : public OperatorCommand {
   std::string name_;
   std::optional<std::uint32_t> firm_;
   std::optional<std::uint32_t> session_number_;
+  std::optional<std::string> networks_;
+  bool disconnects_user_ = false;
   bool removes_user_ = false;
+};
+
+class ListGatewayUsersCommand final : public OperatorCommand {
+  void add_own_options(OptionParser& /*parser*/) override {}
+
+  admin::Json run_operation(admin::OperatorClient& client) override {
+    return gateway::list_users(client);
+  }
+
+  // One user per line.
+  [[nodiscard]] std::string format_result(const admin::Json& users) const override {
+    std::string text;
+    for (const admin::Json& user : users) text += user.dump() + "\n";
+    return text;
+  }
 };
 
 class ImportGatewayUsersCommand final : public OperatorCommand {
   void add_own_options(OptionParser& parser) override {
-    parser.add_option("GATEWAY_DIR", gateway_directory_, "The directory that has gateway-users/")
+    parser.add_option("PATH", path_, "A CSV file, or a directory that has gateway-users/")
         .set_required();
     parser.set_footer(
-        "For a gateway of release 0.3 or earlier that has no operator key. Logs its users, and "
-        "copies the gateway key to GATEWAY_DIR/keys.\nExample: slotlog import-gateway-users "
-        "/var/lib/slotlog /var/lib/slotlog-gateway");
+        "A file has the header name,firm,session,allow; the last two columns are optional. Prints "
+        "NAME,PASSWORD for each new user.\nA directory is that of a gateway of release 0.3 or "
+        "earlier. Logs its users, and copies the gateway key to PATH/keys.\nExample: slotlog "
+        "import-gateway-users demo users.csv > passwords.csv");
   }
 
   admin::Json run_operation(admin::OperatorClient& client) override {
-    if (!fs::is_directory(gateway_directory_ / "gateway-users")) {
-      throw InputError(gateway_directory_.string() + " has no directory gateway-users");
+    if (!fs::is_directory(path_)) {
+      gateway::import_user_table(client, path_,
+                                 [](const std::string& name, const std::string& password) {
+                                   print_password(name + "," + password);
+                                 });
+      return {};
+    }
+    if (!fs::is_directory(path_ / "gateway-users")) {
+      throw InputError(path_.string() + " has no directory gateway-users");
     }
     gateway::provide_gateway_key(client);
     const fs::path source =
         config::get_key_path(client.get_config().directory, gateway::kGatewayIdentity);
-    const fs::path target = config::get_key_path(gateway_directory_, gateway::kGatewayIdentity);
+    const fs::path target = config::get_key_path(path_, gateway::kGatewayIdentity);
     if (fs::exists(source) && !fs::exists(target)) {
       create_directories_durably(target.parent_path());
       copy_missing_files(source, target);
       sync_path(target);
       sync_path(target.parent_path());
     }
-    const gateway::ImportResult result = gateway::import_user_files(client, gateway_directory_);
+    const gateway::ImportResult result = gateway::import_user_files(client, path_);
     for (const std::string& error : result.errors) spdlog::error("{}", error);
     if (!result.errors.empty()) {
       throw std::runtime_error(fmt::format("files that are not imported: {}; imported users: {}",
@@ -99,13 +150,20 @@ class ImportGatewayUsersCommand final : public OperatorCommand {
     return {{"imported_user_count", result.user_count}};
   }
 
-  fs::path gateway_directory_;
+  [[nodiscard]] std::string format_result(const admin::Json& result) const override {
+    return result.is_null() ? "" : result.dump() + "\n";
+  }
+
+  fs::path path_;
 };
 
 const bool kIsRegistered =
-    register_command("gateway-user", "Add or remove a user of the gateways",
+    register_command("gateway-user", "Add, change, disconnect or remove a user of the gateways",
                      std::make_unique<GatewayUserCommand>()) &&
-    register_command("import-gateway-users", "Log the user files of an earlier release's gateway",
+    register_command("list-gateway-users", "Print the gateways' users as JSON lines",
+                     std::make_unique<ListGatewayUsersCommand>()) &&
+    register_command("import-gateway-users",
+                     "Add the users of a CSV file, or of an earlier release's gateway",
                      std::make_unique<ImportGatewayUsersCommand>());
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <iostream>
+#include <regex>
 
 #include "admin/bundles.h"
 #include "admin/successor_cluster.h"
@@ -36,6 +37,11 @@ class InitCommand final : public Command {
     parser.add_flag("--colocate-memnodes", plan_.colocates_memnodes,
                     "Run the memory nodes on the replicas' hosts. A replica's process may then "
                     "lie, but a lying host can fork the log");
+    parser
+        .add_option("--gateway-firms", gateway_firm_ranges_,
+                    "With --hosts: the firms whose keys the gateway's bundle also gets")
+        .split_at_commas()
+        .set_value_name("N,FIRST-LAST");
     parser.add_option(
         "--base-port", plan_.base_port,
         "First of six consecutive ports for network and RDMA links (default: a random free range)");
@@ -62,13 +68,14 @@ class InitCommand final : public Command {
 
   ExitCode run() override {
     complete_plan();
+    const std::set<std::uint32_t> gateway_firms = parse_gateway_firms();
     const config::ClusterConfig config = archive_path_ ? create_successor() : create_cluster();
     if (plan_.replica_hosts.empty()) {
       std::cerr << fmt::format("Start it with: slotlog up {}\n", directory_.string());
     } else {
       std::cerr << fmt::format(
           "Copy each directory in {} to its owner, then run `slotlog up` on each host.\n",
-          admin::write_bundles(config).string());
+          admin::write_bundles(config, gateway_firms).string());
     }
     return ExitCode::kSuccess;
   }
@@ -121,6 +128,27 @@ class InitCommand final : public Command {
     return config;
   }
 
+  [[nodiscard]] std::set<std::uint32_t> parse_gateway_firms() const {
+    if (!gateway_firm_ranges_.empty() && (plan_.replica_hosts.empty() || plan_.predecessor)) {
+      throw InputError("--gateway-firms requires --hosts, and excludes --from-cluster");
+    }
+    std::set<std::uint32_t> firms;
+    for (const std::string& range : gateway_firm_ranges_) {
+      std::smatch match;
+      const bool is_range =
+          std::regex_match(range, match, std::regex("([0-9]{1,5})(?:-([0-9]{1,5}))?"));
+      const std::uint32_t first = is_range ? std::stoi(match[1]) : 1;
+      const std::uint32_t last = is_range ? std::stoi(match[match[2].matched ? 2 : 1]) : 0;
+      if (first > last || last >= plan_.firm_count) {
+        throw InputError(fmt::format(
+            "--gateway-firms has '{}', expected a firm from 0 to {} or an ascending range", range,
+            plan_.firm_count - 1));
+      }
+      for (std::uint32_t firm = first; firm <= last; ++firm) firms.insert(firm);
+    }
+    return firms;
+  }
+
   void complete_plan() {
     if (predecessor_directory_.has_value() != archive_path_.has_value()) {
       throw InputError("--from-cluster and --from-archive require each other");
@@ -159,6 +187,7 @@ class InitCommand final : public Command {
   std::optional<std::string> transport_;
   std::optional<std::uint64_t> buffer_size_;
   std::vector<std::string> assignments_;
+  std::vector<std::string> gateway_firm_ranges_;
 };
 
 const bool kIsRegistered =

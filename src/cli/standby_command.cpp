@@ -9,9 +9,9 @@
 #include "base/errors.h"
 #include "base/shutdown_signal.h"
 #include "cli/command.h"
+#include "cli/metrics_option.h"
 #include "cli/standard_output.h"
 #include "config/config_file.h"
-#include "replica/status/metrics_server.h"
 
 namespace slotlog::cli {
 namespace {
@@ -49,14 +49,8 @@ class StandbyCommand final : public Command {
   ExitCode run() override {
     install_shutdown_handler();
     const config::ClusterConfig config = config::load_cluster_config(directory_);
-    std::optional<replica::MetricsServer> metrics_server;
-    if (metrics_endpoint_) {
-      const link::Endpoint endpoint = link::parse_endpoint(*metrics_endpoint_);
-      const auto* address = std::get_if<link::NetworkEndpoint>(&endpoint);
-      if (address == nullptr) throw InputError("--metrics needs HOST:PORT");
-      metrics_server.emplace(address->host, address->port, [this] { return format_metrics(); });
-      spdlog::info("metrics at {}", metrics_server->get_url());
-    }
+    const auto metrics_server =
+        start_metrics_server(metrics_endpoint_, [this] { return format_metrics(); });
     options_.report_status = std::bind_front(&StandbyCommand::report_status, this);
     audit::run_standby(config, options_);
     return ExitCode::kSuccess;

@@ -45,7 +45,8 @@ bool Acceptor::accept_connection() {
   auto [socket, source] = listener_.accept_connection();
   if (!socket.is_open()) return false;
   const bool is_admitted =
-      context_->connection_count < context_->options->max_connection_count || evict_connection();
+      context_->statistics->connection_count < context_->options->max_connection_count ||
+      evict_connection();
   const ConnectionId id{++accepted_count_};
   auto connection = std::make_unique<Connection>(
       *context_, verifier_, id,
@@ -95,6 +96,7 @@ void Acceptor::reload_certificate() try {
       std::filesystem::last_write_time(*options.tls_key_path, ignored_error)};
   if (std::exchange(tls_write_times_, write_times) == write_times && tls_server_) return;
   tls_server_ = TlsServer(*options.tls_certificate_path, *options.tls_key_path);
+  context_->statistics->certificate_expiry_time = tls_server_->get_expiry_time();
   spdlog::info("using the TLS certificate {}", options.tls_certificate_path->string());
 } catch (const InputError& error) {
   if (!tls_server_) throw;

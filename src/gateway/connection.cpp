@@ -5,6 +5,7 @@
 
 #include "gateway/order_stage.h"
 #include "gateway/output_stage.h"
+#include "gateway/source_networks.h"
 #include "gateway/user_name.h"
 
 namespace slotlog::gateway {
@@ -49,12 +50,12 @@ Connection::Connection(ConnectionContext& context, LoginVerifier& verifier, Conn
       socket_(std::move(socket)),
       source_(std::move(source)),
       login_{.name = source_, .deadline = Clock::now() + context.options->login_timeout} {
-  ++context_->connection_count;
+  ++context_->statistics->connection_count;
 }
 
 Connection::~Connection() {
   socket_.end_output(output_);
-  --context_->connection_count;
+  --context_->statistics->connection_count;
   context_->drainer.add_socket(std::move(socket_));
 }
 
@@ -94,6 +95,7 @@ void Connection::handle_input(ByteSpan input, MonotonicTime now) {
     if (packet != nullptr && is_order(*packet) && state_ == State::kActive) {
       order_bytes += kPacketHeaderSize + packet->payload.size();
       packet_limiter_.refund_charge(kPacketCost);
+      sampler_.record_order(now);
       continue;
     }
     forward_orders(input.first(order_bytes));
@@ -157,8 +159,8 @@ void Connection::handle_login_request(ByteSpan payload) {
   login_.sequence = request->sequence;
   login_.session_name = request->session_name;
   login_.arrival_time = Clock::now();
-  login_check_ =
-      std::make_shared<LoginCheck>(LoginCheck{id_, std::move(*request), login_.arrival_time});
+  login_check_ = std::make_shared<LoginCheck>(LoginCheck{
+      id_, {std::move(*request), get_peer_address(get_descriptor()), login_.arrival_time}});
   verifier_->start_check(source_, login_check_);
   state_ = State::kVerifyingPassword;
 }
@@ -169,9 +171,11 @@ void Connection::handle_authentication(const Authentication& authentication) {
     return close_connection(*rejection);
   }
   login_.account = std::get<Account>(authentication);
+  login_.counters = &context_->statistics->get_firm_counters(login_.account.output.firm);
 }
 
-void Connection::start_login(WorkerQueues& queues) {
+void Connection::start_login(WorkerQueues& queues, LatencyHistogram& latency) {
+  sampler_.set_histogram(latency);
   queues_ = &queues;
   receive_remaining_input();
   if (is_closed()) return;
@@ -191,11 +195,14 @@ void Connection::accept_login(std::string_view session_name, std::uint64_t seque
   if (!is_reading()) return;
   spdlog::info("{}: logged in to session {} at sequence {}", login_.name, session_name, sequence);
   append_login_accepted(output_, session_name, sequence);
+  ++login_.counters->login_count;
+  ++login_.counters->user_count;
   state_ = State::kActive;
 }
 
-void Connection::append_message(ByteSpan payload) {
+void Connection::append_message(ByteSpan payload, std::uint64_t index) {
   if (state_ != State::kActive) return;
+  sampler_.record_message(index);
   append_packet(output_, PacketType::kSequencedData, payload);
   uncredited_output_bytes_ += kPacketHeaderSize + payload.size();
 }
@@ -210,7 +217,9 @@ void Connection::send_output(MonotonicTime now) {
   last_send_time_ = now;
   is_writable_ = !socket_.has_unsent_output();
   if (has_failed) return abort_connection(kClientClosed);
-  if (!is_writable_ || uncredited_output_bytes_ < kOutputWindowBytes / 4) return;
+  if (!is_writable_) return;
+  sampler_.record_send();
+  if (uncredited_output_bytes_ < kOutputWindowBytes / 4) return;
   queues_->to_output.post_task([id = id_, byte_count = std::exchange(uncredited_output_bytes_, 0)](
                                    OutputStage& stage) { stage.add_credit(id, byte_count); });
 }
@@ -278,7 +287,9 @@ void Connection::close_connection(const Disconnection& disconnection) {
   } else {
     append_debug_packet(output_, disconnection.text);
   }
+  context_->statistics->count_disconnection(disconnection.cause, state_ == State::kActive);
   if (state_ == State::kActive) {
+    --login_.counters->user_count;
     spdlog::info("{}: disconnected: {}", login_.name, disconnection.text);
   } else if (state_ == State::kAwaitingRequest) {
     // Anyone who reaches the port can cause this at any rate.

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 
 #include "base/rate_limiter.h"
+#include "gateway/answer_sampler.h"
 #include "gateway/client_socket.h"
 #include "gateway/login.h"
 #include "gateway/login_verifier.h"
@@ -13,13 +13,12 @@ namespace slotlog::gateway {
 
 // What the connections of all threads share.
 struct ConnectionContext {
-  explicit ConnectionContext(const GatewayOptions& gateway_options)
-      : options(&gateway_options), drainer(gateway_options) {}
+  ConnectionContext(const GatewayOptions& gateway_options, Statistics& gateway_statistics)
+      : options(&gateway_options), statistics(&gateway_statistics), drainer(gateway_options) {}
 
   const GatewayOptions* options;
+  Statistics* statistics;
   SocketDrainer drainer;
-  // The connections whose socket the drainer does not have yet.
-  std::atomic<std::size_t> connection_count = 0;
 };
 
 // One client's socket and its SoupBinTCP protocol, in both directions. The acceptor owns it until
@@ -55,12 +54,15 @@ class Connection {
   // The steps of a login. A login affects the user's other sessions only after all input behind it
   // has been checked, so start_login() and confirm_login() read the socket first.
   void handle_authentication(const Authentication& authentication);
-  void start_login(WorkerQueues& queues);
+  void start_login(WorkerQueues& queues, LatencyHistogram& latency);
   void confirm_login();
   void accept_login(std::string_view session_name, std::uint64_t sequence);
 
   void add_input_credit(std::size_t byte_count) { uncredited_input_bytes_ -= byte_count; }
-  void append_message(ByteSpan payload);
+  void record_commit(std::uint64_t sequence, std::uint64_t index) {
+    sampler_.record_commit(sequence, index);
+  }
+  void append_message(ByteSpan payload, std::uint64_t index);
   void append_notice(std::string_view text);
 
   // Ends the connection and drops its waiting orders, unless a Logout Request or another final
@@ -109,6 +111,7 @@ class Connection {
   std::size_t uncredited_output_bytes_ = 0;
   // For packets that carry no order.
   RateLimiter packet_limiter_;
+  AnswerSampler sampler_;
   MonotonicTime last_send_time_;
   Duration input_idle_time_{};
   Duration output_idle_time_{};

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 namespace slotlog::gateway {
 
@@ -20,8 +22,16 @@ enum class Cause : std::uint8_t {
   // The client gets End of Session in place of the text.
   kDayClosed,
   kConnectionLimit,
+  kOperator,
   kShutdown,
 };
+
+// Indexed by Cause. They are the values of a metric's label.
+inline constexpr auto kCauseNames = std::to_array<std::string_view>(
+    {"logout", "client_closed", "protocol_violation", "not_authorized", "replaced", "login_timeout",
+     "idle_timeout", "order_timeout", "session_unavailable", "output_unavailable", "halt",
+     "day_closed", "connection_limit", "operator", "shutdown"});
+static_assert(kCauseNames.size() == static_cast<std::size_t>(Cause::kShutdown) + 1);
 
 // Why a connection ends. The client gets the text in a Debug packet.
 struct Disconnection {

@@ -1,5 +1,10 @@
 #include "gateway/gateway.h"
 
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <climits>
+
 #include "base/shutdown_signal.h"
 #include "config/config_file.h"
 
@@ -13,6 +18,13 @@ constexpr Duration kShutdownTimeout = std::chrono::seconds(2);
 // How long it then waits for clients to receive their remaining output.
 constexpr Duration kShutdownDrainTimeout = std::chrono::seconds(5);
 
+std::string make_default_name(const link::Endpoint& endpoint) {
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  ::gethostname(host_name.data(), host_name.size() - 1);
+  return fmt::format("{}/{}", host_name.data(), link::format_endpoint(endpoint))
+      .substr(0, kMaxNameSize);
+}
+
 }  // namespace
 
 Gateway::Gateway(GatewayOptions options)
@@ -20,13 +32,17 @@ Gateway::Gateway(GatewayOptions options)
       config_(config::load_cluster_config(options_.cluster_directory)),
       session_names_(config_),
       users_(config_),
-      context_(options_),
+      statistics_(options_),
+      context_(options_, statistics_),
       queues_(options_.worker_count),
       order_stage_(options_, session_names_, queues_),
-      output_stage_(options_, session_names_, queues_),
-      acceptor_(context_, users_, workers_) {
-  for (WorkerQueues& queues : queues_.workers) {
-    workers_.emplace_back(queues, config_.settings.idle_mode);
+      output_stage_(options_, session_names_, queues_, statistics_),
+      acceptor_(context_, users_, workers_),
+      monitor_(options_.name.value_or(make_default_name(get_endpoint())), users_, statistics_,
+               queues_.monitor_to_orders) {
+  for (std::size_t index = 0; index < options_.worker_count; ++index) {
+    workers_.emplace_back(queues_.workers[index], statistics_.answer_latencies[index],
+                          config_.settings.idle_mode);
   }
 }
 
@@ -34,6 +50,7 @@ void Gateway::run_until_shutdown() {
   std::deque<StageThread> threads;
   threads.emplace_back("orders", order_stage_);
   threads.emplace_back("output", output_stage_);
+  threads.emplace_back("monitor", monitor_);
   for (Worker& worker : workers_) threads.emplace_back("worker", worker);
   while (!is_shutdown_requested()) {
     acceptor_.run_pass();
@@ -42,6 +59,7 @@ void Gateway::run_until_shutdown() {
   close_sessions();
   // This also waits for a worker that has yet to pass a socket to the drainer.
   threads.clear();
+  monitor_.report_stop();
   context_.drainer.wait_for_delivery(Clock::now() + kShutdownDrainTimeout);
 }
 
@@ -50,7 +68,7 @@ void Gateway::close_sessions() {
   queues_.acceptor_to_orders.post_task([](OrderStage& stage) { stage.shut_down(); });
   queues_.acceptor_to_orders.flush_tasks();
   const MonotonicTime deadline = Clock::now() + kShutdownTimeout;
-  while ((!order_stage_.has_shut_down() || context_.connection_count > 0) &&
+  while ((!order_stage_.has_shut_down() || statistics_.connection_count > 0) &&
          Clock::now() < deadline) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "gateway/acceptor.h"
+#include "gateway/cluster_monitor.h"
 #include "gateway/order_stage.h"
 #include "gateway/output_stage.h"
 #include "gateway/stage_thread.h"
@@ -20,6 +21,8 @@ class Gateway {
   explicit Gateway(GatewayOptions options);
 
   [[nodiscard]] const link::Endpoint& get_endpoint() const { return acceptor_.get_endpoint(); }
+  // The Prometheus text format. Thread-safe.
+  [[nodiscard]] std::string format_metrics() const { return statistics_.format_metrics(); }
 
   // Serves until a shutdown request (base/shutdown_signal.h), then closes the sessions.
   void run_until_shutdown();
@@ -31,12 +34,14 @@ class Gateway {
   const config::ClusterConfig config_;
   const SessionNames session_names_;
   UserDirectory users_;
+  Statistics statistics_;
   ConnectionContext context_;
   Queues queues_;
   OrderStage order_stage_;
   OutputStage output_stage_;
   std::deque<Worker> workers_;
   Acceptor acceptor_;
+  ClusterMonitor monitor_;
 };
 
 }  // namespace slotlog::gateway

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/queues.h"
+#include "gateway/statistics.h"
 #include "gateway/user_directory.h"
 
 namespace slotlog::gateway {
@@ -11,6 +12,7 @@ struct Login {
   // For the log: the user and its source address.
   std::string name;
   Account account;
+  FirmCounters* counters = nullptr;
   // As in LoginRequest.
   std::uint64_t sequence = 0;
   std::string session_name;

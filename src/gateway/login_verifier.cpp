@@ -5,7 +5,6 @@
 namespace slotlog::gateway {
 namespace {
 
-constexpr Duration kIdleCheckInterval = std::chrono::milliseconds(500);
 // A query is repeated at this interval until its check is cancelled.
 constexpr Duration kQueryTimeout = std::chrono::seconds(1);
 
@@ -41,12 +40,7 @@ void LoginVerifier::start_check(const std::string& source,
 
 std::shared_ptr<const LoginCheck> LoginVerifier::take_check(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  if (!has_checks_.wait_for(lock, stop_token, kIdleCheckInterval,
-                            [&] { return !checks_by_source_.empty(); })) {
-    lock.unlock();
-    users_->close_idle_links();
-    return {};
-  }
+  if (!has_checks_.wait(lock, stop_token, [&] { return !checks_by_source_.empty(); })) return {};
   auto position = checks_by_source_.upper_bound(last_source_);
   if (position == checks_by_source_.end()) position = checks_by_source_.begin();
   auto& [source, queue] = *position;
@@ -63,7 +57,7 @@ void LoginVerifier::run_checks(const std::stop_token& stop_token) {
     std::optional<Authentication> result;
     try {
       while (!result && check.use_count() > 1 && !stop_token.stop_requested()) {
-        result = users_->authenticate_user(check->request, check->arrival_time, kQueryTimeout);
+        result = users_->authenticate_user(check->attempt, kQueryTimeout);
       }
     } catch (const std::exception& error) {
       spdlog::error("cannot check a login: {}", error.what());

@@ -17,8 +17,7 @@ namespace slotlog::gateway {
 
 struct LoginCheck {
   ConnectionId connection{};
-  LoginRequest request;
-  MonotonicTime arrival_time;
+  LoginAttempt attempt;
 };
 
 // Checks passwords on its own threads, since each takes a query and milliseconds of hashing. It
@@ -37,7 +36,7 @@ class LoginVerifier {
   [[nodiscard]] Results take_results();
 
  private:
-  // Blocks. Returns null if the next check was cancelled, there is none, or the thread must stop.
+  // Blocks. Returns null if the next check was cancelled, or the thread must stop.
   std::shared_ptr<const LoginCheck> take_check(const std::stop_token& stop_token);
   void run_checks(const std::stop_token& stop_token);
 

@@ -20,6 +20,8 @@ struct GatewayOptions {
   // Holds cluster.toml, the gateway key and the key file of each user's firm.
   std::filesystem::path cluster_directory;
   link::NetworkEndpoint endpoint{"127.0.0.1", 15000};
+  // In `slotlog status`. By default, the host's name and the endpoint.
+  std::optional<std::string> name;
   // PEM files. With them, every client must use TLS.
   std::optional<std::filesystem::path> tls_certificate_path;
   std::optional<std::filesystem::path> tls_key_path;

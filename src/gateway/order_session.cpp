@@ -121,16 +121,19 @@ std::size_t OrderSession::submit_packets(ByteSpan packets) {
 }
 
 bool OrderSession::submit_order(ByteSpan payload) {
-  const SubmitStatus status = login_.is_day_closed ? SubmitStatus::kSessionEnded
-                                                   : context_->client.submit(*session_, payload);
+  const SubmitStatus status =
+      login_.is_day_closed
+          ? SubmitStatus::kSessionEnded
+          : context_->client.submit(*session_, payload, protocol::get_value(login_.address.id));
   // The report of a resume may be unread, so kHalted counts only after another poll of the client.
   is_back_pressured_ = status == SubmitStatus::kBackPressure ||
                        status == SubmitStatus::kUnavailable ||
                        (status == SubmitStatus::kHalted && !is_back_pressured_);
   if (is_back_pressured_) return false;
   waiting_time_ = {};
-  if (status == SubmitStatus::kAccepted) return true;
-  if (status == SubmitStatus::kHalted) {
+  if (status == SubmitStatus::kAccepted) {
+    add_to_counter(login_.counters->order_count, 1);
+  } else if (status == SubmitStatus::kHalted) {
     abort_halted_session();
   } else if (!login_.is_day_closed && !has_day_closed()) {
     close_connection({Cause::kSessionUnavailable, explain_refusal()});

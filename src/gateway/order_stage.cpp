@@ -37,16 +37,19 @@ OrderStage::OrderStage(const GatewayOptions& options, const SessionNames& sessio
                        Queues& queues)
     : queues_(&queues), context_(options, session_names, queues.orders_to_output) {
   queues.acceptor_to_orders.set_target(*this);
+  queues.monitor_to_orders.set_target(*this);
   for (WorkerQueues& worker : queues.workers) worker.to_orders.set_target(*this);
 }
 
 void OrderStage::run_pass() {
   context_.client.wait(waiting_entries_.empty() ? kTimerInterval : kRetryInterval);
+  report_samples();
   context_.sessions.release_ended_sessions();
   step_waiting_sessions();
   for (WorkerQueues& worker : queues_->workers) worker.to_orders.run_tasks();
   context_.client.flush();
   queues_->acceptor_to_orders.run_tasks();
+  queues_->monitor_to_orders.run_tasks();
   if (const MonotonicTime now = MonotonicTime::clock::now(); now >= timer_time_) handle_timers(now);
   for (WorkerQueues& worker : queues_->workers) worker.from_orders.flush_tasks();
   queues_->orders_to_output.flush_tasks();
@@ -74,6 +77,7 @@ void OrderStage::start_login(Login login) {
   entries_.emplace(id, Entry{OrderSession(context_, std::move(login))});
   update_session(id, [this](OrderSession& session) {
     if (is_shutting_down_) return session.close_connection(kShutdown);
+    check_disconnection(session);
     session.check_session_name();
     replace_other_logins(session);
     session.run_step();
@@ -119,9 +123,37 @@ void OrderStage::abort_input(ConnectionId id, const Disconnection& disconnection
       id, [&](OrderSession& session) { session.close_connection(disconnection, unread_bytes); });
 }
 
+void OrderStage::disconnect_user(const std::string& username, protocol::LogIndex index) {
+  disconnection_indexes_[username] = index;
+  for (auto [position, end] = ids_by_username_.equal_range(username); position != end; ++position) {
+    update_session(position->second,
+                   [this](OrderSession& session) { check_disconnection(session); });
+  }
+}
+
+void OrderStage::check_disconnection(OrderSession& session) const {
+  const Account& account = session.get_login().account;
+  const auto position = disconnection_indexes_.find(account.username);
+  if (position != disconnection_indexes_.end() && position->second > account.lookup_index) {
+    session.close_connection({Cause::kOperator, "an operator has disconnected the user"});
+  }
+}
+
 void OrderStage::shut_down() {
   is_shutting_down_ = true;
   for (const auto& [id, entry] : entries_) abort_input(id, kShutdown, 0);
+}
+
+void OrderStage::report_samples() {
+  for (const Outcome& outcome : context_.client.get_outcomes()) {
+    if (!AnswerSampler::is_sampled(outcome.sequence) || !outcome.is_committed) continue;
+    const auto position = entries_.find(ConnectionId{outcome.user_data});
+    if (position == entries_.end()) continue;
+    const ConnectionAddress& address = position->second.session.get_login().address;
+    Worker::post_update(address.queues->from_orders, address.id, [outcome](Connection& connection) {
+      connection.record_commit(outcome.sequence, outcome.index);
+    });
+  }
 }
 
 void OrderStage::step_waiting_sessions() {

@@ -29,6 +29,8 @@ class OrderStage {
   void submit_orders(ConnectionId id, ByteSpan packets);
   void end_input(ConnectionId id, const Disconnection& disconnection);
   void abort_input(ConnectionId id, const Disconnection& disconnection, std::size_t unread_bytes);
+  // Closes the user's connections, present or later, whose lookup preceded `index`.
+  void disconnect_user(const std::string& username, protocol::LogIndex index);
   // Closes every present and later connection.
   void shut_down();
 
@@ -41,7 +43,10 @@ class OrderStage {
   template <class Update>
   void update_session(ConnectionId id, const Update& update);
   void schedule_entry(Entry& entry);
+  void check_disconnection(OrderSession& session) const;
   void replace_other_logins(OrderSession& session);
+  // Tells the workers the log indexes of the orders whose answers they time.
+  void report_samples();
   void step_waiting_sessions();
   void remove_session(const Login& login);
   void handle_timers(MonotonicTime now);
@@ -51,6 +56,7 @@ class OrderStage {
   std::unordered_map<ConnectionId, Entry> entries_;
   std::multimap<SessionSlot, ConnectionId> ids_by_slot_;
   std::multimap<std::string, ConnectionId> ids_by_username_;
+  std::unordered_map<std::string, protocol::LogIndex> disconnection_indexes_;
   // The least recently served comes first, because the first ones take all free capacity of a
   // shared link.
   std::vector<Entry*> waiting_entries_;

@@ -158,7 +158,8 @@ void OutputSession::forward_message(const OutputMessage& message) {
   if (state_ != State::kActive) return;
   if (message.day != get_day_number()) return end_session();
   *sent_sequence_ = std::max(*sent_sequence_, {output_generation_, message.sequence});
-  Worker::post_message(login_.address, message.payload);
+  Worker::post_message(login_.address, message.payload, message.index);
+  add_to_counter(login_.counters->message_count, 1);
   uncredited_bytes_ += kPacketHeaderSize + message.payload.size();
   update_pause();
 }

@@ -17,9 +17,10 @@ std::span<const OutputMessage> wait_for_messages(OutputReader& reader, Duration 
 }  // namespace
 
 OutputStage::OutputStage(const GatewayOptions& options, const SessionNames& session_names,
-                         Queues& queues)
+                         Queues& queues, Statistics& statistics)
     : session_names_(&session_names),
       queues_(&queues),
+      statistics_(&statistics),
       reader_({.cluster_directory = options.cluster_directory, .is_durable = options.is_durable}) {
   queues.orders_to_output.set_target(*this);
   for (WorkerQueues& worker : queues.workers) worker.to_output.set_target(*this);
@@ -77,8 +78,12 @@ void OutputStage::advance_logins(MonotonicTime now) {
 
 void OutputStage::handle_timers(MonotonicTime now) {
   timer_time_ = now + kTimerInterval;
-  if (std::exchange(is_stalled_, reader_.is_stalled()) != reader_.is_stalled()) {
+  if (statistics_->is_output_stalled.exchange(reader_.is_stalled()) != reader_.is_stalled()) {
     spdlog::warn("{}", describe_stall(reader_));
+  }
+  const std::vector<EngineStatistics> engines = reader_.get_statistics();
+  for (std::size_t engine = 0; engine < engines.size(); ++engine) {
+    statistics_->false_message_counts.at(engine) = engines[engine].false_message_count;
   }
   for (auto& [id, session] : sessions_) session.handle_timer();
 }

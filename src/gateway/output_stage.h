@@ -13,7 +13,8 @@ namespace slotlog::gateway {
 class OutputStage {
  public:
   // The arguments must outlive the stage.
-  OutputStage(const GatewayOptions& options, const SessionNames& session_names, Queues& queues);
+  OutputStage(const GatewayOptions& options, const SessionNames& session_names, Queues& queues,
+              Statistics& statistics);
 
   void run_pass();
   // Thread-safe.
@@ -32,8 +33,8 @@ class OutputStage {
 
   const SessionNames* session_names_;
   Queues* queues_;
+  Statistics* statistics_;
   OutputReader reader_;
-  bool is_stalled_ = false;
   MonotonicTime timer_time_{};
   std::unordered_map<std::uint32_t, SentSequence> sent_sequences_by_firm_;
   std::unordered_map<ConnectionId, OutputSession> sessions_;

@@ -35,6 +35,7 @@ struct Queues {
 
   std::vector<WorkerQueues> workers;
   TaskQueue<OrderStage> acceptor_to_orders;
+  TaskQueue<OrderStage> monitor_to_orders;
   TaskQueue<OutputStage> orders_to_output;
 };
 

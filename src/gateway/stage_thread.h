@@ -9,8 +9,7 @@
 
 namespace slotlog::gateway {
 
-// A thread that repeats `stage.run_pass()`, which returns within kTimerInterval or at
-// `stage.wake()`.
+// A thread that repeats `stage.run_pass()`, whose waits `stage.wake()` ends.
 class StageThread {
  public:
   template <class Stage>

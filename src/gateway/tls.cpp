@@ -46,6 +46,12 @@ TlsServer::TlsServer(const std::filesystem::path& certificate_path,
   }
 }
 
+std::time_t TlsServer::get_expiry_time() const {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context_.get())), &time);
+  return ::timegm(&time);
+}
+
 TlsSession::TlsSession(const TlsServer& server) : session_(SSL_new(server.context_.get())) {
   link::check_openssl_call(session_ != nullptr, "creating a TLS session");
   SSL* session = session_.get();

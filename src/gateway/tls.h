@@ -1,7 +1,7 @@
 #pragma once
 
+#include <ctime>
 #include <filesystem>
-#include <optional>
 #include <string>
 
 #include "base/bytes.h"
@@ -14,6 +14,8 @@ class TlsServer {
  public:
   // Throws InputError.
   TlsServer(const std::filesystem::path& certificate_path, const std::filesystem::path& key_path);
+
+  [[nodiscard]] std::time_t get_expiry_time() const;
 
  private:
   friend class TlsSession;

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "gateway/gateway_key.h"
 #include "gateway/soupbintcp.h"
+#include "gateway/source_networks.h"
 #include "gateway/user_name.h"
 
 namespace slotlog::gateway {
@@ -19,19 +20,8 @@ void log_change(admin::OperatorClient& client, AdminAction action,
   client.log_command({.action = action, .key = crypto::compute_digest({message})}, message);
 }
 
-void check_session_number(const GatewaySessions& sessions, const GatewayUserChange& change) {
-  if (choose_session_number(sessions, change)) return;
-  if (change.session_number == GatewayUserChange::kAnySession) {
-    throw InputError(
-        fmt::format("all {} sessions of firm {} belong to other users, present or removed; "
-                    "--session reuses the number and account of a removed user",
-                    kSessionsPerFirm, get_value(change.firm)));
-  }
-  throw InputError(fmt::format(
-      "session {} of firm {} belongs to user {}; two users of one session would replace each "
-      "other's logins and share their orders",
-      change.session_number, get_value(change.firm),
-      format_user_name(sessions[change.session_number].last_user)));
+[[noreturn]] void throw_unknown_user(const GatewayUserChange& change) {
+  throw InputError(fmt::format("there is no user {}", format_user_name(change.name)));
 }
 
 void check_imported_user(const config::ClusterConfig& config, const GatewayUser& user,
@@ -61,6 +51,22 @@ std::string generate_password() {
   return password;
 }
 
+std::uint8_t select_session_number(const GatewaySessions& sessions,
+                                   const GatewayUserChange& change) {
+  if (const auto number = choose_session_number(sessions, change)) return *number;
+  if (change.session_number == GatewayUserChange::kAnySession) {
+    throw InputError(
+        fmt::format("all {} sessions of firm {} belong to other users, present or removed; "
+                    "--session reuses the number and account of a removed user",
+                    kSessionsPerFirm, get_value(change.firm)));
+  }
+  throw InputError(fmt::format(
+      "session {} of firm {} belongs to user {}; two users of one session would replace each "
+      "other's logins and share their orders",
+      change.session_number, get_value(change.firm),
+      format_user_name(sessions[change.session_number].last_user)));
+}
+
 // A concurrent command can make the entry ineffective, so the result is read back. The encryption
 // is randomized, which makes the logged hash identify this call.
 void log_user(admin::OperatorClient& client, GatewayUserChange change,
@@ -73,7 +79,7 @@ void log_user(admin::OperatorClient& client, GatewayUserChange change,
     if (change.is_import && user != GatewayUser{}) {
       return check_imported_user(client.get_config(), user, change, password_hash);
     }
-    check_session_number(state.gateway_sessions, change);
+    select_session_number(state.gateway_sessions, change);
     log_change(client, AdminAction::kSetGatewayUser, change);
   }
 }
@@ -84,12 +90,38 @@ void set_user(admin::OperatorClient& client, const GatewayUserChange& change,
   client.wait_until_durable();
 }
 
-void remove_user(admin::OperatorClient& client, const GatewayUserName& name) {
-  if (!client.query_gateway_user(name, {}).gateway_user.is_active) {
-    throw InputError(fmt::format("there is no user {}", format_user_name(name)));
-  }
-  log_change(client, AdminAction::kRemoveGatewayUser, {.name = name});
+void update_user(admin::OperatorClient& client, GatewayUserChange change) {
+  const auto check_user = [&] {
+    const GatewayUser user = client.query_gateway_user(change.name, {}).gateway_user;
+    if (change.sets_networks ? !user.is_active : user == GatewayUser{}) throw_unknown_user(change);
+  };
+  check_user();
+  change.sets_account = false;
+  log_change(client, AdminAction::kSetGatewayUser, change);
   client.wait_until_durable();
+  // A concurrent removal makes the entry ineffective.
+  check_user();
+}
+
+void remove_user(admin::OperatorClient& client, const GatewayUserChange& change) {
+  if (!client.query_gateway_user(change.name, {}).gateway_user.is_active)
+    throw_unknown_user(change);
+  log_change(client, AdminAction::kRemoveGatewayUser, change);
+  client.wait_until_durable();
+}
+
+admin::Json list_users(admin::OperatorClient& client) {
+  admin::Json users = admin::Json::array();
+  for (GatewayUserName name{};; client.restart_timeout()) {
+    const RegistryState state = client.query_next_gateway_user(name);
+    name = state.gateway_user_name;
+    if (name == GatewayUserName{}) return users;
+    const GatewayUser& user = state.gateway_user;
+    users.push_back({{"name", format_user_name(name)},
+                     {"firm", get_value(user.firm)},
+                     {"session", user.session_number},
+                     {"allow", format_networks(user.networks)}});
+  }
 }
 
 void reserve_session(admin::OperatorClient& client, const GatewayUserChange& change) {

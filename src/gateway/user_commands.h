@@ -9,6 +9,10 @@ namespace slotlog::gateway {
 // 50 random bits.
 [[nodiscard]] std::string generate_password();
 
+// The number that `change` gets among its firm's `sessions`.
+std::uint8_t select_session_number(const protocol::GatewaySessions& sessions,
+                                   const protocol::GatewayUserChange& change);
+
 // Adds or replaces a user, with `password_hash` encrypted in place of the one in `change`. An
 // import succeeds without an entry if the log has an equal user.
 void set_user(admin::OperatorClient& client, const protocol::GatewayUserChange& change,
@@ -16,7 +20,11 @@ void set_user(admin::OperatorClient& client, const protocol::GatewayUserChange& 
 // The same without the wait for the disks.
 void log_user(admin::OperatorClient& client, protocol::GatewayUserChange change,
               const std::string& password_hash);
-void remove_user(admin::OperatorClient& client, const protocol::GatewayUserName& name);
+// Sets the networks of an active user, or disconnects a present or removed one, or both.
+void update_user(admin::OperatorClient& client, protocol::GatewayUserChange change);
+void remove_user(admin::OperatorClient& client, const protocol::GatewayUserChange& change);
+// The active users, by name. Each takes one query, so they may be of different times.
+[[nodiscard]] admin::Json list_users(admin::OperatorClient& client);
 // Imports the session number of a removed user, unless the log knows a user of that number.
 void reserve_session(admin::OperatorClient& client, const protocol::GatewayUserChange& change);
 

@@ -1,30 +1,26 @@
 #include "gateway/user_directory.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/errors.h"
 #include "config/key_file.h"
 #include "config/layout.h"
 #include "gateway/gateway_key.h"
+#include "gateway/source_networks.h"
 #include "gateway/user_commands.h"
 #include "gateway/user_import.h"
 #include "gateway/user_name.h"
 
 namespace slotlog::gateway {
-namespace {
 
-constexpr Duration kLinkIdleTimeout = std::chrono::milliseconds(500);
-
-}  // namespace
-
-std::optional<Authentication> UserDirectory::authenticate_user(const LoginRequest& request,
-                                                               MonotonicTime arrival_time,
+std::optional<Authentication> UserDirectory::authenticate_user(const LoginAttempt& attempt,
                                                                Duration timeout) {
   static const std::string unknown_user_hash = crypto::hash_password(generate_password());
   const Disconnection rejection{Cause::kNotAuthorized, "wrong user name or password"};
-  const auto name = try_parse_user_name(request.username);
+  const auto name = try_parse_user_name(attempt.request.username);
   if (!name) return rejection;
-  const std::optional<protocol::RegistryState> state = query_user(*name, arrival_time, timeout);
+  const std::optional<protocol::RegistryState> state =
+      run_query({.name = *name}, attempt.arrival_time, timeout);
   if (!state) return std::nullopt;
   const protocol::GatewayUser& user = state->gateway_user;
   if (user == protocol::GatewayUser{} && has_user_file(config_.directory, *name)) {
@@ -35,16 +31,25 @@ std::optional<Authentication> UserDirectory::authenticate_user(const LoginReques
   }
   const bool is_match = crypto::verify_password(
       user.is_active ? decrypt_password_hash(config_, user.password_hash) : unknown_user_hash,
-      convert_to_upper_case(request.password));
+      convert_to_upper_case(attempt.request.password));
   if (!user.is_active || !is_match) return rejection;
+  // The client is not told that the password was right.
+  if (!is_address_allowed(user.networks, attempt.source_address)) {
+    spdlog::warn("user {} sent its password from {}, but may log in only from {}",
+                 format_user_name(*name), format_address(attempt.source_address),
+                 format_networks(user.networks));
+    return rejection;
+  }
   return Account{.username = format_user_name(*name),
                  .slot = {get_value(user.firm), user.session_number},
                  .output = {.firm = get_value(user.firm)},
-                 .day_number = static_cast<std::uint32_t>(state->day.number)};
+                 .day_number = static_cast<std::uint32_t>(state->day.number),
+                 .lookup_index = state->last_index};
 }
 
-std::optional<protocol::RegistryState> UserDirectory::query_user(
-    const protocol::GatewayUserName& name, MonotonicTime arrival_time, Duration timeout) {
+std::optional<protocol::RegistryState> UserDirectory::run_query(protocol::GatewayUserQuery query,
+                                                                MonotonicTime arrival_time,
+                                                                Duration timeout) {
   // The file is read for each login, so a new key needs no restart.
   const crypto::SecretKey key =
       config::read_key_file(config::get_key_path(config_.directory, kGatewayIdentity));
@@ -53,13 +58,13 @@ std::optional<protocol::RegistryState> UserDirectory::query_user(
   if (std::exchange(link_key_, key.get_public_key()) != key.get_public_key() || !links_) {
     links_.emplace(config_, kGatewayIdentity, std::vector{key});
   }
-  query_time_ = MonotonicTime::clock::now();
   if (arrival_time >= round_time_) {
-    round_time_ = query_time_;
+    round_time_ = MonotonicTime::clock::now();
     ++round_;
   }
+  query.round = round_;
   try {
-    return links_->query_gateway_user({.round = round_, .name = name}, deadline);
+    return links_->query_gateway_user(query, deadline);
   } catch (const std::runtime_error&) {
     if (!links_->is_refused()) return std::nullopt;
     links_.reset();
@@ -67,9 +72,15 @@ std::optional<protocol::RegistryState> UserDirectory::query_user(
   }
 }
 
-void UserDirectory::close_idle_links() {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (lock && MonotonicTime::clock::now() - query_time_ >= kLinkIdleTimeout) links_.reset();
+std::optional<protocol::GatewayDisconnection> UserDirectory::find_disconnection(
+    protocol::LogIndex index, Duration timeout) {
+  const auto state = run_query({.disconnection_index = index}, MonotonicTime::min(), timeout);
+  return state ? std::optional(state->gateway_disconnection) : std::nullopt;
+}
+
+void UserDirectory::send_report(const protocol::GatewayReport& report) {
+  const std::lock_guard lock(mutex_);
+  if (links_) links_->send_request(report);
 }
 
 }  // namespace slotlog::gateway

@@ -27,6 +27,14 @@ struct Account {
   OutputStreamOptions output;
   // The trading day at some time after the login's arrival.
   std::uint32_t day_number = 1;
+  // The lookup reflected the commands through this index.
+  protocol::LogIndex lookup_index{};
+};
+
+struct LoginAttempt {
+  LoginRequest request;
+  protocol::IpAddress source_address{};
+  MonotonicTime arrival_time;
 };
 
 // The user's account, or why its login is rejected.
@@ -38,18 +46,22 @@ class UserDirectory {
  public:
   explicit UserDirectory(config::ClusterConfig config) : config_(std::move(config)) {}
 
-  // The result reflects every command that had committed at `arrival_time`. It hashes the password
-  // whether or not the user exists. Returns nothing if two replicas have not answered within
-  // `timeout`. Throws if the gateway's key is unusable, or the user's file awaits its import.
-  [[nodiscard]] std::optional<Authentication> authenticate_user(const LoginRequest& request,
-                                                                MonotonicTime arrival_time,
+  // The result reflects every command that had committed at the attempt's arrival. It hashes the
+  // password whether or not the user exists. Returns nothing if two replicas have not answered
+  // within `timeout`. Throws if the gateway's key is unusable, or the user's file awaits its
+  // import.
+  [[nodiscard]] std::optional<Authentication> authenticate_user(const LoginAttempt& attempt,
                                                                 Duration timeout);
-  // Only authenticate_user() polls the links, so they must not stay open while it is not called.
-  void close_idle_links();
+  // The same for the first disconnection after `index`, which may be outdated. Only queries poll
+  // the links, so call it regularly.
+  [[nodiscard]] std::optional<protocol::GatewayDisconnection> find_disconnection(
+      protocol::LogIndex index, Duration timeout);
+  // May be lost.
+  void send_report(const protocol::GatewayReport& report);
 
  private:
-  std::optional<protocol::RegistryState> query_user(const protocol::GatewayUserName& name,
-                                                    MonotonicTime arrival_time, Duration timeout);
+  std::optional<protocol::RegistryState> run_query(protocol::GatewayUserQuery query,
+                                                   MonotonicTime arrival_time, Duration timeout);
 
   const config::ClusterConfig config_;
   std::mutex mutex_;
@@ -58,7 +70,6 @@ class UserDirectory {
   // See GatewayUserQuery::round. The logins that arrived before it began share a round.
   std::uint64_t round_ = 0;
   MonotonicTime round_time_{};
-  MonotonicTime query_time_{};
 };
 
 }  // namespace slotlog::gateway

@@ -23,16 +23,6 @@ fs::path get_user_path(const fs::path& gateway_directory, const GatewayUserName&
   return gateway_directory / kDirectoryName / (format_user_name(name) + ".toml");
 }
 
-std::string read_text(const fs::path& path) try {
-  const std::optional<ByteVector> bytes = read_whole_file(path);
-  if (!bytes) throw InputError("the file is a dangling link");
-  std::string text(reinterpret_cast<const char*>(bytes->data()), bytes->size());
-  if (text.find('\0') == std::string::npos) return text;
-  throw InputError("the file is UTF-16 or binary, expected UTF-8");
-} catch (const std::system_error& error) {
-  throw InputError(error.what());
-}
-
 std::uint32_t read_integer(const toml::table& table, std::string_view key, std::int64_t end) {
   const std::int64_t value = table[key].value_exact<std::int64_t>().value_or(-1);
   if (value >= 0 && value < end) return static_cast<std::uint32_t>(value);
@@ -89,6 +79,16 @@ void retire_file(const fs::path& path) {
 }
 
 }  // namespace
+
+std::string read_text(const fs::path& path) try {
+  const std::optional<ByteVector> bytes = read_whole_file(path);
+  if (!bytes) throw InputError("the file is missing or a dangling link");
+  std::string text(reinterpret_cast<const char*>(bytes->data()), bytes->size());
+  if (text.find('\0') == std::string::npos) return text;
+  throw InputError("the file is UTF-16 or binary, expected UTF-8");
+} catch (const std::system_error& error) {
+  throw InputError(error.what());
+}
 
 std::vector<fs::path> list_user_files(const fs::path& gateway_directory) {
   std::vector<fs::path> paths;

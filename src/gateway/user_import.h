@@ -12,6 +12,9 @@ struct ImportResult {
   std::vector<std::string> errors;
 };
 
+// Throws InputError if the file is unreadable or is no UTF-8 text.
+[[nodiscard]] std::string read_text(const std::filesystem::path& path);
+
 // The files in `gateway_directory` that have not been imported, the users first.
 [[nodiscard]] std::vector<std::filesystem::path> list_user_files(
     const std::filesystem::path& gateway_directory);

@@ -5,8 +5,9 @@
 
 namespace slotlog::gateway {
 
-Worker::Worker(WorkerQueues& queues, link::IdleMode idle_mode)
+Worker::Worker(WorkerQueues& queues, LatencyHistogram& latency, link::IdleMode idle_mode)
     : queues_(&queues),
+      latency_(&latency),
       connections_([this](ConnectionId /*id*/) { --connection_count_; }),
       idle_strategy_(poller_, {.mode = idle_mode}) {
   // The poller serves only to sleep. A pass polls the connections' own epoll set.
@@ -22,7 +23,7 @@ void Worker::post_connection(std::unique_ptr<Connection> connection) {
     const ConnectionId id = connection->get_id();
     worker.connections_.add_connection(std::move(connection));
     worker.connections_.update_connection(
-        id, [&](Connection& added) { added.start_login(*worker.queues_); });
+        id, [&](Connection& added) { added.start_login(*worker.queues_, *worker.latency_); });
   });
   queues_->from_acceptor.flush_tasks();
 }

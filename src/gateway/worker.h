@@ -9,7 +9,7 @@ namespace slotlog::gateway {
 // time, and it runs on the workers' threads.
 class Worker {
  public:
-  Worker(WorkerQueues& queues, link::IdleMode idle_mode);
+  Worker(WorkerQueues& queues, LatencyHistogram& latency, link::IdleMode idle_mode);
 
   void run_pass();
   // Both are thread-safe.
@@ -26,16 +26,18 @@ class Worker {
       worker.connections_.update_connection(id, update);
     });
   }
-  static void post_message(const ConnectionAddress& address, ByteSpan payload) {
+  static void post_message(const ConnectionAddress& address, ByteSpan payload,
+                           std::uint64_t index) {
     address.queues->from_output.post_task(
-        payload, [id = address.id](Worker& worker, ByteSpan bytes) {
+        payload, [id = address.id, index](Worker& worker, ByteSpan bytes) {
           worker.connections_.update_connection(
-              id, [bytes](Connection& connection) { connection.append_message(bytes); });
+              id, [&](Connection& connection) { connection.append_message(bytes, index); });
         });
   }
 
  private:
   WorkerQueues* queues_;
+  LatencyHistogram* latency_;
   std::atomic<std::size_t> connection_count_ = 0;
   ConnectionSet connections_;
   link::Poller poller_;

@@ -32,24 +32,39 @@ std::optional<std::uint8_t> choose_session_number(const GatewaySessions& session
   return std::nullopt;
 }
 
-void GatewayUsers::apply_change(AdminAction action, const GatewayUserChange& change) {
+void GatewayUsers::apply_change(AdminAction action, const GatewayUserChange& change,
+                                LogIndex index) {
   const GatewayUser previous = get_user(change.name);
   const auto release_session = [&] {
     if (previous.is_active) sessions[previous.firm][previous.session_number].is_assigned = false;
   };
-  if (action == AdminAction::kSetGatewayUser) {
+  const SourceNetworks& networks = change.sets_networks ? change.networks : previous.networks;
+  if (action == AdminAction::kSetGatewayUser && !change.sets_account) {
+    if (previous.is_active) users[change.name].networks = networks;
+  } else if (action == AdminAction::kSetGatewayUser) {
     const auto number = choose_session_number(get_sessions(change.firm), change);
     if (!number || (change.is_import && users.contains(change.name))) return;
     release_session();
     sessions[change.firm][*number] = {change.name, true};
-    users[change.name] = {change.firm, *number, true, change.password_hash};
+    users[change.name] = {change.firm, *number, true, change.password_hash, networks};
   } else if (change.is_import) {
     GatewaySession& session = sessions[change.firm][change.session_number];
     if (session == GatewaySession{}) session.last_user = change.name;
   } else if (previous.is_active) {
     release_session();
     users[change.name].is_active = false;
+    users[change.name].networks = {};
   }
+  if (change.disconnects && users.contains(change.name)) {
+    std::erase_if(disconnections, [&](const auto& entry) { return entry.second == change.name; });
+    disconnections[index] = change.name;
+  }
+}
+
+GatewayDisconnection GatewayUsers::find_disconnection(LogIndex index) const {
+  const auto found = disconnections.upper_bound(index);
+  if (found == disconnections.end()) return {};
+  return {found->first, found->second};
 }
 
 GatewayUser GatewayUsers::get_user(const GatewayUserName& name) const {

@@ -13,6 +13,22 @@ namespace slotlog::protocol {
 // Upper-case letters and digits, padded with zeros.
 using GatewayUserName = std::array<std::byte, 6>;
 
+// An IPv4 address is mapped to ::ffff:0:0/96.
+using IpAddress = std::array<std::byte, 16>;
+
+struct SourceNetwork {
+  IpAddress address{};
+  // 0 if the entry is unused.
+  std::uint8_t prefix_length = 0;
+
+  bool operator==(const SourceNetwork&) const = default;
+};
+
+constexpr bool is_valid(const SourceNetwork& network) { return network.prefix_length <= 128; }
+
+// From where a user may log in. The default value allows every address.
+using SourceNetworks = std::array<SourceNetwork, 8>;
+
 // The default value is that of a name that no command has named.
 struct GatewayUser {
   FirmId firm{};
@@ -21,6 +37,7 @@ struct GatewayUser {
   bool is_active = false;
   // Encrypted to the gateway key of its time. Never zero in a known user.
   crypto::SealedPasswordHash password_hash{};
+  SourceNetworks networks{};
 
   bool operator==(const GatewayUser&) const = default;
 };
@@ -49,6 +66,21 @@ struct GatewayUserChange {
   // kRemoveGatewayUser only reserves a session number that never had a user.
   bool is_import = false;
   crypto::SealedPasswordHash password_hash{};
+  // If false, kSetGatewayUser adds no user, and keeps the firm, session number and password.
+  bool sets_account = true;
+  // If false, an active user keeps its networks.
+  bool sets_networks = false;
+  SourceNetworks networks{};
+  // The gateways end the connections of a known user that logged in before this change.
+  bool disconnects = false;
+};
+
+struct GatewayDisconnection {
+  // Of the change; 0 if there is none.
+  LogIndex index{};
+  GatewayUserName name{};
+
+  bool operator==(const GatewayDisconnection&) const = default;
 };
 
 bool is_valid(const GatewayUserChange& change);
@@ -62,9 +94,13 @@ std::optional<std::uint8_t> choose_session_number(const GatewaySessions& session
 struct GatewayUsers {
   std::map<GatewayUserName, GatewayUser> users;
   std::map<FirmId, GatewaySessions> sessions;
+  // Each user's latest one.
+  std::map<LogIndex, GatewayUserName> disconnections;
 
   // A change that conflicts with an earlier command has no effect.
-  void apply_change(AdminAction action, const GatewayUserChange& change);
+  void apply_change(AdminAction action, const GatewayUserChange& change, LogIndex index);
+  // The first one after `index`.
+  [[nodiscard]] GatewayDisconnection find_disconnection(LogIndex index) const;
   [[nodiscard]] GatewayUser get_user(const GatewayUserName& name) const;
   [[nodiscard]] GatewaySessions get_sessions(FirmId firm) const;
 

@@ -154,6 +154,7 @@ void Registry::visit_sections(Self& registry, const Visitor& visitor) {
   visitor(6, registry.gateway_users_.users);
   visitor(7, registry.gateway_users_.sessions);
   visitor(8, registry.void_output_);
+  visitor(20, registry.gateway_users_.disconnections);
 }
 
 std::optional<Registry> Registry::decode_registry(ByteSpan bytes) {
@@ -235,8 +236,8 @@ void Registry::apply_entry(const Order& entry, LogIndex index) {
     apply_command(request->signed_command, index);
     if (const AdminAction action = request->signed_command.command.action;
         changes_gateway_user(action)) {
-      gateway_users_.apply_change(action,
-                                  decode_value<GatewayUserChange>(request->message).value());
+      gateway_users_.apply_change(action, decode_value<GatewayUserChange>(request->message).value(),
+                                  index);
     }
   }
 }

@@ -200,8 +200,8 @@ struct RetiredKeyQuery {
   crypto::PublicKey key{};
 };
 
-// Asks for a RegistryAnswer with the gateway key, the user `name` and the sessions of `firm`. It is
-// the only request that a gateway may send.
+// Asks for a RegistryAnswer with the gateway key, the user `name`, the sessions of `firm` and the
+// first disconnection after `disconnection_index`. A gateway may send only this and GatewayReport.
 struct GatewayUserQuery {
   std::uint64_t request_id = 0;
   // If it exceeds the link's earlier values, the Freshness of all further answers refers to this
@@ -209,11 +209,33 @@ struct GatewayUserQuery {
   std::uint64_t round = 0;
   GatewayUserName name{};
   FirmId firm{};
+  LogIndex disconnection_index{};
+};
+
+// Asks for a RegistryAnswer with the first active user whose name follows `previous_name`.
+struct NextGatewayUserQuery {
+  std::uint64_t request_id = 0;
+  GatewayUserName previous_name{};
+};
+
+enum class GatewayState : std::uint8_t { kRunning, kOutputStalled, kStopped };
+
+constexpr bool is_valid(GatewayState state) { return state <= GatewayState::kStopped; }
+
+// A gateway's row of `slotlog status`. It has no answer.
+struct GatewayReport {
+  // Padded with zeros.
+  std::array<std::byte, 96> name{};
+  GatewayState state = GatewayState::kRunning;
+  std::uint64_t user_count = 0;
+  std::uint64_t order_count = 0;
+  std::uint64_t message_count = 0;
 };
 
 // A CommandRequest has no answer. Its sender repeats it until two replicas report it committed.
-using OperatorRequest = std::variant<StatusRequest, RegistryQuery, CommandRequest, CommandQuery,
-                                     RetiredKeyQuery, GatewayUserQuery, DayQuery>;
+using OperatorRequest =
+    std::variant<StatusRequest, RegistryQuery, CommandRequest, CommandQuery, RetiredKeyQuery,
+                 GatewayUserQuery, DayQuery, NextGatewayUserQuery, GatewayReport>;
 
 // `json` is the node's element of the output of `slotlog status --json`.
 struct StatusResponse {
@@ -240,6 +262,9 @@ struct RegistryState {
   // In the answer to a GatewayUserQuery.
   GatewayUser gateway_user;
   GatewaySessions gateway_sessions{};
+  GatewayDisconnection gateway_disconnection;
+  // With `gateway_user`, in the answer to a NextGatewayUserQuery. Zero after the last user.
+  GatewayUserName gateway_user_name{};
 
   bool operator==(const RegistryState&) const = default;
 };

@@ -24,7 +24,9 @@ def test_metrics_pass_promtool_and_cover_the_alert_rules(cluster: Cluster) -> No
     wait_until(lambda: "retention_limit_index" in scrape_metrics(cluster, 0), "the limit is read")
     text = scrape_metrics(cluster, 0)
     assert run_checker("promtool", "check", "metrics", stdin=text) == ""
-    assert set(re.findall(r"slotlog_\w+", ALERTS_PATH.read_text())) <= set(re.findall(r"\w+", text))
+    # test_gateway_operation.py checks the names of the gateway's metrics.
+    names = set(re.findall(r"slotlog_(?!gateway_)\w+", ALERTS_PATH.read_text()))
+    assert names <= set(re.findall(r"\w+", text))
     sample_counts = [read_metric(cluster, replica_id, "slotlog_commit_latency_seconds_count")
                      for replica_id in range(3)]
     assert max(sample_counts) > 0

@@ -91,6 +91,20 @@ RegistryAnswer KeyStore::answer_query(const GatewayUserQuery& query) const {
   RegistryAnswer answer = make_answer({query.request_id, {KeyRole::kGateway, 0}}, *registry);
   answer.state.gateway_user = registry->get_gateway_users().get_user(query.name);
   answer.state.gateway_sessions = registry->get_gateway_users().get_sessions(query.firm);
+  answer.state.gateway_disconnection =
+      registry->get_gateway_users().find_disconnection(query.disconnection_index);
+  return answer;
+}
+
+RegistryAnswer KeyStore::answer_query(const NextGatewayUserQuery& query) const {
+  const RegistryPointer registry = shared_registry_->get_registry();
+  RegistryAnswer answer = make_answer({query.request_id, {KeyRole::kGateway, 0}}, *registry);
+  const auto& users = registry->get_gateway_users().users;
+  const auto found = std::find_if(users.upper_bound(query.previous_name), users.end(),
+                                  [](const auto& entry) { return entry.second.is_active; });
+  if (found != users.end()) {
+    std::tie(answer.state.gateway_user_name, answer.state.gateway_user) = *found;
+  }
   return answer;
 }
 

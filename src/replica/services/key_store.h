@@ -28,6 +28,8 @@ class KeyStore final : public config::NodeKeyring {
   [[nodiscard]] protocol::RegistryAnswer answer_query(const protocol::RetiredKeyQuery& query) const;
   [[nodiscard]] protocol::RegistryAnswer answer_query(
       const protocol::GatewayUserQuery& query) const;
+  [[nodiscard]] protocol::RegistryAnswer answer_query(
+      const protocol::NextGatewayUserQuery& query) const;
   [[nodiscard]] protocol::RegistryAnswer answer_query(const protocol::DayQuery& query) const;
 
  private:

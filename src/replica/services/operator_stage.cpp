@@ -11,6 +11,9 @@ using namespace protocol;
 namespace {
 
 constexpr std::size_t kEventsPerPass = 64;
+constexpr std::size_t kMaxGatewayCount = 64;
+// How long the status shows a gateway that has ended without a last report.
+constexpr Duration kGatewayRetention = std::chrono::hours(1);
 
 }  // namespace
 
@@ -32,7 +35,9 @@ std::size_t OperatorStage::answer_request(Connection& connection) {
   if (!record) return 0;
   const auto request = decode_message<OperatorRequest>(*record);
   const auto* user_query = request ? std::get_if<GatewayUserQuery>(&*request) : nullptr;
-  if (!request || (link.get_peer().role == link::Role::kGateway && user_query == nullptr)) {
+  const bool is_report = request && std::holds_alternative<GatewayReport>(*request);
+  if (!request ||
+      (user_query == nullptr && is_report != (link.get_peer().role == link::Role::kGateway))) {
     link.count_malformed_message();
     return 1;
   }
@@ -48,7 +53,12 @@ std::size_t OperatorStage::answer_request(Connection& connection) {
 void OperatorStage::handle_request(Connection& connection, const StatusRequest& request) {
   link::Link& link = *connection.link;
   const std::size_t max_size = link.get_max_send_bytes() - 1 - get_encoded_size(StatusResponse{});
-  const std::string json = format_status_json(collect_report_(), max_size);
+  std::erase_if(gateways_, [now = MonotonicTime::clock::now()](const GatewaySummary& gateway) {
+    return now - gateway.report_time > kGatewayRetention;
+  });
+  StatusReport report = collect_report_();
+  report.gateways = gateways_;
+  const std::string json = format_status_json(report, max_size);
   link.send(encode_message<OperatorResponse>(
       StatusResponse{request.request_id, std::as_bytes(std::span(json))}, buffer_));
 }
@@ -75,6 +85,13 @@ void OperatorStage::handle_request(Connection& connection, const Query& query) {
 
 void OperatorStage::handle_request(Connection& /*connection*/, const CommandRequest& request) {
   if (command_lane_->commands.push_value(request)) command_lane_->poller->wake();
+}
+
+void OperatorStage::handle_request(Connection& /*connection*/, const GatewayReport& report) {
+  std::erase_if(gateways_, [&](const auto& gateway) { return gateway.report.name == report.name; });
+  if (report.state == GatewayState::kStopped) return;
+  if (gateways_.size() == kMaxGatewayCount) gateways_.erase(gateways_.begin());
+  gateways_.push_back({report, MonotonicTime::clock::now()});
 }
 
 std::size_t OperatorStage::log_events() {

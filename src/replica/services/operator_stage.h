@@ -38,6 +38,7 @@ class OperatorStage final : public Stage {
   std::size_t answer_request(Connection& connection);
   void handle_request(Connection& connection, const protocol::StatusRequest& request);
   void handle_request(Connection& connection, const protocol::CommandRequest& request);
+  void handle_request(Connection& connection, const protocol::GatewayReport& report);
   template <class Query>
   void handle_request(Connection& connection, const Query& query);
   std::size_t log_events();
@@ -50,6 +51,8 @@ class OperatorStage final : public Stage {
   const SharedStatus* status_;
   std::function<StatusReport()> collect_report_;
   std::vector<Connection> connections_;
+  // The most recently heard comes last.
+  std::vector<GatewaySummary> gateways_;
   ring::ReadBuffer read_buffer_{2 * kMaxOperatorMessageSize};
   ByteVector buffer_;
 };

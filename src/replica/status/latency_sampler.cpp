@@ -1,19 +1,8 @@
 #include "replica/status/latency_sampler.h"
 
-#include <algorithm>
-
 namespace slotlog::replica {
-namespace {
 
 using namespace protocol;
-
-// With one writer, no locked instruction is needed.
-template <class Value>
-void add_to_counter(std::atomic<Value>& counter, std::type_identity_t<Value> amount) {
-  counter.store(counter.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
-}
-
-}  // namespace
 
 // A session's window maps to consecutive samples, and a firm's first session follows the previous
 // firm's.
@@ -38,18 +27,7 @@ void LatencySampler::finish_sample(const Acknowledgment& acknowledgment, Monoton
     return;
   }
   sample.sequence = 0;
-  const Duration latency = now - sample.start_time;
-  const auto* bound = std::ranges::lower_bound(
-      kLatencyBoundsUs, std::chrono::ceil<std::chrono::microseconds>(latency).count());
-  add_to_counter(buckets_[bound - kLatencyBoundsUs.begin()], 1);
-  add_to_counter(sum_, latency.count());
-}
-
-void LatencySampler::add_counts(LatencyCounts& total) const {
-  for (std::size_t index = 0; index < buckets_.size(); ++index) {
-    total.buckets[index] += buckets_[index].load(std::memory_order_relaxed);
-  }
-  total.sum += Duration(sum_.load(std::memory_order_relaxed));
+  histogram_.add_sample(now - sample.start_time);
 }
 
 }  // namespace slotlog::replica

@@ -1,22 +1,11 @@
 #pragma once
 
 #include <array>
-#include <atomic>
 
-#include "base/time.h"
+#include "base/latency_histogram.h"
 #include "protocol/client_messages.h"
 
 namespace slotlog::replica {
-
-inline constexpr std::array<std::uint32_t, 18> kLatencyBoundsUs{
-    5,    10,   15,   20,     30,     50,     100,     200,       500,
-    1000, 2000, 5000, 10'000, 20'000, 50'000, 200'000, 1'000'000, 10'000'000};
-
-struct LatencyCounts {
-  // The samples up to each of kLatencyBoundsUs and above the previous one, then the rest.
-  std::array<std::uint64_t, kLatencyBoundsUs.size() + 1> buckets{};
-  Duration sum{};
-};
 
 // Times one order in kSampleInterval, from the lane's read to its acknowledgment. The
 // sequence selects the samples, so a stall counts in proportion to the orders that it delays, and
@@ -38,7 +27,7 @@ class LatencySampler {
   }
 
   // Any thread.
-  void add_counts(LatencyCounts& total) const;
+  void add_counts(LatencyCounts& total) const { histogram_.add_counts(total); }
 
  private:
   struct Sample {
@@ -55,8 +44,7 @@ class LatencySampler {
 
   // Direct-mapped. A collision loses the older sample.
   std::array<Sample, 1024> samples_{};
-  std::array<std::atomic<std::uint64_t>, kLatencyBoundsUs.size() + 1> buckets_{};
-  std::atomic<Duration::rep> sum_ = 0;
+  LatencyHistogram histogram_;
 };
 
 }  // namespace slotlog::replica

@@ -175,6 +175,26 @@ Json make_engine_json(const EngineSummary& engine) {
   return json;
 }
 
+// By name.
+Json make_gateways_json(const std::vector<GatewaySummary>& gateways) {
+  constexpr Duration kSilenceTimeout = std::chrono::seconds(3);
+  Json json = Json::object();
+  for (const auto& [report, report_time] : gateways) {
+    const std::string name(reinterpret_cast<const char*>(report.name.data()),
+                           std::ranges::find(report.name, std::byte{}) - report.name.begin());
+    const Duration silence = MonotonicTime::clock::now() - report_time;
+    const bool is_running = report.state == protocol::GatewayState::kRunning;
+    json[name] = {{"state", silence > kSilenceTimeout ? "unreachable"
+                            : is_running              ? "running"
+                                                      : "output_stalled"},
+                  {"report_age_ms", silence / std::chrono::milliseconds(1)},
+                  {"user_count", report.user_count},
+                  {"order_count", report.order_count},
+                  {"message_count", report.message_count}};
+  }
+  return json;
+}
+
 Json make_health_json(const StatusReport& report) {
   const HealthReport& health = report.health;
   Json missing_links = Json::array();
@@ -218,6 +238,7 @@ std::string format_status_json(const StatusReport& report, std::size_t max_size)
   json.update(make_health_json(report));
   json.update(make_day_json(report));
   json.update(make_rules_json(*report.registry));
+  if (!report.gateways.empty()) json["gateways"] = make_gateways_json(report.gateways);
   if (report.engine) json["engine"] = make_engine_json(*report.engine);
   for (std::size_t limit = source_count;; limit /= 2) {
     std::size_t omitted_count = add_refusals(report, limit, json);

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "base/metrics_text.h"
 #include "link/rdma/host.h"
 #include "protocol/view.h"
 #include "replica/status/status_report.h"
@@ -9,69 +10,16 @@
 namespace slotlog::replica {
 namespace {
 
-// Each sample belongs to the family that was started last.
-class MetricsText {
- public:
-  void start_family(std::string_view name, std::string_view help) {
-    start_family(name, help, name.ends_with("_total") ? "counter" : "gauge");
-  }
-
-  template <class Value>
-  void add_sample(const std::string& labels, Value value) {
-    text_ += fmt::format("slotlog_{}{{{}}} {}\n", name_, labels, value);
-  }
-
-  template <class Value>
-  void add_metric(std::string_view name, std::string_view help, Value value) {
-    start_family(name, help);
-    text_ += fmt::format("slotlog_{} {}\n", name, value);
-  }
-
-  void add_sources(std::string_view name, std::string_view help, const SourceCounts& table) {
-    start_family(name, help);
-    for (const auto& [source, counts] : table) {
-      for (const auto& [reason, count] : counts) {
-        add_sample(fmt::format(R"(source="{}",reason="{}")", format_identity(source), reason),
-                   count);
-      }
+void add_sources(MetricsText& metrics, std::string_view name, std::string_view help,
+                 const SourceCounts& table) {
+  metrics.start_family(name, help);
+  for (const auto& [source, counts] : table) {
+    for (const auto& [reason, count] : counts) {
+      metrics.add_sample(fmt::format(R"(source="{}",reason="{}")", format_identity(source), reason),
+                         count);
     }
   }
-
-  // One sample per enumerator up to `last`, of which that of `current` is 1.
-  template <class Enum>
-  void add_states(std::string_view name, std::string_view help, Enum current, Enum last,
-                  std::string_view (*get_name)(Enum)) {
-    start_family(name, help);
-    for (int number = 0; number <= static_cast<int>(last); ++number) {
-      const auto state = static_cast<Enum>(number);
-      add_sample(fmt::format(R"({}="{}")", name, get_name(state)), state == current ? 1 : 0);
-    }
-  }
-
-  void add_histogram(std::string_view name, std::string_view help, const LatencyCounts& counts) {
-    start_family(name, help, "histogram");
-    std::uint64_t count = 0;
-    for (std::size_t index = 0; index < counts.buckets.size(); ++index) {
-      count += counts.buckets[index];
-      const std::string bound =
-          index < kLatencyBoundsUs.size() ? fmt::to_string(kLatencyBoundsUs[index] / 1e6) : "+Inf";
-      text_ += fmt::format("slotlog_{}_bucket{{le=\"{}\"}} {}\n", name, bound, count);
-    }
-    text_ += fmt::format("slotlog_{0}_sum {1}\nslotlog_{0}_count {2}\n", name,
-                         Seconds(counts.sum).count(), count);
-  }
-
-  [[nodiscard]] const std::string& get_text() const { return text_; }
-
- private:
-  void start_family(std::string_view name, std::string_view help, std::string_view type) {
-    name_ = name;
-    text_ += fmt::format("# HELP slotlog_{0} {1}\n# TYPE slotlog_{0} {2}\n", name, help, type);
-  }
-
-  std::string_view name_;
-  std::string text_;
-};
+}
 
 void add_core_metrics(const StatusReport& report, MetricsText& metrics) {
   const consensus::Status& core = report.core;
@@ -242,16 +190,15 @@ std::string format_metrics(const StatusReport& report) {
   add_rdma_metrics(link::get_rdma_counts(), metrics);
   add_day_metrics(report, metrics);
   if (report.engine) add_engine_metrics(report.engine->report, metrics);
-  metrics.add_sources("refused_slots_total", "Ring records that failed validation.",
-                      report.refused_slots);
-  metrics.add_sources("refused_messages_total", "Valid records whose message was refused.",
-                      report.refused_messages);
+  add_sources(metrics, "refused_slots_total", "Ring records that failed validation.",
+              report.refused_slots);
+  add_sources(metrics, "refused_messages_total", "Valid records whose message was refused.",
+              report.refused_messages);
   if (report.engine) {
-    metrics.add_sources("engine_refused_slots_total", "Ring records that the engine found invalid.",
-                        report.engine->refused_slots);
-    metrics.add_sources("engine_refused_messages_total",
-                        "Valid records whose message the engine refused.",
-                        report.engine->refused_messages);
+    add_sources(metrics, "engine_refused_slots_total",
+                "Ring records that the engine found invalid.", report.engine->refused_slots);
+    add_sources(metrics, "engine_refused_messages_total",
+                "Valid records whose message the engine refused.", report.engine->refused_messages);
   }
   return metrics.get_text();
 }

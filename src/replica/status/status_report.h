@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "protocol/service_messages.h"
 #include "replica/runtime/link_registry.h"
 #include "replica/services/engine_monitor.h"
 #include "replica/status/health_probe.h"
@@ -10,6 +11,11 @@
 #include "storage/replica_storage.h"
 
 namespace slotlog::replica {
+
+struct GatewaySummary {
+  protocol::GatewayReport report;
+  MonotonicTime report_time;
+};
 
 // Everything that a replica tells an operator.
 struct StatusReport {
@@ -27,6 +33,7 @@ struct StatusReport {
   HealthReport health;
   RegistryPointer registry = std::make_shared<const protocol::Registry>();
   std::optional<EngineSummary> engine;
+  std::vector<GatewaySummary> gateways;
 };
 
 // Any thread may call it. It waits for neither the ordering stage nor the disk.

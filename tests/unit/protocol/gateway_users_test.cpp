@@ -46,6 +46,43 @@ TEST_F(GatewayUsersTest, TwoUsersNeverShareASessionNumber) {
   EXPECT_EQ(Registry::decode_registry(registry.encode_registry()), registry);
 }
 
+TEST_F(GatewayUsersTest, NetworksOutlastANewPasswordButNotARemoval) {
+  const auto get_user = [&] {
+    return registry.get_gateway_users().get_user(make_change('A').name);
+  };
+  const SourceNetworks networks{{{{std::byte{10}}, 8}}};
+  const GatewayUserChange restriction{.name = make_change('A').name,
+                                      .sets_account = false,
+                                      .sets_networks = true,
+                                      .networks = networks};
+  commit_change(restriction);
+  EXPECT_EQ(get_user(), GatewayUser{});
+  commit_change(make_change('A'));
+  commit_change(restriction);
+  EXPECT_EQ(get_user().password_hash, make_change('A').password_hash);
+  commit_change(make_change('A'));
+  EXPECT_EQ(get_user().networks, networks);
+  EXPECT_EQ(Registry::decode_registry(registry.encode_registry()), registry);
+  commit_change(make_change('A'), AdminAction::kRemoveGatewayUser);
+  commit_change(make_change('A'));
+  EXPECT_EQ(get_user().networks, SourceNetworks{});
+}
+
+TEST_F(GatewayUsersTest, EachKnownUserHasItsLatestDisconnection) {
+  commit_change(make_change('A'));
+  commit_change(make_change('B'));
+  for (const char name : {'A', 'B', 'C', 'A'}) {
+    commit_change({.name = make_change(name).name, .sets_account = false, .disconnects = true});
+  }
+  const GatewayUsers& users = registry.get_gateway_users();
+  EXPECT_EQ(users.find_disconnection({}),
+            (GatewayDisconnection{LogIndex{4}, make_change('B').name}));
+  EXPECT_EQ(users.find_disconnection(LogIndex{4}),
+            (GatewayDisconnection{LogIndex{6}, make_change('A').name}));
+  EXPECT_EQ(users.find_disconnection(LogIndex{6}), GatewayDisconnection{});
+  EXPECT_EQ(Registry::decode_registry(registry.encode_registry()), registry);
+}
+
 TEST_F(GatewayUsersTest, ReleasedNumberGoesToAnotherUserOnlyOnRequest) {
   commit_change(make_change('A'));
   commit_change(make_change('B'));

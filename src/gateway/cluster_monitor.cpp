@@ -1,0 +1,63 @@
+#include "gateway/cluster_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/errors.h"
+#include "gateway/order_stage.h"
+#include "gateway/user_name.h"
+
+namespace slotlog::gateway {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(200);
+constexpr Duration kQueryTimeout = std::chrono::seconds(1);
+
+}  // namespace
+
+ClusterMonitor::ClusterMonitor(const std::string& name, UserDirectory& users,
+                               Statistics& statistics, TaskQueue<OrderStage>& order_queue)
+    : users_(&users), statistics_(&statistics), order_queue_(&order_queue) {
+  const auto is_printable = [](char value) { return value > ' ' && value <= '~'; };
+  if (name.empty() || name.size() > kMaxNameSize || !std::ranges::all_of(name, is_printable)) {
+    throw InputError(
+        fmt::format("the gateway's name is '{}', expected 1 to {} ASCII characters without spaces",
+                    name, kMaxNameSize));
+  }
+  copy_bytes(std::as_bytes(std::span(name)), report_.name.data());
+}
+
+void ClusterMonitor::run_pass() {
+  const std::optional<protocol::GatewayDisconnection> disconnection = query_disconnection();
+  statistics_->is_cluster_reachable = disconnection.has_value();
+  if (disconnection && disconnection->index > disconnection_index_) {
+    disconnection_index_ = disconnection->index;
+    order_queue_->post_task([disconnection = *disconnection](OrderStage& stage) {
+      stage.disconnect_user(format_user_name(disconnection.name), disconnection.index);
+    });
+    return order_queue_->flush_tasks();
+  }
+  send_report(statistics_->is_output_stalled ? protocol::GatewayState::kOutputStalled
+                                             : protocol::GatewayState::kRunning);
+  sleep_epoll_.wait_for_events(MonotonicTime::clock::now() + kPollInterval);
+}
+
+std::optional<protocol::GatewayDisconnection> ClusterMonitor::query_disconnection() try {
+  const auto disconnection = users_->find_disconnection(disconnection_index_, kQueryTimeout);
+  last_error_.clear();
+  return disconnection;
+} catch (const std::runtime_error& error) {
+  if (std::exchange(last_error_, error.what()) != error.what()) {
+    spdlog::warn("cannot query the replicas: {}", error.what());
+  }
+  return std::nullopt;
+}
+
+void ClusterMonitor::send_report(protocol::GatewayState state) {
+  report_.state = state;
+  report_.user_count = statistics_->sum_counters(&FirmCounters::user_count);
+  report_.order_count = statistics_->sum_counters(&FirmCounters::order_count);
+  report_.message_count = statistics_->sum_counters(&FirmCounters::message_count);
+  users_->send_report(report_);
+}
+
+}  // namespace slotlog::gateway
