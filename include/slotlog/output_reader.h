@@ -76,7 +76,7 @@ struct OutputMessage {
 struct EngineStatistics {
   bool is_connected = false;
   // Messages that differed from what the other two engines sent. A copy that is more than 64 KiB
-  // behind the delivered messages is not compared.
+  // behind the reader's delivered messages may not be compared.
   std::uint64_t false_message_count = 0;
   RefusedRecords refused_records;
   // Why the latest attempt to connect failed; empty if it succeeded.
@@ -95,7 +95,7 @@ class OutputReader {
   ~OutputReader();
 
   // Returns at once. Throws InputError for an unknown firm, a missing or wrong key, a
-  // `from_sequence` of 0, or more than 4,096 open streams. Throws RecoveryError.
+  // `from_sequence` of 0, or more than 16,384 open streams. Throws RecoveryError.
   OutputStreamHandle open_stream(const OutputStreamOptions& options);
   void close_stream(OutputStreamHandle stream);
   // Back pressure for one stream: while paused it delivers nothing, and it loses nothing.

@@ -8,6 +8,7 @@
 #include "base/core_count.h"
 #include "base/shutdown_signal.h"
 #include "bench/answer_checker.h"
+#include "protocol/engine_messages.h"
 #include "slotlog/output_reader.h"
 
 namespace slotlog::bench {
@@ -17,7 +18,7 @@ using Clock = std::chrono::steady_clock;
 using HistoryTable = std::map<std::uint32_t, const SessionHistory*>;
 
 constexpr double kTargetRatePerThread = 2'500'000;
-constexpr std::size_t kMaxFirmsPerThread = 4096;
+constexpr std::size_t kMaxFirmsPerThread = protocol::kMaxOutputStreamsPerLink;
 constexpr std::size_t kCoresPerThread = 8;
 constexpr Duration kPollInterval = std::chrono::milliseconds(1);
 

@@ -116,9 +116,11 @@ void EngineChannel::retry_refused_streams() {
       dial_engine(*successor);
     }
   }
-  if (!reopen_queue_.is_empty()) return;
+  if (!reopen_queue_.is_empty() || !std::exchange(has_refusals_, false)) return;
   streams_->visit_active_slots([this](Slot& slot) {
-    if (slot.stream.is_refused_by(engine_)) reopen_queue_.add_stream(slot.stream.get_id());
+    if (!slot.stream.is_refused_by(engine_)) return;
+    reopen_queue_.add_stream(slot.stream.get_id());
+    has_refusals_ = true;
   });
 }
 
@@ -140,8 +142,7 @@ void EngineChannel::handle_rejection(link::FailureReason reason) {
   const Slot* successor = find_next_dialer();
   streams_->visit_active_slots([&](Slot& slot) {
     if (!is_about_firm || slot.reader_key.get_public_key() == channel_->get_dialer_key()) {
-      slot.stream.handle_refusal(engine_);
-      streams_->mark_changed(slot);
+      handle_refusal(slot);
     }
   });
   if (is_about_firm && successor != nullptr) dial_engine(*successor);
@@ -172,6 +173,7 @@ void EngineChannel::drop_link() {
   channel_->drop_link();
   // The reports of a replaced liar would vote beside those of the next one.
   durable_index_ = {};
+  merged_stream_->reset_copy(engine_);
   streams_->visit_active_slots([this](Slot& slot) { slot.stream.reset_copy(engine_); });
 }
 
@@ -190,15 +192,22 @@ bool EngineChannel::handle_response(const OutputChunk& chunk) {
   Slot* slot = streams_->find_slot(chunk.stream_id);
   if (slot == nullptr) return true;
   streams_->mark_changed(*slot);
+  merged_stream_->separate_stream(slot->stream);
   return slot->stream.handle_chunk(engine_, chunk);
 }
 
 bool EngineChannel::handle_response(const OutputRefusal& refusal) {
   if (Slot* slot = streams_->find_slot(refusal.stream_id)) {
-    slot->stream.handle_refusal(engine_, refusal.first_void_index);
-    streams_->mark_changed(*slot);
+    handle_refusal(*slot, refusal.first_void_index);
   }
   return true;
+}
+
+void EngineChannel::handle_refusal(Slot& slot, LogIndex first_void_index) {
+  merged_stream_->separate_stream(slot.stream);
+  slot.stream.handle_refusal(engine_, first_void_index);
+  streams_->mark_changed(slot);
+  has_refusals_ = true;
 }
 
 bool EngineChannel::handle_response(const OutputHeartbeat& heartbeat) {

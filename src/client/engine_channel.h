@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "client/output_stream_table.h"
+#include "client/merged_stream.h"
 #include "client/reopen_queue.h"
 #include "client/replica_channel.h"
 #include "config/live_config.h"
@@ -17,10 +17,12 @@ class EngineChannel {
  public:
   // The references must outlive the channel.
   EngineChannel(std::shared_ptr<config::LiveConfig> config, protocol::ReplicaId engine,
-                OutputStreamTable& streams, link::Poller& poller, bool is_durable)
+                OutputStreamTable& streams, MergedStream& merged_stream, link::Poller& poller,
+                bool is_durable)
       : config_(std::move(config)),
         engine_(engine),
         streams_(&streams),
+        merged_stream_(&merged_stream),
         poller_(&poller),
         is_durable_(is_durable) {}
 
@@ -62,6 +64,10 @@ class EngineChannel {
   bool handle_response(const protocol::OutputChunk& chunk);
   bool handle_response(const protocol::OutputRefusal& refusal);
   bool handle_response(const protocol::OutputHeartbeat& heartbeat);
+  bool handle_response(const protocol::MergedOutput& output) {
+    return merged_stream_->handle_records(engine_, output.records);
+  }
+  void handle_refusal(OutputStreamTable::Slot& slot, protocol::LogIndex first_void_index = {});
 
   template <class Request>
   void send_request(const Request& request) {
@@ -73,6 +79,7 @@ class EngineChannel {
   std::shared_ptr<config::LiveConfig> config_;
   protocol::ReplicaId engine_;
   OutputStreamTable* streams_;
+  MergedStream* merged_stream_;
   link::Poller* poller_;
   bool is_durable_;
   protocol::LogIndex durable_index_{};
@@ -81,6 +88,8 @@ class EngineChannel {
   bool has_large_rings_ = false;
   MonotonicTime retry_time_{};
   ReopenQueue reopen_queue_;
+  // If false, the engine has refused no active stream.
+  bool has_refusals_ = false;
   protocol::EngineState engine_state_ = protocol::EngineState::kUnreachable;
   MonotonicTime response_time_ = MonotonicTime::min();
   // In ring bytes of the current link.

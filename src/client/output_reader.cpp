@@ -45,7 +45,8 @@ class OutputReader::Implementation {
         polling_loop_(poller_, {.mode = config_->get_config()->settings.idle_mode}),
         max_index_(options.is_durable ? protocol::LogIndex{} : OutputStream::kNoIndexLimit) {
     for (const protocol::ReplicaId engine : protocol::kReplicaIds) {
-      channels_.emplace_back(config_, engine, streams_, poller_, options.is_durable);
+      channels_.emplace_back(config_, engine, streams_, merged_stream_, poller_,
+                             options.is_durable);
     }
   }
 
@@ -177,6 +178,7 @@ class OutputReader::Implementation {
   std::size_t run_pass(MonotonicTime now) {
     messages_.clear();
     has_status_changed_ = false;
+    merged_stream_.start_pass();
     poller_.poll_network();
     std::size_t work_count = 0;
     const auto serving_count = std::ranges::count_if(
@@ -187,9 +189,11 @@ class OutputReader::Implementation {
     const bool has_watermark_advanced = update_watermark();
     for (OutputStreamTable::Slot* slot : streams_.get_changed_slots()) advance_stream(slot->stream);
     streams_.clear_changes();
+    merged_stream_.accept_messages(messages_, false_counts_, max_index_);
+    is_held_back_ |= merged_stream_.is_held_back();
     update_stall(now, is_held_back_ && !has_watermark_advanced);
     for (EngineChannel& channel : channels_) channel.flush();
-    return work_count;
+    return work_count + (merged_stream_.has_work() ? 1 : 0);
   }
 
   void advance_stream(OutputStream& stream) {
@@ -213,6 +217,7 @@ class OutputReader::Implementation {
   // Whether a stream has had to wait for the present `max_index_`.
   bool is_held_back_ = false;
   OutputStreamTable streams_;
+  client::MergedStream merged_stream_{streams_};
   std::vector<EngineChannel> channels_;
   OutputStream::FalseCounts false_counts_;
   // The results of the latest pass.

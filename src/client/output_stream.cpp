@@ -61,16 +61,13 @@ void OutputStream::reset_copy(ReplicaId engine) {
 
 bool OutputStream::handle_chunk(ReplicaId engine, const OutputChunk& chunk) {
   Copy& copy = copies_[engine];
-  const bool has_credit = copy.received_bytes < copy.credited_bytes + kOutputWindowBytes;
   if (chunk.first_sequence < copy.end_sequence || chunk.first_sequence > kMaxOutputSequence ||
-      chunk.records.size() > (has_credit ? kMaxOutputChunkBytes : 0)) {
+      chunk.records.size() > (copy.has_credit() ? kMaxOutputChunkBytes : 0)) {
     return false;
   }
-  copy.messages.compact_buffer();
   if (chunk.first_sequence >= next_sequence_) {
     copy.expected_messages.offset = copy.expected_messages.bytes.size();
   }
-  copy.expected_messages.compact_buffer();
   copy.refusal.reset();
   copy.output_generation = chunk.output_generation;
   copy.last_sequence = chunk.last_sequence;
@@ -78,15 +75,64 @@ bool OutputStream::handle_chunk(ReplicaId engine, const OutputChunk& chunk) {
   copy.end_sequence = chunk.first_sequence;
   copy.received_bytes += chunk.records.size();
   return visit_list<OutputRecord>(chunk.records, [&](const OutputRecord& record) {
-    const Message message{copy.end_sequence, record, chunk.day};
-    if (copy.end_sequence >= next_sequence_) {
-      append_value(copy.messages.bytes, message);
-    } else {
-      copy.compare_late_message(message);
-      copy.consumed_bytes += get_encoded_size(record);
-    }
-    ++copy.end_sequence;
+    add_message(copy, {copy.end_sequence++, record, chunk.day});
   });
+}
+
+void OutputStream::add_message(Copy& copy, const Message& message) const {
+  if (message.sequence >= next_sequence_) {
+    copy.messages.compact_buffer();
+    append_value(copy.messages.bytes, message);
+    copy.buffered_end_sequence = message.sequence + 1;
+  } else {
+    copy.compare_late_message(message);
+    copy.consumed_bytes += get_encoded_size(message.record);
+  }
+}
+
+bool OutputStream::count_record(ReplicaId engine, const MergedRecord& record) {
+  Copy& copy = copies_[engine];
+  if (!copy.last_sequence || record.sequence != copy.end_sequence || !copy.has_credit()) {
+    return false;
+  }
+  copy.last_sequence = copy.end_sequence++;
+  copy.received_bytes += get_encoded_size(record.record);
+  if (last_sequence_ && std::ranges::count_if(copies_.values, [&](const Copy& other) {
+                          return other.last_sequence >= record.sequence;
+                        }) >= 2) {
+    last_sequence_ = std::max(*last_sequence_, record.sequence);
+  }
+  return true;
+}
+
+void OutputStream::add_record(ReplicaId engine, const MergedRecord& record) {
+  add_message(copies_[engine], {record.sequence, record.record, record.day});
+}
+
+void OutputStream::consume_merged_record(ReplicaId engine, const MergedRecord& record) {
+  --copies_[engine].merged_count;
+  copies_[engine].consumed_bytes += get_encoded_size(record.record);
+}
+
+void OutputStream::separate_record(ReplicaId engine, const MergedRecord& record) {
+  --copies_[engine].merged_count;
+  add_record(engine, record);
+}
+
+bool OutputStream::has_merged_records() const {
+  return std::ranges::any_of(copies_.values,
+                             [](const Copy& copy) { return copy.merged_count != 0; });
+}
+
+bool OutputStream::has_buffered(std::uint64_t sequence) const {
+  return std::ranges::any_of(copies_.values, [sequence](const Copy& copy) {
+    return sequence < copy.buffered_end_sequence;
+  });
+}
+
+OutputMessage OutputStream::deliver_message(const OutputRecord& record, std::uint32_t day) {
+  previous_index_ = record.index;
+  return {handle_, firm_, next_sequence_++, get_value(record.index), record.payload, day};
 }
 
 void OutputStream::handle_refusal(ReplicaId engine, LogIndex first_void_index) {
@@ -120,10 +166,8 @@ bool OutputStream::accept_message(std::vector<OutputMessage>& messages, FalseCou
   const std::optional<Message>& agreed = is_first_agreed ? first : second;
   is_held_back_ = agreed->record.index > max_index;
   if (is_held_back_) return false;
-  previous_index_ = agreed->record.index;
   const bool has_three_copies = first && second && third;
-  messages.push_back({handle_, firm_, next_sequence_++, get_value(agreed->record.index),
-                      agreed->record.payload, agreed->day});
+  messages.push_back(deliver_message(agreed->record, agreed->day));
   for (const ReplicaId engine : kReplicaIds) {
     const std::optional<Message>& message = candidates[engine];
     Copy& copy = copies_[engine];
@@ -133,6 +177,7 @@ bool OutputStream::accept_message(std::vector<OutputMessage>& messages, FalseCou
       copy.consumed_bytes += get_encoded_size(message->record);
     } else if (auto& [bytes, offset] = copy.expected_messages;
                copy.last_sequence && bytes.size() - offset < kMaxExpectedBytes) {
+      copy.expected_messages.compact_buffer();
       append_value(bytes, *agreed);
     }
   }
@@ -147,7 +192,7 @@ void OutputStream::update_status(LogIndex max_index) {
                                                           third.last_sequence}));
   const auto lacks_next_message = [this](const Copy& copy) {
     const std::optional<Message> message = copy.messages.peek_message();
-    return (message ? message->sequence : copy.end_sequence) > next_sequence_;
+    return (message ? message->sequence : copy.end_sequence - copy.merged_count) > next_sequence_;
   };
   // An engine answers before it has read the message from its disk, which may fail.
   const auto serves_next_message = [&](const Copy& copy) {
@@ -184,8 +229,8 @@ void OutputStream::update_status(LogIndex max_index) {
 }
 
 std::optional<OutputCredit> OutputStream::take_credit(ReplicaId engine) {
+  if (!needs_credit(engine)) return std::nullopt;
   Copy& copy = copies_[engine];
-  if (copy.consumed_bytes < copy.credited_bytes + kOutputWindowBytes / 4) return std::nullopt;
   copy.credited_bytes = copy.consumed_bytes;
   return OutputCredit{get_id(), next_sequence_, copy.consumed_bytes};
 }

@@ -28,13 +28,40 @@ class OutputStream {
   }
 
   // Appends the messages that two engines agree on, and updates the status. Their payloads are
-  // valid until the next handle_chunk(). Messages and days of entries above `max_index` wait.
+  // valid until the next chunk or record. Messages and days of entries above `max_index` wait.
   void accept_messages(std::vector<OutputMessage>& messages, FalseCounts& false_counts,
                        protocol::LogIndex max_index = kNoIndexLimit);
   // Whether the last accept_messages() held back an agreed message or day for its `max_index`.
   [[nodiscard]] bool is_held_back() const { return is_held_back_; }
   // Returns a request once a quarter of the window has been consumed.
   [[nodiscard]] std::optional<protocol::OutputCredit> take_credit(protocol::ReplicaId engine);
+
+  [[nodiscard]] bool needs_credit(protocol::ReplicaId engine) const {
+    const Copy& copy = copies_[engine];
+    return copy.consumed_bytes >= copy.credited_bytes + protocol::kOutputWindowBytes / 4;
+  }
+
+  // For the MergedStream. Each record passes count_record(), which returns false if no correct
+  // engine would have sent it. Then either add_record() takes it like a chunk, or the MergedStream
+  // holds it from count_merged_record() until it is consumed or separated.
+  [[nodiscard]] bool count_record(protocol::ReplicaId engine, const protocol::MergedRecord& record);
+  void add_record(protocol::ReplicaId engine, const protocol::MergedRecord& record);
+  void count_merged_record(protocol::ReplicaId engine) { ++copies_[engine].merged_count; }
+  void consume_merged_record(protocol::ReplicaId engine, const protocol::MergedRecord& record);
+  void separate_record(protocol::ReplicaId engine, const protocol::MergedRecord& record);
+  // Whether accept_messages() has yet to count one.
+  [[nodiscard]] bool has_false_message(protocol::ReplicaId engine) const {
+    return copies_[engine].false_count != 0;
+  }
+  [[nodiscard]] bool has_merged_records() const;
+  // Whether this or a later message has been in one of the stream's own buffers.
+  [[nodiscard]] bool has_buffered(std::uint64_t sequence) const;
+  [[nodiscard]] bool is_delivering() const {
+    return status_ == OutputStreamStatus::kOpen && !is_paused_;
+  }
+  // `record` is the next message, and two engines have sent it.
+  [[nodiscard]] OutputMessage deliver_message(const protocol::OutputRecord& record,
+                                              std::uint32_t day);
 
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   [[nodiscard]] std::uint64_t get_id() const { return protocol::get_value(handle_); }
@@ -82,6 +109,10 @@ class OutputStream {
     std::uint64_t false_count = 0;
     // The engine sends nothing below this any more.
     std::uint64_t end_sequence = 0;
+    // The MergedStream holds this many messages before `end_sequence`.
+    std::uint64_t merged_count = 0;
+    // `messages` has had nothing from this sequence on.
+    std::uint64_t buffered_end_sequence = 0;
     std::optional<std::uint64_t> last_sequence;
     // With its OutputChunk::day_start_index.
     std::optional<std::pair<OutputDay, protocol::LogIndex>> current_day;
@@ -93,9 +124,13 @@ class OutputStream {
     // Its OutputRefusal::first_void_index.
     std::optional<protocol::LogIndex> refusal;
 
+    [[nodiscard]] bool has_credit() const {
+      return received_bytes < credited_bytes + protocol::kOutputWindowBytes;
+    }
     void compare_late_message(const Message& message);
   };
 
+  void add_message(Copy& copy, const Message& message) const;
   bool accept_message(std::vector<OutputMessage>& messages, FalseCounts& false_counts,
                       protocol::LogIndex max_index);
   void update_status(protocol::LogIndex max_index);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/rate_limiter.h"
+#include "protocol/engine_messages.h"
 
 namespace slotlog::client {
 
@@ -13,7 +14,7 @@ namespace slotlog::client {
 class ReopenQueue {
  public:
   static constexpr Duration kInterval = std::chrono::milliseconds(5);
-  static constexpr int kBurstCount = 4096;
+  static constexpr int kBurstCount = protocol::kMaxOutputStreamsPerLink;
 
   [[nodiscard]] bool is_empty() const { return stream_ids_.empty(); }
   void add_stream(std::uint64_t stream_id) { stream_ids_.push_back(stream_id); }

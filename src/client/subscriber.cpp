@@ -21,9 +21,14 @@ bool reads_quorum(const SubscriberOptions& options) {
   return options.requires_two_replicas || options.is_durable;
 }
 
-config::ClusterConfig load_config(const SubscriberOptions& options) {
-  const config::ClusterConfig config = config::load_cluster_config(options.cluster_directory);
-  return reads_quorum(options) ? client::choose_quorum_transport(config) : config;
+config::ClusterConfig load_config(const SubscriberOptions& options, link::Role role) {
+  config::ClusterConfig config = config::load_cluster_config(options.cluster_directory);
+  if (reads_quorum(options)) return client::choose_quorum_transport(config);
+  // An engine shares its replica's directory, and so its host.
+  if (role == link::Role::kEngine) {
+    config.settings.subscriber_transport = config::Transport::kSharedMemory;
+  }
+  return config;
 }
 
 std::unique_ptr<LogFollower> create_follower(const config::ClusterConfig& config,
@@ -55,7 +60,7 @@ std::unique_ptr<LogFollower> create_follower(const config::ClusterConfig& config
 namespace client {
 
 Subscription::Subscription(const SubscriberOptions& options, const link::PeerIdentity& identity)
-    : Subscription(load_config(options), options, identity) {}
+    : Subscription(load_config(options, identity.role), options, identity) {}
 
 Subscription::Subscription(const config::ClusterConfig& config, const SubscriberOptions& options,
                            const link::PeerIdentity& identity)

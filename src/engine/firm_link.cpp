@@ -19,6 +19,15 @@ constexpr std::size_t kFullRecordBytes = 32 * 1024;
 constexpr std::size_t kReservedRingBytes = 200 * 1024;
 static_assert(ring::get_record_footprint(2 * (kFullRecordBytes + kMaxOutputChunkBytes)) <
               kReservedRingBytes);
+// Twice the ring bytes after which a reader sends credit.
+constexpr std::size_t kMaxJoinBacklogBytes = link::kSmallOutputRings.to_dialer_bytes / 2;
+
+// The same bytes as a MergedRecord, with the encoded OutputRecord behind them.
+struct MergedRecordHeader {
+  std::uint64_t stream_id = 0;
+  std::uint64_t sequence = 0;
+  std::uint32_t day = 1;
+};
 
 }  // namespace
 
@@ -33,29 +42,70 @@ std::size_t FirmLink::run_pass(MonotonicTime now, MonotonicTime key_time,
   return request_count + send_responses(now, key_time, heartbeat);
 }
 
+void FirmLink::forward_record(Stream& stream, ByteSpan record) {
+  if (!stream.is_merged || !stream.has_credit() || (merged_size_ == 0 && !has_ring_room())) {
+    return make_pending(stream);
+  }
+  const MergedRecordHeader header{stream.id, stream.sent_sequence++, stream.sent_day_number};
+  const std::size_t end = merged_size_ + get_encoded_size(header) + record.size();
+  if (end > merged_records_.size()) merged_records_.resize(end);
+  copy_bytes(record,
+             write_value(merged_records_.data() + std::exchange(merged_size_, end), header));
+  stream.sent_bytes += record.size();
+  stream.cursor.offset += record.size();
+  if (OutputRecord decoded; is_durable_ && read_value(record, decoded)) {
+    awaited_index_ = std::max(awaited_index_, decoded.index);
+  }
+  if (merged_size_ >= kFullRecordBytes) send_merged_output();
+}
+
+void FirmLink::send_merged_output() {
+  record_.clear();
+  append_response(MergedOutput{ByteSpan(merged_records_).first(std::exchange(merged_size_, 0))});
+  send_record(record_);
+}
+
+void FirmLink::flush_merged_output() {
+  if (merged_size_ != 0) send_merged_output();
+  link_->flush();
+}
+
+void FirmLink::make_pending(Stream& stream) {
+  if (std::exchange(stream.is_merged, false)) {
+    stream.cursor.next_sequence = stream.sent_sequence;
+    stream.sent_last_sequence = stream.sent_sequence - 1;
+  }
+  if (!stream.pending_hook.is_linked()) pending_streams_.push_back(stream);
+}
+
+void FirmLink::report_day() {
+  for (auto& [id, stream] : streams_) make_pending(stream);
+}
+
 void FirmLink::check_keys() {
-  for (Stream& stream : streams_) {
+  for (auto& [id, stream] : streams_) {
     if (stream.deferred_request) {
       admit_deferred_request(stream, MonotonicTime::clock::now());
     } else if (stream.permit && !gate_->is_key_valid(stream.reader, *stream.permit)) {
       stream.permit = nullptr;
+      make_pending(stream);
     }
   }
   if (gate_->is_key_valid(owner_, owner_key_)) return;
   // A stream's signature over the channel binding proves its key on this link, as a handshake does.
-  const auto successor =
-      std::ranges::find_if(streams_, [](const Stream& stream) { return stream.permit != nullptr; });
+  const auto successor = std::ranges::find_if(
+      streams_, [](const auto& entry) { return entry.second.permit != nullptr; });
   if (successor == streams_.end()) {
     is_broken_ = true;
     return;
   }
-  owner_ = successor->reader;
-  owner_key_ = *successor->permit;
+  owner_ = successor->second.reader;
+  owner_key_ = *successor->second.permit;
 }
 
 bool FirmLink::has_skipped_gap() const {
   return std::ranges::any_of(streams_,
-                             [](const Stream& stream) { return stream.cursor.may_skip_gap(); });
+                             [](const auto& entry) { return entry.second.cursor.may_skip_gap(); });
 }
 
 std::size_t FirmLink::read_requests(MonotonicTime now, ring::ReadBuffer& read_buffer) {
@@ -118,20 +168,21 @@ void FirmLink::handle_request(const OpenOutput& request, MonotonicTime now) {
 }
 
 void FirmLink::open_stream(const OpenOutput& request, MonotonicTime now) {
-  const auto position = std::ranges::lower_bound(streams_, request.stream_id, {}, &Stream::id);
   // A reader repeats the request for a refused stream.
-  if (position != streams_.end() && position->id == request.stream_id) return;
+  if (streams_.contains(request.stream_id)) return;
   if (streams_.size() >= kMaxOutputStreamsPerLink) {
     is_broken_ = true;
     return;
   }
-  const auto stream =
-      streams_.insert(position, {.id = request.stream_id,
-                                 .reader = request.reader,
-                                 .cursor = {request.output_id, request.from_sequence},
-                                 .deferred_request = std::make_unique<OpenOutput>(request),
-                                 .refusal_time = MonotonicTime::clock::now()});
-  admit_deferred_request(*stream, now);
+  Stream& stream =
+      streams_[request.stream_id] = {.link = this,
+                                     .id = request.stream_id,
+                                     .cursor = {request.output_id, request.from_sequence},
+                                     .reader = request.reader,
+                                     .deferred_request = std::make_unique<OpenOutput>(request),
+                                     .refusal_time = MonotonicTime::clock::now()};
+  make_pending(stream);
+  admit_deferred_request(stream, now);
 }
 
 void FirmLink::admit_deferred_request(Stream& stream, MonotonicTime now) {
@@ -142,21 +193,24 @@ void FirmLink::admit_deferred_request(Stream& stream, MonotonicTime now) {
   stream.first_void_index = gate_->find_first_void_index(*stream.deferred_request);
   if (stream.first_void_index != LogIndex{}) stream.permit = nullptr;
   stream.deferred_request = nullptr;
+  (*streams_by_output_)[stream.cursor.output_id].push_back(stream);
 }
 
 void FirmLink::handle_request(const OutputCredit& credit, MonotonicTime /*now*/) {
-  const auto stream = find_stream(credit.stream_id);
-  if (stream == streams_.end()) return;
-  stream->consumed_bytes = credit.consumed_bytes;
+  const auto found = streams_.find(credit.stream_id);
+  if (found == streams_.end()) return;
+  Stream& stream = found->second;
+  stream.consumed_bytes = credit.consumed_bytes;
+  if (stream.is_merged && credit.next_sequence <= stream.sent_sequence) return;
+  make_pending(stream);
   // The other two engines have delivered the messages in between.
-  if (credit.next_sequence > stream->cursor.next_sequence) {
-    stream->cursor = {stream->cursor.output_id, credit.next_sequence};
+  if (credit.next_sequence > stream.cursor.next_sequence) {
+    stream.cursor = {stream.cursor.output_id, credit.next_sequence};
   }
 }
 
 void FirmLink::handle_request(const CloseOutput& request, MonotonicTime /*now*/) {
-  const auto stream = find_stream(request.stream_id);
-  if (stream != streams_.end()) streams_.erase(stream);
+  streams_.erase(request.stream_id);
   for (auto& [reader, queue] : open_queues_) {
     queued_open_count_ -= std::erase_if(queue.requests, [&](const OpenOutput& queued) {
       return queued.stream_id == request.stream_id;
@@ -168,9 +222,13 @@ void FirmLink::handle_request(const RingCredit& credit, MonotonicTime /*now*/) {
   consumed_bytes_ = credit.consumed_bytes;
 }
 
-std::vector<FirmLink::Stream>::iterator FirmLink::find_stream(std::uint64_t id) {
-  const auto found = std::ranges::lower_bound(streams_, id, {}, &Stream::id);
-  return found != streams_.end() && found->id == id ? found : streams_.end();
+bool FirmLink::has_ring_room() const {
+  return sent_bytes_ + kReservedRingBytes <= consumed_bytes_ + link_->get_send_ring_bytes();
+}
+
+void FirmLink::send_record(ByteSpan record) {
+  link_->send(record);
+  sent_bytes_ += link_->get_record_footprint(record.size());
 }
 
 template <class Response>
@@ -183,22 +241,16 @@ void FirmLink::append_response(const Response& response) {
 // A heartbeat is not work: it must not keep an idle thread spinning.
 std::size_t FirmLink::send_responses(MonotonicTime now, MonotonicTime key_time,
                                      const OutputHeartbeat& heartbeat) {
-  if (sent_bytes_ + kReservedRingBytes > consumed_bytes_ + link_->get_send_ring_bytes()) return 0;
+  if (!has_ring_room()) return 0;
   record_.clear();
-  for (std::size_t count = streams_.size(); count > 0 && record_.size() < kFullRecordBytes;
-       --count) {
-    if (next_stream_index_ >= streams_.size()) next_stream_index_ = 0;
-    const auto stream = streams_.begin() + static_cast<std::ptrdiff_t>(next_stream_index_);
-    if (stream->permit) {
-      append_chunk(*stream);
-      ++next_stream_index_;
-    } else if (stream->deferred_request && key_time < stream->refusal_time) {
-      ++next_stream_index_;
-    } else {
-      append_response(OutputRefusal{stream->id, stream->first_void_index});
-      streams_.erase(stream);
-    }
+  decltype(pending_streams_) turns;
+  turns.swap(pending_streams_);
+  while (!turns.empty() && record_.size() < kFullRecordBytes) {
+    Stream& stream = turns.front();
+    turns.pop_front();
+    serve_stream(stream, key_time);
   }
+  pending_streams_.splice(pending_streams_.begin(), turns);
   const std::size_t work_count = record_.empty() ? 0 : 1;
   const bool releases_output =
       sent_heartbeat_.durable_index < std::min(awaited_index_, heartbeat.durable_index);
@@ -208,10 +260,27 @@ std::size_t FirmLink::send_responses(MonotonicTime now, MonotonicTime key_time,
     append_response(heartbeat);
   }
   if (record_.empty()) return 0;
-  link_->send(record_);
+  send_record(record_);
   link_->flush();
-  sent_bytes_ += link_->get_record_footprint(record_.size());
   return work_count;
+}
+
+void FirmLink::serve_stream(Stream& stream, MonotonicTime key_time) {
+  if (!stream.permit) {
+    if (stream.deferred_request && key_time < stream.refusal_time) return make_pending(stream);
+    append_response(OutputRefusal{stream.id, stream.first_void_index});
+    streams_.erase(std::uint64_t{stream.id});
+    return;
+  }
+  append_chunk(stream);
+  if (!stream.has_credit()) return;
+  const OutputCursor& cursor = stream.cursor;
+  const std::uint64_t end_sequence = history_->get_last_sequence(cursor.output_id) + 1;
+  if (cursor.next_sequence < end_sequence) return make_pending(stream);
+  // A reader that is behind gets chunks. Its streams would soon leave the merged stream again, at
+  // other messages on each engine, and it compares those most slowly.
+  stream.is_merged = cursor.next_sequence == end_sequence && stream.sent_sequence == end_sequence &&
+                     sent_bytes_ <= consumed_bytes_ + kMaxJoinBacklogBytes;
 }
 
 void FirmLink::append_chunk(Stream& stream) {
@@ -219,7 +288,7 @@ void FirmLink::append_chunk(Stream& stream) {
   const bool knows_day = stream.sent_day_number == history_->get_days().get_day_number();
   const std::uint64_t last_sequence = history_->get_last_sequence(cursor.output_id);
   const bool is_at_end = cursor.next_sequence > last_sequence;
-  const bool has_credit = stream.sent_bytes < stream.consumed_bytes + kOutputWindowBytes;
+  const bool has_credit = stream.has_credit();
   // A chunk without records needs no credit, and reports the day and the last sequence.
   const bool needs_report = !knows_day || (is_at_end && stream.sent_last_sequence != last_sequence);
   if (!needs_report && (is_at_end || !has_credit)) return;

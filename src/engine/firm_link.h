@@ -3,11 +3,9 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <vector>
 
 #include "config/key_owner.h"
-#include "engine/output_history.h"
-#include "engine/stream_gate.h"
+#include "engine/served_stream.h"
 #include "link/link.h"
 
 namespace slotlog::engine {
@@ -18,13 +16,23 @@ class FirmLink {
  public:
   // The references must outlive this object.
   FirmLink(std::unique_ptr<link::Link> link, OutputHistory& history, StreamGate& gate,
-           ring::RefusalCounters& refusals)
+           StreamsByOutput& streams_by_output, ring::RefusalCounters& refusals)
       : link_(std::move(link)),
         history_(&history),
         gate_(&gate),
+        streams_by_output_(&streams_by_output),
         refusals_(&refusals),
         owner_(config::find_key_owner(link_->get_peer()).value()),
         owner_key_(link_->get_peer_key()) {}
+  FirmLink(const FirmLink&) = delete;
+  FirmLink& operator=(const FirmLink&) = delete;
+
+  // `record` is the encoded next OutputRecord of the stream's output, which the history lacks yet.
+  void forward_record(ServedStream& stream, ByteSpan record);
+  // Follows the forwarded records, before run_pass().
+  void flush_merged_output();
+  // Follows OutputHistory::set_days().
+  void report_day();
 
   // Reads a few requests and sends at most one ring record. Returns the work count. `key_time` is
   // Progress::get_caught_up_time().
@@ -39,25 +47,7 @@ class FirmLink {
   [[nodiscard]] bool is_durable() const { return is_durable_; }
 
  private:
-  struct Stream {
-    std::uint64_t id = 0;
-    protocol::KeyOwner reader;
-    OutputCursor cursor;
-    std::uint64_t sent_bytes = 0;
-    std::uint64_t consumed_bytes = 0;
-    // The next sequence that the reader expects; 0 before the first chunk.
-    std::uint64_t sent_sequence = 0;
-    std::uint64_t sent_last_sequence = 0;
-    std::uint32_t sent_day_number = 0;
-    // Null for a stream whose refusal has not been sent yet.
-    StreamGate::Permit permit;
-    // A request that was not admitted is refused only once the keys are as recent as its arrival.
-    std::unique_ptr<protocol::OpenOutput> deferred_request;
-    MonotonicTime refusal_time{};
-    // For its OutputChunks and its OutputRefusal.
-    std::uint32_t output_generation = 0;
-    protocol::LogIndex first_void_index{};
-  };
+  using Stream = ServedStream;
 
   // One firm's requests that wait for its budget, in order of arrival.
   struct OpenQueue {
@@ -76,7 +66,11 @@ class FirmLink {
   void handle_request(const protocol::OutputCredit& credit, MonotonicTime now);
   void handle_request(const protocol::CloseOutput& request, MonotonicTime now);
   void handle_request(const protocol::RingCredit& credit, MonotonicTime now);
-  [[nodiscard]] std::vector<Stream>::iterator find_stream(std::uint64_t id);
+  void make_pending(Stream& stream);
+  void serve_stream(Stream& stream, MonotonicTime key_time);
+  [[nodiscard]] bool has_ring_room() const;
+  void send_record(ByteSpan record);
+  void send_merged_output();
   std::size_t send_responses(MonotonicTime now, MonotonicTime key_time,
                              const protocol::OutputHeartbeat& heartbeat);
   void admit_deferred_request(Stream& stream, MonotonicTime now);
@@ -87,6 +81,7 @@ class FirmLink {
   std::unique_ptr<link::Link> link_;
   OutputHistory* history_;
   StreamGate* gate_;
+  StreamsByOutput* streams_by_output_;
   // The dialer's. The link has its own, to notice the loss of a request.
   ring::RefusalCounters* refusals_;
   // The firm that is charged for invalid signatures: the dialer, and after its key becomes void,
@@ -100,17 +95,20 @@ class FirmLink {
   protocol::LogIndex awaited_index_{};
   protocol::OutputHeartbeat sent_heartbeat_;
   MonotonicTime heartbeat_time_{};
-  // In order of id.
-  std::vector<Stream> streams_;
+  // By id.
+  std::map<std::uint64_t, Stream> streams_;
+  // In the order of their turns.
+  ServedStreamList<&Stream::pending_hook> pending_streams_;
   // By firm. The link is read meanwhile, so a firm without budget delays no other firm on it.
   std::map<protocol::KeyOwner, OpenQueue> open_queues_;
   std::size_t queued_open_count_ = 0;
-  // Where the next pass starts, so that all streams get their turn.
-  std::size_t next_stream_index_ = 0;
   // In ring bytes.
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t consumed_bytes_ = 0;
   ByteVector record_;
+  // The MergedRecords that have not been sent are the first `merged_size_` bytes.
+  ByteVector merged_records_;
+  std::size_t merged_size_ = 0;
 };
 
 }  // namespace slotlog::engine

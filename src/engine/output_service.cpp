@@ -36,7 +36,7 @@ link::ListenerOptions make_listener_options(const Context& context, link::Poller
               },
           .max_links_per_peer = kMaxLinksPerIdentity,
           .max_firm_link_bytes = config.settings.firm_link_memory_bytes,
-          .network = {.use_datagrams = false}};
+          .network = config::make_network_options(config.settings)};
 }
 
 }  // namespace
@@ -61,12 +61,7 @@ void OutputService::push_command(OutputCommand command) {
 bool OutputService::has_room() const { return commands_.get_size() < kMaxQueuedCommands; }
 
 std::size_t OutputService::run_pass(MonotonicTime now) {
-  std::size_t work_count = 0;
-  for (; work_count < kCommandsPerPass && history_.has_room(); ++work_count) {
-    const std::optional<OutputCommand> command = commands_.pop_value();
-    if (!command) break;
-    std::visit([this](const auto& held) { handle_command(held); }, *command);
-  }
+  std::size_t work_count = run_commands();
   // A stream cannot rewind. Its reader redials and reopens it at the next undelivered message.
   const std::uint64_t fetched_count = context_->fetched_segment_count.load();
   if (std::exchange(fetched_segment_count_, fetched_count) != fetched_count) {
@@ -87,12 +82,44 @@ std::size_t OutputService::run_pass(MonotonicTime now) {
   return work_count;
 }
 
-// It follows the commands, so a revoked key reads no output of entries after its revocation.
-std::size_t OutputService::update_links() {
-  const std::uint64_t registry_version = context_->get_registry_version();
-  if (std::exchange(registry_version_, registry_version) != registry_version) {
-    for (FirmLink& link : links_) link.check_keys();
+// The merged streams get the output first, so its storage does not delay them.
+std::size_t OutputService::run_commands() {
+  while (taken_commands_.size() < kCommandsPerPass && history_.has_room()) {
+    std::optional<OutputCommand> command = commands_.pop_value();
+    if (!command) break;
+    const auto* batch =
+        std::get_if<OutputBatch>(&taken_commands_.emplace_back(std::move(*command)));
+    if (batch == nullptr) break;
+    forward_batch(*batch);
   }
+  const std::size_t command_count = taken_commands_.size();
+  if (command_count == 0) return 0;
+  for (FirmLink& link : links_) link.flush_merged_output();
+  for (const OutputCommand& command : taken_commands_) {
+    std::visit([this](const auto& held) { handle_command(held); }, command);
+  }
+  taken_commands_.clear();
+  return command_count;
+}
+
+void OutputService::forward_batch(const OutputBatch& batch) {
+  // A revoked key must read no output of the entries after its revocation.
+  check_keys();
+  protocol::visit_list<OutputBatch::FirmRecord>(batch.records, [this](const auto& item) {
+    for (ServedStream& stream : streams_by_output_[item.firm]) {
+      stream.link->forward_record(stream, item.record);
+    }
+  });
+}
+
+void OutputService::check_keys() {
+  const std::uint64_t registry_version = context_->get_registry_version();
+  if (std::exchange(registry_version_, registry_version) == registry_version) return;
+  for (FirmLink& link : links_) link.check_keys();
+}
+
+std::size_t OutputService::update_links() {
+  check_keys();
   std::erase_if(links_, std::mem_fn(&FirmLink::has_ended));
   std::unique_ptr<link::Link> link = listener_.take_link();
   if (!link) return 0;
@@ -106,7 +133,7 @@ std::size_t OutputService::update_links() {
   } else if (has_history_) {
     poller_.add_link(*link);
     ring::RefusalCounters& refusals = context_->get_refusal_counters(link->get_peer());
-    links_.emplace_back(std::move(link), history_, gate_, refusals);
+    links_.emplace_back(std::move(link), history_, gate_, streams_by_output_, refusals);
   }
   return 1;
 }
@@ -118,6 +145,11 @@ void OutputService::handle_command(const OutputBatch& batch) {
 
 void OutputService::handle_command(const SegmentEnd& end) {
   history_.finish_segment(end.index, end.ends_chain);
+}
+
+void OutputService::handle_command(const DayHistory& days) {
+  history_.set_days(days);
+  for (FirmLink& link : links_) link.report_day();
 }
 
 void OutputService::handle_command(const OutputRestart& restart) {

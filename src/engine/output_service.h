@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <variant>
 #include <vector>
 
@@ -56,11 +57,14 @@ class OutputService {
 
  private:
   std::size_t run_pass(MonotonicTime now);
+  std::size_t run_commands();
+  void check_keys();
   std::size_t update_links();
+  void forward_batch(const OutputBatch& batch);
   void handle_command(const OutputBatch& batch);
   void handle_command(const SegmentEnd& end);
   void handle_command(const OutputRestart& restart);
-  void handle_command(const DayHistory& days) { history_.set_days(days); }
+  void handle_command(const DayHistory& days);
 
   Context* context_;
   PeerLinkHandler on_peer_link_;
@@ -69,7 +73,10 @@ class OutputService {
   OutputHistory history_;
   StreamGate gate_;
   link::Listener listener_;
-  std::vector<FirmLink> links_;
+  StreamsByOutput streams_by_output_;
+  std::list<FirmLink> links_;
+  // Those of the present pass.
+  std::vector<OutputCommand> taken_commands_;
   bool has_history_ = false;
   std::uint64_t registry_version_ = 0;
   std::uint64_t fetched_segment_count_ = 0;

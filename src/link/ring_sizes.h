@@ -35,10 +35,10 @@ struct RingSizes {
 // Marks a link to an engine on which a key other than a firm's reads output.
 inline constexpr std::uint8_t kOutputLinkIndex = 2;
 
-// Of a link between a reader and an engine. The large ones hold a request for each of 4,096
+// Of a link between a reader and an engine. The large ones hold a request for each of 16,384
 // streams.
 inline constexpr RingSizes kSmallOutputRings{std::size_t{64} << 10, std::size_t{512} << 10};
-inline constexpr RingSizes kLargeOutputRings{std::size_t{1} << 20, std::size_t{1} << 20};
+inline constexpr RingSizes kLargeOutputRings{std::size_t{4} << 20, std::size_t{4} << 20};
 
 [[nodiscard]] RingSizes choose_default_ring_sizes(const LinkRequest& request);
 

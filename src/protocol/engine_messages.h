@@ -20,7 +20,7 @@ inline constexpr std::uint64_t kMaxOutputSequence = std::numeric_limits<std::int
 // An engine sends a stream's records while they are less than this ahead of the reader's credit.
 inline constexpr std::uint64_t kOutputWindowBytes = 256 * 1024;
 inline constexpr std::size_t kMaxOutputChunkBytes = 40 * 1024;
-inline constexpr std::size_t kMaxOutputStreamsPerLink = 4096;
+inline constexpr std::size_t kMaxOutputStreamsPerLink = 16384;
 
 // One message of a firm's output. Its sequence follows from its position.
 struct OutputRecord {
@@ -101,8 +101,22 @@ struct OutputHeartbeat {
   LogIndex durable_index{};
 };
 
+// The next message of a stream, directly after its latest chunk or record. It counts against the
+// stream's window. All correct engines encode a message alike.
+struct MergedRecord {
+  std::uint64_t stream_id = 0;
+  std::uint64_t sequence = 0;
+  std::uint32_t day = 1;
+  OutputRecord record;
+};
+
+// A list of MergedRecords: the new output of the link's streams that have caught up, in log order.
+struct MergedOutput {
+  ByteSpan records;
+};
+
 // A ring record is a list of these, each as a ByteSpan.
-using OutputResponse = std::variant<OutputChunk, OutputRefusal, OutputHeartbeat>;
+using OutputResponse = std::variant<OutputChunk, OutputRefusal, OutputHeartbeat, MergedOutput>;
 
 // The checksum of all output up to an entry. Engines compare these between snapshots.
 struct OutputMark {

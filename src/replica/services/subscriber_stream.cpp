@@ -13,7 +13,8 @@ constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);
 constexpr Duration kDiskPollInterval = std::chrono::microseconds(100);
 // Polling the committed index takes its cache line from the ordering thread. So a stream at the end
 // of the log waits this long for each entry but one that it has just sent. The delay grows to its
-// maximum only above 500,000 entries per second.
+// maximum only above 500,000 entries per second. An engine's stream does not wait: each answer
+// would.
 constexpr Duration kDelayPerEntry = std::chrono::microseconds(2);
 constexpr Duration kMaxDelay = std::chrono::microseconds(25);
 
@@ -157,7 +158,9 @@ void SubscriberStream::send_records(Cursor& cursor, ByteSpan records, MonotonicT
     cursor.next_index = get_tip(record->header).next_index;
     cursor.next_batch_number = record->header.position.batch_number + 1;
   }
-  if (is_at_end && delay > Duration::zero()) cursor.resume_time = now + std::min(delay, kMaxDelay);
+  if (is_at_end && delay > Duration::zero() && get_peer().role != link::Role::kEngine) {
+    cursor.resume_time = now + std::min(delay, kMaxDelay);
+  }
 }
 
 }  // namespace slotlog::replica

@@ -13,7 +13,7 @@ TEST(ReopenQueueTest, StreamsTakeTurnsAtABoundedRate) {
   std::uint64_t count = 0;
   // The engine refuses each stream again.
   const auto reopen_streams = [&] {
-    for (auto id = queue.take_stream(now); id && count < 10'000; id = queue.take_stream(now)) {
+    for (auto id = queue.take_stream(now); id && count < 100'000; id = queue.take_stream(now)) {
       EXPECT_EQ(*id, count++ % kStreamCount);
       queue.add_stream(*id);
     }

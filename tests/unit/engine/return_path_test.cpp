@@ -196,6 +196,55 @@ TEST_F(ReturnPathTest, AnInvalidRequestEndsOnlyItsLink) {
   read_to_end(reader_->open_stream({.firm = 1}));
 }
 
+TEST_F(ReturnPathTest, AStreamThatHasCaughtUpIsMergedAndGetsOnlyItsOwnOutput) {
+  start_engines();
+  commit_up_to(2);
+  const std::unique_ptr<link::Link> link = connect_firm(1);
+  ASSERT_FALSE(
+      is_request_refused(*link, {7, 1, {KeyRole::kFirm, 1}, 1, sign_request(1, FirmId{1}, *link)}));
+  std::vector<std::array<std::uint64_t, 3>> received;
+  ring::ReadBuffer buffer(link::kMaxRecordBytes);
+  const auto add_record = [&](const MergedRecord& record) {
+    if (record.sequence == 1) return;  // It may precede the stream's first chunk or follow it.
+    received.push_back({record.stream_id, record.sequence, get_value(record.record.index)});
+  };
+  commit_up_to(8);
+  run_until([&] {
+    visit_list<ByteSpan>(link->receive(buffer).value_or(ByteSpan()), [&](ByteSpan bytes) {
+      const OutputResponse response = decode_message<OutputResponse>(bytes).value();
+      if (const auto* output = std::get_if<MergedOutput>(&response)) {
+        visit_list<MergedRecord>(output->records, add_record);
+      }
+    });
+    return !received.empty() && received.back()[2] >= 7;
+  });
+  EXPECT_EQ(received, (decltype(received){{7, 2, 3}, {7, 3, 5}, {7, 4, 7}}));
+}
+
+TEST_F(ReturnPathTest, AReaderThatDoesNotPollLosesNoRecord) {
+  start_engines();
+  commit_up_to(2);
+  OutputReader reader({.cluster_directory = config_.directory});
+  std::array<std::uint64_t, 16> message_counts{};
+  for (std::size_t count = 0; count < message_counts.size(); ++count)
+    reader.open_stream({.firm = 0});
+  const auto read_messages = [&](std::uint64_t expected_count) {
+    run_until([&] {
+      for (const OutputMessage& message : reader.poll()) {
+        EXPECT_EQ(message.index, 2 * ++message_counts.at(get_value(message.stream)));
+      }
+      return std::ranges::min(message_counts) == expected_count;
+    });
+  };
+  read_messages(1);
+  // Three times the size of its rings.
+  commit_up_to(200);
+  read_messages(100);
+  for (const EngineStatistics& engine : reader.get_statistics()) {
+    EXPECT_EQ(engine.refused_records.overrun, 0U);
+  }
+}
+
 TEST_F(ReturnPathTest, AnOperatorKeyCannotConnect) {
   start_engine(0);
   const link::Connector connector = dial_engine({link::Role::kOperator, 0});
