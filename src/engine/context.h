@@ -10,6 +10,7 @@
 #include "engine/mailbox.h"
 #include "engine/progress.h"
 #include "engine/public_streams.h"
+#include "engine/recomputation.h"
 #include "engine_store/segment_writer.h"
 #include "link/identity.h"
 #include "link/link.h"
@@ -106,8 +107,14 @@ class Context {
   std::atomic<bool> awaits_start_snapshot = true;
   // Nothing awaits a fetch, a repair or its import.
   std::atomic<bool> has_complete_store = false;
-  // See EngineMirror::get_fetched_segment_count().
+  // Rises whenever stored output may have become readable.
   std::atomic<std::uint64_t> fetched_segment_count = 0;
+  // The store lacks messages below the restored snapshot that retention has not deleted.
+  std::atomic<bool> has_output_gap = false;
+  // False once a Recomputation has failed to supply what the store lacks.
+  std::atomic<bool> may_recompute_output = true;
+  // For the applying thread.
+  Mailbox<std::weak_ptr<Recomputation>> recomputations;
   std::atomic<std::uint64_t> stored_snapshot_bytes = 0;
   std::atomic<std::uint64_t> stored_output_bytes = 0;
 

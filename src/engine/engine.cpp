@@ -7,6 +7,7 @@
 #include "base/deadline.h"
 #include "base/node_file.h"
 #include "engine/legacy_search.h"
+#include "engine/output_recomputer.h"
 #include "engine/snapshot_schedule.h"
 #include "engine/status_reporter.h"
 #include "engine/timer_driver.h"
@@ -44,7 +45,8 @@ class Engine::Implementation final : private StateListener {
         snapshots_(context_),
         output_(context_, snapshots_.get_output(),
                 std::bind_front(&SnapshotManager::add_peer_link, &snapshots_)),
-        state_(state_machine, *this) {
+        state_(state_machine, *this),
+        recomputer_(context_, state_machine, state_) {
     storage::record_directory_owner(context_.directory, context_.get_directory_owner());
   }
   Implementation(const Implementation&) = delete;
@@ -180,10 +182,18 @@ class Engine::Implementation final : private StateListener {
     if (restore_.number == 0 || !output_.has_room() || !release_commands()) return false;
     if (!prepare_step(timeout)) return true;
     if (!take_due_snapshot()) return false;
+    if (recomputer_.has_work() && is_up_to_date()) [[unlikely]] {
+      recomputer_.poll_replay(check_.get_last_legacy_index());
+    }
     if (entries_.empty())
       entries_ = feed_.wait_for_entries(std::min(timeout, timer_.check_timer()));
     apply_entries();
     return entries_.empty();
+  }
+
+  [[nodiscard]] bool is_up_to_date() const {
+    return check_.has_passed() && context_.is_state_confirmed.load() &&
+           state_.get_index() >= feed_.get_committed_index().value_or(UINT64_MAX);
   }
 
   // Stops after an entry whose snapshot the snapshot manager has no room for.
@@ -239,6 +249,7 @@ class Engine::Implementation final : private StateListener {
   SnapshotManager snapshots_;
   OutputService output_;
   ReplicatedState state_;
+  OutputRecomputer recomputer_;
   LogFeed feed_{context_};
   TimerDriver timer_{state_, feed_};
   BuildCheck check_{context_, state_, feed_};

@@ -128,11 +128,15 @@ std::shared_ptr<const OutputBlock> OutputFiles::load_block(OutputId output_id,
                                                            std::uint64_t sequence,
                                                            std::uint64_t end_sequence,
                                                            TableCache& cache) {
-  const bool awaited_index = stored_->awaits_index();
+  const auto awaits_segment = [this] {
+    return stored_->awaits_index() ||
+           (context_->has_output_gap.load() && context_->may_recompute_output.load());
+  };
+  const bool awaited_segment = awaits_segment();
+  const bool may_recompute = context_->may_recompute_output.load();
   std::optional<StoredOutput::BlockRead> read = find_block(output_id, sequence, cache);
   // A reader gives up on the messages that two engines skip, so they skip none that may arrive.
-  if ((!read || read->block.first_sequence > sequence) &&
-      (awaited_index || stored_->awaits_index())) {
+  if ((!read || read->block.first_sequence > sequence) && (awaited_segment || awaits_segment())) {
     return nullptr;
   }
   if (read && read->block.first_sequence < end_sequence) {
@@ -141,7 +145,7 @@ std::shared_ptr<const OutputBlock> OutputFiles::load_block(OutputId output_id,
         context_->damaged_segments.get_size() < kMaxDamageReportCount) {
       context_->damaged_segments.push_value(read->segment);
     }
-    if (read->state != StoredOutput::State::kLost) return nullptr;
+    if (read->state != StoredOutput::State::kLost || may_recompute) return nullptr;
     end_sequence = read->block.end_sequence;
   }
   return std::make_shared<OutputBlock>(OutputBlock{end_sequence, end_sequence, {}});

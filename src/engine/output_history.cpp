@@ -38,7 +38,7 @@ void OutputHistory::restart_history(const OutputRestart& restart) {
 
 void OutputHistory::append_record(OutputId output_id, ByteSpan record) {
   const std::shared_ptr<OutputBlock>& block = recent_blocks_[output_id].open_block;
-  if (block->records.size() + record.size() > kMaxBlockBytes) {
+  if (!block->has_room_for(record.size())) {
     seal_block(output_id);
     block->records.reserve(kMaxBlockBytes);
   }

@@ -93,17 +93,50 @@ void OutputImporter::poll_import(const EngineLedger& ledger) {
   if (!list_held_segments(import_index, *base, may_split ? lists : std::span<SegmentList>(), held))
     return;
   const bool is_split = !awaits_split(held, lists[0]) && !awaits_split(held, lists[1]);
+  select_merge(*base, lists);
   lists.push_back(held);
   const SegmentList agreed = compute_agreed_list(*base, lists);
   const bool is_certified = agreed == *base;
   record_ = {ledger.imported_output, mirror_->store_list(held),
              is_certified ? ledger.imported_output : mirror_->store_list(agreed)};
   const EngineImport& logged = ledger.engines[engine_].latest_import;
-  is_complete_ = has_all_lists && is_split && is_certified && logged == *record_;
+  is_complete_ = !merger_ && has_all_lists && is_split && is_certified && logged == *record_;
   // Until then, a record that this engine has submitted may name any of its lists.
   if (logged != *record_) return;
   used_lists.insert({logged.held.digest, logged.agreed.digest});
   mirror_->remove_lists_except(used_lists);
+}
+
+void OutputImporter::select_merge(const SegmentList& base,
+                                  std::span<const SegmentList> peer_lists) {
+  for (const SegmentName& name : peer_lists[0]) {
+    const SegmentName* other = find_overlap(peer_lists[1], name);
+    if (other == nullptr || find_overlap(base, name) != nullptr) continue;
+    const SegmentMerger::PeerNames names{name, *other};
+    const auto merged = merged_names_.find(name.first_index);
+    const auto is_unsuitable = [&](const StoredSegment& own) {
+      return own.name == name || own.name == *other || own.name.first_index != name.first_index ||
+             own.name.last_index != name.last_index;
+    };
+    if (!SegmentMerger::can_merge(names) || name.last_index > get_value(ledger_.import_index) ||
+        name.last_index <= store_->get_manifest().trimmed_index ||
+        (merged != merged_names_.end() && merged->second == names) ||
+        std::ranges::any_of(store_->find_segments(name.first_index, name.last_index),
+                            is_unsuitable)) {
+      continue;
+    }
+    if (!merger_ || merger_->get_names() != names)
+      merger_.emplace(names, *store_, mirror_->get_client());
+    return;
+  }
+  merger_.reset();
+}
+
+void OutputImporter::poll_merge() {
+  // select_merge() has not seen a later version of the store.
+  if (!merger_ || store_version_ != store_->get_version() || !merger_->poll_merge()) return;
+  merged_names_[merger_->get_names()[0].first_index] = merger_->get_names();
+  merger_.reset();
 }
 
 bool OutputImporter::list_held_segments(std::uint64_t last_index, const SegmentList& base,

@@ -1,12 +1,14 @@
 #pragma once
 
+#include "engine/segment_merger.h"
 #include "engine_store/engine_mirror.h"
 
 namespace slotlog::engine {
 
 // Has the output up to EngineLedger::import_index certified. Each engine logs a list of the
 // segments that it holds, and the list of those that two engines hold. A segment that no peer holds
-// is split at each boundary in a peer's list, so that equal messages give equal segments.
+// is split at each boundary in a peer's list, so that equal messages give equal segments. Copies
+// that still differ are merged.
 class OutputImporter {
  public:
   // The references must outlive this object.
@@ -15,6 +17,8 @@ class OutputImporter {
 
   // It rewrites at most one segment, and blocks meanwhile.
   void poll_import(const protocol::EngineLedger& ledger);
+  // Advances the merge that poll_import() has started, if any.
+  void poll_merge();
   // What the engine should log, as of the latest poll.
   [[nodiscard]] const std::optional<protocol::EngineImport>& get_record() const { return record_; }
   // Whether all that this engine and a peer hold is certified.
@@ -24,6 +28,8 @@ class OutputImporter {
   // Returns false if it has rewritten a segment instead.
   bool list_held_segments(std::uint64_t last_index, const SegmentList& base,
                           std::span<const SegmentList> peer_lists, SegmentList& held);
+  // Starts, continues or cancels the merge of the first segment whose three copies all differ.
+  void select_merge(const SegmentList& base, std::span<const SegmentList> peer_lists);
   // As an imported segment, or as two of which the second starts at `boundary`.
   void rewrite_segment(const SegmentIndex& index, std::optional<std::uint64_t> boundary);
 
@@ -32,6 +38,9 @@ class OutputImporter {
   EngineMirror* mirror_;
   std::optional<protocol::EngineImport> record_;
   bool is_complete_ = false;
+  std::optional<SegmentMerger> merger_;
+  // The peers' copies in the latest merge of each segment, by first index.
+  std::map<std::uint64_t, SegmentMerger::PeerNames> merged_names_;
   // The inputs of the latest poll.
   std::uint64_t store_version_ = 0;
   protocol::EngineLedger ledger_;

@@ -82,8 +82,14 @@ SnapshotHeaders read_headers(ByteSpan& snapshot) {
 
 }  // namespace
 
-std::uint32_t read_state_version(ByteSpan snapshot) {
-  return read_headers(snapshot).extension.state_version;
+SnapshotSummary read_snapshot_summary(ByteSpan snapshot) {
+  const auto [header, extension, other_counts] = read_headers(snapshot);
+  std::uint64_t message_count = 0;
+  visit_list<std::uint64_t>(header.message_counts,
+                            [&](std::uint64_t count) { message_count += count; });
+  visit_list<OtherCounts>(
+      other_counts, [&](const OtherCounts& counts) { message_count += counts.message_count; });
+  return {header.index, extension.state_version, message_count};
 }
 
 bool is_day_close(const Entry& entry) {

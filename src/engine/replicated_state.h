@@ -8,8 +8,15 @@
 
 namespace slotlog::engine {
 
+struct SnapshotSummary {
+  std::uint64_t index = 0;
+  std::uint32_t state_version = 0;
+  // Of all output so far.
+  std::uint64_t message_count = 0;
+};
+
 // Throws std::runtime_error for an unknown format.
-[[nodiscard]] std::uint32_t read_state_version(ByteSpan snapshot);
+[[nodiscard]] SnapshotSummary read_snapshot_summary(ByteSpan snapshot);
 
 [[nodiscard]] bool is_day_close(const Entry& entry);
 
@@ -49,6 +56,11 @@ class ReplicatedState final : private OutputWriter {
   // `snapshot` is empty for the initial state. The other arguments are those of its Restore.
   void restore_snapshot(ByteSpan snapshot, std::uint64_t restore_number,
                         const ObjectDigest& output);
+  // Undoes another use of the state machine. `bytes` are from its save_state() before that.
+  void reload_machine(ByteSpan bytes) {
+    state_machine_->restore_state(bytes);
+    rules_version_.reset();
+  }
 
   [[nodiscard]] std::uint64_t get_index() const { return index_; }
   // Of the latest entry that this process applied; 0 after a restore.

@@ -65,6 +65,7 @@ std::size_t SnapshotManager::run_pass(MonotonicTime now) {
   if (is_tick) tick_time_ = now + kTickInterval;
   try {
     if (is_tick && now >= retry_time_) run_tick(now);
+    if (now >= retry_time_) importer_.poll_merge();
     if (now >= retry_time_) work_count += mirror_.poll_mirror(get_ledger(), now);
   } catch (const std::system_error& error) {
     context_->report_event(fmt::format("cannot maintain snapshots: {}", error.what()));
@@ -89,6 +90,7 @@ void SnapshotManager::run_tick(MonotonicTime now) {
   request_snapshot(now);
   if (ledger_link_.is_current()) importer_.poll_import(get_ledger());
   mark_damaged_segments();
+  if (ledger_link_.is_current()) planner_.poll_plan(get_ledger(), now);
   scrubber_.poll_scrub(now);
   store_.save_manifest();
 }
@@ -167,7 +169,7 @@ void SnapshotManager::store_saved_state(MonotonicTime now) {
   store_.save_manifest();
   passed_index_ = saved_state_->index;
   own_digests_[passed_index_] = digest;
-  state_version_ = read_state_version(bytes);
+  state_version_ = read_snapshot_summary(bytes).state_version;
   submission_deadline_ = MonotonicTime::clock::now() + kSubmissionTimeout;
   offer_buffer(std::move(bytes), digest.snapshot.size);
   saved_state_.reset();
@@ -294,7 +296,8 @@ bool SnapshotManager::should_skip_entries(std::uint64_t lag, MonotonicTime now) 
 bool SnapshotManager::restore_snapshot(StoredSnapshot snapshot) {
   std::optional<ByteVector> bytes = store_.load_snapshot(snapshot.get_index());
   if (!bytes) return false;
-  const std::uint32_t version = read_state_version(*bytes);
+  const auto [index, version, message_count] = read_snapshot_summary(*bytes);
+  planner_.handle_restore(index, message_count);
   if (divergence_ && divergence_->has_own_digest) report_divergence(version);
   if (context_->restore_number.load() == 0) {
     state_version_ = version;
@@ -386,8 +389,9 @@ void SnapshotManager::compare_with_peers() {
 
 void SnapshotManager::publish_status() {
   context_->has_complete_store.store(mirror_.is_complete() && importer_.is_complete() &&
-                                     damaged_segments_.empty());
-  context_->fetched_segment_count.store(mirror_.get_fetched_segment_count());
+                                     damaged_segments_.empty() && !planner_.is_pending());
+  context_->fetched_segment_count.store(mirror_.get_fetched_segment_count() +
+                                        planner_.get_segment_count());
   const Manifest& manifest = store_.get_manifest();
   if (std::exchange(published_version_, store_.get_version()) != store_.get_version()) {
     std::uint64_t snapshot_bytes = 0;

@@ -7,6 +7,7 @@
 #include "engine/output_importer.h"
 #include "engine/peer_links.h"
 #include "engine/polling_thread.h"
+#include "engine/recomputation_planner.h"
 #include "engine/replicated_state.h"
 #include "engine/store_scrubber.h"
 
@@ -107,6 +108,7 @@ class SnapshotManager {
   PeerLinks peers_{*context_, store_, poller_};
   EngineMirror mirror_{store_, peers_.get_client()};
   OutputImporter importer_{context_->replica, store_, mirror_};
+  RecomputationPlanner planner_{*context_, store_, mirror_};
   StoreScrubber scrubber_{store_};
 
   // They are stored together.

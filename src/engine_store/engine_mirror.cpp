@@ -56,6 +56,17 @@ std::size_t EngineMirror::poll_mirror(const EngineLedger& ledger, MonotonicTime 
   return work_count;
 }
 
+std::optional<std::uint64_t> EngineMirror::find_unobtainable_index() const {
+  for (const auto& [name, is_complete] :
+       boost::adaptors::reverse(store_->get_manifest().segments)) {
+    if (!is_complete &&
+        (retry_times_.contains(name.first_index) || client_->is_absent(name.index.digest))) {
+      return name.first_index;
+    }
+  }
+  return std::nullopt;
+}
+
 // Only the newest one counts, because the peers may have deleted the others.
 bool EngineMirror::fetch_snapshots() {
   bool is_complete = true;
@@ -124,6 +135,7 @@ bool EngineMirror::expect_imported_output(const EngineLedger& ledger) {
         })) {
       is_listed = false;
     } else {
+      store_->keep_surplus_output(name);
       store_->expect_segment(name);
     }
   }

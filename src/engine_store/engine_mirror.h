@@ -24,6 +24,9 @@ class EngineMirror {
   std::size_t poll_mirror(const protocol::EngineLedger& ledger, MonotonicTime now);
   // As of the latest poll. It ignores the segments that no source has any more.
   [[nodiscard]] bool is_complete() const { return is_complete_; }
+  // The first index of the newest incomplete segment that the sources have failed to supply.
+  [[nodiscard]] std::optional<std::uint64_t> find_unobtainable_index() const;
+  [[nodiscard]] ObjectClient& get_client() const { return *client_; }
   [[nodiscard]] std::uint64_t get_fetched_snapshot_count() const { return snapshot_count_; }
   // Rises whenever output may have become readable.
   [[nodiscard]] std::uint64_t get_fetched_segment_count() const { return segment_count_; }

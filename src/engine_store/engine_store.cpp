@@ -363,6 +363,26 @@ void EngineStore::add_computed_segment(const WrittenSegment& segment) {
   }
 }
 
+void EngineStore::keep_surplus_output(const SegmentName& name) {
+  const StoredSegment* listed = find_segment(name.first_index);
+  const auto index = output_.find_index(name.first_index);
+  if (!index || !index->is_imported || !listed->is_complete ||
+      index->name.output_size <= name.output_size) {
+    return;
+  }
+  const fs::path directory = directory_ / "uncertified";
+  create_directories_durably(directory);
+  for (const FileKind kind : {FileKind::kOutput, FileKind::kIndex}) {
+    const fs::path path = get_file_path(directory_, kind, name.first_index);
+    fs::copy_file(path, directory / path.filename(), fs::copy_options::overwrite_existing);
+    sync_path(directory / path.filename());
+  }
+  sync_path(directory);
+  report_event_(
+      fmt::format("keeping the entries {} to {} in {}: no other engine has some of their messages",
+                  name.first_index, name.last_index, directory.string()));
+}
+
 void EngineStore::expect_segment(const SegmentName& name) {
   const StoredSegment* listed = find_segment(name.first_index);
   if (name.last_index <= manifest_.trimmed_index || (listed != nullptr && listed->name == name)) {

@@ -64,6 +64,9 @@ class EngineStore {
   // The same for a segment that this engine has computed. Below the certified index, it is only
   // listed if it has the certified digest.
   void add_computed_segment(const WrittenSegment& segment);
+  // If the imported segment that `name` will replace is larger, it has messages that no other
+  // engine holds. This copies its files into the subdirectory `uncertified`.
+  void keep_surplus_output(const SegmentName& name);
   // Lists a certified segment in place of those that it overlaps, unless it is listed or trimmed.
   void expect_segment(const SegmentName& name);
   // The same with its index, which it stores.

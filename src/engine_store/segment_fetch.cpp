@@ -45,6 +45,13 @@ std::size_t SegmentFetch::poll_fetch() {
 
 void SegmentFetch::check_part(const SegmentScan::Part& part) {
   const Extent& extent = part.extent;
+  // Only the tables of an uncertified segment can be malformed.
+  if (extent.object.size > (part.is_table ? name_.output_size : kMaxBlockBytes) ||
+      extent.offset > name_.output_size) {
+    missing_extent_ = extent;
+    if (part.is_table) scan_.add_table({});
+    return;
+  }
   const auto bytes =
       is_file_new_ ? std::nullopt : read_object(file_.get_path(), extent.offset, extent.object);
   if (!bytes) {

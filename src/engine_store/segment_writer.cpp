@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <atomic>
 
-#include "protocol/engine_messages.h"
-
 namespace slotlog::engine {
 namespace {
 
@@ -72,39 +70,45 @@ void SegmentWriter::write_buffer() {
   std::memmove(buffer_.data(), buffer_.data() + full_page_bytes, buffer_size_);
 }
 
+void ImportedSegmentWriter::append_message(OutputId output_id, std::uint64_t sequence,
+                                           const protocol::OutputRecord& record) {
+  if (get_value(record.index) < first_index_ || get_value(record.index) > last_index_) return;
+  if (output_id != open_id_ || sequence != open_block_.end_sequence ||
+      !open_block_.has_room_for(protocol::get_encoded_size(record))) {
+    seal_block();
+    open_id_ = output_id;
+    open_block_.first_sequence = sequence;
+  }
+  protocol::append_value(open_block_.records, record);
+  open_block_.end_sequence = sequence + 1;
+}
+
+void ImportedSegmentWriter::seal_block() {
+  if (!open_block_.records.empty()) writer_.append_block(open_id_, open_block_);
+  open_block_.records.clear();
+  if (writer_.is_buffer_full()) writer_.write_buffer();
+}
+
+WrittenSegment ImportedSegmentWriter::finish_segment() {
+  seal_block();
+  WrittenSegment segment = writer_.append_tables(last_index_, true, {});
+  writer_.write_buffer();
+  return segment;
+}
+
 WrittenSegment write_imported_segment(const std::filesystem::path& directory,
                                       std::uint64_t first_index, std::uint64_t last_index,
                                       std::span<const Extent> blocks,
                                       const BlockLoader& load_block) {
-  SegmentWriter writer(directory, first_index);
-  OutputId open_id = 0;
-  OutputBlock open_block;
-  const auto seal_block = [&] {
-    if (!open_block.records.empty()) writer.append_block(open_id, open_block);
-    open_block.records.clear();
-    if (writer.is_buffer_full()) writer.write_buffer();
-  };
+  ImportedSegmentWriter writer(directory, first_index, last_index);
   for (std::size_t number = 0; number < blocks.size(); ++number) {
-    const Extent& block = blocks[number];
     const ByteVector records = load_block(number).value_or(ByteVector());
-    std::uint64_t next_sequence = block.first_sequence;
+    std::uint64_t next_sequence = blocks[number].first_sequence;
     protocol::visit_list<protocol::OutputRecord>(records, [&](const auto& record) {
-      const std::uint64_t sequence = next_sequence++;
-      if (get_value(record.index) < first_index || get_value(record.index) > last_index) return;
-      if (block.output_id != open_id || sequence != open_block.end_sequence ||
-          open_block.records.size() + protocol::get_encoded_size(record) > kMaxBlockBytes) {
-        seal_block();
-        open_id = block.output_id;
-        open_block.first_sequence = sequence;
-      }
-      protocol::append_value(open_block.records, record);
-      open_block.end_sequence = sequence + 1;
+      writer.append_message(blocks[number].output_id, next_sequence++, record);
     });
   }
-  seal_block();
-  WrittenSegment segment = writer.append_tables(last_index, true, {});
-  writer.write_buffer();
-  return segment;
+  return writer.finish_segment();
 }
 
 }  // namespace slotlog::engine

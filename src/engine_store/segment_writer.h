@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "engine_store/file_format.h"
+#include "protocol/engine_messages.h"
 #include "storage/format/aligned_buffer.h"
 
 namespace slotlog::engine {
@@ -12,6 +13,10 @@ struct OutputBlock {
   std::uint64_t end_sequence = 1;
   // Encoded OutputRecords.
   ByteVector records;
+
+  [[nodiscard]] bool has_room_for(std::size_t record_size) const {
+    return records.size() + record_size <= kMaxBlockBytes;
+  }
 };
 
 // A segment whose synced kOutput file awaits EngineStore::add_segments().
@@ -49,11 +54,33 @@ class SegmentWriter {
   storage::AlignedBuffer buffer_;
 };
 
+// Writes the messages of the entries `first_index` to `last_index` as an imported segment, whose
+// bytes depend only on those messages.
+class ImportedSegmentWriter {
+ public:
+  ImportedSegmentWriter(const std::filesystem::path& directory, std::uint64_t first_index,
+                        std::uint64_t last_index)
+      : writer_(directory, first_index), first_index_(first_index), last_index_(last_index) {}
+
+  // In order of output id and sequence. It ignores the message of any other entry.
+  void append_message(OutputId output_id, std::uint64_t sequence,
+                      const protocol::OutputRecord& record);
+  [[nodiscard]] WrittenSegment finish_segment();
+
+ private:
+  void seal_block();
+
+  SegmentWriter writer_;
+  std::uint64_t first_index_;
+  std::uint64_t last_index_;
+  OutputId open_id_ = 0;
+  OutputBlock open_block_;
+};
+
 // Returns nothing for a damaged block.
 using BlockLoader = std::function<std::optional<ByteVector>(std::size_t block_number)>;
 
-// Writes the messages of the entries `first_index` to `last_index` as an imported segment, whose
-// bytes depend only on those messages. `blocks` is in order of firm and sequence.
+// Passes `blocks` to an ImportedSegmentWriter.
 [[nodiscard]] WrittenSegment write_imported_segment(const std::filesystem::path& directory,
                                                     std::uint64_t first_index,
                                                     std::uint64_t last_index,

@@ -191,7 +191,6 @@ def test_engines_without_early_output_do_not_outvote_the_third(cluster: Cluster,
     assert read_firm_output(exchange) == delivered
 
 
-@pytest.mark.xfail(strict=True, reason="uncertified output is neither fetched nor recomputed")
 @pytest.mark.parametrize("transport", ["shm"])
 def test_wiped_engines_keep_uncertified_output_if_one_replays_first(cluster: Cluster) -> None:
     delivered = start_upgraded_cluster(cluster, "0.3.0-after-snapshot")

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "base/whole_file.h"
 #include "engine_store/indexed_files.h"
 #include "engine_store/stored_output.h"
@@ -61,7 +59,7 @@ class ImportTest : public EngineTest {
     ByteVector blocks;
     for (std::uint64_t index = first_index; index <= last_index; ++index) {
       ByteVector payload(hosts_[0].machine.message_size);
-      write_value(payload.data(), index * (index + 1) / 2);
+      write_value(payload.data(), index == false_index_ ? 0 : index * (index + 1) / 2);
       const ByteVector record = encode_list(std::vector{OutputRecord{LogIndex{index}, payload}});
       const std::uint64_t sequence = (index + 1) / kActiveFirmCount;
       append_value(blocks, std::array{static_cast<std::uint32_t>(index % kActiveFirmCount),
@@ -113,6 +111,8 @@ class ImportTest : public EngineTest {
 
   const Ranges whole_output_{{1, 100}, {101, 200}, {201, 300}};
   std::map<std::uint64_t, ByteVector> snapshots_;
+  // write_old_segment() writes a false message for this entry.
+  std::uint64_t false_index_ = 0;
 };
 
 TEST_F(ImportTest, OutputIsCertifiedBeforeTheEnginesAreHealthy) {
@@ -165,7 +165,6 @@ TEST_F(ImportTest, ABlockThatWasDamagedBeforeTheUpgradeIsReplaced) {
   expect_output_from_only(0);
 }
 
-// Expected to fail: the two holders' copies differ, so the log certifies no block of the segment.
 TEST_F(ImportTest, ADamagedBlockAtOneOfTwoHoldersLosesNoOtherBlock) {
   for (const std::uint32_t replica : {0, 1}) write_old_directory(replica, whole_output_);
   write_old_directory(2, {{201, 300}});
@@ -178,7 +177,37 @@ TEST_F(ImportTest, ADamagedBlockAtOneOfTwoHoldersLosesNoOtherBlock) {
   };
   EXPECT_TRUE(has_message(2, 50));
   EXPECT_TRUE(has_message(0, 100) && has_message(1, 100));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_message(2, 100)), "has_message");
+  for (std::uint64_t index = 101; index <= 200; ++index) {
+    // The flipped bit is in the fifth block.
+    EXPECT_EQ(
+        MessageReader(get_engine_directory(2)).find_message(index % 2, (index + 1) / 2).has_value(),
+        index != 105);
+  }
+  EXPECT_TRUE(
+      fs::exists(get_engine_directory(1) / "uncertified" / get_output_path(1, 101).filename()));
+}
+
+TEST_F(ImportTest, ThreeCopiesWithDifferentDamageGiveAWholeSegment) {
+  for (const std::uint32_t replica : {0, 1, 2}) {
+    write_old_directory(replica, whole_output_);
+    flip_bit(get_output_path(replica, 101), 5000 + 7000 * replica);
+  }
+  start_engines();
+  wait_until_all_healthy();
+  expect_output_from_only(0);
+}
+
+TEST_F(ImportTest, AMergeTakesNoMessageOnWhichTheHoldersDiffer) {
+  write_old_directory(0, whole_output_);
+  false_index_ = 150;
+  write_old_directory(1, whole_output_);
+  write_old_directory(2, {{201, 300}});
+  start_engines();
+  wait_until_all_healthy();
+  stop_and_trim(200);
+  MessageReader reader(get_engine_directory(2));
+  EXPECT_TRUE(reader.find_message(0, 74) && reader.find_message(0, 76));
+  EXPECT_FALSE(reader.find_message(0, 75));
 }
 
 TEST_F(ImportTest, AnEngineThatLacksManySegmentsFetchesThemAcrossARestart) {

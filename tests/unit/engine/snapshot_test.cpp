@@ -170,7 +170,7 @@ class UntrimmedLogTest : public EngineTest {
     for (const std::uint32_t replica : {1, 2}) {
       run_until([&] { return get_status(replica).restored_snapshot_index == 600; });
     }
-    for (Host& host : hosts_) host.max_sent_index = last_index_;
+    for (Host& host : hosts_) host.max_sent_index = UINT64_MAX;
     commit_up_to(600);
   }
 };
@@ -181,22 +181,46 @@ TEST_F(UntrimmedLogTest, TwoWipedEnginesLoseNoOutput) {
   read_output_without(0);
 }
 
-// Expected to fail: an engine that has restored a snapshot does not replay the entries below it.
 TEST_F(UntrimmedLogTest, TwoWipedEnginesRecomputeASegmentThatTheThirdHasLost) {
   std::filesystem::remove(get_output_path(0, 101));
   wipe_and_restart_two_engines();
-  wait_for_reports(1, 20);
-  const bool has_segment = MessageReader(get_engine_directory(1)).find_message(0, 51).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_segment), "has_segment");
+  for (const std::uint32_t replica : {0, 1, 2}) wait_until_healthy(replica);
+  commit_up_to(720);
+  expect_equal_states();
+  read_output_without(0);
+}
 
-  // Without a peer that offers a snapshot, they do replay.
-  hosts_[0].engine.reset();
-  for (const std::uint32_t replica : {1, 2}) wipe_host(replica, 0);
-  for (const std::uint32_t replica : {1, 2}) start_engine(replica);
-  commit_up_to(600);
-  start_engine(0);
-  wait_until_healthy(0);
-  read_output_without(1);
+TEST_F(UntrimmedLogTest, AStreamWaitsForTheRecomputationOfSegmentsWhoseIndexIsLost) {
+  std::filesystem::remove(get_output_path(0, 301, ".index"));
+  for (const std::uint64_t first_index : {1, 101}) {
+    std::filesystem::remove(get_output_path(0, first_index));
+  }
+  wipe_and_restart_two_engines();
+  read_to_end(reader_->open_stream({.firm = 1}));
+  for (const std::uint32_t replica : {1, 2}) wait_until_healthy(replica);
+  read_output_without(0);
+}
+
+TEST_F(UntrimmedLogTest, AProgramWithOtherOutputRecomputesNoSegment) {
+  // The first is listed with its digest. The index of the second names the others.
+  std::filesystem::remove(get_output_path(0, 501));
+  std::filesystem::remove(get_output_path(0, 401, ".index"));
+  for (Host& host : hosts_) host.machine.false_output_index = 150;
+  wipe_and_restart_two_engines();
+  const OutputStreamHandle stream = reader_->open_stream({.firm = 0});
+  run_until([&] { return reader_->get_status(stream) == OutputStreamStatus::kNotRetained; });
+  for (const std::uint32_t replica : {1, 2}) {
+    EXPECT_FALSE(MessageReader(get_engine_directory(replica)).find_message(0, 75));
+  }
+  commit_up_to(720);
+  expect_equal_states();
+}
+
+TEST_F(UntrimmedLogTest, TheSegmentAfterAStoredSnapshotIsRecomputedFromATrimmedLog) {
+  stop_and_trim(500);
+  for (const std::uint32_t replica : {0, 1, 2}) flip_bit(get_output_path(replica, 501), 100);
+  start_engines();
+  read_output_without(0);
 }
 
 TEST_F(SnapshotTest, AWipedEngineRecoversTheGapInAPeersOutput) {

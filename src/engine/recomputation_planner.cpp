@@ -1,0 +1,103 @@
+#include "engine/recomputation_planner.h"
+
+#include <boost/range/adaptor/reversed.hpp>
+
+namespace slotlog::engine {
+namespace {
+
+// A replica can fetch the entries that it has trimmed.
+constexpr Duration kRetryDelay = std::chrono::seconds(30);
+
+}  // namespace
+
+void RecomputationPlanner::handle_restore(std::uint64_t index, std::uint64_t message_count) {
+  restored_index_ = index;
+  restored_message_count_ = message_count;
+  store_version_ = 0;
+  request_.reset();
+  update_deficit();
+}
+
+void RecomputationPlanner::poll_plan(const protocol::EngineLedger& ledger, MonotonicTime now) {
+  update_deficit();
+  if (request_) store_results(now);
+  // Without a request, what a peer can still supply is part of the deficit.
+  const bool is_needed = mirror_->find_unobtainable_index() ||
+                         (deficit_.has_gap && !store_->get_output().awaits_index());
+  if (deficit_ == Deficit{}) {
+    request_.reset();
+  } else if (!request_ && is_needed && now >= retry_time_) {
+    create_request(ledger);
+  }
+  context_->may_recompute_output.store(!is_exhausted_);
+}
+
+void RecomputationPlanner::update_deficit() {
+  if (std::exchange(store_version_, store_->get_version()) == store_->get_version()) return;
+  const Manifest& manifest = store_->get_manifest();
+  Deficit deficit;
+  std::uint64_t message_count = 0;
+  for (const auto& [name, is_complete] : manifest.segments) {
+    if (!is_complete) deficit.incomplete_segments.push_back(name.first_index);
+    if (manifest.trimmed_index != 0 || name.first_index > restored_index_) continue;
+    if (const auto index = store_->get_output().find_index(name.first_index)) {
+      for (const Extent& table : index->tables) {
+        message_count += table.end_sequence - table.first_sequence;
+      }
+    }
+  }
+  deficit.has_gap = manifest.trimmed_index == 0 && message_count < restored_message_count_;
+  context_->has_output_gap.store(deficit.has_gap);
+  if (std::exchange(deficit_, deficit) == deficit) return;
+  is_exhausted_ = false;
+  retry_time_ = {};
+}
+
+void RecomputationPlanner::store_results(MonotonicTime now) {
+  const Recomputation::State state = request_->state.load();
+  while (const std::optional<WrittenSegment> segment = request_->segments.pop_value()) {
+    const SegmentName& name = segment->index.name;
+    if (name.last_index <= store_->get_manifest().trimmed_index ||
+        std::ranges::any_of(store_->find_segments(name.first_index, name.last_index),
+                            &StoredSegment::is_complete)) {
+      std::filesystem::remove(segment->path);
+    } else {
+      store_->add_segments({&*segment, 1});
+      ++segment_count_;
+    }
+  }
+  update_deficit();
+  if (state == Recomputation::State::kReplaying) is_exhausted_ = false;
+  if (state < Recomputation::State::kPostponed) return;
+  // A segment that was damaged during the replay gets another one.
+  is_exhausted_ = std::ranges::all_of(deficit_.incomplete_segments, [&](std::uint64_t index) {
+    return std::ranges::none_of(request_->manifest.segments, [&](const StoredSegment& segment) {
+      return segment.name.first_index == index && segment.is_complete;
+    });
+  });
+  if (is_exhausted_) {
+    retry_time_ = state == Recomputation::State::kEnded ? MonotonicTime::max() : now + kRetryDelay;
+  }
+  request_.reset();
+}
+
+void RecomputationPlanner::create_request(const protocol::EngineLedger& ledger) {
+  const auto request = std::make_shared<Recomputation>();
+  request->manifest = store_->get_manifest();
+  request->import_index = get_value(ledger.import_index);
+  // The newest snapshot before the newest unobtainable segment, whose entries the replica retains.
+  // An older one then is the next deficit.
+  const std::uint64_t first_index = mirror_->find_unobtainable_index().value_or(0);
+  for (const StoredSnapshot& snapshot : boost::adaptors::reverse(request->manifest.snapshots)) {
+    if (!snapshot.is_certified() || snapshot.get_index() >= first_index) continue;
+    if (std::optional<ByteVector> bytes = store_->load_snapshot(snapshot.get_index())) {
+      request->snapshot = std::move(*bytes);
+      request->output = snapshot.digest.output;
+      break;
+    }
+  }
+  request_ = request;
+  context_->recomputations.push_value(request);
+}
+
+}  // namespace slotlog::engine

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "engine/context.h"
+#include "engine_store/engine_mirror.h"
+
+namespace slotlog::engine {
+
+// On the snapshot thread: requests a Recomputation when the store lacks output that no peer
+// supplies, and stores the result.
+class RecomputationPlanner {
+ public:
+  // The references must outlive this object.
+  RecomputationPlanner(Context& context, EngineStore& store, const EngineMirror& mirror)
+      : context_(&context), store_(&store), mirror_(&mirror) {}
+
+  // Call it before a Restore of the snapshot `index`, which follows `message_count` messages.
+  void handle_restore(std::uint64_t index, std::uint64_t message_count);
+  void poll_plan(const protocol::EngineLedger& ledger, MonotonicTime now);
+  // True until the replay has ended or has proved impossible.
+  [[nodiscard]] bool is_pending() const { return request_ && !is_exhausted_; }
+  [[nodiscard]] std::uint64_t get_segment_count() const { return segment_count_; }
+
+ private:
+  // The output that the store lacks.
+  struct Deficit {
+    // By first index.
+    std::vector<std::uint64_t> incomplete_segments;
+    // No listed segment has some of the messages before the restored snapshot.
+    bool has_gap = false;
+
+    bool operator==(const Deficit&) const = default;
+  };
+
+  void update_deficit();
+  void store_results(MonotonicTime now);
+  void create_request(const protocol::EngineLedger& ledger);
+
+  Context* context_;
+  EngineStore* store_;
+  const EngineMirror* mirror_;
+  std::uint64_t restored_index_ = 0;
+  std::uint64_t restored_message_count_ = 0;
+  // The store's version that `deficit_` describes.
+  std::uint64_t store_version_ = 0;
+  Deficit deficit_;
+  std::uint64_t segment_count_ = 0;
+  std::shared_ptr<Recomputation> request_;
+  // The latest attempt has left `deficit_`.
+  bool is_exhausted_ = false;
+  MonotonicTime retry_time_{};
+};
+
+}  // namespace slotlog::engine
