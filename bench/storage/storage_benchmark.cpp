@@ -16,8 +16,6 @@ namespace fs = std::filesystem;
 using namespace protocol;
 using Clock = std::chrono::steady_clock;
 
-// The mean of the standard workload.
-constexpr std::size_t kPayloadSize = 117;
 constexpr std::uint64_t kCheckpointInterval = 128 << 20;
 constexpr std::uint32_t kFirmCount = 600;
 
@@ -29,6 +27,7 @@ class Fixture {
     if (::mkdtemp(pattern.data()) == nullptr) throw_system_error("mkdtemp of " + pattern);
     directory_ = pattern;
     options = {.firm_count = kFirmCount,
+               .lane_count = 1,
                .data_directory = directory_ / "data",
                .buffer_path = (is_buffer_on_disk ? directory_ : "/dev/shm") /
                               (directory_.filename().string() + ".buffer"),
@@ -54,7 +53,7 @@ class Fixture {
       orders_.push_back(
           {make_session_id(slot, 1), sequence,
            sequence == 0 ? EntryType::kSessionOpen : EntryType::kOrder,
-           ByteSpan(payload_).first(sequence == 0 ? kSessionNonceSize : kPayloadSize)});
+           ByteSpan(payload_).first(sequence == 0 ? kSessionNonceSize : payload_size)});
     }
     const auto block_order_count = static_cast<BlockOrderCount>(order_count);
     record_ = make_batch_record(table.get_tip(), 0, orders_, {&block_order_count, 1});
@@ -87,12 +86,18 @@ class Fixture {
   void write_log(std::uint64_t byte_count) {
     for (const std::uint64_t end = table.get_log_size() + byte_count; table.get_log_size() < end;) {
       const std::uint64_t interval_count = table.get_log_size() / kCheckpointInterval;
-      prepare_batch(8);
+      prepare_batch(batch_order_count);
       table.apply_batch(commit_batch().record);
       if (table.get_log_size() / kCheckpointInterval == interval_count) continue;
       storage->get_checkpoint_store().save_checkpoint(
           {table.get_tip().position}, get_last_index(table.get_tip()), table.encode_table());
     }
+  }
+
+  // As at the highest rates of orders of `size` bytes.
+  void select_payload_size(std::size_t size) {
+    payload_size = size;
+    batch_order_count = std::min<std::size_t>(128, kMaxBlockSize / (kOrderHeaderSize + size));
   }
 
   void flush_log() {
@@ -105,6 +110,9 @@ class Fixture {
     storage.emplace(options);
   }
 
+  // By default those of the standard workload.
+  std::size_t payload_size = 117;
+  std::size_t batch_order_count = 8;
   Options options;
   std::optional<ReplicaStorage> storage;
   SessionTable table{kFirmCount};
@@ -120,7 +128,7 @@ class Fixture {
   }
 
   fs::path directory_;
-  std::array<std::byte, kPayloadSize> payload_{};
+  std::array<std::byte, kMaxPayloadSize> payload_{};
   std::uint64_t order_number_ = 0;
   std::vector<Order> orders_;
   std::vector<Digest> digests_;
@@ -153,8 +161,9 @@ BENCHMARK(time_commit)
     ->Args({8, 1});
 
 void time_writer(benchmark::State& state) {
-  constexpr std::uint64_t kByteCount = 384 << 20;
+  constexpr std::uint64_t kByteCount = 320 << 20;
   Fixture fixture;
+  fixture.select_payload_size(state.range(0));
   for ([[maybe_unused]] auto iteration : state) {
     state.PauseTiming();
     fixture.write_log(kByteCount);
@@ -163,11 +172,49 @@ void time_writer(benchmark::State& state) {
   }
   state.SetBytesProcessed(static_cast<std::int64_t>(state.iterations() * kByteCount));
 }
-BENCHMARK(time_writer)->UseRealTime()->Iterations(3)->Unit(benchmark::kMillisecond);
+BENCHMARK(time_writer)
+    ->ArgName("size")
+    ->Arg(64)
+    ->Arg(4096)
+    ->UseRealTime()
+    ->Iterations(2)
+    ->Unit(benchmark::kMillisecond);
+
+// What the maintenance thread does for each byte: it reads, applies, and encodes and hashes tables.
+void time_checkpointer(benchmark::State& state) {
+  constexpr std::uint64_t kByteCount = 2 * kCheckpointInterval;
+  Fixture fixture;
+  fixture.select_payload_size(state.range(0));
+  fixture.write_log(kByteCount);
+  const auto reader = fixture.storage->create_reader();
+  SessionTable table(kFirmCount);
+  Seconds table_time{};
+  for ([[maybe_unused]] auto iteration : state) {
+    while (table.get_log_size() < kByteCount) {
+      const std::uint64_t interval_count = table.get_log_size() / kCheckpointInterval;
+      ByteSpan records = reader->read_batches(table.get_tip().position.batch_number + 1, UINT64_MAX,
+                                              kMaxBatchRecordSize);
+      while (const auto batch = read_batch_record(records)) table.apply_batch(*batch);
+      if (table.get_log_size() / kCheckpointInterval == interval_count) continue;
+      const auto start = Clock::now();
+      benchmark::DoNotOptimize(crypto::compute_digest({table.encode_table()}));
+      table_time += Clock::now() - start;
+    }
+  }
+  state.counters["ms_per_table"] = table_time.count() * 1e3 / 2;
+  state.SetBytesProcessed(kByteCount);
+}
+BENCHMARK(time_checkpointer)
+    ->ArgName("size")
+    ->Arg(64)
+    ->Arg(4096)
+    ->UseRealTime()
+    ->Iterations(1)
+    ->Unit(benchmark::kMillisecond);
 
 void time_reader(benchmark::State& state) {
   Fixture fixture;
-  fixture.write_log(384 << 20);
+  fixture.write_log(320 << 20);
   if (state.range(0) != 0) fixture.restart_storage();
   std::int64_t byte_count = 0;
   for ([[maybe_unused]] auto iteration : state) {

@@ -36,7 +36,7 @@ class Checkpointer {
     return table_.get_registry().get_day();
   }
   // `batch` is the committed batch get_next_batch_number().
-  void apply_batch(const protocol::DigestedBatch& batch);
+  void apply_batch(const protocol::BatchRecord& batch);
 
   // Handles an encoded message about checkpoint votes, queries or certificate repair. Returns false
   // for any other message.

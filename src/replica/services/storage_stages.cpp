@@ -5,7 +5,9 @@
 namespace slotlog::replica {
 namespace {
 
-constexpr std::size_t kBatchesPerPass = 4096;
+// A read stays in the cache until the checkpointer has applied it.
+constexpr std::size_t kBytesPerRead = 128 * 1024;
+constexpr std::size_t kBytesPerPass = 4 * kMebibyte;
 constexpr std::size_t kRequestsPerPass = 8;
 // While readers wait for the disk, a sync starts every 1 ms, or as soon as the last one has ended.
 // Each sync pads the log to 4 KiB, so this bounds the padding to 4 MB/s.
@@ -131,14 +133,17 @@ std::size_t MaintenanceStage::handle_object_responses(PeerChannel& channel) {
 }
 
 bool MaintenanceStage::follow_log(MonotonicTime now) {
-  std::size_t batch_count = 0;
-  for (; batch_count < kBatchesPerPass; ++batch_count) {
-    const auto batch = reader_->read_digested_batch(checkpointer_.get_next_batch_number());
-    if (!batch) break;
-    checkpointer_.apply_batch(*batch);
+  std::size_t byte_count = 0;
+  while (byte_count < kBytesPerPass) {
+    ByteSpan records =
+        reader_->read_batches(checkpointer_.get_next_batch_number(), UINT64_MAX, kBytesPerRead);
+    if (records.empty()) break;
+    byte_count += records.size();
+    while (const auto batch = protocol::read_batch_record(records))
+      checkpointer_.apply_batch(*batch);
   }
-  if (batch_count == kBatchesPerPass) return false;
-  next_poll_time_ = now + (batch_count != 0 ? kBusyPollInterval : kIdlePollInterval);
+  if (byte_count >= kBytesPerPass) return false;
+  next_poll_time_ = now + (byte_count != 0 ? kBusyPollInterval : kIdlePollInterval);
   return true;
 }
 

@@ -9,45 +9,46 @@ BufferCursor::BufferCursor(BufferMemory memory, const BufferCursors& cursors)
 
 void BufferCursor::move_to(const DurablePoint& point) {
   remaining_ = {};
-  batch_.reset();
+  header_.reset();
   offset_ = point.buffer_offset;
   parent_ = point.tip;
   check_overrun();
 }
 
-std::optional<protocol::DigestedBatch> BufferCursor::peek_batch() {
+const protocol::BatchHeader* BufferCursor::peek_header() {
   while (!is_overrun_) {
     const bool is_copied =
         !remaining_.empty() && Entry(remaining_.data()).get_size() <= remaining_.size();
     if (!is_copied && !copy_entries()) break;
     const Entry entry(remaining_.data());
     if (entry.get_state() == EntryState::kCommitted) {
-      if (!batch_) read_batch(entry);
-      return batch_;
+      if (!header_) header_ = entry.get_batch_header();
+      return &*header_;
     }
     advance_offset();
   }
-  return std::nullopt;
+  return nullptr;
 }
 
-void BufferCursor::read_batch(Entry entry) {
-  const protocol::DigestedBatch batch = reader_.read_batch(entry);
+bool BufferCursor::copy_record(MutableByteSpan output) {
+  const Entry entry(remaining_.data());
+  reader_.copy_record(entry, output);
   const std::uint64_t capacity = memory_.get_lane_regions().get_layout().capacity;
   is_overrun_ = std::ranges::any_of(entry.get_blocks(), [&](const protocol::StoredBlock& block) {
     const auto& write_limit = cursors_->lanes[get_value(block.lane)].write_limit;
     return write_limit.load(std::memory_order_acquire) >
-           get_block_offset(batch.record.header, block) + capacity;
+           get_block_offset(*header_, block) + capacity;
   });
-  if (!is_overrun_) batch_ = batch;
+  return !is_overrun_;
 }
 
-void BufferCursor::skip_batch(const protocol::DigestedBatch& batch) {
-  parent_ = protocol::get_tip(batch.record.header);
+void BufferCursor::skip_batch() {
+  parent_ = protocol::get_tip(*header_);
   advance_offset();
 }
 
 void BufferCursor::advance_offset() {
-  batch_.reset();
+  header_.reset();
   const std::uint64_t size = Entry(remaining_.data()).get_size();
   const std::uint64_t capacity = memory_.get_capacity();
   // After the entry that crosses the end of the buffer, the copy holds only the margin.

@@ -17,17 +17,17 @@ class BufferCursor {
   // True until move_to() is first called, and after the cursor's next entry was overwritten.
   [[nodiscard]] bool is_overrun() const { return is_overrun_; }
 
-  // The next committed batch, valid until the next call of this function. Nothing if there is none
-  // yet or the cursor is overrun.
-  std::optional<protocol::DigestedBatch> peek_batch();
-  // Moves past `batch`, the result of peek_batch().
-  void skip_batch(const protocol::DigestedBatch& batch);
+  // The header of the next committed batch, valid until the cursor moves. Null if there is none yet
+  // or the cursor is overrun.
+  const protocol::BatchHeader* peek_header();
+  // Both require a result of peek_header(). `output` has the record's size. Returns false, and the
+  // cursor is overrun, if one of the batch's blocks was overwritten.
+  [[nodiscard]] bool copy_record(MutableByteSpan output);
+  void skip_batch();
 
  private:
   // Returns false if there is nothing to copy or the copy is invalid.
   bool copy_entries();
-  // Sets `batch_`, unless one of its blocks was overwritten.
-  void read_batch(Entry entry);
   void advance_offset();
   void check_overrun();
 
@@ -35,8 +35,8 @@ class BufferCursor {
   const BufferCursors* cursors_;
   AlignedBuffer copy_;
   EntryReader reader_;
-  // The batch at `offset_`, once it has been read.
-  std::optional<protocol::DigestedBatch> batch_;
+  // Of the batch at `offset_`, once it has been read.
+  std::optional<protocol::BatchHeader> header_;
   // The copy of the buffer from `offset_` on. It may end within an entry.
   MutableByteSpan remaining_;
   std::uint64_t offset_ = 0;

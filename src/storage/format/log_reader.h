@@ -23,10 +23,6 @@ class LogReader : public protocol::CommittedLog {
 
   // The number of the batch that holds `index`. Nothing if it is not committed or is damaged.
   virtual std::optional<std::uint64_t> find_batch_number(protocol::LogIndex index) = 0;
-
-  // Like read_batches() for one batch. Computes the digests if the batch has left the buffer.
-  virtual std::optional<protocol::DigestedBatch> read_digested_batch(
-      std::uint64_t batch_number) = 0;
 };
 
 }  // namespace slotlog::storage

@@ -4,7 +4,6 @@ namespace slotlog::storage {
 namespace {
 
 using protocol::BatchHeader;
-using protocol::DigestedBatch;
 
 // The limits of one read_batches() call.
 struct ReadLimits {
@@ -26,43 +25,44 @@ CommittedLogReader::CommittedLogReader(BufferMemory memory, const BufferCursors&
       buffer_cursor_(memory, cursors),
       segment_cursor_(catalog, SegmentCursor::Validation::kChecksums) {}
 
+// Whatever overruns the buffer cursor has been written to a segment before.
 ByteSpan CommittedLogReader::read_batches(std::uint64_t first_batch_number,
                                           std::uint64_t last_batch_number, std::size_t max_bytes) {
-  const ReadLimits limits{last_batch_number, max_bytes};
-  auto [batch, segment_records] = find_batch({.batch_number = first_batch_number});
-  if (!batch) {
-    std::size_t size = 0;
-    ByteSpan remaining = segment_records;
-    while (const auto record = protocol::read_batch_record(remaining)) {
-      if (!limits.can_append(size, record->header)) break;
-      size += record->bytes.size();
-    }
-    return segment_records.first(size);
+  const LogTarget target{.batch_number = first_batch_number};
+  if (find_in_buffer(target) != nullptr) {
+    const ByteSpan records = copy_buffered_batches(last_batch_number, max_bytes);
+    if (!records.empty() || !buffer_cursor_.is_overrun()) return records;
   }
-  return copy_buffered_batches(batch, last_batch_number, max_bytes);
+  const ByteSpan records = read_segment_records(target);
+  const ReadLimits limits{last_batch_number, max_bytes};
+  std::size_t size = 0;
+  for (ByteSpan remaining = records; const auto record = protocol::read_batch_record(remaining);) {
+    if (!limits.can_append(size, record->header)) break;
+    size += record->bytes.size();
+  }
+  return records.first(size);
 }
 
 ByteSpan CommittedLogReader::read_buffered_batches(protocol::LogIndex index,
                                                    std::size_t max_bytes) {
-  const LogTarget target{.index = index};
-  if (!is_next_in_buffer(target) && !seek_in_buffer(target)) return {};
-  const auto batch = scan_buffer(target);
-  if (buffer_cursor_.is_overrun()) return {};
-  segment_cursor_.release_segment();
-  return copy_buffered_batches(batch, UINT64_MAX, max_bytes);
+  if (find_in_buffer({.index = index}) == nullptr) return {};
+  return copy_buffered_batches(UINT64_MAX, max_bytes);
 }
 
-ByteSpan CommittedLogReader::copy_buffered_batches(std::optional<DigestedBatch> batch,
-                                                   std::uint64_t last_batch_number,
+ByteSpan CommittedLogReader::copy_buffered_batches(std::uint64_t last_batch_number,
                                                    std::size_t max_bytes) {
   const ReadLimits limits{last_batch_number, max_bytes};
-  records_.clear();
-  for (; batch && limits.can_append(records_.size(), batch->record.header);
-       batch = buffer_cursor_.peek_batch()) {
-    records_.insert(records_.end(), batch->record.bytes.begin(), batch->record.bytes.end());
-    buffer_cursor_.skip_batch(*batch);
+  std::size_t size = 0;
+  while (const BatchHeader* header = buffer_cursor_.peek_header()) {
+    if (!limits.can_append(size, *header)) break;
+    const std::size_t end = size + header->record_size;
+    if (records_.size() < end) records_.resize(end);
+    if (!buffer_cursor_.copy_record(std::span(records_).first(end).subspan(size))) break;
+    buffer_cursor_.skip_batch();
+    size = end;
   }
-  return records_;
+  if (size > 0) segment_cursor_.release_segment();
+  return ByteSpan(records_).first(size);
 }
 
 protocol::LogIndex CommittedLogReader::get_committed_index() const {
@@ -75,43 +75,31 @@ protocol::LogIndex CommittedLogReader::get_first_index() const {
 
 std::optional<std::uint64_t> CommittedLogReader::find_batch_number(protocol::LogIndex index) {
   if (index > get_committed_index()) return std::nullopt;
-  auto [batch, segment_records] = find_batch({.index = index});
-  const auto record = batch ? batch->record : protocol::read_batch_record(segment_records);
+  const LogTarget target{.index = index};
+  if (const BatchHeader* header = find_in_buffer(target)) return header->position.batch_number;
+  ByteSpan records = read_segment_records(target);
+  const auto record = protocol::read_batch_record(records);
   return record ? std::optional(record->header.position.batch_number) : std::nullopt;
 }
 
-std::optional<DigestedBatch> CommittedLogReader::read_digested_batch(std::uint64_t batch_number) {
-  auto [batch, segment_records] = find_batch({.batch_number = batch_number});
-  if (batch) {
-    buffer_cursor_.skip_batch(*batch);
-    return batch;
-  }
-  const auto record = protocol::read_batch_record(segment_records);
-  if (!record || !protocol::compute_batch_digests(record->bytes, digests_)) return std::nullopt;
-  return DigestedBatch{*record, digests_};
-}
-
-CommittedLogReader::Location CommittedLogReader::find_batch(LogTarget target) {
+const BatchHeader* CommittedLogReader::find_in_buffer(LogTarget target) {
   // Batch 0 and index 0 precede the empty log.
-  if (target.is_within(protocol::LogTip{})) return {};
+  if (target.is_within(protocol::LogTip{})) return nullptr;
   // The loop repeats only after an overrun, which implies that the durable point has advanced.
-  while (true) {
-    if (!is_next_in_buffer(target) && !seek_in_buffer(target)) {
-      if (target.is_within(catalog_->get_durable_point().tip)) {
-        return {.segment_records = read_segment_records(target)};
-      }
-      continue;
+  do {
+    if (!is_next_in_buffer(target) && !seek_in_buffer(target)) continue;
+    const BatchHeader* header = buffer_cursor_.peek_header();
+    for (; header != nullptr && !target.is_within(get_tip(*header));
+         header = buffer_cursor_.peek_header()) {
+      buffer_cursor_.skip_batch();
     }
-    const auto batch = scan_buffer(target);
+    if (header != nullptr) return header;
     if (!buffer_cursor_.is_overrun()) {
       segment_cursor_.release_segment();
-      return {.buffered_batch = batch};
+      break;
     }
-    // A lane reuses its blocks' space before the entries that refer to them are overwritten.
-    if (target.is_within(catalog_->get_durable_point().tip)) {
-      return {.segment_records = read_segment_records(target)};
-    }
-  }
+  } while (!target.is_within(catalog_->get_durable_point().tip));
+  return nullptr;
 }
 
 bool CommittedLogReader::seek_in_buffer(LogTarget target) {
@@ -131,16 +119,9 @@ bool CommittedLogReader::is_next_in_buffer(LogTarget target) const {
                                           target.index == parent.next_index);
 }
 
-std::optional<DigestedBatch> CommittedLogReader::scan_buffer(LogTarget target) {
-  auto batch = buffer_cursor_.peek_batch();
-  while (batch && !target.is_within(protocol::get_tip(batch->record.header))) {
-    buffer_cursor_.skip_batch(*batch);
-    batch = buffer_cursor_.peek_batch();
-  }
-  return batch;
-}
-
 ByteSpan CommittedLogReader::read_segment_records(LogTarget target) {
+  if (target.is_within(protocol::LogTip{}) || !target.is_within(catalog_->get_durable_point().tip))
+    return {};
   try {
     const ByteSpan records = segment_cursor_.find_records(target);
     if (records.empty() && !catalog_->is_trimmed(target)) {

@@ -18,33 +18,24 @@ class CommittedLogReader final : public LogReader {
   [[nodiscard]] protocol::LogIndex get_first_index() const override;
   ByteSpan read_buffered_batches(protocol::LogIndex index, std::size_t max_bytes) override;
   std::optional<std::uint64_t> find_batch_number(protocol::LogIndex index) override;
-  std::optional<protocol::DigestedBatch> read_digested_batch(std::uint64_t batch_number) override;
 
  private:
-  // At most one is set.
-  struct Location {
-    // The target, at the buffer cursor.
-    std::optional<protocol::DigestedBatch> buffered_batch;
-    // The records from the target to the end of its block.
-    ByteSpan segment_records;
-  };
-
-  Location find_batch(LogTarget target);
+  // Moves the buffer cursor to `target`. Null if the buffer does not hold it.
+  const protocol::BatchHeader* find_in_buffer(LogTarget target);
   [[nodiscard]] bool is_next_in_buffer(LogTarget target) const;
   // Returns false if the buffer no longer holds a known entry before `target`.
   bool seek_in_buffer(LogTarget target);
-  std::optional<protocol::DigestedBatch> scan_buffer(LogTarget target);
-  // `batch` is at the buffer cursor.
-  ByteSpan copy_buffered_batches(std::optional<protocol::DigestedBatch> batch,
-                                 std::uint64_t last_batch_number, std::size_t max_bytes);
+  // From the buffer cursor on.
+  ByteSpan copy_buffered_batches(std::uint64_t last_batch_number, std::size_t max_bytes);
+  // The records from `target` to the end of its block. Empty unless a segment holds it.
   ByteSpan read_segment_records(LogTarget target);
 
   const BufferCursors* cursors_;
   SegmentCatalog* catalog_;
   BufferCursor buffer_cursor_;
   SegmentCursor segment_cursor_;
+  // Only grows, so that no byte is initialized twice.
   ByteVector records_;
-  std::vector<protocol::Digest> digests_;
 };
 
 }  // namespace slotlog::storage

@@ -13,8 +13,9 @@ constexpr std::uint64_t kMaxFlushSize = 8 * kFrameSize;
 
 }  // namespace
 
-SegmentAppender::SegmentAppender(const protocol::ClusterId& cluster)
-    : staging_(kMaxFlushSize + 2 * kFrameSize), block_{.cluster = cluster} {}
+SealedBlocks::SealedBlocks() : memory(kMaxFlushSize + 2 * kFrameSize) {}
+
+SegmentAppender::SegmentAppender(const protocol::ClusterId& cluster) : block_{.cluster = cluster} {}
 
 void SegmentAppender::create_segment(const std::filesystem::path& path,
                                      const protocol::LogTip& parent) {
@@ -41,7 +42,7 @@ void SegmentAppender::continue_segment(const std::filesystem::path& path, std::u
 }
 
 bool SegmentAppender::has_staging_space() const {
-  return get_records_end() - flushed_size_ < kMaxFlushSize;
+  return get_records_end() - staging_.offset < kMaxFlushSize;
 }
 
 void SegmentAppender::stage_record(const protocol::BatchRecord& record) {
@@ -52,30 +53,46 @@ MutableByteSpan SegmentAppender::reserve_record(const protocol::BatchHeader& hea
   SLOTLOG_ASSERT(has_staging_space());
   const std::uint64_t frame_end = get_frame_end(block_.offset);
   if (get_records_end() + header.record_size > frame_end) close_block(frame_end);
-  const std::uint64_t offset = get_records_end() - flushed_size_;
+  const std::uint64_t offset = get_records_end() - staging_.offset;
   block_.records_size += header.record_size;
   block_.tip = protocol::get_tip(header);
-  return std::span(staging_).subspan(offset, header.record_size);
+  return std::span(staging_.memory).subspan(offset, header.record_size);
 }
 
 void SegmentAppender::flush_records() {
-  if (block_.records_size > 0) close_block(align_up(get_records_end(), kBlockAlignment));
-  if (!file_ || block_.offset == flushed_size_) return;
-  file_->write_at(flushed_size_, std::span(staging_).first(block_.offset - flushed_size_));
+  close_last_block();
+  write_blocks(staging_);
+  reset_staging(block_.offset, get_tip());
+}
+
+void SegmentAppender::seal_records(SealedBlocks& blocks) {
+  close_last_block();
+  std::swap(staging_, blocks);
+  reset_staging(block_.offset, get_tip());
+}
+
+void SegmentAppender::write_blocks(const SealedBlocks& blocks) const {
+  if (!file_ || blocks.size == 0) return;
+  file_->write_at(blocks.offset, std::span(blocks.memory).first(blocks.size));
   file_->sync_data();
-  flushed_size_ = block_.offset;
+}
+
+void SegmentAppender::close_last_block() {
+  if (block_.records_size > 0) close_block(align_up(get_records_end(), kBlockAlignment));
 }
 
 void SegmentAppender::reset_staging(std::uint64_t offset, const protocol::LogTip& tip) {
-  flushed_size_ = offset;
+  staging_.offset = offset;
+  staging_.size = 0;
   block_ = {.cluster = block_.cluster, .offset = offset, .parent = tip, .tip = tip};
 }
 
 void SegmentAppender::close_block(std::uint64_t end_offset) {
-  finish_block(
-      block_, salt_,
-      std::span(staging_).subspan(block_.offset - flushed_size_, end_offset - block_.offset));
+  finish_block(block_, salt_,
+               std::span(staging_.memory)
+                   .subspan(block_.offset - staging_.offset, end_offset - block_.offset));
   block_.offset = end_offset;
+  staging_.size = end_offset - staging_.offset;
   block_.records_size = 0;
   block_.parent = block_.tip;
 }

@@ -1,8 +1,19 @@
 #pragma once
 
+#include "base/huge_page_allocator.h"
 #include "storage/segments/segment_format.h"
 
 namespace slotlog::storage {
+
+// Closed blocks, and their offset in the segment. A direct write from huge pages takes fewer
+// requests.
+struct SealedBlocks {
+  SealedBlocks();
+
+  std::vector<std::byte, HugePageAllocator<std::byte>> memory;
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+};
 
 // Packs batch records into blocks, and appends those to one segment file at a time.
 class SegmentAppender {
@@ -23,6 +34,10 @@ class SegmentAppender {
   // Writes and syncs the staged records. After an exception, another call writes all of them again:
   // the kernel may have dropped pages whose fdatasync failed.
   void flush_records();
+  // The same in two steps, between which further records may be staged. The first exchanges the
+  // memory of `blocks`. The second may run on another thread, beside the calls that stage.
+  void seal_records(SealedBlocks& blocks);
+  void write_blocks(const SealedBlocks& blocks) const;
 
   // These include staged records.
   [[nodiscard]] const protocol::LogTip& get_tip() const { return block_.tip; }
@@ -32,13 +47,13 @@ class SegmentAppender {
 
  private:
   void reset_staging(std::uint64_t offset, const protocol::LogTip& tip);
+  void close_last_block();
   void close_block(std::uint64_t end_offset);
   [[nodiscard]] std::uint64_t get_records_end() const;
 
   std::optional<File> file_;
-  // Holds the file's bytes from `flushed_size_`: closed blocks, then the open one.
-  AlignedBuffer staging_;
-  std::uint64_t flushed_size_ = 0;
+  // Its memory continues with the open block.
+  SealedBlocks staging_;
   BlockHeader block_;
   SegmentSalt salt_ = kNoSalt;
 };

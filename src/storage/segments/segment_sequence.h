@@ -24,7 +24,9 @@ class SegmentSequence : private SegmentAppender {
   using SegmentAppender::get_tip;
   using SegmentAppender::has_staging_space;
   using SegmentAppender::reserve_record;
+  using SegmentAppender::seal_records;
   using SegmentAppender::stage_record;
+  using SegmentAppender::write_blocks;
 
   [[nodiscard]] bool is_segment_full() const { return get_segment_size() >= segment_bytes_; }
   // Requires that nothing is staged. After an exception, it must be the next call.

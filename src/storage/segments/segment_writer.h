@@ -18,20 +18,30 @@ class SegmentWriter {
   // can be called again.
   bool write_batches();
 
-  // Makes the next write_batches() start a new segment. Thread-safe.
+  // Makes write_batches() start a new segment, after what it has staged. Thread-safe.
   void request_roll() { is_roll_requested_.store(true, std::memory_order_relaxed); }
 
  private:
-  void flush_staged();
+  // What a write makes durable.
+  struct Progress {
+    DurablePoint point;
+    // The end of each lane's last block; 0 if there is none.
+    std::array<std::uint64_t, protocol::kMaxLaneCount> block_ends{};
+  };
+
+  void roll_if_due(std::uint64_t commit_offset);
+  void stage_batches(std::uint64_t commit_offset);
+  void publish_progress(const Progress& progress);
 
   BufferMemory memory_;
   BufferCursors* cursors_;
   SegmentCatalog* catalog_;
   SegmentSequence segments_;
-  // The entries before this offset are staged or durable.
-  std::uint64_t staged_offset_;
-  // The end of each lane's last staged block; 0 if there is none.
-  std::array<std::uint64_t, protocol::kMaxLaneCount> staged_block_ends_{};
+  // The entries before its offset are staged, sealed or durable.
+  Progress staged_;
+  // Set from the sealing of `blocks_` until they are durable.
+  std::optional<Progress> sealed_;
+  SealedBlocks blocks_;
   EntryReader reader_{memory_};
   // Set until a new segment exists, so that a failed roll is repeated before anything is staged.
   bool must_roll_ = false;

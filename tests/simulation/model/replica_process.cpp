@@ -208,7 +208,7 @@ void ReplicaProcess::run_storage_round() {
     store.sync_disk();
     while (checkpointer.get_next_batch_number() <= store.get_readable_count()) {
       const BatchPointer& batch = store.get_committed()[checkpointer.get_next_batch_number() - 1];
-      checkpointer.apply_batch(batch->get_digested_batch());
+      checkpointer.apply_batch(batch->get_digested_batch().record);
     }
     if (world_.parameters.only_trimming_replica.value_or(id_) == id_ &&
         world_.random.draw_chance(world_.parameters.trim_percent)) {

@@ -68,7 +68,7 @@ class CheckpointerTest : public testing::Test {
   void apply_log(std::size_t id, storage::TestLog& source) {
     Checkpointer& checkpointer = *nodes[id].checkpointer;
     while (checkpointer.get_next_batch_number() <= kBatchCount) {
-      checkpointer.apply_batch(source.get_batch(checkpointer.get_next_batch_number()));
+      checkpointer.apply_batch(source.get_batch(checkpointer.get_next_batch_number()).record);
     }
   }
 

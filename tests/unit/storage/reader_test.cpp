@@ -24,8 +24,6 @@ TEST(ReaderTest, FindsEveryBatchByNumberAndByIndex) {
     EXPECT_EQ(reader->find_batch_number(index), number);
     EXPECT_EQ(check_records(reader->read_batches(number, UINT64_MAX, 0), log, number), 1U);
     EXPECT_EQ(check_records(reader->read_batches(number, number, SIZE_MAX), log, number), 1U);
-    const DigestedBatch batch = reader->read_digested_batch(number).value_or(DigestedBatch{});
-    EXPECT_TRUE(std::ranges::equal(batch.digests, expected.digests));
   }
   EXPECT_EQ(replica.get_storage().get_status().damaged_segment_count, 0U);
 }
@@ -39,7 +37,6 @@ TEST(ReaderTest, ReturnsNothingOutsideTheCommittedLog) {
   const auto reader = replica.get_storage().create_reader();
   for (const std::uint64_t number : {0UL, 4UL, UINT64_MAX}) {
     EXPECT_TRUE(reader->read_batches(number, UINT64_MAX, SIZE_MAX).empty());
-    EXPECT_FALSE(reader->read_digested_batch(number));
   }
   EXPECT_TRUE(reader->read_batches(2, 1, SIZE_MAX).empty());
   EXPECT_FALSE(reader->find_batch_number(LogIndex{0}));
