@@ -23,20 +23,29 @@ void OrderHistory::release_payloads() {
     static_cast<void>(make_acknowledgment(number));
   }
   payloads_ = ByteVector();
+  spare_size_ = 0;
 }
 
 // Each offset keeps its byte if the ring is followed by a copy of itself.
-void OrderHistory::grow_payloads(std::size_t added_size) {
+void OrderHistory::make_room(std::size_t added_size) {
   reserve_memory();
-  if (get_byte_count(get_record(order_count_)) + added_size <= payloads_.size()) return;
-  payloads_.resize(kSessionWindowBytes);
-  copy_bytes(ByteSpan(payloads_).first(kInitialPayloadBytes), &payloads_[kInitialPayloadBytes]);
+  if (payloads_.size() < kSessionWindowBytes) {
+    const std::size_t used_size = get_byte_count(get_record(order_count_));
+    if (used_size + added_size <= payloads_.size()) {
+      spare_size_ = payloads_.size() - used_size;
+      return;
+    }
+    payloads_.resize(kSessionWindowBytes);
+    copy_bytes(ByteSpan(payloads_).first(kInitialPayloadBytes), &payloads_[kInitialPayloadBytes]);
+  }
+  spare_size_ = SIZE_MAX;
 }
 
 void OrderHistory::append_acknowledgment(const Acknowledgment& acknowledgment,
                                          std::size_t payload_size) {
   records_.resize(kSessionWindow);
   digests_.resize(kSessionWindow);
+  spare_size_ = 0;
   digests_[order_count_ % kSessionWindow] = acknowledgment.digest;
   add_record({.session = acknowledgment.session,
               .sequence = acknowledgment.sequence,

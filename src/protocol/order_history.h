@@ -3,6 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
+#include "base/units.h"
 #include "protocol/order.h"
 
 namespace slotlog::protocol {
@@ -24,18 +26,24 @@ class OrderHistory {
 
   void append_order(const Order& order, LogIndex index) {
     const std::size_t size = order.payload.size();
-    if (payloads_.size() < kSessionWindowBytes &&
-        (payloads_.empty() || get_byte_count(get_record(order_count_)) + size > payloads_.size()))
-        [[unlikely]] {
-      grow_payloads(size);
+    if (size > spare_size_) [[unlikely]] {
+      make_room(size);
     }
+    spare_size_ -= size;
     const std::size_t offset = end_offset_ & (payloads_.size() - 1);
     const std::size_t first_size = std::min(size, payloads_.size() - offset);
-    std::memcpy(&payloads_[offset], order.payload.data(), first_size);
+    // GCC would expand a memcpy of bounded size to `rep movsq`, which takes 30 ns.
+    std::memmove(&payloads_[offset], order.payload.data(), first_size);
     if (first_size < size) [[unlikely]] {
       copy_bytes(order.payload.subspan(first_size), payloads_.data());
     }
     add_record({order.session, order.sequence, index}, size);
+    // The slot's next order then finds its lines in the cache.
+    prefetch_for_write(&get_record(order_count_ + 2));
+    for (std::size_t distance = kCacheLineSize; distance <= 3 * kCacheLineSize;
+         distance += kCacheLineSize) {
+      prefetch_for_write(&payloads_[(end_offset_ + distance) & (payloads_.size() - 1)]);
+    }
   }
   // Disk formats 1 and 2 counted no payload, so their orders have a `payload_size` of 0.
   void append_acknowledgment(const Acknowledgment& acknowledgment, std::size_t payload_size);
@@ -73,11 +81,15 @@ class OrderHistory {
     records_[order_count_++ % kSessionWindow] = record;
     end_offset_ += record.payload_size;
   }
-  [[gnu::noinline]] void grow_payloads(std::size_t added_size);
+  // Afterwards `spare_size_` is at least `added_size`.
+  [[gnu::noinline]] void make_room(std::size_t added_size);
   [[nodiscard]] Acknowledgment make_acknowledgment(std::uint64_t number) const;
 
   std::uint64_t order_count_ = 0;
   std::uint32_t end_offset_ = 0;
+  // Payloads of this total size overwrite none that has no digest yet and may need one. It saves
+  // each order a load of the oldest record, which is never in the cache.
+  std::size_t spare_size_ = 0;
   // Order number n is at n % kSessionWindow in these two.
   std::vector<Record> records_;
   // A ring whose size is a power of two.

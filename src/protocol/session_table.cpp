@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/huge_page_allocator.h"
+
 namespace slotlog::protocol {
 namespace {
 
@@ -169,6 +171,8 @@ ByteVector SessionTable::encode_table() const {
   if (!day_slots.empty()) format = kFormatWithDays;
   if (!sizes.empty()) format = kFormatWithSizes;
   ByteVector bytes;
+  bytes.reserve(sizes.size() / sizeof(std::uint16_t) * get_encoded_size(Acknowledgment{}) * 9 / 8);
+  advise_huge_pages(bytes.data(), bytes.capacity());
   append_value(bytes, EncodedHeader{format, tip_, log_size_});
   if (format >= kFormatWithEvents) {
     append_value(bytes, EncodedEvents{registry_.encode_registry(), disconnects});
