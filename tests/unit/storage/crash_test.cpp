@@ -10,6 +10,7 @@
 #include "base/file_io.h"
 #include "base/whole_file.h"
 #include "storage/buffer/buffer_format.h"
+#include "storage/segments/segment_verification.h"
 #include "unit/storage/test_replica.h"
 
 namespace slotlog::storage {
@@ -293,6 +294,33 @@ TEST(FailingDiskTest, EveryStepOfTheWriterCanBeRetried) {
   EXPECT_EQ(replica.start().damage, "");
   replica.expect_log();
   EXPECT_EQ(replica.get_storage().take_stored_checkpoints().table.get_tip(), log.get_tip(1000));
+}
+
+// A backlog takes several writes, and the writer stages the blocks of one during the one before.
+TEST(FailingDiskTest, BacklogSurvivesFailedWritesAndRolls) {
+  TestLog log(24, 4000);
+  TestReplica replica(log, 0, kMemoryFileSystem);
+  replica.options.buffer_bytes = 64 << 20;
+  replica.options.segment_bytes = 20 << 20;
+  replica.start();
+  replica.commit_batches(1600);
+  int sync_count = 0;
+  const SyncHook hook([&](const fs::path&) {
+    const LogIndex durable_index = replica.get_storage().get_durable_index();
+    EXPECT_LT(durable_index, get_last_index(log.get_tip(1600)));
+    return ++sync_count % 2 == 1 ? EIO : 0;
+  });
+  while (replica.get_storage().get_durable_index() < get_last_index(log.get_tip(1600))) {
+    replica.get_storage().poll_writer();
+  }
+  EXPECT_EQ(replica.list_segment_paths().size(), 2U);
+  LogTip tip;
+  for (const fs::path& path : replica.list_segment_paths()) {
+    const SegmentVerification result = verify_segment(path, make_segment_id(tip));
+    ASSERT_FALSE(result.damage);
+    tip = result.tip.value_or(LogTip{});
+  }
+  EXPECT_EQ(tip, log.get_tip(1600));
 }
 
 }  // namespace
