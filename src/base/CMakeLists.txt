@@ -1,1 +1,1 @@
-slotlog_add_library(base fmt::fmt Threads::Threads)
+slotlog_add_library(base fmt::fmt Threads::Threads PkgConfig::xxhash)

@@ -1,1 +1,1 @@
-slotlog_add_library(ring slotlog_base PkgConfig::xxhash)
+slotlog_add_library(ring slotlog_base)

@@ -3,8 +3,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "base/vector_hash.h"
 #include "ring/slot_format.h"
-#include "ring/vector_hash.h"
 
 namespace slotlog::ring {
 

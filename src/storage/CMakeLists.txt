@@ -1,1 +1,1 @@
-slotlog_add_library(storage slotlog_fetch PkgConfig::xxhash)
+slotlog_add_library(storage slotlog_fetch)
