@@ -7,8 +7,8 @@ import pytest
 
 from harness.cluster import FIRM_COUNT, Cluster
 from harness.load_campaign import start_with_product_defaults
-from test_faulty_clients import (BEHAVIORS, FAULTY_FIRM, check_omitted_replica, check_retraction,
-                                 run_beside_load)
+from test_faulty_clients import (BATCH_BEHAVIORS, BEHAVIORS, FAULTY_FIRM, check_faulty_batches,
+                                 check_omitted_replica, check_retraction, run_beside_load)
 from test_maintenance import check_rolling_restart
 
 
@@ -30,6 +30,11 @@ def test_firm_that_omits_a_replica_delays_only_itself(cluster: Cluster, omits_le
 
 def test_direct_firm_that_equivocates_causes_a_retraction(cluster: Cluster) -> None:
     check_retraction(cluster)
+
+
+@pytest.mark.parametrize("behavior", BATCH_BEHAVIORS)
+def test_orders_of_faulty_batches_commit_once_and_in_order(cluster: Cluster, behavior: str) -> None:
+    check_faulty_batches(cluster, behavior)
 
 
 def test_rolling_restart_refuses_nothing(cluster: Cluster) -> None:

@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.checker import Entry
 from harness.cluster import REPLICA_IDS, Cluster
 from harness.load import Load
 from harness.process import Process
@@ -16,6 +17,10 @@ OBSERVED_ORDER_COUNT = 4000 * FAILURE_TIMEOUT_SECONDS
 BEHAVIORS = ["equivocate", "equivocate-signed", "skip-sequence", "skip-generation", "full-window",
              "order-flood", "bad-signature-flood", "query-flood", "other-firm", "random-messages",
              "reconnect"]
+BATCH_BEHAVIORS = ["split-batches", "repeat-batches", "reorder-batches", "equivocate-batches",
+                   "invalid-orders-in-batches"]
+# These include a faulty batch with each replica as its target.
+FAULTY_ORDER_COUNT = 3 * 16 * 4
 
 
 def start_cluster(cluster: Cluster) -> None:
@@ -88,6 +93,35 @@ def check_retraction(cluster: Cluster) -> None:
 def test_direct_firm_that_equivocates_causes_a_retraction(cluster: Cluster) -> None:
     start_cluster(cluster)
     check_retraction(cluster)
+
+
+def check_faulty_batches(cluster: Cluster, behavior: str) -> None:
+    def list_faulty_orders(log: list[Entry]) -> list[Entry]:
+        """Includes any of its payloads that has committed as another firm's."""
+        return [entry for entry in log if entry["type"] == "order"
+                and (entry["firm"] == FAULTY_FIRM or entry["payload_hex"] == "00" * 64)]
+
+    views = get_views(cluster)
+    load = Load(cluster)
+    process = start_faulty_client(cluster, behavior)
+    wait_until(lambda: len(list_faulty_orders(cluster.read_log(0))) > FAULTY_ORDER_COUNT,
+               "the orders of the faulty batches have committed")
+    load.wait_for_commits()
+    assert process.terminate() == 0
+    load.finish()
+    assert load.count_outcomes("refused") == 0
+    assert get_views(cluster) == views
+    logs = [cluster.read_log(replica_id) for replica_id in REPLICA_IDS]
+    assert all(first == second == third for first, second, third in zip(*logs))
+    orders = list_faulty_orders(logs[0])
+    assert [(order["firm"], order["sequence"], len(order["payload_hex"])) for order in orders] == [
+        (FAULTY_FIRM, sequence, 128) for sequence in range(1, len(orders) + 1)]
+
+
+@pytest.mark.parametrize("behavior", BATCH_BEHAVIORS)
+def test_orders_of_faulty_batches_commit_once_and_in_order(cluster: Cluster, behavior: str) -> None:
+    start_cluster(cluster)
+    check_faulty_batches(cluster, behavior)
 
 
 def test_half_written_order_is_never_delivered(cluster: Cluster) -> None:

@@ -72,11 +72,16 @@ void FaultyFirm::send_order(protocol::PerReplica<bool> recipients, ByteSpan orde
 }
 
 void FaultyFirm::send_record(protocol::PerReplica<bool> recipients, ByteSpan request,
-                             std::size_t /*order_count*/) {
+                             std::size_t order_count) {
   recipients[omitted_replica_] &= !is_omitting_;
   for (const ReplicaId replica : kReplicaIds) {
     link::Link* link = get_link(replica);
-    if (link != nullptr && recipients[replica]) link->send(request);
+    if (link == nullptr || !recipients[replica]) continue;
+    const bool is_replaced =
+        order_count > 0 && batch_filter_ &&
+        batch_filter_(replica, *link,
+                      protocol::decode_value<protocol::OrderBatch>(request.subspan(1)).value());
+    if (!is_replaced) link->send(request);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -14,6 +15,10 @@ namespace slotlog::faulty_client {
 class FaultyFirm final : private client::SessionEnvironment,
                          private client::MultiplexerEnvironment {
  public:
+  // Returns whether it has sent something else on the replica's link in place of the batch.
+  using BatchFilter =
+      std::function<bool(protocol::ReplicaId, link::Link&, const protocol::OrderBatch&)>;
+
   // Requests to `omitted_replica` are dropped once the session is
   // open, if a behavior asks for it.
   FaultyFirm(const config::ClusterConfig& config, protocol::SessionSlot slot,
@@ -31,6 +36,7 @@ class FaultyFirm final : private client::SessionEnvironment,
   }
 
   void start_omitting() { is_omitting_ = true; }
+  void set_batch_filter(BatchFilter filter) { batch_filter_ = std::move(filter); }
   void drop_links();
   void send_request(protocol::ReplicaId replica, ByteSpan request) override;
 
@@ -54,6 +60,7 @@ class FaultyFirm final : private client::SessionEnvironment,
 
   protocol::ReplicaId omitted_replica_;
   bool is_omitting_ = false;
+  BatchFilter batch_filter_;
   link::Credentials credentials_;
   protocol::Ed25519Keyring keyring_;
   protocol::Authenticator authenticator_;
