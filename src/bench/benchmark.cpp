@@ -27,9 +27,12 @@ constexpr std::size_t kCoresPerThread = 3;
 // Threads with shared connections keep the replicas' lanes and sender threads busy too.
 constexpr std::size_t kCoresPerNetworkThread = 5;
 
+bool shares_links(const GeneratorOptions& options) {
+  return !options.client.uses_connection_per_session && !options.has_client_per_firm;
+}
+
 bool shares_connections(const GeneratorOptions& options) {
-  return options.uses_network && !options.client.uses_connection_per_session &&
-         !options.has_client_per_firm;
+  return options.uses_network && shares_links(options);
 }
 
 double estimate_thread_demand(const GeneratorOptions& options, const Workload& workload,
@@ -66,9 +69,9 @@ Report measure_workload(const BenchmarkOptions& options, Workload workload,
   if (options.engines != nullptr) answers.emplace(generator_options, workload, *options.engines);
   const std::size_t firm_count = workload.firms.size();
   const std::size_t max_thread_count = choose_thread_count(options, workload);
-  // Only with shared connections does each further lane cost a thread system calls.
+  // With shared links, each further lane of a thread splits its batches.
   auto groups = partition_firms(std::move(workload.firms), max_thread_count,
-                                shares_connections(options.generator) ? options.lane_count : 1);
+                                shares_links(options.generator) ? options.lane_count : 1);
   spdlog::info("opening {} sessions; generator threads: {}", firm_count, groups.size());
   SharedRunState shared(workload.duration, groups.size());
   std::list<Generator> generators;
