@@ -6,6 +6,7 @@ import itertools
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -15,7 +16,8 @@ from harness.cluster import NODES, Cluster  # noqa: E402
 from harness.engines import start_engines  # noqa: E402
 from harness.gateway import Gateway  # noqa: E402
 
-PATHS = ("cpp", "c", "python", "python-batch", "cpp-echo", "gateway")
+PATHS = ("cpp", "c", "python", "python-batch", "submit", "submit-hex", "cpp-echo", "gateway")
+SUBMIT_INPUT_BYTES = 128 << 20
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -38,8 +40,27 @@ def start_cluster(cluster: Cluster) -> Gateway:
     return Gateway(cluster)
 
 
+def measure_submit(cluster: Cluster, firm: int, size: int, is_hex: bool) -> str:
+    """Orders per second of `slotlog submit` from a file, without the time of a single order."""
+    order_count = SUBMIT_INPUT_BYTES // max(size, 128)
+    line = b"5a" * size + b"\n" if is_hex else b"Z" * size + b"\n"
+    durations = []
+    for line_count in (1, order_count):
+        with tempfile.TemporaryFile() as file:
+            file.write(line * line_count)
+            file.seek(0)
+            start = time.monotonic()
+            subprocess.run([cluster.bin_directory / "slotlog", "submit", cluster.directory,
+                            f"--firm={firm}", *(["--hex"] if is_hex else [])],
+                           stdin=file, stdout=subprocess.DEVNULL, check=True)
+            durations.append(time.monotonic() - start)
+    return f"{order_count / (durations[1] - durations[0]):.0f} - -"
+
+
 def measure_path(cluster: Cluster, gateway: Gateway, path: str, firm: int, size: int, window: int,
                  duration: float) -> str:
+    if path.startswith("submit"):
+        return measure_submit(cluster, firm, size, path == "submit-hex") if window > 1 else "- - -"
     command: list[object] = [
         cluster.bin_directory / "interface_benchmark", cluster.directory, "--path", path, "--firm",
         firm, "--size", size, "--window", window, "--duration", duration, "--port", gateway.port]

@@ -66,6 +66,9 @@ class NativeObject(abc.ABC, Generic[Result]):
     of a wait stay in this object until they are returned, and no call separates the two steps.
     """
 
+    # Whether the elements of a wait point to memory that the next call may free.
+    _has_pointers = True
+
     def __init__(self, create: Callable[..., int], destroy: Callable[..., int],
                  result_format: str, *arguments: object) -> None:
         # Its count is 0 once the elements are in `_results`.
@@ -112,8 +115,10 @@ class NativeObject(abc.ABC, Generic[Result]):
         if not self._output.count.value:
             return
         version = self._output_version
-        results = self._convert_results(itertools.takewhile(
-            lambda _: self._output_version == version, self._output.unpack_elements()))
+        elements = self._output.unpack_elements()
+        if self._has_pointers:
+            elements = itertools.takewhile(lambda _: self._output_version == version, elements)
+        results = self._convert_results(elements)
         if self._output_version == version:
             self._results += results
             self._output.count.value, self._output_version = 0, version + 1

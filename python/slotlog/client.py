@@ -1,5 +1,6 @@
 """Submitting orders."""
 
+import itertools
 from array import array
 from collections.abc import Iterator, Sequence
 from ctypes import byref, c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
@@ -97,13 +98,16 @@ def _check_session(session: Session) -> int:
 class Client(NativeObject[Outcome]):
     """Connects, reconnects and resends inside wait(), so call it regularly."""
 
+    _has_pointers = False
+
     def __init__(self, cluster_directory: PathArgument, *,
                  uses_connection_per_session: bool = False) -> None:
         super().__init__(_create, _destroy, "QQQI?0Q", encode_directory(cluster_directory),
                          bool(uses_connection_per_session))
 
     def _convert_results(self, elements: Iterator[tuple[Any, ...]]) -> list[Outcome]:
-        return list(map(Outcome._make, elements))
+        # Unlike Outcome._make, this runs no Python code per element.
+        return list(map(tuple.__new__, itertools.repeat(Outcome), elements))
 
     def open_session(self, firm: int, number: int | None = None, *,
                      fetches_history: bool = False) -> Session:
@@ -129,8 +133,10 @@ class Client(NativeObject[Outcome]):
         """
         if not isinstance(payload, bytes):
             raise TypeError(f"payload is {type(payload).__name__}, expected bytes")
-        _check_session(session)
-        check_unsigned("user_data", user_data, 64)
+        # The two calls would take a tenth of this method's time.
+        if session >> 32 or user_data >> 64:
+            _check_session(session)
+            check_unsigned("user_data", user_data, 64)
         result = _submit(self._handle, session, payload, len(payload), user_data)
         if result and result != _BACK_PRESSURE:
             self._raise_error(result)
