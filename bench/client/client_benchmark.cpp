@@ -36,10 +36,10 @@ class NullClient final : SessionEnvironment, MultiplexerEnvironment {
     for (const ReplicaId replica : kReplicaIds) multiplexer_.handle_response(replica, response, {});
   }
   void send_request(ReplicaId, ByteSpan) override {}
-  void send_order(PerReplica<bool> recipients, ByteSpan order) override {
+  void send_order(ReplicaSet recipients, ByteSpan order) override {
     multiplexer_.add_order(session_, recipients, order);
   }
-  void send_record(PerReplica<bool>, ByteSpan, std::size_t) override {}
+  void send_record(ReplicaSet, ByteSpan, std::size_t) override {}
   void send_attach(ReplicaId) override {}
   void report_result(const OrderResult&) override {}
   void count_false_acknowledgment(ReplicaId) override {}

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/availability.h"
+#include "client/replica_set.h"
 #include "protocol/client_messages.h"
 
 namespace slotlog::client {
@@ -17,13 +18,13 @@ class AcknowledgmentSet {
                           bool is_only_prepared) {
     if (is_only_prepared && has_acknowledgment(replica)) return;
     indexes_[replica] = index;
-    is_only_prepared_[replica] = is_only_prepared;
+    only_prepared_.set_replica(replica, is_only_prepared);
   }
   void forget_replica(protocol::ReplicaId replica) { indexes_[replica] = {}; }
   // Call before the replica's view in `reports` changes.
   void forget_uncommitted(protocol::ReplicaId replica, const CommitReports& reports) {
     if (!is_committed_by(replica, reports)) forget_replica(replica);
-    is_only_prepared_[replica] = false;
+    only_prepared_.set_replica(replica, false);
   }
 
   // 0 if the replica has acknowledged nothing.
@@ -33,13 +34,16 @@ class AcknowledgmentSet {
   [[nodiscard]] bool has_acknowledgment(protocol::ReplicaId replica) const {
     return indexes_[replica] != protocol::LogIndex{};
   }
-  [[nodiscard]] bool is_empty() const { return indexes_ == decltype(indexes_){}; }
+  [[nodiscard]] bool is_empty() const {
+    const auto& [first, second, third] = indexes_.values;
+    return (get_value(first) | get_value(second) | get_value(third)) == 0;
+  }
   [[nodiscard]] bool has_agreement() const {
     return find_agreed_value(indexes_) != protocol::LogIndex{};
   }
   [[nodiscard]] bool is_committed_by(protocol::ReplicaId replica,
                                      const CommitReports& reports) const {
-    return !is_only_prepared_[replica] || indexes_[replica] <= reports[replica].index;
+    return !only_prepared_.contains(replica) || indexes_[replica] <= reports[replica].index;
   }
   // A correct replica may have prepared the order at another index in an earlier view.
   [[nodiscard]] bool is_false(protocol::ReplicaId replica, protocol::LogIndex accepted_index,
@@ -72,7 +76,7 @@ class AcknowledgmentSet {
 
  private:
   protocol::PerReplica<protocol::LogIndex> indexes_;
-  protocol::PerReplica<bool> is_only_prepared_;
+  ReplicaSet only_prepared_;
 };
 
 }  // namespace slotlog::client

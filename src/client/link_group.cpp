@@ -143,21 +143,19 @@ void LinkGroup::send_request(ReplicaId replica, ByteSpan request) {
 
 // On shared memory, a single session's first order leaves at once. Further ones before the flush
 // are a burst, which costs both ends less as one batch.
-void LinkGroup::send_order(Session& session, protocol::PerReplica<bool> recipients,
-                           ByteSpan order) {
+void LinkGroup::send_order(Session& session, ReplicaSet recipients, ByteSpan order) {
   multiplexer_.add_order(session, recipients, order);
   if (!std::exchange(needs_flush_, true) && sessions_.size() == 1 && context_->uses_shared_memory) {
     multiplexer_.send_batch();
   }
 }
 
-void LinkGroup::send_record(protocol::PerReplica<bool> recipients, ByteSpan request,
-                            std::size_t order_count) {
+void LinkGroup::send_record(ReplicaSet recipients, ByteSpan request, std::size_t order_count) {
   const std::int64_t credit = order_count == 0
                                   ? kCreditPerOtherRequest
                                   : kCreditPerOrder * static_cast<std::int64_t>(order_count);
   for (const ReplicaId replica : context_->write_order.get_replicas()) {
-    if (!recipients[replica]) continue;
+    if (!recipients.contains(replica)) continue;
     Connection& connection = get_connection(replica);
     connection.channel.get_link()->send(request);
     connection.read_credit += credit;

@@ -42,7 +42,7 @@ class LinkGroup final : private MultiplexerEnvironment {
   // The link to `replica` must be connected.
   void send_request(protocol::ReplicaId replica, ByteSpan request);
   // See SessionEnvironment::send_order().
-  void send_order(Session& session, protocol::PerReplica<bool> recipients, ByteSpan order);
+  void send_order(Session& session, ReplicaSet recipients, ByteSpan order);
   [[nodiscard]] ByteSpan get_channel_binding(protocol::ReplicaId replica) const;
   [[nodiscard]] protocol::FirmId get_link_firm() const { return link_firm_; }
   void flush_links();
@@ -93,8 +93,7 @@ class LinkGroup final : private MultiplexerEnvironment {
   void set_ring_limits();
   void redial_with(const link::Credentials& credentials);
 
-  void send_record(protocol::PerReplica<bool> recipients, ByteSpan request,
-                   std::size_t order_count) override;
+  void send_record(ReplicaSet recipients, ByteSpan request, std::size_t order_count) override;
   void count_false_acknowledgment(protocol::ReplicaId replica) override;
   // Returns a work count. Heartbeats are not work, so that an idle client sleeps.
   std::size_t read_responses(protocol::ReplicaId replica, MonotonicTime now);

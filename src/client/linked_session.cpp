@@ -88,7 +88,7 @@ void LinkedSession::send_request(protocol::ReplicaId replica, ByteSpan request) 
   group_->send_request(replica, request);
 }
 
-void LinkedSession::send_order(protocol::PerReplica<bool> recipients, ByteSpan order) {
+void LinkedSession::send_order(ReplicaSet recipients, ByteSpan order) {
   group_->send_order(session_, recipients, order);
 }
 

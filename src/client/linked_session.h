@@ -47,7 +47,7 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   static constexpr std::size_t kHotBytes = 320;
 
   void send_request(protocol::ReplicaId replica, ByteSpan request) override;
-  void send_order(protocol::PerReplica<bool> recipients, ByteSpan order) override;
+  void send_order(ReplicaSet recipients, ByteSpan order) override;
   [[nodiscard]] link::SendProgress get_send_progress(protocol::ReplicaId replica) const override;
   void send_attach(protocol::ReplicaId replica) override;
   void send_key_proof(protocol::ReplicaId replica) override;

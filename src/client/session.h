@@ -39,7 +39,7 @@ class SessionEnvironment {
   virtual void send_request(protocol::ReplicaId replica, ByteSpan request) = 0;
   // The first transmission of the latest order, encoded as in an OrderBatch, to each replica that
   // is marked in `recipients`. No later request may overtake it.
-  virtual void send_order(protocol::PerReplica<bool> recipients, ByteSpan order) = 0;
+  virtual void send_order(ReplicaSet recipients, ByteSpan order) = 0;
   // Of the link to `replica`, which is connected.
   [[nodiscard]] virtual link::SendProgress get_send_progress(
       protocol::ReplicaId /*replica*/) const {
@@ -113,8 +113,7 @@ class Session {
                          const std::optional<protocol::CommittedThrough>& prepared,
                          MonotonicTime now);
   // The acknowledgments of the replicas in `has_answered` suffice for the batch with `order`.
-  void accept_order(const OrderPosition& order, protocol::PerReplica<bool> has_answered,
-                    MonotonicTime now);
+  void accept_order(const OrderPosition& order, ReplicaSet has_answered, MonotonicTime now);
 
   // Call after handling the available responses. Does nothing before get_deadline().
   void handle_timers(MonotonicTime now);
@@ -206,7 +205,7 @@ class Session {
   // An open or a close.
   void send_entry(protocol::EntryType type, ByteSpan payload);
   void start_timers(MonotonicTime now);
-  [[nodiscard]] protocol::PerReplica<bool> list_connected_replicas() const;
+  [[nodiscard]] ReplicaSet list_connected_replicas() const;
   // The entry's offset in the window, if it is pending.
   [[nodiscard]] std::optional<std::size_t> find_offset(const OrderPosition& entry) const;
   // Whether the entry is pending with that digest.

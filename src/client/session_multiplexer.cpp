@@ -38,7 +38,7 @@ Session* SessionMultiplexer::find_session(SessionSlot slot) const {
   return found == sessions_.end() ? nullptr : found->second;
 }
 
-void SessionMultiplexer::add_order(Session& session, PerReplica<bool> recipients, ByteSpan order) {
+void SessionMultiplexer::add_order(Session& session, ReplicaSet recipients, ByteSpan order) {
   if (recipients != recipients_ || !writer_.has_capacity(order.size())) [[unlikely]] {
     send_batch();
     recipients_ = recipients;
@@ -50,8 +50,8 @@ void SessionMultiplexer::add_order(Session& session, PerReplica<bool> recipients
 
 void SessionMultiplexer::send_request(ReplicaId replica, ByteSpan request) {
   send_batch();
-  PerReplica<bool> recipients;
-  recipients[replica] = true;
+  ReplicaSet recipients;
+  recipients.set_replica(replica);
   environment_->send_record(recipients, request, 0);
 }
 
@@ -101,16 +101,16 @@ bool SessionMultiplexer::try_accept_batch(Batch& batch, MonotonicTime now) {
   if (last_index == LogIndex{}) return false;
   batch.is_accepted = true;
   const Batch accepted = batch;
-  PerReplica<bool> has_answered;
+  ReplicaSet has_answered;
   for (const ReplicaId replica : kReplicaIds) {
-    has_answered[replica] = accepted.acknowledgments.has_acknowledgment(replica);
+    has_answered.set_replica(replica, accepted.acknowledgments.has_acknowledgment(replica));
     if (accepted.acknowledgments.is_false(replica, last_index, commit_reports_)) {
       environment_->count_false_acknowledgment(replica);
     }
   }
   const LogIndex first_index = add_offset(last_index, std::int64_t{1} - accepted.order_count);
   for (std::uint32_t offset = 0; offset < accepted.order_count; ++offset) {
-    const auto [session, id, sequence] = history_.get_order(accepted, offset);
+    const auto& [session, id, sequence] = history_.get_order(accepted, offset);
     if (session == nullptr) continue;
     session->accept_order({id, sequence, add_offset(first_index, offset)}, has_answered, now);
   }
@@ -144,7 +144,7 @@ bool SessionMultiplexer::acknowledge_orders(Batch batch, ReplicaId replica,
   if (acknowledgment.is_only_prepared) prepared = acknowledgment.committed;
   bool is_outstanding = false;
   for (std::uint32_t offset = 0; offset < batch.order_count; ++offset) {
-    const auto [session, id, sequence] = history_.get_order(batch, offset);
+    const auto& [session, id, sequence] = history_.get_order(batch, offset);
     if (session == nullptr) continue;
     is_outstanding |= session->acknowledge_order(
         replica, {id, sequence, add_offset(acknowledgment.first_index, offset)}, prepared, now);

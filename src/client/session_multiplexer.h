@@ -16,8 +16,7 @@ class MultiplexerEnvironment {
 
   // Sends an encoded ClientRequest to each replica that is marked in `recipients`. `order_count` is
   // 0 unless it is an OrderBatch.
-  virtual void send_record(protocol::PerReplica<bool> recipients, ByteSpan request,
-                           std::size_t order_count) = 0;
+  virtual void send_record(ReplicaSet recipients, ByteSpan request, std::size_t order_count) = 0;
   virtual void count_false_acknowledgment(protocol::ReplicaId replica) = 0;
 };
 
@@ -42,7 +41,7 @@ class SessionMultiplexer {
   void remove_session(const Session& session);
 
   // For SessionEnvironment::send_order(). The order leaves with send_batch() at the latest.
-  void add_order(Session& session, protocol::PerReplica<bool> recipients, ByteSpan order);
+  void add_order(Session& session, ReplicaSet recipients, ByteSpan order);
   // For SessionEnvironment::send_request(). It does not overtake the added orders.
   void send_request(protocol::ReplicaId replica, ByteSpan request);
   void send_batch();
@@ -85,7 +84,7 @@ class SessionMultiplexer {
                           const protocol::BatchAcknowledgment& acknowledgment, MonotonicTime now);
 
   MultiplexerEnvironment* environment_;
-  protocol::PerReplica<bool> recipients_;
+  ReplicaSet recipients_;
   BatchWriter writer_;
   BatchHistory history_;
   // The batches below this index are split.

@@ -47,10 +47,10 @@ SubmitStatus Session::submit_order(ByteSpan payload, std::uint64_t user_data) {
   return status;
 }
 
-protocol::PerReplica<bool> Session::list_connected_replicas() const {
-  protocol::PerReplica<bool> is_connected;
+ReplicaSet Session::list_connected_replicas() const {
+  ReplicaSet is_connected;
   for (const ReplicaId replica : kReplicaIds) {
-    is_connected[replica] = bindings_[replica] != Binding::kDisconnected;
+    is_connected.set_replica(replica, bindings_[replica] != Binding::kDisconnected);
   }
   return is_connected;
 }
@@ -119,17 +119,17 @@ bool Session::acknowledge_order(ReplicaId replica, const OrderPosition& order,
   return true;
 }
 
-void Session::accept_order(const OrderPosition& order, protocol::PerReplica<bool> has_answered,
-                           MonotonicTime now) {
+void Session::accept_order(const OrderPosition& order, ReplicaSet has_answered, MonotonicTime now) {
   for (const ReplicaId replica : kReplicaIds) {
-    if (has_answered[replica]) unanswered_counts_[replica] = 0;
+    if (has_answered.contains(replica)) unanswered_counts_[replica] = 0;
   }
   const auto offset = find_offset(order);
   if (!offset) return;
   start_new_orders(now);
   if (*offset == 0) [[likely]] {
     commit_oldest_entry(order.index, now);
-    return commit_acknowledged_entries(now);
+    if (has_partial_acknowledgment() || is_delayed_) commit_acknowledged_entries(now);
+    return;
   }
   // The index is final, and the outcome waits for those of the earlier orders.
   for (const ReplicaId replica : kReplicaIds) {
@@ -170,9 +170,11 @@ void Session::commit_acknowledged_entries(MonotonicTime now) {
 
 void Session::commit_oldest_entry(LogIndex index, MonotonicTime now) {
   const PendingOrder& order = window_.get_pending(0);
-  for (const ReplicaId replica : kReplicaIds) {
-    if (order.acknowledgments.is_false(replica, index, committed_through_)) [[unlikely]] {
-      environment_->count_false_acknowledgment(replica);
+  if (!order.acknowledgments.is_empty()) {
+    for (const ReplicaId replica : kReplicaIds) {
+      if (order.acknowledgments.is_false(replica, index, committed_through_)) {
+        environment_->count_false_acknowledgment(replica);
+      }
     }
   }
   const EntryType type = order.type;

@@ -67,16 +67,16 @@ void FaultyFirm::send_request(ReplicaId replica, ByteSpan request) {
   multiplexer_.send_request(replica, request);
 }
 
-void FaultyFirm::send_order(protocol::PerReplica<bool> recipients, ByteSpan order) {
+void FaultyFirm::send_order(client::ReplicaSet recipients, ByteSpan order) {
   multiplexer_.add_order(session_, recipients, order);
 }
 
-void FaultyFirm::send_record(protocol::PerReplica<bool> recipients, ByteSpan request,
+void FaultyFirm::send_record(client::ReplicaSet recipients, ByteSpan request,
                              std::size_t order_count) {
-  recipients[omitted_replica_] &= !is_omitting_;
+  if (is_omitting_) recipients.set_replica(omitted_replica_, false);
   for (const ReplicaId replica : kReplicaIds) {
     link::Link* link = get_link(replica);
-    if (link == nullptr || !recipients[replica]) continue;
+    if (link == nullptr || !recipients.contains(replica)) continue;
     const bool is_replaced =
         order_count > 0 && batch_filter_ &&
         batch_filter_(replica, *link,

@@ -50,8 +50,8 @@ class FaultyFirm final : private client::SessionEnvironment,
   }
 
  private:
-  void send_order(protocol::PerReplica<bool> recipients, ByteSpan order) override;
-  void send_record(protocol::PerReplica<bool> recipients, ByteSpan request,
+  void send_order(client::ReplicaSet recipients, ByteSpan order) override;
+  void send_record(client::ReplicaSet recipients, ByteSpan request,
                    std::size_t order_count) override;
   void send_attach(protocol::ReplicaId replica) override;
   void report_result(const client::OrderResult& result) override;

@@ -139,19 +139,19 @@ void CorrectClient::send_request(ReplicaId replica, ByteSpan request) {
   memory_->multiplexer.send_request(replica, request);
 }
 
-void CorrectClient::send_order(PerReplica<bool> recipients, ByteSpan order) {
+void CorrectClient::send_order(client::ReplicaSet recipients, ByteSpan order) {
   world_.checker.record_submission(decode_value<Order>(order).value());
   memory_->multiplexer.add_order(*memory_->session, recipients, order);
 }
 
-void CorrectClient::send_record(PerReplica<bool> recipients, ByteSpan request,
+void CorrectClient::send_record(client::ReplicaSet recipients, ByteSpan request,
                                 std::size_t /*order_count*/) {
   const auto decoded = decode_message<ClientRequest>(request);
   if (const auto* order = decoded ? std::get_if<Order>(&*decoded) : nullptr) {
     world_.checker.record_submission(*order);
   }
   for (const ReplicaId replica : kReplicaIds) {
-    if (recipients[replica]) send_bytes(make_address(replica), request);
+    if (recipients.contains(replica)) send_bytes(make_address(replica), request);
   }
 }
 

@@ -61,8 +61,8 @@ class CorrectClient final : public Process,
   void submit_orders();
 
   void send_request(protocol::ReplicaId replica, ByteSpan request) override;
-  void send_order(protocol::PerReplica<bool> recipients, ByteSpan order) override;
-  void send_record(protocol::PerReplica<bool> recipients, ByteSpan request,
+  void send_order(client::ReplicaSet recipients, ByteSpan order) override;
+  void send_record(client::ReplicaSet recipients, ByteSpan request,
                    std::size_t order_count) override;
   [[nodiscard]] link::SendProgress get_send_progress(protocol::ReplicaId replica) const override;
   void send_attach(protocol::ReplicaId replica) override;

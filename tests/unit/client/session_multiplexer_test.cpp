@@ -21,7 +21,7 @@ constexpr BatchNumber kFirstNumber = BatchNumber{} - 2;
 
 struct SentBatch {
   BatchNumber number = 0;
-  PerReplica<bool> recipients;
+  ReplicaSet recipients;
   // Without an index.
   std::vector<Acknowledgment> orders;
 };
@@ -36,7 +36,7 @@ class SessionMultiplexerTest : public testing::Test, private MultiplexerEnvironm
     void send_request(ReplicaId replica, ByteSpan request) override {
       test->multiplexer_.send_request(replica, request);
     }
-    void send_order(PerReplica<bool> recipients, ByteSpan order) override {
+    void send_order(ReplicaSet recipients, ByteSpan order) override {
       test->multiplexer_.add_order(session, recipients, order);
     }
     void send_attach(ReplicaId) override {}
@@ -109,8 +109,7 @@ class SessionMultiplexerTest : public testing::Test, private MultiplexerEnvironm
   PerReplica<int> false_counts_;
 
  private:
-  void send_record(PerReplica<bool> recipients, ByteSpan request,
-                   std::size_t order_count) override {
+  void send_record(ReplicaSet recipients, ByteSpan request, std::size_t order_count) override {
     request_types_.push_back(request[0]);
     if (order_count == 0) return;
     const auto batch = std::get<OrderBatch>(decode_message<ClientRequest>(request).value());
@@ -269,7 +268,8 @@ TEST_F(SessionMultiplexerTest, BatchEndsAtItsLimitsAndWhenItsRecipientsChange) {
   std::vector<std::size_t> sizes;
   for (const SentBatch& batch : batches_) sizes.push_back(batch.orders.size());
   EXPECT_THAT(sizes, ElementsAre(kMaxOrderBatchCount, 2, 1, 1));
-  EXPECT_EQ(batches_.back().recipients, (PerReplica<bool>{{true, false, true}}));
+  EXPECT_TRUE(batches_[2].recipients.contains(ReplicaId{1}));
+  EXPECT_FALSE(batches_[3].recipients.contains(ReplicaId{1}));
 }
 
 // Replicas 0 and 1 acknowledge each batch in a random form and order. Replica 2 lies in any form.

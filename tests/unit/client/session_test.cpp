@@ -44,13 +44,14 @@ struct Process final : SessionEnvironment, MultiplexerEnvironment {
   void send_request(ReplicaId replica, ByteSpan request) override {
     multiplexer.send_request(replica, request);
   }
-  void send_order(PerReplica<bool> recipients, ByteSpan order) override {
+  void send_order(ReplicaSet recipients, ByteSpan order) override {
     multiplexer.add_order(session, recipients, order);
     multiplexer.send_batch();
   }
-  void send_record(PerReplica<bool> recipients, ByteSpan request, std::size_t) override {
+  void send_record(ReplicaSet recipients, ByteSpan request, std::size_t) override {
     for (const ReplicaId replica : kReplicaIds) {
-      if (recipients[replica]) requests.push_back({replica, {request.begin(), request.end()}});
+      if (recipients.contains(replica))
+        requests.push_back({replica, {request.begin(), request.end()}});
     }
   }
   void send_attach(ReplicaId replica) override {
