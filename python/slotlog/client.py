@@ -1,9 +1,9 @@
 """Submitting orders."""
 
-import itertools
 from array import array
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from ctypes import byref, c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
+from functools import partial
 from typing import Any, NamedTuple, NewType
 
 from slotlog._library import (RECOVERY_FORMAT, ArrayOutput, ExtensibleEnum, PathArgument,
@@ -72,6 +72,10 @@ class Outcome(NamedTuple):
     is_committed: bool
 
 
+# Unlike Outcome._make, it runs no Python code.
+_make_outcome: Callable[[tuple[Any, ...]], Outcome] = partial(tuple.__new__, Outcome)
+
+
 class CommittedOrder(NamedTuple):
     generation: int
     sequence: int
@@ -106,8 +110,7 @@ class Client(NativeObject[Outcome]):
                          bool(uses_connection_per_session))
 
     def _convert_results(self, elements: Iterator[tuple[Any, ...]]) -> list[Outcome]:
-        # Unlike Outcome._make, this runs no Python code per element.
-        return list(map(tuple.__new__, itertools.repeat(Outcome), elements))
+        return list(map(_make_outcome, elements))
 
     def open_session(self, firm: int, number: int | None = None, *,
                      fetches_history: bool = False) -> Session:
