@@ -4,7 +4,7 @@ from array import array
 from collections.abc import Callable, Iterator, Sequence
 from ctypes import byref, c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
 from functools import partial
-from typing import Any, NamedTuple, NewType
+from typing import Any, NamedTuple, NewType, cast
 
 from slotlog._library import (RECOVERY_FORMAT, ArrayOutput, ExtensibleEnum, PathArgument,
                               check_unsigned, declare_function, encode_directory, encode_optional)
@@ -73,7 +73,7 @@ class Outcome(NamedTuple):
 
 
 # Unlike Outcome._make, it runs no Python code.
-_make_outcome: Callable[[tuple[Any, ...]], Outcome] = partial(tuple.__new__, Outcome)
+_make_outcome = cast(Callable[[tuple[Any, ...]], Outcome], partial(tuple.__new__, Outcome))
 
 
 class CommittedOrder(NamedTuple):
