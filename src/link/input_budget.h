@@ -24,7 +24,7 @@ constexpr Duration estimate_decryption_work(std::size_t byte_count) {
 
 class InputCredit {
  public:
-  // Covers a record that arrives alone as a datagram, is acknowledged, and is repeated over TLS.
+  // Covers a record that arrives alone as a datagram, is repeated, and is acknowledged.
   void add_record(std::size_t byte_count) { credit_ += Duration(8000 + 5 * byte_count); }
   void add_credit(Duration credit) { credit_ += credit; }
 

@@ -65,6 +65,9 @@ class alignas(ring::kLineSize) Link {
   // Whether each flush costs microseconds, as it does on the network.
   [[nodiscard]] bool has_costly_flush() const { return needs_socket_polling(); }
 
+  // Whether a network link has chosen datagrams for its output.
+  [[nodiscard]] virtual bool uses_datagrams() const { return false; }
+
   // May cost a system call. Both positions are 0 on a transport without a send queue.
   [[nodiscard]] virtual SendProgress get_send_progress() const { return {}; }
   // Whether flushed output still waits for its first transmission.

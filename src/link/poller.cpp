@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "link/link.h"
+#include "link/net/datagram_poller.h"
 
 namespace slotlog::link {
 namespace {
@@ -17,6 +18,8 @@ constexpr Duration kStoreDrainTime = std::chrono::microseconds(4);
 constexpr Duration kMaxSleep = std::chrono::milliseconds(250);
 
 }  // namespace
+
+Poller::Poller() : datagrams_(std::make_unique<DatagramPoller>(epoll_, [this] { wake(); })) {}
 
 Poller::~Poller() {
   for (const Entry& entry : entries_) {
@@ -58,12 +61,16 @@ void Poller::watch_descriptor(int descriptor) {
   watches_descriptor_ = true;
 }
 
+void Poller::hold_datagrams() { datagrams_->get_output_queue().hold_output(); }
+
+void Poller::send_held_datagrams() { datagrams_->get_output_queue().release_output(); }
+
 void Poller::forget_link(Link& link) {
   const auto entry = std::ranges::find(entries_, &link, &Entry::link);
   if (entry == entries_.end()) return;
   stop_watching(link);
   link.handle_poller_exit();
-  datagrams_.close_unused_sockets();
+  datagrams_->close_unused_sockets();
   if (entry->needs_socket_polling) --network_link_count_;
   entries_.erase(entry);
   std::erase(get_timer_group(link).links, &link);
@@ -127,8 +134,7 @@ void Poller::run_timers(TimerGroup& group, MonotonicTime now) {
 void Poller::poll_sockets() {
   const std::span<const epoll_event> events = epoll_.poll_events();
   const MonotonicTime now = MonotonicTime::clock::now();
-  if (datagrams_.poll_busy_sockets(now)) skip_next_sleep();
-  if (datagrams_.poll_inbox(now)) skip_next_sleep();
+  if (datagrams_->poll_busy_sockets(now)) skip_next_sleep();
   handle_events(events, now);
 }
 
@@ -136,7 +142,7 @@ void Poller::handle_events(std::span<const epoll_event> events, MonotonicTime no
   for (const epoll_event& event : events) {
     EpollWatch& watch = *static_cast<EpollWatch*>(event.data.ptr);
     if (watch.is_datagram_socket) {
-      datagrams_.handle_event(watch, now);
+      datagrams_->handle_event(watch, now);
       continue;
     }
     if (watch.link == nullptr) {
@@ -145,6 +151,7 @@ void Poller::handle_events(std::span<const epoll_event> events, MonotonicTime no
     }
     handle_link_event(*watch.link, event.events);
   }
+  if (datagrams_->poll_inbox(now)) skip_next_sleep();
   for (TimerGroup& group : timer_groups_) run_timers(group, now);
   // An event may have been a wake-up whose record the current pass has already gone past.
   if (!events.empty()) skip_next_sleep();
@@ -182,7 +189,7 @@ void Poller::disarm() {
 
 void Poller::sleep_until(MonotonicTime deadline) {
   if (is_armed_.load(std::memory_order_relaxed)) {
-    datagrams_.stop_busy_polling();
+    datagrams_->stop_busy_polling();
     deadline = std::min(deadline, MonotonicTime::clock::now() + kMaxSleep);
     for (const TimerGroup& group : timer_groups_) {
       deadline = std::min(deadline, group.next_deadline);

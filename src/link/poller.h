@@ -11,13 +11,13 @@
 #include <vector>
 
 #include "base/time.h"
+#include "link/epoll_watch.h"
 #include "link/input_budget.h"
-#include "link/net/datagram_poller.h"
 #include "link/os/epoll.h"
 
 namespace slotlog::link {
 
-class Link;
+class DatagramPoller;
 
 // The links of one polling thread, and the means for that thread to sleep until any of them, or an
 // in-process producer, has input. Only wake() may be called from other threads. A polling loop:
@@ -29,7 +29,7 @@ class Link;
 //   }
 class Poller {
  public:
-  Poller() = default;
+  Poller();
   Poller(const Poller&) = delete;
   Poller& operator=(const Poller&) = delete;
   ~Poller();
@@ -52,6 +52,11 @@ class Poller {
     if (!deferring_links_.empty()) resume_next_output();
   }
 
+  // Between these calls, flushes and acknowledgments on the datagram path only queue their output.
+  // The second sends it, in one datagram per peer. The thread must not sleep in between.
+  void hold_datagrams();
+  void send_held_datagrams();
+
   // Call from any thread after publishing work for the polling thread. Ends its current or next
   // sleep. Costs one load, and a system call only if the poller is armed.
   void wake();
@@ -63,7 +68,7 @@ class Poller {
   void sleep_until(MonotonicTime deadline);
 
   // For the links.
-  [[nodiscard]] DatagramPoller& get_datagram_poller() { return datagrams_; }
+  [[nodiscard]] DatagramPoller& get_datagram_poller() { return *datagrams_; }
 
  private:
   friend class Link;
@@ -100,7 +105,7 @@ class Poller {
 
   Epoll epoll_;
   std::vector<Entry> entries_;
-  DatagramPoller datagrams_{epoll_, [this] { wake(); }};
+  std::unique_ptr<DatagramPoller> datagrams_;
   std::size_t network_link_count_ = 0;
   // The links with deferred output. Each pass serves the next one.
   std::vector<Link*> deferring_links_;

@@ -1,36 +1,43 @@
 #pragma once
 
-#include <variant>
-
 #include "link/net/route.h"
 
 namespace slotlog::link {
 
-// What a stream segment without slots says in its position: nothing, the acceptor's route, or
-// either end's offer. Each also serves as a heartbeat.
-using Announcement = std::variant<std::monostate, Route, BundleOffer>;
+// What a stream segment without slots says in its position. Each also serves as a heartbeat.
+struct Announcement {
+  static constexpr unsigned kValueBits = 24;
 
-// The low 32 bits are a route. Above them is a flag for an offer and then its group id, or else a
-// second flag for the acceptor's route.
-inline constexpr std::uint64_t kOfferFlag = std::uint64_t{1} << 32U;
-inline constexpr unsigned kGroupIdShift = 33;
-inline constexpr std::uint64_t kRouteFlag = std::uint64_t{1} << kGroupIdShift;
+  enum class Kind : std::uint8_t {
+    kHeartbeat,
+    // The sender's socket has `route`, and takes datagrams of at most `value` bytes.
+    kDatagramSocket,
+    // A BundleOffer, whose group id is `value`.
+    kBundleOffer,
+    // The sender's datagrams are not being acknowledged. A pong shows that the receiver runs.
+    kPing,
+    kPong,
+  };
+
+  Kind kind = Kind::kHeartbeat;
+  std::uint32_t value = 0;
+  Route route{};
+
+  bool operator==(const Announcement&) const = default;
+};
+
+static_assert(BundleOffer::kGroupIdBits <= Announcement::kValueBits);
 
 constexpr std::uint64_t encode_announcement(const Announcement& announcement) {
-  if (const auto* route = std::get_if<Route>(&announcement)) {
-    return kRouteFlag | encode_route(*route);
-  }
-  const auto* offer = std::get_if<BundleOffer>(&announcement);
-  if (offer == nullptr) return 0;
-  return std::uint64_t{offer->group_id} << kGroupIdShift | kOfferFlag | encode_route(offer->route);
+  const auto kind = static_cast<std::uint64_t>(announcement.kind);
+  return (kind << Announcement::kValueBits | announcement.value) << 32U |
+         encode_route(announcement.route);
 }
 
-constexpr Announcement decode_announcement(std::uint64_t value) {
-  const Route route = decode_route(static_cast<std::uint32_t>(value));
-  if ((value & kOfferFlag) != 0) {
-    return BundleOffer{static_cast<std::uint32_t>(value >> kGroupIdShift), route};
-  }
-  return (value & kRouteFlag) != 0 ? Announcement(route) : Announcement();
+constexpr Announcement decode_announcement(std::uint64_t word) {
+  return {static_cast<Announcement::Kind>(word >> (32U + Announcement::kValueBits)),
+          static_cast<std::uint32_t>(word >> 32U) % (1U << Announcement::kValueBits),
+          decode_route(static_cast<std::uint32_t>(word))};
 }
 
 }  // namespace slotlog::link

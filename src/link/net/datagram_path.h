@@ -2,126 +2,102 @@
 
 #include <memory>
 
-#include "base/time.h"
-#include "link/net/datagram_writer.h"
 #include "link/net/inbound_ring.h"
+#include "link/net/output_queue.h"
+#include "link/net/send_window.h"
 #include "link/net/sender_thread.h"
-#include "link/net/stream_stall_detector.h"
 
 namespace slotlog::link {
 
-struct DatagramTimers {
-  // A flush after a longer pause goes over the stream, which needs no timer in this process.
-  Duration max_flush_interval{};
-  // A longer path uses the stream alone.
-  Duration max_round_trip{};
-  // How long an acknowledgment waits for a packet to carry it.
-  Duration acknowledgment_delay{};
-  // Above the peer's acknowledgment delay plus a round trip.
-  Duration repair_timeout{};
-  // See StreamStallDetector. Hundreds of single firms' links may share one path.
-  Duration max_probe_delay{};
-};
-
-// `has_small_rings` is for the link of a single firm, where orders are far apart.
-[[nodiscard]] DatagramTimers choose_datagram_timers(bool has_small_rings);
-
-// The low-latency path of a NetworkLink. It sends short flushes as datagrams while they are being
-// acknowledged promptly. For lost datagrams, long flushes and long or congested paths, the link
-// sends everything from get_confirmed_position() over its TLS stream. If that stalls while probes
-// pass, datagrams repeat its slots.
-class DatagramPath {
+// Mirrors a link's two rings with datagrams: reliably, and with flow and congestion control. It
+// first tests the path with packets of the largest size. It has no clock, and one thread uses it.
+class DatagramPath final : private OutputQueue::Source {
  public:
   struct Options {
     crypto::Digest send_secret{};
     crypto::Digest receive_secret{};
-    DatagramTimers timers;
+    // For the link of a single firm, whose orders are far apart, and of which a thread has
+    // hundreds.
+    bool has_small_rings = false;
     // Null if the link's thread always sends.
-    std::shared_ptr<SenderThread> sender;
+    std::shared_ptr<SenderThread> sender{};
   };
 
-  // Throws std::system_error.
+  // `inbound` and `queue` must outlive the path. Throws std::system_error.
   DatagramPath(DatagramDestination destination, const Options& options, ByteSpan outbound_ring,
-               InboundRing& inbound);
+               InboundRing& inbound, OutputQueue& queue);
   DatagramPath(const DatagramPath&) = delete;
   DatagramPath& operator=(const DatagramPath&) = delete;
-  ~DatagramPath() { release_sender(); }
+  ~DatagramPath();
 
-  // Sends what is pending. From now on the caller's thread sends.
-  void release_sender();
-  // Lets the sender thread, if there is one, bundle this link's packets.
+  // Lets this link's packets share datagrams with other links'.
   void join_bundle(const BundleMembership& membership);
 
-  // Sends the outbound ring's new slots up to `end`, as acknowledgments make room in the window.
-  // Returns false if the stream must send instead.
-  [[nodiscard]] bool send_slots(ring::Position end, MonotonicTime now,
-                                bool has_stream_backlog = false);
-  // Whether flushed slots wait for room in the window, and the stream is not known to be stalled.
-  [[nodiscard]] bool can_stream_send_sooner(MonotonicTime now) const {
-    return request_.end != flushed_end_ && now >= bypass_end_;
-  }
-  // Slots before this position were acknowledged or given to the stream.
-  [[nodiscard]] ring::Position get_confirmed_position() const { return request_.begin; }
-  [[nodiscard]] ring::Position get_acknowledged_end() const { return acknowledged_end_; }
-  // Whether datagrams were lost, and the stream must repeat them.
-  [[nodiscard]] bool needs_repair() const { return needs_repair_; }
-  // Whether finish_input() will answer a probe.
-  [[nodiscard]] bool has_new_probe_reply() const { return has_new_probe_reply_; }
-  void note_stream_output(ring::Position end);
-  // Call if the stream could not transmit all of its output at once.
-  void watch_stream(MonotonicTime now);
+  // Whether a test packet has made the round trip.
+  [[nodiscard]] bool has_passed_test() const { return has_passed_test_; }
+  // Requires has_passed_test(). The slots before `position` take another path.
+  void start_sending(ring::Position position);
+  [[nodiscard]] bool is_sending() const { return is_sending_; }
+  // Requires is_sending(). Sends the outbound ring up to `end`, as the windows allow.
+  void send_slots(ring::Position end, MonotonicTime now);
+  [[nodiscard]] const SendWindow& get_send_window() const { return window_; }
 
-  // Both are as in PacketReceiver.
+  // As in PacketReceiver. finish_input() returns the number of slots that it repeats, if it sends
+  // anything for the peer's sake.
   bool handle_packet(MutableByteSpan& bytes, MonotonicTime now);
-  void finish_input(MonotonicTime now);
-  // Call after slots arrived over the stream.
-  void acknowledge_input(MonotonicTime now);
-  void handle_timers(MonotonicTime now);
+  std::optional<std::uint64_t> finish_input(MonotonicTime now);
+
+  // Whether the peer's window is narrow for the sake of the ring's reader. If so, call
+  // reopen_window() as that advances.
+  [[nodiscard]] bool is_window_narrowed() const;
+  void reopen_window(MonotonicTime now);
+
+  // MonotonicTime::max() without one.
   [[nodiscard]] MonotonicTime get_next_deadline() const;
+  // Returns true if it sent a probe for unacknowledged slots.
+  bool handle_timer(MonotonicTime now);
+  // Whether the last request waits for a sender thread.
+  [[nodiscard]] bool has_unsent_request() const { return writer_.has_request(); }
 
  private:
-  // Requests the flushed slots that fit the window. Returns false if there are no new ones.
-  [[nodiscard]] bool extend_request(MonotonicTime now);
-  void restart_repair_timer(MonotonicTime now);
-  void probe_path(MonotonicTime now);
-  void send_probe(MonotonicTime now);
-  void handle_acknowledgment(ring::Position position, MonotonicTime now);
-  void handle_probe_reply(std::uint64_t token, MonotonicTime now);
-  void bypass_stream(MonotonicTime now);
-  void post_request(MonotonicTime now);
+  void post_request() override;
+  void send_request() override;
 
-  DatagramTimers timers_;
+  void store_slots(const Packet& packet);
+  [[nodiscard]] bool release_slots(MonotonicTime now);
+  void queue_request(MonotonicTime now);
+  // Bypasses the sender thread and the bundle, either of which may be what has stalled.
+  void send_directly(MonotonicTime now);
+  [[nodiscard]] DatagramRequest take_request();
+  [[nodiscard]] ring::Position get_receive_limit() const {
+    return inbound_->get_receive_limit(max_window_slots_);
+  }
+
   InboundRing* inbound_;
+  OutputQueue* queue_;
   PacketCodec receive_codec_;
+  bool has_small_rings_;
+  std::size_t outbound_slot_count_;
+  SendWindow window_;
+  // The fields that persist from one request to the next.
   DatagramRequest request_;
-  // The end of the latest flush.
-  ring::Position written_end_ = 0;
-  // The slots from `request_.end` to here wait for room in the window.
-  ring::Position flushed_end_ = 0;
-  std::uint64_t max_backlog_slots_;
-  // The most unacknowledged slots that the peer accepts.
-  std::uint64_t window_slots_ = 0;
-  // The peer's highest acknowledgment, and when it last acknowledged a datagram.
-  ring::Position acknowledged_end_ = 0;
-  MonotonicTime delivery_time_;
+  bool is_queued_ = false;
 
-  bool is_usable_ = false;
-  // Whether the latest reply to a probe came soon enough for datagrams to replace a stalled stream.
-  bool can_bypass_stream_ = false;
-  bool has_new_probe_reply_ = false;
-  bool needs_repair_ = false;
-  MonotonicTime last_flush_time_;
-  MonotonicTime next_probe_time_;
-  Duration probe_interval_;
-  MonotonicTime repair_deadline_ = MonotonicTime::max();
+  bool has_passed_test_ = false;
+  bool is_sending_ = false;
+  unsigned test_count_ = 0;
+  MonotonicTime test_time_;
 
-  StreamStallDetector stall_detector_;
-  // Until then, the stream may still be stalled.
-  MonotonicTime bypass_end_;
-
+  std::uint64_t max_window_slots_;
+  // The highest limit that the peer has been told.
+  ring::Position announced_limit_ = 0;
   ring::Position reported_gap_position_ = UINT64_MAX;
-  // When a pending acknowledgment is due.
-  MonotonicTime acknowledgment_deadline_ = MonotonicTime::max();
+  // What the packets since the last finish_input() have had.
+  struct {
+    bool has_slots = false;
+    bool requests_reply = false;
+    std::uint64_t repair_slot_count = 0;
+  } input_;
 
   DatagramWriter writer_;
   std::shared_ptr<SenderThread> sender_;

@@ -17,24 +17,26 @@ void erase_matching(Container& container, const Predicate& predicate) {
 
 }  // namespace
 
-DatagramSocket* DatagramPoller::open_dialer_socket(const ConnectionAddresses& addresses) {
-  Entry* entry = add_entry(open_connected_udp_socket(addresses), TrafficClass::kNodes);
+DatagramSocket* DatagramPoller::open_dialer_socket(PacketIo& packet_io,
+                                                   const ConnectionAddresses& addresses) {
+  Entry* entry = add_entry(packet_io.open_dialer_socket(addresses), TrafficClass::kNodes);
   return entry != nullptr ? &entry->socket : nullptr;
 }
 
-DatagramSocket* DatagramPoller::open_acceptor_socket(const SocketAddress& local,
+DatagramSocket* DatagramPoller::open_acceptor_socket(PacketIo& packet_io,
+                                                     const SocketAddress& local,
                                                      TrafficClass traffic_class) {
   for (Entry& entry : entries_) {
     if (entry.local == local && entry.socket.get_traffic_class() == traffic_class)
       return &entry.socket;
   }
-  Entry* entry = add_entry(open_steered_udp_socket(local), traffic_class);
+  Entry* entry = add_entry(packet_io.open_acceptor_socket(local), traffic_class);
   if (entry == nullptr) return nullptr;
   entry->local = local;
   return &entry->socket;
 }
 
-DatagramPoller::Entry* DatagramPoller::add_entry(std::shared_ptr<const UdpSocket> socket,
+DatagramPoller::Entry* DatagramPoller::add_entry(std::shared_ptr<PacketSocket> socket,
                                                  TrafficClass traffic_class) {
   if (!socket) return nullptr;
   entries_.push_back(
@@ -46,14 +48,27 @@ DatagramPoller::Entry* DatagramPoller::add_entry(std::shared_ptr<const UdpSocket
 
 bool DatagramPoller::watch_socket(Entry& entry) {
   entry.input_count = 0;
-  return epoll_->add_descriptor(entry.socket.get_descriptor(), EPOLLIN,
-                                static_cast<EpollWatch*>(&entry));
+  const PacketSocket::Properties& properties = entry.socket.get_properties();
+  const auto add_descriptor = [&](int descriptor) {
+    return descriptor < 0 ||
+           epoll_->add_descriptor(descriptor, EPOLLIN, static_cast<EpollWatch*>(&entry));
+  };
+  if (add_descriptor(properties.descriptor) && add_descriptor(properties.second_descriptor))
+    return true;
+  unwatch_socket(entry);
+  return false;
+}
+
+void DatagramPoller::unwatch_socket(const Entry& entry) {
+  const PacketSocket::Properties& properties = entry.socket.get_properties();
+  epoll_->remove_descriptor(properties.descriptor);
+  if (properties.second_descriptor >= 0) epoll_->remove_descriptor(properties.second_descriptor);
 }
 
 void DatagramPoller::close_unused_sockets() {
   erase_matching(busy_entries_, [](const Entry* entry) { return !entry->socket.has_receivers(); });
   entries_.remove_if([this](const Entry& entry) {
-    if (!entry.socket.has_receivers()) epoll_->remove_descriptor(entry.socket.get_descriptor());
+    if (!entry.socket.has_receivers()) unwatch_socket(entry);
     return !entry.socket.has_receivers();
   });
 }
@@ -87,7 +102,7 @@ void DatagramPoller::handle_event(EpollWatch& watch, MonotonicTime now) {
   if (!entry.socket.receive_datagrams(now)) return;
   if (now - std::exchange(entry.input_time, now) > kMaxBusyInputInterval) entry.input_count = 0;
   if (++entry.input_count >= kBusyInputCount && busy_entries_.size() < busy_entries_.capacity()) {
-    epoll_->remove_descriptor(entry.socket.get_descriptor());
+    unwatch_socket(entry);
     busy_entries_.push_back(&entry);
   }
 }

@@ -3,20 +3,14 @@
 #include <boost/container/static_vector.hpp>
 #include <list>
 
+#include "link/epoll_watch.h"
 #include "link/net/datagram_socket.h"
+#include "link/net/output_queue.h"
 #include "link/net/packet_inbox.h"
 #include "link/net/sender_thread.h"
 #include "link/os/epoll.h"
 
 namespace slotlog::link {
-
-class Link;
-
-// The context of one descriptor in a poller's epoll set.
-struct EpollWatch {
-  Link* link = nullptr;
-  bool is_datagram_socket = false;
-};
 
 // The UDP sockets of one polling thread. A dialed link has its own. Accepted links share one per
 // local address, or two, so that firms cannot fill the buffer that other nodes send to.
@@ -28,13 +22,16 @@ class DatagramPoller {
 
   // Both return null on failure. The socket lasts until it has no receiver at a call of
   // close_unused_sockets().
-  [[nodiscard]] DatagramSocket* open_dialer_socket(const ConnectionAddresses& addresses);
-  [[nodiscard]] DatagramSocket* open_acceptor_socket(const SocketAddress& local,
+  [[nodiscard]] DatagramSocket* open_dialer_socket(PacketIo& packet_io,
+                                                   const ConnectionAddresses& addresses);
+  [[nodiscard]] DatagramSocket* open_acceptor_socket(PacketIo& packet_io,
+                                                     const SocketAddress& local,
                                                      TrafficClass traffic_class);
   void close_unused_sockets();
   // Creates it at the first call. Null on failure.
   [[nodiscard]] PacketInbox* get_inbox();
   [[nodiscard]] SenderThreadSet& get_sender_threads() { return sender_threads_; }
+  [[nodiscard]] OutputQueue& get_output_queue() { return output_queue_; }
 
   // Both return false if there was no input.
   bool poll_busy_sockets(MonotonicTime now);
@@ -54,15 +51,17 @@ class DatagramPoller {
     std::size_t input_count = 0;
   };
 
-  Entry* add_entry(std::shared_ptr<const UdpSocket> socket, TrafficClass traffic_class);
+  Entry* add_entry(std::shared_ptr<PacketSocket> socket, TrafficClass traffic_class);
   // Adds the socket to the epoll set. Returns false if the kernel refuses.
   bool watch_socket(Entry& entry);
+  void unwatch_socket(const Entry& entry);
 
   Epoll* epoll_;
   std::function<void()> wake_poller_;
   std::list<Entry> entries_;
   std::unique_ptr<PacketInbox> inbox_;
   SenderThreadSet sender_threads_;
+  OutputQueue output_queue_;
   // Sockets that every pass reads directly. They are out of the epoll set, whose notification adds
   // 2.5 us to each datagram.
   boost::container::static_vector<Entry*, 4> busy_entries_;

@@ -4,7 +4,7 @@
 
 #include "base/time.h"
 #include "link/net/packet_dispatcher.h"
-#include "link/os/udp_socket.h"
+#include "link/net/packet_io.h"
 
 namespace slotlog::link {
 
@@ -15,12 +15,15 @@ enum class TrafficClass : std::uint8_t { kNodes, kFirms };
 // packet to the link or the inbox that its route names. Only the polling thread uses it.
 class DatagramSocket {
  public:
-  explicit DatagramSocket(std::shared_ptr<const UdpSocket> socket,
+  explicit DatagramSocket(std::shared_ptr<PacketSocket> socket,
                           TrafficClass traffic_class = TrafficClass::kNodes)
-      : socket_(std::move(socket)), traffic_class_(traffic_class) {}
+      : socket_(std::move(socket)),
+        properties_(socket_->get_properties()),
+        traffic_class_(traffic_class) {}
 
-  [[nodiscard]] const std::shared_ptr<const UdpSocket>& get_socket() const { return socket_; }
-  [[nodiscard]] int get_descriptor() const { return socket_->descriptor.get(); }
+  [[nodiscard]] const std::shared_ptr<PacketSocket>& get_socket() const { return socket_; }
+  [[nodiscard]] const PacketSocket::Properties& get_properties() const { return properties_; }
+  [[nodiscard]] int get_descriptor() const { return properties_.descriptor; }
 
   [[nodiscard]] TrafficClass get_traffic_class() const { return traffic_class_; }
 
@@ -32,17 +35,19 @@ class DatagramSocket {
 
   // Makes one system call. Returns false if it yielded no packet that was authentic or forwarded.
   bool receive_datagrams(MonotonicTime now);
+  // Whether the last call may have left input unread.
+  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
 
  private:
   void dispatch_packets(MutableByteSpan bytes, MonotonicTime now);
 
-  std::shared_ptr<const UdpSocket> socket_;
+  std::shared_ptr<PacketSocket> socket_;
+  PacketSocket::Properties properties_;
   TrafficClass traffic_class_;
   PacketDispatcher dispatcher_;
   // In the current call.
   std::size_t forwarded_count_ = 0;
-  // When the socket was last found empty.
-  MonotonicTime drain_time_;
+  bool has_backlog_ = false;
 };
 
 }  // namespace slotlog::link

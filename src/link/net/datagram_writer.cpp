@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #include "base/prefetch.h"
 
@@ -10,11 +11,7 @@ namespace {
 
 // Another core wrote the slots. Beyond this many bytes the hardware prefetcher has taken over.
 constexpr std::size_t kPrefetchBytes = 4096;
-constexpr std::array<std::byte, DatagramBatch::kMaxDatagramBytes> kProbePadding{};
-
-ByteSpan take_prefix(ByteSpan bytes, std::size_t max_size) {
-  return bytes.first(std::min(bytes.size(), max_size));
-}
+constexpr std::array<std::byte, DatagramBatch::kMaxDatagramBytes> kPathTestPadding{};
 
 void prefetch_slots(ByteSpan slots) {
   for (std::size_t offset = 0; offset < std::min(slots.size(), kPrefetchBytes);
@@ -31,34 +28,24 @@ DatagramWriter::DatagramWriter(DatagramDestination destination, const crypto::Di
 
 void DatagramWriter::post_request(const DatagramRequest& request) {
   constexpr auto kOrder = std::memory_order_release;
-  mailbox_.begin.store(request.begin, kOrder);
-  mailbox_.end.store(request.end, kOrder);
-  mailbox_.rewind_count.store(request.rewind_count, kOrder);
-  mailbox_.window_slots.store(request.window_slots, kOrder);
-  mailbox_.has_gap.store(request.has_gap, kOrder);
-  mailbox_.acknowledged_position.store(request.acknowledged_position, kOrder);
-  mailbox_.probe_token.store(request.probe_token, kOrder);
-  mailbox_.probe_reply_token.store(request.probe_reply_token, kOrder);
+  const auto words = std::bit_cast<RequestWords>(request);
+  mailbox_.version.store(++posted_version_, kOrder);
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    mailbox_.words[index].store(words[index], kOrder);
+  }
   mailbox_.version.store(++posted_version_, kOrder);
 }
 
-// In the reverse order of the stores, so that no field is older than one that depends on it.
-DatagramRequest DatagramWriter::load_request() const {
-  DatagramRequest request;
-  request.probe_reply_token = mailbox_.probe_reply_token;
-  request.probe_token = mailbox_.probe_token;
-  request.acknowledged_position = mailbox_.acknowledged_position;
-  request.has_gap = mailbox_.has_gap;
-  request.window_slots = mailbox_.window_slots;
-  request.rewind_count = mailbox_.rewind_count;
-  request.end = mailbox_.end;
-  request.begin = mailbox_.begin;
-  return request;
-}
-
-DatagramDestination DatagramWriter::get_destination() {
-  const std::lock_guard lock(mutex_);
-  return destination_;
+std::optional<DatagramRequest> DatagramWriter::take_request() {
+  const std::uint64_t version = mailbox_.version;
+  RequestWords words{};
+  std::ranges::transform(mailbox_.words, words.begin(),
+                         [](const auto& word) { return word.load(); });
+  if (version % 2 != 0 || version != mailbox_.version || version == served_version_) {
+    return std::nullopt;
+  }
+  served_version_.store(version, std::memory_order_relaxed);
+  return std::bit_cast<DatagramRequest>(words);
 }
 
 std::unique_lock<std::mutex> DatagramWriter::lock_request() {
@@ -66,13 +53,22 @@ std::unique_lock<std::mutex> DatagramWriter::lock_request() {
   return {mutex_, std::try_to_lock};
 }
 
+void DatagramWriter::send_request(const DatagramRequest& request) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  post_request(request);
+  if (lock) send_packets();
+}
+
 bool DatagramWriter::serve_request() {
   const std::unique_lock lock = lock_request();
-  if (!lock) return false;
+  if (lock) send_packets();
+  return lock.owns_lock();
+}
+
+void DatagramWriter::send_packets() {
   DatagramBatch batch(destination_);
   add_packets(batch, destination_.route);
   batch.send_packets();
-  return true;
 }
 
 std::unique_lock<std::mutex> DatagramWriter::add_request(DatagramBatch& batch, Route route) {
@@ -81,38 +77,48 @@ std::unique_lock<std::mutex> DatagramWriter::add_request(DatagramBatch& batch, R
   return lock;
 }
 
+void DatagramWriter::add_packets(DatagramBatch& batch, Route route) {
+  const std::optional<DatagramRequest> request = take_request();
+  if (!request) return;
+  Packet packet{.header = {.flags = request->flags,
+                           .position = request->end,
+                           .oldest_position = request->has_skipped ? request->begin : 0,
+                           .send_time = request->send_time,
+                           .acknowledged_position = request->acknowledged_position,
+                           .window_slots = request->window_slots,
+                           .missing_slots = request->missing_slots,
+                           .echoed_time = request->echoed_time},
+                .route = route};
+  if (request->reply_request_number != served_.reply_request_number) {
+    packet.header.flags |= PacketHeader::kRequestsReply;
+  }
+  const ring::Position new_begin = std::max(request->begin, served_.end);
+  const ring::Position repair_end = request->repair_number != served_.repair_number
+                                        ? std::min(request->repair_end, new_begin)
+                                        : 0;
+  served_ = *request;
+  if (request->begin >= repair_end && new_begin >= request->end) {
+    if ((request->flags & PacketHeader::kTestsPath) != 0) packet.slots = kPathTestPadding;
+    batch.add_packet(codec_, packet);
+  }
+  add_slots(batch, packet, request->begin, repair_end);
+  add_slots(batch, packet, new_begin, request->end);
+}
+
 // If this thread stalls for a lap of the ring, it sends slots of a later lap. The receiver already
 // has the right ones, or is overrun anyway.
-void DatagramWriter::add_packets(DatagramBatch& batch, Route route) {
-  served_version_.store(mailbox_.version, std::memory_order_relaxed);
-  const DatagramRequest request = load_request();
-  const ring::Position acknowledged = request.acknowledged_position;
-  const auto add_packet = [&](PacketKind kind, ring::Position position, ByteSpan slots) {
-    return batch.add_packet(codec_,
-                            {{kind, acknowledged, position, request.window_slots}, slots, route});
-  };
-  if (request.probe_token != served_.probe_token) {
-    add_packet(PacketKind::kProbe, request.probe_token, kProbePadding);
+void DatagramWriter::add_slots(DatagramBatch& batch, Packet packet, ring::Position begin,
+                               ring::Position end) {
+  const std::uint8_t flags = packet.header.flags;
+  for (ring::Position position = begin; position < end;) {
+    const ByteSpan slots = ring_memory_.subspan(position * ring::kLineSize % ring_memory_.size());
+    packet.slots = slots.first(std::min(slots.size(), (end - position) * ring::kLineSize));
+    packet.header.position = position;
+    const bool is_last = (end - position) * ring::kLineSize <= batch.get_room();
+    packet.header.flags = is_last ? flags : flags & ~PacketHeader::kRequestsReply;
+    if (position == begin) prefetch_slots(packet.slots);
+    position += batch.add_packet(codec_, packet) / ring::kLineSize;
   }
-  if (request.probe_reply_token != served_.probe_reply_token) {
-    add_packet(PacketKind::kProbeReply, request.probe_reply_token, {});
-  }
-  const PacketKind kind = request.has_gap ? PacketKind::kGapReport : PacketKind::kData;
-  ring::Position position = request.begin;
-  if (request.rewind_count == served_.rewind_count) position = std::max(position, served_.end);
-  if (position >= request.end &&
-      (acknowledged != served_.acknowledged_position || request.has_gap)) {
-    add_packet(kind, position, {});
-  }
-  const auto get_slots = [&] {
-    return take_prefix(ring_memory_.subspan(position * ring::kLineSize % ring_memory_.size()),
-                       (request.end - position) * ring::kLineSize);
-  };
-  if (position < request.end) prefetch_slots(get_slots());
-  while (position < request.end) {
-    position += add_packet(kind, position, get_slots()) / ring::kLineSize;
-  }
-  served_ = request;
 }
 
 }  // namespace slotlog::link

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "link/net/datagram_poller.h"
 #include "link/os/background_thread.h"
 #include "link/os/socket_relay.h"
 #include "link/poller.h"
@@ -19,22 +20,29 @@ constexpr std::size_t kSegmentsPerRing = 4;
 
 // One call decrypts this much input at most, so that a busy peer cannot hold the thread.
 constexpr Duration kMaxWorkPerCall = std::chrono::microseconds(25);
-// Covers the packets that acknowledge one flush.
-constexpr Duration kAcknowledgmentCredit = 4 * estimate_decryption_work(kPacketOverheadBytes);
+// On a longer path, datagrams are no faster than TCP, whose congestion control is made for it.
+constexpr Duration kMaxDatagramRoundTrip = std::chrono::milliseconds(1);
 constexpr std::size_t kMaxFinalPolls = 8;
 
 constexpr std::size_t kLargeRingBytes = std::size_t{1} << 20;
 // A single firm's rings are smaller than this.
 constexpr std::size_t kMinNodeRingBytes = std::size_t{256} << 10;
 
-// A lane has hundreds of firms, and no two share a datagram.
-bool benefits_from_sender(const LinkParameters& parameters) {
-  return parameters.peer.role != Role::kFirm && parameters.link_index != kBulkLinkIndex;
+// The keys of a SenderThreadSet below this are the ids of nodes.
+constexpr std::uint32_t kFirstFirmSenderKey = 256;
+
+bool benefits_from_datagrams(const LinkParameters& parameters) {
+  return parameters.peer.role != Role::kSubscriber && parameters.peer.role != Role::kOperator &&
+         parameters.link_index != kBulkLinkIndex;
 }
 
-// A lane is too busy to forward firms' packets without delaying them more than a bundle saves.
-bool can_be_bundled(const LinkParameters& parameters) {
-  return parameters.peer.role == Role::kReplica && parameters.link_index != kBulkLinkIndex;
+TrafficClass get_traffic_class(Role peer_role) {
+  return peer_role == Role::kFirm || peer_role == Role::kGateway ? TrafficClass::kFirms
+                                                                 : TrafficClass::kNodes;
+}
+
+constexpr Duration estimate_send_work(std::uint64_t slot_count) {
+  return kDatagramSendWork + estimate_decryption_work(slot_count * ring::kLineSize);
 }
 
 crypto::Digest export_datagram_secret(const TlsStream& stream, bool is_for_acceptor) {
@@ -53,15 +61,12 @@ NetworkLink::NetworkLink(Connection::Handle connection, const LinkParameters& pa
       inbound_(get_connection().get_inbound_region(),
                make_link_geometry(parameters.inbound_ring_bytes), get_reader(),
                get_delivered_range()),
-      may_open_datagram_path_(options.use_datagrams && get_peer().role != Role::kSubscriber &&
-                              get_peer().role != Role::kOperator &&
-                              get_peer().role != Role::kGateway),
-      accepts_bundles_(options.accepts_bundles && can_be_bundled(parameters)),
+      options_(options),
+      may_open_socket_(options.use_datagrams && benefits_from_datagrams(parameters)),
       has_small_rings_(std::min(parameters.inbound_ring_bytes, parameters.outbound_ring_bytes) <
                        kMinNodeRingBytes),
       is_client_(get_peer().role == Role::kReplica && !stream_.is_acceptor() &&
-                 !parameters.is_between_replicas),
-      max_sender_threads_(benefits_from_sender(parameters) ? options.max_sender_threads : 0) {
+                 !parameters.is_between_replicas) {
   if (std::max(parameters.inbound_ring_bytes, parameters.outbound_ring_bytes) >= kLargeRingBytes) {
     stream_.enlarge_buffers();
   }
@@ -73,77 +78,99 @@ NetworkLink::NetworkLink(Connection::Handle connection, const LinkParameters& pa
 // TLS framing counts as slots, so `transmitted_end` is too low by under half of the backlog.
 SendProgress NetworkLink::get_send_progress() const {
   const ring::Position end = get_writer().get_position();
-  const ring::Position acknowledged_end = datagrams_ ? datagrams_->get_acknowledged_end() : 0;
-  if (acknowledged_end >= stream_position_ && !has_stream_backlog_) return {end, end};
+  if (uses_datagrams()) {
+    const SendWindow& window = datagrams_->get_send_window();
+    const ring::Position sent_end = window.get_unacknowledged().end;
+    return {sent_end == window.get_written_end() ? end : sent_end, end};
+  }
   const std::size_t unsent_bytes =
       stream_.get_buffered_output_bytes() + count_unsent_bytes(get_connection().get_socket());
   if (unsent_bytes == 0 && !has_stream_backlog_) return {end, end};
   const std::uint64_t unsent_slots = (unsent_bytes + ring::kLineSize - 1) / ring::kLineSize;
-  return {std::max(acknowledged_end, stream_position_ - std::min(stream_position_, unsent_slots)),
-          end};
+  return {stream_position_ - std::min(stream_position_, unsent_slots), end};
 }
 
 // A relay would add two wake-ups to each record of another link.
 void NetworkLink::enable_exit_notification() {
   if (get_link_index() != kExitLinkIndex) return;
-  may_open_datagram_path_ = false;
+  may_open_socket_ = false;
   move_socket_to_relay(get_connection().get_socket());
 }
 
 void NetworkLink::handle_poller_entry() { open_datagram_path(); }
 
-// In another poller, the link receives no datagram, and so falls back to the stream.
 void NetworkLink::handle_poller_exit() {
   if (datagram_socket_ == nullptr) return;
-  datagrams_->release_sender();
+  close_datagram_path();
   if (inbox_ != nullptr) {
     std::exchange(inbox_, nullptr)->get_dispatcher().remove_receiver(inbox_index_);
   }
-  std::exchange(datagram_socket_, nullptr)
-      ->remove_receiver(stream_.is_acceptor() ? route_.value_or(Route{}) : kDialerRoute);
+  std::exchange(datagram_socket_, nullptr)->remove_receiver(own_route_);
+}
+
+void NetworkLink::open_datagram_socket() {
+  const std::optional<ConnectionPath> path = get_connection_path(get_connection().get_socket());
+  if (!path || path->min_round_trip > kMaxDatagramRoundTrip) return;
+  DatagramPoller& poller = get_poller()->get_datagram_poller();
+  PacketIo& packet_io = options_.packet_io ? *options_.packet_io : get_udp_packet_io();
+  DatagramSocket* socket = stream_.is_acceptor()
+                               ? poller.open_acceptor_socket(packet_io, path->addresses.local,
+                                                             get_traffic_class(get_peer().role))
+                               : poller.open_dialer_socket(packet_io, path->addresses);
+  const std::optional<Route> route = socket != nullptr ? socket->add_receiver(*this) : std::nullopt;
+  if (!route) return;
+  datagram_socket_ = socket;
+  own_route_ = *route;
+  const std::size_t max_bytes =
+      std::min(socket->get_properties().max_datagram_bytes, DatagramBatch::kMaxDatagramBytes);
+  send_announcement(
+      {Announcement::Kind::kDatagramSocket, static_cast<std::uint32_t>(max_bytes), *route});
 }
 
 void NetworkLink::open_datagram_path() {
   const bool is_acceptor = stream_.is_acceptor();
-  if (get_poller() == nullptr || (!is_acceptor && !route_)) return;
-  if (!std::exchange(may_open_datagram_path_, false)) return;
-  const int tcp_socket = get_connection().get_socket();
-  const std::optional<ConnectionAddresses> addresses = get_connection_addresses(tcp_socket);
-  if (!addresses) return;
-  DatagramPoller& poller = get_poller()->get_datagram_poller();
-  const TrafficClass traffic_class =
-      get_peer().role == Role::kFirm ? TrafficClass::kFirms : TrafficClass::kNodes;
-  DatagramSocket* socket = is_acceptor
-                               ? poller.open_acceptor_socket(addresses->local, traffic_class)
-                               : poller.open_dialer_socket(*addresses);
-  if (socket == nullptr) return;
+  if (get_poller() == nullptr || (!is_acceptor && !peer_socket_)) return;
+  if (std::exchange(may_open_socket_, false)) open_datagram_socket();
+  if (datagram_socket_ == nullptr || !peer_socket_) return;
+  const std::optional<ConnectionPath> path = get_connection_path(get_connection().get_socket());
+  if (!path) return;
+  const std::size_t max_bytes =
+      std::min({path->max_datagram_bytes, datagram_socket_->get_properties().max_datagram_bytes,
+                std::size_t{peer_socket_->value}});
   datagrams_ = std::make_unique<DatagramPath>(
-      DatagramDestination{socket->get_socket(), addresses->peer, route_.value_or(kDialerRoute),
-                          get_max_udp_payload(tcp_socket)},
+      DatagramDestination{datagram_socket_->get_socket(), path->addresses.peer, peer_socket_->route,
+                          max_bytes},
       DatagramPath::Options{.send_secret = export_datagram_secret(stream_, is_acceptor),
                             .receive_secret = export_datagram_secret(stream_, !is_acceptor),
-                            .timers = choose_datagram_timers(has_small_rings_),
+                            .has_small_rings = has_small_rings_,
                             .sender = choose_sender_thread()},
-      get_send_ring_memory(), inbound_);
-  datagrams_->note_stream_output(stream_position_);
-  const std::optional<Route> own_route = socket->add_receiver(*this);
-  if (!own_route) return datagrams_.reset();
-  datagram_socket_ = socket;
-  if (is_acceptor) {
-    route_ = own_route;
-    send_heartbeat();
-  }
-  if (accepts_bundles_) offer_bundling();
+      get_send_ring_memory(), inbound_, get_poller()->get_datagram_poller().get_output_queue());
+  // A lane is too busy to forward firms' packets without delaying them more than a bundle saves.
+  if (options_.accepts_bundles && get_peer().role == Role::kReplica) offer_bundling();
   join_bundle();
+  update_interest();
 }
 
-// A process may hold hundreds of single firms' clients, more than one thread could scan.
+void NetworkLink::close_datagram_path() {
+  if (uses_datagrams()) stream_position_ = datagrams_->get_send_window().get_unacknowledged().begin;
+  datagrams_.reset();
+  if (!is_closed()) send_over_stream(/*fills_socket=*/true);
+}
+
 std::shared_ptr<SenderThread> NetworkLink::choose_sender_thread() const {
-  if (max_sender_threads_ == 0) return nullptr;
-  SenderThreadSet& threads = has_small_rings_
-                                 ? get_poller()->get_datagram_poller().get_sender_threads()
-                                 : get_process_service<SenderThreadSet>();
-  return threads.get_thread(get_peer().id, max_sender_threads_);
+  const std::size_t max_count = options_.max_sender_threads;
+  if (max_count == 0) return nullptr;
+  auto& shared_threads = get_process_service<SenderThreadSet>();
+  if (get_traffic_class(get_peer().role) == TrafficClass::kFirms) {
+    if (options_.firm_sender_count == 0) return nullptr;
+    const auto index =
+        static_cast<std::uint32_t>(own_route_.receiver_index % options_.firm_sender_count);
+    return shared_threads.get_thread(kFirstFirmSenderKey + index, max_count);
+  }
+  // A process may hold hundreds of single firms' clients, which three threads could not serve.
+  SenderThreadSet& threads =
+      has_small_rings_ ? get_poller()->get_datagram_poller().get_sender_threads() : shared_threads;
+  return threads.get_thread(get_peer().id, max_count);
 }
 
 void NetworkLink::offer_bundling() {
@@ -153,7 +180,8 @@ void NetworkLink::offer_bundling() {
   if (!index) return;
   inbox_ = inbox;
   inbox_index_ = *index;
-  send_announcement(inbox->make_offer(*index));
+  const BundleOffer offer = inbox->make_offer(*index);
+  send_announcement({Announcement::Kind::kBundleOffer, offer.group_id, offer.route});
 }
 
 // The carrier is the ordering link, whose thread has the least work.
@@ -164,23 +192,17 @@ void NetworkLink::join_bundle() {
 
 void NetworkLink::transmit_output() {
   if (is_closed()) return;
-  if (!datagrams_) return send_over_stream();
-  const MonotonicTime now = MonotonicTime::clock::now();
-  const bool uses_datagrams =
-      datagrams_->send_slots(get_writer().get_position(), now, has_stream_backlog_);
-  if (uses_datagrams) add_input_credit(kAcknowledgmentCredit);
-  if (!uses_datagrams || (is_client_ && datagrams_->can_stream_send_sooner(now))) {
-    send_over_stream();
-    if (count_unsent_bytes(get_connection().get_socket()) > 0) datagrams_->watch_stream(now);
-  }
-  update_timer();
+  if (!uses_datagrams()) return send_over_stream();
+  const ring::Position end = get_writer().get_position();
+  // It pays for a probe, the acknowledgment and a repair.
+  add_input_credit(2 * estimate_send_work(end - datagrams_->get_send_window().get_written_end()));
+  datagrams_->send_slots(end, MonotonicTime::clock::now());
+  update_interest();
 }
 
 // A node sends at most one output buffer. The poller continues with any backlog.
-void NetworkLink::send_over_stream() {
-  const ring::Position end = get_writer().get_position();
-  if (datagrams_)
-    stream_position_ = std::max(stream_position_, datagrams_->get_confirmed_position());
+void NetworkLink::send_over_stream(bool fills_socket) {
+  const ring::Position end = uses_datagrams() ? stream_position_ : get_writer().get_position();
   if (end - stream_position_ > outbound_slot_count_) stream_position_ = end - outbound_slot_count_;
   bool is_socket_full = false;
   do {
@@ -189,8 +211,8 @@ void NetworkLink::send_over_stream() {
           encrypt_segment(stream_position_, get_writer().get_written_slots(stream_position_));
     }
     is_socket_full = !stream_.send_ciphertext();
-  } while (is_client_ && stream_position_ != end && !is_socket_full && !is_closed());
-  if (datagrams_) datagrams_->note_stream_output(stream_position_);
+  } while ((is_client_ || fills_socket) && stream_position_ != end && !is_socket_full &&
+           !is_closed());
   has_stream_backlog_ = is_socket_full || stream_position_ != end;
   set_write_interest(has_stream_backlog_);
 }
@@ -241,17 +263,22 @@ void NetworkLink::handle_socket_event(std::uint32_t epoll_events) {
 // Anyone can send a packet that fails authentication, so the peer is not charged for it.
 bool NetworkLink::handle_packet(MutableByteSpan& bytes, MonotonicTime now) {
   const std::size_t initial_size = bytes.size();
-  if (is_closed() || is_input_paused() || !datagrams_->handle_packet(bytes, now)) return false;
+  if (!datagrams_ || is_closed() || is_input_paused() || !datagrams_->handle_packet(bytes, now))
+    return false;
   charge_input(estimate_decryption_work(initial_size - bytes.size()));
   return true;
 }
 
 void NetworkLink::finish_input(MonotonicTime now) {
-  if (datagrams_->has_new_probe_reply()) charge_input(kDatagramSendWork);
-  datagrams_->finish_input(now);
   silence_.note_activity();
-  if (datagrams_->needs_repair()) send_over_stream();
-  update_timer();
+  if (!datagrams_->is_sending() && datagrams_->has_passed_test()) {
+    datagrams_->start_sending(stream_position_);
+    if (has_stream_backlog_) transmit_output();
+  }
+  if (const auto slot_count = datagrams_->finish_input(now)) {
+    charge_input(estimate_send_work(*slot_count));
+  }
+  update_interest();
 }
 
 void NetworkLink::handle_timer(MonotonicTime now) {
@@ -261,11 +288,21 @@ void NetworkLink::handle_timer(MonotonicTime now) {
     exchange_heartbeat();
   }
   if (has_input_backlog_ && !is_input_paused()) store_buffered_input();
-  if (datagrams_) {
-    datagrams_->handle_timers(now);
-    if (datagrams_->needs_repair()) send_over_stream();
+  if (datagrams_ && datagrams_->handle_timer(now)) {
+    charge_input(kDatagramSendWork);
+    const unsigned failed_count = datagrams_->get_send_window().get_failed_probe_count();
+    if (watchdog_.note_probe(failed_count, now) && !datagrams_->has_unsent_request()) {
+      watchdog_.note_ping(now);
+      send_announcement({Announcement::Kind::kPing});
+    }
   }
-  update_timer();
+  const bool is_behind =
+      datagrams_ && (datagram_socket_->has_backlog() || datagrams_->has_unsent_request());
+  if (watchdog_.take_pong(is_behind, now)) {
+    charge_input(kDatagramSendWork);
+    send_announcement({Announcement::Kind::kPong});
+  }
+  update_interest();
 }
 
 void NetworkLink::exchange_heartbeat() {
@@ -277,11 +314,7 @@ void NetworkLink::exchange_heartbeat() {
   }
   const ring::Position position = get_writer().get_position();
   if (std::exchange(heartbeat_position_, position) != position || has_stream_backlog_) return;
-  send_heartbeat();
-}
-
-void NetworkLink::send_heartbeat() {
-  send_announcement(route_ ? Announcement(*route_) : Announcement());
+  send_announcement({});
 }
 
 void NetworkLink::send_announcement(const Announcement& announcement) {
@@ -291,19 +324,34 @@ void NetworkLink::send_announcement(const Announcement& announcement) {
 }
 
 void NetworkLink::handle_announcement(const Announcement& announcement) {
-  if (const auto* route = std::get_if<Route>(&announcement)) {
-    if (stream_.is_acceptor()) return;
-    route_ = *route;
-    open_datagram_path();
-  } else if (const auto* offer = std::get_if<BundleOffer>(&announcement)) {
-    if (bundle_offer_) return;
-    bundle_offer_ = *offer;
-    join_bundle();
+  switch (announcement.kind) {
+    case Announcement::Kind::kDatagramSocket:
+      if (peer_socket_) return;
+      peer_socket_ = announcement;
+      return open_datagram_path();
+    case Announcement::Kind::kBundleOffer:
+      if (bundle_offer_) return;
+      bundle_offer_ = {announcement.value, announcement.route};
+      return join_bundle();
+    case Announcement::Kind::kPing:
+      return watchdog_.handle_ping(MonotonicTime::clock::now());
+    case Announcement::Kind::kPong:
+      if (!uses_datagrams() ||
+          !watchdog_.handle_pong(datagrams_->get_send_window().get_failed_probe_count())) {
+        return;
+      }
+      // The dialer connects again, and that link's test decides.
+      close_datagram_path();
+      return get_connection().close();
+    case Announcement::Kind::kHeartbeat:
+      return;
   }
 }
 
 void NetworkLink::resume_input() {
-  if (!must_defer_segment()) store_buffered_input();
+  if (input_slot_count_ != 0 && !must_defer_segment()) store_buffered_input();
+  if (datagrams_ && !is_closed()) datagrams_->reopen_window(MonotonicTime::clock::now());
+  update_interest();
 }
 
 // Even a paused link advances by one TLS record, so that each end of a pause makes progress.
@@ -314,15 +362,14 @@ void NetworkLink::store_buffered_input() {
   while (!has_input_backlog_ && (status = read_segment(work)) == Status::kDone &&
          !must_defer_segment()) {
     if (const std::size_t slot_count = std::exchange(input_slot_count_, 0); slot_count != 0) {
-      inbound_.store_stream_slots(input_.position,
-                                  ByteSpan(input_.slots).first(slot_count * ring::kLineSize));
+      inbound_.skip_to(input_.position);
+      inbound_.store_slots(input_.position,
+                           ByteSpan(input_.slots).first(slot_count * ring::kLineSize));
     }
     has_input_backlog_ = work >= kMaxWorkPerCall || is_input_paused();
   }
-  set_deferred_input(input_slot_count_ != 0);
   if (status == Status::kFailed) get_connection().close();
-  if (datagrams_) datagrams_->acknowledge_input(MonotonicTime::clock::now());
-  update_timer();
+  update_interest();
 }
 
 Status NetworkLink::read_segment(Duration& total_work) {
@@ -348,14 +395,14 @@ Status NetworkLink::read_segment(Duration& total_work) {
 
 // A segment waits, and TCP holds the sender back, only while the reader can make progress.
 bool NetworkLink::must_defer_segment() const {
-  return input_slot_count_ != 0 && inbound_.would_overrun(input_.position + input_slot_count_) &&
-         has_input() && !get_reader().is_resynchronizing();
+  return input_slot_count_ != 0 && inbound_.would_overrun(input_.position + input_slot_count_);
 }
 
-void NetworkLink::update_timer() {
+void NetworkLink::update_interest() {
+  set_deferred_input(input_slot_count_ != 0 || (datagrams_ && datagrams_->is_window_narrowed()));
   if (has_input_backlog_ && !is_input_paused()) return set_timer(MonotonicTime::min());
-  set_timer(datagrams_ ? std::min(heartbeat_time_, datagrams_->get_next_deadline())
-                       : heartbeat_time_);
+  set_timer(std::min({heartbeat_time_, watchdog_.get_pong_time(),
+                      datagrams_ ? datagrams_->get_next_deadline() : MonotonicTime::max()}));
 }
 
 }  // namespace slotlog::link

@@ -9,15 +9,17 @@
 #include "link/net/datagram_path.h"
 #include "link/net/datagram_socket.h"
 #include "link/net/packet_inbox.h"
+#include "link/net/path_watchdog.h"
 #include "link/net/tls_stream.h"
 #include "link/network_options.h"
 
 namespace slotlog::link {
 
-// Mirrors the sender's ring into the receiver's ring, as segments of a TLS stream and, on a busy
-// link, as datagrams. The outbound ring doubles as the send queue: if the stream falls a ring
-// behind, the oldest slots are skipped, and the receiver's reader reports the overrun as it would
-// on shared memory.
+// Mirrors the sender's ring into the receiver's ring. It starts with segments of its TLS stream. If
+// a short path passes the test at the connection, datagrams carry all later slots, and the link
+// closes should they stop passing. The outbound ring doubles as the send queue: if the transport
+// falls a ring behind, the oldest slots are skipped, and the receiver's reader reports the overrun
+// as it would on shared memory.
 class NetworkLink final : public Link, private PacketReceiver {
  public:
   NetworkLink(Connection::Handle connection, const LinkParameters& parameters, TlsStream stream,
@@ -25,6 +27,9 @@ class NetworkLink final : public Link, private PacketReceiver {
   ~NetworkLink() override { leave_poller(); }
 
   [[nodiscard]] SendProgress get_send_progress() const override;
+  [[nodiscard]] bool uses_datagrams() const override {
+    return datagrams_ && datagrams_->is_sending();
+  }
   void enable_exit_notification() override;
   void flush_raw_slots(ring::Position position, std::size_t slot_count) override;
 
@@ -47,16 +52,19 @@ class NetworkLink final : public Link, private PacketReceiver {
   void handle_timer(MonotonicTime now) override;
   [[nodiscard]] bool needs_socket_polling() const override { return true; }
 
-  // Does nothing until the link has a poller and, if it was dialed, the acceptor's route.
+  // The acceptor opens its socket and announces it, and then the dialer does.
+  void open_datagram_socket();
   void open_datagram_path();
+  // The stream sends what is unacknowledged, as far as its socket has room.
+  void close_datagram_path();
   [[nodiscard]] std::shared_ptr<SenderThread> choose_sender_thread() const;
   void offer_bundling();
   void join_bundle();
-  void send_heartbeat();
   void send_announcement(const Announcement& announcement);
   void handle_announcement(const Announcement& announcement);
 
-  void send_over_stream();
+  // With `fills_socket`, it leaves for the poller only what the socket refuses.
+  void send_over_stream(bool fills_socket = false);
   // Returns the number of slots encrypted, a prefix of `slots`.
   std::size_t encrypt_segment(ring::Position position, ByteSpan slots);
 
@@ -65,7 +73,8 @@ class NetworkLink final : public Link, private PacketReceiver {
   [[nodiscard]] TlsStream::Status read_segment(Duration& total_work);
   [[nodiscard]] bool must_defer_segment() const;
   void exchange_heartbeat();
-  void update_timer();
+  // Tells the poller and receive() when to call this link.
+  void update_interest();
 
   TlsStream stream_;
   std::size_t outbound_slot_count_;
@@ -81,19 +90,20 @@ class NetworkLink final : public Link, private PacketReceiver {
   std::unique_ptr<DatagramPath> datagrams_;
   // Belongs to the poller. Null unless this link is one of its receivers.
   DatagramSocket* datagram_socket_ = nullptr;
-  // The acceptor's route for this link.
-  std::optional<Route> route_;
+  Route own_route_;
+  PathWatchdog watchdog_;
   // Belongs to the poller. Null unless this link is its receiver number `inbox_index_`.
   PacketInbox* inbox_ = nullptr;
   std::uint16_t inbox_index_ = 0;
   // The peer's first offer.
   std::optional<BundleOffer> bundle_offer_;
-  bool may_open_datagram_path_;
-  bool accepts_bundles_;
+  // The peer's first kDatagramSocket.
+  std::optional<Announcement> peer_socket_;
+  NetworkOptions options_;
+  bool may_open_socket_;
   bool has_small_rings_;
   // The thread may not poll after a flush, so only a full socket leaves output for the poller.
   bool is_client_;
-  std::size_t max_sender_threads_;
   // Whether buffered input is left for the next polling pass.
   bool has_input_backlog_ = false;
   // Not 0 while `input_` holds a segment that has not been stored.

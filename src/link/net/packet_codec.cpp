@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 namespace slotlog::link {
 namespace {
+
+constexpr std::uint64_t kReplayWindow = 64;
 
 struct ClearFields {
   PacketPrefix prefix;
@@ -43,12 +46,19 @@ std::optional<Packet> PacketCodec::decode_packet(MutableByteSpan& bytes) {
   ClearFields fields{};
   std::memcpy(&fields, bytes.data(), sizeof(fields));
   const auto& [route, size, number, padding_bytes] = fields.prefix;
-  if (number <= last_number_) return std::nullopt;
+  const std::uint64_t age = last_number_ - std::min(last_number_, number.value());
+  if (number <= last_number_ && (age >= kReplayWindow || (accepted_mask_ >> age & 1U) != 0)) {
+    return std::nullopt;
+  }
   const MutableByteSpan message = bytes.first(size - padding_bytes).subspan(sizeof(fields));
   if (!cipher_.open_message(number, bytes.first(sizeof(fields)), message)) {
     return std::nullopt;
   }
-  last_number_ = number;
+  if (number > last_number_) {
+    const std::uint64_t distance = number - std::exchange(last_number_, number);
+    accepted_mask_ = distance < kReplayWindow ? accepted_mask_ << distance : 0;
+  }
+  accepted_mask_ |= std::uint64_t{1} << age;
   bytes = bytes.subspan(size);
   return Packet{fields.header, message.first(message.size() - AesGcm::kTagBytes),
                 decode_route(route), padding_bytes};

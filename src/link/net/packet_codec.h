@@ -3,6 +3,7 @@
 #include <boost/endian/arithmetic.hpp>
 #include <optional>
 
+#include "base/time.h"
 #include "crypto/digest.h"
 #include "link/net/rotating_cipher.h"
 #include "link/net/route.h"
@@ -19,21 +20,34 @@ struct PacketPrefix {
   std::uint8_t padding_bytes;
 };
 
-enum class PacketKind : std::uint8_t {
-  kData,        // Without slots, a plain acknowledgment.
-  kGapReport,   // The same, and slots beyond `acknowledged_position` have arrived.
-  kProbe,       // Padded to the largest size. `position` is a token.
-  kProbeReply,  // `position` is the probe's token.
+struct PacketHeader {
+  // The receiver must answer at once.
+  static constexpr std::uint8_t kRequestsReply = 1;
+  // The packet is such an answer, so its echo measures the round trip.
+  static constexpr std::uint8_t kIsReply = 2;
+  // The slots are padding, which gives the packet the largest size.
+  static constexpr std::uint8_t kTestsPath = 4;
+
+  std::uint8_t flags = 0;
+  // Of the first slot. Without slots, the end of those that have been sent.
+  boost::endian::little_uint64_t position = 0;
+  // The sender has overwritten the slots before it, and will not repeat them.
+  boost::endian::little_uint64_t oldest_position = 0;
+  boost::endian::little_uint64_t send_time = 0;
+
+  // The rest describes the opposite direction. Every slot before this position has arrived.
+  boost::endian::little_uint64_t acknowledged_position = 0;
+  // How many of the slots after it may be sent, and how many were sent but have not arrived.
+  boost::endian::little_uint16_t window_slots = 0;
+  boost::endian::little_uint16_t missing_slots = 0;
+  // The latest `send_time` received, or 0.
+  boost::endian::little_uint64_t echoed_time = 0;
 };
 
-struct PacketHeader {
-  PacketKind kind;
-  // Every slot of the opposite direction before this position has arrived.
-  boost::endian::little_uint64_t acknowledged_position;
-  boost::endian::little_uint64_t position;
-  // How many unacknowledged slots the packet's sender accepts.
-  boost::endian::little_uint16_t window_slots = 0;
-};
+constexpr std::uint64_t encode_time(MonotonicTime time) { return time.time_since_epoch().count(); }
+constexpr MonotonicTime decode_time(std::uint64_t value) {
+  return MonotonicTime(Duration(value & INT64_MAX));
+}
 
 struct Packet {
   PacketHeader header;
@@ -54,9 +68,6 @@ struct PacketExtent {
 inline constexpr std::size_t kPacketOverheadBytes =
     sizeof(PacketPrefix) + sizeof(PacketHeader) + AesGcm::kTagBytes;
 
-// The kernel's limit on the datagrams of one segmented send or receive.
-inline constexpr std::size_t kMaxPacketsPerCall = 64;
-
 // Seals or opens the packets of one direction of one connection.
 class PacketCodec {
  public:
@@ -67,12 +78,14 @@ class PacketCodec {
   [[nodiscard]] std::size_t encode_packet(const Packet& packet, MutableByteSpan output);
 
   // Decrypts in place the packet at the front of `bytes`, and removes it from `bytes`. Refuses a
-  // forged one, and one that is not newer than every packet accepted so far, so a replay too.
+  // forged one, a replay, and one that 64 or more later numbers have overtaken.
   [[nodiscard]] std::optional<Packet> decode_packet(MutableByteSpan& bytes);
 
  private:
   RotatingCipher cipher_;
   std::uint64_t last_number_;
+  // Bit N is set once `last_number_` - N has been accepted.
+  std::uint64_t accepted_mask_ = UINT64_MAX;
 };
 
 }  // namespace slotlog::link

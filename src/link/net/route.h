@@ -33,7 +33,7 @@ constexpr Route decode_route(std::uint32_t value) {
 // A receiver's permission to bundle a link: to put its packets into the datagrams of any other link
 // with the same `group_id`.
 struct BundleOffer {
-  static constexpr unsigned kGroupIdBits = 31;
+  static constexpr unsigned kGroupIdBits = 24;
 
   std::uint32_t group_id = 0;
   Route route;

@@ -2,22 +2,11 @@
 
 #include <map>
 #include <mutex>
-#include <optional>
-#include <vector>
 
-#include "crypto/signature.h"
-#include "link/net/datagram_writer.h"
+#include "link/net/bundle_set.h"
 #include "link/net/helper_thread.h"
 
 namespace slotlog::link {
-
-// Where a link may be bundled. Links with equal `peer_key` and `offer.group_id` form a bundle.
-struct BundleMembership {
-  crypto::PublicKey peer_key{};
-  BundleOffer offer;
-  // The link with the lowest value carries the bundle: its socket receives all packets.
-  std::uint8_t carrier_rank = 0;
-};
 
 // Serves the DatagramWriters of links to one peer while they are busy, because each request would
 // occupy the polling thread for 5 us. The requests of a bundle's links leave in one system call.
@@ -39,26 +28,12 @@ class SenderThread final : private HelperThread::Task {
   bool run_task() override;
 
  private:
-  struct Member {
-    DatagramWriter* writer = nullptr;
-    std::optional<BundleMembership> membership;
-    // Held from sealing to sending, so that no later packet of the link overtakes.
-    std::unique_lock<std::mutex> lock{};
-  };
-  struct Bundle {
-    // The first is the carrier, and `destination` is a copy of its own.
-    std::vector<Member> members;
-    DatagramDestination destination;
-  };
-
-  static bool serve_bundle(Bundle& bundle);
   [[nodiscard]] std::unique_lock<std::mutex> lock_bundles();
 
   // The spinning thread would otherwise take the mutex again before a waiter wakes.
   std::atomic<int> waiter_count_ = 0;
   std::mutex mutex_;
-  std::vector<Bundle> bundles_;
-  std::size_t next_index_ = 0;
+  BundleSet bundles_;
   std::size_t max_active_count_;
   HelperThread thread_;
 };

@@ -46,12 +46,14 @@ void StageThread::rethrow_failure() const {
 }
 
 link::PassResult StageThread::run_pass() {
+  poller_.hold_datagrams();
   poller_.poll_network();
   link::PassResult result;
   for (Stage* stage : stages_) {
     result.time = std::chrono::steady_clock::now();
     result.work_count += stage->run_pass(result.time);
   }
+  poller_.send_held_datagrams();
   if (pass_hook_) pass_hook_(result.time);
   if (spin_group_ != nullptr) {
     report_clients();

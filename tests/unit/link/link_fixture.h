@@ -107,10 +107,14 @@ class LinkFixture : public testing::TestWithParam<TestTransport> {
              .network = network}};
   }
 
+  LinkPair take_link_pair_outside_poller(Connector& connector) {
+    return {wait_until([&] { return connector.take_link(); }),
+            wait_until([&] { return listener->take_link(); })};
+  }
+
   // Both links are in `poller`.
   LinkPair take_link_pair(Connector& connector) {
-    LinkPair pair{wait_until([&] { return connector.take_link(); }),
-                  wait_until([&] { return listener->take_link(); })};
+    LinkPair pair = take_link_pair_outside_poller(connector);
     poller.add_link(*pair.dialer);
     poller.add_link(*pair.acceptor);
     disable_dead_peer_timeouts();

@@ -51,7 +51,7 @@ TEST_P(LinkTest, LosesNothingWithinOneRing) {
   }
 }
 
-// On the network this exercises the switches between datagrams, stream and sender thread.
+// On the network this exercises the choice of datagrams, and the hand-overs to a sender thread.
 TEST_P(LinkTest, BusyLinkDeliversBurstsOfMixedSizesInOrder) {
   const auto [dialer, acceptor] = connect_link_pair({Role::kReplica, 1});
   std::mt19937 random(1);
@@ -195,8 +195,9 @@ TEST_P(LinkTest, IdleLinkOutlastsTheSilenceLimit) {
   expect_delivery(*acceptor, *dialer, make_record(1, 8));
 }
 
-// The kernel marks the word when the notifier's thread exits, as it does in a killed process.
-using TcpLinkTest = LinkFixture;
+struct TcpLinkTest : LinkFixture {
+  TcpLinkTest() { network.use_datagrams = false; }
+};
 INSTANTIATE_TEST_SUITE_P(Transports, TcpLinkTest, testing::Values(TestTransport::kNetwork));
 
 // The dialer is in no poller, and an acceptor expects no heartbeats, so only TCP can close this.
@@ -253,6 +254,7 @@ TEST_P(TcpLinkTest, PausedInputResumes) {
   expect_delivery(*dialer, *acceptor, make_record(1, 4096));
 }
 
+// The kernel marks the word when the notifier's thread exits, as it does in a killed process.
 TEST_P(LinkTest, SharedMemoryShowsThePeersExitWithoutTheSocket) {
   auto [dialer, acceptor] = connect_link_pair();
   dialer->enable_exit_notification();

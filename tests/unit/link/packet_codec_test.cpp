@@ -11,7 +11,7 @@ class PacketCodecTest : public testing::Test {
  protected:
   ByteVector encode_packet() {
     ByteVector bytes(kPacketOverheadBytes + slots.size());
-    EXPECT_EQ(sender.encode_packet({{PacketKind::kData, 5, 6}, slots}, bytes), bytes.size());
+    EXPECT_EQ(sender.encode_packet({{.position = 6}, slots}, bytes), bytes.size());
     return bytes;
   }
   static bool is_accepted(PacketCodec& codec, ByteVector bytes) {
@@ -51,7 +51,21 @@ TEST_F(PacketCodecTest, RefusesAReplayAndAnotherSecret) {
   EXPECT_FALSE(is_accepted(other_direction, newer));
   EXPECT_TRUE(is_accepted(receiver, newer));
   EXPECT_FALSE(is_accepted(receiver, newer));
+  EXPECT_TRUE(is_accepted(receiver, older));
   EXPECT_FALSE(is_accepted(receiver, older));
+}
+
+TEST_F(PacketCodecTest, AcceptsEachOvertakenPacketAtMostOnce) {
+  std::vector<ByteVector> packets(200);
+  for (ByteVector& packet : packets) packet = encode_packet();
+  for (const std::size_t newest_index : {99, 199}) {
+    for (std::size_t age = 0; age < 100; ++age) {
+      EXPECT_EQ(is_accepted(receiver, packets[newest_index - age]), age < 64) << age;
+    }
+    for (std::size_t index = 0; index <= newest_index; ++index) {
+      EXPECT_FALSE(is_accepted(receiver, packets[index])) << index;
+    }
+  }
 }
 
 TEST_F(PacketCodecTest, BothEndsChangeKeysAtAnEpoch) {
