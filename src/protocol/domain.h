@@ -19,6 +19,7 @@ enum class Domain : std::uint8_t {
   kChainOfBlocks = 9,
   kChainOfHaltedBlocks = 10,
   kBlock = 11,
+  kOrderBatch = 12,
   kReadOutput = 16,
   kSnapshot = 17,
   kOutputSegment = 18,

@@ -22,6 +22,9 @@ constexpr bool is_valid(const OrderBatch& batch) {
   return !batch.orders.empty() && batch.orders.size() <= kMaxOrderBatchSize;
 }
 
+// The first order's session and sequence, and a digest of all of `orders`.
+OrderDescriptor describe_batch(ByteSpan orders);
+
 // Reads the next order of a batch, and advances `orders`. It checks only the framing, so an invalid
 // order does not hide its successors.
 [[nodiscard, gnu::always_inline]] inline bool read_unchecked_order(ByteSpan& orders, Order& order) {

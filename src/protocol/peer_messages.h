@@ -22,6 +22,9 @@ struct Echo {
   ByteSpan descriptors;
   // The operators' commands that the sender has applied. A later one may void the orders.
   std::uint64_t command_count = 0;
+  // Each descriptor is a describe_batch(), and stands for the first version of each of its orders.
+  // From the leader, it asks for an echo of each of those.
+  bool names_batches = false;
 };
 
 // In an Echo, in place of a disconnect's digest: the sender withdraws its echo of that entry.

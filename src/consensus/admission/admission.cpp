@@ -1,18 +1,12 @@
 #include "consensus/admission/admission.h"
 
 namespace slotlog::consensus {
-namespace {
 
-// The leader turns to the next session once it has taken this much from one, so small orders do
-// not wait behind another session's large ones.
-constexpr std::size_t kBytesPerTurn = 1024;
-
-}  // namespace
-
-Admission::Admission(LaneContext& context, PendingOrders& pending, EchoSender& echoes,
-                     DirectFirms& direct_firms)
+Admission::Admission(LaneContext& context, PendingOrders& pending, HeldBatches& batches,
+                     EchoSender& echoes, DirectFirms& direct_firms)
     : context_(context),
       pending_(pending),
+      batches_(batches),
       echoes_(echoes),
       direct_firms_(direct_firms),
       slots_(context.table.get_firm_count()),
@@ -20,22 +14,36 @@ Admission::Admission(LaneContext& context, PendingOrders& pending, EchoSender& e
 
 [[gnu::flatten]] void Admission::add_order(const Order& order, const Digest& digest,
                                            bool is_signed) {
+  if (check_window(order, is_signed)) hold_order(order, digest, is_signed);
+}
+
+bool Admission::check_window(const Order& order, bool is_signed) {
   const SessionSlot slot = get_slot(order.session);
-  if (!context_.has_slot(slot)) return;
+  if (!context_.has_slot(slot)) return false;
+  unpack_slot(slot);
   const SessionCursor& committed = context_.table.get_cursor(slot);
   if (!is_in_window(order.session, order.sequence) &&
       !pending_.is_in_standby_window(committed, order)) {
     if (!is_signed) acknowledge_again(order.session, order.sequence);
-    return;
+    return false;
   }
+  pending_.set_first_sequence(slot, committed.next_sequence);
+  return true;
+}
+
+void Admission::hold_order(const Order& order, const Digest& digest, bool is_signed) {
   PendingOrder* version = is_signed ? nullptr : pending_.hold_order(order, digest, is_signed);
   if (version == nullptr) version = hold_unusual_order(order, digest, is_signed);
-  if (version == nullptr) return;
-  const bool is_direct = direct_firms_.is_direct(slot) && is_ordinary(*version);
+  if (version != nullptr) announce_version(*version);
+}
+
+void Admission::announce_version(const PendingOrder& version) {
+  const SessionSlot slot = get_slot(version.descriptor.session);
+  const bool is_direct = direct_firms_.is_direct(slot) && is_ordinary(version);
   if (!echoes_.is_echoing()) {
-    ready_slots_.push_slot_if(slot, is_direct || is_echoed(*version));
+    ready_slots_.push_slot_if(slot, is_direct || is_echoed(version));
   } else if (!is_direct) {
-    echoes_.add_echo(*version);
+    echoes_.add_echo(version);
   }
 }
 
@@ -80,6 +88,7 @@ PendingOrder* Admission::find_version(const Order& entry) {
 }
 
 void Admission::add_derived_entry(const Order& entry) {
+  if (entry.session != kCommandSession) unpack_slot(get_slot(entry.session));
   pending_.hold_order(entry, compute_order_digest(entry), /*is_signed=*/true);
   PendingOrder& version = *find_version(entry);
   version.echo_mask &= ~kWithdrawnBit;
@@ -163,7 +172,17 @@ void Admission::prefetch_versions(ByteSpan descriptors) const {
 [[gnu::flatten]] bool Admission::handle_echo(ReplicaId source, const Echo& echo) {
   if (echo.view != context_.get_view() || !context_.is_sealed_member() || !context_.is_leader() ||
       !is_member(echo.view, source) || echo.command_count < context_.get_command_count()) {
-    return echo.view == context_.get_view() && source == get_leader(echo.view);
+    const bool is_from_leader = echo.view == context_.get_view() && source == get_leader(echo.view);
+    if (is_from_leader && echo.names_batches) {
+      visit_list<OrderDescriptor>(
+          echo.descriptors, [this](const OrderDescriptor& batch) { handle_returned_echo(batch); });
+    }
+    return is_from_leader && !echo.names_batches;
+  }
+  if (echo.names_batches) {
+    visit_list<OrderDescriptor>(
+        echo.descriptors, [&](const OrderDescriptor& batch) { handle_batch_echo(source, batch); });
+    return false;
   }
   std::uint64_t sequence_bits = 0;
   const ReplicaMask source_bit = make_echo_bit(source);
@@ -173,6 +192,7 @@ void Admission::prefetch_versions(ByteSpan descriptors) const {
     const SessionSlot slot = get_slot(descriptor.session);
     if (!pending_.has_slot(slot)) return;
     sequence_bits |= descriptor.sequence;
+    if (batches_.has_orders(slot)) unpack_queued_order(descriptor.session, descriptor.sequence);
     if (PendingOrder* version = pending_.get_versions(slot).find_version(descriptor)) [[likely]] {
       version->echo_mask |= source_bit;
       version->first_mask |= first_bit;
@@ -211,6 +231,9 @@ void Admission::reset_view() {
     }
   }
   while (!ready_slots_.is_empty()) ready_slots_.pop_slot();
+  for (const std::uint32_t link_index : ready_links_)
+    batches_.get_link(link_index).is_ready = false;
+  ready_links_.clear();
 }
 
 void Admission::reset_voted_log(ByteSpan entries) {
@@ -223,6 +246,9 @@ void Admission::reset_voted_log(ByteSpan entries) {
       ready_slots_.push_slot_if(
           slot, context_.is_leader() && pending_.get_versions(slot).version_count > 0);
     }
+  }
+  if (context_.is_leader()) {
+    for (const std::uint32_t link_index : batches_.list_links()) mark_link_ready(link_index);
   }
   visit_list<LaneEntry>(entries, [this](const LaneEntry& entry) {
     context_.table.require_slot(get_slot(entry.session));
@@ -256,27 +282,29 @@ const PendingOrder* Admission::find_next(SessionSlot slot, const SessionCursor& 
 }
 
 bool Admission::add_to_block(SlotState& state, const PendingOrder& version) {
-  const std::size_t size = block_size_ + kOrderHeaderSize + version.payload_size;
-  if (order_count_ == kMaxBlockOrderCount || size > kMaxBlockSize) return false;
+  const std::size_t size = kOrderHeaderSize + version.payload_size;
+  if (!block_.has_space(1, size)) return false;
   const OrderDescriptor& descriptor = version.descriptor;
-  // An operator's command ends its block.
-  block_size_ = version.type == EntryType::kAdministration ? kMaxBlockSize : size;
-  replaced_cursors_[order_count_] = state.voted;
-  block_[order_count_++] = &version;
+  block_.is_ended = version.type == EntryType::kAdministration;
+  block_.byte_count += size;
+  block_.items.push_back({&version, nullptr, is_echoed(version)});
+  replaced_cursors_[block_.order_count] = state.voted;
+  block_.slots[block_.order_count++] = get_slot(descriptor.session);
   state.voted.advance_past({descriptor.session, descriptor.sequence, version.type});
   if (descriptor.sequence == 0) state.expedited_end = state.resent_end = 0;
   return true;
 }
 
-[[gnu::flatten]] Admission::OrderList Admission::take_ready_orders() {
-  order_count_ = block_size_ = 0;
-  while (!ready_slots_.is_empty()) {
+[[gnu::flatten]] const BlockDraft& Admission::take_ready_orders() {
+  block_.clear_items();
+  while (has_ready_orders()) {
     if (pending_.has_backlog()) {
       prefetch_turn(ready_slots_.peek_slot(VersionTable::kPrefetchDistance));
     }
-    if (!take_turn(ready_slots_.get_front())) break;
+    if (!ready_slots_.is_empty() && !take_turn(ready_slots_.get_front())) break;
+    if (!ready_links_.empty() && !take_link_turn()) break;
   }
-  return {block_.data(), order_count_};
+  return block_;
 }
 
 void Admission::prefetch_turn(SessionSlot slot) const {
@@ -291,10 +319,10 @@ bool Admission::take_turn(SessionSlot slot) {
   const auto is_ready_version = [&](const PendingOrder& version) {
     return (is_direct && is_ordinary(version)) || is_echoed(version);
   };
-  const std::size_t turn_end = block_size_ + kBytesPerTurn;
+  const std::size_t turn_end = block_.byte_count + kBytesPerTurn;
   const PendingOrder* version = nullptr;
   while ((version = find_next(slot, state.voted, versions, is_ready_version)) != nullptr &&
-         (block_size_ < turn_end || version->descriptor.sequence < state.expedited_end)) {
+         (block_.byte_count < turn_end || version->descriptor.sequence < state.expedited_end)) {
     if (!add_to_block(state, *version)) return false;
     if (pending_.has_backlog()) {
       version->prefetch_payload();
@@ -312,6 +340,7 @@ const PendingOrder* Admission::find_named_order(SessionSlot slot, ByteSpan& desc
     OrderDescriptor descriptor;
     if (!read_value(descriptors, descriptor)) return nullptr;
     refused_slot_ = get_slot(descriptor.session);
+    unpack_queued_order(descriptor.session, descriptor.sequence);
     return pending_.find_held(descriptor);
   }
   if (!slots_.has_slot(slot)) return nullptr;
@@ -324,9 +353,9 @@ const PendingOrder* Admission::find_named_order(SessionSlot slot, ByteSpan& desc
 }
 
 // A lane holds only its own firms' orders, so a block cannot take those of another lane.
-[[gnu::flatten]] Admission::OrderList Admission::take_named_orders(ByteSpan slots,
-                                                                   ByteSpan descriptors) {
-  order_count_ = block_size_ = 0;
+[[gnu::flatten]] const BlockDraft& Admission::take_named_orders(ByteSpan slots,
+                                                                ByteSpan descriptors) {
+  block_.clear_items();
   const auto take_order = [this](const PendingOrder& version) {
     SlotState& state = slots_[get_slot(version.descriptor.session)];
     if (pending_.has_backlog()) {
@@ -343,21 +372,37 @@ const PendingOrder* Admission::find_named_order(SessionSlot slot, ByteSpan& desc
       pending_.get_versions(slot).prefetch_bucket(slots_[slot].voted.next_sequence);
     });
   }
-  for (SessionSlot slot{}; read_value(slots, slot);) {
+  for (ByteSpan rest = slots; !slots.empty(); rest = slots) {
+    SessionSlot slot{};
+    static_cast<void>(read_value(rest, slot));
+    if (take_named_batch(slot, slots)) continue;
+    slots = rest;
     const PendingOrder* version = find_named_order(slot, descriptors);
     if (version == nullptr || !take_order(*version)) {
       revert_block();
       break;
     }
   }
-  return {block_.data(), order_count_};
+  return block_;
+}
+
+void Admission::revert_cursors(std::size_t first_index) {
+  while (block_.order_count > first_index) {
+    --block_.order_count;
+    slots_[block_.slots[block_.order_count]].voted = replaced_cursors_[block_.order_count];
+  }
 }
 
 void Admission::revert_block() {
-  while (order_count_ > 0) {
-    const SessionSlot slot = get_slot(block_[--order_count_]->descriptor.session);
-    slots_[slot].voted = replaced_cursors_[order_count_];
-    ready_slots_.push_slot_if(slot, context_.is_leader());
+  revert_cursors(0);
+  for (; !block_.items.empty(); block_.items.pop_back()) {
+    const BlockDraft::Item& item = block_.items.back();
+    if (item.batch == nullptr) {
+      ready_slots_.push_slot_if(get_slot(item.order->descriptor.session), context_.is_leader());
+      continue;
+    }
+    if (context_.is_leader()) mark_link_ready(item.batch->source.link_index);
+    batches_.return_voted();
   }
 }
 
@@ -365,10 +410,17 @@ std::optional<ReplicaId> Admission::find_awaited_member(SessionSlot slot) const 
   const PendingOrder* version =
       find_next(slot, slots_[slot].voted, pending_.get_versions(slot),
                 [](const PendingOrder& candidate) { return candidate.is_held; });
-  if (version == nullptr) return std::nullopt;
+  const SessionCursor& voted = slots_[slot].voted;
+  if (version == nullptr &&
+      !may_be_queued(make_session_id(slot, voted.generation), voted.next_sequence)) {
+    return std::nullopt;
+  }
   if (!context_.is_leader()) return get_leader(context_.get_view());
+  const HeldBatch* batch = version == nullptr ? batches_.find_first_queued(slot) : nullptr;
+  const ReplicaMask echo_mask =
+      batch != nullptr ? find_echo_mask(batch->get_orders(), batch) : version->echo_mask;
   for (const ReplicaId peer : context_.peers) {
-    if ((member_echo_mask_ & ~version->echo_mask) == make_echo_bit(peer)) return peer;
+    if ((member_echo_mask_ & ~echo_mask) == make_echo_bit(peer)) return peer;
   }
   return std::nullopt;
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "consensus/admission/block_draft.h"
 #include "consensus/admission/direct_firms.h"
 
 namespace slotlog::consensus {
@@ -10,13 +11,24 @@ namespace slotlog::consensus {
 // each the next of its session in the voted log. The leader collects the echoes.
 class Admission {
  public:
-  using OrderList = std::span<const PendingOrder* const>;
-
-  Admission(LaneContext& context, PendingOrders& pending, EchoSender& echoes,
+  Admission(LaneContext& context, PendingOrders& pending, HeldBatches& batches, EchoSender& echoes,
             DirectFirms& direct_firms);
 
   // Holds the order, or acknowledges it again if it is committed.
   void add_order(const Order& order, const Digest& digest, bool is_signed);
+  // Holds the batch whole, or else adds each order that is not refused.
+  void add_batch(const ReceivedBatch& batch);
+  // Moves the orders of `slot` out of their batches, to PendingOrders. Accepts any slot.
+  void unpack_slot(SessionSlot slot) {
+    if (batches_.has_orders(slot)) unpack_held_orders(slot);
+  }
+  // Requires that no block is uncommitted. It also forgets the echoes of batches.
+  void unpack_all_batches();
+  // Repeats the echoes of batches that no block takes, and finally unpacks them.
+  void check_stalled_links();
+  // `entries` have committed in no block of this lane, and start with `entry`. Returns the queued
+  // batch with which they start. If there is none, `entry` is in no batch afterwards.
+  HeldBatch* take_committed_batch(const Order& entry, ByteSpan entries);
   // Holds an entry that this replica derived and that is next in the committed log: an event, or a
   // close. A follower echoes it at each call, and so does the leader if it is a disconnect.
   void add_derived_entry(const Order& entry);
@@ -37,9 +49,11 @@ class Admission {
   // Makes the voted log the committed one followed by these encoded LaneEntries.
   void reset_voted_log(ByteSpan entries);
 
-  [[nodiscard]] bool has_ready_orders() const { return !ready_slots_.is_empty(); }
-  // The leader's next block, taken from the sessions in turn. Extends the voted log.
-  OrderList take_ready_orders();
+  [[nodiscard]] bool has_ready_orders() const {
+    return !ready_slots_.is_empty() || !ready_links_.empty();
+  }
+  // The leader's next block, taken from the sessions and links in turn. Extends the voted log.
+  const BlockDraft& take_ready_orders();
   [[nodiscard]] bool is_echoed(const PendingOrder& version) const {
     return version.is_held & (version.echo_mask == member_echo_mask_);
   }
@@ -50,7 +64,7 @@ class Admission {
   }
   // Extends the voted log by the entries of a ProposeBlock. Does nothing, and returns none, if one
   // is not held, is not next in its session or follows a command, or if the block is too large.
-  OrderList take_named_orders(ByteSpan slots, ByteSpan descriptors);
+  const BlockDraft& take_named_orders(ByteSpan slots, ByteSpan descriptors);
   // The slot of the entry at which take_named_orders() last failed. It may be any value.
   [[nodiscard]] SessionSlot get_refused_slot() const { return refused_slot_; }
   // Whether `descriptors` name an entry that this member withdrew so long before `arrival_time`
@@ -65,8 +79,9 @@ class Admission {
   // Moves the start of the session's window past this order.
   void note_prepared_order(const OrderDescriptor& order) {
     SlotState& state = slots_[get_slot(order.session)];
-    state.prepared_session = order.session;
-    state.prepared_end = order.sequence + 1;
+    if (std::exchange(state.prepared_session, order.session) != order.session)
+      state.prepared_end = 0;
+    state.prepared_end = std::max(state.prepared_end, order.sequence + 1);
   }
   // Whether this order, or a later one of its session, has arrived signed or twice.
   [[nodiscard]] bool is_resent(const OrderDescriptor& order) const {
@@ -77,6 +92,10 @@ class Admission {
   [[nodiscard]] std::optional<ReplicaId> find_awaited_member(SessionSlot slot) const;
 
  private:
+  // The leader turns to the next session or link once it has taken this much from one, so small
+  // orders do not wait behind another's large ones.
+  static constexpr std::size_t kBytesPerTurn = 1024;
+
   struct SlotState {
     SessionCursor voted;
     // The end of the sequences of this generation that expedite_orders() named, and that were
@@ -95,6 +114,11 @@ class Admission {
   static const PendingOrder* find_next(SessionSlot slot, const SessionCursor& voted,
                                        const VersionTable& versions, const Predicate& predicate);
   [[nodiscard]] bool is_in_window(SessionId session, std::uint64_t sequence) const;
+  // Unpacks the order's slot. Acknowledges an unsigned order again if it has committed.
+  [[nodiscard]] bool check_window(const Order& order, bool is_signed);
+  void hold_order(const Order& order, const Digest& digest, bool is_signed);
+  // Makes a newly held version ready, or echoes it.
+  void announce_version(const PendingOrder& version);
   // For an order that is signed, or that PendingOrders has refused. Returns as hold_order() does.
   [[gnu::noinline]] PendingOrder* hold_unusual_order(const Order& order, const Digest& digest,
                                                      bool is_signed);
@@ -108,23 +132,55 @@ class Admission {
   [[nodiscard]] const PendingOrder* find_named_order(SessionSlot slot, ByteSpan& descriptors);
   // Returns false, and does nothing, if the block is full.
   bool add_to_block(SlotState& state, const PendingOrder& version);
+  // Restores the voted cursors from before the block's entry `first_index`.
+  void revert_cursors(std::size_t first_index);
+
+  [[gnu::noinline]] void add_single_orders(const ReceivedBatch& batch);
+  [[nodiscard]] bool is_direct(const HeldBatch& batch) const;
+  void mark_link_ready(std::uint32_t link_index);
+  // The followers that have echoed the batch of `orders`. `held` only saves hashing it again.
+  [[nodiscard]] ReplicaMask find_echo_mask(ByteSpan orders, const HeldBatch* held = nullptr) const;
+  void add_echoes(const OrderDescriptor& order, ReplicaMask echo_mask);
+  void handle_batch_echo(ReplicaId source, const OrderDescriptor& batch);
+  void handle_returned_echo(const OrderDescriptor& batch);
+  [[nodiscard]] bool may_be_queued(SessionId session, std::uint64_t sequence) const;
+  void unpack_batch(const HeldBatch& batch, bool echoes_direct_orders = false);
+  [[gnu::noinline]] void unpack_first_queued(std::uint32_t link_index,
+                                             bool echoes_direct_orders = false);
+  // Unpacks its link's batches up to the one with this order.
+  void unpack_queued_order(SessionId session, std::uint64_t sequence,
+                           bool echoes_direct_orders = false);
+  [[gnu::noinline]] void unpack_held_orders(SessionSlot slot);
+  void unpack_link(std::uint32_t link_index);
+  // Adds the link's first batch to the block, which has space for it. If an order is not next, or
+  // `is_named` is false for its slot, it does nothing and returns that slot.
+  template <class Predicate>
+  std::optional<SessionSlot> add_first_queued(std::uint32_t link_index, bool is_echoed,
+                                              const Predicate& is_named);
+  // Returns false if the block is full.
+  bool take_link_turn();
+  // Takes the batch whose orders `slots` names first, and advances `slots`. Otherwise the next
+  // order of `slot`, the first of them, is in no batch afterwards.
+  bool take_named_batch(SessionSlot slot, ByteSpan& slots);
 
   LaneContext& context_;
   PendingOrders& pending_;
+  HeldBatches& batches_;
   EchoSender& echoes_;
   DirectFirms& direct_firms_;
 
   SlotMap<SlotState> slots_;
   // Each slot that may have a ready order.
   SlotQueue ready_slots_;
+  // Each link whose first batch may be ready.
+  boost::circular_buffer<std::uint32_t> ready_links_{64};
+  MonotonicTime stall_check_time_;
   // The latest withdrawal of each slot.
   std::map<SessionSlot, MonotonicTime> withdrawal_times_;
   ReplicaMask member_echo_mask_ = 0;
   // The newest block, and the voted cursor that each of its orders replaced.
-  std::array<const PendingOrder*, kMaxBlockOrderCount> block_{};
+  BlockDraft block_;
   std::array<SessionCursor, kMaxBlockOrderCount> replaced_cursors_{};
-  std::size_t order_count_ = 0;
-  std::size_t block_size_ = 0;
   SessionSlot refused_slot_{};
 };
 

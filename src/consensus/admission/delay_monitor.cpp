@@ -27,15 +27,16 @@ std::uint32_t get_seed(const Settings& settings) {
 }  // namespace
 
 DelayMonitor::DelayMonitor(LaneContext& context, const PendingOrders& pending,
-                           const Admission& admission, const FirmGate& gate)
+                           const HeldBatches& batches, const Admission& admission,
+                           const FirmGate& gate)
     : context_(context),
-      pending_(pending),
+      batches_(batches),
       admission_(admission),
       gate_(gate),
       random_(get_seed(context.settings)),
       sample_times_(context.table.get_firm_count()),
       late_runs_(context.table.get_firm_count()),
-      scanner_(context, pending) {}
+      scanner_(context, pending, batches) {}
 
 void DelayMonitor::reset_view() {
   reset_scores();
@@ -66,14 +67,12 @@ void DelayMonitor::sample_order(SessionId session, std::uint64_t sequence) {
 
 // A firm that awaits an order which was no sample sends no other, and would still count as prompt.
 void DelayMonitor::sample_pending_orders() {
-  const auto is_held = [](const PendingOrder& version) { return version.is_held; };
-  for (auto slot = pending_.find_occupied_slot(0); slot;
-       slot = pending_.find_occupied_slot(get_value(*slot) + 1)) {
+  for (auto slot = batches_.find_occupied_slot(0); slot;
+       slot = batches_.find_occupied_slot(get_value(*slot) + 1)) {
     const SessionCursor& cursor = context_.table.get_cursor(*slot);
     const SessionId session = make_session_id(*slot, cursor.generation);
     if (firm_samples_.is_prompt(get_firm(*slot)) &&
-        pending_.get_versions(*slot).find_version(session, cursor.next_sequence, is_held) !=
-            nullptr) {
+        batches_.is_held(session, cursor.next_sequence)) {
       sample_order(session, cursor.next_sequence);
     }
   }

@@ -19,8 +19,8 @@ namespace slotlog::consensus {
 // that waits while the others do not is told to sign, and signed orders have scores of their own.
 class DelayMonitor {
  public:
-  DelayMonitor(LaneContext& context, const PendingOrders& pending, const Admission& admission,
-               const FirmGate& gate);
+  DelayMonitor(LaneContext& context, const PendingOrders& pending, const HeldBatches& batches,
+               const Admission& admission, const FirmGate& gate);
 
   void reset_view();
   // An order that was voted, and so waited for the leader, may now wait for its own firm.
@@ -77,7 +77,7 @@ class DelayMonitor {
   void track_firm(SessionSlot slot, bool is_late, bool is_flowing);
 
   LaneContext& context_;
-  const PendingOrders& pending_;
+  const HeldBatches& batches_;
   const Admission& admission_;
   const FirmGate& gate_;
 

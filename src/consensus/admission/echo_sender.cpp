@@ -12,27 +12,49 @@ constexpr std::size_t kMaxRepeatsPerSlot = 64;
 
 void EchoSender::restart_echoes() {
   for (EchoList& list : lists_) list.size = 0;
+  repeat_all_echoes();
+}
+
+void EchoSender::repeat_all_echoes() {
   first_echo_index_ = 0;
+  has_unechoed_batches_ = true;
+  for (const std::uint32_t link_index : batches_.list_links()) {
+    HeldBatches::Link& link = batches_.get_link(link_index);
+    link.echo_cursor = link.first;
+  }
 }
 
 void EchoSender::add_echo(const PendingOrder& version) {
-  EchoList& list = lists_[version.is_own_first()];
-  write_value(&list.descriptors[list.size], version.descriptor);
-  if ((version.echo_mask & kWithdrawnBit) != 0) [[unlikely]] {
-    const OrderDescriptor withdrawal{version.descriptor.session, version.descriptor.sequence,
-                                     kWithdrawalDigest};
-    write_value(&list.descriptors[list.size], withdrawal);
-  }
-  list.size += kOrderDescriptorSize;
-  if (list.size == list.descriptors.size()) flush_echoes(version.is_own_first());
+  OrderDescriptor descriptor = version.descriptor;
+  if ((version.echo_mask & kWithdrawnBit) != 0) descriptor.digest = kWithdrawalDigest;
+  add_descriptor(version.is_own_first() ? Kind::kFirst : Kind::kLater, descriptor);
 }
 
-void EchoSender::flush_echoes(bool is_first) {
-  EchoList& list = lists_[is_first];
+void EchoSender::add_batch_echo(const HeldBatch& batch) {
+  add_descriptor(Kind::kBatch, batch.get_descriptor());
+}
+
+void EchoSender::return_batch_echo(ReplicaId follower, const OrderDescriptor& batch) {
+  std::array<std::byte, kOrderDescriptorSize> descriptor{};
+  write_value(descriptor.data(), batch);
+  context_.send_message(follower, Echo{context_.get_view(), /*is_first=*/true, descriptor,
+                                       context_.get_command_count(), /*names_batches=*/true});
+}
+
+void EchoSender::add_descriptor(Kind kind, const OrderDescriptor& descriptor) {
+  EchoList& list = lists_[get_value(kind)];
+  write_value(&list.descriptors[list.size], descriptor);
+  list.size += kOrderDescriptorSize;
+  if (list.size == list.descriptors.size()) flush_echoes(kind);
+}
+
+void EchoSender::flush_echoes(Kind kind) {
+  EchoList& list = lists_[get_value(kind)];
   if (list.size == 0) return;
   const ByteSpan descriptors(list.descriptors.data(), std::exchange(list.size, 0));
   const View view = context_.get_view();
-  const Echo echo{view, is_first, descriptors, context_.get_command_count()};
+  const Echo echo{view, kind != Kind::kLater, descriptors, context_.get_command_count(),
+                  kind == Kind::kBatch};
   if (context_.is_leader()) return context_.send_to_members(echo);
   context_.send_message(get_leader(view), echo);
 }
@@ -40,12 +62,13 @@ void EchoSender::flush_echoes(bool is_first) {
 void EchoSender::send_echoes(Duration spacing) {
   if (!context_.is_sealed_member()) return;
   if (first_echo_index_ && is_echoing()) continue_first_echoes();
-  if (lists_[0].size + lists_[1].size == 0 || !context_.clock.is_due(last_send_time_ + spacing)) {
+  if (has_unechoed_batches_ && is_echoing()) continue_batch_echoes();
+  if (lists_[0].size + lists_[1].size + lists_[2].size == 0 ||
+      !context_.clock.is_due(last_send_time_ + spacing)) {
     return;
   }
   last_send_time_ = context_.get_time();
-  flush_echoes(/*is_first=*/true);
-  flush_echoes(/*is_first=*/false);
+  for (const Kind kind : {Kind::kFirst, Kind::kLater, Kind::kBatch}) flush_echoes(kind);
 }
 
 void EchoSender::repeat_echoes(bool is_busy) {
@@ -76,6 +99,21 @@ void EchoSender::continue_first_echoes() {
     first_echo_index_ = get_value(*slot) + 1;
   }
   context_.clock.request_pass();
+}
+
+// One batch of each link in turn, which is the order in which the leader takes them.
+void EchoSender::continue_batch_echoes() {
+  for (std::size_t count = 0; has_unechoed_batches_ && count < kMaxFirstEchoesPerPass;) {
+    has_unechoed_batches_ = false;
+    for (const std::uint32_t link_index : batches_.list_links()) {
+      HeldBatch*& batch = batches_.get_link(link_index).echo_cursor;
+      if (batch == nullptr) continue;
+      count += batch->source.order_count;
+      add_batch_echo(*std::exchange(batch, batch->next));
+      has_unechoed_batches_ = true;
+    }
+  }
+  if (has_unechoed_batches_) context_.clock.request_pass();
 }
 
 void EchoSender::repeat_stalled_echoes() {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "consensus/lane/lane_context.h"
-#include "consensus/orders/pending_orders.h"
+#include "consensus/orders/held_batches.h"
 
 namespace slotlog::consensus {
 
@@ -9,7 +9,8 @@ namespace slotlog::consensus {
 // and again those of a session that makes no progress.
 class EchoSender {
  public:
-  EchoSender(LaneContext& context, PendingOrders& pending) : context_(context), pending_(pending) {}
+  EchoSender(LaneContext& context, PendingOrders& pending, HeldBatches& batches)
+      : context_(context), pending_(pending), batches_(batches) {}
 
   [[nodiscard]] bool is_echoing() const {
     return context_.is_sealed_member() && !context_.is_leader();
@@ -17,14 +18,19 @@ class EchoSender {
 
   // Starts again with every held version, as a new view or command count requires.
   void restart_echoes();
-  void repeat_all_echoes() { first_echo_index_ = 0; }
+  void repeat_all_echoes();
   // Requires a sealed member and a held version. The leader's echoes go to its followers.
   void add_echo(const PendingOrder& version);
+  // Requires is_echoing().
+  void add_batch_echo(const HeldBatch& batch);
+  // Asks `follower` to echo the orders of `batch` one by one.
+  void return_batch_echo(ReplicaId follower, const OrderDescriptor& batch);
   // Sends nothing within `spacing` of the previous echoes.
   void send_echoes(Duration spacing);
   void repeat_echoes(bool is_busy);
 
  private:
+  enum class Kind : std::uint8_t { kFirst, kLater, kBatch };
   struct EchoList {
     std::size_t size = 0;
     std::array<std::byte, kMaxBlockOrderCount * kOrderDescriptorSize> descriptors{};
@@ -34,17 +40,22 @@ class EchoSender {
   std::size_t echo_slot(SessionSlot slot, std::size_t limit);
   void continue_first_echoes();
   void repeat_stalled_echoes();
-  void flush_echoes(bool is_first);
+  void continue_batch_echoes();
+  void add_descriptor(Kind kind, const OrderDescriptor& descriptor);
+  void flush_echoes(Kind kind);
 
   LaneContext& context_;
   PendingOrders& pending_;
+  HeldBatches& batches_;
+  // A link may have an echo cursor.
+  bool has_unechoed_batches_ = false;
   // The next slot whose orders from before this view are still to be echoed.
   std::optional<std::size_t> first_echo_index_;
   std::size_t repeat_index_ = 0;
   MonotonicTime last_send_time_;
   MonotonicTime last_repeat_time_;
-  // Indexed by Echo::is_first.
-  std::array<EchoList, 2> lists_;
+  // Indexed by Kind.
+  std::array<EchoList, 3> lists_;
 };
 
 }  // namespace slotlog::consensus

@@ -14,10 +14,12 @@ constexpr int kLimitTimeoutCount = 4;
 void OverdueScanner::scan_sessions(bool are_most_firms_late,
                                    std::vector<SessionSlot>& delayed_slots) {
   const Duration interval = kDelayThresholdsPerScan * context_.delay_threshold;
-  if (pending_.get_version_count() == 0 || !context_.clock.fire_timer(scan_time_, interval)) return;
+  if ((pending_.get_version_count() == 0 && batches_.is_empty()) ||
+      !context_.clock.fire_timer(scan_time_, interval))
+    return;
   const std::uint64_t previous_number = scan_number_++;
-  for (auto slot = pending_.find_occupied_slot(0); slot;
-       slot = pending_.find_occupied_slot(get_value(*slot) + 1)) {
+  for (auto slot = batches_.find_occupied_slot(0); slot;
+       slot = batches_.find_occupied_slot(get_value(*slot) + 1)) {
     SlotState& state = slots_[*slot];
     if (std::exchange(state.scan_number, scan_number_) != previous_number ||
         context_.table.get_cursor(*slot).is_resolved(state.session, state.sequence)) {
@@ -37,12 +39,10 @@ void OverdueScanner::note_newest_order(SessionSlot slot) {
   const SessionCursor& cursor = context_.table.get_cursor(slot);
   const VersionTable& versions = pending_.get_versions(slot);
   const SessionId session = make_session_id(slot, cursor.generation);
-  const auto is_held = [&](std::uint64_t sequence) {
-    return versions.find_version(session, sequence, [](const PendingOrder& version) {
-      return version.is_held;
-    }) != nullptr;
-  };
-  const std::uint64_t last_sequence = cursor.next_sequence + versions.version_count - 1;
+  const auto is_held = [&](std::uint64_t sequence) { return batches_.is_held(session, sequence); };
+  const std::uint64_t last_sequence = batches_.has_orders(slot)
+                                          ? batches_.get_last_sequence(slot)
+                                          : cursor.next_sequence + versions.version_count - 1;
   SlotState& state = slots_[slot];
   state.sequence = is_held(last_sequence) ? last_sequence : cursor.next_sequence;
   // Every order of generation 0 is resolved.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "consensus/lane/lane_context.h"
-#include "consensus/orders/pending_orders.h"
+#include "consensus/orders/held_batches.h"
 
 namespace slotlog::consensus {
 
@@ -10,8 +10,11 @@ namespace slotlog::consensus {
 // it is uncommitted at the next scan.
 class OverdueScanner {
  public:
-  OverdueScanner(LaneContext& context, const PendingOrders& pending)
-      : context_(context), pending_(pending), slots_(context.table.get_firm_count()) {}
+  OverdueScanner(LaneContext& context, const PendingOrders& pending, const HeldBatches& batches)
+      : context_(context),
+        pending_(pending),
+        batches_(batches),
+        slots_(context.table.get_firm_count()) {}
 
   // No order is overdue at the next scan.
   void reset_scans() { ++scan_number_; }
@@ -39,6 +42,7 @@ class OverdueScanner {
 
   LaneContext& context_;
   const PendingOrders& pending_;
+  const HeldBatches& batches_;
   SlotMap<SlotState> slots_;
   std::uint64_t scan_number_ = 0;
   MonotonicTime scan_time_;

@@ -64,6 +64,8 @@ void SignedResends::add_resend(ReplicaId source, const SignedOrders& message) {
   ResendPointer& kept = resends.by_source[source];
   if (is_from_client && context_.get_time() < resends.client_resume_time) return;
   if (!kept || is_resolved(kept->message)) {
+    // The gate charges for no order that is held.
+    admission_.unpack_slot(slot);
     if (!gate_.admit_resend(source, message)) return;
     const auto same = std::ranges::find_if(resends.by_source.values, [&](const auto& other) {
       return other && is_same_resend(other->message, message);
@@ -125,6 +127,7 @@ void SignedResends::handle_verification(VerificationId id, std::span<const Diges
     return refuse_resend(resend,
                          command_count <= context_.table.get_registry().get_command_count());
   }
+  admission_.unpack_slot(get_slot(resend->message.session));
   if (!charge_resend(resend)) return;
   resend->verification_time = context_.get_time() - resend->request_time;
   resend->order_digests.assign(order_digests.begin(), order_digests.end());

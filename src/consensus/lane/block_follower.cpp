@@ -81,7 +81,7 @@ void BlockFollower::check_uncommitted_disconnects() {
         context_.get_wait_deadline(block.store_time, kDisconnectCommitTimeouts)) {
       return;
     }
-    for (const std::size_t end = offset + block.order_count; offset < end; ++offset) {
+    for (const std::size_t end = offset + block.entry_count; offset < end; ++offset) {
       const LaneLog::Entry& entry = log_.get_entries()[offset];
       if (entry.type == EntryType::kSessionDisconnect && !admission_.is_derived(entry.descriptor)) {
         return context_.raise_suspicion(get_leader(context_.get_view()),
@@ -107,23 +107,26 @@ bool BlockFollower::build_block(ByteSpan slots, ByteSpan descriptors, bool is_di
     context_.raise_suspicion(get_leader(context_.get_view()), "it proposed a withdrawn disconnect");
     return false;
   }
-  const Admission::OrderList orders = admission_.take_named_orders(slots, descriptors);
-  if (orders.empty()) missing_entry_time_ = context_.get_time();
-  if (orders.empty() && is_direct) {
+  const BlockDraft& draft = admission_.take_named_orders(slots, descriptors);
+  if (draft.items.empty()) missing_entry_time_ = context_.get_time();
+  if (draft.items.empty() && is_direct) {
     waiter_.wait_for_order(admission_.get_refused_slot(), slots);
     return false;
   }
-  if (orders.empty()) {
+  if (draft.items.empty()) {
     has_refused_block_ = context_.is_sealed_member() && context_.attempt == 0;
     if (has_refused_block_) context_.report_invalid(get_leader(context_.get_view()));
     return false;
   }
   waiter_.finish_wait();
   has_built_disconnect_ |=
-      !descriptors.empty() && std::ranges::any_of(orders, [](const PendingOrder* order) {
-        return order->type == EntryType::kSessionDisconnect;
+      !descriptors.empty() && std::ranges::any_of(draft.items, [](const BlockDraft::Item& item) {
+        return item.order != nullptr && item.order->type == EntryType::kSessionDisconnect;
       });
-  if (log_.append_block(orders, is_direct)) return true;
+  if (const auto space = log_.reserve_block(draft)) {
+    log_.append_block(draft, *space, is_direct);
+    return true;
+  }
   admission_.revert_block();
   return false;
 }

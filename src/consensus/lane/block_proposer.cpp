@@ -26,33 +26,42 @@ void BlockProposer::propose_blocks() {
   }
 }
 
-// The report to the core goes first, because the cut has further to go than the block.
+// The block leaves before it is hashed, so that all three replicas hash it at the same time.
 bool BlockProposer::propose_block() {
-  const Admission::OrderList orders = admission_.take_ready_orders();
-  if (orders.empty()) return false;
-  const std::uint64_t number = log_.get_next_number();
-  const auto is_echoed = [this](const PendingOrder* order) { return admission_.is_echoed(*order); };
-  if (!log_.append_block(orders, /*is_direct=*/!std::ranges::all_of(orders, is_echoed))) {
+  const BlockDraft& draft = admission_.take_ready_orders();
+  if (draft.items.empty()) return false;
+  const std::optional<MutableByteSpan> space = log_.reserve_block(draft);
+  if (!space) {
     admission_.revert_block();
     return false;
   }
   last_proposal_time_ = context_.get_time();
-  slots_.clear();
+  const bool is_direct = !std::ranges::all_of(draft.items, &BlockDraft::Item::is_echoed);
+  name_entries(draft);
+  context_.send_to_peers(make_block(log_.get_next_number(), is_direct));
+  context_.environment.release_messages();
+  log_.append_block(draft, *space, is_direct);
+  return true;
+}
+
+void BlockProposer::name_entries(const BlockDraft& draft) {
+  slots_.assign(draft.slots.begin(),
+                draft.slots.begin() + static_cast<std::ptrdiff_t>(draft.order_count));
   descriptors_.clear();
-  for (const PendingOrder* order : orders) {
-    const SessionSlot slot = get_slot(order->descriptor.session);
-    if (!is_echoed(order)) {
-      slots_.push_back(slot);
-    } else if (admission_.is_first_everywhere(*order)) {
-      slots_.push_back(slot);
+  std::span<SessionSlot> rest = slots_;
+  for (const auto& [order, batch, is_echoed] : draft.items) {
+    const std::span<SessionSlot> slots =
+        rest.first(batch != nullptr ? batch->source.order_count : 1);
+    rest = rest.subspan(slots.size());
+    if (!is_echoed) continue;
+    if (order != nullptr && !admission_.is_first_everywhere(*order)) {
+      slots.front() = kDescribedEntry;
+      append_value(descriptors_, order->descriptor);
+    } else if (log_.get_first_number() > 0 && is_full_view(context_.get_view())) {
       // The followers defer a retraction until the attempt has committed something.
-      if (log_.get_first_number() > 0) direct_firms_.note_echoed_order(get_firm(slot));
-    } else {
-      add_described_entry(order->descriptor);
+      for (const SessionSlot slot : slots) direct_firms_.note_echoed_order(get_firm(slot));
     }
   }
-  context_.send_to_peers(make_block(number));
-  return true;
 }
 
 void BlockProposer::add_described_entry(const OrderDescriptor& descriptor) {
@@ -60,14 +69,14 @@ void BlockProposer::add_described_entry(const OrderDescriptor& descriptor) {
   append_value(descriptors_, descriptor);
 }
 
-ProposeBlock BlockProposer::make_block(std::uint64_t number) const {
+ProposeBlock BlockProposer::make_block(std::uint64_t number, bool is_direct) const {
   return {context_.get_view(),
           number,
           std::as_bytes(std::span(slots_)),
           descriptors_,
           context_.get_command_count(),
           context_.attempt,
-          log_.get_blocks()[number - log_.get_first_number()].is_direct};
+          is_direct};
 }
 
 void BlockProposer::repeat_stalled_blocks() {
@@ -89,15 +98,25 @@ void BlockProposer::repeat_stalled_blocks() {
 void BlockProposer::repeat_blocks(ReplicaId peer) {
   const std::deque<LaneLog::Block>& blocks = log_.get_blocks();
   std::size_t offset = 0;
+  std::size_t order_count = 0;
   for (std::size_t index = 0;
-       index < std::min(blocks.size(), kMaxRepeatedBlocks) && offset < kMaxRepeatedOrders;
+       index < std::min(blocks.size(), kMaxRepeatedBlocks) && order_count < kMaxRepeatedOrders;
        ++index) {
     slots_.clear();
     descriptors_.clear();
-    for (const std::size_t end = offset + blocks[index].order_count; offset < end; ++offset) {
-      add_described_entry(log_.get_entries()[offset].descriptor);
+    for (const std::size_t end = offset + blocks[index].entry_count; offset < end; ++offset) {
+      const LaneLog::Entry& entry = log_.get_entries()[offset];
+      if (entry.batch == nullptr) {
+        add_described_entry(entry.descriptor);
+      } else {
+        visit_list<Order>(entry.batch->get_orders(), [this](const Order& order) {
+          slots_.push_back(get_slot(order.session));
+        });
+      }
     }
-    context_.send_message(peer, make_block(log_.get_first_number() + index));
+    order_count += slots_.size();
+    context_.send_message(peer,
+                          make_block(log_.get_first_number() + index, blocks[index].is_direct));
   }
 }
 

@@ -18,8 +18,9 @@ class BlockProposer {
  private:
   bool propose_block();
   void repeat_blocks(ReplicaId peer);
+  void name_entries(const BlockDraft& draft);
   void add_described_entry(const OrderDescriptor& descriptor);
-  [[nodiscard]] ProposeBlock make_block(std::uint64_t number) const;
+  [[nodiscard]] ProposeBlock make_block(std::uint64_t number, bool is_direct) const;
 
   LaneContext& context_;
   Admission& admission_;

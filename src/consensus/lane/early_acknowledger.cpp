@@ -11,7 +11,17 @@ void EarlyAcknowledger::reset_view() {
 
 void EarlyAcknowledger::acknowledge_order(const Acknowledgment& order) {
   context_.environment.send_prepared_acknowledgment({order, committed_});
-  orders_.push_back({get_slot(order.session), order.index});
+  orders_.push_back({{get_slot(order.session)}, order.index});
+}
+
+bool EarlyAcknowledger::acknowledge_batch(const HeldBatch& batch, LogIndex first_index) {
+  if (!context_.environment.send_batch_acknowledgment(
+          batch.source, {batch.number, first_index, committed_, /*is_only_prepared=*/true})) {
+    return false;
+  }
+  orders_.push_back({{.connection = batch.source.connection},
+                     LogIndex{get_value(first_index) + batch.source.order_count - 1}});
+  return true;
 }
 
 // The delay is what a replica that withholds its acknowledgments can add on a quiet link.
@@ -30,14 +40,14 @@ void EarlyAcknowledger::send_due_messages() {
 
 void EarlyAcknowledger::send_committed_through(SessionSlot slot) {
   if (has_order_through(committed_.index)) {
-    context_.environment.send_committed_through(slot, committed_, committed_.index);
+    context_.environment.send_committed_through({slot}, committed_, committed_.index);
   }
 }
 
 void EarlyAcknowledger::confirm_oldest_order() {
-  const auto [slot, index] = orders_.front();
+  const auto [recipient, index] = orders_.front();
   orders_.pop_front();
-  context_.environment.send_committed_through(slot, committed_, index);
+  context_.environment.send_committed_through(recipient, committed_, index);
 }
 
 }  // namespace slotlog::consensus

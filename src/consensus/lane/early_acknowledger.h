@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "consensus/lane/lane_context.h"
+#include "consensus/orders/held_batch.h"
 
 namespace slotlog::consensus {
 
@@ -17,6 +18,8 @@ class EarlyAcknowledger {
   void reset_view();
   // Indexes increase within a view.
   void acknowledge_order(const Acknowledgment& order);
+  // Returns false if the batch's connection has ended.
+  bool acknowledge_batch(const HeldBatch& batch, LogIndex first_index);
   // The entry at `index`, which this replica prepared in the current view, has committed.
   void record_commit(LogIndex index, Duration commit_latency);
   void send_due_messages();
@@ -25,7 +28,7 @@ class EarlyAcknowledger {
 
  private:
   struct AcknowledgedOrder {
-    SessionSlot slot{};
+    Recipient recipient;
     LogIndex index{};
   };
   struct Commit {

@@ -16,12 +16,16 @@ void Lane::set_time(MonotonicTime now) {
 }
 
 void Lane::handle_order(const Order& order, const Digest& digest) {
+  // The gate charges for no order that is held.
+  components_->admission.unpack_slot(get_slot(order.session));
   if (!components_->gate.admit_entry(order)) return;
   ++components_->context.status.arrival_count;
   components_->load.add_payload(order.payload.size());
   components_->admission.add_order(order, digest, /*is_signed=*/false);
   components_->delays.note_order(order);
 }
+
+void Lane::handle_batch(const ReceivedBatch& batch) { components_->add_batch(batch); }
 
 void Lane::handle_signed_orders(const SignedOrders& orders) {
   components_->add_client_resend(orders);

@@ -26,6 +26,7 @@ class Lane {
 
   // The client inputs are valid (is_valid) and come from the link that their slot is attached to.
   virtual void handle_order(const protocol::Order& order, const protocol::Digest& digest);
+  virtual void handle_batch(const ReceivedBatch& batch);
   virtual void handle_signed_orders(const protocol::SignedOrders& orders);
   void handle_session_query(const protocol::SessionQuery& query);
   // The sessions of `slots` have lost their last link. `is_key_void` says that a command has

@@ -20,7 +20,7 @@ Lane::Components::Components(const Settings& settings, LaneId id,
                              const Authenticator& authenticator, BlockStore& store,
                              const SessionTable& table, LaneEnvironment& environment)
     : context(settings, id, authenticator, table, environment),
-      log(context, pending, admission, acknowledger, store) {
+      log(context, pending, batches, admission, acknowledger, store) {
   apply_registry();
 }
 
@@ -98,6 +98,8 @@ void Lane::Components::handle_input(const ResumeBlocks& input) {
   log.resume_blocks(input.next_number);
   follower.reset_wait();
   if (std::exchange(context.attempt, input.attempt) != input.attempt) {
+    // The single echoes show which firm sent different versions.
+    admission.unpack_all_batches();
     direct_firms.handle_retraction();
     delays.handle_retraction();
   }
@@ -112,6 +114,7 @@ void Lane::Components::handle_input(const CommitCommand& input) {
   context.table.apply_command(input.entry, input.index);
   if (input.entry.type == EntryType::kAdministration) {
     apply_registry();
+    admission.unpack_all_batches();
     remove_void_entries();
     direct_firms.revoke_all_firms();
     echoes.restart_echoes();
@@ -155,6 +158,23 @@ void Lane::Components::remove_void_entries() {
     pending.remove_day_entries(
         *slot, context.table.is_expired(*slot) ? std::optional(session) : std::nullopt);
   }
+}
+
+[[gnu::flatten]] void Lane::Components::add_batch(ReceivedBatch batch) {
+  std::size_t index = 0;
+  visit_orders(batch.record.orders, [&](const Order& order) {
+    auto is_refused = batch.refused_orders[index++];
+    if (is_refused || !context.has_slot(get_slot(order.session)) || !gate.admit_entry(order))
+        [[unlikely]] {
+      is_refused = true;
+    } else {
+      ++context.status.arrival_count;
+      delays.note_order(order);
+    }
+    return true;
+  });
+  load.add_payload(batch.record.orders.size() - index * kOrderHeaderSize);
+  admission.add_batch(batch);
 }
 
 void Lane::Components::add_client_resend(const SignedOrders& orders) {
@@ -220,6 +240,7 @@ void Lane::Components::run_timers() {
   sessions.advance_scans();
   if (had_expired_session && !sessions.has_expired_session()) gate.apply_registry(false);
   resends.advance_resends();
+  admission.check_stalled_links();
   for (const SessionSlot slot : delays.finish_samples(log.get_commit_wait())) {
     send_session_state({slot}, /*is_delayed=*/true);
   }

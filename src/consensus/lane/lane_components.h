@@ -19,19 +19,21 @@ class Lane::Components {
 
   void route_peer_message(ReplicaId source, ByteSpan bytes);
   void route_core_message(ByteSpan bytes);
+  void add_batch(ReceivedBatch batch);
   void add_client_resend(const SignedOrders& orders);
   void answer_session_query(const SessionQuery& query);
   void finish_pass();
 
   LaneContext context;
   PendingOrders pending{context.table.get_firm_count(), context.settings.lane_count};
-  EchoSender echoes{context, pending};
+  HeldBatches batches{pending, context.table.get_firm_count(), context.settings.lane_count};
+  EchoSender echoes{context, pending, batches};
   DirectFirms direct_firms{context, echoes};
-  Admission admission{context, pending, echoes, direct_firms};
+  Admission admission{context, pending, batches, echoes, direct_firms};
   FirmGate gate{context, pending};
   SessionMonitor sessions{context, admission};
   OperatorCommands commands{context, admission};
-  DelayMonitor delays{context, pending, admission, gate};
+  DelayMonitor delays{context, pending, batches, admission, gate};
   SignedResends resends{context, admission, gate, delays};
   EarlyAcknowledger acknowledger{context};
   LaneLog log;

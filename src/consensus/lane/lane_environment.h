@@ -1,5 +1,6 @@
 #pragma once
 
+#include "consensus/orders/received_batch.h"
 #include "protocol/client_messages.h"
 
 namespace slotlog::consensus {
@@ -8,6 +9,12 @@ enum class VerificationId : std::uint64_t {};
 
 // A lane has at most this many verification requests outstanding.
 inline constexpr std::size_t kMaxOutstandingVerifications = 16;
+
+// The BatchSource::connection of an acknowledged batch, or if that is 0, the link of `slot`.
+struct Recipient {
+  protocol::SessionSlot slot{};
+  std::uint64_t connection = 0;
+};
 
 // Receives a lane's outputs. No call may block or re-enter the lane, and spans are valid only
 // during the call. Any output may be lost, except a report or a verification request.
@@ -21,15 +28,20 @@ class LaneEnvironment {
   [[nodiscard]] virtual bool has_send_backlog(protocol::ReplicaId /*replica*/) const {
     return false;
   }
+  // A hint: the messages to replicas should leave now, if that is cheap, because work follows.
+  virtual void release_messages() {}
   // `report` is an encoded LaneReport.
   virtual void send_to_core(ByteSpan report) = 0;
 
+  // Goes only to the connection that carried the batch. Returns false if that has ended.
+  virtual bool send_batch_acknowledgment(const BatchSource& source,
+                                         const protocol::BatchAcknowledgment& acknowledgment) = 0;
   // These go to the link that the session's slot is attached to, if any.
   virtual void send_acknowledgment(const protocol::Acknowledgment& acknowledgment) = 0;
   virtual void send_prepared_acknowledgment(
       const protocol::PreparedAcknowledgment& acknowledgment) = 0;
   // Does nothing if a message of the same view on that link has covered `required_index`.
-  virtual void send_committed_through(protocol::SessionSlot slot,
+  virtual void send_committed_through(Recipient recipient,
                                       const protocol::CommittedThrough& committed,
                                       protocol::LogIndex required_index) = 0;
   virtual void send_session_state(const protocol::SessionState& state) = 0;

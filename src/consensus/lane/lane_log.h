@@ -11,22 +11,25 @@ namespace slotlog::consensus {
 // A lane's part of the log: it stores and reports blocks, and acknowledges and applies them.
 class LaneLog {
  public:
+  // One entry, or if `batch` is not null, all orders of that batch.
   struct Entry {
+    HeldBatch* batch = nullptr;
     OrderDescriptor descriptor;
     EntryType type = EntryType::kOrder;
     std::uint16_t payload_size = 0;
     bool has_prepared_acknowledgment = false;
   };
   struct Block {
-    std::size_t order_count = 0;
+    std::size_t entry_count = 0;
     MonotonicTime store_time;
     bool is_direct = false;
   };
 
-  LaneLog(LaneContext& context, PendingOrders& pending, Admission& admission,
+  LaneLog(LaneContext& context, PendingOrders& pending, HeldBatches& batches, Admission& admission,
           EarlyAcknowledger& acknowledger, BlockStore& store)
       : context_(context),
         pending_(pending),
+        batches_(batches),
         admission_(admission),
         acknowledger_(acknowledger),
         store_(store) {}
@@ -37,8 +40,10 @@ class LaneLog {
   [[nodiscard]] bool can_append_block() {
     return is_running_ && context_.clock.is_due(retry_time_);
   }
-  // Stores and reports the next block. False if the region is full.
-  [[nodiscard]] bool append_block(Admission::OrderList orders, bool is_direct);
+  // Returns nothing if the region is full. Otherwise append_block() is the next call.
+  [[nodiscard]] std::optional<MutableByteSpan> reserve_block(const BlockDraft& draft);
+  // Stores and reports the next block.
+  void append_block(const BlockDraft& draft, MutableByteSpan space, bool is_direct);
   void request_reserve() { store_.request_reserve(); }
   void report_missing_order() { context_.send_to_core(MissingOrder{run_number_}); }
 
@@ -61,15 +66,23 @@ class LaneLog {
 
  private:
   [[nodiscard]] std::size_t count_entries(std::size_t first_offset, std::size_t block_count) const;
-  // Calls `visitor` with `count` entries from `offset` on, and the Acknowledgment of each.
+  // Calls `visitor` with `count` entries from `offset` on, and the index of each. Returns the next.
   template <class Visitor>
-  void visit_indexed_entries(std::size_t offset, std::size_t count, LogIndex first_index,
-                             const Visitor& visitor);
+  LogIndex visit_indexed_entries(std::size_t offset, std::size_t count, LogIndex first_index,
+                                 const Visitor& visitor);
+  [[nodiscard]] bool is_resent(const HeldBatch& batch) const;
+  void acknowledge_prepared(Entry& entry, LogIndex index);
+  void acknowledge_committed(const Entry& entry, LogIndex index);
+  void acknowledge_batch(const HeldBatch& batch, LogIndex first_index);
+  void commit_run(const LaneRun& run);
+  // Also frees `batch`.
+  void apply_batch(const HeldBatch& batch, LogIndex first_index);
   // Call after the table has applied the entry. Returns whether the lane held a version of it.
   bool release_entry(const LaneEntry& entry);
 
   LaneContext& context_;
   PendingOrders& pending_;
+  HeldBatches& batches_;
   Admission& admission_;
   EarlyAcknowledger& acknowledger_;
   BlockStore& store_;

@@ -44,7 +44,7 @@ class BlockPool {
   static constexpr std::size_t kPrefetchBytes = 192;
 
   [[gnu::noinline]] void add_chunk(std::size_t size) {
-    const std::size_t block_count = size / block_size_;
+    const std::size_t block_count = std::max(size / block_size_, kPrefetchDistance + 1);
     Chunk& chunk = chunks_.emplace_back(block_count * block_size_);
     for (std::size_t index = block_count; index-- > 0;) release_block(&chunk[index * block_size_]);
   }

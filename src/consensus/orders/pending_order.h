@@ -34,8 +34,10 @@ struct alignas(64) PendingOrder {
   // The payload and `type` are meaningful if `is_held`.
   std::uint16_t payload_size = 0;
   protocol::EntryType type = protocol::EntryType::kOrder;
-  bool is_held = false;
-  bool is_unsigned = false;
+  bool is_held : 1 = false;
+  bool is_unsigned : 1 = false;
+  // Not held: it collects the echoes of a batch that starts with this entry.
+  bool is_batch : 1 = false;
   // The consecutive expiry scans that found no new commit in this version's slot. A total count
   // would depend on each replica's scan phase.
   std::uint8_t age = 0;

@@ -9,9 +9,6 @@ using namespace protocol;
 
 // About 10 us of work.
 constexpr std::size_t kExpiryVersionsPerPass = 512;
-constexpr std::size_t kMaxUnsignedBytes = 2 * kSessionWindowBytes;
-constexpr std::size_t kStandbyWindowFactor = 8;
-constexpr std::size_t kMaxStandbyVersions = std::size_t{1} << 16;
 // A replica may not yet have committed the open that the client saw acknowledged.
 constexpr std::uint64_t kMaxGenerationsAhead = 2;
 // The pools start with this much per firm, so that an ordinary backlog causes no page fault.
@@ -105,10 +102,6 @@ void PendingOrders::store_payload(PendingOrder& version, ByteSpan payload) {
   copy_bytes(payload, destination);
 }
 
-std::size_t PendingOrders::get_window_factor() const {
-  return is_standby_ && version_count_ < kMaxStandbyVersions ? kStandbyWindowFactor : 1;
-}
-
 bool PendingOrders::is_in_standby_window(const SessionCursor& committed, const Order& order) const {
   return committed.is_open && get_generation(order.session) == committed.generation &&
          order.sequence - committed.next_sequence < get_window_factor() * kWindow;
@@ -140,24 +133,27 @@ PendingOrder* PendingOrders::hold_order(const Order& order, const Digest& digest
   if (version == nullptr) version = &create_version(table, {order.session, order.sequence, digest});
   version->type = order.type;
   version->is_held = true;
+  version->is_batch = false;
   if (is_first) version->first_mask |= kOwnFirstBit;
   version->is_unsigned = !is_signed;
   store_payload(*version, order.payload);
   return version;
 }
 
-[[gnu::flatten]] PendingOrder* PendingOrders::add_unheld_version(
-    ReplicaId source, const OrderDescriptor& descriptor) {
+[[gnu::flatten]] PendingOrder* PendingOrders::add_unheld_version(ReplicaId source,
+                                                                 const OrderDescriptor& descriptor,
+                                                                 bool is_batch) {
   VersionTable& table = slots_[get_slot(descriptor.session)];
   const ReplicaMask source_bit = make_echo_bit(source);
-  const auto is_own_unheld = [source_bit](const PendingOrder& other) {
-    return !other.is_held && (other.echo_mask & source_bit) != 0;
+  const auto is_own_unheld = [source_bit, is_batch](const PendingOrder& other) {
+    return !other.is_held && other.is_batch == is_batch && (other.echo_mask & source_bit) != 0;
   };
   if (table.find_version(descriptor.session, descriptor.sequence, is_own_unheld) != nullptr) {
     return nullptr;
   }
   PendingOrder& version = create_version(table, descriptor);
   version.echo_mask = source_bit;
+  version.is_batch = is_batch;
   return &version;
 }
 
@@ -255,6 +251,13 @@ void PendingOrders::remove_day_entries(SessionSlot slot, std::optional<SessionId
            (version.type == EntryType::kOrder && version.descriptor.session == expired_session);
   });
   update_occupancy(slot, slots_[slot]);
+}
+
+void PendingOrders::remove_batch_echoes() {
+  for (auto slot = find_occupied_slot(0); slot; slot = find_occupied_slot(get_value(*slot) + 1)) {
+    remove_from_table(slots_[*slot], [](const PendingOrder& version) { return version.is_batch; });
+    update_occupancy(*slot, slots_[*slot]);
+  }
 }
 
 bool PendingOrders::continue_expiry_scan(ExpiryMode mode) {

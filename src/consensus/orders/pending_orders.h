@@ -19,6 +19,7 @@ class PendingOrders {
  public:
   // Twice the client's window, because a client learns of commits from the two fastest replicas.
   static constexpr std::size_t kWindow = 2 * protocol::kSessionWindow;
+  static constexpr std::size_t kMaxUnsignedBytes = 2 * protocol::kSessionWindowBytes;
 
   // For one of `lane_count` lanes, which share `firm_count` firms.
   explicit PendingOrders(std::uint32_t firm_count, std::uint32_t lane_count = 1);
@@ -32,6 +33,12 @@ class PendingOrders {
   void set_standby(bool is_standby) { is_standby_ = is_standby; }
   [[nodiscard]] bool is_in_standby_window(const protocol::SessionCursor& committed,
                                           const protocol::Order& order) const;
+  // By how much that widens a session's limits, while batches hold `batched_count` further orders.
+  [[nodiscard]] std::size_t get_window_factor(std::size_t batched_count = 0) const {
+    return is_standby_ && version_count_ + batched_count < kMaxStandbyVersions
+               ? kStandbyWindowFactor
+               : 1;
+  }
 
   // Returns the version if this call made it held, or renewed it after its echo expired. Of
   // unsigned versions only the first is kept; SignedResends bounds the signed ones.
@@ -41,7 +48,12 @@ class PendingOrders {
   // Adds an unheld version that `source` echoed, and that the table lacks. Returns nullptr if
   // `source` has one for that entry already, so each session's window is its own quota.
   [[gnu::noinline]] PendingOrder* add_unheld_version(protocol::ReplicaId source,
-                                                     const protocol::OrderDescriptor& descriptor);
+                                                     const protocol::OrderDescriptor& descriptor,
+                                                     bool is_batch = false);
+  // The commit of a batch updates only the slots that have a version.
+  void set_first_sequence(protocol::SessionSlot slot, std::uint64_t sequence) {
+    slots_[slot].first_sequence = static_cast<std::uint32_t>(sequence);
+  }
 
   [[nodiscard]] bool has_slot(protocol::SessionSlot slot) const { return slots_.has_slot(slot); }
   // Each version in it is in its session's window or standby window, or is the next event.
@@ -69,6 +81,8 @@ class PendingOrders {
   // Removes the opens that name a day, and the orders of `expired_session` if it has a value.
   void remove_day_entries(protocol::SessionSlot slot,
                           std::optional<protocol::SessionId> expired_session);
+
+  void remove_batch_echoes();
 
   // Forgets every received echo, every expired version, and every event: one that still
   // applies is added again.
@@ -107,11 +121,12 @@ class PendingOrders {
  private:
   // Payloads beyond the inline size take a block of 256, 512, ... 4096 bytes.
   static constexpr std::size_t kPayloadClassCount = 5;
+  static constexpr std::size_t kStandbyWindowFactor = 8;
+  static constexpr std::size_t kMaxStandbyVersions = std::size_t{1} << 16;
 
   [[gnu::noinline]] void widen_buckets(VersionTable& table);
   void narrow_buckets(VersionTable& table);
   PendingOrder& create_version(VersionTable& table, const protocol::OrderDescriptor& descriptor);
-  [[nodiscard]] std::size_t get_window_factor() const;
   void store_payload(PendingOrder& version, ByteSpan payload);
   BlockPool& get_payload_pool(std::size_t payload_size);
   void release_version(VersionTable& table, PendingOrder& version);

@@ -53,6 +53,10 @@ class SlotQueue {
   [[nodiscard]] bool is_empty() const { return head_ == tail_; }
   [[nodiscard]] protocol::SessionSlot get_front() const { return slots_[head_ & mask_]; }
 
+  [[nodiscard]] bool has_slot(protocol::SessionSlot slot) const {
+    return states_[get_value(slot)].is_queued != 0;
+  }
+
   // For prefetching: the slot `distance` behind the front, or any valid slot if there is none.
   [[nodiscard]] protocol::SessionSlot peek_slot(std::size_t distance) const {
     return slots_[(head_ + distance) & mask_];

@@ -32,8 +32,9 @@ RequestHandler::RequestHandler(LaneId lane_id, consensus::Lane& lane, Channels& 
 std::size_t RequestHandler::handle_record(Connection& connection, ByteSpan record) {
   connection.input_time = now_;
   if (!ClientMessageBundle::is_bundle(record)) {
+    request_count_ = 1;
     handle_message<ClientRequest>(connection, record);
-    return 1;
+    return request_count_;
   }
   // Other requests may have to pause the link, which is possible only between records.
   using BundledRequest = std::variant<Order>;
@@ -59,19 +60,49 @@ bool RequestHandler::admit_orders(SessionSlot slot, std::uint32_t order_count) {
                                [&] { return lane_->get_commit_count(slot); });
 }
 
+bool RequestHandler::admit_order(Connection& connection, SessionSlot slot) {
+  if (!check_attached(connection, slot)) return false;
+  if (admit_orders(slot, 1)) [[likely]] {
+    return true;
+  }
+  drop_record(connection, DropReason::kRateLimited);
+  return false;
+}
+
 void RequestHandler::handle_request(Connection& connection, const Order& order) {
-  const SessionSlot slot = get_slot(order.session);
-  if (!check_attached(connection, slot)) return;
-  if (!admit_orders(slot, 1)) return drop_record(connection, DropReason::kRateLimited);
+  if (!admit_order(connection, get_slot(order.session))) return;
   latency_sampler_->record_order(order, now_);
   lane_->handle_order(order, compute_order_digest(order));
 }
 
-void RequestHandler::handle_request(Connection& connection, const OrderBatch& batch) {
-  if (!visit_list<Order>(batch.orders,
-                         [&](const Order& order) { handle_request(connection, order); })) {
-    drop_record(connection, DropReason::kMalformed);
+// An order that is refused does not fail the others.
+[[gnu::flatten]] void RequestHandler::handle_request(Connection& connection,
+                                                     const OrderBatch& record) {
+  consensus::ReceivedBatch batch{
+      {connection.id.bits, static_cast<std::uint32_t>(connection.id.get_table_index()), 0, now_},
+      record};
+  std::uint32_t& count = batch.source.order_count;
+  for (ByteSpan orders = record.orders; !orders.empty(); ++count) {
+    Order order;
+    if (count == kMaxOrderBatchCount || !read_unchecked_order(orders, order)) [[unlikely]] {
+      record_size_ = record.orders.size();
+      return drop_record(connection, DropReason::kMalformed);
+    }
+    record_size_ = get_encoded_size(order);
+    if (!admit_batched_order(connection, order)) [[unlikely]] {
+      batch.refused_orders.set(count);
+    }
   }
+  request_count_ = count;
+  lane_->handle_batch(batch);
+}
+
+bool RequestHandler::admit_batched_order(Connection& connection, const Order& order) {
+  if (order.type != EntryType::kOrder || !is_valid(order)) [[unlikely]] {
+    drop_record(connection, DropReason::kMalformed);
+    return false;
+  }
+  return admit_order(connection, get_slot(order.session));
 }
 
 void RequestHandler::handle_request(Connection& connection, const SignedOrders& orders) {

@@ -32,7 +32,7 @@ class RequestHandler {
     return attach_check_count_ < kMaxOutstandingAttachChecks;
   }
   // Requires can_handle_record(). `record` holds arbitrary bytes. May delay the connection's
-  // `resume_time`. Returns the number of messages in the record.
+  // `resume_time`. Returns the number of requests in the record.
   std::size_t handle_record(Connection& connection, ByteSpan record);
   // Returns the number of verdicts.
   std::size_t handle_attach_verdicts();
@@ -46,7 +46,7 @@ class RequestHandler {
   template <class Variant>
   void handle_message(Connection& connection, ByteSpan message);
   void handle_request(Connection& connection, const protocol::Order& order);
-  void handle_request(Connection& connection, const protocol::OrderBatch& batch);
+  void handle_request(Connection& connection, const protocol::OrderBatch& record);
   void handle_request(Connection& connection, const protocol::SignedOrders& orders);
   void handle_request(Connection& connection, const protocol::Attach& attach);
   void handle_request(Connection& connection, const protocol::Detach& detach);
@@ -61,9 +61,11 @@ class RequestHandler {
   void refuse_attach(Connection& connection, protocol::AttachResult result, Duration work);
   void report_if_superseded(Connection& connection, protocol::SessionSlot slot, bool& is_attached);
   [[nodiscard]] bool check_attached(Connection& connection, protocol::SessionSlot slot);
+  [[nodiscard]] bool admit_order(Connection& connection, protocol::SessionSlot slot);
+  [[nodiscard]] bool admit_batched_order(Connection& connection, const protocol::Order& order);
   [[nodiscard]] bool admit_orders(protocol::SessionSlot slot, std::uint32_t order_count);
   [[nodiscard]] bool check_request_rate(Connection& connection, protocol::SessionSlot slot);
-  void drop_record(Connection& connection, DropReason reason);
+  [[gnu::noinline]] void drop_record(Connection& connection, DropReason reason);
   void charge_waste(Connection& connection, Duration work);
 
   protocol::LaneId lane_id_;
@@ -79,7 +81,9 @@ class RequestHandler {
   SlotClaims claims_;
   LatencySampler* latency_sampler_;
   MonotonicTime now_{};
+  // Of the current record.
   std::size_t record_size_ = 0;
+  std::size_t request_count_ = 0;
   std::size_t attach_check_count_ = 0;
 };
 

@@ -23,6 +23,21 @@ bool LaneRouter::has_send_backlog(ReplicaId replica) const {
   return peer_links_->has_send_backlog(replica);
 }
 
+void LaneRouter::release_messages() {
+  const auto is_costly = [](const LinkLease& link) { return link && link->has_costly_flush(); };
+  if (std::ranges::none_of(peer_links_->replicas.values, is_costly)) flush_messages();
+}
+
+bool LaneRouter::send_batch_acknowledgment(const consensus::BatchSource& source,
+                                           const BatchAcknowledgment& acknowledgment) {
+  Connection* connection = connections_->find_connection({source.connection});
+  if (connection == nullptr) return false;
+  connections_->send_response(*connection, acknowledgment);
+  if (acknowledgment.is_only_prepared) connection->committed_through = acknowledgment.committed;
+  latency_sampler_->record_batch(source.order_count, now_ - source.arrival_time);
+  return true;
+}
+
 void LaneRouter::send_acknowledgment(const Acknowledgment& acknowledgment) {
   Connection* connection = find_owner(get_slot(acknowledgment.session));
   if (connection == nullptr) return;
@@ -38,9 +53,12 @@ void LaneRouter::send_prepared_acknowledgment(const PreparedAcknowledgment& ackn
   latency_sampler_->record_acknowledgment(acknowledgment.order, now_);
 }
 
-void LaneRouter::send_committed_through(SessionSlot slot, const CommittedThrough& committed,
+void LaneRouter::send_committed_through(consensus::Recipient recipient,
+                                        const CommittedThrough& committed,
                                         LogIndex required_index) {
-  Connection* connection = find_owner(slot);
+  Connection* connection = recipient.connection != 0
+                               ? connections_->find_connection({recipient.connection})
+                               : find_owner(recipient.slot);
   if (connection == nullptr ||
       connection->committed_through >= CommittedThrough{committed.view, required_index}) {
     return;

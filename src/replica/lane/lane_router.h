@@ -19,11 +19,14 @@ class LaneRouter final : public consensus::LaneEnvironment {
 
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
   [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const override;
+  void release_messages() override;
+  bool send_batch_acknowledgment(const consensus::BatchSource& source,
+                                 const protocol::BatchAcknowledgment& acknowledgment) override;
   void send_to_core(ByteSpan report) override { reports_.send_message(report); }
   void send_acknowledgment(const protocol::Acknowledgment& acknowledgment) override;
   void send_prepared_acknowledgment(
       const protocol::PreparedAcknowledgment& acknowledgment) override;
-  void send_committed_through(protocol::SessionSlot slot,
+  void send_committed_through(consensus::Recipient recipient,
                               const protocol::CommittedThrough& committed,
                               protocol::LogIndex required_index) override;
   void send_session_state(const protocol::SessionState& state) override;

@@ -15,8 +15,6 @@ consensus::Settings make_core_settings(const config::ClusterConfig& config, prot
   settings.pair_path = source.pair_path == config::PairPath::kSigned
                            ? consensus::PairPath::kSigned
                            : consensus::PairPath::kUnsigned;
-  settings.acknowledges_early =
-      config.get_transport(link::Role::kFirm) != config::Transport::kSharedMemory;
   settings.min_timeout = source.minimum_failure_timeout;
   settings.max_timeout = std::max(settings.max_timeout, settings.min_timeout);
   settings.disconnect_timeout = source.disconnect_timeout;

@@ -14,7 +14,7 @@ class LatencySampler {
  public:
   static constexpr std::uint64_t kSampleInterval = 64;
 
-  // These two belong to one thread.
+  // These three belong to one thread.
   void record_order(const protocol::Order& order, MonotonicTime now) {
     if (is_sampled(order.sequence)) [[unlikely]] {
       start_sample(order, now);
@@ -23,6 +23,13 @@ class LatencySampler {
   void record_acknowledgment(const protocol::Acknowledgment& acknowledgment, MonotonicTime now) {
     if (is_sampled(acknowledgment.sequence)) [[unlikely]] {
       finish_sample(acknowledgment, now);
+    }
+  }
+
+  void record_batch(std::size_t order_count, Duration latency) {
+    for (batched_count_ += order_count; batched_count_ >= kSampleInterval;
+         batched_count_ -= kSampleInterval) {
+      histogram_.add_sample(latency);
     }
   }
 
@@ -42,6 +49,8 @@ class LatencySampler {
   void start_sample(const protocol::Order& order, MonotonicTime now);
   void finish_sample(const protocol::Acknowledgment& acknowledgment, MonotonicTime now);
 
+  // Since the last sample of a batch. The first order is one.
+  std::size_t batched_count_ = kSampleInterval - 1;
   // Direct-mapped. A collision loses the older sample.
   std::array<Sample, 1024> samples_{};
   LatencyHistogram histogram_;

@@ -31,9 +31,11 @@ void FaultyClient::send_random_requests() {
   const std::size_t count = random.draw_between(1, 3);
   std::vector<Order> orders = draw_version(first, count);
   // Correct orders make the firm direct.
+  std::size_t split_index = random.draw_below(5);
   if (random.draw_chance(30)) {
     for (const ReplicaId replica : kReplicaIds) {
-      for (const Order& order : orders) send_unsigned_order(replica, order);
+      if (random.draw_chance(10)) split_index = random.draw_below(5);
+      send_unsigned_orders(replica, orders, split_index);
     }
     return;
   }
@@ -44,7 +46,11 @@ void FaultyClient::send_random_requests() {
     if (random.draw_chance(signed_percent)) {
       send_signed_orders(replica, orders, random.draw_chance(90));
     } else {
-      for (const Order& order : orders) send_unsigned_order(replica, order);
+      if (random.draw_chance(30)) split_index = random.draw_below(5);
+      std::vector<Order> mixed = orders;
+      if (random.draw_chance(10)) mixed.push_back(draw_version(draw_first_order(), 1).front());
+      if (random.draw_chance(5)) std::ranges::reverse(mixed);
+      send_unsigned_orders(replica, mixed, split_index);
     }
     if (random.draw_chance(5)) {
       send_message<ClientRequest>(make_address(replica),
@@ -94,6 +100,27 @@ void FaultyClient::send_unsigned_order(ReplicaId replica, const Order& order) {
   world_.checker.record_submission(order);
   attach_slot(replica, order.session);
   send_message<ClientRequest>(make_address(replica), order);
+}
+
+void FaultyClient::send_batch(ReplicaId replica, std::span<const Order> orders) {
+  ByteVector encoded;
+  for (const Order& order : orders) {
+    world_.checker.record_submission(order);
+    attach_slot(replica, order.session);
+    append_value(encoded, order);
+  }
+  send_message<ClientRequest>(make_address(replica), OrderBatch{++batch_count_, encoded});
+}
+
+void FaultyClient::send_unsigned_orders(ReplicaId replica, std::span<const Order> orders,
+                                        std::size_t split_index) {
+  // A replica refuses an open in a batch, and the session would then never start.
+  if (split_index == 0 || (orders.front().sequence == 0 && world_.random.draw_chance(90))) {
+    for (const Order& order : orders) send_unsigned_order(replica, order);
+    return;
+  }
+  send_batch(replica, orders.first(std::min(split_index, orders.size())));
+  if (split_index < orders.size()) send_batch(replica, orders.subspan(split_index));
 }
 
 void FaultyClient::send_signed_orders(ReplicaId replica, std::span<const Order> orders,

@@ -86,7 +86,16 @@ void ReplicaProcess::LaneThread::handle_request(Address client, const Order& ord
 }
 
 void ReplicaProcess::LaneThread::handle_request(Address client, const OrderBatch& batch) {
-  visit_list<Order>(batch.orders, [&](const Order& order) { handle_request(client, order); });
+  consensus::ReceivedBatch received{{batches_.size() + 1, client.index}, batch};
+  Order order;
+  for (ByteSpan orders = batch.orders; !orders.empty(); ++received.source.order_count) {
+    if (!read_unchecked_order(orders, order)) return;
+    received.refused_orders[received.source.order_count] =
+        order.type != EntryType::kOrder || !is_valid(order) ||
+        !is_attached(client, get_slot(order.session));
+  }
+  batches_.push_back({FirmId{client.index}, {batch.orders.begin(), batch.orders.end()}});
+  lane_.handle_batch(received);
 }
 
 void ReplicaProcess::LaneThread::handle_request(Address client, const SignedOrders& orders) {
@@ -132,6 +141,26 @@ void ReplicaProcess::LaneThread::send_if_attached(SessionSlot slot, const Respon
   process_.send_message<ClientResponse>(make_address(get_firm(slot)), response);
 }
 
+bool ReplicaProcess::LaneThread::send_batch_acknowledgment(
+    const consensus::BatchSource& source, const BatchAcknowledgment& acknowledgment) {
+  const Batch& batch = batches_.at(source.connection - 1);
+  std::uint64_t index = get_value(acknowledgment.first_index);
+  visit_list<Order>(
+      process_.is_correct_ ? ByteSpan(batch.orders) : ByteSpan(), [&](const Order& order) {
+        const Acknowledgment single{order.session, order.sequence, compute_order_digest(order),
+                                    LogIndex{index++}};
+        if (acknowledgment.is_only_prepared) {
+          check_client_output(process_.get_sender(),
+                              PreparedAcknowledgment{single, acknowledgment.committed});
+        } else {
+          check_client_output(process_.get_sender(), single);
+        }
+      });
+  if (acknowledgment.is_only_prepared) committed_through_[batch.firm] = acknowledgment.committed;
+  process_.send_message<ClientResponse>(make_address(batch.firm), acknowledgment);
+  return true;
+}
+
 void ReplicaProcess::LaneThread::send_acknowledgment(const Acknowledgment& acknowledgment) {
   if (process_.is_correct_) check_client_output(process_.get_sender(), acknowledgment);
   send_if_attached(get_slot(acknowledgment.session), acknowledgment);
@@ -144,14 +173,17 @@ void ReplicaProcess::LaneThread::send_prepared_acknowledgment(
   send_if_attached(get_slot(acknowledgment.order.session), acknowledgment);
 }
 
-void ReplicaProcess::LaneThread::send_committed_through(SessionSlot slot,
+void ReplicaProcess::LaneThread::send_committed_through(consensus::Recipient recipient,
                                                         const CommittedThrough& committed,
                                                         LogIndex required_index) {
   if (process_.is_correct_) world_.checker.check_committed_through(process_.id_, committed);
-  CommittedThrough& latest = committed_through_[get_firm(slot)];
+  const FirmId firm = recipient.connection != 0 ? batches_.at(recipient.connection - 1).firm
+                                                : get_firm(recipient.slot);
+  CommittedThrough& latest = committed_through_[firm];
   if (latest >= CommittedThrough{committed.view, required_index}) return;
   latest = committed;
-  send_if_attached(slot, committed);
+  if (recipient.connection == 0) return send_if_attached(recipient.slot, committed);
+  process_.send_message<ClientResponse>(make_address(firm), committed);
 }
 
 void ReplicaProcess::LaneThread::send_session_state(const SessionState& state) {

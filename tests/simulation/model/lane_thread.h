@@ -30,6 +30,11 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
     std::uint64_t command_count = 0;
   };
 
+  struct Batch {
+    protocol::FirmId firm{};
+    ByteVector orders;
+  };
+
   void schedule_pass(MonotonicTime time);
   void run_pass();
   void handle_message(const Envelope& envelope);
@@ -47,10 +52,12 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
   [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const override;
   void send_to_core(ByteSpan report) override;
+  bool send_batch_acknowledgment(const consensus::BatchSource& source,
+                                 const protocol::BatchAcknowledgment& acknowledgment) override;
   void send_acknowledgment(const protocol::Acknowledgment& acknowledgment) override;
   void send_prepared_acknowledgment(
       const protocol::PreparedAcknowledgment& acknowledgment) override;
-  void send_committed_through(protocol::SessionSlot slot,
+  void send_committed_through(consensus::Recipient recipient,
                               const protocol::CommittedThrough& committed,
                               protocol::LogIndex required_index) override;
   void send_session_state(const protocol::SessionState& state) override;
@@ -71,6 +78,8 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
   std::vector<Verification> verifications_;
   std::size_t outstanding_verification_count_ = 0;
   std::set<protocol::SessionSlot> attached_slots_;
+  // Each batch counts as a connection of its own, numbered from 1.
+  std::deque<Batch> batches_;
   // The latest on each link.
   std::map<protocol::FirmId, protocol::CommittedThrough> committed_through_;
   bool is_answering_query_ = false;

@@ -65,7 +65,8 @@ struct Formatter {
                        state.is_keeping_up ? " keeping_up" : "");
   }
   static std::string format_value(const Echo& echo) {
-    return fmt::format("{{{}{}}}", format_view(echo.view), format_descriptors(echo.descriptors));
+    return fmt::format("{{{}{}{}}}", format_view(echo.view), echo.names_batches ? " batches" : "",
+                       format_descriptors(echo.descriptors));
   }
   static std::string format_value(const ProposeBlock& block) {
     std::string slots;

@@ -217,7 +217,7 @@ TEST_F(RetractionRules, OtherVersionOfADirectBlockIsRetracted) {
   vote_for_two_batches();
   Batch third = make_batch(second_.tip);
   send_direct_block(third);
-  third.descriptor.digest[0] ^= std::byte{1};
+  third.block_digest[0] ^= std::byte{1};
   propose_batch(kView, third);
   EXPECT_TRUE(find_retracted());
   EXPECT_EQ(count_invalid(), 0U);

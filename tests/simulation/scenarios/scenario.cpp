@@ -9,6 +9,7 @@ namespace slotlog::simulation {
 
 bool is_acknowledgment(const Envelope& envelope) {
   return envelope.bytes[0] == kMessageType<ClientResponse, Acknowledgment> ||
+         envelope.bytes[0] == kMessageType<ClientResponse, BatchAcknowledgment> ||
          envelope.bytes[0] == kMessageType<ClientResponse, PreparedAcknowledgment> ||
          envelope.bytes[0] == kMessageType<ClientResponse, CommittedThrough>;
 }

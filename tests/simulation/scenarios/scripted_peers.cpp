@@ -93,7 +93,9 @@ ScriptedPeers::Batch ScriptedPeers::make_batch(const LogTip& parent, std::uint64
               .record = make_batch_record(parent, timestamp_ns, {&order, 1}, kOneBlock),
               .descriptor = {order.session, sequence, digest}};
   ByteSpan record = batch.record;
-  batch.tip = get_tip(read_batch_record(record).value().header);
+  const BatchRecord decoded = read_batch_record(record).value();
+  batch.tip = get_tip(decoded.header);
+  batch.block_digest = compute_block_digest(decoded.get_orders());
   return batch;
 }
 
@@ -107,7 +109,7 @@ void ScriptedPeers::propose_batch(View view, const Batch& batch, std::uint64_t a
   ByteVector ranges;
   append_value(ranges, BlockRange{number, 1});
   receive_message(kLiar, Propose{view, batch.parent, batch.tip.timestamp_ns, ranges,
-                                 batch.descriptor.digest, attempt});
+                                 batch.block_digest, attempt});
 }
 
 void ScriptedPeers::send_to_lane(LaneId /*lane*/, ByteSpan message) {

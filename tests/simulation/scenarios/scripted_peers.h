@@ -36,6 +36,7 @@ class ScriptedPeers : public testing::Test,
     LogTip tip;
     ByteVector record;
     OrderDescriptor descriptor;
+    Digest block_digest{};
   };
 
   void start_replica();
@@ -97,7 +98,11 @@ class ScriptedPeers : public testing::Test,
   void send_to_core(ByteSpan report) override;
   void send_acknowledgment(const Acknowledgment&) override {}
   void send_prepared_acknowledgment(const PreparedAcknowledgment&) override {}
-  void send_committed_through(SessionSlot, const CommittedThrough&, LogIndex) override {}
+  bool send_batch_acknowledgment(const consensus::BatchSource&,
+                                 const BatchAcknowledgment&) override {
+    return true;
+  }
+  void send_committed_through(consensus::Recipient, const CommittedThrough&, LogIndex) override {}
   void send_session_state(const SessionState&) override {}
   bool request_orders(SessionSlot) override { return false; }
   void request_verification(consensus::VerificationId, const SignedOrders&) override {}

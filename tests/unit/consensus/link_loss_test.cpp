@@ -72,9 +72,12 @@ class LinkLossTest : public testing::Test, private LaneEnvironment {
     return !unlinked_slots_.contains(slot);
   }
   void send_to_core(ByteSpan) override {}
+  bool send_batch_acknowledgment(const BatchSource&, const BatchAcknowledgment&) override {
+    return true;
+  }
   void send_acknowledgment(const Acknowledgment&) override {}
   void send_prepared_acknowledgment(const PreparedAcknowledgment&) override {}
-  void send_committed_through(SessionSlot, const CommittedThrough&, LogIndex) override {}
+  void send_committed_through(Recipient, const CommittedThrough&, LogIndex) override {}
   void send_session_state(const SessionState&) override {}
   bool request_orders(SessionSlot) override { return false; }
   void request_verification(VerificationId, const SignedOrders&) override {}

@@ -314,12 +314,12 @@ TEST_F(LaneStageTest, SendsACommittedThroughUnlessTheLinkHadOneOfThatView) {
   const Acknowledgment order{make_session_id(kSlot, 1), 2, {}, LogIndex{9}};
   environment_->send_prepared_acknowledgment({order, {View{9}, LogIndex{5}}});
   const CommittedThrough committed{View{9}, LogIndex{9}};
-  environment_->send_committed_through(kSlot, committed, LogIndex{5});
+  environment_->send_committed_through({kSlot}, committed, LogIndex{5});
   EXPECT_THAT(take_responses<CommittedThrough>(*link), IsEmpty());
 
   const CommittedThrough next_view{View{18}, LogIndex{9}};
   for (const CommittedThrough& message : {committed, committed, next_view}) {
-    environment_->send_committed_through(kSlot, message, order.index);
+    environment_->send_committed_through({kSlot}, message, order.index);
   }
   EXPECT_THAT(take_responses<CommittedThrough>(*link), ElementsAre(committed, next_view));
 }

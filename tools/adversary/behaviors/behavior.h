@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "adversary/behaviors/context.h"
+#include "consensus/orders/received_batch.h"
 
 namespace slotlog::adversary {
 
@@ -22,6 +23,8 @@ class Behavior {
                                const protocol::Digest& /*digest*/) {
     return Verdict::kPass;
   }
+  // The orders of a dropped batch arrive one by one. filter_order() gets each in any case.
+  virtual Verdict filter_batch(const consensus::ReceivedBatch& /*batch*/) { return Verdict::kPass; }
   virtual Verdict filter_signed_orders(const protocol::SignedOrders& /*orders*/) {
     return Verdict::kPass;
   }
@@ -83,6 +86,7 @@ BehaviorType define_behavior(std::string_view name, bool needs_echoes = false) {
 }
 
 // One function per source file.
+std::vector<BehaviorType> list_batch_behaviors();
 std::vector<BehaviorType> list_block_behaviors();
 std::vector<BehaviorType> list_catch_up_behaviors();
 std::vector<BehaviorType> list_client_behaviors();

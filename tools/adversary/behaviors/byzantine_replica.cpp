@@ -89,6 +89,22 @@ void ByzantineLane::handle_order(const Order& order, const Digest& digest) {
   if (interceptor_.filter_order(order, digest)) Lane::handle_order(order, digest);
 }
 
+void ByzantineLane::handle_batch(const consensus::ReceivedBatch& batch) {
+  consensus::ReceivedBatch filtered = batch;
+  const bool is_split = interceptor_.splits_batch(batch);
+  ByteSpan orders = batch.record.orders;
+  Order order;
+  for (std::size_t index = 0; read_unchecked_order(orders, order); ++index) {
+    if (batch.refused_orders[index]) continue;
+    if (is_split) {
+      handle_order(order, compute_order_digest(order));
+    } else if (!interceptor_.filter_order(order, compute_order_digest(order))) {
+      filtered.refused_orders.set(index);
+    }
+  }
+  if (!is_split) Lane::handle_batch(filtered);
+}
+
 void ByzantineLane::handle_signed_orders(const SignedOrders& orders) {
   if (interceptor_.filter_signed_orders(orders)) Lane::handle_signed_orders(orders);
 }

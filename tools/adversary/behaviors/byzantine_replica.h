@@ -105,16 +105,22 @@ class InterceptedLaneEnvironment : public consensus::LaneEnvironment, private Ou
   void send_acknowledgment(const protocol::Acknowledgment& acknowledgment) override {
     interceptor_.send_acknowledgment(acknowledgment);
   }
+  bool send_batch_acknowledgment(const consensus::BatchSource& source,
+                                 const protocol::BatchAcknowledgment& acknowledgment) override {
+    protocol::BatchAcknowledgment result = acknowledgment;
+    return !interceptor_.filter_batch_acknowledgment(result) ||
+           target_.send_batch_acknowledgment(source, result);
+  }
   void send_prepared_acknowledgment(
       const protocol::PreparedAcknowledgment& acknowledgment) override {
     interceptor_.send_prepared_acknowledgment(acknowledgment);
   }
-  void send_committed_through(protocol::SessionSlot slot,
+  void send_committed_through(consensus::Recipient recipient,
                               const protocol::CommittedThrough& committed,
                               protocol::LogIndex required_index) override {
     protocol::CommittedThrough result = committed;
     if (interceptor_.filter_committed_through(result)) {
-      target_.send_committed_through(slot, result, required_index);
+      target_.send_committed_through(recipient, result, required_index);
     }
   }
   void send_session_state(const protocol::SessionState& state) override {
@@ -179,6 +185,7 @@ class ByzantineLane : public InterceptedLaneEnvironment, public consensus::Lane 
 
   void set_time(MonotonicTime now) override;
   void handle_order(const protocol::Order& order, const protocol::Digest& digest) override;
+  void handle_batch(const consensus::ReceivedBatch& batch) override;
   void handle_signed_orders(const protocol::SignedOrders& orders) override;
   void handle_peer_message(protocol::ReplicaId source, ByteSpan message) override;
   void finish_pass() override;

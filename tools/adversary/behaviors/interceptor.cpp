@@ -13,9 +13,9 @@ using namespace protocol;
 // The others concern only the core's messages.
 std::vector<BehaviorType> list_lane_behavior_types() {
   std::vector<BehaviorType> types;
-  for (const auto& group :
-       {list_block_behaviors(), list_order_behaviors(), list_client_behaviors(),
-        list_message_behaviors(), list_delay_behaviors(), list_retraction_behaviors()}) {
+  for (const auto& group : {list_block_behaviors(), list_order_behaviors(), list_client_behaviors(),
+                            list_message_behaviors(), list_delay_behaviors(),
+                            list_retraction_behaviors(), list_batch_behaviors()}) {
     types.insert(types.end(), group.begin(), group.end());
   }
   return types;
@@ -81,6 +81,10 @@ void Interceptor::begin_pass(MonotonicTime now, const consensus::Status& status)
   if (context_.committed_tips.empty() || context_.committed_tips.back() != status.committed) {
     context_.committed_tips.push_back(status.committed);
   }
+}
+
+bool Interceptor::splits_batch(const consensus::ReceivedBatch& batch) {
+  return !apply_filters(&Behavior::filter_batch, batch);
 }
 
 bool Interceptor::filter_order(const Order& order, const Digest& digest) {
@@ -172,6 +176,21 @@ void Interceptor::send_prepared_acknowledgment(const PreparedAcknowledgment& ack
   }
   if (result.order != acknowledgment.order) context_.record_injection();
   context_.outputs.write_prepared_acknowledgment(result);
+}
+
+// The behaviors see the batch's number as a sequence. A changed digest names the next batch.
+bool Interceptor::filter_batch_acknowledgment(BatchAcknowledgment& acknowledgment) {
+  const Acknowledgment original{.sequence = acknowledgment.number,
+                                .index = acknowledgment.first_index};
+  Acknowledgment result = original;
+  if (!apply_filters(&Behavior::filter_acknowledgment, result) ||
+      (acknowledgment.is_only_prepared && !filter_committed_through(acknowledgment.committed))) {
+    return false;
+  }
+  if (result != original) context_.record_injection();
+  acknowledgment.number = result.sequence + (result.digest == original.digest ? 0 : 1);
+  acknowledgment.first_index = result.index;
+  return true;
 }
 
 bool Interceptor::filter_committed_through(CommittedThrough& committed) {

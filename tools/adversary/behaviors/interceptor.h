@@ -20,6 +20,8 @@ class Interceptor {
 
   // `status` is the core's.
   void begin_pass(MonotonicTime now, const consensus::Status& status);
+  // Whether the lane gets the batch's orders one by one.
+  [[nodiscard]] bool splits_batch(const consensus::ReceivedBatch& batch);
   // These return whether the core gets the input.
   [[nodiscard]] bool filter_order(const protocol::Order& order, const protocol::Digest& digest);
   [[nodiscard]] bool filter_signed_orders(const protocol::SignedOrders& orders);
@@ -40,6 +42,8 @@ class Interceptor {
   void send_to_memnode(protocol::MemnodeId node, ByteSpan message);
   void send_acknowledgment(const protocol::Acknowledgment& acknowledgment);
   void send_prepared_acknowledgment(const protocol::PreparedAcknowledgment& acknowledgment);
+  // Returns whether to send `acknowledgment`, which it may change.
+  [[nodiscard]] bool filter_batch_acknowledgment(protocol::BatchAcknowledgment& acknowledgment);
   // Returns whether to send `committed`, which it may change.
   [[nodiscard]] bool filter_committed_through(protocol::CommittedThrough& committed);
   // Returns whether the core gets this encoded LaneReport.
