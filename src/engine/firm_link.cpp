@@ -10,6 +10,8 @@ namespace {
 using namespace protocol;
 
 constexpr std::size_t kRequestsPerPass = 16;
+// Each costs a signature check, for which all answers wait.
+constexpr std::size_t kOpensPerPass = 1;
 // Twice the streams that a firm may have. A link with this many is not read.
 constexpr std::size_t kMaxQueuedOpens = 512;
 constexpr Duration kHeartbeatInterval = Duration(kEngineStallTimeout) / 8;
@@ -110,8 +112,11 @@ bool FirmLink::has_skipped_gap() const {
 
 std::size_t FirmLink::read_requests(MonotonicTime now, ring::ReadBuffer& read_buffer) {
   std::size_t request_count = 0;
+  const std::size_t stream_count = streams_.size();
   for (; request_count < kRequestsPerPass && link_->has_input(); ++request_count) {
-    if (queued_open_count_ >= kMaxQueuedOpens) break;
+    if (queued_open_count_ >= kMaxQueuedOpens || streams_.size() >= stream_count + kOpensPerPass) {
+      break;
+    }
     if (!gate_->may_send_requests(owner_, usage_, now)) break;
     const std::optional<ByteSpan> record = link_->receive(read_buffer);
     check_lost_requests();
@@ -127,7 +132,7 @@ std::size_t FirmLink::read_requests(MonotonicTime now, ring::ReadBuffer& read_bu
 std::size_t FirmLink::open_queued_streams(MonotonicTime now) {
   std::size_t open_count = 0;
   for (auto& [reader, queue] : open_queues_) {
-    while (open_count < kRequestsPerPass && !queue.requests.empty() &&
+    while (open_count < kOpensPerPass && !queue.requests.empty() &&
            (now >= queue.deadline || gate_->has_budget(reader, now)) &&
            gate_->may_send_requests(owner_, usage_, now)) {
       open_stream(queue.requests.front(), now);

@@ -94,6 +94,7 @@ TEST_F(MergedStreamTest, DeliversInLogOrderWhatTwoEnginesSent) {
 
 TEST_F(MergedStreamTest, OneEngineCannotChangeAMessage) {
   send_text(0, 0, 1, "x");
+  EXPECT_EQ(accept_text(), "");
   send_text(1, 0, 1, "a");
   EXPECT_EQ(accept_text(), "");
   send_text(2, 0, 1, "a");
