@@ -153,6 +153,10 @@ class InterceptedLaneEnvironment : public consensus::LaneEnvironment, private Ou
       const protocol::PreparedAcknowledgment& acknowledgment) override {
     target_.send_prepared_acknowledgment(acknowledgment);
   }
+  void write_batch_acknowledgment(const consensus::BatchSource& source,
+                                  const protocol::BatchAcknowledgment& acknowledgment) override {
+    static_cast<void>(target_.send_batch_acknowledgment(source, acknowledgment));
+  }
 };
 
 class ByzantineCore : public InterceptedEnvironment, public consensus::Core {

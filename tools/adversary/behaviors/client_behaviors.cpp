@@ -40,6 +40,39 @@ class SendFalseAcknowledgments final : public Behavior {
   }
 };
 
+// Acknowledges each batch twice on arrival, or a neighbor of it, at a likely index. It sometimes
+// acknowledges an order singly too, so that a client has both forms from this replica.
+class SendFalseBatchAcknowledgments final : public Behavior {
+ public:
+  using Behavior::Behavior;
+
+  Verdict filter_batch(const consensus::ReceivedBatch& batch) override {
+    context_.record_injection();
+    for (int count = 0; count < 2; ++count) {
+      context_.outputs.write_batch_acknowledgment(
+          batch.source, {static_cast<decltype(batch.record.number)>(batch.record.number + 1 -
+                                                                    context_.random.draw_below(3)),
+                         draw_index(),
+                         {context_.status.view, draw_index()},
+                         context_.random.draw_chance(50)});
+    }
+    return Verdict::kPass;
+  }
+
+  Verdict filter_order(const Order& order, const Digest& digest) override {
+    if (context_.random.draw_chance(20)) {
+      context_.outputs.write_acknowledgment({order.session, order.sequence, digest, draw_index()});
+    }
+    return Verdict::kPass;
+  }
+
+ private:
+  LogIndex draw_index() {
+    return LogIndex{get_value(context_.status.committed.next_index) +
+                    context_.random.draw_below(3)};
+  }
+};
+
 // Reports each order as committed when it is only prepared, sometimes in another view.
 class ClaimEarlyCommits final : public Behavior {
  public:
@@ -95,6 +128,7 @@ class MisreportCommits final : public WithholdAcknowledgments {
 
 std::vector<BehaviorType> list_client_behaviors() {
   return {define_behavior<SendFalseAcknowledgments>("false-acknowledgments"),
+          define_behavior<SendFalseBatchAcknowledgments>("false-batch-acknowledgments"),
           define_behavior<ClaimEarlyCommits>("claim-early-commits"),
           define_behavior<WithholdAcknowledgments>("withhold-acknowledgments"),
           define_behavior<MisreportCommits>("misreport-commits")};

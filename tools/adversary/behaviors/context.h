@@ -5,6 +5,7 @@
 
 #include "adversary/behaviors/options.h"
 #include "adversary/behaviors/random.h"
+#include "consensus/orders/received_batch.h"
 #include "consensus/state/environment.h"
 #include "consensus/state/status.h"
 #include "protocol/authenticator.h"
@@ -25,6 +26,9 @@ class Outputs {
   virtual void write_acknowledgment(const protocol::Acknowledgment& /*acknowledgment*/) {}
   virtual void write_prepared_acknowledgment(
       const protocol::PreparedAcknowledgment& /*acknowledgment*/) {}
+  virtual void write_batch_acknowledgment(const consensus::BatchSource& /*source*/,
+                                          const protocol::BatchAcknowledgment& /*acknowledgment*/) {
+  }
 };
 
 // What the behaviors of one core or lane share. Its send functions bypass every behavior, and count
