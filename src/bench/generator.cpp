@@ -19,6 +19,7 @@ constexpr Duration kRetryInterval = std::chrono::microseconds(100);
 constexpr Duration kMaxWait = std::chrono::milliseconds(1);
 // A spinning generator sleeps only until this long before the next order, to absorb wake-up delay.
 constexpr Duration kWakeUpMargin = std::chrono::milliseconds(2);
+constexpr Duration kPreallocatedLatency = std::chrono::milliseconds(10);
 
 // An order's user_data is its Arrival, so the generator keeps no state per order.
 constexpr unsigned kSizeBits = std::bit_width(kMaxOrderSize);
@@ -47,8 +48,12 @@ Generator::Generator(const GeneratorOptions& options, std::vector<FirmLoad> firm
   for (FirmLoad& load : firms) {
     sessions_.push_back(
         {.source = std::move(load.source), .history = {.identity = {.firm = load.firm}}});
+    sessions_.back().latency.reserve_range(kPreallocatedLatency);
     queue_next_arrival(sessions_.size() - 1);
   }
+  // A thread that waits for the lock of the windows sleeps, so the threads publish in turn.
+  next_publication_ =
+      kWindowDuration * static_cast<int>(thread_index) / static_cast<int>(shared.thread_count);
 }
 
 void Generator::run_load() {
@@ -161,10 +166,11 @@ bool Generator::submit_order(std::size_t index, Duration now) {
 
 void Generator::queue_next_arrival(std::size_t index) {
   Session& session = sessions_[index];
-  session.next_arrival = session.source->take_arrival();
-  if (session.next_arrival) {
-    queue_.set_offset(index, session.next_arrival->offset);
+  if (const std::optional<Arrival> arrival = session.source->take_arrival()) {
+    session.next_arrival = Arrival{arrival->offset, arrival->payload_size};
+    queue_.set_offset(index, arrival->offset);
   } else {
+    session.next_arrival.reset();
     queue_.remove_session(index);
   }
 }
@@ -205,7 +211,7 @@ void Generator::record_outcome(Session& session, const Outcome& outcome, Duratio
 }
 
 void Generator::publish_progress(Duration now) {
-  next_publication_ = now + kWindowDuration;
+  next_publication_ += (1 + (now - next_publication_) / kWindowDuration) * kWindowDuration;
   published_committed_count_ = counts_.committed;
   published_refused_count_ = counts_.refused;
   Duration resolved_until = std::min(now, shared_->duration);

@@ -31,13 +31,15 @@ struct GeneratorOptions {
 
 // The state that a run's generators share.
 struct SharedRunState {
-  SharedRunState(Duration workload_duration, std::size_t thread_count)
+  SharedRunState(Duration workload_duration, std::size_t generator_count)
       : duration(workload_duration),
+        thread_count(generator_count),
         windows(count_windows(duration), thread_count),
         commit_gaps(thread_count),
         opening_count(thread_count) {}
 
   const Duration duration;
+  const std::size_t thread_count;
   WindowTable windows;
   CommitGapTracker commit_gaps;
   std::atomic<std::size_t> opening_count;  // Generators that are still opening their sessions.

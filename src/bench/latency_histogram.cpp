@@ -23,6 +23,10 @@ Duration get_bucket_midpoint(std::size_t index) {
 
 }  // namespace
 
+void LatencyHistogram::reserve_range(Duration latency) {
+  bucket_counts_.resize(std::max(bucket_counts_.size(), get_bucket_index(latency.count()) + 1));
+}
+
 void LatencyHistogram::record_latency(Duration latency) {
   const std::size_t index = get_bucket_index(std::max(latency, Duration::zero()).count());
   if (index >= bucket_counts_.size()) bucket_counts_.resize(index + kBucketsPerOctave);

@@ -10,6 +10,8 @@ namespace slotlog::bench {
 // A log-linear histogram whose quantiles are within 0.8% of the exact value.
 class LatencyHistogram {
  public:
+  // Allocates for latencies up to `latency`, so that recording them causes no page fault.
+  void reserve_range(Duration latency);
   void record_latency(Duration latency);
   void add_histogram(const LatencyHistogram& other);
 

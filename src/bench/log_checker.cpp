@@ -2,20 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <cstring>
-
-#include "protocol/ids.h"
-
 namespace slotlog::bench {
-namespace {
-
-std::uint64_t get_session_key(const SessionIdentity& identity) {
-  using namespace protocol;
-  return get_value(make_session_id(make_session_slot(FirmId{identity.firm}, identity.number),
-                                   identity.generation));
-}
-
-}  // namespace
 
 void LogChecker::add_entry(const Entry& entry) {
   if (entry.kind != EntryKind::kOrder && entry.kind != EntryKind::kHaltedOrder) return;
@@ -36,13 +23,11 @@ void LogChecker::add_entry(const Entry& entry) {
 }
 
 std::optional<std::string> LogChecker::check_order(const Entry& entry,
-                                                   const DeliveredSession& session) {
+                                                   const DeliveredSession& session) const {
   if (entry.sequence != session.last_sequence + 1) {
     return fmt::format("should have sequence {}", session.last_sequence + 1);
   }
-  const std::size_t size = std::min(entry.payload.size(), kMaxOrderSize);
-  const ByteSpan sent = payloads_.make_payload(entry.session, entry.sequence, size);
-  if (size == 0 || std::memcmp(sent.data(), entry.payload.data(), size) != 0) {
+  if (!payloads_.is_payload(entry.session, entry.sequence, entry.payload)) {
     return "differs from the payload that was sent";
   }
   return {};

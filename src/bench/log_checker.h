@@ -37,7 +37,7 @@ class LogChecker {
   };
 
   [[nodiscard]] std::optional<std::string> check_order(const Entry& entry,
-                                                       const DeliveredSession& session);
+                                                       const DeliveredSession& session) const;
   [[nodiscard]] std::optional<std::string> check_session(const SessionHistory& history) const;
 
   // By protocol::SessionId.

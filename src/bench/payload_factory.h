@@ -16,8 +16,14 @@ class PayloadFactory {
   // The result is valid until the next call. `size` is at most kMaxOrderSize.
   [[nodiscard]] ByteSpan make_payload(const SessionIdentity& session, std::uint64_t sequence,
                                       std::size_t size);
+  // Whether make_payload() would return `payload`. It is faster than a comparison with that copy.
+  [[nodiscard]] bool is_payload(const SessionIdentity& session, std::uint64_t sequence,
+                                ByteSpan payload) const;
 
  private:
+  [[nodiscard]] std::uint64_t make_key(const SessionIdentity& session,
+                                       std::uint64_t sequence) const;
+
   std::uint64_t seed_;
   ByteVector random_bytes_;
   // Not an array: with a known bound, GCC expands memcpy to a slow `rep movs`.

@@ -3,9 +3,17 @@
 #include <algorithm>
 
 #include "bench/hash_words.h"
+#include "protocol/ids.h"
 #include "slotlog/types.h"
 
 namespace slotlog::bench {
+
+// The value of the session's protocol::SessionId.
+inline std::uint64_t get_session_key(const SessionIdentity& identity) {
+  using namespace protocol;
+  return get_value(make_session_id(make_session_slot(FirmId{identity.firm}, identity.number),
+                                   identity.generation));
+}
 
 // The log indexes and sizes of a session's first `order_count` orders, in constant space.
 struct CommitDigest {
