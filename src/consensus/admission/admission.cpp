@@ -14,7 +14,9 @@ Admission::Admission(LaneContext& context, PendingOrders& pending, HeldBatches& 
 
 [[gnu::flatten]] void Admission::add_order(const Order& order, const Digest& digest,
                                            bool is_signed) {
-  if (check_window(order, is_signed)) hold_order(order, digest, is_signed);
+  if (!check_window(order, is_signed)) return;
+  hold_order(order, digest, is_signed);
+  if (context_.is_leader()) return_batch_echoes(order);
 }
 
 bool Admission::check_window(const Order& order, bool is_signed) {

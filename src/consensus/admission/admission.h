@@ -142,6 +142,8 @@ class Admission {
   [[nodiscard]] ReplicaMask find_echo_mask(ByteSpan orders, const HeldBatch* held = nullptr) const;
   void add_echoes(const OrderDescriptor& order, ReplicaMask echo_mask);
   void handle_batch_echo(ReplicaId source, const OrderDescriptor& batch);
+  // `order` has arrived singly, so the batches that start with it will not.
+  void return_batch_echoes(const Order& order);
   void handle_returned_echo(const OrderDescriptor& batch);
   [[nodiscard]] bool may_be_queued(SessionId session, std::uint64_t sequence) const;
   void unpack_batch(const HeldBatch& batch, bool echoes_direct_orders = false);

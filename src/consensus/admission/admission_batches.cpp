@@ -104,6 +104,17 @@ void Admission::handle_batch_echo(ReplicaId source, const OrderDescriptor& batch
   }
 }
 
+void Admission::return_batch_echoes(const Order& order) {
+  pending_.get_versions(get_slot(order.session))
+      .find_version(order.session, order.sequence, [this](const PendingOrder& version) {
+        for (const ReplicaId peer : context_.peers) {
+          if (version.is_batch && (version.echo_mask & make_echo_bit(peer)) != 0)
+            echoes_.return_batch_echo(peer, version.descriptor);
+        }
+        return false;
+      });
+}
+
 void Admission::handle_returned_echo(const OrderDescriptor& batch) {
   unpack_queued_order(batch.session, batch.sequence, /*echoes_direct_orders=*/true);
 }

@@ -75,7 +75,7 @@ void FailureDetector::update_timeouts() {
       context_.is_storage_blocked
           ? settings.max_timeout
           : std::min(unloaded_timeout_ + overload_time, settings.max_timeout);
-  context_.delay_threshold = retry_floor / 4 + 2 * network_time + pause_time;
+  context_.delay_threshold = retry_floor / 4 + 2 * network_time + pause_time / 2;
   if (!is_full_view(context_.get_view())) context_.delay_threshold += memnode_time;
   if (context_.is_signed_pair()) context_.delay_threshold += retry_floor;
 }

@@ -37,7 +37,8 @@ class OverlappingStarts : public Scenario {
       if (envelope.destination.role != Role::kMemnode) return !is_twin;
       Gate& gate = gates_.at(is_twin ? 1 : 0);
       if (envelope.destination.index == gate.unreachable_node) return false;
-      if (gate.remaining_count == 0) {
+      if (gate.remaining_count == 0 ||
+          (gate.delays_raise && envelope.bytes[0] == kMessageType<MemnodeRequest, RegisterWrite>)) {
         gate.delayed_requests.push_back(envelope);
         return false;
       }
@@ -59,6 +60,11 @@ class OverlappingStarts : public Scenario {
     wait_until("a request is delayed", [&] { return !gate.delayed_requests.empty(); });
     process.pause_process();
     cluster_->run_for(20ms);
+  }
+  // Pauses the start once its claim is granted, however often it has repeated its read.
+  void start_until_raise(ReplicaProcess& process) {
+    get_gate(process).delays_raise = true;
+    start_until_request(process, kRaiseEnd + kRaiseEnd);
   }
   void deliver_delayed_requests(ReplicaProcess& process) {
     Gate& gate = get_gate(process);
@@ -122,6 +128,7 @@ class OverlappingStarts : public Scenario {
  private:
   struct Gate {
     std::size_t remaining_count = SIZE_MAX;
+    bool delays_raise = false;
     std::size_t unreachable_node = kNoNode;
     std::vector<Envelope> delayed_requests;
   };
@@ -215,7 +222,7 @@ TEST_P(OverlappingStarts, InterruptedStartAloneStaysIntact) {
 
 TEST_P(OverlappingStarts, ClaimOfAnotherProcessIsNoDamage) {
   prepare_cluster();
-  start_until_request(get_twin(), kClaimEnd);
+  start_until_raise(get_twin());
   get_twin().kill_process();
   cluster_->memnodes[1].kill_process();
   EXPECT_TRUE(starts_intact(get_original()));

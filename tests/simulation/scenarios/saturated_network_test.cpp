@@ -81,7 +81,7 @@ TEST_P(SaturatedNetwork, LightLoadCommitsOnVerySlowLinks) {
 TEST_P(SaturatedNetwork, SaturationKeepsTheView) {
   start_cluster();
   const std::uint64_t view_change_count = cluster_->count_view_changes();
-  get_network().limit_replica_bandwidth(700ns);
+  get_network().limit_replica_bandwidth(4us);
   cluster_->set_remaining_orders(1000);
   const bool has_view_changed =
       cluster_->run_until([&] { return cluster_->count_view_changes() != view_change_count; }, 2s);
