@@ -13,6 +13,9 @@
 namespace slotlog::storage {
 namespace {
 
+// About 0.1 s of the standard workload.
+constexpr std::uint64_t kMaxRedoLogSize = 32 * kMebibyte;
+
 int get_open_flags(const Options& options) {
   return O_RDWR | O_NOFOLLOW | (options.is_buffer_on_disk ? O_DIRECT : 0);
 }
@@ -43,6 +46,9 @@ Mapping map_private_memory(std::uint64_t size) {
 // make progress.
 BufferLayout choose_buffer_layout(const Options& options) {
   const std::uint64_t total = align_up(options.buffer_bytes, kDirectIoAlignment);
+  if (options.is_buffer_on_disk && options.has_redo_log) {
+    return {total, {}, align_up(std::min(total / 16, kMaxRedoLogSize), kDirectIoAlignment)};
+  }
   if (options.is_buffer_on_disk || options.lane_count == 0) return {total};
   const std::uint64_t capacity =
       align_up(std::min(total, std::max<std::uint64_t>(4 * protocol::kMaxDepthLimit, total / 4)),
@@ -53,10 +59,12 @@ BufferLayout choose_buffer_layout(const Options& options) {
            align_down(std::max(region_capacity, kMinBufferBytes / 2), kDirectIoAlignment)}};
 }
 
-BufferFile::BufferFile(File file, std::uint64_t size, bool is_on_disk)
+BufferFile::BufferFile(File file, std::uint64_t memory_size, bool is_on_disk,
+                       std::uint64_t redo_log_size)
     : file_(std::move(file)),
-      mapping_(is_on_disk ? map_private_memory(size) : Mapping(file_.get_descriptor(), size)) {
-  if (is_on_disk) mirror_.emplace(file_, get_memory());
+      mapping_(is_on_disk ? map_private_memory(memory_size)
+                          : Mapping(file_.get_descriptor(), memory_size)) {
+  if (is_on_disk) mirror_.emplace(file_, get_memory(), redo_log_size);
 }
 
 std::unique_ptr<BufferFile> BufferFile::open_existing(const Options& options) {
@@ -64,12 +72,16 @@ std::unique_ptr<BufferFile> BufferFile::open_existing(const Options& options) {
   if (!file) return nullptr;
   check_file_owner(*file, options.data_directory);
   lock_replica_file(*file, options.owner.replica);
-  const std::uint64_t size = file->get_size();
-  if (size < get_buffer_file_size(kMinBufferBytes) || size % kDirectIoAlignment != 0) {
+  const auto root = options.is_buffer_on_disk ? read_buffer_root(*file) : std::nullopt;
+  const std::uint64_t redo_log_size = root ? root->redo_log_size : 0;
+  const std::uint64_t size = file->get_size() - std::min(file->get_size(), redo_log_size);
+  if (size < get_buffer_file_size(kMinBufferBytes) || size % kDirectIoAlignment != 0 ||
+      redo_log_size % kDirectIoAlignment != 0) {
     return nullptr;
   }
 
-  auto buffer = std::make_unique<BufferFile>(std::move(*file), size, options.is_buffer_on_disk);
+  auto buffer = std::make_unique<BufferFile>(std::move(*file), size, options.is_buffer_on_disk,
+                                             redo_log_size);
   if (buffer->mirror_ && !buffer->mirror_->load_buffer()) return nullptr;
   const BufferHeader& header = buffer->get_memory().get_header();
   if (header.magic == kBufferMagic) {
@@ -82,19 +94,18 @@ std::unique_ptr<BufferFile> BufferFile::open_existing(const Options& options) {
 }
 
 std::unique_ptr<BufferFile> BufferFile::create_empty(const Options& options) {
-  const auto [capacity, regions] = choose_buffer_layout(options);
+  const auto [capacity, regions, redo_log_size] = choose_buffer_layout(options);
   const std::uint64_t size = get_buffer_file_size(capacity) + regions.get_total_size();
   create_directories_durably(options.buffer_path.parent_path());
   std::filesystem::remove(options.buffer_path);
   File file(options.buffer_path, get_open_flags(options) | O_CREAT | O_EXCL);
   lock_replica_file(file, options.owner.replica);
-  allocate_file(file, size);
+  allocate_file(file, size + redo_log_size);
 
-  auto buffer = std::make_unique<BufferFile>(std::move(file), size, options.is_buffer_on_disk);
-  if (options.is_buffer_on_disk) {
-    // A sync of extents that were never written would also wait for the file system's journal.
-    buffer->file_.write_at(0, buffer->get_memory().get_bytes());
-    buffer->file_.sync_data();
+  auto buffer =
+      std::make_unique<BufferFile>(std::move(file), size, options.is_buffer_on_disk, redo_log_size);
+  if (buffer->mirror_) {
+    buffer->mirror_->initialize_file();
     sync_path(options.buffer_path.parent_path());
   }
   buffer->get_memory().get_header().initialize_fields(options.owner, capacity, regions);

@@ -11,6 +11,8 @@ struct BufferLayout {
   // Of the entries.
   std::uint64_t capacity = 0;
   RegionLayout regions;
+  // Only on a disk.
+  std::uint64_t redo_log_size = 0;
 };
 
 // Divides Options::buffer_bytes. A buffer below 256 MiB takes up to half as much again.
@@ -28,7 +30,7 @@ class BufferFile {
   static std::unique_ptr<BufferFile> create_empty(const Options& options);
 
   // Use the two functions above.
-  BufferFile(File file, std::uint64_t size, bool is_on_disk);
+  BufferFile(File file, std::uint64_t memory_size, bool is_on_disk, std::uint64_t redo_log_size);
   BufferFile(BufferFile&&) = delete;
 
   [[nodiscard]] BufferMemory get_memory() const { return BufferMemory(mapping_.get_bytes()); }

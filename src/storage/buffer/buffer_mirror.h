@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/buffer/redo_log.h"
 #include "storage/buffer/state_checksum.h"
 #include "storage/format/envelope.h"
 
@@ -20,7 +21,12 @@ struct BufferRoot {
   std::uint64_t resolved_offset = 0;
   // See StateChecksum.
   std::uint64_t state_checksum = 0;
+  // The redo log ends the file. A buffer of an earlier release has none.
+  std::uint64_t redo_log_size = 0;
 };
+
+// Nothing if the first sector of `file` is damaged.
+std::optional<BufferRoot> read_buffer_root(const File& file);
 
 // The value of EntryHeader::checksum. `offset` makes an entry of an earlier lap invalid.
 std::uint64_t compute_entry_checksum(std::uint64_t offset, Entry entry);
@@ -28,15 +34,19 @@ std::uint64_t compute_entry_checksum(std::uint64_t offset, Entry entry);
 // Keeps a disk file equal to a buffer in private memory, as of the last sync. Whichever unsynced
 // sectors a power loss keeps, the file shows the buffer of the last sync or of the interrupted one.
 //
-// A sync makes the entries and the view record durable, and then the root in the first sector.
-// Invalid data below that root is therefore damage, and never an interrupted write.
+// Most syncs append their root and their entries to a RedoLog. The others write in place, and empty
+// that log: they make the entries and the view record durable, and then the root in the first
+// sector. Invalid data below a root is therefore damage, and never an interrupted write.
 //
 // Relative to a root, newer entries lie beyond its head, newer entry states carry a higher sync
 // number, and a newer view record is in the other of two slots.
 class BufferMirror {
  public:
   // `file` must outlive this object.
-  BufferMirror(const File& file, BufferMemory memory);
+  BufferMirror(const File& file, BufferMemory memory, std::uint64_t redo_log_size = 0);
+
+  // Durably writes every sector of a new file, so that no sync waits for the file system's journal.
+  void initialize_file();
 
   // Reads the file into the memory. False if it is damaged or was never synced.
   [[nodiscard]] bool load_buffer();
@@ -57,7 +67,13 @@ class BufferMirror {
   [[nodiscard]] bool load_entries();
   // Sets the checksums of the entries from the synced head on.
   void seal_entries() const;
-  void write_entries(std::uint64_t first_offset);
+  // Calls `visitor` with the file offsets of each sequence of adjacent entries up to the head.
+  template <class Visitor>
+  void visit_runs(std::uint64_t first_offset, const Visitor& visitor) const;
+  // Returns false, and writes nothing, if the redo log lacks the space.
+  bool append_to_redo_log(const BufferRoot& root, std::uint64_t first_offset);
+  void write_in_place(const BufferRoot& root, bool has_view_changed);
+  [[nodiscard]] bool replay_record(ByteSpan record, BufferRoot& root) const;
   void write_range(std::uint64_t file_begin, std::uint64_t file_end) const;
   void write_view_record(std::uint64_t view_record_count);
 
@@ -67,8 +83,10 @@ class BufferMirror {
   BufferRoot root_;
   StateChecksum state_checksum_;
   std::optional<std::uint64_t> synced_view_version_;
-  // The first entry whose state load_buffer() rolled back, until the next sync.
-  std::uint64_t first_reverted_offset_ = UINT64_MAX;
+  RedoLog redo_log_;
+  ByteVector redo_record_;
+  // The first entry that may differ from its place in the file.
+  std::uint64_t first_stale_offset_ = UINT64_MAX;
 };
 
 }  // namespace slotlog::storage

@@ -62,6 +62,9 @@ struct Options {
   std::filesystem::path lock_path;
 
   bool is_buffer_on_disk = false;
+  // Whether a new buffer on disk gets one. Tests turn it off for the layout of earlier releases,
+  // whose syncs take twice as long (journal/redo-log.md).
+  bool has_redo_log = true;
   // At least kMinBufferBytes. A buffer that outlived its process keeps its size.
   std::uint64_t buffer_bytes = std::uint64_t{512} << 20;
   std::uint64_t segment_bytes = std::uint64_t{256} << 20;

@@ -10,6 +10,7 @@
 #include "base/file_io.h"
 #include "base/whole_file.h"
 #include "storage/buffer/buffer_format.h"
+#include "storage/buffer/redo_log.h"
 #include "storage/segments/segment_verification.h"
 #include "unit/storage/test_replica.h"
 
@@ -169,7 +170,6 @@ TEST(DoubleBufferedTest, WriterStoppedAtAnyInstructionLeavesAWholeValue) {
 
 // Overwrites a random half of the sectors of `path` that differ from `synced`.
 void revert_unsynced_sectors(const fs::path& path, ByteSpan synced, std::mt19937& random) {
-  constexpr std::size_t kSectorSize = 512;
   const ByteVector current = read_whole_file(path).value_or(ByteVector{});
   const File file(path, O_WRONLY);
   const std::array<std::byte, kSectorSize> zeros{};

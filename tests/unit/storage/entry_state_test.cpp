@@ -14,6 +14,7 @@ TEST_P(EntryStates, FlippedBitIsDamageOrChangesNothing) {
   TestLog fork(4, 200, 2);
   TestReplica replica{log, 0, kMemoryFileSystem};
   replica.options.is_buffer_on_disk = GetParam();
+  replica.options.has_redo_log = false;
   replica.start();
   const BatchHandle committed = replica.publish_batch(log.get_batch(1));
   const BatchHandle discarded = replica.publish_batch(fork.get_batch(2));

@@ -46,6 +46,8 @@ class QueuedStoreTest : public testing::Test {
     log.set_max_block_order_count(4);
     replica.options.lane_count = 2;
     replica.options.is_buffer_on_disk = true;
+    // Each sync then writes in place. See redo_log_test.cpp for the others.
+    replica.options.has_redo_log = false;
     replica.start();
   }
 
