@@ -234,7 +234,8 @@ TEST_P(RestartTest, LackOfSpaceNamesTheByteCount) {
   const rlimit limit{kMinBufferBytes / 2, previous_limit.rlim_max};
   ::setrlimit(RLIMIT_FSIZE, &limit);
   EXPECT_THAT([&] { replica.open_storage(); },
-              ThrowsMessage<std::system_error>(HasSubstr("needs 1212416 bytes")));
+              ThrowsMessage<std::system_error>(
+                  HasSubstr(GetParam() ? "needs 1277952 bytes" : "needs 1212416 bytes")));
   ::setrlimit(RLIMIT_FSIZE, &previous_limit);
   std::signal(SIGXFSZ, previous_handler);
   EXPECT_FALSE(fs::exists(replica.options.buffer_path));
