@@ -46,7 +46,8 @@ def measure_case(case: str, arguments: argparse.Namespace, stack: contextlib.Exi
                             checkpoint_interval_bytes=min(log_bytes // 8, 64 << 20),
                             idle_mode="sleep")
     rejoining.fill_session_table(cluster, FIRM_COUNT, 1 if network else 4)
-    rejoining.commit_until_trimmed(cluster, "--rate", 100_000 if network else 500_000)
+    print(f"{case}: writing {log_bytes >> 20} MiB of log", file=sys.stderr, flush=True)
+    rejoining.commit_until_trimmed(cluster, "--rate", 100_000 if network else 3_000_000)
     for run in range(arguments.runs):
         rejoining.wipe_replica(cluster)
         if network and run == 0:
