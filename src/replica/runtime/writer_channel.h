@@ -12,7 +12,7 @@ class WriterChannel {
  public:
   explicit WriterChannel(link::Poller& writer_poller) : poller_(&writer_poller) {}
 
-  // Ordering stage, and sync stage.
+  // Any stage.
   void note_commit() {
     if (state_.exchange(State::kActive) == State::kIdle) poller_->wake();
   }

@@ -5,6 +5,11 @@ namespace slotlog::replica {
 std::size_t DeliveryStage::run_pass(MonotonicTime now) {
   next_deadline_ = MonotonicTime::max();
   std::size_t work_count = update_subscribers();
+  // The ordering stage tells the writer only once per millisecond.
+  if (channels_->writer.has_sync_demand(now)) {
+    const protocol::LogIndex index = storage_->get_readable_index();
+    if (std::exchange(noted_index_, index) != index) channels_->writer.note_commit();
+  }
   for (SubscriberStream& subscriber : subscribers_) {
     work_count += subscriber.run_pass(now, read_buffer_);
     next_deadline_ = std::min(next_deadline_, subscriber.get_next_deadline());

@@ -37,6 +37,7 @@ class DeliveryStage final : public Stage {
   std::vector<SubscriberStream> subscribers_;
   ring::ReadBuffer read_buffer_{protocol::kMaxPeerMessageSize};
   MonotonicTime next_deadline_{};
+  protocol::LogIndex noted_index_{};
 };
 
 }  // namespace slotlog::replica

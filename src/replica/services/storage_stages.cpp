@@ -9,9 +9,9 @@ namespace {
 constexpr std::size_t kBytesPerRead = 128 * 1024;
 constexpr std::size_t kBytesPerPass = 4 * kMebibyte;
 constexpr std::size_t kRequestsPerPass = 8;
-// While readers wait for the disk, a sync starts every 1 ms, or as soon as the last one has ended.
-// Each sync pads the log to 4 KiB, so this bounds the padding to 4 MB/s.
-constexpr int kDemandedSyncSpeedup = 5;
+// While readers wait for the disk, a sync starts at a commit, but at most every 0.25 ms. Each sync
+// pads the log to 4 KiB, so this bounds the padding to 16 MB/s.
+constexpr int kDemandedSyncSpeedup = 20;
 constexpr std::size_t kObjectResponsesPerPass = 32;
 constexpr Duration kBusyPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kIdlePollInterval = consensus::Checkpointer::kResendInterval;
