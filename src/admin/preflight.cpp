@@ -109,7 +109,7 @@ class Preflight {
       if (node.role != link::Role::kReplica) continue;
       const storage::BufferLayout layout = storage::choose_buffer_layout(
           config::make_storage_options(config_, static_cast<protocol::ReplicaId>(node.id)));
-      byte_count += layout.capacity + layout.regions.get_total_size();
+      byte_count += layout.capacity + layout.regions.get_total_size() + layout.redo_log_size;
     }
     return byte_count;
   }
