@@ -4,7 +4,7 @@ include(GNUInstallDirs)
 set(SLOTLOG_INSTALL_PYTHONDIR lib/python3/dist-packages CACHE STRING
     "The directory of the Python package, relative to the installation prefix")
 
-install(TARGETS slotlog)
+install(TARGETS slotlog matching_engine)
 install(TARGETS slotlog_shared slotlog_c EXPORT slotlog
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/slotlog TYPE INCLUDE)

@@ -29,8 +29,9 @@ DEPENDENCIES: dict[str, list[str]] = {
     "audit": ["engine_store"],
     "replica": ["consensus", "engine_store"],
     "admin": ["migrate"],
+    "market_data": ["gateway"],
     "bench": ["engine", "gateway"],
-    "cli": ["audit", "bench", "gateway", "replica"],
+    "cli": ["audit", "bench", "gateway", "market_data", "replica"],
 }
 
 # The same within src/consensus. Lanes and the core run on different threads and have only shared/

@@ -1,4 +1,4 @@
-add_library(example_exchange STATIC exchange.cpp order_pool.cpp token_set.cpp)
+add_library(example_exchange STATIC exchange.cpp market_feed.cpp order_pool.cpp token_set.cpp)
 target_include_directories(example_exchange PUBLIC ${PROJECT_SOURCE_DIR}/examples)
 target_link_libraries(example_exchange PUBLIC slotlog_engine Boost::headers)
 slotlog_set_warnings(example_exchange)

@@ -20,7 +20,7 @@ constexpr std::uint64_t kNanosecondsPerDay = 86'400'000'000'000;
 
 // In the first byte of the state.
 constexpr std::uint8_t kHaltedFlag = 1;
-constexpr std::uint8_t kFieldChecksFlag = 2;
+constexpr std::uint8_t kCurrentRulesFlag = 2;
 
 const std::size_t kHashSeed = std::random_device()();
 
@@ -106,14 +106,16 @@ OrderState make_order(const slotlog::Entry& entry, const ouch::OrderTerms& terms
 }  // namespace
 
 template <class Message>
-void Exchange::send_message(std::uint32_t firm, Message message) {
+void Exchange::send_message(const OrderState& order, Message message) {
   message.timestamp = time_of_day_ns_;
-  output_->send_message(firm, ouch::get_bytes(message));
+  if (!has_current_rules_) return output_->send_message(order.firm, ouch::get_bytes(message));
+  output_->send_session_message({order.firm, order.session_number}, ouch::get_bytes(message));
 }
 
 void Exchange::apply_entry(const slotlog::Entry& entry, slotlog::OutputWriter& output) {
   output_ = &output;
   time_of_day_ns_ = entry.timestamp_ns % kNanosecondsPerDay;
+  feed_.start_entry(has_current_rules_ ? output_ : nullptr, time_of_day_ns_);
   // Timers run first, so an expired order never trades.
   while (Order* order = timers_.find_first(entry.timestamp_ns / kNanosecondsPerMillisecond)) {
     cancel_shares(*order, order->open_shares, CancelReason::kTimeout);
@@ -129,9 +131,23 @@ void Exchange::apply_entry(const slotlog::Entry& entry, slotlog::OutputWriter& o
     case EntryKind::kAdministration:
       return handle_command(entry);
     case EntryKind::kTick:
-      checks_all_fields_ |= !entry.engine_record.empty();
+      if (!has_current_rules_ && !entry.engine_record.empty()) start_current_rules();
       return;
   }
+}
+
+void Exchange::start_current_rules() {
+  has_current_rules_ = true;
+  feed_.start_entry(output_, time_of_day_ns_);
+  for (Order* order : list_orders()) feed_.add_order(*order);
+  if (is_halted_) feed_.change_trading_state(true);
+}
+
+std::vector<Order*> Exchange::list_orders() const {
+  std::vector<Order*> orders;
+  for (const auto& [key, order] : orders_) orders.push_back(order);
+  std::ranges::sort(orders, {}, &Order::reference_number);
+  return orders;
 }
 
 std::optional<std::uint64_t> Exchange::get_timer_ns() const {
@@ -143,12 +159,16 @@ void Exchange::handle_command(const slotlog::Entry& entry) {
   using enum slotlog::AdminAction;
   const slotlog::AdminAction action =
       decode_command(entry).value_or(slotlog::AdminCommand{}).action;
-  if (action == kHalt || action == kResume) is_halted_ = action == kHalt;
+  if (action == (is_halted_ ? kResume : kHalt)) {
+    is_halted_ = !is_halted_;
+    feed_.change_trading_state(is_halted_);
+  }
   if (action == kSendMessage) handle_operator_message(get_operator_message(entry));
   // Orders and tokens are valid for one day.
   if (action == kCloseDay) {
     cancel_resting_orders(std::nullopt, CancelReason::kTimeout);
     for (Firm& firm : firms_) firm.used_tokens = {};
+    feed_.close_day();
   }
 }
 
@@ -171,7 +191,7 @@ void Exchange::cancel_resting_orders(const std::optional<ouch::Stock>& stock, Ca
       for (auto next = orders.begin(); next != orders.end();) {
         Order& order = *next++;
         if (!stock || order.stock == *stock ||
-            (checks_all_fields_ && normalize_padding(order.stock) == *stock)) {
+            (has_current_rules_ && normalize_padding(order.stock) == *stock)) {
           cancel_shares(order, order.open_shares, reason);
         }
       }
@@ -181,34 +201,32 @@ void Exchange::cancel_resting_orders(const std::optional<ouch::Stock>& stock, Ca
 
 void Exchange::save_state(std::vector<std::byte>& bytes) const {
   append_value<std::uint8_t>(
-      bytes, (is_halted_ ? kHaltedFlag : 0) | (checks_all_fields_ ? kFieldChecksFlag : 0));
+      bytes, (is_halted_ ? kHaltedFlag : 0) | (has_current_rules_ ? kCurrentRulesFlag : 0));
   append_value(bytes, statistics_);
   append_value<std::uint64_t>(bytes, firms_.size());
   for (const Firm& firm : firms_) firm.used_tokens.save_state(bytes);
   pool_.save_state(bytes);
+  feed_.save_state(bytes);
 }
 
 void Exchange::restore_state(std::span<const std::byte> bytes) {
-  const auto flags = read_value<std::uint8_t>(bytes);
-  restore_books(bytes);
-  is_halted_ = (flags & kHaltedFlag) != 0;
-  checks_all_fields_ = (flags & kFieldChecksFlag) != 0;
+  upgrade_state(get_state_version(), bytes);
 }
 
-// Version 0 lacks the halt.
-bool Exchange::upgrade_state(std::uint32_t /*version*/, std::span<const std::byte> bytes) {
-  restore_books(bytes);
-  return true;
-}
-
-void Exchange::restore_books(std::span<const std::byte> bytes) {
+// Version 0 lacks the flags, and version 1 the feed and the last fields of each order.
+bool Exchange::upgrade_state(std::uint32_t version, std::span<const std::byte> bytes) {
   *this = Exchange();
+  const std::uint8_t flags = version == 0 ? 0 : read_value<std::uint8_t>(bytes);
+  is_halted_ = (flags & kHaltedFlag) != 0;
+  has_current_rules_ = (flags & kCurrentRulesFlag) != 0;
   statistics_ = read_value<Statistics>(bytes);
   firms_.resize(read_value<std::uint64_t>(bytes));
   for (Firm& firm : firms_) firm.used_tokens.restore_state(bytes);
-  const std::vector<Order*> orders = pool_.restore_state(bytes);
+  const std::vector<Order*> orders = pool_.restore_state(bytes, version);
   orders_.reserve(orders.size());
   for (Order* order : orders) link_order(*order);
+  if (version >= 2) feed_.restore_state(bytes);
+  return true;
 }
 
 Exchange::OrderKey Exchange::make_order_key(std::uint32_t firm, std::uint32_t session_number,
@@ -236,12 +254,10 @@ void Exchange::handle_order(const slotlog::Entry& entry) {
   } else if (const auto cancel = ouch::decode_message<ouch::CancelOrder>(entry.payload)) {
     cancel_order(entry, *cancel);
   } else if (const auto replace = ouch::decode_message<ouch::ReplaceOrder>(entry.payload);
-             replace && checks_all_fields_) {
-    // Replacing is unsupported, so the existing order stays. The missing side makes this reject the
-    // replacement and use up its token, as OUCH requires.
-    enter_order(entry, {.terms = {.token = replace->replacement_token, .side = ' '}});
+             replace && has_current_rules_) {
+    replace_order(entry, *replace);
   } else if (const auto modify = ouch::decode_message<ouch::ModifyOrder>(entry.payload);
-             modify && checks_all_fields_) {
+             modify && has_current_rules_) {
     modify_order(entry, *modify);
   } else {
     ++statistics_.ignored_count;
@@ -261,29 +277,87 @@ void Exchange::enter_order(const slotlog::Entry& entry, const ouch::EnterOrder& 
   const bool is_over_limit =
       token_result == TokenSet::Result::kFull || firm.open_order_count >= kMaxOpenOrdersPerFirm;
   std::optional<RejectReason> reason = is_over_limit ? RejectReason::kOther : find_defect(request);
-  if (!reason && checks_all_fields_) reason = find_format_defect(request);
+  if (!reason && has_current_rules_) reason = find_format_defect(request);
   if (is_halted_ || entry.kind == EntryKind::kHaltedOrder) reason = RejectReason::kHalted;
   if (reason) {
     ++statistics_.rejected_count;
-    return send_message(order.firm, ouch::Rejected{.token = order.token, .reason = *reason});
+    return send_message(order, ouch::Rejected{.token = order.token, .reason = *reason});
   }
   ++statistics_.accepted_count;
   ouch::OrderConditions conditions = request.conditions;
-  if (checks_all_fields_ &&
+  if (has_current_rules_ &&
       std::string_view("APR").find(conditions.capacity) == std::string_view::npos) {
     conditions.capacity = ouch::kOtherCapacity;
   }
-  send_message(order.firm, ouch::Accepted{.terms = request.terms,
-                                          .reference_number = order.reference_number,
-                                          .conditions = conditions});
-  match_order(order);
-  if (order.open_shares == 0) return;
-  if (request.terms.time_in_force != ouch::kImmediateOrCancel) {
+  send_message(order, ouch::Accepted{.terms = request.terms,
+                                     .reference_number = order.reference_number,
+                                     .conditions = conditions});
+  if (has_current_rules_) {
+    order.ouch_side = request.terms.side;
+    order.capacity = conditions.capacity;
+    order.firm_name = request.terms.firm;
+  }
+  process_order(order, request.terms.time_in_force);
+}
+
+// As OUCH requires, a request for no open order or with a used token gets no answer, and one with
+// invalid terms cancels the order. Neither uses up the replacement token.
+void Exchange::replace_order(const slotlog::Entry& entry, const ouch::ReplaceOrder& request) {
+  Order* existing = find_order(entry, request.existing_token);
+  if (existing == nullptr) return;
+  const char book_side = existing->side == Side::kBuy ? 'B' : 'S';
+  ouch::EnterOrder replacement{
+      .terms = {request.replacement_token,
+                existing->ouch_side != 0 ? existing->ouch_side : book_side, request.shares,
+                existing->stock, request.price, request.time_in_force, existing->firm_name,
+                request.display},
+      .conditions = {existing->capacity, request.intermarket_sweep, request.minimum_quantity}};
+  if (is_halted_ || entry.kind == EntryKind::kHaltedOrder) return enter_order(entry, replacement);
+  TokenSet& used_tokens = get_firm(existing->firm).used_tokens;
+  if (used_tokens.has_token(request.replacement_token, existing->session_number)) {
+    ++statistics_.repeated_token_count;
+    return;
+  }
+  if (find_defect(replacement) || find_format_defect(replacement) ||
+      used_tokens.add_token(request.replacement_token, existing->session_number) !=
+          TokenSet::Result::kAdded) {
+    return cancel_shares(*existing, existing->open_shares, CancelReason::kUser);
+  }
+  OrderState order = *existing;
+  order.reference_number = entry.index;
+  order.expiry_ms = make_order(entry, replacement.terms).expiry_ms;
+  order.price = request.price;
+  order.token = request.replacement_token;
+  order.open_shares =
+      request.shares - std::min<std::uint32_t>(request.shares, order.executed_shares);
+  replacement.terms.shares = order.open_shares;
+  send_message(order, ouch::Replaced{.terms = replacement.terms,
+                                     .reference_number = order.reference_number,
+                                     .conditions = replacement.conditions,
+                                     .order_state = order.open_shares == 0 ? 'D' : 'L',
+                                     .previous_token = existing->token});
+  // The feed shows only what rests in the book.
+  if (order.open_shares != 0 && request.time_in_force != ouch::kImmediateOrCancel &&
+      find_match(order) == nullptr) {
+    feed_.replace_order(*existing, order);
+    remove_order(*existing);
     return link_order(pool_.create_order(order));
   }
-  send_message(order.firm, ouch::Canceled{.token = order.token,
-                                          .decrement_shares = order.open_shares,
-                                          .reason = CancelReason::kImmediate});
+  feed_.cancel_shares(*existing, existing->open_shares);
+  remove_order(*existing);
+  process_order(order, request.time_in_force);
+}
+
+void Exchange::process_order(OrderState& order, std::uint32_t time_in_force) {
+  match_order(order);
+  if (order.open_shares == 0) return;
+  if (time_in_force != ouch::kImmediateOrCancel) {
+    feed_.add_order(order);
+    return link_order(pool_.create_order(order));
+  }
+  send_message(order, ouch::Canceled{.token = order.token,
+                                     .decrement_shares = order.open_shares,
+                                     .reason = CancelReason::kImmediate});
 }
 
 Order* Exchange::find_order(const slotlog::Entry& entry, const ouch::Token& token) const {
@@ -308,8 +382,11 @@ void Exchange::cancel_order(const slotlog::Entry& entry, const ouch::CancelOrder
 void Exchange::modify_order(const slotlog::Entry& entry, const ouch::ModifyOrder& request) {
   Order* order = find_order(entry, request.token);
   if (order == nullptr || parse_side(request.side) != order->side) return;
-  order->open_shares -= count_excess_shares(*order, request.shares);
-  send_message(order->firm,
+  const std::uint32_t decrement_shares = count_excess_shares(*order, request.shares);
+  feed_.cancel_shares(*order, decrement_shares);
+  order->open_shares -= decrement_shares;
+  order->ouch_side = request.side;
+  send_message(*order,
                ouch::Modified{
                    .token = order->token, .side = request.side, .open_shares = order->open_shares});
   if (order->open_shares == 0) remove_order(*order);
@@ -322,16 +399,21 @@ void Exchange::cancel_session_orders(const slotlog::SessionIdentity& session) {
   }
 }
 
+Order* Exchange::find_match(const OrderState& incoming) {
+  const auto book = books_.find(get_book_key(incoming));
+  return book == books_.end() ? nullptr : book->second.find_match(incoming);
+}
+
 void Exchange::match_order(OrderState& incoming) {
   while (incoming.open_shares > 0) {
-    const auto book = books_.find(get_book_key(incoming));
-    Order* resting = book == books_.end() ? nullptr : book->second.find_match(incoming);
+    Order* resting = find_match(incoming);
     if (resting == nullptr) return;
     ouch::Executed message{.shares = std::min(incoming.open_shares, resting->open_shares),
                            .price = resting->price,
                            .liquidity = ouch::Liquidity::kAdded,
                            .match_number = ++statistics_.fill_count};
     statistics_.filled_shares += message.shares;
+    feed_.execute_shares(*resting, message.shares, message.match_number);
     execute_shares(*resting, message);
     message.liquidity = ouch::Liquidity::kRemoved;
     execute_shares(incoming, message);
@@ -343,12 +425,13 @@ void Exchange::execute_shares(OrderState& order, ouch::Executed message) {
   order.open_shares -= message.shares;
   order.executed_shares += message.shares;
   message.token = order.token;
-  send_message(order.firm, message);
+  send_message(order, message);
 }
 
 void Exchange::cancel_shares(Order& order, std::uint32_t shares, CancelReason reason) {
-  send_message(order.firm,
+  send_message(order,
                ouch::Canceled{.token = order.token, .decrement_shares = shares, .reason = reason});
+  feed_.cancel_shares(order, shares);
   order.open_shares -= shares;
   if (order.open_shares == 0) remove_order(order);
 }

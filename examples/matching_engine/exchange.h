@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
+#include "matching_engine/market_feed.h"
 #include "matching_engine/order_book.h"
 #include "matching_engine/order_pool.h"
 #include "matching_engine/token_set.h"
@@ -24,7 +25,8 @@ struct Statistics {
 
 // A continuous auction of limit orders for any number of stocks. Each order of the log is one OUCH
 // message, and so is each message of the output. An OUCH account is one session number of a firm,
-// or the whole firm for an entry that `is_legacy`.
+// or the whole firm for an entry that `is_legacy`. The public stream "itch" has each change of the
+// books.
 class Exchange final : public slotlog::StateMachine {
  public:
   static constexpr std::size_t kMaxOpenOrdersPerFirm = 1'000'000;
@@ -33,12 +35,17 @@ class Exchange final : public slotlog::StateMachine {
   void save_state(std::vector<std::byte>& bytes) const override;
   void restore_state(std::span<const std::byte> bytes) override;
   [[nodiscard]] std::optional<std::uint64_t> get_timer_ns() const override;
-  [[nodiscard]] std::uint32_t get_state_version() const override { return 1; }
+  [[nodiscard]] std::uint32_t get_state_version() const override { return 2; }
   bool upgrade_state(std::uint32_t version, std::span<const std::byte> bytes) override;
   [[nodiscard]] bool answers_halted_orders() const override { return true; }
+  [[nodiscard]] std::vector<std::string> list_public_streams() const override {
+    return {std::string(MarketFeed::kStreamName)};
+  }
 
   [[nodiscard]] const Statistics& get_statistics() const { return statistics_; }
   [[nodiscard]] std::size_t get_open_order_count() const { return orders_.size(); }
+  // Oldest first.
+  [[nodiscard]] std::vector<Order*> list_orders() const;
 
  private:
   static constexpr std::size_t kSessionsPerFirm = 8;
@@ -68,18 +75,22 @@ class Exchange final : public slotlog::StateMachine {
   static OrderKey make_order_key(std::uint32_t firm, std::uint32_t session_number,
                                  const ouch::Token& token);
 
-  void restore_books(std::span<const std::byte> bytes);
+  void start_current_rules();
   void handle_command(const slotlog::Entry& entry);
   void handle_operator_message(std::span<const std::byte> message);
   // Of all stocks if `stock` is empty.
   void cancel_resting_orders(const std::optional<ouch::Stock>& stock, ouch::CancelReason reason);
   void handle_order(const slotlog::Entry& entry);
   void enter_order(const slotlog::Entry& entry, const ouch::EnterOrder& request);
+  void replace_order(const slotlog::Entry& entry, const ouch::ReplaceOrder& request);
+  // Matches an accepted order. The rest of it enters the book or is canceled.
+  void process_order(OrderState& order, std::uint32_t time_in_force);
   void cancel_order(const slotlog::Entry& entry, const ouch::CancelOrder& request);
   void modify_order(const slotlog::Entry& entry, const ouch::ModifyOrder& request);
   // The open order with `token` in the account of `entry`, or null.
   [[nodiscard]] Order* find_order(const slotlog::Entry& entry, const ouch::Token& token) const;
   void cancel_session_orders(const slotlog::SessionIdentity& session);
+  [[nodiscard]] Order* find_match(const OrderState& incoming);
   void match_order(OrderState& incoming);
   void execute_shares(OrderState& order, ouch::Executed message);
   void cancel_shares(Order& order, std::uint32_t shares, ouch::CancelReason reason);
@@ -87,18 +98,19 @@ class Exchange final : public slotlog::StateMachine {
   void remove_order(Order& order);
   Firm& get_firm(std::uint32_t firm);
   template <class Message>
-  void send_message(std::uint32_t firm, Message message);
+  void send_message(const OrderState& order, Message message);
 
   bool is_halted_ = false;
-  // Releases before 0.4 accepted malformed fields and ignored Replace and Modify Order, and a
-  // replay must repeat their output. They logged no engine record, so the first one ends their
-  // rules.
-  bool checks_all_fields_ = false;
+  // Releases before 0.4 accepted malformed fields, ignored Replace and Modify Order, and wrote only
+  // to firms. A replay must repeat their output. They logged no engine record, so the first one
+  // ends their rules.
+  bool has_current_rules_ = false;
   Statistics statistics_;
+  MarketFeed feed_;
   OrderPool pool_;
   // Indexed by firm id.
   std::deque<Firm> firms_;
-  // Nothing iterates over the hash tables, whose order differs between engines.
+  // The order of the hash tables differs between engines, and must not reach state or output.
   OrderTable orders_;
   boost::unordered_flat_map<std::uint64_t, OrderBook> books_;
   // By expiry_ms.

@@ -24,6 +24,13 @@ struct OrderState {
   ouch::Token token{};
   std::uint8_t session_number = 0;
   Side side = Side::kBuy;
+  // State version 2 added the rest. An order from before the rules of 0.4 has the defaults, whether
+  // it was replayed or restored.
+  std::uint16_t stock_locate = 0;
+  // As in OUCH. A zero side is 'B' or 'S'.
+  char ouch_side = 0;
+  char capacity = ouch::kOtherCapacity;
+  std::array<char, 4> firm_name{' ', ' ', ' ', ' '};
 };
 
 // A resting order, which is in up to three lists.

@@ -31,7 +31,8 @@ void OrderPool::save_state(std::vector<std::byte>& bytes) const {
   }
 }
 
-std::vector<Order*> OrderPool::restore_state(std::span<const std::byte>& bytes) {
+std::vector<Order*> OrderPool::restore_state(std::span<const std::byte>& bytes,
+                                             std::uint32_t version) {
   std::vector<bool> is_free(read_value<std::uint32_t>(bytes));
   free_slots_.resize(read_value<std::uint64_t>(bytes));
   for (std::uint32_t& slot : free_slots_) {
@@ -42,7 +43,8 @@ std::vector<Order*> OrderPool::restore_state(std::span<const std::byte>& bytes) 
   for (const bool is_free_slot : is_free) {
     Order& order = add_slot();
     if (is_free_slot) continue;
-    static_cast<OrderState&>(order) = read_value<OrderState>(bytes);
+    static_cast<OrderState&>(order) = read_value<OrderState>(
+        bytes, version < 2 ? offsetof(OrderState, stock_locate) : sizeof(OrderState));
     orders_by_age.emplace_back(order.reference_number, &order);
   }
   std::ranges::sort(orders_by_age);

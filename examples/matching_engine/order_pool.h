@@ -18,7 +18,7 @@ class OrderPool {
 
   void save_state(std::vector<std::byte>& bytes) const;
   // Advances `bytes`, and returns the orders from oldest to newest. The pool must be new.
-  std::vector<Order*> restore_state(std::span<const std::byte>& bytes);
+  std::vector<Order*> restore_state(std::span<const std::byte>& bytes, std::uint32_t version);
 
  private:
   static constexpr std::uint32_t kSlotsPerChunk = slotlog::kHugePageSize / sizeof(Order);

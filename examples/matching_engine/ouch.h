@@ -86,7 +86,13 @@ struct ReplaceOrder {
   char type = 'U';
   Token existing_token{};
   Token replacement_token{};
-  std::array<std::byte, 18> new_terms{};
+  // As in CancelOrder, so it includes the executed shares of all replaced orders.
+  Integer shares = 0;
+  Integer price = 0;
+  Integer time_in_force = kMarketHours;
+  char display = 'Y';
+  char intermarket_sweep = 'N';
+  Integer minimum_quantity = 0;
 };
 
 struct ModifyOrder {
@@ -104,6 +110,19 @@ struct Accepted {
   LongInteger reference_number = 0;
   OrderConditions conditions;
   char order_state = 'L';
+  char bbo_weight = ' ';
+};
+
+struct Replaced {
+  char type = 'U';
+  LongInteger timestamp = 0;
+  // With the replacement token, and the shares that are open.
+  OrderTerms terms;
+  LongInteger reference_number = 0;
+  OrderConditions conditions;
+  // 'D' if no share is open.
+  char order_state = 'L';
+  Token previous_token{};
   char bbo_weight = ' ';
 };
 
@@ -142,7 +161,8 @@ struct Rejected {
 
 static_assert(sizeof(EnterOrder) == 49 && sizeof(CancelOrder) == 19 && sizeof(ReplaceOrder) == 47 &&
               sizeof(Accepted) == 66 && sizeof(Executed) == 40 && sizeof(Canceled) == 28 &&
-              sizeof(Rejected) == 24 && sizeof(ModifyOrder) == 20 && sizeof(Modified) == 28);
+              sizeof(Rejected) == 24 && sizeof(ModifyOrder) == 20 && sizeof(Modified) == 28 &&
+              sizeof(Replaced) == 80);
 
 template <class Message>
 std::span<const std::byte> get_bytes(const Message& message) {

@@ -19,13 +19,13 @@ void append_value(std::vector<std::byte>& bytes, const Value& value) {
   bytes.insert(bytes.end(), start, start + sizeof(Value));
 }
 
-// Advances `bytes`.
+// Advances `bytes` by `size`. Any later fields keep their defaults.
 template <Unpadded Value>
-Value read_value(std::span<const std::byte>& bytes) {
-  if (bytes.size() < sizeof(Value)) throw std::runtime_error("the exchange's state is truncated");
-  Value value;
-  std::memcpy(&value, bytes.data(), sizeof(Value));
-  bytes = bytes.subspan(sizeof(Value));
+Value read_value(std::span<const std::byte>& bytes, std::size_t size = sizeof(Value)) {
+  if (bytes.size() < size) throw std::runtime_error("the exchange's state is truncated");
+  Value value{};
+  std::memcpy(static_cast<void*>(&value), bytes.data(), size);
+  bytes = bytes.subspan(size);
   return value;
 }
 

@@ -25,6 +25,12 @@ bool TokenSet::has_key(const Key& key) const {
   return key <= Key{first_key[0], first_key[1], last_counter};
 }
 
+bool TokenSet::has_token(const ouch::Token& token, std::uint8_t account) const {
+  const Key key = make_key(token);
+  return has_key(key) ||
+         has_key({key[0], key[1] | (std::uint64_t{account} + 1) << kScopeShift, key[2]});
+}
+
 TokenSet::Result TokenSet::add_token(const ouch::Token& token,
                                      std::optional<std::uint8_t> account) {
   Key key = make_key(token);

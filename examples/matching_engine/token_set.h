@@ -21,6 +21,7 @@ class TokenSet {
 
   // Without `account`, the token counts as used by all of the firm's accounts.
   Result add_token(const ouch::Token& token, std::optional<std::uint8_t> account);
+  [[nodiscard]] bool has_token(const ouch::Token& token, std::uint8_t account) const;
   [[nodiscard]] std::size_t get_range_count() const { return ranges_.size(); }
 
   void save_state(std::vector<std::byte>& bytes) const;

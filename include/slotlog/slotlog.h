@@ -284,6 +284,19 @@ typedef struct SlotlogOutputDay {
   uint32_t number;
 } SlotlogOutputDay;
 
+/* As slotlog::OutputStreamOptions. Zero or null selects the default of each field. */
+typedef struct SlotlogStreamOptions {
+  const char* public_stream;
+  const char* key_name;
+  uint64_t from_sequence;
+  uint64_t from_generation;
+  uint64_t previous_index;
+  uint32_t from_output_generation;
+  uint32_t firm;
+  uint32_t session_number;
+  bool has_session_number;
+} SlotlogStreamOptions;
+
 typedef struct SlotlogOutputMessage {
   SlotlogStream stream;
   uint64_t sequence;
@@ -315,6 +328,10 @@ SlotlogResult slotlog_output_reader_resume_stream(SlotlogOutputReader* reader, u
 SlotlogResult slotlog_output_reader_continue_stream(
     SlotlogOutputReader* reader, uint32_t firm, uint64_t from_sequence, uint64_t from_generation,
     uint64_t previous_index, uint32_t from_output_generation, SlotlogStream* stream);
+/* Opens any stream: a firm's output, that of one of its session numbers, or a public stream. */
+SlotlogResult slotlog_output_reader_select_stream(SlotlogOutputReader* reader,
+                                                  const SlotlogStreamOptions* options,
+                                                  SlotlogStream* stream);
 SlotlogResult slotlog_output_reader_close_stream(SlotlogOutputReader* reader, SlotlogStream stream);
 SlotlogResult slotlog_output_reader_set_stream_paused(SlotlogOutputReader* reader,
                                                       SlotlogStream stream, bool is_paused);

@@ -1,18 +1,18 @@
 """Reading the engines' output."""
 
 from collections.abc import Iterator
-from ctypes import c_bool, c_char_p, c_uint32, c_uint64, c_void_p
+from ctypes import Structure, byref, c_bool, c_char_p, c_uint32, c_uint64, c_void_p
 from typing import Any, NamedTuple, NewType
 
 from slotlog._library import (ExtensibleEnum, PathArgument, check_unsigned, copy_bytes,
                               declare_function, encode_directory, encode_optional)
 from slotlog._native_object import NativeObject, hold_lock
+from slotlog.errors import InputError
 
 _create = declare_function("output_reader_create", c_char_p, c_void_p)
 _create_durable = declare_function("output_reader_create_durable", c_char_p, c_void_p)
 _destroy = declare_function("output_reader_destroy", c_void_p)
-_open_stream = declare_function("output_reader_continue_stream", c_void_p, c_uint32, c_uint64,
-                                c_uint64, c_uint64, c_uint32, c_void_p)
+_select_stream = declare_function("output_reader_select_stream", c_void_p, c_void_p, c_void_p)
 _close_stream = declare_function("output_reader_close_stream", c_void_p, c_uint64)
 _set_stream_paused = declare_function("output_reader_set_stream_paused", c_void_p, c_uint64, c_bool)
 _wait = declare_function("output_reader_wait", c_void_p, c_uint64, c_void_p, c_void_p)
@@ -58,6 +58,19 @@ class OutputMessage(NamedTuple):
     payload: bytes
 
 
+class _StreamOptions(Structure):
+    _fields_ = [("public_stream", c_char_p), ("key_name", c_char_p), ("from_sequence", c_uint64),
+                ("from_generation", c_uint64), ("previous_index", c_uint64),
+                ("from_output_generation", c_uint32), ("firm", c_uint32),
+                ("session_number", c_uint32), ("has_session_number", c_bool)]
+
+
+def _encode_name(name: str, value: str | None) -> bytes | None:
+    if value is not None and not (value.isascii() and value.isprintable()):
+        raise InputError(f"{name} is {value!r}, expected printable ASCII")
+    return None if value is None else value.encode()
+
+
 def _check_stream(stream: Stream) -> int:
     return check_unsigned("stream", stream, 64)
 
@@ -74,20 +87,30 @@ class OutputReader(NativeObject[OutputMessage]):
         return [OutputMessage(stream, firm, sequence, index, copy_bytes(address, size))
                 for stream, sequence, index, address, size, firm in elements]
 
-    def open_stream(self, firm: int, from_sequence: int = 1, *,
+    def open_stream(self, firm: int = 0, from_sequence: int = 1, *,
                     from_generation: int | None = None,
-                    previous_index: int | None = None, from_output_generation: int = 0) -> Stream:
-        """The keyword arguments describe the message before `from_sequence`.
+                    previous_index: int | None = None, from_output_generation: int = 0,
+                    session_number: int | None = None, public_stream: str | None = None,
+                    key_name: str | None = None) -> Stream:
+        """Reads `firm`'s output, that of its `session_number`, or `public_stream`.
+
+        `key_name` is by default the firm's key, and "subscriber-0" for a public stream. The other
+        keyword arguments describe the message before `from_sequence`.
 
         After a recovery, raises RecoveryError unless they prove that it is still valid. After
         `slotlog accept-build`, wait() does.
         """
-        [stream] = self._read_structure(
-            "Q", _open_stream, check_unsigned("firm", firm, 32),
+        if from_sequence == 0:
+            raise InputError("from_sequence is 0, expected at least 1")
+        options = _StreamOptions(
+            _encode_name("public_stream", public_stream), _encode_name("key_name", key_name),
             check_unsigned("from_sequence", from_sequence, 64),
             encode_optional("from_generation", from_generation),
             encode_optional("previous_index", previous_index),
-            check_unsigned("from_output_generation", from_output_generation, 32))
+            check_unsigned("from_output_generation", from_output_generation, 32),
+            check_unsigned("firm", firm, 32),
+            check_unsigned("session_number", session_number or 0, 32), session_number is not None)
+        [stream] = self._read_structure("Q", _select_stream, byref(options))
         return Stream(stream)
 
     @hold_lock

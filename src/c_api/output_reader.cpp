@@ -92,6 +92,28 @@ SlotlogResult slotlog_output_reader_continue_stream(
   });
 }
 
+SlotlogResult slotlog_output_reader_select_stream(SlotlogOutputReader* reader,
+                                                  const SlotlogStreamOptions* options,
+                                                  SlotlogStream* stream) {
+  return run_guarded([&] {
+    const SlotlogStreamOptions& input = dereference_argument(options, "options");
+    SlotlogStream& output = dereference_argument(stream, "stream");
+    if (input.public_stream != nullptr && *input.public_stream == '\0') {
+      throw InputError("public_stream is empty, expected a name");
+    }
+    output = static_cast<SlotlogStream>(get_reader(reader).open_stream(
+        {.firm = input.firm,
+         .from_sequence = convert_optional(input.from_sequence).value_or(1),
+         .from_generation = convert_optional(input.from_generation),
+         .previous_index = convert_optional(input.previous_index),
+         .from_output_generation = input.from_output_generation,
+         .session_number =
+             input.has_session_number ? std::optional(input.session_number) : std::nullopt,
+         .public_stream = input.public_stream == nullptr ? "" : input.public_stream,
+         .key_name = input.key_name == nullptr ? "" : input.key_name}));
+  });
+}
+
 SlotlogResult slotlog_output_reader_close_stream(SlotlogOutputReader* reader,
                                                  SlotlogStream stream) {
   return run_guarded([&] { get_reader(reader).close_stream(OutputStreamHandle{stream}); });

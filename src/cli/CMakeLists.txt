@@ -11,7 +11,7 @@ file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
 list(REMOVE_ITEM sources ${shared_sources})
 add_executable(slotlog ${sources})
 target_link_libraries(slotlog PRIVATE slotlog_command_line slotlog_admin slotlog_audit slotlog_bench
-                      slotlog_client slotlog_config slotlog_gateway slotlog_memnode slotlog_replica slotlog_storage
+                      slotlog_client slotlog_config slotlog_gateway slotlog_market_data slotlog_memnode slotlog_replica slotlog_storage
                       nlohmann_json::nlohmann_json)
 slotlog_set_warnings(slotlog)
 slotlog_optimize_at_link_time(slotlog)

@@ -9,8 +9,10 @@
 #include "cli/command.h"
 #include "cli/entry_format.h"
 #include "cli/standard_output.h"
+#include "cli/tail_output.h"
 #include "cli/time_range.h"
 #include "config/config_file.h"
+#include "config/layout.h"
 #include "config/storage_options.h"
 #include "slotlog/subscriber.h"
 
@@ -40,16 +42,31 @@ class TailCommand final : public Command {
                                          "The same, and only once two replicas' disks have them")
                                .exclude_option(replica);
     parser
-        .add_option("--from", from_index_,
-                    "The first index to print; by default the oldest retained")
+        .add_option(
+            "--from", from_index_,
+            "The first index, or sequence of output, to print; by default the oldest retained")
         .set_value_name("INDEX");
     const Option generation = parser.add_option(
         "--from-generation", options_.from_generation,
         "Fail if a recovery after this cluster generation replaced entries before --from");
     const Option follow =
         parser.add_flag("--follow", follows_, "Keep printing new entries, across replica restarts");
-    parser.add_option("--firm", firm_, "Print only this firm's entries")
-        .set_range(0, protocol::kMaxFirmCount - 1);
+    const Option firm = parser.add_option("--firm", firm_, "Print only this firm's entries")
+                            .set_range(0, protocol::kMaxFirmCount - 1);
+    const Option output =
+        parser
+            .add_flag("--output", prints_output_,
+                      "Print the engines' messages to --firm, once two have sent them")
+            .exclude_option(generation);
+    parser
+        .add_option("--session", session_number_,
+                    "With --output, only those to this session number")
+        .set_range(0, protocol::kSessionsPerFirm - 1);
+    parser.add_option("--stream", stream_name_, "Print this public stream, in the same way")
+        .set_value_name("NAME")
+        .exclude_option(output)
+        .exclude_option(firm)
+        .exclude_option(generation);
     range_.add_options(parser);
     parser
         .add_option("--archive", archive_path_,
@@ -60,7 +77,7 @@ class TailCommand final : public Command {
         .exclude_option(follow)
         .exclude_option(generation);
     parser.add_flag("--json", prints_json_, "Print one JSON object per entry");
-    parser.add_option("--subscriber", options_.subscriber_id, "Use the key subscriber-N");
+    parser.add_option("--subscriber", subscriber_id_, "Use the key subscriber-N");
     parser
         .add_option("--timeout", timeout_,
                     "Without --follow, fail if the replica sends nothing for this long")
@@ -72,6 +89,12 @@ class TailCommand final : public Command {
 
   ExitCode run() override {
     range_.parse_times();
+    options_.subscriber_id = subscriber_id_.value_or(0);
+    if (session_number_ && !prints_output_) throw InputError("--session requires --output");
+    if (prints_output_ || stream_name_) {
+      print_output();
+      return ExitCode::kSuccess;
+    }
     if (archive_path_) {
       print_archive();
       return ExitCode::kSuccess;
@@ -133,17 +156,52 @@ class TailCommand final : public Command {
     }
   }
 
-  void print_archive() {
-    if (from_index_ == 0) throw InputError("--from is 0, but the log starts at index 1");
+  [[nodiscard]] std::filesystem::path find_archive_path() const {
     const std::filesystem::path replica_path =
         *archive_path_ / fmt::format("replica-{}", replica_.value_or(0));
+    return replica_ && exists(replica_path) ? replica_path : *archive_path_;
+  }
+
+  // A firm's directory has no subscriber's key.
+  [[nodiscard]] link::PeerIdentity select_output_key() const {
+    const link::PeerIdentity subscriber{link::Role::kSubscriber, options_.subscriber_id};
+    const bool has_key = exists(config::get_key_path(options_.cluster_directory, subscriber));
+    return firm_ && !subscriber_id_ && !has_key ? link::PeerIdentity{link::Role::kFirm, *firm_}
+                                                : subscriber;
+  }
+
+  void print_output() const {
+    if (prints_output_ && !firm_) throw InputError("--output requires --firm");
+    if (stream_name_ == "") throw InputError("--stream is empty, expected a name");
+    if (range_.since_ns || range_.until_ns || includes_void_ || (replica_ && !archive_path_)) {
+      throw InputError(
+          "--output and --stream exclude --since, --until, --include-void and, without --archive, "
+          "--replica");
+    }
+    const OutputTailOptions options{
+        .reader = {options_.cluster_directory, options_.is_durable},
+        .stream = {.firm = firm_.value_or(0),
+                   .from_sequence = from_index_.value_or(1),
+                   .session_number = session_number_,
+                   .public_stream = stream_name_.value_or(""),
+                   .key_name = link::format_identity(select_output_key())},
+        .has_first_sequence = from_index_.has_value(),
+        .follows = follows_,
+        .prints_json = prints_json_,
+        .timeout = timeout_};
+    if (archive_path_) return print_stored_output(options, find_archive_path() / "engine");
+    if (options_.cluster_directory.empty()) throw InputError("DIR is required");
+    print_engine_output(options);
+  }
+
+  void print_archive() {
+    if (from_index_ == 0) throw InputError("--from is 0, but the log starts at index 1");
     std::optional<config::ClusterConfig> config;
     if (!options_.cluster_directory.empty()) {
       config = config::load_cluster_config(options_.cluster_directory);
     }
-    storage::Archive archive(
-        replica_ && exists(replica_path) ? replica_path : *archive_path_,
-        config ? config::list_first_void_indexes(*config) : storage::FirstVoidIndexes{});
+    storage::Archive archive(find_archive_path(), config ? config::list_first_void_indexes(*config)
+                                                         : storage::FirstVoidIndexes{});
     if (config) archive.check_cluster_name(config->cluster_id);
     report_archive_limits(archive, config.has_value());
     if (includes_void_) archive.include_void_entries();
@@ -228,6 +286,10 @@ class TailCommand final : public Command {
   std::array<bool, 3> is_reported_faulty_{};
   std::optional<std::uint64_t> from_index_;
   std::optional<std::uint32_t> firm_;
+  std::optional<std::uint32_t> subscriber_id_;
+  bool prints_output_ = false;
+  std::optional<std::uint32_t> session_number_;
+  std::optional<std::string> stream_name_;
   TimeRange range_;
   std::optional<std::filesystem::path> archive_path_;
   bool has_printed_ = false;
@@ -239,8 +301,8 @@ class TailCommand final : public Command {
   fmt::memory_buffer text_;
 };
 
-const bool kIsRegistered =
-    register_command("tail", "Print a replica's committed log", std::make_unique<TailCommand>());
+const bool kIsRegistered = register_command(
+    "tail", "Print the committed log, or the engines' output", std::make_unique<TailCommand>());
 
 }  // namespace
 }  // namespace slotlog::cli

@@ -95,9 +95,18 @@ MessageReader::MessageReader(const std::filesystem::path& directory) : output_(d
   }
   for (const StoredSegment& segment : manifest->segments) {
     if (std::optional<SegmentIndex> index = read_listed_index(directory, segment.name)) {
+      for (const Extent& table : index->tables) {
+        sequences_.try_emplace(table.output_id, table.first_sequence, 0).first->second.second =
+            table.end_sequence;
+      }
       output_.add_index(std::make_shared<SegmentIndex>(std::move(*index)));
     }
   }
+}
+
+std::pair<std::uint64_t, std::uint64_t> MessageReader::find_sequences(OutputId output_id) const {
+  const auto found = sequences_.find(output_id);
+  return found == sequences_.end() ? std::pair<std::uint64_t, std::uint64_t>() : found->second;
 }
 
 std::optional<protocol::OutputRecord> MessageReader::find_message(OutputId output_id,

@@ -73,6 +73,8 @@ class MessageReader {
   // for `output_id`. Ascending sequences read each block once.
   [[nodiscard]] std::optional<protocol::OutputRecord> find_message(OutputId output_id,
                                                                    std::uint64_t sequence);
+  // From the first stored sequence to the end of the last; equal if there is none.
+  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> find_sequences(OutputId output_id) const;
 
  private:
   struct Position {
@@ -82,6 +84,7 @@ class MessageReader {
   };
 
   StoredOutput output_;
+  std::map<OutputId, std::pair<std::uint64_t, std::uint64_t>> sequences_;
   std::map<OutputId, Position> positions_;
 };
 

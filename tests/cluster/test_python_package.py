@@ -63,6 +63,32 @@ def test_orders_commit_and_reach_a_subscriber(cluster: Cluster) -> None:
     assert entries[1][:6] == (2, cluster.wait_for_entry(2)["timestamp_ns"], 3, 2, 1, 1)
 
 
+def test_output_reader_selects_a_session_number_or_a_public_stream(cluster: Cluster) -> None:
+    cluster.start()
+    start_engines(cluster)
+    cluster.wait_until_healthy()
+    submitter = cluster.start_submitter(firm=2)
+    submitter.send_payloads([format_enter_order(1)])
+    submitter.wait_for_outcomes()
+    number = cluster.wait_for_entry(submitter.read_outcomes()[0]["index"])["session"]
+    with slotlog.OutputReader(cluster.directory) as reader:
+        expected = {reader.open_stream(2, session_number=number, key_name="subscriber-0"): b"A",
+                    reader.open_stream(public_stream="itch"): b"SSSRHA"}
+        types = dict.fromkeys(expected, b"")
+
+        def read_types() -> bool:
+            for message in reader.wait(0.01):
+                types[message.stream] += message.payload[:1]
+            return types == expected
+
+        wait_until(read_types, "both streams deliver their messages")
+        for name in ("", "a\0b", "a b"):
+            with pytest.raises(slotlog.InputError):
+                reader.open_stream(public_stream=name)
+        with pytest.raises(slotlog.InputError, match="may not read"):
+            reader.open_stream(2, key_name="firm-1")
+
+
 def test_output_reader_delivers_the_engines_answers(cluster: Cluster) -> None:
     cluster.start()
     engines = start_engines(cluster)

@@ -1,5 +1,5 @@
-foreach(program IN ITEMS load_engine record_load record_output recording_engine scripted_engine
-                         send_record skip_log)
+foreach(program IN ITEMS feed_consumers feed_engine load_engine record_load record_output
+                         recording_engine scripted_engine send_record skip_log)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE slotlog_command_line slotlog_engine)
   slotlog_set_warnings(${program})

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "protocol/command.h"
 #include "unit/exchange/test_exchange.h"
 
 namespace exchange {
@@ -88,23 +87,13 @@ TEST(ExchangeTest, AccountsOfOneFirmHaveSeparateTokens) {
   EXPECT_THAT(test.apply_order({1, 6}, make_cancel("T1")), ElementsAre("1 canceled T1 10 U"));
 }
 
-TestExchange::Lines apply_command(TestExchange& test, slotlog::AdminAction action,
-                                  std::string_view text = {}) {
-  const slotlog::ByteSpan message = std::as_bytes(std::span(text));
-  const slotlog::ByteVector payload = slotlog::protocol::encode_command_payload(
-      {{.number = 1,
-        .command = {.action = action, .key = slotlog::crypto::compute_digest({message})}},
-       message});
-  return test.apply_entry({.kind = EntryKind::kAdministration, .signed_command = payload});
-}
-
 TEST(ExchangeTest, TheCloseOfADayCancelsAllOrdersAndReleasesAllTokens) {
   TestExchange test;
   test.apply_order({1, 2}, make_enter("T1", 'B', 10, 50, ouch::kImmediateOrCancel));
   test.apply_order({1, 2}, make_enter("T2", 'B', 10, 50));
-  EXPECT_THAT(apply_command(test, slotlog::AdminAction::kResume), IsEmpty());
+  EXPECT_THAT(test.apply_command(slotlog::AdminAction::kResume), IsEmpty());
   EXPECT_THAT(test.apply_order({1, 2}, make_enter("T1", 'B', 10, 50)), IsEmpty());
-  EXPECT_THAT(apply_command(test, slotlog::AdminAction::kCloseDay),
+  EXPECT_THAT(test.apply_command(slotlog::AdminAction::kCloseDay),
               ElementsAre("1 canceled T2 10 T"));
   EXPECT_THAT(test.apply_order({1, 2}, make_enter("T1", 'B', 10, 50)),
               ElementsAre("1 accepted T1"));
@@ -115,11 +104,11 @@ TEST(ExchangeTest, TheCloseOfADayCancelsAllOrdersAndReleasesAllTokens) {
 TEST(ExchangeTest, AHaltRejectsOrdersKeepsTheBookAndSurvivesASnapshot) {
   TestExchange test;
   test.apply_order({1, 2}, make_enter("T1", 'B', 10, 50));
-  apply_command(test, slotlog::AdminAction::kHalt);
+  test.apply_command(slotlog::AdminAction::kHalt);
   test.exchange.restore_state(test.save_state());
   EXPECT_THAT(test.apply_order({2, 0}, make_enter("S1", 'S', 10, 50)),
               ElementsAre("2 rejected S1 H"));
-  apply_command(test, slotlog::AdminAction::kResume);
+  test.apply_command(slotlog::AdminAction::kResume);
   EXPECT_THAT(test.apply_order({2, 0}, make_enter("S2", 'S', 10, 50)),
               ElementsAre("2 accepted S2", "1 executed T1 10@50 A", "2 executed S2 10@50 R"));
 }
@@ -129,8 +118,8 @@ TEST(ExchangeTest, AStateOfVersionZeroIsUpgraded) {
   test.apply_order({1, 2}, make_enter("T1", 'B', 10, 50));
   const slotlog::ByteVector state = test.save_state();
   TestExchange upgraded;
-  // Version 1 added the first byte.
-  ASSERT_TRUE(upgraded.exchange.upgrade_state(0, std::span(state).subspan(1)));
+  // Version 1 added the first byte, and version 2 the last 8 of an order and the stock count.
+  ASSERT_TRUE(upgraded.exchange.upgrade_state(0, std::span(state).subspan(1, state.size() - 11)));
   EXPECT_EQ(upgraded.save_state(), state);
 }
 
@@ -138,9 +127,9 @@ TEST(ExchangeTest, AnOperatorCancelsTheOrdersOfOneStock) {
   TestExchange test;
   test.apply_order({1, 2}, make_enter("T1", 'B', 10, 50));
   for (const char* text : {"cancel ACM", "cancel ACME.TOO.LONG", "hello"}) {
-    EXPECT_THAT(apply_command(test, slotlog::AdminAction::kSendMessage, text), IsEmpty());
+    EXPECT_THAT(test.apply_command(slotlog::AdminAction::kSendMessage, text), IsEmpty());
   }
-  EXPECT_THAT(apply_command(test, slotlog::AdminAction::kSendMessage, "cancel ACME"),
+  EXPECT_THAT(test.apply_command(slotlog::AdminAction::kSendMessage, "cancel ACME"),
               ElementsAre("1 canceled T1 10 S"));
 }
 
@@ -186,17 +175,13 @@ TEST(ExchangeTest, RejectsInvalidAndUnsupportedOrders) {
   check_reason('R', [](auto& order) { order.conditions.cross_type = 'C'; });
 }
 
-void apply_engine_record(TestExchange& test) {
-  test.apply_entry({.kind = slotlog::EntryKind::kTick, .engine_record = to_bytes("record")});
-}
-
 TEST(ExchangeTest, RejectsMalformedFieldsOnlyAfterTheFirstEngineRecord) {
   const auto check_reason = [](char reason, void (*damage)(ouch::EnterOrder&)) {
     ouch::EnterOrder order = make_enter("A", 'B', 10, 50);
     damage(order);
     EXPECT_THAT(TestExchange().apply_order({}, order), ElementsAre("0 accepted A"));
     TestExchange test;
-    apply_engine_record(test);
+    test.apply_engine_record();
     test.exchange.restore_state(test.save_state());
     EXPECT_THAT(test.apply_order({}, order), ElementsAre(fmt::format("0 rejected A {}", reason)));
   };
@@ -221,7 +206,7 @@ TEST(ExchangeTest, AcceptsAnUnknownCapacityAsOther) {
     return ouch::decode_message<ouch::Accepted>(test.messages.at(0)).value().conditions.capacity;
   };
   EXPECT_EQ(get_accepted_capacity("T 1", 'x'), 'x');
-  apply_engine_record(test);
+  test.apply_engine_record();
   EXPECT_EQ(get_accepted_capacity("T 2", 'x'), 'O');
   EXPECT_EQ(get_accepted_capacity("T 3", 'P'), 'P');
 }
@@ -231,22 +216,10 @@ TEST(ExchangeTest, AnOperatorCancelsAnOrderWithMalformedPadding) {
   ouch::EnterOrder order = make_enter("A", 'B', 10, 50);
   order.terms.stock = {'A', 'C', 'M', 'E'};
   test.apply_order({}, order);
-  EXPECT_THAT(apply_command(test, slotlog::AdminAction::kSendMessage, "cancel ACME"), IsEmpty());
-  apply_engine_record(test);
-  EXPECT_THAT(apply_command(test, slotlog::AdminAction::kSendMessage, "cancel ACME"),
+  EXPECT_THAT(test.apply_command(slotlog::AdminAction::kSendMessage, "cancel ACME"), IsEmpty());
+  test.apply_engine_record();
+  EXPECT_THAT(test.apply_command(slotlog::AdminAction::kSendMessage, "cancel ACME"),
               ElementsAre("0 canceled A 10 S"));
-}
-
-TEST(ExchangeTest, RejectsAReplacementAndKeepsTheOrder) {
-  TestExchange test;
-  test.apply_order({}, make_enter("A", 'B', 10, 50));
-  const ouch::ReplaceOrder request{.existing_token = pad_text<ouch::Token>("A"),
-                                   .replacement_token = pad_text<ouch::Token>("B")};
-  EXPECT_THAT(test.apply_order({}, request), IsEmpty());
-  apply_engine_record(test);
-  EXPECT_THAT(test.apply_order({}, request), ElementsAre("0 rejected B O"));
-  EXPECT_THAT(test.apply_order({}, request), IsEmpty());
-  EXPECT_THAT(test.apply_order({}, make_cancel("A")), ElementsAre("0 canceled A 10 U"));
 }
 
 TEST(ExchangeTest, ModifyReducesAnOrderAndKeepsItsPriority) {
@@ -260,7 +233,7 @@ TEST(ExchangeTest, ModifyReducesAnOrderAndKeepsItsPriority) {
   test.apply_order({}, make_enter("B", 'S', 100, 50));
   test.apply_order({1}, make_enter("C", 'B', 30, 50));
   EXPECT_THAT(modify_order("A", 'S', 40), IsEmpty());
-  apply_engine_record(test);
+  test.apply_engine_record();
   EXPECT_THAT(modify_order("A", 'B', 40), IsEmpty());
   EXPECT_THAT(modify_order("A", 'T', 500), ElementsAre("0 modified A T 70"));
   EXPECT_THAT(modify_order("A", 'S', 40), ElementsAre("0 modified A S 10"));

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "matching_engine/exchange.h"
+#include "protocol/command.h"
 
 namespace exchange {
 
@@ -48,6 +49,20 @@ class TestExchange final : private slotlog::OutputWriter {
     return std::exchange(lines_, {});
   }
 
+  Lines apply_command(slotlog::AdminAction action, std::string_view text = {}) {
+    const slotlog::ByteSpan message = std::as_bytes(std::span(text));
+    const slotlog::ByteVector payload = slotlog::protocol::encode_command_payload(
+        {{.number = 1,
+          .command = {.action = action, .key = slotlog::crypto::compute_digest({message})}},
+         message});
+    return apply_entry({.kind = slotlog::EntryKind::kAdministration, .signed_command = payload});
+  }
+
+  // The first one starts the current rules.
+  void apply_engine_record() {
+    apply_entry({.kind = slotlog::EntryKind::kTick, .engine_record = slotlog::ByteVector(1)});
+  }
+
   [[nodiscard]] slotlog::ByteVector save_state() const {
     slotlog::ByteVector bytes;
     exchange.save_state(bytes);
@@ -59,6 +74,8 @@ class TestExchange final : private slotlog::OutputWriter {
   std::uint64_t timestamp_ns = 0;
   // Of the latest entry.
   std::vector<slotlog::ByteVector> messages;
+  // The public stream so far.
+  std::vector<std::string> feed;
 
  private:
   static std::string trim_token(const ouch::Token& token) {
@@ -83,6 +100,11 @@ class TestExchange final : private slotlog::OutputWriter {
       return fmt::format("modified {} {} {}", trim_token(message->token), message->side,
                          message->open_shares.value());
     }
+    if (const auto message = ouch::decode_message<ouch::Replaced>(payload)) {
+      return fmt::format("replaced {} {} {} {}", trim_token(message->previous_token),
+                         trim_token(message->terms.token), message->terms.shares.value(),
+                         message->order_state);
+    }
     const auto message = ouch::decode_message<ouch::Rejected>(payload).value();
     return fmt::format("rejected {} {}", trim_token(message.token),
                        static_cast<char>(message.reason));
@@ -91,6 +113,10 @@ class TestExchange final : private slotlog::OutputWriter {
   void send_message(std::uint32_t firm, slotlog::ByteSpan payload) override {
     messages.emplace_back(payload.begin(), payload.end());
     lines_.push_back(fmt::format("{} {}", firm, describe_message(payload)));
+  }
+
+  void publish_message(std::string_view /*stream*/, slotlog::ByteSpan payload) override {
+    feed.emplace_back(reinterpret_cast<const char*>(payload.data()), payload.size());
   }
 
   Lines lines_;

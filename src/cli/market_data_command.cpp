@@ -1,0 +1,101 @@
+#include <spdlog/spdlog.h>
+
+#include <iostream>
+
+#include "base/errors.h"
+#include "base/shutdown_signal.h"
+#include "cli/command.h"
+#include "market_data/publisher.h"
+
+namespace slotlog::cli {
+namespace {
+
+link::NetworkEndpoint parse_destination(const std::string& text) {
+  const link::Endpoint endpoint = link::parse_endpoint(text);
+  const auto* address = std::get_if<link::NetworkEndpoint>(&endpoint);
+  if (address == nullptr || address->port == 0) {
+    throw InputError(fmt::format("--to is '{}', expected HOST:PORT with a port above 0", text));
+  }
+  return *address;
+}
+
+class MarketDataCommand final : public Command {
+ public:
+  void add_options(OptionParser& parser) override {
+    parser.add_cluster_directory(options_.cluster_directory);
+    parser.add_option("--stream", options_.stream, "The public stream")
+        .set_required()
+        .set_value_name("NAME");
+    parser
+        .add_option("--to", destinations_,
+                    "A multicast group or a unicast address; may be repeated")
+        .set_required()
+        .set_value_name("HOST:PORT");
+    parser.add_option("--request-port", options_.request_port,
+                      "The UDP port for retransmission requests; 0 selects a free one");
+    parser
+        .add_option("--request-host", options_.request_host,
+                    "Its address; by default the one from which the packets are sent")
+        .set_value_name("ADDRESS");
+    parser
+        .add_option(
+            "--request-rate", options_.request_rate,
+            "Answers per second to one address. All addresses together get ten times as many")
+        .set_range(1, 1e7);
+    parser
+        .add_option("--history", options_.history_bytes,
+                    "The memory for messages that can be requested")
+        .accept_size_units();
+    parser.add_option("--interface", options_.interface_name, "The network interface for multicast")
+        .set_value_name("NAME");
+    parser.add_option("--ttl", options_.multicast_hop_limit, "The hop limit for multicast")
+        .set_range(0, 255);
+    parser
+        .add_option("--max-packet-bytes", options_.max_packet_bytes,
+                    "The UDP payload of a packet with several messages")
+        .set_range(64, 65'000);
+    parser
+        .add_option("--heartbeat-interval", options_.heartbeat_interval,
+                    "The longest time between two packets")
+        .set_range(0.001, 60);
+    parser
+        .add_option("--from", options_.from_sequence,
+                    "Send the current session from this sequence on; by default only new messages")
+        .set_range(1, 1e18)
+        .set_value_name("SEQUENCE");
+    parser.add_flag("--durable", options_.is_durable,
+                    "Send a message only once two replicas have its entry on disk");
+    parser.add_option("--subscriber", subscriber_id_, "Use the key subscriber-N");
+    parser.set_footer(
+        "Prints 'ready' once it has caught up with two engines.\n"
+        "Example: slotlog market-data demo --stream itch --to 127.0.0.1:16000 --request-port "
+        "16001");
+  }
+
+  ExitCode run() override {
+    if (options_.stream.empty()) throw InputError("--stream is empty, expected a name");
+    for (const std::string& text : destinations_)
+      options_.destinations.push_back(parse_destination(text));
+    options_.key_name = fmt::format("subscriber-{}", subscriber_id_);
+    install_shutdown_handler();
+    market_data::Publisher publisher(options_);
+    spdlog::info("serving requests on {}", link::format_endpoint(publisher.get_request_endpoint()));
+    for (bool has_announced = false; !is_shutdown_requested();) {
+      publisher.poll_stream();
+      if (publisher.is_ready() && !std::exchange(has_announced, true))
+        std::cout << "ready" << std::endl;
+    }
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  market_data::PublisherOptions options_;
+  std::vector<std::string> destinations_;
+  std::uint32_t subscriber_id_ = 0;
+};
+
+const bool kIsRegistered = register_command("market-data", "Publish a public stream over MoldUDP64",
+                                            std::make_unique<MarketDataCommand>());
+
+}  // namespace
+}  // namespace slotlog::cli

@@ -1,0 +1,1 @@
+slotlog_add_library(market_data slotlog_client slotlog_gateway spdlog::spdlog)

@@ -1,0 +1,150 @@
+#include "market_data/publisher.h"
+
+#include <spdlog/spdlog.h>
+
+#include "config/config_file.h"
+#include "protocol/engine_messages.h"
+
+namespace slotlog::market_data {
+namespace {
+
+using Clock = MonotonicTime::clock;
+
+constexpr Duration kMaxWait = std::chrono::milliseconds(100);
+constexpr Duration kFirstHeartbeatDelay = std::chrono::milliseconds(10);
+// With the default heartbeat interval, these take 10 s.
+constexpr int kEndRepeatCount = 16;
+// Estimates how many of the day's messages the history can hold.
+constexpr std::uint64_t kTypicalMessageBytes = 40;
+
+}  // namespace
+
+Publisher::Publisher(const PublisherOptions& options)
+    : options_(options),
+      reader_({options.cluster_directory, options.is_durable}),
+      names_(config::load_cluster_config(options.cluster_directory)),
+      sender_(options),
+      history_(options.history_bytes, options.max_packet_bytes),
+      server_(options, sender_.get_source_address(), history_, history_mutex_),
+      heartbeat_delay_(std::min(kFirstHeartbeatDelay, options.heartbeat_interval),
+                       options.heartbeat_interval) {
+  open_stream(protocol::kMaxOutputSequence);
+}
+
+// It has sent no earlier message, so none can be void.
+void Publisher::open_stream(std::uint64_t from_sequence) {
+  stream_ = reader_.open_stream({.from_sequence = from_sequence,
+                                 .from_generation = reader_.get_cluster_generation(),
+                                 .previous_index = 0,
+                                 .from_output_generation = output_generation_,
+                                 .public_stream = options_.stream,
+                                 .key_name = options_.key_name});
+  next_sequence_ = from_sequence;
+}
+
+void Publisher::start_reading(const OutputDay& day) {
+  const std::uint64_t end_sequence =
+      std::max(day.first_sequence, reader_.get_last_sequence(stream_).value_or(0) + 1);
+  const std::uint64_t message_count = end_sequence - day.first_sequence;
+  const std::uint64_t unsent_count =
+      std::min(message_count, options_.from_sequence.value_or(UINT64_MAX) - 1);
+  first_sent_sequence_ = day.first_sequence + unsent_count;
+  const std::uint64_t skipped_count =
+      unsent_count - std::min(unsent_count, options_.history_bytes / kTypicalMessageBytes);
+  output_generation_ = reader_.get_output_generation(stream_);
+  reader_.close_stream(stream_);
+  open_stream(day.first_sequence + skipped_count);
+  start_session(day.number, skipped_count + 1);
+}
+
+void Publisher::poll_stream() {
+  const std::span<const OutputMessage> messages =
+      reader_.wait(is_ready() ? std::min(kMaxWait, heartbeat_time_ - Clock::now()) : kMaxWait);
+  if (day_number_ != 0 && reader_.get_output_generation(stream_) != output_generation_) {
+    throw std::runtime_error(
+        "`slotlog accept-build` has changed the session names: restart the publisher");
+  }
+  if (!messages.empty()) publish_messages(messages);
+  const std::optional<OutputDay> day = check_stream() ? reader_.get_day(stream_) : std::nullopt;
+  if (day && day_number_ == 0) return start_reading(*day);
+  if (day && day->number > day_number_ && next_sequence_ >= day->first_sequence)
+    end_session(day->number);
+  if (const MonotonicTime now = Clock::now(); is_ready() && now >= heartbeat_time_)
+    send_heartbeat(now);
+}
+
+bool Publisher::check_stream() {
+  if (std::exchange(is_stalled_, reader_.is_stalled()) != reader_.is_stalled()) {
+    spdlog::warn("{}", is_stalled_ ? reader_.explain_stall() : "the output has resumed");
+  }
+  const OutputStreamStatus status = reader_.get_status(stream_);
+  if (status <= OutputStreamStatus::kOpen) return status == OutputStreamStatus::kOpen;
+  if (status == OutputStreamStatus::kRejected || is_ready() || day_number_ == 0) {
+    throw std::runtime_error(reader_.explain_status(stream_));
+  }
+  // The engines retain less than the history could hold.
+  const std::uint64_t skipped_count = (first_sent_sequence_ - next_sequence_ + 1) / 2;
+  reader_.close_stream(stream_);
+  open_stream(next_sequence_ + skipped_count);
+  start_session(day_number_, history_.get_end().sequence + skipped_count);
+  return false;
+}
+
+void Publisher::publish_messages(std::span<const OutputMessage> messages) {
+  while (!messages.empty()) {
+    if (messages.front().day > day_number_) end_session(messages.front().day);
+    const std::span<const OutputMessage> run(
+        messages.begin(), std::ranges::upper_bound(messages, day_number_, {}, &OutputMessage::day));
+    messages = messages.subspan(run.size());
+    Header next = history_.get_end();
+    next.sequence += first_sent_sequence_ - std::min(first_sent_sequence_, next_sequence_);
+    next.message_count = kEndOfSession - 1;
+    {
+      const std::lock_guard lock(history_mutex_);
+      history_.trim_messages();
+      for (const OutputMessage& message : run) history_.append_message(message.payload);
+    }
+    next_sequence_ += run.size();
+    packets_.clear();
+    while (const std::optional<Packet> packet = history_.find_packet(next)) {
+      next.sequence += packets_.emplace_back(*packet).header.message_count;
+    }
+    sender_.send_packets(packets_);
+  }
+  heartbeat_delay_.reset_delay();
+  // A busy session must not delay the repetitions of its predecessor's end.
+  if (end_repeat_count_ == 0) heartbeat_time_ = Clock::now() + heartbeat_delay_.get_delay();
+}
+
+void Publisher::start_session(std::uint32_t day_number, std::uint64_t next_sequence) {
+  SessionName name{};
+  names_.get_name(day_number, output_generation_).copy(name.data(), name.size());
+  day_number_ = day_number;
+  const std::lock_guard lock(history_mutex_);
+  history_.start_session(name, next_sequence);
+}
+
+void Publisher::end_session(std::uint32_t next_day_number) {
+  session_end_ = history_.get_end();
+  session_end_.message_count = kEndOfSession;
+  end_repeat_count_ = kEndRepeatCount;
+  start_session(next_day_number, 1);
+  heartbeat_delay_.reset_delay();
+  send_heartbeat(Clock::now());
+}
+
+// During a stall it sends no heartbeat, which would claim that no message is missing.
+void Publisher::send_heartbeat(MonotonicTime now) {
+  heartbeat_time_ = now + heartbeat_delay_.get_delay();
+  heartbeat_delay_.double_delay();
+  packets_.clear();
+  if (end_repeat_count_ != 0) {
+    --end_repeat_count_;
+    packets_.push_back({session_end_, {}});
+  }
+  const Header end = history_.get_end();
+  if (!is_stalled_ && (packets_.empty() || end.sequence > 1)) packets_.push_back({end, {}});
+  sender_.send_packets(packets_);
+}
+
+}  // namespace slotlog::market_data

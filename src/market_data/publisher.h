@@ -1,0 +1,66 @@
+#pragma once
+
+#include "base/backoff.h"
+#include "gateway/session_name.h"
+#include "market_data/packet_sender.h"
+#include "market_data/request_server.h"
+#include "slotlog/output_reader.h"
+
+namespace slotlog::market_data {
+
+// Sends a public stream as MoldUDP64. A session is a trading day, with the name and the sequence
+// numbers that a gateway gives it. Both depend only on the log, so all publishers agree.
+class Publisher {
+ public:
+  // Throws InputError and std::system_error.
+  explicit Publisher(const PublisherOptions& options);
+
+  // Waits briefly for messages, and sends what is due. Throws std::runtime_error once the stream
+  // has ended.
+  void poll_stream();
+  // Whether it has read the messages that existed at its start.
+  [[nodiscard]] bool is_ready() const {
+    return day_number_ != 0 && next_sequence_ >= first_sent_sequence_;
+  }
+  [[nodiscard]] const link::NetworkEndpoint& get_request_endpoint() const {
+    return server_.get_endpoint();
+  }
+
+ private:
+  void open_stream(std::uint64_t from_sequence);
+  void start_reading(const OutputDay& day);
+  // Returns whether the stream is open.
+  bool check_stream();
+  void publish_messages(std::span<const OutputMessage> messages);
+  void start_session(std::uint32_t day_number, std::uint64_t next_sequence);
+  void end_session(std::uint32_t next_day_number);
+  void send_heartbeat(MonotonicTime now);
+
+  PublisherOptions options_;
+  OutputReader reader_;
+  gateway::SessionNames names_;
+  PacketSender sender_;
+  // Only this thread changes the history, so it reads without the lock.
+  std::mutex history_mutex_;
+  MessageHistory history_;
+  RequestServer server_;
+
+  // Until the day is known, a stream beyond the end of the output.
+  OutputStreamHandle stream_{};
+  std::uint32_t output_generation_ = 0;
+  // 0 until it is known.
+  std::uint32_t day_number_ = 0;
+  // Both are sequences of the stream. Earlier messages only fill the history.
+  std::uint64_t next_sequence_ = 0;
+  std::uint64_t first_sent_sequence_ = 0;
+  std::vector<Packet> packets_;
+  // It starts short, so that a consumer soon notices the loss of the last packet.
+  Backoff heartbeat_delay_;
+  MonotonicTime heartbeat_time_{};
+  // The previous session's End of Session, and how often it is still repeated.
+  Header session_end_;
+  int end_repeat_count_ = 0;
+  bool is_stalled_ = false;
+};
+
+}  // namespace slotlog::market_data

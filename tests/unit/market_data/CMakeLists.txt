@@ -1,0 +1,1 @@
+slotlog_add_unit_test(market_data slotlog_market_data)
