@@ -61,11 +61,15 @@ class AvailabilityCheck {
 LocalCluster::LocalCluster(config::ClusterConfig config, const LaunchOptions& options)
     : config_(std::move(config)), log_directory_(options.log_directory) {
   if (!log_directory_.empty()) create_directories_durably(log_directory_);
-  for (const link::PeerIdentity& node : list_local_nodes(config_)) {
+  for (const link::PeerIdentity& node :
+       options.run_on_host ? config::list_nodes() : list_local_nodes(config_)) {
     const std::vector<std::string> arguments{std::string(link::get_role_name(node.role)),
                                              config_.directory, "--id", std::to_string(node.id)};
     old_socket_times_[node] = get_socket_time(config_, node);
-    processes_.try_emplace(node, options.program, arguments, get_log_path(node));
+    const auto start_node = [&] {
+      processes_.try_emplace(node, options.program, arguments, get_log_path(node));
+    };
+    options.run_on_host ? options.run_on_host(node.id, start_node) : start_node();
   }
 }
 

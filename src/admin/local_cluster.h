@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -10,11 +11,16 @@
 
 namespace slotlog::admin {
 
+// Calls its second argument so that what that starts belongs to the host of the node with that id.
+using HostRunner = std::function<void(std::uint32_t id, const std::function<void()>&)>;
+
 struct LaunchOptions {
   // The `slotlog` executable.
   std::filesystem::path program = get_own_program();
   // Receives one log per node, such as replica-0.log. If empty, the nodes write to stderr.
   std::filesystem::path log_directory;
+  // If set, all six nodes run, whatever their addresses.
+  HostRunner run_on_host;
 };
 
 // Runs every local node as a child process. A node that exits is not restarted and does not affect

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "admin/host_resources.h"
 #include "admin/local_nodes.h"
@@ -12,6 +13,7 @@
 #include "config/layout.h"
 #include "config/rdma_checks.h"
 #include "config/storage_options.h"
+#include "link/xdp/xdp_packet_io.h"
 #include "storage/buffer/buffer_file.h"
 #include "storage/segments/segment_format.h"
 
@@ -66,6 +68,7 @@ class Preflight {
     check_memory();
     check_descriptors();
     if (config::uses_transport(settings_, config::Transport::kRdma)) check_rdma();
+    if (settings_.node_transport == config::Transport::kXdp && !replicas_.empty()) check_xdp();
     if (!replicas_.empty()) {
       // The estimates assume that all local logs are on this volume.
       const auto directory = find_fullest_log_directory();
@@ -176,6 +179,35 @@ class Preflight {
         add_check("rdma", false, CheckResult::kFailure, name + ": " + error.what());
       }
     }
+  }
+
+  // It attaches no program, which would reset an adapter's queues.
+  void check_xdp() try {
+    std::set<int> device_indexes;
+    for (const link::PeerIdentity& replica : replicas_) {
+      const link::EthernetDevice device =
+          link::find_ethernet_device(config_.get_address(replica).value());
+      const auto add_finding = [&](bool has_passed, CheckResult otherwise,
+                                   const std::string& text) {
+        if (!has_passed) add_check("xdp", false, otherwise, device.name + " " + text);
+      };
+      add_finding(device_indexes.insert(device.index).second, CheckResult::kFailure,
+                  "has the addresses of two replicas, and only one process can use XDP on it");
+      add_finding(device.receive_queue_count <= 1, CheckResult::kWarning,
+                  fmt::format("has {} receive queues, and only the first bypasses the kernel; run "
+                              "`ethtool -L {} combined 1`",
+                              device.receive_queue_count, device.name));
+      add_finding(device.is_veth || device.mtu <= link::kMaxDriverModeMtu, CheckResult::kWarning,
+                  fmt::format("has an MTU of {}, and most drivers allow at most {} with XDP",
+                              device.mtu, link::kMaxDriverModeMtu));
+      add_finding(
+          link::find_xdp_program(device) == 0, CheckResult::kWarning,
+          "has an XDP program; unless it is the running replica's, the replica cannot start");
+    }
+    link::check_xdp_support();
+    add_check("xdp", true, CheckResult::kOk, "this user can load the program and open a socket");
+  } catch (const std::runtime_error& error) {
+    add_check("xdp", false, CheckResult::kFailure, error.what());
   }
 
   // What one replica's log grows to in a trading day.

@@ -39,11 +39,15 @@ class EchoEngines::Machine final : public StateMachine {
   ApplyTimes apply_times_;
 };
 
-EchoEngines::EchoEngines(config::ClusterConfig config, std::size_t max_answer_size)
+EchoEngines::EchoEngines(config::ClusterConfig config, const admin::HostRunner& run_on_host,
+                         std::size_t max_answer_size)
     : config_(std::move(config)) {
   for (std::uint32_t replica = 0; replica < protocol::kReplicaCount; ++replica) {
-    threads_.push_back(
-        std::async(std::launch::async, &EchoEngines::run_engine, this, replica, max_answer_size));
+    const auto start_thread = [&] {
+      threads_.push_back(
+          std::async(std::launch::async, &EchoEngines::run_engine, this, replica, max_answer_size));
+    };
+    run_on_host ? run_on_host(replica, start_thread) : start_thread();
   }
 }
 

@@ -5,6 +5,7 @@
 #include <deque>
 #include <future>
 
+#include "admin/local_cluster.h"
 #include "base/time.h"
 #include "config/cluster_config.h"
 #include "slotlog/engine.h"
@@ -16,8 +17,9 @@ namespace slotlog::bench {
 // the process's shutdown.
 class EchoEngines {
  public:
-  // An answer is cut to `max_answer_size`.
-  explicit EchoEngines(config::ClusterConfig config, std::size_t max_answer_size = kMaxOutputSize);
+  // `run_on_host` is that of the nodes. An answer is cut to `max_answer_size`.
+  explicit EchoEngines(config::ClusterConfig config, const admin::HostRunner& run_on_host = {},
+                       std::size_t max_answer_size = kMaxOutputSize);
   ~EchoEngines() { stop_engines(); }
 
   // Returns early on a shutdown request. Throws std::runtime_error after `timeout`.

@@ -2,6 +2,7 @@
 
 #include "admin/cluster_creation.h"
 #include "admin/local_cluster.h"
+#include "admin/virtual_hosts.h"
 #include "base/shutdown_signal.h"
 #include "bench/benchmark.h"
 #include "bench/echo_engines.h"
@@ -12,6 +13,7 @@
 #include "config/config_file.h"
 #include "config/key_file.h"
 #include "link/rdma/host.h"
+#include "link/xdp/xdp_packet_io.h"
 
 namespace slotlog::cli {
 namespace {
@@ -35,7 +37,7 @@ class BenchCommand final : public Command {
     parser.add_option("--gateway-option", gateway_arguments_, "An argument of `slotlog gateway`")
         .set_value_name("ARGUMENT");
     parser.add_option("--transport", transport_, "The temporary cluster's transport (default shm)")
-        .set_choices({"shm", "network", "rdma"});
+        .set_choices({"shm", "network", "rdma", "xdp"});
     parser.add_option("--set", settings_, "Override settings of the temporary cluster")
         .set_value_name("KEY=VALUE");
     parser.add_flag("--client-per-firm", options_.generator.has_client_per_firm,
@@ -163,9 +165,19 @@ class BenchCommand final : public Command {
     admin::ClusterPlan plan{.firm_count = workload.firms.back().firm + 1};
     plan.set_transport(get_transport());
     for (const std::string& setting : settings_) config::apply_setting(plan.settings, setting);
+    admin::LaunchOptions launch;
+    std::optional<admin::VirtualHosts> hosts;
+    if (get_transport() == config::Transport::kXdp) {
+      link::check_xdp_support();
+      launch.run_on_host =
+          std::bind_front(&admin::VirtualHosts::run_on_host, &hosts.emplace(config::kNodeCount));
+      for (std::uint32_t id = 0; id < config::kNodeCount; ++id) {
+        plan.replica_hosts.push_back(admin::VirtualHosts::get_address(id));
+      }
+      plan.colocates_memnodes = true;
+    }
     const admin::TemporaryCluster cluster(plan);
     spdlog::info("starting a temporary cluster in {}", cluster.get_config().directory.string());
-    admin::LaunchOptions launch;
     // Each gateway user would add three lines to stderr.
     if (uses_gateway()) launch.log_directory = cluster.get_config().directory;
     admin::LocalCluster nodes(cluster.get_config(), launch);
@@ -177,7 +189,7 @@ class BenchCommand final : public Command {
     };
     std::optional<bench::EchoEngines> engines;
     if (measures_answers()) {
-      options_.engines = &engines.emplace(cluster.get_config());
+      options_.engines = &engines.emplace(cluster.get_config(), launch.run_on_host);
       engines->wait_until_running(kClusterStartTimeout);
     }
     return run_workload(cluster.get_config(), std::move(workload));

@@ -22,7 +22,7 @@ class InitCommand final : public Command {
         parser.add_option("--firms", plan_.firm_count, "Number of firms, with ids from 0")
             .set_range(1, protocol::kMaxFirmCount);
     parser.add_option("--transport", transport_, "Default: shm, or network with --hosts")
-        .set_choices({"shm", "network", "rdma"});
+        .set_choices({"shm", "network", "rdma", "xdp"});
     parser
         .add_option("--hosts", plan_.replica_hosts,
                     "Hosts of the replicas (default: loopback). Also writes DIR/bundles, one "
@@ -176,7 +176,8 @@ class InitCommand final : public Command {
       config::apply_setting(plan_.settings, assignment);
     }
     if (has_hosts && plan_.settings.node_transport == config::Transport::kSharedMemory) {
-      throw InputError("--hosts requires the rdma or network transport between nodes, not shm");
+      throw InputError(
+          "--hosts requires the network, xdp or rdma transport between nodes, not shm");
     }
   }
 

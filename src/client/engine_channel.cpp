@@ -103,7 +103,9 @@ void EngineChannel::dial_engine(const Slot& slot) {
       .endpoint = config::get_engine_endpoint(config_->get_initial_config(),
                                               config->get_transport(identity.role), engine_),
       .peer = {link::Role::kEngine, get_value(engine_)},
-      .link_index = link::kOutputLinkIndex};
+      .link_index = link::kOutputLinkIndex,
+      .network = {.packet_io = config::get_packet_io(*config, identity.role,
+                                                     {link::Role::kReplica, get_value(engine_)})}};
   channel_.emplace(credentials, options, *poller_);
 }
 

@@ -21,6 +21,7 @@ ReplicaChannel::ReplicaChannel(const config::ClusterConfig& config,
               .peer = peer,
               .carries_many_sessions = sharing == LinkSharing::kManyFirms,
               .network = config::make_network_options(config.settings)};
+  options_.network.packet_io = config::get_packet_io(config, credentials.identity.role, peer);
   dial_with(credentials);
 }
 

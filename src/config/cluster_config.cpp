@@ -82,9 +82,8 @@ void check_addresses(const ClusterConfig& config) {
     const auto& address = config.get_address(node);
     if (!address) {
       if (!uses_network(config.settings)) continue;
-      throw InputError(
-          fmt::format("a transport is \"network\" or \"rdma\", but {}_addresses is missing",
-                      link::get_role_name(node.role)));
+      throw InputError(fmt::format("a transport is not \"shm\", but {}_addresses is missing",
+                                   link::get_role_name(node.role)));
     }
     const std::string text = link::format_endpoint(*address);
     if (address->port == 0) throw InputError(fmt::format("address {} has port 0", text));
@@ -196,7 +195,7 @@ bool uses_transport(const Settings& settings, Transport transport) {
 
 bool uses_network(const Settings& settings) {
   return uses_transport(settings, Transport::kNetwork) ||
-         uses_transport(settings, Transport::kRdma);
+         uses_transport(settings, Transport::kRdma) || uses_transport(settings, Transport::kXdp);
 }
 
 std::vector<link::PeerIdentity> list_nodes() {

@@ -11,6 +11,7 @@
 #include "config/key_file.h"
 #include "config/layout.h"
 #include "config/rdma_checks.h"
+#include "link/xdp/xdp_packet_io.h"
 #include "protocol/limits.h"
 
 namespace slotlog::config {
@@ -55,6 +56,15 @@ link::NetworkOptions make_network_options(const Settings& settings) {
       has_senders ? count_available_cores() / settings.cores_per_sender_thread : 0;
   return {.use_datagrams = settings.network_path == NetworkPath::kDatagrams,
           .max_sender_threads = sender_count};
+}
+
+// A device serves one process, so a host's memory node and engine leave it to the replica.
+std::shared_ptr<link::PacketIo> get_packet_io(const ClusterConfig& config, link::Role role,
+                                              const link::PeerIdentity& node) {
+  const bool may_use_xdp =
+      role == link::Role::kReplica || role == link::Role::kFirm || role == link::Role::kGateway;
+  if (!may_use_xdp || config.get_transport(role) != Transport::kXdp) return nullptr;
+  return link::get_xdp_packet_io(config.get_address(node).value());
 }
 
 link::Endpoint get_connect_endpoint(const ClusterConfig& config, link::Role dialer_role,

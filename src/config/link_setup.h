@@ -26,6 +26,12 @@ namespace slotlog::config {
 
 [[nodiscard]] link::NetworkOptions make_network_options(const Settings& settings);
 
+// For NetworkOptions::packet_io of a replica, which is `node`, or of a client that dials `node` or
+// its engine. Null unless `role` uses AF_XDP. Throws as link::get_xdp_packet_io().
+[[nodiscard]] std::shared_ptr<link::PacketIo> get_packet_io(const ClusterConfig& config,
+                                                            link::Role role,
+                                                            const link::PeerIdentity& node);
+
 // Where a process of `dialer_role` reaches `node`. Throws as check_rdma_dialer if that is by RDMA.
 [[nodiscard]] link::Endpoint get_connect_endpoint(const ClusterConfig& config,
                                                   link::Role dialer_role,

@@ -11,7 +11,7 @@
 
 namespace slotlog::config {
 
-enum class Transport { kSharedMemory, kNetwork, kRdma };
+enum class Transport { kSharedMemory, kNetwork, kRdma, kXdp };
 enum class NetworkPath { kDatagrams, kTcp };
 enum class Durability { kMemory, kDisk };
 enum class PairPath { kUnsigned, kSigned };

@@ -22,8 +22,8 @@ struct SettingSpec {
 };
 
 // The spelling of each enumerator, in order of value.
-constexpr std::array<std::string_view, 3> get_value_names(Transport /*value*/) {
-  return {"shm", "network", "rdma"};
+constexpr std::array<std::string_view, 4> get_value_names(Transport /*value*/) {
+  return {"shm", "network", "rdma", "xdp"};
 }
 constexpr std::array<std::string_view, 2> get_value_names(NetworkPath /*value*/) {
   return {"datagrams", "tcp"};

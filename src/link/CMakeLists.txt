@@ -1,5 +1,5 @@
 slotlog_add_library(link slotlog_base slotlog_crypto slotlog_ring OpenSSL::SSL Boost::headers
-                    PkgConfig::ibverbs)
+                    PkgConfig::ibverbs PkgConfig::xdp)
 
 # Optional, because it exists only for x86-64.
 find_library(IPSEC_MB_LIBRARY IPSec_MB)

@@ -11,14 +11,17 @@ from harness.network import ALL_HOSTS, CLIENT_HOST, NODE_HOSTS, Network, get_add
 from harness.rejoining import start_nodes
 from harness.waiting import wait_until
 
-pytestmark = pytest.mark.parametrize("transport", ["network"])
+pytestmark = pytest.mark.parametrize("transport", ["network", "xdp"])
 
 
 def start_cluster(cluster: Cluster, network: Network, **settings: object) -> None:
-    """`status` and `tail` use shared memory, so they see every host during a partition."""
+    """`status` and `tail` use shared memory, so they see every host during a partition.
+
+    The firms share a host, whose device only one of them could have for XDP.
+    """
     cluster.initialize("--hosts", ",".join(map(get_address, NODE_HOSTS)), "--base-port", 7400,
                        "--colocate-memnodes", operator_transport="shm",
-                       subscriber_transport="shm", **settings)
+                       subscriber_transport="shm", firm_transport="network", **settings)
     start_nodes(cluster, network, *NODES)
     cluster.wait_for_full_view()
 

@@ -103,6 +103,7 @@ void DatagramPoller::handle_event(EpollWatch& watch, MonotonicTime now) {
   if (now - std::exchange(entry.input_time, now) > kMaxBusyInputInterval) entry.input_count = 0;
   if (++entry.input_count >= kBusyInputCount && busy_entries_.size() < busy_entries_.capacity()) {
     unwatch_socket(entry);
+    entry.input_count = 0;  // Its other descriptor may have an event in the same poll.
     busy_entries_.push_back(&entry);
   }
 }

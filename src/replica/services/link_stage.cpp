@@ -36,9 +36,11 @@ link::RingSizes choose_ring_sizes(const link::LinkRequest& request) {
   return {size, size};
 }
 
-link::NetworkOptions make_network_options(const config::ClusterConfig& config) {
+link::NetworkOptions make_network_options(const config::ClusterConfig& config,
+                                          const link::PeerIdentity& identity) {
   link::NetworkOptions options = config::make_network_options(config.settings);
   options.accepts_bundles = true;
+  options.packet_io = config::get_packet_io(config, Role::kReplica, identity);
   return options;
 }
 
@@ -58,10 +60,11 @@ link::ListenerOptions make_listener_options(const config::ClusterConfig& config,
           .max_links_per_peer = kMaxLinksPerIdentity,
           .max_ring_bytes_per_peer = kMaxRingBytesPerIdentity,
           .max_firm_link_bytes = config.settings.firm_link_memory_bytes,
-          .network = make_network_options(config)};
+          .network = make_network_options(config, identity)};
 }
 
 link::ConnectorOptions make_connector_options(const config::ClusterConfig& config,
+                                              const link::PeerIdentity& identity,
                                               const link::PeerIdentity& node,
                                               std::uint8_t link_index, link::Poller& poller) {
   return {.endpoint = config::get_connect_endpoint(config, Role::kReplica, node),
@@ -71,7 +74,7 @@ link::ConnectorOptions make_connector_options(const config::ClusterConfig& confi
           .on_attempt_finished = [&poller] { poller.wake(); },
           .min_retry_delay = 1ms,
           .max_retry_delay = 10ms,
-          .network = make_network_options(config)};
+          .network = make_network_options(config, identity)};
 }
 
 }  // namespace
@@ -83,19 +86,21 @@ LinkStage::LinkStage(const config::ClusterConfig& config, const link::Credential
       listener_(std::in_place, credentials,
                 make_listener_options(config, credentials.identity, channels.catch_up,
                                       *channels.control.poller)) {
+  const config::Transport transport = config.get_transport(Role::kReplica);
   for (const link::PeerIdentity& node : config::list_nodes()) {
     const bool is_replica = node.role == Role::kReplica;
     if (is_replica && node.id <= credentials.identity.id) continue;
     const std::size_t link_count = is_replica ? kFirstLaneLink + channels.lanes.size() : 1;
     const auto add_dialer = [&](std::uint8_t index) {
-      dialers_.push_back(
-          {node,
-           {credentials, make_connector_options(config, node, index, *channels.control.poller)}});
+      dialers_.push_back({node,
+                          {credentials, make_connector_options(config, credentials.identity, node,
+                                                               index, *channels.control.poller)}});
     };
     for (std::size_t index = 0; index < link_count; ++index) {
       add_dialer(static_cast<std::uint8_t>(index));
     }
-    if (is_replica && config.get_transport(Role::kReplica) == config::Transport::kNetwork) {
+    if (is_replica &&
+        (transport == config::Transport::kNetwork || transport == config::Transport::kXdp)) {
       add_dialer(kExitLink);
     }
   }

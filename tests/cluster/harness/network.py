@@ -54,12 +54,30 @@ class Network:
     def get_command_prefix(self, host: int) -> list[str]:
         return ["nsenter", f"--net=/run/netns/{self._get_namespace(host)}"]
 
-    def _run_nft(self, host: int, script: str) -> None:
-        run_ip(f"netns exec {self._get_namespace(host)} nft -f -", script)
+    def _run_nft(self, script: str) -> None:
+        """The rules are on the bridge, because AF_XDP bypasses those of a host."""
+        run_ip(f"netns exec {self._get_namespace('switch')} nft -f -", script)
+
+    def _add_rule(self, host: int, rule: str) -> None:
+        self._run_nft(f"add rule bridge faults forward oifname port{host} meta protocol ip {rule}")
 
     def drop_packets(self, host: int, match: str) -> None:
-        """Silently drops the packets that arrive at `host` and satisfy an nftables expression."""
-        self._run_nft(host, f"add rule ip faults input iifname eth0 {match} drop")
+        """Silently drops the packets on their way to `host` that satisfy an nftables expression."""
+        self._add_rule(host, f"{match} drop")
+
+    def count_packets(self, host: int, match: str) -> None:
+        """Adds such packets to get_packet_count() from now on."""
+        self._add_rule(host, f"{match} counter name matched")
+
+    def get_packet_count(self) -> int:
+        command = ["ip", "netns", "exec", self._get_namespace("switch"), "nft", "--json", "list",
+                   "counter", "bridge", "faults", "matched"]
+        listing = json.loads(subprocess.check_output(command))
+        return int(listing["nftables"][1]["counter"]["packets"])
+
+    def has_xdp_program(self, host: int) -> bool:
+        command = ["ip", "-n", self._get_namespace(host), "-json", "link", "show", "eth0"]
+        return "xdp" in json.loads(subprocess.check_output(command))[0]
 
     def limit_bandwidth(self, host: int, megabits_per_second: int) -> None:
         """Limits both directions of the host's link, each with a queue of 100 ms."""
@@ -86,6 +104,5 @@ class Network:
             self.block_direction(other, host)
 
     def heal(self) -> None:
-        for host in ALL_HOSTS:
-            self._run_nft(host, "flush ruleset; table ip faults { chain input { "
-                                "type filter hook input priority 0; }; }")
+        self._run_nft("flush ruleset; table bridge faults { counter matched { }; "
+                      "chain forward { type filter hook forward priority 0; }; }")

@@ -1,0 +1,1 @@
+slotlog_add_unit_test(xdp slotlog_admin slotlog_link)
