@@ -21,7 +21,7 @@ enum class AdminAction : std::uint8_t {
   kRotateOperatorKey,
   // `subject` is a replica.
   kHandOver,
-  // The key of that replica, or of its engine.
+  // The key of that replica, or of its engine. Only releases before 0.4 log it.
   kRetireReplicaKey,
   // The rest have no subject. After kBeginHalt clients refuse new orders, while those in flight
   // still commit. After kHalt the replicas refuse them too, until kResume.
@@ -47,6 +47,9 @@ enum class AdminAction : std::uint8_t {
   // `key` is the digest of the change, which follows the command in the entry.
   kSetGatewayUser,
   kRemoveGatewayUser,
+  // A change of the nodes or spares, which follows the command in the entry. `key` is its digest.
+  // The replicas derive some of these entries themselves.
+  kChangeMembership,
 };
 
 // A message of kSendMessage has 1 to kMaxOperatorMessageSize bytes.

@@ -49,7 +49,20 @@ fs::path write_bundles(const config::ClusterConfig& config,
     copy_into_bundle(config, config::get_key_path(config.directory, {link::Role::kFirm, firm}),
                      bundle);
   }
+  for (std::uint32_t id = 0; id < config.spares.size(); ++id) {
+    write_bundle(config, config::format_spare_name(id),
+                 {config::get_spare_key_path(config.directory, id)});
+  }
   return bundles_directory;
+}
+
+fs::path write_bundle(const config::ClusterConfig& config, const std::string& name,
+                      const std::vector<fs::path>& key_paths) {
+  fs::path bundle = config.directory / "bundles" / name;
+  fs::remove_all(bundle);
+  copy_into_bundle(config, config::get_config_path(config.directory), bundle);
+  for (const fs::path& path : key_paths) copy_into_bundle(config, path, bundle);
+  return bundle;
 }
 
 }  // namespace slotlog::admin

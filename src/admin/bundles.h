@@ -14,4 +14,8 @@ namespace slotlog::admin {
 std::filesystem::path write_bundles(const config::ClusterConfig& config,
                                     const std::set<std::uint32_t>& gateway_firms);
 
+// Replaces DIR/bundles/`name` by a cluster directory for a host that starts empty, and returns it.
+std::filesystem::path write_bundle(const config::ClusterConfig& config, const std::string& name,
+                                   const std::vector<std::filesystem::path>& key_paths);
+
 }  // namespace slotlog::admin

@@ -57,6 +57,10 @@ std::string ExitStatus::format_description() const {
   return fmt::format("was killed by signal {}", signal_number.value_or(0));
 }
 
+bool ExitStatus::is_clean() const {
+  return exit_code == 0 || is_shutdown_signal(signal_number.value_or(0));
+}
+
 std::filesystem::path get_own_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
 ChildProcess::ChildProcess(const std::filesystem::path& program,
@@ -81,6 +85,13 @@ ChildProcess::~ChildProcess() {
 
 void ChildProcess::send_signal(int signal_number) {
   if (!exit_status_) ::kill(pid_, signal_number);
+}
+
+// SIGCONT comes first: in an exiting process it can discard the SIGSTOP of LeakSanitizer's ptrace,
+// which then waits forever.
+void ChildProcess::request_termination() {
+  send_signal(SIGCONT);
+  send_signal(SIGTERM);
 }
 
 std::optional<ExitStatus> ChildProcess::wait_for_exit(Duration timeout) {

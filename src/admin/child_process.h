@@ -17,6 +17,8 @@ struct ExitStatus {
   std::optional<int> signal_number;
 
   [[nodiscard]] std::string format_description() const;
+  // Whether the child obeyed a shutdown request. One without a handler yet has changed nothing.
+  [[nodiscard]] bool is_clean() const;
 };
 
 // The executable of this process.
@@ -36,6 +38,8 @@ class ChildProcess {
 
   // Does nothing once the exit has been observed.
   void send_signal(int signal_number);
+  // Sends SIGTERM, also to a stopped child.
+  void request_termination();
   // Returns nothing if the child still runs after `timeout`, which may be zero.
   std::optional<ExitStatus> wait_for_exit(Duration timeout);
 

@@ -49,10 +49,7 @@ config::NodeAddresses make_addresses(const std::vector<std::string>& hosts, int 
   }
   config::NodeAddresses addresses;
   for (std::uint32_t id = 0; id < kNodeCount; ++id) {
-    if (!is_host_name(hosts[id])) {
-      throw InputError(fmt::format(
-          "invalid host '{}': expected a name or an IP address, without a port", hosts[id]));
-    }
+    check_host_name(hosts[id]);
     addresses[id] = link::NetworkEndpoint{hosts[id], static_cast<std::uint16_t>(first_port + id)};
   }
   return addresses;
@@ -60,8 +57,10 @@ config::NodeAddresses make_addresses(const std::vector<std::string>& hosts, int 
 
 void assign_addresses(ClusterConfig& config, const ClusterPlan& plan) {
   // By default the engines listen on the ports that follow the nodes'.
+  const auto group_count =
+      static_cast<std::uint16_t>(1 + (plan.spares.size() + kNodeCount - 1) / kNodeCount);
   const int base_port =
-      plan.base_port ? *plan.base_port : find_free_port_range(kPortCount + kNodeCount);
+      plan.base_port ? *plan.base_port : find_free_port_range(group_count * kPortsPerGroup);
   constexpr int kMaxBasePort = std::numeric_limits<std::uint16_t>::max() - kPortCount + 1;
   if (base_port == 0 || base_port > kMaxBasePort) {
     throw InputError(fmt::format("base port is {}, expected 1 to {}", base_port, kMaxBasePort));
@@ -92,10 +91,10 @@ SecretKeys generate_keys(ClusterConfig& config, const ClusterPlan& plan) {
   }
   // A predecessor's log may have a gateway key that its cluster.toml lacks.
   const std::uint32_t gateway_key_count = plan.predecessor ? 0 : 1;
-  const std::array<std::uint32_t, link::kRoleCount> key_counts{
+  const std::array<std::uint32_t, config::kRoles.size()> key_counts{
       kNodeCount, kNodeCount, firm_count, 1, 1, kNodeCount, gateway_key_count};
   SecretKeys secret_keys;
-  for (std::size_t role = 0; role < link::kRoleCount; ++role) {
+  for (std::size_t role = 0; role < key_counts.size(); ++role) {
     if (!config.public_keys[role].empty()) continue;
     for (std::uint32_t id = 0; id < key_counts[role]; ++id) {
       secret_keys.emplace_back(link::PeerIdentity{config::kRoles[role], id},
@@ -104,6 +103,24 @@ SecretKeys generate_keys(ClusterConfig& config, const ClusterPlan& plan) {
     }
   }
   return secret_keys;
+}
+
+// Adds the spares to `config`, whose nodes have their keys and addresses.
+std::vector<crypto::SecretKey> generate_spares(ClusterConfig& config, const ClusterPlan& plan) {
+  const ClusterConfig previous = config;
+  std::vector<crypto::SecretKey> keys;
+  for (SparePlan spare : plan.spares) {
+    if (const auto& address = config.get_address({Role::kReplica, 0})) {
+      if (spare.host.empty()) spare.host = address->host;
+      check_host_name(spare.host);
+      spare.port = choose_spare_port(address->port, static_cast<std::uint32_t>(keys.size()));
+    }
+    config.spares.push_back(
+        make_spare(spare, keys.emplace_back(crypto::SecretKey::generate_key())));
+  }
+  check_one_seat_per_host(previous, config);
+  if (!find_shared_host(previous) && !plan.colocates_memnodes) check_separate_hosts(config);
+  return keys;
 }
 
 void check_directory_is_empty(const fs::path& directory) {
@@ -143,6 +160,8 @@ ClusterConfig make_initial_config(const ClusterPlan& plan) {
       if (!config::find_key_owner({role, 0})) config.public_keys[protocol::get_value(role)].clear();
     }
     config.former_replica_keys.clear();
+    config.spares.clear();
+    config.membership_changes.clear();
   } else {
     crypto::fill_random(config.cluster_id);
     protocol::set_depth_limit(config.cluster_id,
@@ -152,6 +171,12 @@ ClusterConfig make_initial_config(const ClusterPlan& plan) {
 }
 
 }  // namespace
+
+void check_host_name(const std::string& host) {
+  if (is_host_name(host)) return;
+  throw InputError(
+      fmt::format("invalid host '{}': expected a name or an IP address, without a port", host));
+}
 
 void write_genesis_state(const ClusterConfig& config) {
   for (std::uint8_t id = 0; id < kNodeCount; ++id) {
@@ -183,6 +208,7 @@ ClusterConfig create_cluster(const fs::path& directory, const ClusterPlan& plan,
   ClusterConfig config = make_initial_config(plan);
   if (config::uses_network(plan.settings)) assign_addresses(config, plan);
   const SecretKeys secret_keys = generate_keys(config, plan);
+  const std::vector<crypto::SecretKey> spare_keys = generate_spares(config, plan);
   config::check_cluster_config(config);
 
   create_directories_durably(directory);
@@ -193,6 +219,10 @@ ClusterConfig create_cluster(const fs::path& directory, const ClusterPlan& plan,
     throw InputError(directory.string() + " is not empty");
   }
   try {
+    for (std::uint32_t id = 0; id < spare_keys.size(); ++id) {
+      config::write_key_file(config::get_spare_key_path(config.directory, id), spare_keys[id]);
+      sync_path(config::get_spare_key_path(config.directory, id));
+    }
     write_key_files(config, secret_keys);
     write_state(config);
   } catch (const std::exception&) {

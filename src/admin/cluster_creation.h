@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/spare_plan.h"
 #include "config/cluster_config.h"
 
 namespace slotlog::admin {
@@ -23,6 +24,8 @@ struct ClusterPlan {
   bool colocates_memnodes = false;
   // The first of six consecutive ports. By default, a random range that is free on this host.
   std::optional<std::uint16_t> base_port;
+  // Their ports follow the nodes', and a spare without a host is on that of replica 0.
+  std::vector<SparePlan> spares;
   // The cluster whose id, generation and clients' public keys to keep. Ignores `firm_count`.
   std::optional<config::ClusterConfig> predecessor;
 
@@ -31,6 +34,9 @@ struct ClusterPlan {
   // Also lowers the checkpoint interval and the segment size to fit.
   void set_buffer_size(std::uint64_t byte_count);
 };
+
+// Throws InputError unless `host` is a name or an IP address.
+void check_host_name(const std::string& host);
 
 // Writes the nodes' data directories, and then cluster.toml.
 using StateWriter = std::function<void(const config::ClusterConfig&)>;

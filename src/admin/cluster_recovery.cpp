@@ -262,6 +262,7 @@ void ClusterRecovery::start_next_generation() {
   config_.disputed_log_id = disputed_index_ ? make_log_id(logs_.get_plan().kept) : 0;
   // The new generation numbers its views from 0 again, and accepts no earlier signature.
   config_.former_replica_keys.clear();
+  config_.membership_changes.clear();
   for (const ReplicaId id : protocol::kReplicaIds) reset_void_retention_limit(config_, id);
   for (const protocol::MemnodeId id : protocol::kMemnodeIds) reset_memnode(config_, id);
   config::save_recovered_config(config_);

@@ -15,4 +15,9 @@ namespace slotlog::admin {
 // Throws InputError, which names --colocate-memnodes, if there is such a host.
 void check_separate_hosts(const config::ClusterConfig& config);
 
+// Throws InputError if a host of `config` could hold two seats of one role, unless one of
+// `previous` could too, as in a cluster on one machine.
+void check_one_seat_per_host(const config::ClusterConfig& previous,
+                             const config::ClusterConfig& config);
+
 }  // namespace slotlog::admin

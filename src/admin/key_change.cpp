@@ -18,14 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-File lock_directory(const fs::path& directory) {
-  File lock(directory, O_RDONLY);
-  if (!lock.try_lock()) {
-    throw InputError(fmt::format("another command is changing the keys in {}", directory.string()));
-  }
-  return lock;
-}
-
 fs::path get_pending_key_path(const config::ClusterConfig& config,
                               const link::PeerIdentity& identity) {
   return config::get_key_path(config.directory, identity) += ".new";
@@ -72,6 +64,14 @@ void copy_key_file(const fs::path& source, const fs::path& target) {
 }
 
 }  // namespace
+
+File lock_key_directory(const fs::path& directory) {
+  File lock(directory, O_RDONLY);
+  if (!lock.try_lock()) {
+    throw InputError(fmt::format("another command is changing the keys in {}", directory.string()));
+  }
+  return lock;
+}
 
 crypto::PublicKey generate_unusable_key() {
   return crypto::SecretKey::generate_key().get_public_key();
@@ -136,7 +136,7 @@ crypto::SecretKey generate_key_file(const fs::path& path) {
 
 KeyChange::KeyChange(const fs::path& directory, const link::PeerIdentity& identity,
                      const std::optional<crypto::PublicKey>& public_key)
-    : directory_lock_(lock_directory(directory)),
+    : directory_lock_(lock_key_directory(directory)),
       config_(config::load_cluster_config(directory)),
       identity_(identity),
       is_addition_(identity.id == config_.get_public_keys(identity.role).size()) {

@@ -41,6 +41,9 @@ class KeyChange {
   std::optional<crypto::SecretKey> generated_key_;
 };
 
+// Excludes other changes of the keys in a cluster directory. Throws InputError during one.
+[[nodiscard]] File lock_key_directory(const std::filesystem::path& directory);
+
 // Whether a command ended while it saved the files that add `identity`.
 [[nodiscard]] bool is_addition_interrupted(const config::ClusterConfig& config,
                                            const link::PeerIdentity& identity);

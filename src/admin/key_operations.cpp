@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/key_change.h"
+#include "admin/membership_operations.h"
 #include "base/errors.h"
 #include "config/key_owner.h"
 #include "config/layout.h"
@@ -13,17 +14,25 @@ using namespace protocol;
 
 namespace {
 
-// cluster.toml decides an engine's key. The command makes the replicas close the old key's links.
 LogIndex rotate_engine_key(OperatorClient& client, const link::PeerIdentity& engine,
                            const std::optional<crypto::PublicKey>& public_key) {
   config::check_identity(client.get_config(), engine);
   check_key_not_retired(client, public_key);
-  const KeyChange change(client.get_config().directory, engine, public_key);
-  // An interrupted run may have saved cluster.toml with the new key, which must not be retired.
-  const bool is_saved = client.get_config().find_public_key(engine) == change.get_public_key();
-  const LogIndex index = is_saved ? LogIndex{} : retire_engine_key(client, engine.id);
-  change.save_files();
-  return index;
+  KeyChange key_change(client.get_config().directory, engine, public_key);
+  const crypto::PublicKey key = key_change.get_public_key();
+  key_change.get_config() = commit_change(
+      client, [&](const config::ClusterConfig& config) -> std::optional<MembershipChange> {
+        // An interrupted run may have logged the new key, which must not be retired.
+        if (config.find_public_key(engine) == key) return std::nullopt;
+        MembershipChange change = config::make_change(config, ChangeKind::kSetEngineKey, engine.id);
+        change.key = key;
+        if (config.get_key_holder(engine) == engine) {
+          change.retired_keys[0] = config.find_public_key(engine).value();
+        }
+        return change;
+      });
+  key_change.save_files();
+  return client.get_last_outcome().value_or(RegistryState{}).last_index;
 }
 
 struct AdditionPlan {
@@ -72,14 +81,6 @@ void check_key_not_retired(OperatorClient& client,
     throw InputError(
         "--public-key is a retired key, which the replicas refuse; generate a new one");
   }
-}
-
-LogIndex retire_engine_key(OperatorClient& client, std::uint32_t engine_id) {
-  const link::PeerIdentity engine{link::Role::kEngine, engine_id};
-  if (client.get_config().get_key_holder(engine) != engine) return {};
-  return client.commit_command({.action = AdminAction::kRetireReplicaKey,
-                                .subject = engine_id,
-                                .key = client.get_config().find_public_key(engine).value()});
 }
 
 Addition add_subscriber(OperatorClient& client,

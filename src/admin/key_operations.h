@@ -24,8 +24,4 @@ protocol::LogIndex rotate_key(OperatorClient& client, const link::PeerIdentity& 
 void check_key_not_retired(OperatorClient& client,
                            const std::optional<crypto::PublicKey>& public_key);
 
-// Makes the replicas refuse the engine's present key. Returns 0, and does nothing, if that is its
-// replica's key.
-protocol::LogIndex retire_engine_key(OperatorClient& client, std::uint32_t engine_id);
-
 }  // namespace slotlog::admin

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <csignal>
 #include <fstream>
 
 #include "admin/local_nodes.h"
@@ -26,6 +25,13 @@ constexpr Duration kProgressInterval = 10s;
 constexpr Duration kFullViewTimeout = 5s;
 // A clean shutdown writes the whole write-ahead buffer to disk.
 constexpr Duration kShutdownTimeout = 60s;
+
+// The key of a spare's process has this role, and the spare's id.
+constexpr link::Role kSpareRole = link::Role::kHost;
+
+std::string format_name(const link::PeerIdentity& node) {
+  return node.role == kSpareRole ? config::format_spare_name(node.id) : link::format_identity(node);
+}
 
 // Changes when the node starts to listen, because it then creates or replaces its socket file.
 std::filesystem::file_time_type get_socket_time(const config::ClusterConfig& config,
@@ -63,6 +69,7 @@ LocalCluster::LocalCluster(config::ClusterConfig config, const LaunchOptions& op
   if (!log_directory_.empty()) create_directories_durably(log_directory_);
   for (const link::PeerIdentity& node :
        options.run_on_host ? config::list_nodes() : list_local_nodes(config_)) {
+    if (config_.find_spare(node)) continue;
     const std::vector<std::string> arguments{std::string(link::get_role_name(node.role)),
                                              config_.directory, "--id", std::to_string(node.id)};
     old_socket_times_[node] = get_socket_time(config_, node);
@@ -70,6 +77,12 @@ LocalCluster::LocalCluster(config::ClusterConfig config, const LaunchOptions& op
       processes_.try_emplace(node, options.program, arguments, get_log_path(node));
     };
     options.run_on_host ? options.run_on_host(node.id, start_node) : start_node();
+  }
+  for (const std::uint32_t id : list_local_spares(config_)) {
+    const link::PeerIdentity spare{kSpareRole, id};
+    const std::vector<std::string> arguments{"spare", config_.directory, "--id",
+                                             std::to_string(id)};
+    processes_.try_emplace(spare, options.program, arguments, get_log_path(spare));
   }
 }
 
@@ -83,8 +96,9 @@ LocalCluster::~LocalCluster() {
 
 bool LocalCluster::wait_until_ready(Duration timeout) {
   const MonotonicTime start = std::chrono::steady_clock::now();
-  const bool can_check_availability = processes_.size() == config::list_nodes().size() &&
-                                      has_secret_key(config_, {link::Role::kOperator, 0});
+  const bool can_check_availability =
+      list_local_nodes(config_).size() == config::list_nodes().size() &&
+      has_secret_key(config_, {link::Role::kOperator, 0});
   AvailabilityCheck availability;
   while (!wait_for_shutdown(kPollInterval)) {
     const bool is_ready =
@@ -114,52 +128,44 @@ std::vector<std::string> LocalCluster::collect_exits() {
 
 bool LocalCluster::stop_nodes() {
   const bool are_replicas_clean = stop_role(link::Role::kReplica);
+  const bool are_spares_clean = stop_role(kSpareRole);
   const bool are_memnodes_clean = stop_role(link::Role::kMemnode);
   processes_.clear();
-  return are_replicas_clean && are_memnodes_clean;
+  return are_replicas_clean && are_spares_clean && are_memnodes_clean;
 }
 
 bool LocalCluster::stop_role(link::Role role) {
   for (auto& [node, process] : processes_) {
-    if (node.role != role) continue;
-    // SIGCONT comes first: in an exiting process it can discard the SIGSTOP of LeakSanitizer's
-    // ptrace, which then waits forever.
-    process.send_signal(SIGCONT);
-    process.send_signal(SIGTERM);
+    if (node.role == role) process.request_termination();
   }
   bool is_clean = true;
   for (auto& [node, process] : processes_) {
     if (node.role != role) continue;
     const auto status = process.wait_for_exit(kShutdownTimeout);
-    // A node that has not installed its handler yet has changed nothing.
-    if (status &&
-        (status->exit_code == 0 || is_shutdown_signal(status->signal_number.value_or(0)))) {
-      continue;
-    }
+    if (status && status->is_clean()) continue;
     spdlog::error("{}", status ? describe_exit(node, *status)
-                               : link::format_identity(node) + " did not stop and is killed");
+                               : format_name(node) + " did not stop and is killed");
     is_clean = false;
   }
   return is_clean;
 }
 
 bool LocalCluster::are_nodes_listening() const {
-  return std::ranges::all_of(processes_, [this](const auto& entry) {
+  return std::ranges::all_of(old_socket_times_, [this](const auto& entry) {
     // A missing file has the minimum time.
     const auto socket_time = get_socket_time(config_, entry.first);
-    return socket_time != std::filesystem::file_time_type::min() &&
-           socket_time != old_socket_times_.at(entry.first);
+    return socket_time != std::filesystem::file_time_type::min() && socket_time != entry.second;
   });
 }
 
 std::filesystem::path LocalCluster::get_log_path(const link::PeerIdentity& node) const {
   if (log_directory_.empty()) return {};
-  return log_directory_ / (link::format_identity(node) + ".log");
+  return log_directory_ / (format_name(node) + ".log");
 }
 
 std::string LocalCluster::describe_exit(const link::PeerIdentity& node,
                                         const ExitStatus& status) const {
-  std::string text = link::format_identity(node) + " " + status.format_description();
+  std::string text = format_name(node) + " " + status.format_description();
   std::ifstream log(get_log_path(node));
   std::string last_line;
   for (std::string line; std::getline(log, line);) last_line = line;

@@ -23,8 +23,8 @@ struct LaunchOptions {
   HostRunner run_on_host;
 };
 
-// Runs every local node as a child process. A node that exits is not restarted and does not affect
-// the others.
+// Runs every local node and spare as a child process. A node that exits is not restarted and does
+// not affect the others.
 class LocalCluster {
  public:
   // Throws InputError if no node is local.
@@ -43,7 +43,7 @@ class LocalCluster {
   std::vector<std::string> collect_exits();
   [[nodiscard]] bool has_running_node() const { return !processes_.empty(); }
 
-  // Shuts down the replicas, then the memory nodes. Returns whether all exited cleanly.
+  // Shuts down the replicas, the spares, then the memory nodes. Returns whether all exited cleanly.
   bool stop_nodes();
 
  private:

@@ -19,14 +19,27 @@ bool is_local_node(const config::ClusterConfig& config, const link::PeerIdentity
 }  // namespace
 
 bool has_secret_key(const config::ClusterConfig& config, const link::PeerIdentity& identity) {
-  return std::filesystem::exists(config::get_key_path(config.directory, identity));
+  return std::filesystem::exists(config::get_secret_key_path(config, identity));
+}
+
+std::vector<std::uint32_t> list_local_spares(const config::ClusterConfig& config) {
+  std::vector<std::uint32_t> ids;
+  for (std::uint32_t id = 0; id < config.spares.size(); ++id) {
+    const config::Spare& spare = config.spares[id];
+    const std::optional<config::SeatHolder>& node = spare.replica ? spare.replica : spare.memnode;
+    if (node && std::filesystem::exists(config::get_spare_key_path(config.directory, id)) &&
+        (!node->address || is_local_host(node->address->host))) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
 }
 
 std::vector<link::PeerIdentity> list_local_nodes(const config::ClusterConfig& config) {
   std::vector<link::PeerIdentity> nodes;
   std::ranges::copy_if(config::list_nodes(), std::back_inserter(nodes),
                        [&](const link::PeerIdentity& node) { return is_local_node(config, node); });
-  if (nodes.empty()) {
+  if (nodes.empty() && list_local_spares(config).empty()) {
     throw InputError(fmt::format("no node has both a secret key in {} and an address of this host",
                                  config.directory.string()));
   }

@@ -10,6 +10,7 @@
 #include "config/key_file.h"
 #include "config/key_owner.h"
 #include "config/layout.h"
+#include "config/membership_follower.h"
 
 namespace slotlog::admin {
 namespace {
@@ -159,6 +160,10 @@ RegistryState OperatorClient::send_until_committed(const AdminCommand& command, 
     std::this_thread::sleep_for(interval);
   }
   throw std::runtime_error("the command has not committed within the timeout");
+}
+
+bool OperatorClient::fetch_changes(config::ClusterConfig& config) const {
+  return config::fetch_changes(config, get_identity(), key_);
 }
 
 Json OperatorClient::query_status() const {

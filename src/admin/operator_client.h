@@ -62,6 +62,10 @@ class OperatorClient {
     return links_->is_key_retired(key, deadline_);
   }
 
+  // Adds the signed changes of the membership to `config`, and returns whether there was one.
+  bool fetch_changes(config::ClusterConfig& config) const;
+  [[nodiscard]] bool has_timed_out() const { return std::chrono::steady_clock::now() >= deadline_; }
+
   [[nodiscard]] Json query_status() const;
   // Each replica's whole answer.
   [[nodiscard]] Json query_replicas() const;

@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "config/config_file.h"
 #include "config/layout.h"
+#include "config/membership_store.h"
 #include "migrate/migration.h"
 #include "storage/format/state_files.h"
 #include "storage/offline/firm_capacity.h"
@@ -79,6 +80,12 @@ void export_local_replicas(const config::ClusterConfig& config,
     }
   }
   create_directories_durably(copy.directory);
+  // The excerpts of all hosts are merged, so the recovery gets the changes that any host has.
+  for (const protocol::CertifiedChange& certified : copy.membership_changes) {
+    if (!config::store_change(copy, certified)) {
+      throw std::runtime_error("cannot write to " + (copy.directory / "membership").string());
+    }
+  }
   config::save_cluster_config(copy);
 }
 
@@ -87,6 +94,8 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
   if (recovered.cluster_id != config.cluster_id) {
     throw InputError(directory.string() + " belongs to another cluster");
   }
+  if (recovered.generation == config.generation + 1)
+    config::apply_stored_changes(config, directory);
   const bool has_new_config = recovered.generation == config.generation && config.generation > 1;
   if (recovered.generation != config.generation + 1 && !has_new_config) {
     throw InputError(fmt::format(
@@ -150,6 +159,7 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
   config.disputed_generations = recovered.disputed_generations;
   config.disputed_log_id = recovered.disputed_log_id;
   config.former_replica_keys = recovered.former_replica_keys;
+  config.membership_changes.clear();
   for (const link::PeerIdentity& node : list_local_nodes(config)) {
     if (node.role == link::Role::kReplica) {
       mark_engine(recovered, config, get_replica_id(node));

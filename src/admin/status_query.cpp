@@ -1,6 +1,10 @@
 #include "admin/status_query.h"
 
+#include "config/key_file.h"
 #include "config/link_setup.h"
+#include "config/membership.h"
+#include "config/membership_follower.h"
+#include "config/membership_store.h"
 #include "link/handshake/connector.h"
 #include "link/polling_loop.h"
 #include "protocol/codec.h"
@@ -81,10 +85,8 @@ void run_queries(std::vector<NodeQuery>& queries, link::Poller& poller, Monotoni
       .run_passes(poll_queries, deadline - std::chrono::steady_clock::now());
 }
 
-}  // namespace
-
-NodeStatuses query_node_statuses(const config::ClusterConfig& config, Duration timeout,
-                                 std::uint32_t operator_id) {
+NodeStatuses query_known_nodes(const config::ClusterConfig& config, Duration timeout,
+                               std::uint32_t operator_id) {
   const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout;
   const auto credentials = config::load_credentials(config, {link::Role::kOperator, operator_id});
   link::Poller poller;
@@ -104,10 +106,73 @@ NodeStatuses query_node_statuses(const config::ClusterConfig& config, Duration t
   return {std::move(memnodes), std::move(replicas)};
 }
 
-Json query_cluster_status(const config::ClusterConfig& config, Duration timeout,
+// Whether a node reports a change that `config` lacks, or spares may have replaced all replicas.
+bool may_lack_changes(const config::ClusterConfig& config, const NodeStatuses& statuses) {
+  const auto has_later_change = [&](const Json& node) {
+    const Json settings = get_field(node, "settings");
+    const Json text = settings.is_object() ? get_field(settings, "membership_changes") : Json();
+    return text.is_string() && std::strtoull(text.get<std::string>().c_str(), nullptr, 10) >
+                                   config.membership_changes.size();
+  };
+  const auto is_reachable = [](const Json& node) { return get_field(node, "reachable") == true; };
+  const Json& replicas = statuses.replicas;
+  return std::any_of(replicas.begin(), replicas.end(), has_later_change) ||
+         (!config.spares.empty() && std::none_of(replicas.begin(), replicas.end(), is_reachable));
+}
+
+// `config` gets the changes of the membership that the result refers to.
+NodeStatuses query_current_nodes(config::ClusterConfig& config, Duration timeout,
+                                 std::uint32_t operator_id) {
+  config::apply_stored_changes(config, config.directory);
+  NodeStatuses statuses = query_known_nodes(config, timeout, operator_id);
+  const link::PeerIdentity identity{link::Role::kOperator, operator_id};
+  if (may_lack_changes(config, statuses) &&
+      config::fetch_changes(config, identity, config::load_secret_key(config, identity))) {
+    return query_known_nodes(config, timeout, operator_id);
+  }
+  return statuses;
+}
+
+// A spare counts as reachable if two memory nodes hear it, as for its promotion.
+Json list_spares(const config::ClusterConfig& config, const Json& memnodes) {
+  Json spares = Json::array();
+  for (std::uint32_t id = 0; id < config.spares.size(); ++id) {
+    if (config.spares[id] == config::Spare{}) continue;
+    const auto hears_spare = [&](const Json& memnode) {
+      return (get_number(memnode, "reached_spares") >> id & 1) != 0;
+    };
+    Json& spare = spares.emplace_back(
+        Json{{"id", id},
+             {"reachable", std::count_if(memnodes.begin(), memnodes.end(), hears_spare) >= 2},
+             {"seats", Json::array()},
+             {"free_roles", Json::array()}});
+    for (const link::PeerIdentity& node : config::list_nodes()) {
+      if (config.find_spare(node) == id) spare["seats"].push_back(link::format_identity(node));
+    }
+    for (const link::Role role : {link::Role::kMemnode, link::Role::kReplica}) {
+      if (config::find_unused_node(config, config.spares[id], role) == nullptr) continue;
+      spare["free_roles"].push_back(link::get_role_name(role));
+    }
+  }
+  return spares;
+}
+
+}  // namespace
+
+NodeStatuses query_node_statuses(config::ClusterConfig config, Duration timeout,
+                                 std::uint32_t operator_id) {
+  return query_current_nodes(config, timeout, operator_id);
+}
+
+Json query_cluster_status(config::ClusterConfig config, Duration timeout,
                           std::uint32_t operator_id) {
-  auto [memnodes, replicas] = query_node_statuses(config, timeout, operator_id);
-  return make_cluster_status(std::move(memnodes), std::move(replicas));
+  auto [memnodes, replicas] = query_current_nodes(config, timeout, operator_id);
+  Json status = make_cluster_status(std::move(memnodes), std::move(replicas));
+  Json spares = list_spares(config, status["memnodes"]);
+  status["spares"] = std::move(spares);
+  status["membership_changes"] = config.membership_changes.size();
+  status["maintenance"] = config::is_in_maintenance(config);
+  return status;
 }
 
 }  // namespace slotlog::admin

@@ -7,8 +7,9 @@
 namespace slotlog::admin {
 
 // Asks every node at once, with the operator's key, and returns the document that
-// `slotlog status --json` prints. A node that does not answer within `timeout` is unreachable.
-[[nodiscard]] Json query_cluster_status(const config::ClusterConfig& config, Duration timeout,
+// `slotlog status --json` prints. A node that does not answer within `timeout` is unreachable. If
+// `config` lacks a change of the membership, it fetches that and asks again.
+[[nodiscard]] Json query_cluster_status(config::ClusterConfig config, Duration timeout,
                                         std::uint32_t operator_id = 0);
 
 // The nodes' whole answers, from which query_cluster_status() is made.
@@ -17,7 +18,7 @@ struct NodeStatuses {
   Json replicas;
 };
 
-[[nodiscard]] NodeStatuses query_node_statuses(const config::ClusterConfig& config,
-                                               Duration timeout, std::uint32_t operator_id);
+[[nodiscard]] NodeStatuses query_node_statuses(config::ClusterConfig config, Duration timeout,
+                                               std::uint32_t operator_id);
 
 }  // namespace slotlog::admin

@@ -147,6 +147,17 @@ std::string format_status_table(const Json& status) {
     rows.push_back(make_engine_row(engine));
     notes += format_notes("engine", engine);
   }
+  for (const Json& spare : get_field(status, "spares")) {
+    rows.push_back({format_name("spare", spare), spare["reachable"] != true ? "unreachable"
+                                                 : spare["seats"].empty()   ? "free"
+                                                                            : "in use"});
+    for (const Json& seat : spare["seats"]) {
+      notes += fmt::format("{}: runs {}\n", format_name("spare", spare), format_value(seat));
+    }
+  }
+  if (get_field(status, "maintenance") == true) {
+    notes += "No spare is promoted until `slotlog end-maintenance`.\n";
+  }
   if (const std::string problems = find_health_problem(status); !problems.empty()) {
     notes += fmt::format("{}Not healthy:\n{}\n", notes.empty() ? "" : "\n", problems);
   }

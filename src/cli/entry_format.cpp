@@ -7,6 +7,7 @@
 #include "gateway/user_name.h"
 #include "protocol/command.h"
 #include "protocol/engine_ledger.h"
+#include "protocol/membership.h"
 
 namespace slotlog::cli {
 namespace {
@@ -22,9 +23,19 @@ std::string_view get_kind_name(EntryKind kind) {
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
-// Empty unless `entry` changes a gateway user. The password hash is omitted.
-std::string format_gateway_user(const Entry& entry, bool is_json) {
+std::string format_change(const protocol::MembershipChange& change, bool is_json) {
+  return fmt::format(fmt::runtime(is_json ? R"(, "change": "{}", "change_number": {}, "id": {})"
+                                          : " change={} change_number={} id={}"),
+                     protocol::get_kind_name(change.kind), change.number, change.id);
+}
+
+// Empty unless `entry` changes the membership or a gateway user. The password hash is omitted.
+std::string format_change_fields(const Entry& entry, bool is_json) {
   const auto request = protocol::decode_command_payload(entry.signed_command).value();
+  if (request.signed_command.command.action == AdminAction::kChangeMembership) {
+    return format_change(
+        protocol::decode_value<protocol::MembershipChange>(request.message).value(), is_json);
+  }
   if (!protocol::changes_gateway_user(request.signed_command.command.action)) return {};
   const auto change = protocol::decode_value<protocol::GatewayUserChange>(request.message).value();
   std::string text = fmt::format(fmt::runtime(is_json ? R"(, "user": "{}")" : " user={}"),
@@ -55,14 +66,14 @@ void append_command(fmt::memory_buffer& text, const Entry& entry, bool is_json) 
         "\n",
         entry.index, get_kind_name(entry.kind), entry.timestamp_ns, entry.sequence, action,
         command.subject, command.rate_limit, key,
-        message.empty() ? format_gateway_user(entry, is_json)
+        message.empty() ? format_change_fields(entry, is_json)
                         : fmt::format(R"(, "payload_hex": "{}")", message));
   } else {
     fmt::format_to(
         fmt::appender(text), "{} {}.{:09} operator {} subject={} rate_limit={} key={}{}\n",
         entry.index, entry.timestamp_ns / kNanosecondsPerSecond,
         entry.timestamp_ns % kNanosecondsPerSecond, action, command.subject, command.rate_limit,
-        key, message.empty() ? format_gateway_user(entry, is_json) : " message=" + message);
+        key, message.empty() ? format_change_fields(entry, is_json) : " message=" + message);
   }
 }
 
@@ -83,6 +94,11 @@ std::string format_record(const protocol::EngineDigest& digest, bool is_json) {
 std::string format_record(const protocol::EngineImport& imported, bool is_json) {
   return fmt::format(fmt::runtime(is_json ? R"("imported_output": "{}")" : "imported_output={}"),
                      encode_hex(imported.agreed.digest));
+}
+
+std::string format_record(const protocol::EngineSnapshotRequest& request, bool is_json) {
+  return fmt::format(fmt::runtime(is_json ? R"("snapshot_request": {})" : "snapshot_request={}"),
+                     protocol::get_value(request.index));
 }
 
 // Empty for a tick without a record.

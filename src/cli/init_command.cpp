@@ -7,6 +7,7 @@
 #include "admin/successor_cluster.h"
 #include "base/errors.h"
 #include "cli/command.h"
+#include "cli/spare_options.h"
 #include "config/config_file.h"
 #include "config/layout.h"
 #include "storage/segments/log_start.h"
@@ -42,6 +43,7 @@ class InitCommand final : public Command {
                     "With --hosts: the firms whose keys the gateway's bundle also gets")
         .split_at_commas()
         .set_value_name("N,FIRST-LAST");
+    spares_.add_options(parser);
     parser.add_option(
         "--base-port", plan_.base_port,
         "First of six consecutive ports for network and RDMA links (default: a random free range)");
@@ -171,6 +173,7 @@ class InitCommand final : public Command {
     } else if (has_hosts && plan_.settings.node_transport == config::Transport::kSharedMemory) {
       plan_.set_transport(config::Transport::kNetwork);
     }
+    plan_.spares = spares_.plan_spares(plan_);
     if (buffer_size_) plan_.set_buffer_size(*buffer_size_);
     for (const std::string& assignment : assignments_) {
       config::apply_setting(plan_.settings, assignment);
@@ -183,6 +186,7 @@ class InitCommand final : public Command {
 
   std::filesystem::path directory_;
   admin::ClusterPlan plan_;
+  SpareOptions spares_;
   std::optional<std::filesystem::path> predecessor_directory_;
   std::optional<std::filesystem::path> archive_path_;
   std::optional<std::string> transport_;

@@ -54,8 +54,9 @@ class UpCommand final : public Command {
   admin::LaunchOptions options_;
 };
 
-const bool kIsRegistered = register_command(
-    "up", "Run every local node of a cluster in the foreground", std::make_unique<UpCommand>());
+const bool kIsRegistered =
+    register_command("up", "Run every local node and spare of a cluster in the foreground",
+                     std::make_unique<UpCommand>());
 
 }  // namespace
 }  // namespace slotlog::cli

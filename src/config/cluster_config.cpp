@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/errors.h"
+#include "config/membership.h"
 #include "config/settings_table.h"
 
 namespace slotlog::config {
@@ -96,6 +97,38 @@ void check_addresses(const ClusterConfig& config) {
   }
 }
 
+// A spare's node that holds no seat yet must be able to take any.
+void check_spares(const ClusterConfig& config) {
+  std::set<crypto::PublicKey> keys;
+  std::set<std::string> addresses;
+  for (const auto& role_keys : config.public_keys) keys.insert(role_keys.begin(), role_keys.end());
+  for (const FormerReplicaKey& former : config.former_replica_keys) keys.insert(former.key);
+  for (const link::PeerIdentity& node : list_nodes()) {
+    if (const auto& address = config.get_address(node)) {
+      addresses.insert(link::format_endpoint(*address));
+    }
+  }
+  if (config.spares.size() > protocol::kMaxSpareCount) {
+    throw InputError(fmt::format("spares has {} elements, expected at most {}",
+                                 config.spares.size(), protocol::kMaxSpareCount));
+  }
+  for (std::uint32_t id = 0; id < config.spares.size(); ++id) {
+    for (const Role role : {Role::kReplica, Role::kMemnode}) {
+      const std::optional<SeatHolder>& holder = config.spares[id].get_node(role);
+      if (!holder || std::ranges::count(config.get_public_keys(role), holder->key) > 0) continue;
+      const std::string name = fmt::format("the {} of spare-{}", link::get_role_name(role), id);
+      if (!keys.insert(holder->key).second) throw InputError(name + " has a key that is in use");
+      if (holder->address.has_value() != config.get_address({role, 0}).has_value()) {
+        throw InputError(name + " must have an address if and only if the nodes have one");
+      }
+      if (holder->address && !addresses.insert(link::format_endpoint(*holder->address)).second) {
+        throw InputError(fmt::format("{} has the address {}, which is in use", name,
+                                     link::format_endpoint(*holder->address)));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 const std::vector<crypto::PublicKey>& ClusterConfig::get_public_keys(Role role) const {
@@ -104,6 +137,7 @@ const std::vector<crypto::PublicKey>& ClusterConfig::get_public_keys(Role role) 
 
 std::optional<crypto::PublicKey> ClusterConfig::find_public_key(
     const link::PeerIdentity& identity) const {
+  if (identity.role == Role::kHost) return find_host_key(*this, identity);
   if (static_cast<std::size_t>(identity.role) >= public_keys.size()) return std::nullopt;
   const auto& keys = get_public_keys(identity.role);
   if (identity.id >= keys.size()) return std::nullopt;
@@ -131,6 +165,16 @@ const std::optional<link::NetworkEndpoint>& ClusterConfig::get_address(
   return (node.role == Role::kMemnode ? memnode_addresses : replica_addresses).at(node.id);
 }
 
+std::optional<std::uint32_t> ClusterConfig::find_spare(const link::PeerIdentity& node) const {
+  const Role role = node.role == Role::kEngine ? Role::kReplica : node.role;
+  if (!is_node(role)) return std::nullopt;
+  for (std::uint32_t id = 0; id < spares.size(); ++id) {
+    const std::optional<SeatHolder>& holder = spares[id].get_node(role);
+    if (holder && holder->key == find_public_key({role, node.id})) return id;
+  }
+  return std::nullopt;
+}
+
 Transport ClusterConfig::get_transport(Role role) const {
   switch (role) {
     case Role::kFirm:
@@ -143,6 +187,7 @@ Transport ClusterConfig::get_transport(Role role) const {
       return settings.operator_transport;
     case Role::kReplica:
     case Role::kMemnode:
+    case Role::kHost:
       break;
   }
   return settings.node_transport;
@@ -256,6 +301,7 @@ void check_cluster_config(const ClusterConfig& config) {
   check_keys_are_distinct(config);
   check_former_keys(config);
   check_addresses(config);
+  check_spares(config);
 }
 
 }  // namespace slotlog::config

@@ -12,6 +12,7 @@
 #include "link/identity.h"
 #include "link/os/endpoint.h"
 #include "protocol/authenticator.h"
+#include "protocol/membership.h"
 
 namespace slotlog::config {
 
@@ -19,7 +20,8 @@ namespace slotlog::config {
 inline constexpr std::uint32_t kNodeCount = protocol::kReplicaCount;
 static_assert(kNodeCount == protocol::kMemnodeCount);
 
-inline constexpr std::array<link::Role, link::kRoleCount> kRoles{
+// Those with an array of keys in cluster.toml.
+inline constexpr std::array kRoles{
     link::Role::kReplica,  link::Role::kMemnode, link::Role::kFirm,   link::Role::kSubscriber,
     link::Role::kOperator, link::Role::kEngine,  link::Role::kGateway};
 
@@ -33,6 +35,28 @@ struct FormerReplicaKey {
   protocol::StatementScope last_scope;
 
   bool operator==(const FormerReplicaKey&) const = default;
+};
+
+// A replica or memory node, as the holder of a seat.
+struct SeatHolder {
+  crypto::PublicKey key{};
+  std::optional<link::NetworkEndpoint> address;
+
+  bool operator==(const SeatHolder&) const = default;
+};
+
+// A host that takes the seats of lost nodes. The default value marks an unused id.
+struct Spare {
+  // The secret keys of its nodes are derived from this one's.
+  crypto::PublicKey key{};
+  // Each takes one seat, once. Only a trusted host has `memnode`.
+  std::optional<SeatHolder> replica;
+  std::optional<SeatHolder> memnode;
+
+  [[nodiscard]] const std::optional<SeatHolder>& get_node(link::Role role) const {
+    return role == link::Role::kMemnode ? memnode : replica;
+  }
+  bool operator==(const Spare&) const = default;
 };
 
 // Tools can set a file's modification time, but not its change time. Two writes within one tick of
@@ -71,11 +95,15 @@ struct ClusterConfig {
   NodeAddresses replica_addresses;
   NodeAddresses memnode_addresses;
   // Indexed by role, then by id.
-  std::array<std::vector<crypto::PublicKey>, link::kRoleCount> public_keys;
+  std::array<std::vector<crypto::PublicKey>, kRoles.size()> public_keys;
   // The ids that `add-firm` has given out. A recovery can make that command void, so nodes take the
   // keys of these firms only from the log.
   std::set<std::uint32_t> added_firms;
   std::vector<FormerReplicaKey> former_replica_keys;
+  // Indexed by id.
+  std::vector<Spare> spares;
+  // This generation's changes, which have led to the nodes and spares above.
+  std::vector<protocol::CertifiedChange> membership_changes;
 
   [[nodiscard]] protocol::ClusterId get_cluster_id() const { return {cluster_id, generation}; }
   // Identifies the log that the current generation started with. 0 before the first recovery.
@@ -91,6 +119,8 @@ struct ClusterConfig {
   // `node` is a replica or a memory node. An engine has its replica's address.
   [[nodiscard]] const std::optional<link::NetworkEndpoint>& get_address(
       const link::PeerIdentity& node) const;
+  // The spare that holds the seat of `node`. An engine is on its replica's host.
+  [[nodiscard]] std::optional<std::uint32_t> find_spare(const link::PeerIdentity& node) const;
   // The transport that `role` connects with.
   [[nodiscard]] Transport get_transport(link::Role role) const;
 

@@ -8,6 +8,8 @@
 #include "base/errors.h"
 #include "base/whole_file.h"
 #include "config/layout.h"
+#include "config/membership.h"
+#include "config/membership_store.h"
 
 namespace slotlog::config {
 namespace {
@@ -32,6 +34,7 @@ ClusterConfig read_config_file(const std::filesystem::path& path) {
       parse_cluster_config({reinterpret_cast<const char*>(bytes->data()), bytes->size()});
   config.directory = std::filesystem::canonical(path.parent_path() / ".");
   config.file_version = version;
+  apply_stored_changes(config, config.directory);
   return config;
 }
 
@@ -51,9 +54,19 @@ ClusterConfig load_cluster_config(const std::filesystem::path& directory) {
 bool reload_identities(ClusterConfig& config, FileSummary& file_summary) {
   const std::filesystem::path path = get_config_path(config.directory);
   const auto version = read_file_version(path);
-  if (!config.file_version || !version || version == config.file_version) return false;
+  if (!config.file_version) return false;
   try {
+    if (!version || version == config.file_version) {
+      if (!apply_stored_changes(config, config.directory)) return false;
+      file_summary.replica_keys = config.get_public_keys(link::Role::kReplica);
+      return true;
+    }
     ClusterConfig loaded = read_config_file(path);
+    // An older file must not undo a change.
+    while (loaded.get_cluster_id() == config.get_cluster_id() &&
+           loaded.membership_changes.size() < config.membership_changes.size()) {
+      apply_change(loaded, config.membership_changes[loaded.membership_changes.size()]);
+    }
     if (loaded.cluster_id == config.cluster_id) {
       file_summary = {loaded.generation, loaded.get_public_keys(link::Role::kReplica)};
     }

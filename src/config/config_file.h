@@ -10,7 +10,8 @@ namespace slotlog::config {
 
 inline constexpr std::int64_t kConfigFormatVersion = 1;
 
-// Reads and validates `directory`/cluster.toml. Throws InputError naming the file, key and line.
+// Reads and validates `directory`/cluster.toml, and applies the stored changes of the membership.
+// Throws InputError naming the file, key and line.
 [[nodiscard]] ClusterConfig load_cluster_config(const std::filesystem::path& directory);
 
 // What a process would take from cluster.toml at its next start.
@@ -19,9 +20,10 @@ struct FileSummary {
   std::vector<crypto::PublicKey> replica_keys;
 };
 
-// If cluster.toml has changed since `config` was loaded, takes its keys and addresses and returns
-// true. It takes nothing from a file that is invalid, or is of another cluster or generation.
-// `file_summary` is updated from each changed, valid file of the same cluster.
+// If cluster.toml has changed since `config` was loaded, or a later change of the membership is
+// stored, takes the keys and addresses and returns true. It takes nothing from a file that is
+// invalid, or is of another cluster or generation. `file_summary` is updated from each changed,
+// valid file of the same cluster.
 bool reload_identities(ClusterConfig& config, FileSummary& file_summary);
 
 // Atomically and durably replaces cluster.toml in `config.directory`.

@@ -73,6 +73,38 @@ std::string format_former_keys(const std::vector<FormerReplicaKey>& keys) {
   return text + "]\n";
 }
 
+std::string format_spares(const std::vector<Spare>& spares) {
+  if (spares.empty()) return {};
+  std::string text = "# The hosts that take the seats of lost nodes.\nspares = [\n";
+  std::uint32_t id = 0;
+  for (const Spare& spare : spares) {
+    std::vector<std::string> fields;
+    if (spare != Spare{}) fields.push_back(fmt::format("key = \"{}\"", encode_hex(spare.key)));
+    for (const link::Role role : {link::Role::kReplica, link::Role::kMemnode}) {
+      const std::optional<SeatHolder>& holder = spare.get_node(role);
+      if (!holder) continue;
+      const std::string_view name = link::get_role_name(role);
+      fields.push_back(fmt::format("{}_key = \"{}\"", name, encode_hex(holder->key)));
+      if (!holder->address) continue;
+      fields.push_back(fmt::format("{}_address = {}", name,
+                                   quote_string(link::format_endpoint(*holder->address))));
+    }
+    text += fmt::format("  {{ {} }}, # {}\n", fmt::join(fields, ", "), id++);
+  }
+  return text + "]\n";
+}
+
+std::string format_changes(const std::vector<protocol::CertifiedChange>& changes) {
+  if (changes.empty()) return {};
+  std::string text = "# The signed changes that led to these nodes.\nmembership_changes = [\n";
+  for (const protocol::CertifiedChange& certified : changes) {
+    ByteVector bytes;
+    protocol::append_value(bytes, certified);
+    text += fmt::format("  \"{}\", # {}\n", encode_hex(bytes), certified.change.number);
+  }
+  return text + "]\n";
+}
+
 }  // namespace
 
 std::string format_cluster_config(const ClusterConfig& config) {
@@ -98,7 +130,8 @@ std::string format_cluster_config(const ClusterConfig& config) {
         "# These firms' keys are valid only with their add-firm entries.\nadded_firms = [{}]\n",
         fmt::join(config.added_firms, ", "));
   }
-  return text + format_former_keys(config.former_replica_keys);
+  return text + format_former_keys(config.former_replica_keys) + format_spares(config.spares) +
+         format_changes(config.membership_changes);
 }
 
 }  // namespace slotlog::config

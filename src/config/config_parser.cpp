@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "base/hex.h"
 #include "config/config_file.h"
+#include "config/membership.h"
 #include "config/released_config.h"
 #include "config/settings_table.h"
 
@@ -150,15 +151,6 @@ FormerReplicaKey read_former_key(const toml::node& node) {
   return former;
 }
 
-std::vector<FormerReplicaKey> read_former_keys(TableReader& reader) {
-  std::vector<FormerReplicaKey> keys;
-  const toml::node* node = reader.find_value("former_replica_keys");
-  if (node == nullptr) return keys;
-  if (!node->is_array()) refuse_value("former_replica_keys", *node, "an array of tables");
-  for (const toml::node& element : *node->as_array()) keys.push_back(read_former_key(element));
-  return keys;
-}
-
 std::vector<std::uint64_t> read_positive_integers(TableReader& reader, std::string_view key) {
   std::vector<std::uint64_t> values;
   const toml::node* node = reader.find_value(key);
@@ -192,6 +184,46 @@ NodeAddresses read_addresses(TableReader& reader, std::string_view key) {
     addresses[id] = read_address(fmt::format("{}[{}]", key, id), (*array)[id]);
   }
   return addresses;
+}
+
+Spare read_spare(const toml::node& node) {
+  if (!node.is_table()) refuse_value("spares", node, "an array of tables");
+  Spare spare;
+  if (node.as_table()->empty()) return spare;
+  TableReader reader(*node.as_table());
+  read_hex("key", reader.get_value("key"), spare.key);
+  for (const auto& [role, holder] :
+       {std::pair("replica", &spare.replica), std::pair("memnode", &spare.memnode)}) {
+    const std::string key_name = fmt::format("{}_key", role);
+    const std::string address_name = fmt::format("{}_address", role);
+    const toml::node* key = reader.find_value(key_name);
+    if (key == nullptr) continue;
+    read_hex(key_name, *key, holder->emplace().key);
+    if (const toml::node* address = reader.find_value(address_name)) {
+      (*holder)->address = read_address(address_name, *address);
+    }
+  }
+  reader.refuse_unknown_keys();
+  return spare;
+}
+
+protocol::CertifiedChange read_change(const toml::node& node) {
+  ByteVector bytes(protocol::get_encoded_size(protocol::CertifiedChange{}));
+  read_hex("membership_changes", node, bytes);
+  const auto certified = protocol::decode_value<protocol::CertifiedChange>(bytes);
+  if (!certified) refuse_value("membership_changes", node, "a change that slotlog wrote");
+  return *certified;
+}
+
+template <class Element>
+std::vector<Element> read_array(TableReader& reader, std::string_view key,
+                                Element (*read_element)(const toml::node&)) {
+  std::vector<Element> elements;
+  const toml::node* node = reader.find_value(key);
+  if (node == nullptr) return elements;
+  if (!node->is_array()) refuse_value(key, *node, "an array");
+  for (const toml::node& element : *node->as_array()) elements.push_back(read_element(element));
+  return elements;
 }
 
 toml::table parse_table(std::string_view text) {
@@ -251,7 +283,10 @@ ClusterConfig parse_cluster_config(std::string_view text) {
   }
   config.added_firms = read_added_firms(reader);
   config.added_firms.merge(find_commented_firms(text, config.get_public_keys(link::Role::kFirm)));
-  config.former_replica_keys = read_former_keys(reader);
+  config.former_replica_keys = read_array(reader, "former_replica_keys", read_former_key);
+  config.spares = read_array(reader, "spares", read_spare);
+  config.membership_changes = read_array(reader, "membership_changes", read_change);
+  check_change_sequence(config);
   reader.refuse_unknown_keys();
   check_cluster_config(config);
   return config;

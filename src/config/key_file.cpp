@@ -10,6 +10,7 @@
 #include "base/hex.h"
 #include "base/text_encoding.h"
 #include "config/layout.h"
+#include "config/membership.h"
 
 namespace slotlog::config {
 namespace {
@@ -46,11 +47,32 @@ crypto::SecretKey read_key_file(const std::filesystem::path& path) {
                                path.string(), kKeyFormat, 2 * sizeof(crypto::KeySeed)));
 }
 
+crypto::SecretKey derive_node_key(const crypto::SecretKey& spare_key, link::Role role) {
+  return spare_key.derive_key(protocol::get_value(role));
+}
+
+std::string describe_retirement(const link::PeerIdentity& node) {
+  return fmt::format(
+      "this host has been replaced as {}, and the cluster refuses its key. To use the host again, "
+      "wipe it and run `slotlog add-spare`",
+      link::format_identity(node));
+}
+
 crypto::SecretKey load_secret_key(const ClusterConfig& config, const link::PeerIdentity& identity) {
   check_identity(config, identity);
-  const std::filesystem::path path =
-      get_key_path(config.directory, config.get_key_holder(identity));
+  const link::PeerIdentity holder = config.get_key_holder(identity);
+  const std::filesystem::path path = get_secret_key_path(config, identity);
+  const auto spare = is_node(holder.role) ? config.find_spare(holder) : std::nullopt;
+  if (spare && !std::filesystem::exists(path)) {
+    throw InputError(fmt::format("{} holds the seat of {}, and {} does not exist",
+                                 format_spare_name(*spare), link::format_identity(identity),
+                                 path.string()));
+  }
   crypto::SecretKey key = read_key_file(path);
+  if (spare) key = derive_node_key(key, holder.role);
+  if (is_node(identity.role) && is_key_retired(config, key.get_public_key())) {
+    throw InputError(describe_retirement(identity));
+  }
   if (key.get_public_key() != config.find_public_key(identity)) {
     throw InputError(fmt::format("wrong key: {} does not match the public key of {} in {}",
                                  path.string(), link::format_identity(identity),

@@ -5,7 +5,8 @@
 
 #include "config/cluster_config.h"
 
-// Where a cluster keeps its files. `node` is a replica or a memory node.
+// Where a cluster keeps its files. `node` is a replica or a memory node. The paths of a seat that
+// spare 0 holds are DIR/spare-0/replica-1/ and DIR/run/spare-0-replica-1.sock.
 namespace slotlog::config {
 
 // DIR/cluster.toml
@@ -14,6 +15,17 @@ namespace slotlog::config {
 // DIR/keys/firm-17.key
 [[nodiscard]] std::filesystem::path get_key_path(const std::filesystem::path& directory,
                                                  const link::PeerIdentity& identity);
+
+// "spare-0"
+[[nodiscard]] std::string format_spare_name(std::uint32_t id);
+
+// DIR/keys/spare-0.key
+[[nodiscard]] std::filesystem::path get_spare_key_path(const std::filesystem::path& directory,
+                                                       std::uint32_t id);
+
+// The file that has the key of `identity`, or from which that key is derived.
+[[nodiscard]] std::filesystem::path get_secret_key_path(const ClusterConfig& config,
+                                                        const link::PeerIdentity& identity);
 
 // DIR/replica-0/data or DIR/memnode-0/data. A missing directory equals an empty one.
 [[nodiscard]] std::filesystem::path get_data_directory(const ClusterConfig& config,

@@ -10,7 +10,9 @@
 #include "base/file_io.h"
 #include "config/key_file.h"
 #include "config/layout.h"
+#include "config/membership_follower.h"
 #include "config/rdma_checks.h"
+#include "link/os/background_thread.h"
 #include "link/xdp/xdp_packet_io.h"
 #include "protocol/limits.h"
 
@@ -32,21 +34,36 @@ link::Credentials make_credentials(const std::shared_ptr<LiveConfig>& config,
   // All connectors of a process, which may be thousands, check their keys at the same instant.
   static constexpr Duration kMaxKeyAge = std::chrono::milliseconds(1);
   const ClusterConfig& initial = config->get_initial_config();
-  return {.cluster = {initial.cluster_id, initial.generation, protocol::kWireVersion,
-                      initial.get_recovery_id()},
-          .identity = identity,
-          .secret_key = secret_key,
-          .find_public_key =
-              [config](const link::PeerIdentity& peer) {
-                return config->reload_config(kMaxKeyAge)->find_public_key(peer);
-              },
-          .find_new_address =
-              [config](const link::PeerIdentity& node) {
-                const auto address = config->get_config()->get_address(node);
-                return address == config->get_initial_config().get_address(node) ? std::nullopt
-                                                                                 : address;
-              },
-          .find_later_generation = [config] { return config->find_later_generation(); }};
+  link::Credentials credentials{
+      .cluster = {initial.cluster_id, initial.generation, protocol::kWireVersion,
+                  initial.get_recovery_id()},
+      .identity = identity,
+      .secret_key = secret_key,
+      .find_public_key =
+          [config](const link::PeerIdentity& peer) {
+            return config->reload_config(kMaxKeyAge)->find_public_key(peer);
+          },
+      .find_new_address =
+          [config](const link::PeerIdentity& node) {
+            const auto address = config->get_config()->get_address(node);
+            return address == config->get_initial_config().get_address(node) ? std::nullopt
+                                                                             : address;
+          },
+      .find_later_generation = [config] { return config->find_later_generation(); }};
+  credentials.find_new_socket = [config](const link::PeerIdentity& node) {
+    const std::filesystem::path path = get_socket_path(*config->get_config(), node);
+    return path == get_socket_path(config->get_initial_config(), node)
+               ? std::nullopt
+               : std::optional(link::UnixEndpoint{path});
+  };
+  // A node has a membership::Agent instead.
+  if (!is_node(identity.role) && identity.role != link::Role::kHost && initial.file_version) {
+    credentials.check_membership = [config, identity, secret_key](bool has_failed) {
+      return link::get_process_service<MembershipFollower>().request_check(config, identity,
+                                                                           secret_key, has_failed);
+    };
+  }
+  return credentials;
 }
 
 link::NetworkOptions make_network_options(const Settings& settings) {

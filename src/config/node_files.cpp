@@ -8,7 +8,7 @@ namespace slotlog::config {
 
 NodeFiles::NodeFiles(const ClusterConfig& config, const link::PeerIdentity& node)
     : live_path_(get_live_state_path(config, node)),
-      required_paths_{get_config_path(config.directory), get_key_path(config.directory, node)} {
+      required_paths_{get_config_path(config.directory), get_secret_key_path(config, node)} {
   for (const auto get_path : {get_data_directory, get_socket_path}) {
     initial_ids_[get_path(config, node)] = find_file_id(get_path(config, node));
   }

@@ -18,6 +18,7 @@ class NodeKeyring : public protocol::Keyring {
                                            const protocol::StatementScope& scope,
                                            ByteSpan statement,
                                            const crypto::Signature& signature) const override;
+  [[nodiscard]] std::uint64_t get_required_change_count() const override;
   [[nodiscard]] bool verify_firm(protocol::FirmId /*signer*/, ByteSpan /*statement*/,
                                  const crypto::Signature& /*signature*/) const override {
     return false;

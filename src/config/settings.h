@@ -48,6 +48,11 @@ struct Settings {
   PairPath pair_path = PairPath::kUnsigned;
   Duration minimum_failure_timeout = std::chrono::milliseconds(10);
 
+  // A spare takes the seat of a node that the others have not reached for this long.
+  Duration spare_timeout = std::chrono::seconds(10);
+  // What a spare runs beside its replica, followed by `DIR --replica N`. Empty for no engine.
+  std::string spare_engine_command;
+
   link::IdleMode idle_mode = link::IdleMode::kAdaptive;
   // Equal on all replicas and clients.
   std::uint64_t lane_count = 4;

@@ -97,6 +97,13 @@ void visit_settings(SettingsType& settings, const Visitor& visit) {
   visit({"pair_path", "How two replicas commit without the third"}, settings.pair_path);
   visit({"minimum_failure_timeout_us", "The floor of the adaptive failure timeout", 50, kMinuteUs},
         settings.minimum_failure_timeout);
+  visit({"spare_timeout_us", "A spare takes the seat of a node that is unreachable for this long",
+         1'000'000, 1440 * kMinuteUs},
+        settings.spare_timeout);
+  visit({.key = "spare_engine_command",
+         .comment = "The engine that a spare runs, which gets `DIR --replica N` appended",
+         .may_be_empty = true},
+        settings.spare_engine_command);
   visit({"idle_mode", "What a polling thread does without work"}, settings.idle_mode);
   visit({"lane_count", "Firm N belongs to lane N modulo this; equal on all replicas and clients", 1,
          protocol::kMaxLaneCount},

@@ -29,6 +29,7 @@ constexpr auto kLocalKeys = std::to_array<std::string_view>({
     "disk_reserve_bytes",
     "disk_warning_percent",
     "minimum_failure_timeout_us",
+    "spare_engine_command",
     "idle_mode",
     "ingress_thread_count",
     "metrics_host",
@@ -52,6 +53,9 @@ SettingTexts list_shared_settings(const ClusterConfig& config,
     key_prefixes.push_back(encode_hex(ByteSpan(key).first(4)));
   }
   texts.emplace("replica_keys", fmt::to_string(fmt::join(key_prefixes, "/")));
+  if (!config.membership_changes.empty()) {
+    texts.emplace("membership_changes", fmt::to_string(config.membership_changes.size()));
+  }
   if (!config.generation_first_indexes.empty()) {
     texts.emplace("generation_first_indexes",
                   fmt::to_string(config.generation_first_indexes.back()));

@@ -20,6 +20,17 @@ SecretKey SecretKey::generate_key() {
   return key;
 }
 
+SecretKey SecretKey::derive_key(std::uint64_t number) const {
+  KeySeed parent = get_seed();
+  KeySeed seed;
+  crypto_kdf_derive_from_key(cast_output(seed), seed.size(), number, "slotlog1",
+                             cast_input(parent));
+  SecretKey key(seed);
+  sodium_memzero(parent.data(), parent.size());
+  sodium_memzero(seed.data(), seed.size());
+  return key;
+}
+
 KeySeed SecretKey::get_seed() const {
   KeySeed seed;
   crypto_sign_ed25519_sk_to_seed(cast_output(seed), key_.data());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstdint>
 
 #include "base/bytes.h"
 
@@ -19,6 +20,9 @@ class SecretKey {
   ~SecretKey();
 
   static SecretKey generate_key();
+
+  // An independent key for each `number`, which reveals nothing about this one.
+  [[nodiscard]] SecretKey derive_key(std::uint64_t number) const;
 
   [[nodiscard]] KeySeed get_seed() const;
   [[nodiscard]] PublicKey get_public_key() const;

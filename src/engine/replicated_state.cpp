@@ -139,7 +139,7 @@ void ReplicatedState::apply_entry(const Entry& entry, LogIndex last_legacy_index
 // The output of a day's close belongs to that day.
 void ReplicatedState::apply_command(const Entry& entry) {
   if (const auto request = decode_command_payload(entry.signed_command)) {
-    registry_.apply_command(request->signed_command, LogIndex{index_});
+    registry_.apply_command(request->signed_command, LogIndex{index_}, request->message);
     listener_->handle_registry(registry_);
   }
   select_rules();

@@ -26,6 +26,8 @@ constexpr Duration kResumeTimeout = std::chrono::seconds(1);
 constexpr Duration kLastSegmentTimeout = std::chrono::seconds(5);
 constexpr std::size_t kFirstBufferBytes = 16 * kMebibyte;
 constexpr std::uint64_t kMaxReplayedIntervals = 4;
+// A starting engine that would replay more entries asks for a snapshot.
+constexpr std::uint64_t kMaxStartReplayCount = 1'000'000;
 
 EngineStore open_store(Context& context) {
   return {context.directory, context.config, std::bind_front(&Context::report_event, &context)};
@@ -224,7 +226,10 @@ void SnapshotManager::submit_next_record() {
       if (is_submitting_digest_) return;
     }
   }
-  if (imported) ledger_link_.submit_record(*imported);
+  if (imported && ledger_link_.submit_record(*imported)) return;
+  if (snapshot_request_ && context_->progress.get_caught_up_time() == MonotonicTime{}) {
+    ledger_link_.submit_record(*snapshot_request_);
+  }
 }
 
 void SnapshotManager::request_snapshot(MonotonicTime now) {
@@ -241,7 +246,8 @@ void SnapshotManager::request_snapshot(MonotonicTime now) {
     return;
   }
   const bool should_skip =
-      should_skip_entries(newest_index - std::min(newest_index, applied_index), now);
+      should_skip_entries(newest_index - std::min(newest_index, applied_index), now) ||
+      poll_requested_snapshot(applied_index);
   if (poll_start_snapshot(now) || divergence_ || should_skip || context_->is_stalled.load() ||
       context_->needs_snapshot.load()) {
     mirror_.expect_snapshot(get_ledger(), min_index);
@@ -283,6 +289,21 @@ bool SnapshotManager::poll_start_snapshot(MonotonicTime now) {
     return false;
   }
   return has_list;
+}
+
+// Returns whether to fetch the newest snapshot. The engine replays until that is certified.
+bool SnapshotManager::poll_requested_snapshot(std::uint64_t applied_index) {
+  if (!ledger_link_.is_current() || context_->progress.get_caught_up_time() != MonotonicTime{}) {
+    return false;
+  }
+  const LogIndex end = ledger_link_.get_answer()->durable_index;
+  const LogIndex newest_index = get_ledger().certificates[0].digest.index;
+  if (!snapshot_request_ &&
+      get_value(end) > std::max(applied_index, get_value(newest_index)) + kMaxStartReplayCount) {
+    snapshot_request_ = {end};
+  }
+  return snapshot_request_ && LogIndex{applied_index} < snapshot_request_->index &&
+         snapshot_request_->index <= newest_index;
 }
 
 // The entries that commit during a restore do not count, or a slow one would cause the next.

@@ -82,6 +82,7 @@ class SnapshotManager {
   void submit_next_record();
   void request_snapshot(MonotonicTime now);
   [[nodiscard]] bool poll_start_snapshot(MonotonicTime now);
+  [[nodiscard]] bool poll_requested_snapshot(std::uint64_t applied_index);
   [[nodiscard]] bool should_skip_entries(std::uint64_t lag, MonotonicTime now);
   bool restore_snapshot(StoredSnapshot snapshot);
   void report_divergence(std::uint32_t certified_version);
@@ -127,6 +128,8 @@ class SnapshotManager {
   std::uint64_t confirmed_index_ = 0;
   // Of the newest certificate in the first current ledger.
   std::optional<std::uint64_t> required_index_;
+  // The log's end when this engine found it far after its state and the newest certificate.
+  std::optional<protocol::EngineSnapshotRequest> snapshot_request_;
   // Set until the next Restore.
   std::optional<Divergence> divergence_;
   std::uint64_t divergence_count_ = 0;

@@ -33,11 +33,13 @@ class SnapshotSchedule {
            (entry.kind == EntryKind::kAdministration && requests_snapshot(entry));
   }
   // `entry` was applied, and needs no snapshot. `ledger` includes it. Returns true if one follows
-  // anyway, because a multiple of the interval that it declares has passed since the latest one.
+  // anyway, because it requests one, or a multiple of the interval that it declares has passed
+  // since the latest one.
   [[nodiscard]] bool add_entry(const Entry& entry, const protocol::EngineLedger& ledger) {
     if (!entry.engine_record.empty()) {
       ++record_count_;
-      return update_intervals(entry.index, ledger);
+      return update_intervals(entry.index, ledger) ||
+             (ledger.snapshot_request_index == protocol::LogIndex{entry.index} && byte_count_ != 0);
     }
     byte_count_ += count_bytes(entry);
     return false;

@@ -10,7 +10,7 @@ namespace slotlog::link {
 
 std::string_view get_role_name(Role role) {
   constexpr std::array<std::string_view, kRoleCount> kNames = {
-      "replica", "memnode", "firm", "subscriber", "operator", "engine", "gateway"};
+      "replica", "memnode", "firm", "subscriber", "operator", "engine", "gateway", "host"};
   return kNames.at(static_cast<std::size_t>(role));
 }
 

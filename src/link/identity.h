@@ -21,9 +21,11 @@ enum class Role : std::uint8_t {
   kSubscriber,
   kOperator,
   kEngine,
-  kGateway
+  kGateway,
+  // A spare, or a present or former node, that follows the membership. Its key determines its id.
+  kHost
 };
-inline constexpr std::size_t kRoleCount = 7;
+inline constexpr std::size_t kRoleCount = 8;
 
 // The owner of one key. A link authenticates exactly one identity at each end.
 struct PeerIdentity {
@@ -34,7 +36,7 @@ struct PeerIdentity {
   auto operator<=>(const PeerIdentity&) const = default;
 };
 
-// "replica", "memnode", "firm", "subscriber", "operator", "engine" or "gateway".
+// "replica", "memnode", "firm", "subscriber", "operator", "engine", "gateway" or "host".
 [[nodiscard]] std::string_view get_role_name(Role role);
 // For example "firm-17".
 [[nodiscard]] std::string format_identity(const PeerIdentity& identity);
@@ -61,6 +63,11 @@ struct Credentials {
   KeyDirectory find_public_key;
   // Optional. An acceptor's address, if it differs from the one that the process started with.
   std::function<std::optional<NetworkEndpoint>(const PeerIdentity&)> find_new_address;
+  // Optional. The same for its Unix socket.
+  std::function<std::optional<UnixEndpoint>(const PeerIdentity&)> find_new_socket;
+  // Optional, and does not block. Reports a failed attempt or an open link to whatever follows the
+  // acceptors' keys and addresses. Returns false until that has checked them after a failure.
+  std::function<bool(bool has_failed)> check_membership;
   // Optional. The generation that has replaced `cluster`'s, as of the latest find_public_key().
   std::function<std::optional<std::uint64_t>()> find_later_generation;
 };

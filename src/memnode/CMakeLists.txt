@@ -1,2 +1,2 @@
-slotlog_add_library(memnode slotlog_config slotlog_link slotlog_protocol slotlog_storage
+slotlog_add_library(memnode slotlog_membership slotlog_link slotlog_protocol slotlog_storage
                     PkgConfig::xxhash nlohmann_json::nlohmann_json spdlog::spdlog)

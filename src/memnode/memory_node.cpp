@@ -104,6 +104,10 @@ void MemoryNode::handle_request(ReplicaId source, const RegisterClaim& claim, Mo
 void MemoryNode::handle_request(ReplicaId source, const RegisterWrite& write, MonotonicTime now) {
   ReplicaContext& context = replicas_[source];
   ++context.counters.register_requests;
+  if (write.required_change_count > state_.change_count) {
+    ++context.counters.refused_requests;
+    return;
+  }
   Register& stored = state_.registers[source];
   const Register previous = stored;
   const Epoch epoch = write.value.epoch;

@@ -55,6 +55,13 @@ class MemoryNode {
   void set_link_key(protocol::ReplicaId replica, const crypto::PublicKey& key) {
     replicas_[replica].link_key = key;
   }
+  // From now on, the driver passes no message of a key that this many changes have retired, and the
+  // authenticator has their keys.
+  void raise_change_count(std::uint64_t count) {
+    if (!is_ready_ || count <= state_.change_count) return;
+    state_.change_count = count;
+    has_unsaved_state_ = true;
+  }
   void handle_node_message(protocol::MemnodeId source, ByteSpan message);
   void finish_pass(MonotonicTime now);
 

@@ -23,6 +23,8 @@ struct NodeState {
   protocol::RankedPosition matched;
   protocol::PerReplica<protocol::Claim> claims;
   protocol::PerReplica<RegisterOwner> owners;
+  // The node has promised to refuse the keys that this many changes of the membership retire.
+  std::uint64_t change_count = 0;
 
   bool operator==(const NodeState&) const = default;
 };

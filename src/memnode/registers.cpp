@@ -35,6 +35,7 @@ void merge_state(NodeState& stored, NodeState other, const Authenticator& authen
     clear_invalid_fields(other.registers[replica], authenticator);
     merge_register(stored.registers[replica], other.registers[replica]);
   }
+  stored.change_count = std::max(stored.change_count, other.change_count);
   if (get_rank(other.matched) > get_rank(stored.matched)) stored.matched = other.matched;
 }
 

@@ -4,9 +4,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/errors.h"
 #include "config/key_file.h"
 #include "config/layout.h"
 #include "config/link_setup.h"
+#include "config/membership.h"
 #include "config/shared_settings.h"
 #include "link/idle_strategy.h"
 #include "protocol/service_messages.h"
@@ -50,6 +52,12 @@ link::NetworkOptions make_network_options(const config::ClusterConfig& config) {
   return {config::make_network_options(config.settings).use_datagrams};
 }
 
+link::RingSizes choose_ring_sizes(const link::LinkRequest& request) {
+  return request.link_index == config::kMembershipLinkIndex
+             ? config::kMembershipRings
+             : link::choose_default_ring_sizes(request);
+}
+
 nlohmann::ordered_json format_refused_slots(const ring::RefusalCounts& counts) {
   return {{"torn", counts.torn},
           {"stale", counts.stale},
@@ -75,8 +83,9 @@ Server::Server(const config::ClusterConfig& config, MemnodeId id)
                               .yield_threshold = kYieldThreshold}),
       listener_(credentials_,
                 {.endpoints = config::prepare_listen_endpoints(config, make_identity(id)),
-                 .allowed_roles = {Role::kReplica, Role::kMemnode, Role::kOperator},
+                 .allowed_roles = {Role::kReplica, Role::kMemnode, Role::kOperator, Role::kHost},
                  .on_link_ready = [this] { poller_.wake(); },
+                 .choose_ring_sizes = choose_ring_sizes,
                  .network = make_network_options(config)}),
       files_(config, make_identity(id)) {
   if (node_.is_ready()) {
@@ -96,9 +105,10 @@ void Server::run_until_stopped() {
     const MonotonicTime now = std::chrono::steady_clock::now();
     const std::size_t work_count = run_pass(now);
     follow_node_state();
-    return {now, work_count, std::min(node_.get_next_deadline(), next_file_check_time_)};
+    return {now, work_count, std::min(node_.get_next_deadline(), next_report_time_)};
   });
   store_.shut_down();
+  if (agent_.is_retired()) throw InputError(config::describe_retirement(make_identity(id_)));
 }
 
 void Server::request_stop() { polling_loop_.request_return(); }
@@ -141,13 +151,20 @@ void Server::restore_live_file() try {
 }
 
 std::size_t Server::run_pass(MonotonicTime now) {
+  const bool is_report_due = now >= next_report_time_;
+  if (is_report_due) {
+    next_report_time_ = now + membership::Agent::kQueryInterval;
+    enforce_membership();
+  }
   std::size_t work_count = adopt_links();
   for (const MemnodeId node : kMemnodeIds) {
     work_count += read_node_link(node, accepted_node_links_[node]);
     work_count += read_node_link(node, dialed_node_links_[node]);
   }
   for (const ReplicaId replica : kReplicaIds) work_count += read_replica_link(replica, now);
+  node_.raise_change_count(enforced_config_->membership_changes.size());
   node_.finish_pass(now);
+  if (is_report_due) report_membership();
   for (LinkPointer& link : replica_links_.values) {
     if (link) link->flush();
     if (link && link->is_closed()) link.reset();
@@ -159,16 +176,54 @@ std::size_t Server::run_pass(MonotonicTime now) {
   return work_count + answer_operators();
 }
 
+void Server::enforce_membership() {
+  enforced_config_ = live_config_->get_config();
+  for (auto* links :
+       {&replica_links_.values, &accepted_node_links_.values, &dialed_node_links_.values}) {
+    for (LinkPointer& link : *links) {
+      if (link && !is_link_valid(*link)) link.reset();
+    }
+  }
+}
+
+// Follows the save of the state.
+void Server::report_membership() {
+  const NodeState& state = node_.get_state();
+  MemnodeReport report{state.change_count, node_.is_ready(), state.node_epochs};
+  if (const MembershipChange* pending = config::find_pending_change(*enforced_config_)) {
+    const SealCertificate& seal = state.registers.values.at(pending->id).seal;
+    if (authenticator_.verify_seal(seal)) report.fenced_seal_view = seal.view;
+  }
+  agent_.set_report(
+      state.change_count == enforced_config_->membership_changes.size() ? report : MemnodeReport{});
+}
+
+// A node whose directory has lost a change that it has enforced serves no node until it has fetched
+// that change again.
+bool Server::is_link_valid(const link::Link& link) const {
+  return enforced_config_->membership_changes.size() >= node_.get_state().change_count &&
+         enforced_config_->find_public_key(link.get_peer()) == link.get_peer_key() &&
+         !config::is_key_retired(*enforced_config_, link.get_peer_key());
+}
+
 std::size_t Server::adopt_links() {
   for (const MemnodeId node : kMemnodeIds) {
     std::optional<link::Connector>& connector = connectors_[node];
     if (LinkPointer link = connector ? connector->take_link() : nullptr) {
       adopt_link(std::move(link), dialed_node_links_[node]);
+      enforce_membership();
     }
   }
   LinkPointer link = listener_.take_link();
   if (!link) return 0;
   const auto [role, id] = link->get_peer();
+  if (membership::Agent::is_own_link(*link)) {
+    agent_.adopt_link(std::move(link));
+    return 1;
+  }
+  // The handshake may have used a later membership, or an earlier one.
+  enforce_membership();
+  if (config::is_node(role) && !is_link_valid(*link)) return 1;
   if (role == Role::kReplica) {
     link->set_refusal_counters(refusal_counters_.values.at(id));
     node_.set_link_key(static_cast<ReplicaId>(id), link->get_peer_key());
@@ -206,7 +261,10 @@ std::size_t Server::read_node_link(MemnodeId node, const LinkPointer& link) {
   const auto decoded = decode_message<NodeMessage>(*message);
   if (const auto* answer = decoded ? std::get_if<JoinAnswer>(&*decoded) : nullptr) {
     check_replica_keys(node, *answer);
-    if (has_unknown_key_[node]) return 1;
+    if (has_unknown_key_[node] ||
+        answer->state.change_count > enforced_config_->membership_changes.size()) {
+      return 1;
+    }
   }
   node_.handle_node_message(node, *message);
   return 1;
@@ -222,7 +280,7 @@ void Server::check_replica_keys(MemnodeId node, const JoinAnswer& answer) {
   });
   if (!std::exchange(has_unknown_key_[node], has_unknown_key) && has_unknown_key) {
     spdlog::warn(
-        "memory node {} has a replica key that cluster.toml lacks; install the current file",
+        "memory node {} has a replica key that cluster.toml lacks; waiting for that change",
         get_value(node));
   }
 }
@@ -275,6 +333,7 @@ std::string Server::format_status() const {
                               {"node_epoch", get_value(node_.get_state().node_epochs[id_])}};
   if (!node_.is_ready()) json["reason"] = "no state: waiting for both other memory nodes";
   json["settings"] = live_config_->reload_shared_settings();
+  json["reached_spares"] = agent_.get_observation().reachability.reached_spares;
   json["lost_paths"] = files_.list_lost_paths();
   json["awaited_memnodes"] = nlohmann::ordered_json::array();
   for (const MemnodeId node : kMemnodeIds) {

@@ -8,6 +8,7 @@
 #include "link/handshake/listener.h"
 #include "link/poller.h"
 #include "link/polling_loop.h"
+#include "membership/agent.h"
 #include "memnode/memory_node.h"
 #include "memnode/state_store.h"
 
@@ -19,7 +20,8 @@ class Server final : private Environment {
   // Loads the state and listens. Throws if another copy of the node is running.
   Server(const config::ClusterConfig& config, protocol::MemnodeId id);
 
-  // Serves until request_stop(), then writes the shutdown record.
+  // Serves until request_stop(), then writes the shutdown record. Throws InputError after that if
+  // it has stopped because its key was retired.
   void run_until_stopped();
   // Any thread.
   void request_stop();
@@ -30,6 +32,9 @@ class Server final : private Environment {
   void follow_node_state();
   void restore_live_file();
   std::size_t run_pass(MonotonicTime now);
+  void enforce_membership();
+  void report_membership();
+  [[nodiscard]] bool is_link_valid(const link::Link& link) const;
   std::size_t adopt_links();
   void adopt_link(LinkPointer link, LinkPointer& slot);
   std::size_t read_replica_link(protocol::ReplicaId replica, MonotonicTime now);
@@ -70,6 +75,10 @@ class Server final : private Environment {
   bool was_ready_ = false;
   bool is_dialing_ = false;
   MonotonicTime next_file_check_time_;
+  // No link has a key that this membership has retired.
+  std::shared_ptr<const config::ClusterConfig> enforced_config_ = live_config_->get_config();
+  MonotonicTime next_report_time_;
+  membership::Agent agent_{live_config_, credentials_.secret_key, [this] { request_stop(); }};
 };
 
 }  // namespace slotlog::memnode

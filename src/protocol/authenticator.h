@@ -39,6 +39,10 @@ class Keyring {
                                                    const Signature& /*signature*/) const {
     return false;
   }
+  // Whether this replica derives `command` now.
+  [[nodiscard]] virtual bool is_derived(const AdminCommand& /*command*/) const { return false; }
+  // How many changes of the membership another node needs to verify the same replica keys.
+  [[nodiscard]] virtual std::uint64_t get_required_change_count() const { return 0; }
 };
 
 class Ed25519Keyring final : public Keyring {
@@ -99,6 +103,8 @@ class Authenticator {
   // Both ignore the command's own signature in the statement.
   [[nodiscard]] Signature sign_command(const SignedCommand& command) const;
   [[nodiscard]] bool verify_command(const SignedCommand& command) const;
+
+  [[nodiscard]] const Keyring& get_keyring() const { return *keyring_; }
 
  private:
   ClusterId cluster_;

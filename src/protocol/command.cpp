@@ -2,6 +2,7 @@
 
 #include "protocol/command_history.h"
 #include "protocol/gateway_users.h"
+#include "protocol/membership.h"
 
 namespace slotlog {
 
@@ -29,6 +30,7 @@ std::string_view get_action_name(AdminAction action) {
       "set_gateway_key",
       "set_gateway_user",
       "remove_gateway_user",
+      "change_membership",
   };
   static_assert(kNames.size() == protocol::get_value(protocol::kLastAction) + 1);
   return kNames.at(protocol::get_value(action));
@@ -68,6 +70,8 @@ bool is_valid(const CommandRequest& request) {
   const AdminCommand& command = request.signed_command.command;
   if (changes_gateway_user(command.action)) {
     if (!decode_value<GatewayUserChange>(request.message)) return false;
+  } else if (command.action == AdminAction::kChangeMembership) {
+    if (!decode_value<MembershipChange>(request.message)) return false;
   } else if (command.action != AdminAction::kSendMessage) {
     return request.message.empty();
   }

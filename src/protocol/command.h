@@ -20,7 +20,10 @@ struct SignedCommand {
 
 static_assert(get_encoded_size(SignedCommand{}) == kSignedCommandSize);
 
-inline constexpr AdminAction kLastAction = AdminAction::kRemoveGatewayUser;
+inline constexpr AdminAction kLastAction = AdminAction::kChangeMembership;
+
+// The `operator_id` of a command that no operator has signed. Each member must derive it.
+inline constexpr std::uint32_t kDerivedCommandSigner = UINT32_MAX;
 
 // Whether the subject of `action` is a firm.
 constexpr bool has_firm_subject(AdminAction action) {
@@ -62,8 +65,8 @@ std::optional<LogIndex> find_last_legacy_index(const AdminCommand& command);
 // A command on its way to the log.
 struct CommandRequest {
   SignedCommand signed_command;
-  // Empty unless the action is kSendMessage or changes a gateway user. The signature covers its
-  // digest.
+  // Empty unless the action is kSendMessage, or changes a gateway user or the membership. The
+  // signature covers its digest.
   ByteSpan message{};
 };
 

@@ -24,6 +24,7 @@ enum class Domain : std::uint8_t {
   kSnapshot = 17,
   kOutputSegment = 18,
   kCommand = 20,
+  kMembershipChange = 21,
   kExtract = 24,
   kExtractedOrders = 25,
 };

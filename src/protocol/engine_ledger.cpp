@@ -42,6 +42,11 @@ bool EngineLedger::is_new(const AttributedRecord& record) const {
     return *imported != engine.latest_import && imported->base == imported_output &&
            (import_index != LogIndex{} || certificates[0].log_index == LogIndex{});
   }
+  if (const auto* request = std::get_if<EngineSnapshotRequest>(&record.record)) {
+    return snapshot_request_index == LogIndex{} ||
+           get_value(request->index) >=
+               get_value(snapshot_request_index) + EngineSnapshotRequest::kMinDistance;
+  }
   return engine.declaration_index == LogIndex{} ||
          engine.declaration != std::get<EngineDeclaration>(record.record);
 }
@@ -59,6 +64,10 @@ void EngineLedger::apply_record(const AttributedRecord& record, LogIndex index) 
         imported_output = imported->agreed;
       }
     }
+    return;
+  }
+  if (const auto* request = std::get_if<EngineSnapshotRequest>(&record.record)) {
+    if (request->index < index) snapshot_request_index = index;
     return;
   }
   const auto* digest = std::get_if<EngineDigest>(&record.record);

@@ -64,7 +64,21 @@ struct EngineImport {
   bool operator==(const EngineImport&) const = default;
 };
 
-using EngineRecord = std::variant<EngineDeclaration, EngineDigest, EngineImport>;
+// From an engine that has just started, and would have to replay a long range after the newest
+// certificate. Every engine takes a snapshot after this entry.
+struct EngineSnapshotRequest {
+  // Between two requests that take effect, so that a liar causes no more snapshots than the default
+  // interval does.
+  static constexpr std::uint64_t kMinDistance = 10'000'000;
+
+  // An index that the engine has seen committed.
+  LogIndex index{};
+
+  bool operator==(const EngineSnapshotRequest&) const = default;
+};
+
+using EngineRecord =
+    std::variant<EngineDeclaration, EngineDigest, EngineImport, EngineSnapshotRequest>;
 
 struct AttributedRecord {
   ReplicaId engine{};
@@ -131,6 +145,8 @@ struct EngineLedger {
   // Of the latest AdminAction::kAcceptBuild.
   Digest accepted_build_hash{};
   LogIndex acceptance_index{};
+  // Of the latest EngineSnapshotRequest that took effect.
+  LogIndex snapshot_request_index{};
 };
 
 }  // namespace slotlog::protocol

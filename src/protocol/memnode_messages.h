@@ -49,6 +49,9 @@ struct RegisterClaim {
 struct RegisterWrite {
   RequestId id;
   Register value;
+  // A node with fewer changes of the membership ignores the write, because it would take a new
+  // replica's signatures for forgeries.
+  std::uint64_t required_change_count = 0;
 };
 
 // A vote in a pair view. If `epoch` differs from the stored one, the node ignores the vote and

@@ -155,6 +155,7 @@ void Registry::visit_sections(Self& registry, const Visitor& visitor) {
   visitor(7, registry.gateway_users_.sessions);
   visitor(8, registry.void_output_);
   visitor(20, registry.gateway_users_.disconnections);
+  visitor(12, registry.changes_);
 }
 
 std::optional<Registry> Registry::decode_registry(ByteSpan bytes) {
@@ -193,7 +194,8 @@ ByteVector Registry::encode_registry() const {
   return bytes;
 }
 
-void Registry::apply_command(const SignedCommand& signed_command, LogIndex index) {
+void Registry::apply_command(const SignedCommand& signed_command, LogIndex index,
+                             ByteSpan message) {
   last_command_ = signed_command;
   last_index_ = index;
   const AdminCommand& command = signed_command.command;
@@ -208,6 +210,9 @@ void Registry::apply_command(const SignedCommand& signed_command, LogIndex index
     retired_keys_.insert(command.key);
     engine_ledger_.retire_engine(static_cast<ReplicaId>(command.subject));
   }
+  if (command.action == AdminAction::kChangeMembership) {
+    if (const auto change = decode_value<MembershipChange>(message)) apply_change(*change);
+  }
   if (command.action == AdminAction::kSetRules) engine_ledger_.rules_version = command.subject;
   if (command.action == AdminAction::kAcceptBuild) {
     engine_ledger_.accepted_build_hash = command.key;
@@ -218,6 +223,21 @@ void Registry::apply_command(const SignedCommand& signed_command, LogIndex index
     time_correction_ = decode_correction(command, index);
   history_.apply_command(command, index, day_.number);
   update_day(day_, command.action, index);
+}
+
+// Of two changes with one number, the second has no effect.
+void Registry::apply_change(const MembershipChange& change) {
+  const MembershipChange* previous = changes_.empty() ? nullptr : &changes_.rbegin()->second;
+  if (previous != nullptr && previous->generation < change.generation) previous = nullptr;
+  if (!can_follow(change, previous)) return;
+  if (previous == nullptr) changes_.clear();
+  changes_[change.number] = change;
+  for (const crypto::PublicKey& key : change.retired_keys) {
+    if (key != crypto::PublicKey{}) retired_keys_.insert(key);
+  }
+  if (change.kind == ChangeKind::kBeginReplica || change.kind == ChangeKind::kSetEngineKey) {
+    engine_ledger_.retire_engine(static_cast<ReplicaId>(change.id));
+  }
 }
 
 bool Registry::is_day_resumed() const {
@@ -233,7 +253,7 @@ void Registry::apply_entry(const Order& entry, LogIndex index) {
       engine_ledger_.apply_record(*record, index);
     }
   } else if (const auto request = decode_command_payload(entry.payload)) {
-    apply_command(request->signed_command, index);
+    apply_command(request->signed_command, index, request->message);
     if (const AdminAction action = request->signed_command.command.action;
         changes_gateway_user(action)) {
       gateway_users_.apply_change(action, decode_value<GatewayUserChange>(request->message).value(),

@@ -8,6 +8,7 @@
 #include "protocol/command_history.h"
 #include "protocol/engine_ledger.h"
 #include "protocol/gateway_users.h"
+#include "protocol/membership.h"
 #include "protocol/time_correction.h"
 
 namespace slotlog::protocol {
@@ -75,7 +76,8 @@ class Registry {
   [[nodiscard]] ByteVector encode_registry() const;
 
   // `command` is the committed successor of get_last_command().
-  void apply_command(const SignedCommand& command, LogIndex index);
+  // Without its `message`, a change of the membership has no effect.
+  void apply_command(const SignedCommand& command, LogIndex index, ByteSpan message = {});
   // `entry` is the next committed entry of kCommandSession.
   void apply_entry(const Order& entry, LogIndex index);
 
@@ -95,6 +97,15 @@ class Registry {
   [[nodiscard]] const std::map<LogIndex, LogIndex>& get_void_output() const { return void_output_; }
   // Only apply_entry() changes them.
   [[nodiscard]] const GatewayUsers& get_gateway_users() const { return gateway_users_; }
+  // Of the membership. The log keeps only those of the latest generation that has any.
+  [[nodiscard]] std::uint64_t count_changes(std::uint64_t generation) const {
+    return !changes_.empty() && changes_.begin()->second.generation == generation ? changes_.size()
+                                                                                  : 0;
+  }
+  // `number` is from 1 to that count.
+  [[nodiscard]] const MembershipChange& get_change(std::uint64_t number) const {
+    return changes_.at(number);
+  }
   [[nodiscard]] const TimeCorrection& get_time_correction() const { return time_correction_; }
   [[nodiscard]] const CommandHistory& get_history() const { return history_; }
   // Whether an AdminAction::kResume follows the latest close. After a close of an earlier release,
@@ -105,8 +116,8 @@ class Registry {
   [[nodiscard]] FirmRecord get_firm(FirmId firm) const;
   [[nodiscard]] const std::map<FirmId, FirmRecord>& get_firms() const { return firms_; }
   [[nodiscard]] const crypto::PublicKey* find_key(const KeyOwner& owner) const;
-  [[nodiscard]] bool is_retired(const crypto::PublicKey& replica_key) const {
-    return retired_keys_.contains(replica_key);
+  [[nodiscard]] bool is_retired(const crypto::PublicKey& node_key) const {
+    return retired_keys_.contains(node_key);
   }
 
   bool operator==(const Registry&) const = default;
@@ -115,6 +126,8 @@ class Registry {
   // Calls `visitor` with the stored tag and the value of each section of `registry`.
   template <class Self, class Visitor>
   static void visit_sections(Self& registry, const Visitor& visitor);
+
+  void apply_change(const MembershipChange& change);
 
   SignedCommand last_command_;
   LogIndex last_index_{};
@@ -128,6 +141,8 @@ class Registry {
   GatewayUsers gateway_users_;
   TimeCorrection time_correction_;
   std::map<LogIndex, LogIndex> void_output_;
+  // Of one generation, by number.
+  std::map<std::uint64_t, MembershipChange> changes_;
 };
 
 }  // namespace slotlog::protocol

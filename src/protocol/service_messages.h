@@ -265,6 +265,8 @@ struct RegistryState {
   GatewayDisconnection gateway_disconnection;
   // With `gateway_user`, in the answer to a NextGatewayUserQuery. Zero after the last user.
   GatewayUserName gateway_user_name{};
+  // This generation's changes of the membership.
+  std::uint64_t change_count = 0;
 
   bool operator==(const RegistryState&) const = default;
 };

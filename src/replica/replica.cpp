@@ -18,6 +18,7 @@
 #include "replica/services/interim_status.h"
 #include "replica/services/link_stage.h"
 #include "replica/services/log_service_stage.h"
+#include "replica/services/membership_stage.h"
 #include "replica/services/operator_stage.h"
 #include "replica/services/signer_stage.h"
 #include "replica/services/storage_stages.h"
@@ -44,6 +45,7 @@ struct ProcessState {
   std::optional<Epoch> epoch;
   // Set from the stop of one Replica until the next one listens.
   std::optional<InterimStatus> interim_status;
+  std::optional<membership::Agent> agent;
 };
 
 std::uint16_t get_metrics_port(const config::Settings& settings, ReplicaId id) {
@@ -127,6 +129,7 @@ class Replica {
   WriterStage writer_;
   std::optional<SyncStage> sync_;
   OperatorStage operator_;
+  MembershipStage membership_;
   LinkStage links_;
   HealthProbe health_;
   MetricsServer metrics_server_;
@@ -160,7 +163,8 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
                   report.metrics_url = metrics_server_.get_url();
                   return report;
                 }),
-      links_(config, take_over_endpoints(), channels_, registry_),
+      membership_(id, process.agent.value(), keys_, channels_, shared_status_),
+      links_(config, take_over_endpoints(), channels_, registry_, process.agent.value()),
       health_(config, id, channels_.slots),
       metrics_server_(config.settings.metrics_host, get_metrics_port(config.settings, id),
                       [this] { return format_metrics(collect_status()); }) {
@@ -192,6 +196,7 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
   threads_.writer->add_stage(writer_);
   threads_.control->add_stage(links_);
   threads_.control->add_stage(operator_);
+  threads_.control->add_stage(membership_);
 }
 
 bool Replica::run_until_stopped() {
@@ -334,14 +339,19 @@ bool run_instance(config::ClusterConfig& config, ReplicaId id, const ThreadPlan&
 void run_replica(const config::ClusterConfig& config, ReplicaId id, const Extensions& extensions,
                  const std::optional<std::string>& pinned_cores) {
   ProcessState process;
-  refuse_former_keys(config, id);
+  const link::PeerIdentity identity{link::Role::kReplica, get_value(id)};
+  const crypto::SecretKey key = config::load_secret_key(config, identity);
+  config::ClusterConfig current_config = config;
+  require_current_keys(current_config, id, key);
   const ThreadPlan thread_plan = prepare_threads(config, id, pinned_cores);
   reserve_heap(kHeapBytesPerFirm * std::min<std::size_t>(config.get_firm_capacity(), 1024));
   run_unless_fenced(config, id, [&] {
-    config::ClusterConfig current_config = config;
+    process.agent.emplace(std::make_shared<config::LiveConfig>(current_config), key,
+                          &request_shutdown);
     while (!run_instance(current_config, id, thread_plan, extensions, process)) {
     }
   });
+  if (process.agent->is_retired()) throw InputError(config::describe_retirement(identity));
 }
 
 }  // namespace slotlog::replica

@@ -71,12 +71,8 @@ def test_memory_node_does_not_rejoin_with_outdated_replica_keys(cluster: Cluster
     cluster.read_output("replace-node", "replica-1")
     cluster.stop_nodes("memnode-2")
     cluster.start_nodes("memnode-2", directory=directory)
-    wait_until(lambda: cluster.nodes["memnode-2"].read_stderr().count("cluster.toml lacks") == 2
-               or cluster.get_status()["memnodes"][2].get("ready"), "both peers have answered")
-    assert not cluster.get_status()["memnodes"][2].get("ready")
-    wait_until(lambda: "replica_keys must be equal" in cluster.read_output("status"),
-               "the table names the difference")
-    shutil.copy(cluster.directory / "cluster.toml", directory)
+    cluster.wait_for_memnodes()
+    assert (directory / "membership" / "1-2.change").exists()
     cluster.start_nodes("replica-1")
     cluster.wait_until_healthy()
 
@@ -91,20 +87,21 @@ def test_replica_does_not_return_to_the_keys_before_a_replacement(cluster: Clust
     cluster.start_nodes("replica-1")
     cluster.wait_for_full_view()
     current_config = config_path.read_text()
-    cluster.stop_nodes("replica-0")
+    cluster.stop_nodes(*reversed(NODES))
     config_path.write_text(outdated_config)
+    shutil.rmtree(cluster.directory / "membership")
     cluster.start_nodes("replica-0")
     replica = cluster.nodes.pop("replica-0")
     assert replica.wait_for_exit() == 2
     assert "replica-1 from before `replace-node`" in replica.read_stderr()
     config_path.write_text(current_config)
-    cluster.start_nodes("replica-0")
+    cluster.start_nodes(*NODES)
     cluster.wait_until_healthy()
 
 
 @pytest.mark.parametrize("transport", ["network"])
 @pytest.mark.parametrize("node", ["replica-0", "memnode-0"])
-def test_running_node_with_a_file_of_former_keys_is_named(cluster: Cluster, node: str) -> None:
+def test_node_with_a_file_of_former_keys_has_the_current_ones(cluster: Cluster, node: str) -> None:
     cluster.initialize()
     directory = shutil.copytree(cluster.directory, cluster.directory.with_name("outdated"))
     config_path = directory / "cluster.toml"
@@ -118,8 +115,9 @@ def test_running_node_with_a_file_of_former_keys_is_named(cluster: Cluster, node
     cluster.start_nodes("replica-1")
     cluster.wait_until_healthy()
     config_path.write_text(outdated_config)
-    wait_for_problem(cluster, "settings", f"on {node}")
-    shutil.copy(cluster.directory / "cluster.toml", config_path)
+    cluster.wait_until_healthy()
+    cluster.stop_nodes(node)
+    cluster.start_nodes(node, directory=directory)
     cluster.wait_until_healthy()
 
 

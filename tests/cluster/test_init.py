@@ -59,6 +59,9 @@ def test_replace_node_keeps_memory_nodes_off_the_hosts_of_replicas(cluster: Clus
     result = cluster.run_command("replace-node", "memnode-0", "--address", address)
     assert result.returncode == 2 and "--colocate-memnodes" in result.stderr
     assert cluster.read_config() == config
+    cluster.register_cluster_id()
+    cluster.start_nodes("memnode-1", "memnode-2", "replica-0", "replica-1", "replica-2")
+    cluster.wait_for_full_view()
     cluster.read_output("replace-node", "memnode-0", "--address", address, "--colocate-memnodes")
     assert cluster.read_config()["memnode_addresses"][0] == address
 

@@ -74,22 +74,22 @@ def test_every_memory_node_is_replaced(cluster: Cluster) -> None:
 
 @pytest.mark.parametrize("transport", ["network"])
 def test_old_host_cannot_return(cluster: Cluster) -> None:
-    """The nodes' cluster.toml still has the old key, so the log alone keeps the host out."""
+    """The old host's directory has neither the new cluster.toml nor the change."""
     cluster.start()
     cluster.stop_nodes("replica-1")
+    old_host = shutil.copytree(cluster.directory, cluster.directory.parent / "old",
+                               ignore=shutil.ignore_patterns("run", "memnode-?", "replica-[02]"))
     office = cluster.directory.parent / "office"
     shutil.copytree(cluster.directory / "keys", office / "keys")
     shutil.copy(cluster.directory / "cluster.toml", office)
     assert cluster.run_command("replace-node", "replica-1", directory=office).returncode == 0
 
-    cluster.start_nodes("replica-1")
     cluster.commit_orders(200)
-    assert cluster.run_command("wait-healthy", "--timeout", 1).returncode == 1
+    result = cluster.run_command("replica", "--id", 1, directory=old_host)
+    assert result.returncode == 2 and "has been replaced" in result.stderr
+    assert "shut down at index 0" in result.stderr
     assert cluster.get_replica_status(0)["members"] == [0, 2]
-    assert cluster.get_replica_status(1)["committed_index"] == 0
 
-    cluster.stop_nodes("replica-1")
-    shutil.copy(office / "cluster.toml", cluster.directory)
     shutil.copy(office / "keys" / "replica-1.key", cluster.directory / "keys")
     cluster.start_nodes("replica-1")
     cluster.wait_for_full_view()

@@ -57,7 +57,8 @@ void RegisterClient::send_claim(Epoch counter) {
 }
 
 void RegisterClient::send_register(const Register& value) {
-  send_request(RegisterWrite{make_request_id(), value});
+  send_request(RegisterWrite{make_request_id(), value,
+                             context_.authenticator.get_keyring().get_required_change_count()});
   start_register_request();
   needs_write_ = false;
 }

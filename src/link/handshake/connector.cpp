@@ -53,6 +53,11 @@ struct DialerLoop {
   });
 };
 
+bool suggests_replacement(FailureReason reason) {
+  return reason == FailureReason::kUnreachable || reason == FailureReason::kTimeout ||
+         reason == FailureReason::kWrongAcceptor;
+}
+
 DialRequest make_dial_request(const Credentials& credentials, const ConnectorOptions& options) {
   const auto key = credentials.find_public_key(options.peer);
   if (!key) throw InputError(fmt::format("no key is pinned for {}", format_identity(options.peer)));
@@ -116,14 +121,29 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
   // The acceptor may have been replaced by one with another key or address.
   void refresh_acceptor() {
     if (const auto key = credentials_.find_public_key(options_.peer)) request_.peer_key = *key;
-    if (!credentials_.find_new_address ||
-        !std::holds_alternative<NetworkEndpoint>(first_endpoint_)) {
-      return;
+    options_.endpoint = first_endpoint_;
+    const auto* first_address = std::get_if<NetworkEndpoint>(&first_endpoint_);
+    if (first_address != nullptr && credentials_.find_new_address) {
+      if (auto address = credentials_.find_new_address(options_.peer)) {
+        address->uses_rdma = first_address->uses_rdma;
+        options_.endpoint = *address;
+      }
+    } else if (first_address == nullptr && credentials_.find_new_socket) {
+      if (const auto socket = credentials_.find_new_socket(options_.peer)) {
+        options_.endpoint = *socket;
+      }
     }
-    auto address = credentials_.find_new_address(options_.peer);
-    if (address) address->uses_rdma = std::get<NetworkEndpoint>(first_endpoint_).uses_rdma;
-    options_.endpoint = address ? *address : first_endpoint_;
     endpoint_name_ = format_endpoint(options_.endpoint);
+  }
+
+  // An unknown key may be that of the seat's next holder.
+  void report_failure(ConnectFailure& failure) const {
+    if (!credentials_.check_membership || !suggests_replacement(failure.reason)) return;
+    const bool is_checked = credentials_.check_membership(/*has_failed=*/true);
+    if (failure.reason == FailureReason::kWrongAcceptor &&
+        (!is_checked || credentials_.find_public_key(options_.peer) != request_.peer_key)) {
+      failure.reason = FailureReason::kKeysOutdated;
+    }
   }
 
   [[nodiscard]] std::optional<std::uint64_t> find_later_generation() const {
@@ -142,6 +162,7 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
     if (!is_connected_) return;
     const auto key = credentials_.find_public_key(options_.peer);
     is_link_outdated_ = (key && *key != request_.peer_key) || find_later_generation().has_value();
+    if (credentials_.check_membership) credentials_.check_membership(/*has_failed=*/false);
     schedule_link_check();
   }
 
@@ -235,6 +256,7 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
     failure.message = fmt::format("{} at {}: {}", format_identity(options_.peer), endpoint_name_,
                                   failure.message);
     ++failure_count_;
+    report_failure(failure);
     report_outcome(std::move(failure), nullptr);
     schedule_attempt();
   }

@@ -5,6 +5,8 @@
 
 #include "base/errors.h"
 #include "config/layout.h"
+#include "config/membership.h"
+#include "config/membership_follower.h"
 #include "storage/format/state_files.h"
 
 namespace slotlog::replica {
@@ -14,6 +16,16 @@ using protocol::ReplicaId;
 
 std::filesystem::path get_directory(const config::ClusterConfig& config, ReplicaId id) {
   return config::get_data_directory(config, {link::Role::kReplica, get_value(id)});
+}
+
+std::optional<ReplicaId> find_outdated_peer(const config::ClusterConfig& config, ReplicaId id) {
+  for (const ReplicaId peer : protocol::kReplicaIds) {
+    const auto key = config.find_public_key({link::Role::kReplica, get_value(peer)});
+    if (key && storage::has_former_key(get_directory(config, id), {config.generation, *key})) {
+      return peer;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -29,15 +41,16 @@ bool record_former_keys(const config::ClusterConfig& config, ReplicaId id, Repli
   return false;
 }
 
-void refuse_former_keys(const config::ClusterConfig& config, ReplicaId id) {
-  for (const ReplicaId peer : protocol::kReplicaIds) {
-    const auto key = config.find_public_key({link::Role::kReplica, get_value(peer)});
-    if (!key || !storage::has_former_key(get_directory(config, id), {config.generation, *key}))
-      continue;
+void require_current_keys(config::ClusterConfig& config, ReplicaId id,
+                          const crypto::SecretKey& key) {
+  if (!find_outdated_peer(config, id)) return;
+  config::fetch_changes(config, config::make_host_identity(key.get_public_key()), key);
+  if (const std::optional<ReplicaId> peer = find_outdated_peer(config, id)) {
     throw InputError(
-        fmt::format("cluster.toml has the key of replica-{} from before `replace-node`; install "
-                    "the current file",
-                    get_value(peer)));
+        fmt::format("cluster.toml has the key of replica-{} from before `replace-node` or a "
+                    "promotion, and no node sent the change; start the other nodes, or install the "
+                    "current file",
+                    get_value(*peer)));
   }
 }
 

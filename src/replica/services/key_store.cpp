@@ -41,6 +41,21 @@ bool KeyStore::verify_operator(std::uint32_t signer, ByteSpan statement,
   return verify_signer({Role::kOperator, signer}, statement, signature);
 }
 
+bool KeyStore::is_derived(const AdminCommand& command) const {
+  const std::lock_guard lock(derived_mutex_);
+  return derived_command_ == command;
+}
+
+void KeyStore::set_derived_command(const std::optional<AdminCommand>& command) {
+  const std::lock_guard lock(derived_mutex_);
+  derived_command_ = command;
+}
+
+bool KeyStore::load_changes(std::size_t count) {
+  return config_->get_config()->membership_changes.size() >= count ||
+         config_->reload_config()->membership_changes.size() >= count;
+}
+
 link::Credentials KeyStore::make_credentials(ReplicaId id) const {
   link::Credentials credentials =
       config::make_credentials(config_, {Role::kReplica, get_value(id)}, own_key_);
@@ -70,7 +85,10 @@ RegistryAnswer KeyStore::make_answer(const RegistryQuery& query, const Registry&
 }
 
 RegistryAnswer KeyStore::answer_query(const RegistryQuery& query) const {
-  return make_answer(query, *shared_registry_->get_registry());
+  const RegistryPointer registry = shared_registry_->get_registry();
+  RegistryAnswer answer = make_answer(query, *registry);
+  answer.state.change_count = registry->count_changes(config_->get_initial_config().generation);
+  return answer;
 }
 
 RegistryAnswer KeyStore::answer_query(const DayQuery& query) const {

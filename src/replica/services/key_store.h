@@ -7,7 +7,7 @@
 
 namespace slotlog::replica {
 
-// The keys that a replica accepts now. Nodes have those of the current cluster.toml. Firms,
+// The keys that a replica accepts now. Nodes have those of the current membership. Firms,
 // subscribers and operators have those of the log, or else of cluster.toml at the start.
 class KeyStore final : public config::NodeKeyring {
  public:
@@ -19,6 +19,11 @@ class KeyStore final : public config::NodeKeyring {
                                  const crypto::Signature& signature) const override;
   [[nodiscard]] bool verify_operator(std::uint32_t signer, ByteSpan statement,
                                      const crypto::Signature& signature) const override;
+
+  [[nodiscard]] bool is_derived(const AdminCommand& command) const override;
+  void set_derived_command(const std::optional<AdminCommand>& command);
+  // Returns whether the nodes' keys are those after at least `count` changes of the membership.
+  bool load_changes(std::size_t count);
 
   // The result refers to this object.
   [[nodiscard]] link::Credentials make_credentials(protocol::ReplicaId id) const;
@@ -42,6 +47,8 @@ class KeyStore final : public config::NodeKeyring {
 
   const SharedRegistry* shared_registry_;
   const CatchUpMonitor* catch_up_;
+  mutable std::mutex derived_mutex_;
+  std::optional<AdminCommand> derived_command_;
 };
 
 }  // namespace slotlog::replica

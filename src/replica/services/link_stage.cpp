@@ -27,6 +27,7 @@ constexpr std::uint8_t kExitLink = link::kExitLinkIndex;
 // Pre-faulting the rings dominates the time to reconnect. The smaller one holds a full pipeline of
 // cuts or blocks, and the larger one the responses to two fetch requests.
 link::RingSizes choose_ring_sizes(const link::LinkRequest& request) {
+  if (request.link_index == config::kMembershipLinkIndex) return config::kMembershipRings;
   if (request.dialer_role != Role::kReplica || request.acceptor_role != Role::kReplica) {
     return link::choose_default_ring_sizes(request);
   }
@@ -49,7 +50,7 @@ link::ListenerOptions make_listener_options(const config::ClusterConfig& config,
                                             const CatchUpMonitor& catch_up, link::Poller& poller) {
   return {.endpoints = config::prepare_listen_endpoints(config, identity),
           .allowed_roles = {Role::kReplica, Role::kFirm, Role::kSubscriber, Role::kOperator,
-                            Role::kEngine, Role::kGateway},
+                            Role::kEngine, Role::kGateway, Role::kHost},
           .on_link_ready = [&poller] { poller.wake(); },
           .choose_ring_sizes = choose_ring_sizes,
           .get_key_time =
@@ -80,9 +81,10 @@ link::ConnectorOptions make_connector_options(const config::ClusterConfig& confi
 }  // namespace
 
 LinkStage::LinkStage(const config::ClusterConfig& config, const link::Credentials& credentials,
-                     Channels& channels, LinkRegistry& registry)
+                     Channels& channels, LinkRegistry& registry, membership::Agent& agent)
     : channels_(&channels),
       registry_(&registry),
+      agent_(&agent),
       listener_(std::in_place, credentials,
                 make_listener_options(config, credentials.identity, channels.catch_up,
                                       *channels.control.poller)) {
@@ -145,6 +147,7 @@ bool LinkStage::close_listener() {
 }
 
 void LinkStage::lend_link(std::unique_ptr<link::Link> link) {
+  if (membership::Agent::is_own_link(*link)) return agent_->adopt_link(std::move(link));
   LinkInbox* inbox = choose_inbox(*link);
   if (inbox == nullptr || is_link_void(*checked_registry_, *link)) return;
   if (inbox == &channels_->ordering.node_links && link->get_peer().role == Role::kReplica) {
@@ -174,6 +177,8 @@ LinkInbox* LinkStage::choose_inbox(const link::Link& link) const {
     case Role::kOperator:
     case Role::kGateway:
       return &channels_->control.operator_links;
+    case Role::kHost:
+      return nullptr;
     case Role::kFirm:
       break;
   }

@@ -5,6 +5,7 @@
 #include "config/cluster_config.h"
 #include "link/handshake/connector.h"
 #include "link/handshake/listener.h"
+#include "membership/agent.h"
 #include "replica/runtime/channels.h"
 #include "replica/runtime/stage_thread.h"
 
@@ -19,7 +20,7 @@ class LinkStage final : public Stage {
  public:
   // The references must outlive this object.
   LinkStage(const config::ClusterConfig& config, const link::Credentials& credentials,
-            Channels& channels, LinkRegistry& registry);
+            Channels& channels, LinkRegistry& registry, membership::Agent& agent);
 
   std::size_t run_pass(MonotonicTime now) override;
   [[nodiscard]] MonotonicTime get_next_deadline() const override { return next_cleanup_time_; }
@@ -44,6 +45,7 @@ class LinkStage final : public Stage {
 
   Channels* channels_;
   LinkRegistry* registry_;
+  membership::Agent* agent_;
   // No lent link is void under this registry.
   RegistryPointer checked_registry_ = channels_->registry.get_registry();
   std::optional<link::Listener> listener_;

@@ -7,6 +7,7 @@
 #include "config/key_file.h"
 #include "config/layout.h"
 #include "config/link_setup.h"
+#include "config/membership_sources.h"
 
 namespace slotlog::client {
 namespace {
@@ -118,10 +119,16 @@ void MockCluster::poll_cluster() {
 
 void MockCluster::poll_link(ReplicaId replica, FakeReplicas::LinkId link_id, bool sends_heartbeat) {
   link::Link& link = *links_[replica][link_id];
-  const bool is_firm = link.get_peer().role == Role::kFirm;
+  const bool follows_membership = link.get_link_index() == config::kMembershipLinkIndex;
+  const bool is_firm = link.get_peer().role == Role::kFirm && !follows_membership;
   if (is_firm && sends_heartbeat) send_response(replica, link_id, protocol::Liveness{true});
   while (const std::optional<ByteSpan> request = link.receive(read_buffer_)) {
-    if (is_firm) {
+    if (follows_membership) {
+      const auto message = protocol::decode_message<protocol::MembershipMessage>(*request).value();
+      send_message<protocol::MembershipMessage>(
+          link,
+          protocol::MembershipAnswer{std::get<protocol::MembershipQuery>(message).request_id});
+    } else if (is_firm) {
       replicas_.handle_request(replica, link_id, *request);
     } else {
       on_subscriber_request(link, *request);

@@ -57,6 +57,20 @@ TEST_F(SnapshotScheduleTest, OneEngineDoesNotChooseTheInterval) {
   EXPECT_THAT(snapshot_indexes_, ElementsAre(22, 30, 40));
 }
 
+TEST_F(SnapshotScheduleTest, RequestsCauseAtMostOneSnapshotPerDefaultInterval) {
+  add_declaration(0, 1'000'000'000);
+  add_declaration(1, 1'000'000'000);
+  add_orders(5);
+  add_record(2, EngineSnapshotRequest{LogIndex{7}});
+  add_orders(5);
+  add_record(2, EngineSnapshotRequest{LogIndex{13}});
+  add_record(2, EngineSnapshotRequest{LogIndex{20'000'000}});
+  EXPECT_THAT(snapshot_indexes_, ElementsAre(8));
+  index_ = 10'000'008;
+  add_record(2, EngineSnapshotRequest{LogIndex{index_}});
+  EXPECT_THAT(snapshot_indexes_, ElementsAre(8, 10'000'009));
+}
+
 TEST_F(SnapshotScheduleTest, BytesCountFromTheLatestSnapshot) {
   add_declaration(0, 10, 4000);
   add_declaration(1, 10, 4000);

@@ -117,6 +117,17 @@ TEST(Registers, RepeatedOldWriteLowersNoField) {
   EXPECT_EQ(node.get_node().get_state().registers[kFollower], Register{});
 }
 
+TEST(Registers, WriteWaitsForTheChangesThatItsSignaturesNeed) {
+  TestNode node;
+  const RegisterWrite write{{}, {Epoch{1}, {View{3}}}, 2};
+  node.get_node().raise_change_count(1);
+  node.send_request(kLeader, write);
+  EXPECT_TRUE(node.responses[kLeader].empty());
+  node.get_node().raise_change_count(2);
+  node.send_request(kLeader, write);
+  EXPECT_EQ(node.saved.value().registers[kLeader], write.value);
+}
+
 TEST(Registers, OlderEpochIsRefused) {
   TestNode node;
   const Register raised{Epoch{2}};

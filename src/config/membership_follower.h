@@ -1,0 +1,57 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "config/live_config.h"
+
+namespace slotlog::config {
+
+// Asks the replicas once for the changes that follow those of `config`, and stores and applies
+// them. It takes about 1 s if a replica is silent, and returns early once `is_cancelled` is set.
+// Returns whether there was a change.
+bool fetch_changes(ClusterConfig& config, const link::PeerIdentity& identity,
+                   const crypto::SecretKey& key, const std::atomic<bool>& is_cancelled = false);
+
+// Follows the membership for all dialers of a process that is no node. They find the stored changes
+// through their LiveConfig. Get it with link::get_process_service(). Thread-safe.
+class MembershipFollower {
+ public:
+  // Implements link::Credentials::check_membership.
+  bool request_check(const std::shared_ptr<LiveConfig>& config, const link::PeerIdentity& identity,
+                     const crypto::SecretKey& key, bool has_failed);
+  // At exit.
+  void stop_thread();
+
+ private:
+  struct Request {
+    std::shared_ptr<LiveConfig> config;
+    link::PeerIdentity identity;
+    crypto::SecretKey key;
+  };
+
+  struct ClusterState {
+    // Set while a check waits for the thread, or runs.
+    std::optional<Request> request;
+    MonotonicTime check_time;
+    // Of the present series of failures.
+    MonotonicTime first_failure_time = MonotonicTime::min();
+    MonotonicTime last_failure_time = MonotonicTime::min();
+    bool has_checked_failure = false;
+  };
+
+  void run_thread();
+
+  std::mutex mutex_;
+  std::condition_variable has_request_;
+  // By cluster directory.
+  std::map<std::filesystem::path, ClusterState> clusters_;
+  std::atomic<bool> is_stopping_ = false;
+  // Starts with the first check.
+  std::thread thread_;
+};
+
+}  // namespace slotlog::config

@@ -1,0 +1,1 @@
+slotlog_add_library(membership slotlog_config spdlog::spdlog)

@@ -1,0 +1,176 @@
+#include "membership/agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include "config/link_setup.h"
+#include "config/membership.h"
+#include "config/membership_store.h"
+#include "link/os/background_thread.h"
+
+namespace slotlog::membership {
+namespace {
+
+using namespace protocol;
+
+// Follows each pass that has read a query, so that a flood takes little of a core.
+constexpr Duration kBusyPassDelay = std::chrono::milliseconds(1);
+
+}  // namespace
+
+Agent::Agent(std::shared_ptr<config::LiveConfig> config, const crypto::SecretKey& key,
+             std::function<void()> on_retired)
+    : live_config_(std::move(config)),
+      key_(key.get_public_key()),
+      on_retired_(std::move(on_retired)),
+      sources_(config::make_credentials(live_config_, config::make_host_identity(key_), key),
+               poller_) {
+  follow_config(live_config_->get_config());
+  thread_ = link::start_background_thread("membership", [this] {
+    polling_loop_.run_passes([this]() -> link::PassResult {
+      try {
+        return run_pass();
+      } catch (const std::runtime_error& error) {
+        spdlog::warn("following the membership failed and will be retried: {}", error.what());
+        std::this_thread::sleep_for(kQueryInterval);
+        return {.time = MonotonicTime::clock::now(), .work_count = 1};
+      }
+    });
+  });
+}
+
+Agent::~Agent() {
+  polling_loop_.request_return();
+  thread_.join();
+}
+
+void Agent::adopt_link(std::unique_ptr<link::Link> link) {
+  new_links_.push_link(std::move(link));
+  poller_.wake();
+}
+
+Observation Agent::get_observation() const {
+  const MonotonicTime now = MonotonicTime::clock::now();
+  const std::lock_guard lock(mutex_);
+  Observation observation{config_, own_answer_.reachability};
+  for (const auto& [role, id] : config::list_nodes()) {
+    const auto found = answers_.find(config_->get_public_keys(role)[id]);
+    if (found == answers_.end() ||
+        found->second.query_time < now - SilenceTracker::kContactTimeout) {
+      continue;
+    }
+    (role == link::Role::kReplica ? observation.replicas.values : observation.memnodes.values)
+        .at(id) = found->second.answer;
+  }
+  return observation;
+}
+
+void Agent::set_report(const MemnodeReport& report) {
+  const std::lock_guard lock(mutex_);
+  own_answer_.memnode = report;
+}
+
+void Agent::set_report(const ReplicaReport& report) {
+  const std::lock_guard lock(mutex_);
+  own_answer_.replica = report;
+}
+
+void Agent::add_change(const CertifiedChange& certified) {
+  const std::lock_guard lock(mutex_);
+  added_change_ = certified;
+  poller_.wake();
+}
+
+link::PassResult Agent::run_pass() {
+  poller_.poll_network();
+  const MonotonicTime now = MonotonicTime::clock::now();
+  if (tick_time_ <= now - kQueryInterval) {
+    tick_time_ = now;
+    follow_config(live_config_->reload_config());
+    const Reachability reachability = silence_.update_reachability(*config_, now);
+    const std::lock_guard lock(mutex_);
+    own_answer_.reachability = reachability;
+  }
+  const auto handle_answer = [&](const crypto::PublicKey& key, const MembershipAnswer& answer,
+                                 MonotonicTime query_time) {
+    silence_.add_contact(key, now);
+    const std::lock_guard lock(mutex_);
+    answers_[key] = {answer, query_time};
+    answers_[key].answer.next_change = {};
+  };
+  std::optional<CertifiedChange> certified =
+      sources_.poll_sources(*config_, tick_time_, handle_answer);
+  if (!certified) {
+    const std::lock_guard lock(mutex_);
+    certified = std::exchange(added_change_, std::nullopt);
+  }
+  if (certified) store_change(*certified);
+  const std::size_t query_count = answer_queries(now);
+  if (query_count > 0) std::this_thread::sleep_for(kBusyPassDelay);
+  return {now, query_count + (certified ? 1 : 0), tick_time_ + kQueryInterval};
+}
+
+void Agent::store_change(const CertifiedChange& certified) {
+  if (certified.change.number <= config_->membership_changes.size()) return;
+  if (!config::store_change(*config_, certified)) {
+    spdlog::warn("cannot write change {} to {}/membership; the next start fetches it again",
+                 certified.change.number, config_->directory.string());
+  }
+  follow_config(live_config_->reload_without_timeout());
+}
+
+void Agent::follow_config(std::shared_ptr<const config::ClusterConfig> config) {
+  if (config == config_) return;
+  const std::vector<CertifiedChange>& changes = config->membership_changes;
+  for (std::size_t index = config_ ? own_answer_.number : changes.size(); index < changes.size();
+       ++index) {
+    const MembershipChange& change = changes[index].change;
+    spdlog::info("membership change {}: {} {}", change.number, get_kind_name(change.kind),
+                 change.id);
+  }
+  sources_.update_sources(*config);
+  const Reachability reachability =
+      silence_.update_reachability(*config, MonotonicTime::clock::now());
+  if (config::is_key_retired(*config, key_) && !is_retired_.exchange(true) && on_retired_) {
+    on_retired_();
+  }
+  const std::lock_guard lock(mutex_);
+  own_answer_.number = changes.size();
+  own_answer_.reachability = reachability;
+  config_ = std::move(config);
+}
+
+std::size_t Agent::answer_queries(MonotonicTime now) {
+  std::erase_if(links_, std::mem_fn(&link::Link::is_closed));
+  while (auto link = new_links_.pop_link()) {
+    poller_.add_link(*link);
+    links_.push_back(std::move(link));
+  }
+  std::size_t query_count = 0;
+  for (const std::unique_ptr<link::Link>& link : links_) {
+    const std::optional<ByteSpan> record =
+        link->has_input() ? link->receive(read_buffer_) : std::nullopt;
+    if (!record) continue;
+    ++query_count;
+    const auto message = decode_message<MembershipMessage>(*record);
+    const auto* query = message ? std::get_if<MembershipQuery>(&*message) : nullptr;
+    if (query == nullptr) {
+      link->close_link();
+      continue;
+    }
+    if (link->get_peer().role == link::Role::kHost) silence_.add_contact(link->get_peer_key(), now);
+    std::unique_lock lock(mutex_);
+    MembershipAnswer answer = own_answer_;
+    lock.unlock();
+    ByteVector change;
+    if (query->number < answer.number) {
+      append_value(change, config_->membership_changes[query->number]);
+    }
+    answer.request_id = query->request_id;
+    answer.next_change = change;
+    link->send(encode_message<MembershipMessage>(answer, send_buffer_));
+    link->flush();
+  }
+  return query_count;
+}
+
+}  // namespace slotlog::membership

@@ -1,0 +1,35 @@
+"""The loss of a host with the default settings and the standard load. It needs an idle machine."""
+
+import time
+
+import pytest
+
+from harness.cluster import NODES, Cluster
+from harness.engines import start_engines
+from harness.hosts import wait_for_promotion
+from harness.waiting import wait_until
+
+MAX_REPAIR_SECONDS = 60
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+def test_default_cluster_is_repaired_in_time_under_load(cluster: Cluster,
+                                                        request: pytest.FixtureRequest) -> None:
+    """`bench` checks every order against each replica's log."""
+    cluster.read_output("init", "--spares", 1, "--set",
+                        f"spare_engine_command={cluster.bin_directory / 'matching_engine'}")
+    cluster.register_cluster_id()
+    cluster.start_nodes(*NODES, "spare-0")
+    engines = start_engines(cluster)
+    cluster.wait_until_healthy()
+    bench = cluster.start_command("bench", "--rate", request.config.getoption("--load-rate"),
+                                  "--duration", 30, "--timeout", 60)
+    wait_until(lambda: "started" in bench.read_stderr(), "the load has started")
+    start_time = time.monotonic()
+    engines[0].kill()
+    cluster.cut_power("replica-0", "memnode-0")
+    wait_for_promotion(cluster, 0, 0)
+    repair_seconds = time.monotonic() - start_time
+    print(f"three copies after {repair_seconds:.1f} s")
+    assert repair_seconds < MAX_REPAIR_SECONDS
+    assert bench.wait_for_exit(180) == 0, bench.read_stdout()

@@ -1,0 +1,132 @@
+"""Spares take the seats of lost hosts, and every running party follows the logged membership."""
+
+import json
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import NODES, REPLICA_IDS, Cluster
+from harness.hosts import (SETTINGS, SPARE_TIMEOUT_SECONDS, Hosts, check_load, list_changes,
+                           wait_for_promotion, wait_for_retirement, wait_for_spare)
+from harness.load import Load
+from harness.waiting import wait_until
+
+on_network = pytest.mark.parametrize("transport", ["network"])
+on_shared_memory = pytest.mark.parametrize("transport", ["shm"])
+
+
+@on_network
+def test_all_three_hosts_are_lost_in_turn(cluster: Cluster) -> None:
+    hosts = Hosts(cluster, spare_count=3, has_engines=True)
+    subscriber = cluster.start_command("tail", "--quorum", "--follow", "--json",
+                                       directory=hosts.get_directory("subscriber-0"))
+    load = hosts.start_load()
+    for host_id in REPLICA_IDS:
+        hosts.destroy_host(host_id)
+        wait_for_promotion(cluster, host_id, host_id)
+        load.wait_for_commits()
+    check_load(cluster, load)
+    last_index = cluster.get_last_acknowledged_index()
+    wait_until(lambda: subscriber.read_stdout().count("\n") >= last_index,
+               "the subscriber has every acknowledged entry")
+    assert [engine["state"] for engine in cluster.get_status()["engines"]] == ["running"] * 3
+
+    # These know only the lost hosts and the spares. The firm cannot store the changes.
+    (hosts.get_directory("firm-0") / "membership").touch()
+    result = cluster.run_command("submit", "--firm", 0, stdin="order\n",
+                                 directory=hosts.get_directory("firm-0"))
+    assert result.returncode == 0, result
+    result = cluster.run_command("status", "--json", directory=hosts.get_directory("operator-0"))
+    assert json.loads(result.stdout)["membership_changes"] == 9
+
+
+@on_shared_memory
+def test_frozen_host_is_fenced_and_a_second_host_may_fail(cluster: Cluster) -> None:
+    """All processes share one directory. It also survives a power loss after the promotion."""
+    cluster.initialize("--spares", 1, **SETTINGS)
+    cluster.start_nodes(*NODES)
+    cluster.wait_until_healthy()
+    cluster.start_nodes("spare-0")
+    load = Load(cluster)
+    load.wait_for_commits()
+    old_holders = {node: cluster.nodes[node] for node in ("replica-1", "memnode-1")}
+    for process in old_holders.values():
+        process.pause()
+    wait_for_promotion(cluster, 0, 1)
+    for process in old_holders.values():
+        process.resume()
+    wait_for_retirement(cluster, *old_holders)
+    cluster.kill_nodes("replica-0", "memnode-0")
+    check_load(cluster, load, (1, 2))
+    assert list_changes(cluster, 1) == [("begin_replica", 1), ("finish_replica", 1),
+                                        ("replace_memnode", 1)]
+
+    cluster.stop_nodes("replica-2", "spare-0", "memnode-2")
+    cluster.read_output("recover", "--confirm")
+    assert "membership_changes" not in cluster.read_config()
+    cluster.nodes["up"] = cluster.start_command("up")
+    wait_for_promotion(cluster, 0, 1)
+    cluster.commit_orders(1)
+    cluster.check_promises()
+
+
+@on_shared_memory
+def test_no_spare_is_promoted_during_maintenance(cluster: Cluster) -> None:
+    cluster.start(**SETTINGS)
+    assert json.loads(cluster.read_output("add-spare", "--role", "memnode"))["spare"] == 0
+    assert json.loads(cluster.read_output("add-spare"))["spare"] == 1
+    cluster.read_output("begin-maintenance")
+    cluster.start_nodes("spare-0", "spare-1")
+    cluster.kill_nodes("memnode-2")
+    time.sleep(1.5 * SPARE_TIMEOUT_SECONDS)
+    assert cluster.get_status()["maintenance"] and len(list_changes(cluster, 0)) == 3
+    cluster.read_output("end-maintenance")
+    wait_for_spare(cluster, 0, seats=["memnode-2"])
+    cluster.wait_until_healthy()
+
+    result = cluster.run_command("remove-spare", "--id", 0)
+    assert result.returncode == 2 and "holds the seat of memnode-2" in result.stderr
+    spare = cluster.nodes.pop("spare-1")
+    cluster.read_output("remove-spare", "--id", 1)
+    assert spare.wait_for_exit() == 2 and "removed or replaced" in spare.read_stderr()
+
+
+@on_network
+def test_replace_host_needs_no_copied_file(cluster: Cluster) -> None:
+    hosts = Hosts(cluster, spare_count=0)
+    load = hosts.start_load()
+    result = cluster.run_command("replace-host", "--id", 1, "--host", "127.0.0.3", "--force")
+    assert result.returncode == 2 and "two memnode seats" in result.stderr
+    old_holders = {node: cluster.nodes.pop(node) for node in hosts.list_nodes(1)}
+    result = cluster.run_command("replace-host", "--id", 1, "--host", "127.0.0.9")
+    assert result.returncode == 2 and "--force" in result.stderr
+    output = cluster.read_output("replace-host", "--id", 1, "--host", "127.0.0.9", "--force")
+    cluster.nodes |= old_holders
+    wait_for_retirement(cluster, *old_holders)
+    directory = Path(json.loads(output)["bundle"])
+    cluster.nodes["up"] = cluster.start_command("up", directory=directory)
+    cluster.wait_until_healthy()
+    result = cluster.run_command("replica", "--id", 1, directory=hosts.get_directory(1))
+    assert result.returncode == 2 and "has been replaced" in result.stderr
+
+    # Both have enforced changes that their directory then lacks.
+    cluster.stop_nodes("replica-2", "memnode-2")
+    shutil.rmtree(hosts.get_directory(2) / "membership")
+    hosts.start_host(2)
+    cluster.wait_until_healthy()
+    hosts.destroy_host(0)
+    check_load(cluster, load, (1, 2))
+
+
+@on_shared_memory
+@pytest.mark.parametrize("arguments, message", [
+    (["--spare-hosts", "127.0.0.4"], "require --hosts"),
+    (["--hosts", "a,b,c", "--colocate-memnodes", "--spares", 1], "name 0 hosts"),
+    (["--hosts", "a,b,c", "--colocate-memnodes", "--spare-hosts", "b"], "two replica seats"),
+    (["--hosts", "a,b,c", "--memnode-hosts", "d,e,f", "--spare-hosts", "d"], "trusted memory")])
+def test_init_refuses_unsafe_spares(cluster: Cluster, arguments: list[object],
+                                    message: str) -> None:
+    result = cluster.run_command("init", "--firms", 1, *arguments)
+    assert result.returncode == 2 and message in result.stderr

@@ -1,0 +1,1 @@
+slotlog_add_unit_test(membership slotlog_admin slotlog_memnode)
