@@ -29,8 +29,9 @@
 namespace slotlog::replica {
 namespace {
 
-// Covers pending orders, two session tables, queues and buffers.
-constexpr std::size_t kHeapBytesPerFirm = 224 * 1024;
+// Covers pending orders, two session tables with their payloads, encoded tables, queues and
+// buffers.
+constexpr std::size_t kHeapBytesPerFirm = 352 * 1024;
 constexpr Duration kInstallationPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kRestartRetryInterval = std::chrono::seconds(1);
 constexpr std::string_view kCapacityReason = "restarting with room for more firms";
