@@ -76,6 +76,7 @@ Report measure_workload(const BenchmarkOptions& options, Workload workload,
   SharedRunState shared(workload.duration, groups.size());
   std::list<Generator> generators;
   std::vector<GeneratorCalls> calls;
+  calls.reserve(groups.size());
   for (auto& firms : groups) {
     calls.emplace_back(
         generators.emplace_back(generator_options, std::move(firms), shared, generators.size()));

@@ -46,6 +46,7 @@ GatewayLoadResult run_gateway_load(const BenchmarkOptions& options,
   SharedRunState shared(workload.duration, groups.size());
   std::list<GatewayGenerator> generators;
   std::vector<GeneratorCalls> calls;
+  calls.reserve(groups.size());
   for (auto& firms : groups) {
     calls.emplace_back(generators.emplace_back(generator_options, gateway, std::move(firms), shared,
                                                generators.size(), sample_interval));

@@ -38,7 +38,7 @@ class Assembler {
     add_instruction(BPF_STX | BPF_MEM | size, BPF_REG_10, source, stack_offset, 0);
   }
   void load_map(Register target, int descriptor) {
-    add_instruction(BPF_LD | BPF_DW | BPF_IMM, target, BPF_PSEUDO_MAP_FD, 0, descriptor);
+    add_instruction(BPF_LD | BPF_DW, target, BPF_PSEUDO_MAP_FD, 0, descriptor);
     add_instruction(0, 0, 0, 0, 0);
   }
   void call_helper(bpf_func_id helper) { add_instruction(BPF_JMP | BPF_CALL, 0, 0, 0, helper); }
