@@ -164,8 +164,7 @@ void Lane::Components::remove_void_entries() {
   std::size_t index = 0;
   visit_orders(batch.record.orders, [&](const Order& order) {
     auto is_refused = batch.refused_orders[index++];
-    if (is_refused || !context.has_slot(get_slot(order.session)) || !gate.admit_entry(order))
-        [[unlikely]] {
+    if (is_refused || !gate.admit_entry(order)) [[unlikely]] {
       is_refused = true;
     } else {
       ++context.status.arrival_count;
