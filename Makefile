@@ -15,8 +15,7 @@ CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 RUN_RATE ?= $(shell echo $$(( $(JOBS) >= 32 ? 1500000 : $(JOBS) * $(JOBS) * 1200 + 5000 )))
 
 PYTHON := /usr/bin/python3
-# `make build` does not require ccache.
-CONFIGURE_TESTS := cmake -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --preset
+PRESETS := release asan tsan fuzz
 SOURCE_DIRECTORIES := $(wildcard bench examples experiments include python scripts spec src tests tools)
 find_sources = $(sort $(shell find $(SOURCE_DIRECTORIES) -name '$(1)'))
 CXX_FILES = $(call find_sources,*.cpp) $(call find_sources,*.c) $(call find_sources,*.h)
@@ -30,8 +29,9 @@ export TSAN_OPTIONS := halt_on_error=1:atexit_sleep_ms=0
 
 .PHONY: build run test lint tidy format test-release test-asan test-tsan fuzz model mutations clean \
         test-rdma test-rdma-smoke campaign install package update-layouts \
-        build-packages test-packages
+        build-packages test-packages $(PRESETS:%=configure-%) $(PRESETS:%=compile-%)
 
+# It does not require ccache.
 build: build-packages
 	cmake --preset release
 	cmake --build --preset release -j $(JOBS) --target slotlog slotlog_c matching_engine
@@ -47,7 +47,13 @@ package: build
 run: build
 	build/release/bin/slotlog bench --rate $(RUN_RATE) --duration 5
 
-test: lint test-release test-rdma-smoke tidy test-asan test-tsan fuzz model
+# The cluster tests mostly wait, so the work that needs only cycles runs beside them, at idle priority.
+test: lint compile-release
+	@chrt --idle 0 $(MAKE) -o test-packages -o configure-release \
+	  tidy compile-asan compile-tsan compile-fuzz model > build/background.log 2>&1 & \
+	status=0; $(MAKE) -o test-packages -o compile-release test-release test-rdma-smoke || status=$$?; \
+	wait $$! || { status=$$?; cat build/background.log; }; exit $$status
+	$(MAKE) -o test-packages test-asan test-tsan fuzz
 	@echo "All checks passed."
 
 lint: test-packages
@@ -61,8 +67,13 @@ lint: test-packages
 update-layouts: test-packages
 	$(PYTHON) scripts/check_layouts.py -j $(JOBS) --update
 
-tidy: test-packages
-	$(CONFIGURE_TESTS) release
+$(PRESETS:%=configure-%): configure-%: test-packages
+	cmake -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --preset $*
+
+$(PRESETS:%=compile-%): compile-%: configure-%
+	cmake --build --preset $* -j $(JOBS)
+
+tidy: configure-release
 	@printf '%s\n' $(call find_sources,*.cpp) \
 	  | xargs -P $(JOBS) -n 1 clang-tidy -p build/release --quiet 2>&1 \
 	  | sed '/ warnings\? generated\.$$/d'
@@ -74,34 +85,26 @@ test-release: CLUSTER_TESTS :=
 # A sanitized cluster on two cores cannot sustain the default rate.
 test-asan test-tsan: CLUSTER_TESTS := -m smoke --stream-rate 100
 test-asan test-tsan: LAUNCHER = $(WITHOUT_ASLR)
-test-release test-asan test-tsan: test-%: test-packages
-	$(CONFIGURE_TESTS) $*
-	cmake --build --preset $* -j $(JOBS)
+test-release test-asan test-tsan: test-%: compile-%
 	$(LAUNCHER) ctest --preset $* -j $(JOBS)
 	$(LAUNCHER) $(PYTHON) -m pytest tests/cluster -n $(CLUSTER_JOBS) --bin-directory build/$*/bin $(CLUSTER_TESTS)
 
 test-rdma-smoke: GUEST_TESTS := -m smoke
-test-rdma test-rdma-smoke: test-packages
-	$(CONFIGURE_TESTS) release
-	cmake --build --preset release -j $(JOBS)
+test-rdma test-rdma-smoke: compile-release
 	$(PYTHON) -m pytest tests/guest $(GUEST_TESTS)
 
-fuzz: test-packages
-	$(CONFIGURE_TESTS) fuzz
-	cmake --build --preset fuzz -j $(JOBS)
+fuzz: compile-fuzz
 	printf '%s\n' $(basename $(notdir $(wildcard tests/fuzz/*_fuzzer.cpp))) \
 	  | xargs -P $(JOBS) -I {} $(WITHOUT_ASLR) scripts/run_fuzzer.sh build/fuzz/bin/{} $(FUZZ_SECONDS)
 
 model: test-packages
 	$(PYTHON) spec/check -j $(JOBS)
 
-mutations: test-packages
-	$(CONFIGURE_TESTS) release
+mutations: configure-release
 	$(PYTHON) tests/simulation/check_mutations.py -j $(JOBS)
 	$(PYTHON) tests/unit/ring/check_ring_mutations.py
 
-campaign: test-packages
-	$(CONFIGURE_TESTS) release
+campaign: configure-release
 	cmake --build --preset release -j $(JOBS) \
 	  --target slotlog slotlog-adversary slotlog-faulty-client recording_engine record_output \
 	  load_engine record_load offset_clock matching_engine
