@@ -194,6 +194,17 @@ TEST_F(SteadyViewTest, BothFormsOfOneReplicaCountOnce) {
   EXPECT_THAT(get_indexes(1), ElementsAre(11));
 }
 
+TEST_F(SteadyViewTest, FormsOfDifferentReplicasCountTogether) {
+  const SentBatch first = send_batch({0});
+  send_responses({0}, make_committed(first, 10));
+  send_responses({1}, make_single(first, 0, 10));
+  EXPECT_THAT(get_indexes(0), ElementsAre(10));
+  const SentBatch second = send_batch({0});
+  send_responses({1}, make_single(second, 0, 11));
+  send_responses({0}, make_committed(second, 11));
+  EXPECT_THAT(get_indexes(0), ElementsAre(10, 11));
+}
+
 TEST_F(SteadyViewTest, HistoryCountsTogetherWithABatchAcknowledgment) {
   const SentBatch batch = send_batch({0});
   send_responses({0}, make_committed(batch, 10));
@@ -234,11 +245,12 @@ TEST_F(SteadyViewTest, LateAcknowledgmentNamesNoBatchThatReusesItsMemory) {
   for (std::size_t count = 1; count < kMaxOrderCount / 2; ++count) {
     send_responses({0, 1}, make_committed(send_batch({0, 0}), 20 + 2 * count));
   }
-  send_batch({0, 0});
+  send_responses({0, 1}, make_committed(send_batch({0}), 1000));
+  send_batch({0});
   const std::size_t outcome_count = get_indexes(0).size();
   send_responses({0, 1}, make_committed(overwritten, 11));
   EXPECT_EQ(get_indexes(0).size(), outcome_count);
-  EXPECT_EQ(members_[0].session.get_outstanding_count(), 2U);
+  EXPECT_EQ(members_[0].session.get_outstanding_count(), 1U);
   send_responses({0, 1}, make_single(overwritten, 0, 11));
   EXPECT_THAT(get_indexes(1), ElementsAre(11));
 }
