@@ -145,7 +145,8 @@ class Client {
   explicit Client(const ClientOptions& options);
   Client(Client&&) noexcept;
   Client& operator=(Client&&) noexcept;
-  // Drops the connections without closing the sessions. Outstanding orders may still commit.
+  // Flushes, and drops the connections without closing the sessions. Outstanding orders may still
+  // commit.
   ~Client();
 
   // Starts to open a session and returns at once. Throws InputError for an unknown firm or a
@@ -161,12 +162,14 @@ class Client {
   void release_session(SessionHandle session);
 
   // Copies `payload`, and never blocks or allocates. The order reaches the replicas at the next
-  // flush(), poll() or wait() at the latest.
+  // flush() or wait() at the latest, and at the next poll() unless that defers it.
   [[nodiscard]] SubmitStatus submit(SessionHandle session, std::span<const std::byte> payload,
                                     std::uint64_t user_data = 0);
   void flush();
 
   // One non-blocking pass over links and timers. Returns a work count, 0 if nothing happened.
+  // On a link with many unanswered orders it may leave the latest ones for a later call, so that
+  // they form a larger batch. Call flush() if no such call follows soon.
   std::size_t poll();
   // Polls until there is an outcome, a status or is_available() changes, `timeout` expires or
   // wake() is called. Spins or sleeps according to the cluster's idle mode. Returns the work count.

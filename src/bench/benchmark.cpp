@@ -16,6 +16,8 @@ namespace {
 constexpr double kTargetRatePerThread = 250'000;
 constexpr double kTargetByteRatePerThread = 200e6;
 constexpr double kTargetSessionsPerThread = 200;
+// With shared links, each thread beyond one per lane makes the batches smaller.
+constexpr double kTargetRatePerBatchingThread = 1'500'000;
 // Over the network each thread has connections of its own, which cost every replica system calls.
 constexpr double kTargetRatePerNetworkThread = 700'000;
 // A thread that serves several lanes makes three sends for nearly every order.
@@ -41,6 +43,11 @@ double estimate_thread_demand(const GeneratorOptions& options, const Workload& w
       workload.peak_rate * workload.mean_payload_size / kTargetByteRatePerThread;
   const double session_demand =
       static_cast<double>(workload.firms.size()) / kTargetSessionsPerThread;
+  if (!options.uses_network && shares_links(options)) {
+    return std::max({workload.peak_rate / kTargetRatePerBatchingThread, byte_demand,
+                     std::min(lane_count, std::max(workload.peak_rate / kTargetRatePerThread,
+                                                   session_demand))});
+  }
   if (!options.uses_network) {
     return std::max({workload.peak_rate / kTargetRatePerThread, byte_demand, session_demand});
   }

@@ -41,6 +41,8 @@ struct ClientContext {
   // Two replicas have refused a link because they run another cluster generation.
   bool is_generation_refused = false;
 
+  // Whether the current pass is a poll(). A wait() gets no further orders, and may sleep.
+  bool may_defer_batches = false;
   // The results of the current pass.
   std::vector<Outcome> outcomes;
   std::size_t status_change_count = 0;

@@ -180,7 +180,7 @@ SubmitStatus Client::Implementation::submit_order(SessionHandle handle, ByteSpan
 }
 
 void Client::Implementation::flush_links() {
-  for (const LinkedSession* linked : submitting_sessions_) linked->get_group().flush_links();
+  for (LinkGroup* group : polled_groups_) group->flush_links();
 }
 
 std::size_t Client::Implementation::run_pass(MonotonicTime now) {
@@ -190,7 +190,7 @@ std::size_t Client::Implementation::run_pass(MonotonicTime now) {
     start_up_deadline_ += pause;
   context_.status_change_count = 0;
   std::size_t work_count = submitting_sessions_.size();
-  flush_links();
+  for (LinkGroup* group : polled_groups_) group->flush_due_output(now);
   for (LinkedSession* linked : submitting_sessions_) linked->get_session().start_new_orders(now);
   submitting_sessions_.clear();
 
@@ -289,11 +289,13 @@ bool Client::Implementation::is_connecting(MonotonicTime now) const {
 // wait_for_event() may have timed out while it prepared to sleep.
 std::size_t Client::Implementation::poll_once() {
   polling_loop_.get_idle_strategy().cancel_sleep();
+  context_.may_defer_batches = true;
   return run_pass(Clock::now());
 }
 
 std::size_t Client::Implementation::wait_for_event(Duration timeout) {
   std::size_t total_work_count = 0;
+  context_.may_defer_batches = false;
   const auto check_events = [&]() -> link::PassResult {
     const MonotonicTime now = Clock::now();
     const std::size_t work_count = run_pass(now);

@@ -17,6 +17,7 @@ namespace slotlog {
 class Client::Implementation {
  public:
   explicit Implementation(const ClientOptions& options);
+  ~Implementation() { flush_links(); }
 
   SessionHandle open_session(const SessionOptions& options);
   void close_session(SessionHandle handle);
@@ -76,7 +77,7 @@ class Client::Implementation {
   // Indexed by handle. Null after release_session().
   std::vector<std::shared_ptr<client::LinkedSession>> sessions_;
   std::vector<client::LinkGroup*> polled_groups_;
-  // Sessions with orders that are not yet flushed, and have no timers.
+  // Sessions with orders that have no timers yet.
   std::vector<client::LinkedSession*> submitting_sessions_;
   std::size_t next_maintained_group_ = 0;
   MonotonicTime next_maintenance_time_{};

@@ -24,6 +24,10 @@ constexpr Duration kAdoptionIntervalPerSession = std::chrono::microseconds(500);
 // A check takes locks and copies messages, which is too slow for thousands of groups per period.
 constexpr Duration kRejectionCheckInterval = std::chrono::milliseconds(100);
 
+// Each is about the time of a commit.
+constexpr Duration kMaxSharedMemoryDeferral = std::chrono::microseconds(20);
+constexpr Duration kMaxNetworkDeferral = std::chrono::microseconds(100);
+
 // A correct replica needs one credit per acknowledgment, CommittedThrough and heartbeat. Any other
 // request may be answered by a whole window of acknowledgments.
 constexpr std::int64_t kCreditPerOrder = 3;
@@ -145,7 +149,8 @@ void LinkGroup::send_request(ReplicaId replica, ByteSpan request) {
 // are a burst, which costs both ends less as one batch.
 void LinkGroup::send_order(Session& session, ReplicaSet recipients, ByteSpan order) {
   multiplexer_.add_order(session, recipients, order);
-  if (!std::exchange(needs_flush_, true) && sessions_.size() == 1 && context_->uses_shared_memory) {
+  if (!std::exchange(needs_flush_, true) && sessions_.size() == 1 && context_->uses_shared_memory &&
+      outstanding_count_ - 1 <= BatchDeferral::kBatchCount) {
     multiplexer_.send_batch();
   }
 }
@@ -161,6 +166,7 @@ void LinkGroup::send_record(ReplicaSet recipients, ByteSpan request, std::size_t
     connection.read_credit += credit;
   }
   needs_flush_ = true;
+  deferral_.reset_deadline();
 }
 
 void LinkGroup::count_false_acknowledgment(ReplicaId replica) {
@@ -175,6 +181,23 @@ void LinkGroup::flush_links() {
   if (!needs_flush_) return;
   multiplexer_.send_batch();
   needs_flush_ = false;
+  flush_records();
+}
+
+void LinkGroup::flush_due_output(MonotonicTime now) {
+  if (!needs_flush_) return;
+  const std::size_t unsent_count = multiplexer_.get_unsent_count();
+  const Duration max_delay =
+      context_->uses_shared_memory ? kMaxSharedMemoryDeferral : kMaxNetworkDeferral;
+  if (context_->may_defer_batches && unsent_count > 0 &&
+      deferral_.defer_batch(unsent_count, outstanding_count_ - unsent_count, max_delay, now)) {
+    flush_records();
+  } else {
+    flush_links();
+  }
+}
+
+void LinkGroup::flush_records() {
   for (const ReplicaId replica : context_->write_order.get_replicas()) {
     if (link::Link* link = get_channel(replica).get_link()) link->flush();
   }
@@ -194,7 +217,7 @@ std::size_t LinkGroup::poll_links(MonotonicTime now) {
   }
   if (work_count > 0) multiplexer_.apply_commit_reports(now);
   if (is_in_transition_) work_count += attach_sessions(now);
-  flush_links();
+  flush_due_output(now);
   return work_count;
 }
 

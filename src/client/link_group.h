@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "client/batch_deferral.h"
 #include "client/client_context.h"
 #include "client/replica_channel.h"
 #include "client/session_multiplexer.h"
@@ -46,6 +47,8 @@ class LinkGroup final : private MultiplexerEnvironment {
   [[nodiscard]] ByteSpan get_channel_binding(protocol::ReplicaId replica) const;
   [[nodiscard]] protocol::FirmId get_link_firm() const { return link_firm_; }
   void flush_links();
+  // The same, unless ClientContext::may_defer_batches lets the batch wait for a later pass.
+  void flush_due_output(MonotonicTime now);
 
   // Whether every pass should poll the group: it has outstanding orders or is attaching, opening or
   // closing a session. Other groups are read only by maintain_group().
@@ -93,6 +96,7 @@ class LinkGroup final : private MultiplexerEnvironment {
   void set_ring_limits();
   void redial_with(const link::Credentials& credentials);
 
+  void flush_records();
   void send_record(ReplicaSet recipients, ByteSpan request, std::size_t order_count) override;
   void count_false_acknowledgment(protocol::ReplicaId replica) override;
   // Returns a work count. Heartbeats are not work, so that an idle client sleeps.
@@ -121,6 +125,7 @@ class LinkGroup final : private MultiplexerEnvironment {
   bool needs_flush_ = false;
   LinkSharing sharing_;
   protocol::FirmId link_firm_;
+  BatchDeferral deferral_;
   SessionMultiplexer multiplexer_;
   std::vector<LinkedSession*> sessions_;
   std::array<Connection, protocol::kReplicaCount> connections_;

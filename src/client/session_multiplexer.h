@@ -45,6 +45,7 @@ class SessionMultiplexer {
   // For SessionEnvironment::send_request(). It does not overtake the added orders.
   void send_request(protocol::ReplicaId replica, ByteSpan request);
   void send_batch();
+  [[nodiscard]] std::size_t get_unsent_count() const { return writer_.get_order_count(); }
   // Later acknowledgments of the batches so far are ignored. Call it while no order is outstanding,
   // which keeps a quiet client's memory accesses on a few cache lines.
   void clear_batches();

@@ -170,6 +170,37 @@ TEST_P(ClientTest, UsesAConnectionPerSessionOnRequest) {
   expect_link_count(2);
 }
 
+// The replicas read nothing before the client's last call, so the polls defer orders.
+TEST_P(ClientTest, DeferredOrdersLeaveWithTheLastCall) {
+  constexpr std::size_t kOrderCount = 40;
+  const ClientOptions options{.cluster_directory = cluster_.get_config().directory};
+  const auto poll_later = [&] {
+    std::this_thread::sleep_for(1ms);
+    client_.poll();
+  };
+  std::vector<std::function<void()>> last_calls{[&] { client_.flush(); }, [&] { client_.wait({}); },
+                                                poll_later};
+  // A network may lose what a closing link has sent.
+  if (GetParam() == Transport::kSharedMemory) {
+    last_calls.emplace_back([&] { client_ = Client(options); });
+  }
+  cluster_.get_replicas().required_copy_count = 2;
+  for (std::uint32_t number = 0; const auto& make_last_call : last_calls) {
+    client_ = Client(options);
+    const SessionHandle session = client_.open_session({.firm = 0, .number = number++});
+    commit_order(session);
+    const auto& log = cluster_.get_replicas().get_log();
+    const std::size_t expected_size = log.size() + kOrderCount;
+    for (std::size_t count = 0; count < kOrderCount; ++count) {
+      ASSERT_EQ(client_.submit(session, kPayload), SubmitStatus::kAccepted);
+      client_.poll();
+    }
+    make_last_call();
+    EXPECT_TRUE(
+        run_until([&] { return log.size() == expected_size; }, [&] { cluster_.poll_cluster(); }));
+  }
+}
+
 TEST_P(ClientTest, ReconnectsAndResends) {
   const SessionHandle session = open_session(0);
   submit_order(session);
