@@ -146,7 +146,8 @@ SlotlogResult slotlog_client_submit_batch(SlotlogClient* client, SlotlogSession 
 SlotlogResult slotlog_client_flush(SlotlogClient* client);
 
 /* Polls until there is an outcome, a status changes or the timeout expires; once if `timeout_ns`
- * is 0. The outcomes are valid until the next call of this function. */
+ * is 0, which on a busy link may leave the latest orders for a later wait or flush. The outcomes
+ * are valid until the next call of this function. */
 SlotlogResult slotlog_client_wait(SlotlogClient* client, uint64_t timeout_ns,
                                   const SlotlogOutcome** outcomes, size_t* outcome_count);
 /* Ends the current or next slotlog_client_wait(). Thread-safe. */
