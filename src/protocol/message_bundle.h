@@ -73,7 +73,7 @@ class BasicMessageBundle {
 
 // Between replicas.
 using MessageBundle = BasicMessageBundle<8, 2048>;
-// On a firm's link: Orders to the replica, and any responses back.
+// The responses on a firm's link.
 using ClientMessageBundle = BasicMessageBundle<32, 4096>;
 
 }  // namespace slotlog::protocol

@@ -31,28 +31,12 @@ RequestHandler::RequestHandler(LaneId lane_id, consensus::Lane& lane, Channels& 
 
 std::size_t RequestHandler::handle_record(Connection& connection, ByteSpan record) {
   connection.input_time = now_;
-  if (!ClientMessageBundle::is_bundle(record)) {
-    request_count_ = 1;
-    handle_message<ClientRequest>(connection, record);
-    return request_count_;
-  }
-  // Other requests may have to pause the link, which is possible only between records.
-  using BundledRequest = std::variant<Order>;
-  static_assert(kMessageType<BundledRequest, Order> == kMessageType<ClientRequest, Order>);
-  std::size_t message_count = 0;
-  ClientMessageBundle::visit_messages(record, [&](ByteSpan message) {
-    handle_message<BundledRequest>(connection, message);
-    ++message_count;
-  });
-  return message_count;
-}
-
-template <class Variant>
-void RequestHandler::handle_message(Connection& connection, ByteSpan message) {
-  record_size_ = message.size();
-  const bool is_decoded = dispatch_message<Variant>(
-      message, [&](const auto& request) { this->handle_request(connection, request); });
+  record_size_ = record.size();
+  request_count_ = 1;
+  const bool is_decoded = dispatch_message<ClientRequest>(
+      record, [&](const auto& request) { this->handle_request(connection, request); });
   if (!is_decoded) drop_record(connection, DropReason::kMalformed);
+  return request_count_;
 }
 
 bool RequestHandler::admit_orders(SessionSlot slot, std::uint32_t order_count) {

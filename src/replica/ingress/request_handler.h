@@ -43,8 +43,6 @@ class RequestHandler {
   void detach_all_slots(const Connection& connection);
 
  private:
-  template <class Variant>
-  void handle_message(Connection& connection, ByteSpan message);
   void handle_request(Connection& connection, const protocol::Order& order);
   void handle_request(Connection& connection, const protocol::OrderBatch& record);
   void handle_request(Connection& connection, const protocol::SignedOrders& orders);

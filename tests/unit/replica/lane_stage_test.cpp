@@ -45,7 +45,17 @@ class RecordingLane final : public consensus::Lane {
     sequences.push_back(order.sequence);
   }
 
+  void handle_batch(const consensus::ReceivedBatch& batch) override {
+    ByteSpan orders = batch.record.orders;
+    Order order;
+    for (std::size_t index = 0; read_unchecked_order(orders, order); ++index) {
+      if (!batch.refused_orders[index]) sequences.push_back(order.sequence);
+    }
+    batch_source = batch.source;
+  }
+
   std::vector<std::uint64_t> sequences;
+  consensus::BatchSource batch_source;
 };
 
 struct FullBlockStore final : BlockStore {
@@ -69,6 +79,13 @@ class LaneStageTest : public testing::Test {
 
   void send_request(link::Link& link, const ClientRequest& request) {
     link.send(encode_message<ClientRequest>(request, buffer_));
+  }
+
+  void send_batch(link::Link& link, const std::vector<Order>& orders,
+                  std::size_t omitted_size = 0) {
+    ByteVector encoded;
+    for (const Order& order : orders) append_value(encoded, order);
+    send_request(link, OrderBatch{1, ByteSpan(encoded).first(encoded.size() - omitted_size)});
   }
 
   static Attach sign_attach(const link::Link& link, SessionSlot slot, std::uint32_t signer) {
@@ -263,22 +280,40 @@ TEST_F(TwoLaneStageTest, RefusesASlotOfAnotherLane) {
               ElementsAre(AttachStatus::kWrongLane, AttachStatus::kAttached));
 }
 
-TEST_F(LaneStageTest, AcceptsOnlyOrdersInABundle) {
+TEST_F(LaneStageTest, AcceptsOnlyValidOrdersOfAttachedSlotsInABatch) {
   const auto link = connect_firm(1);
   send_request(*link, Attach{kSlot});
-  send_request(*link, Attach{make_session_slot(FirmId{1}, 5)});
-  ClientMessageBundle bundle;
-  ByteVector buffer;
-  for (const ClientRequest& request : std::initializer_list<ClientRequest>{
-           make_order(kSlot, 1), Detach{kSlot}, make_order(kOtherSlot, 2), make_order(kSlot, 3)}) {
-    bundle.send_message(encode_message<ClientRequest>(request, buffer), *link);
-  }
-  bundle.flush_messages(*link);
+  const SessionId session = make_session_id(kSlot, 1);
+  send_batch(*link, {make_order(kSlot, 1),
+                     {session, 2, EntryType::kSessionClose},
+                     {session, 2},
+                     make_order(kOtherSlot, 2),
+                     make_order(kSlot, 3)});
   EXPECT_THAT(take_sequences(), ElementsAre(1, 3));
-  EXPECT_EQ(shared_status_.get_drop_count(FirmId{1}, DropReason::kMalformed), 1U);
+  EXPECT_EQ(shared_status_.get_drop_count(FirmId{1}, DropReason::kMalformed), 2U);
   EXPECT_EQ(shared_status_.get_drop_count(FirmId{1}, DropReason::kUnattached), 1U);
-  EXPECT_THAT(take_attach_statuses(*link),
-              ElementsAre(AttachStatus::kAttached, AttachStatus::kAttached));
+}
+
+TEST_F(LaneStageTest, RefusesABatchThatIsCutOrHasTooManyOrders) {
+  const auto link = connect_firm(1);
+  send_request(*link, Attach{kSlot});
+  send_batch(*link, {make_order(kSlot, 1), make_order(kSlot, 2)}, /*omitted_size=*/1);
+  send_batch(*link, std::vector(kMaxOrderBatchCount + 1, make_order(kSlot, 1)));
+  EXPECT_THAT(take_sequences(), IsEmpty());
+  EXPECT_EQ(shared_status_.get_drop_count(FirmId{1}, DropReason::kMalformed), 2U);
+}
+
+TEST_F(LaneStageTest, AcknowledgesABatchOnlyOnTheLinkThatCarriedIt) {
+  const auto old_link = connect_firm(1);
+  const auto new_link = connect_firm(1);
+  send_request(*old_link, Attach{kSlot});
+  send_batch(*old_link, {make_order(kSlot, 1)});
+  run_until_idle();
+  send_request(*new_link, Attach{kSlot});
+  run_until_idle();
+  EXPECT_TRUE(environment_->send_batch_acknowledgment(lane_->batch_source, {1, LogIndex{9}}));
+  EXPECT_EQ(take_responses<BatchAcknowledgment>(*old_link).size(), 1U);
+  EXPECT_THAT(take_responses<BatchAcknowledgment>(*new_link), IsEmpty());
 }
 
 TEST_F(LaneStageTest, RefusesASupersededLink) {
@@ -369,16 +404,15 @@ TEST_F(LaneStageTest, PausesOnlyTheLinkThatSendsGarbage) {
   EXPECT_LT(read_count, kGarbageCount / 4);
 }
 
-TEST_F(LaneStageTest, LosesNoOrderOfALongBundle) {
-  constexpr std::size_t kOrderCount = 1100;
+TEST_F(LaneStageTest, LosesNoOrderOfFullBatches) {
+  constexpr std::size_t kOrderCount = 9 * kMaxOrderBatchCount;
   const auto link = connect_firm(1);
   send_request(*link, Attach{kSlot});
-  ClientMessageBundle bundle;
-  ByteVector buffer;
+  std::vector<Order> orders;
   for (std::uint64_t sequence = 1; sequence <= kOrderCount; ++sequence) {
-    bundle.send_message(encode_message<ClientRequest>(make_order(kSlot, sequence), buffer), *link);
+    orders.push_back(make_order(kSlot, sequence));
+    if (orders.size() == kMaxOrderBatchCount) send_batch(*link, std::exchange(orders, {}));
   }
-  bundle.flush_messages(*link);
   EXPECT_EQ(take_sequences().size(), kOrderCount);
 }
 
