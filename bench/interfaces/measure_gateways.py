@@ -90,7 +90,7 @@ def main() -> None:
                           arguments.transport)
         try:
             row = measure_gateways(cluster, gateway_count, rate, arguments)
-            print(gateway_count, rate, *map(round, row), flush=True)
+            print(gateway_count, rate, *(round(value) for value in row), flush=True)
         finally:
             cluster.release_resources(keeps_files=False)
 

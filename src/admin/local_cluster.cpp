@@ -67,8 +67,10 @@ class AvailabilityCheck {
 LocalCluster::LocalCluster(config::ClusterConfig config, const LaunchOptions& options)
     : config_(std::move(config)), log_directory_(options.log_directory) {
   if (!log_directory_.empty()) create_directories_durably(log_directory_);
-  for (const link::PeerIdentity& node :
-       options.run_on_host ? config::list_nodes() : list_local_nodes(config_)) {
+  const std::vector<link::PeerIdentity> nodes =
+      options.run_on_host ? config::list_nodes() : list_local_nodes(config_);
+  runs_all_nodes_ = nodes.size() == config::list_nodes().size();
+  for (const link::PeerIdentity& node : nodes) {
     if (config_.find_spare(node)) continue;
     const std::vector<std::string> arguments{std::string(link::get_role_name(node.role)),
                                              config_.directory, "--id", std::to_string(node.id)};
@@ -97,8 +99,7 @@ LocalCluster::~LocalCluster() {
 bool LocalCluster::wait_until_ready(Duration timeout) {
   const MonotonicTime start = std::chrono::steady_clock::now();
   const bool can_check_availability =
-      list_local_nodes(config_).size() == config::list_nodes().size() &&
-      has_secret_key(config_, {link::Role::kOperator, 0});
+      runs_all_nodes_ && has_secret_key(config_, {link::Role::kOperator, 0});
   AvailabilityCheck availability;
   while (!wait_for_shutdown(kPollInterval)) {
     const bool is_ready =

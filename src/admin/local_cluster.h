@@ -55,6 +55,7 @@ class LocalCluster {
 
   config::ClusterConfig config_;
   std::filesystem::path log_directory_;
+  bool runs_all_nodes_ = false;
   std::map<link::PeerIdentity, ChildProcess> processes_;
   std::map<link::PeerIdentity, std::filesystem::file_time_type> old_socket_times_;
 };

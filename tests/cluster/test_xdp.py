@@ -15,10 +15,10 @@ from harness.waiting import wait_until
 pytestmark = pytest.mark.parametrize("transport", ["xdp"])
 
 
-def initialize_cluster(cluster: Cluster, **settings: object) -> None:
+def initialize_cluster(cluster: Cluster, firm_transport: str = "xdp") -> None:
     cluster.initialize("--hosts", ",".join(map(get_address, NODE_HOSTS)), "--base-port", 7400,
-                       "--colocate-memnodes", **{"operator_transport": "shm",
-                                                 "subscriber_transport": "shm", **settings})
+                       "--colocate-memnodes", operator_transport="shm",
+                       subscriber_transport="shm", firm_transport=firm_transport)
 
 
 def run_on_host(cluster: Cluster, network: Network, host: int,
