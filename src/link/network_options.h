@@ -24,8 +24,6 @@ struct NetworkOptions {
   // Lets replicas put the packets of several links into one datagram. The thread that
   // receives it forwards them, so all polling threads of this process must keep polling.
   bool accepts_bundles = false;
-  // How many sender threads share the links that firms and gateways have dialed.
-  std::size_t firm_sender_count = 0;
   // Null for the kernel's UDP.
   std::shared_ptr<PacketIo> packet_io{};
 };

@@ -28,9 +28,6 @@ constexpr std::size_t kLargeRingBytes = std::size_t{1} << 20;
 // A single firm's rings are smaller than this.
 constexpr std::size_t kMinNodeRingBytes = std::size_t{256} << 10;
 
-// The keys of a SenderThreadSet below this are the ids of nodes.
-constexpr std::uint32_t kFirstFirmSenderKey = 256;
-
 bool benefits_from_datagrams(const LinkParameters& parameters) {
   return parameters.peer.role != Role::kSubscriber && parameters.peer.role != Role::kOperator &&
          parameters.link_index != kBulkLinkIndex;
@@ -159,17 +156,12 @@ void NetworkLink::close_datagram_path() {
 
 std::shared_ptr<SenderThread> NetworkLink::choose_sender_thread() const {
   const std::size_t max_count = options_.max_sender_threads;
-  if (max_count == 0) return nullptr;
-  auto& shared_threads = get_process_service<SenderThreadSet>();
-  if (get_traffic_class(get_peer().role) == TrafficClass::kFirms) {
-    if (options_.firm_sender_count == 0) return nullptr;
-    const auto index =
-        static_cast<std::uint32_t>(own_route_.receiver_index % options_.firm_sender_count);
-    return shared_threads.get_thread(kFirstFirmSenderKey + index, max_count);
-  }
+  // A lane's responses gain nothing from one (journal/datagram-transport.md).
+  if (max_count == 0 || get_traffic_class(get_peer().role) == TrafficClass::kFirms) return nullptr;
   // A process may hold hundreds of single firms' clients, which three threads could not serve.
-  SenderThreadSet& threads =
-      has_small_rings_ ? get_poller()->get_datagram_poller().get_sender_threads() : shared_threads;
+  SenderThreadSet& threads = has_small_rings_
+                                 ? get_poller()->get_datagram_poller().get_sender_threads()
+                                 : get_process_service<SenderThreadSet>();
   return threads.get_thread(get_peer().id, max_count);
 }
 
