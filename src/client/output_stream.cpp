@@ -147,9 +147,47 @@ void OutputStream::accept_messages(std::vector<OutputMessage>& messages, FalseCo
   }
   is_held_back_ = false;
   if (has_ended()) return;
+  if (!is_paused_) accept_run(messages, max_index);
   while (!is_paused_ && accept_message(messages, false_counts, max_index)) {
   }
   update_status(max_index);
+}
+
+// The common case of accept_message(), for many messages at once: two or three copies start with
+// the same bytes, and any other is empty.
+void OutputStream::accept_run(std::vector<OutputMessage>& messages, LogIndex max_index) {
+  for (bool has_advanced = true; has_advanced;) {
+    ByteSpan run;
+    int holder_count = 0;
+    for (const Copy& copy : copies_.values) {
+      const ByteSpan held = ByteSpan(copy.messages.bytes).subspan(copy.messages.offset);
+      if (held.empty()) continue;
+      run = holder_count++ == 0 ? held : run.first(std::min(run.size(), held.size()));
+      if (holder_count > 1 && !are_equal_bytes(run, held.first(run.size()))) return;
+    }
+    if (holder_count < 2) return;
+    std::size_t run_size = 0;
+    std::uint64_t record_bytes = 0;
+    ByteSpan rest = run;
+    for (Message message; read_value(rest, message) && message.sequence == next_sequence_ &&
+                          message.record.index <= max_index;) {
+      messages.push_back(deliver_message(message.record, message.day));
+      record_bytes += get_encoded_size(message.record);
+      run_size = run.size() - rest.size();
+      status_ = OutputStreamStatus::kOpen;
+    }
+    for (Copy& copy : copies_.values) {
+      if (copy.messages.offset != copy.messages.bytes.size()) {
+        copy.messages.offset += run_size;
+        copy.consumed_bytes += record_bytes;
+      } else if (auto& [bytes, offset] = copy.expected_messages;
+                 copy.last_sequence && bytes.size() - offset < kMaxExpectedBytes) {
+        copy.expected_messages.compact_buffer();
+        bytes.insert(bytes.end(), run.begin(), run.begin() + static_cast<std::ptrdiff_t>(run_size));
+      }
+    }
+    has_advanced = run_size != 0;
+  }
 }
 
 bool OutputStream::accept_message(std::vector<OutputMessage>& messages, FalseCounts& false_counts,

@@ -131,6 +131,7 @@ class OutputStream {
   };
 
   void add_message(Copy& copy, const Message& message) const;
+  void accept_run(std::vector<OutputMessage>& messages, protocol::LogIndex max_index);
   bool accept_message(std::vector<OutputMessage>& messages, FalseCounts& false_counts,
                       protocol::LogIndex max_index);
   void update_status(protocol::LogIndex max_index);
