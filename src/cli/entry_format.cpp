@@ -4,6 +4,7 @@
 
 #include "base/hex.h"
 #include "gateway/source_networks.h"
+#include "gateway/user_access.h"
 #include "gateway/user_name.h"
 #include "protocol/command.h"
 #include "protocol/engine_ledger.h"
@@ -44,6 +45,10 @@ std::string format_change_fields(const Entry& entry, bool is_json) {
       change.sets_account) {
     text += fmt::format(fmt::runtime(is_json ? R"(, "user_firm": {})" : " user_firm={}"),
                         protocol::get_value(change.firm));
+  }
+  if (change.access != protocol::GatewayAccess{}) {
+    text += fmt::format(fmt::runtime(is_json ? R"(, "user_access": "{}")" : " user_access={}"),
+                        gateway::format_access(change.access));
   }
   if (change.sets_networks) {
     text += fmt::format(fmt::runtime(is_json ? R"(, "user_allow": "{}")" : " user_allow={}"),

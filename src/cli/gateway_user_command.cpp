@@ -7,6 +7,7 @@
 #include "config/layout.h"
 #include "gateway/gateway_key.h"
 #include "gateway/source_networks.h"
+#include "gateway/user_access.h"
 #include "gateway/user_commands.h"
 #include "gateway/user_import.h"
 #include "gateway/user_name.h"
@@ -33,6 +34,19 @@ class GatewayUserCommand final : public OperatorCommand {
                     "The firm's session number for this user (default: its present one, or the "
                     "highest that no user has had)")
         .set_range(0, protocol::kSessionsPerFirm - 1);
+    parser
+        .add_option(
+            "--access", access_,
+            "firm: trades, and reads all of the firm's output. session: trades, and reads that of "
+            "its session "
+            "number. drop-copy: only reads the firm's output (default: the present one, or firm)")
+        .set_choices({gateway::kAccessNames.begin(), gateway::kAccessNames.end() - 1});
+    const Option stream =
+        parser
+            .add_option("--stream", stream_name_,
+                        "In place of a firm, the user only reads this public stream")
+            .set_value_name("NAME")
+            .exclude_option(firm);
     const Option allow =
         parser
             .add_option("--allow", networks_,
@@ -43,18 +57,21 @@ class GatewayUserCommand final : public OperatorCommand {
                     "End the user's connection at every gateway");
     parser.add_flag("--remove", removes_user_, "Remove the user")
         .exclude_option(firm)
+        .exclude_option(stream)
         .exclude_option(allow);
     parser.set_footer(
-        "--firm prints a new password once, and logs only its encrypted hash. An existing user is "
+        "--firm and --stream print a new password once, and log only its encrypted hash. An "
+        "existing user is "
         "replaced.\nExample: slotlog gateway-user demo ACME --firm 0");
   }
 
   admin::Json run_operation(admin::OperatorClient& client) override {
     const protocol::GatewayUserName name = gateway::parse_user_name(name_);
-    if (!removes_user_ && !firm_ && !networks_ && !disconnects_user_) {
-      throw InputError("one of --allow, --disconnect, --firm or --remove is required");
+    if (!removes_user_ && !firm_ && !stream_name_ && !networks_ && !disconnects_user_) {
+      throw InputError("one of --allow, --disconnect, --firm, --remove or --stream is required");
     }
     if (session_number_ && !firm_) throw InputError("--session requires --firm");
+    if (access_ && !firm_) throw InputError("--access requires --firm");
     protocol::GatewayUserChange change{
         .name = name, .sets_networks = networks_.has_value(), .disconnects = disconnects_user_};
     if (networks_) change.networks = gateway::parse_networks(*networks_);
@@ -69,17 +86,34 @@ class GatewayUserCommand final : public OperatorCommand {
       gateway::retire_user_file(directory, name);
       return {};
     }
-    if (!firm_) {
+    if (!firm_ && !stream_name_) {
       gateway::update_user(client, change);
       return {};
     }
-    change.firm = protocol::FirmId{*firm_};
+    change.firm = protocol::FirmId{firm_.value_or(0)};
+    change.access = select_access(client, name);
+    if (session_number_ && !change.access.can_trade())
+      throw InputError("--session requires a user that trades");
     if (session_number_) change.session_number = static_cast<std::uint8_t>(*session_number_);
     const std::string password = gateway::generate_password();
     gateway::set_user(client, change, crypto::hash_password(password));
     gateway::retire_user_file(directory, name);
     print_password(password);
     return {};
+  }
+
+  // A new password must not let a user trade, or change its sequence numbers.
+  protocol::GatewayAccess select_access(admin::OperatorClient& client,
+                                        const protocol::GatewayUserName& name) const {
+    if (stream_name_) return gateway::make_stream_access(*stream_name_);
+    if (access_) return gateway::parse_access(*access_);
+    const protocol::GatewayUser user = client.query_gateway_user(name, {}).gateway_user;
+    if (!user.is_active) return {};
+    if (user.access.kind == protocol::GatewayAccess::Kind::kStream) {
+      throw InputError(
+          fmt::format("user {} reads a public stream; --firm then requires --access", name_));
+    }
+    return user.access;
   }
 
   [[nodiscard]] std::string format_result(const admin::Json& /*result*/) const override {
@@ -89,6 +123,8 @@ class GatewayUserCommand final : public OperatorCommand {
   std::string name_;
   std::optional<std::uint32_t> firm_;
   std::optional<std::uint32_t> session_number_;
+  std::optional<std::string> access_;
+  std::optional<std::string> stream_name_;
   std::optional<std::string> networks_;
   bool disconnects_user_ = false;
   bool removes_user_ = false;

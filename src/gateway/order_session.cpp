@@ -36,7 +36,8 @@ void OrderSession::check_session_name() {
 
 bool OrderSession::run_step() {
   const Account& account = login_.account;
-  if (state_ == State::kOpeningSession) start_output();
+  if (state_ == State::kOpeningSession) check_session_open();
+  if (state_ == State::kAwaitingSlot && !account.slot) start_output();
   if (state_ == State::kAwaitingSlot && context_->sessions.is_free(account)) {
     state_ = State::kConfirmingLogin;
     Worker::post_update(login_.address.queues->from_orders, login_.address.id,
@@ -60,12 +61,11 @@ void OrderSession::confirm_login() try {
   close_connection({Cause::kSessionUnavailable, "the gateway cannot open a session for the firm"});
 }
 
-void OrderSession::start_output() {
+void OrderSession::check_session_open() {
   const SessionStatus status = context_->client.get_status(*session_);
   if (status == SessionStatus::kOpening) return;
-  std::uint32_t& day_number = login_.account.day_number;
   if (has_day_closed()) {
-    day_number = context_->client.get_trading_day(*session_);
+    login_.account.day_number = context_->client.get_trading_day(*session_);
     close_session();
     state_ = State::kAwaitingSlot;
     return;
@@ -73,7 +73,12 @@ void OrderSession::start_output() {
   if (status != SessionStatus::kOpen) {
     return close_connection({Cause::kSessionUnavailable, explain_refusal()});
   }
-  // The previous day's session stays readable, for a client that missed its end.
+  start_output();
+}
+
+// The previous day's session stays readable, for a client that missed its end.
+void OrderSession::start_output() {
+  const std::uint32_t day_number = login_.account.day_number;
   const SessionNames& names = *context_->session_names;
   const std::string name = names.remove_output_generation(login_.session_name);
   login_.is_day_closed = !name.empty() && name != names.get_name(day_number);
@@ -121,6 +126,10 @@ std::size_t OrderSession::submit_packets(ByteSpan packets) {
 }
 
 bool OrderSession::submit_order(ByteSpan payload) {
+  if (!login_.account.slot) [[unlikely]] {
+    close_connection({Cause::kProtocolViolation, "this user only reads, and cannot send orders"});
+    return true;
+  }
   const SubmitStatus status =
       login_.is_day_closed
           ? SubmitStatus::kSessionEnded
@@ -163,7 +172,7 @@ void OrderSession::handle_timer(MonotonicTime now) {
     close_connection(
         {Cause::kOrderTimeout, "order timeout: trading is halted, and the session has not closed"});
   }
-  if (state_ != State::kActive) return;
+  if (state_ != State::kActive || !session_) return;
   const Client& client = context_->client;
   // Orders that are in flight when a halt begins commit before the next timer.
   const bool had_blocked_orders =
@@ -199,7 +208,7 @@ void OrderSession::close_connection(const Disconnection& disconnection, std::siz
 void OrderSession::close_session() {
   context_->has_rejected_session |=
       context_->client.get_status(*session_) == SessionStatus::kRejected;
-  context_->sessions.close_session(login_.account.slot);
+  context_->sessions.close_session(*login_.account.slot);
   session_.reset();
 }
 

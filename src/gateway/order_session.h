@@ -58,6 +58,7 @@ class OrderSession {
     // The worker checks that the client has not abandoned the login.
     kConfirmingLogin,
     kOpeningSession,
+    // Without a session if the user cannot trade.
     kActive,
     // A halt has refused an order. The client is told once the session has ended, so that none of
     // its orders commits after that.
@@ -69,6 +70,7 @@ class OrderSession {
   [[nodiscard]] bool has_day_closed() const;
   [[nodiscard]] std::string explain_refusal() const;
 
+  void check_session_open();
   void start_output();
   // Returns the size of the packets before the first one that must wait.
   std::size_t submit_packets(ByteSpan packets);

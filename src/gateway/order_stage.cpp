@@ -72,7 +72,7 @@ void OrderStage::schedule_entry(Entry& entry) {
 
 void OrderStage::start_login(Login login) {
   const ConnectionId id = login.address.id;
-  ids_by_slot_.emplace(login.account.slot, id);
+  if (login.account.slot) ids_by_slot_.emplace(*login.account.slot, id);
   ids_by_username_.emplace(login.account.username, id);
   entries_.emplace(id, Entry{OrderSession(context_, std::move(login))});
   update_session(id, [this](OrderSession& session) {
@@ -101,7 +101,7 @@ void OrderStage::replace_other_logins(OrderSession& session) {
       });
     }
   };
-  replace_logins(ids_by_slot_.equal_range(login.account.slot));
+  if (login.account.slot) replace_logins(ids_by_slot_.equal_range(*login.account.slot));
   replace_logins(ids_by_username_.equal_range(login.account.username));
 }
 
@@ -173,7 +173,7 @@ void OrderStage::step_waiting_sessions() {
 
 void OrderStage::remove_session(const Login& login) {
   const ConnectionId id = login.address.id;
-  erase_id(ids_by_slot_, login.account.slot, id);
+  if (login.account.slot) erase_id(ids_by_slot_, *login.account.slot, id);
   erase_id(ids_by_username_, login.account.username, id);
   entries_.erase(id);
 }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/output_source.h"
 #include "gateway/worker.h"
 
 namespace slotlog::gateway {
@@ -44,8 +45,9 @@ void OutputStage::flush_tasks() {
 }
 
 void OutputStage::start_output(const Login& login) try {
-  const auto entry = sessions_.try_emplace(login.address.id, reader_, *session_names_, login,
-                                           sent_sequences_by_firm_[login.account.output.firm]);
+  const auto entry = sessions_.try_emplace(
+      login.address.id, reader_, *session_names_, login,
+      sent_sequences_[client::select_output_source(login.account.output).output_id]);
   logins_.push_back(&entry.first->second);
 } catch (const std::runtime_error& error) {
   spdlog::error("{}: {}", login.name, error.what());

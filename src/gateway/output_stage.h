@@ -5,6 +5,7 @@
 
 #include "gateway/options.h"
 #include "gateway/output_session.h"
+#include "protocol/output_id.h"
 
 namespace slotlog::gateway {
 
@@ -36,7 +37,7 @@ class OutputStage {
   Statistics* statistics_;
   OutputReader reader_;
   MonotonicTime timer_time_{};
-  std::unordered_map<std::uint32_t, SentSequence> sent_sequences_by_firm_;
+  std::unordered_map<protocol::OutputId, SentSequence> sent_sequences_;
   std::unordered_map<ConnectionId, OutputSession> sessions_;
   std::vector<OutputSession*> logins_;
   // The sessions whose login was answered.

@@ -3,10 +3,10 @@
 namespace slotlog::gateway {
 
 SessionHandle SessionPool::open_session(const Account& account) {
-  const SessionHandle session = client_->open_session({.firm = account.slot.firm,
-                                                       .number = account.slot.number,
+  const SessionHandle session = client_->open_session({.firm = account.slot->firm,
+                                                       .number = account.slot->number,
                                                        .trading_day = account.day_number});
-  sessions_.emplace(account.slot, UserSession{session, account.username});
+  sessions_.emplace(*account.slot, UserSession{session, account.username});
   usernames_.insert(account.username);
   return session;
 }

@@ -17,7 +17,7 @@ class SessionPool {
 
   // Whether neither the account's slot nor its user has a session.
   [[nodiscard]] bool is_free(const Account& account) const {
-    return !sessions_.contains(account.slot) && !usernames_.contains(account.username);
+    return !sessions_.contains(account.slot.value()) && !usernames_.contains(account.username);
   }
   // Requires is_free(). Throws what Client::open_session() throws.
   [[nodiscard]] SessionHandle open_session(const Account& account);

@@ -6,6 +6,7 @@
 #include "gateway/gateway_key.h"
 #include "gateway/soupbintcp.h"
 #include "gateway/source_networks.h"
+#include "gateway/user_access.h"
 #include "gateway/user_name.h"
 
 namespace slotlog::gateway {
@@ -120,7 +121,10 @@ admin::Json list_users(admin::OperatorClient& client) {
     users.push_back({{"name", format_user_name(name)},
                      {"firm", get_value(user.firm)},
                      {"session", user.session_number},
-                     {"allow", format_networks(user.networks)}});
+                     {"allow", format_networks(user.networks)},
+                     {"access", format_access(user.access)}});
+    if (!user.access.can_trade()) users.back()["session"] = nullptr;
+    if (user.access.kind == GatewayAccess::Kind::kStream) users.back()["firm"] = nullptr;
   }
 }
 

@@ -7,6 +7,7 @@
 #include "config/layout.h"
 #include "gateway/gateway_key.h"
 #include "gateway/source_networks.h"
+#include "gateway/user_access.h"
 #include "gateway/user_commands.h"
 #include "gateway/user_import.h"
 #include "gateway/user_name.h"
@@ -40,9 +41,10 @@ std::optional<Authentication> UserDirectory::authenticate_user(const LoginAttemp
                  format_networks(user.networks));
     return rejection;
   }
+  const SessionSlot slot{get_value(user.firm), user.session_number};
   return Account{.username = format_user_name(*name),
-                 .slot = {get_value(user.firm), user.session_number},
-                 .output = {.firm = get_value(user.firm)},
+                 .slot = user.access.can_trade() ? std::optional(slot) : std::nullopt,
+                 .output = select_user_output(user, config_.directory),
                  .day_number = static_cast<std::uint32_t>(state->day.number),
                  .lookup_index = state->last_index};
 }

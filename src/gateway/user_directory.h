@@ -22,7 +22,8 @@ struct SessionSlot {
 struct Account {
   // In upper case.
   std::string username;
-  SessionSlot slot;
+  // Nothing for a user that cannot trade.
+  std::optional<SessionSlot> slot;
   // The stream that the user reads. Its login sets the sequence and the generations.
   OutputStreamOptions output;
   // The trading day at some time after the login's arrival.

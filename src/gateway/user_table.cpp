@@ -92,7 +92,7 @@ class ImportPlan {
       sessions[change.session_number] = {change.name, true};
       return changes.push_back(change);
     }
-    if (user.firm != change.firm ||
+    if (!user.access.can_trade() || user.firm != change.firm ||
         choose_session_number(sessions, change) != user.session_number ||
         (change.sets_networks && user.networks != change.networks)) {
       throw InputError(fmt::format(

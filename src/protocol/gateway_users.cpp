@@ -17,6 +17,7 @@ bool is_valid(const GatewayUserChange& change) {
 
 std::optional<std::uint8_t> choose_session_number(const GatewaySessions& sessions,
                                                   const GatewayUserChange& change) {
+  if (!change.access.can_trade()) return 0;
   if (change.session_number != GatewayUserChange::kAnySession) {
     const GatewaySession& session = sessions.at(change.session_number);
     if (session.is_assigned && session.last_user != change.name) return std::nullopt;
@@ -36,7 +37,8 @@ void GatewayUsers::apply_change(AdminAction action, const GatewayUserChange& cha
                                 LogIndex index) {
   const GatewayUser previous = get_user(change.name);
   const auto release_session = [&] {
-    if (previous.is_active) sessions[previous.firm][previous.session_number].is_assigned = false;
+    if (!previous.is_active || !previous.access.can_trade()) return;
+    sessions[previous.firm][previous.session_number].is_assigned = false;
   };
   const SourceNetworks& networks = change.sets_networks ? change.networks : previous.networks;
   if (action == AdminAction::kSetGatewayUser && !change.sets_account) {
@@ -45,8 +47,9 @@ void GatewayUsers::apply_change(AdminAction action, const GatewayUserChange& cha
     const auto number = choose_session_number(get_sessions(change.firm), change);
     if (!number || (change.is_import && users.contains(change.name))) return;
     release_session();
-    sessions[change.firm][*number] = {change.name, true};
-    users[change.name] = {change.firm, *number, true, change.password_hash, networks};
+    if (change.access.can_trade()) sessions[change.firm][*number] = {change.name, true};
+    users[change.name] = {change.firm,          *number,  true,
+                          change.password_hash, networks, change.access};
   } else if (change.is_import) {
     GatewaySession& session = sessions[change.firm][change.session_number];
     if (session == GatewaySession{}) session.last_user = change.name;

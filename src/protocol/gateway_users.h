@@ -29,6 +29,30 @@ constexpr bool is_valid(const SourceNetwork& network) { return network.prefix_le
 // From where a user may log in. The default value allows every address.
 using SourceNetworks = std::array<SourceNetwork, 8>;
 
+// What a user reads, and whether it trades.
+struct GatewayAccess {
+  enum class Kind : std::uint8_t {
+    // It trades, and reads all output of its firm.
+    kFirm,
+    // It trades, and reads the output of its session number.
+    kSession,
+    // These two have no session number, and cannot trade.
+    kDropCopy,
+    kStream,
+  };
+
+  Kind kind = Kind::kFirm;
+  // Of Kind::kStream, padded with zeros.
+  std::array<std::byte, 32> stream_name{};
+
+  [[nodiscard]] bool can_trade() const { return kind <= Kind::kSession; }
+  bool operator==(const GatewayAccess&) const = default;
+};
+
+constexpr bool is_valid(const GatewayAccess& access) {
+  return access.kind <= GatewayAccess::Kind::kStream;
+}
+
 // The default value is that of a name that no command has named.
 struct GatewayUser {
   FirmId firm{};
@@ -38,6 +62,7 @@ struct GatewayUser {
   // Encrypted to the gateway key of its time. Never zero in a known user.
   crypto::SealedPasswordHash password_hash{};
   SourceNetworks networks{};
+  GatewayAccess access;
 
   bool operator==(const GatewayUser&) const = default;
 };
@@ -73,6 +98,8 @@ struct GatewayUserChange {
   SourceNetworks networks{};
   // The gateways end the connections of a known user that logged in before this change.
   bool disconnects = false;
+  // Part of the account.
+  GatewayAccess access;
 };
 
 struct GatewayDisconnection {
@@ -86,11 +113,11 @@ struct GatewayDisconnection {
 bool is_valid(const GatewayUserChange& change);
 
 // The requested session number unless another user has it. For kAnySession, the user's present one,
-// or else the highest that no other user has had.
+// or else the highest that no other user has had. 0 for a user that cannot trade.
 std::optional<std::uint8_t> choose_session_number(const GatewaySessions& sessions,
                                                   const GatewayUserChange& change);
 
-// No two active users have the same firm and session number.
+// No two active users that can trade have the same firm and session number.
 struct GatewayUsers {
   std::map<GatewayUserName, GatewayUser> users;
   std::map<FirmId, GatewaySessions> sessions;

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "protocol/gateway_users.h"
+#include "slotlog/output_reader.h"
+
+namespace slotlog::gateway {
+
+// Indexed by protocol::GatewayAccess::Kind.
+inline constexpr auto kAccessNames =
+    std::to_array<std::string_view>({"firm", "session", "drop-copy", "stream"});
+
+// `name` is one of kAccessNames.
+[[nodiscard]] protocol::GatewayAccess parse_access(std::string_view name);
+// Throws InputError for an invalid name.
+[[nodiscard]] protocol::GatewayAccess make_stream_access(std::string_view stream_name);
+// One of kAccessNames, and for a stream ":" and its name.
+[[nodiscard]] std::string format_access(const protocol::GatewayAccess& access);
+
+// What `user` reads, with a key of the gateway's `directory`.
+[[nodiscard]] OutputStreamOptions select_user_output(const protocol::GatewayUser& user,
+                                                     const std::filesystem::path& directory);
+
+}  // namespace slotlog::gateway
