@@ -4,6 +4,7 @@
 
 #include "audit/extract_signatures.h"
 #include "audit/log_history.h"
+#include "audit/output_export.h"
 #include "base/errors.h"
 #include "config/key_file.h"
 #include "config/layout.h"
@@ -117,11 +118,12 @@ ExtractProof attempt_export(const config::ClusterConfig& config, const ExportOpt
   ExtractClaim claim = find_range(*history, options);
   const auto pending_proof = collector.start_collection(claim.query, options.timeout);
   write_orders(*history, claim, writer);
-  const ExtractProof& proof = pending_proof.get();
+  ExtractProof proof = pending_proof.get();
   if (claim != proof.claim) {
     throw std::runtime_error(
         "the entries that two replicas sent differ from those that two signed");
   }
+  if (!options.omits_output) proof.output = export_output(config, options, claim, writer);
   writer.finish_file(proof);
   return proof;
 }

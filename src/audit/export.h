@@ -13,11 +13,12 @@ struct ExportOptions {
   std::filesystem::path output_path;
   std::uint32_t subscriber_id = 0;
   Duration timeout = std::chrono::seconds(10);
+  bool omits_output = false;
 };
 
 // Both write the extract and return its proof. Its range ends no later than the log's last entry.
 
-// Reads the running cluster, two of whose replicas sign.
+// Reads the running cluster, two of whose replicas sign the orders, and two engines the output.
 ExtractProof export_from_replicas(const config::ClusterConfig& config,
                                   const ExportOptions& options);
 

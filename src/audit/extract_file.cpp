@@ -18,6 +18,7 @@ namespace {
 using namespace protocol;
 using Json = nlohmann::ordered_json;
 
+// An extract with output has the next one, which earlier releases refuse.
 constexpr std::uint64_t kExtractVersion = 1;
 constexpr std::size_t kFlushSize = 1 << 20;
 constexpr std::size_t kMaxLineLength = 4 * kMaxPayloadSize;
@@ -32,27 +33,43 @@ std::string format_order(const ExtractedOrder& order) {
       get_generation(order.session), order.sequence, encode_hex(order.payload));
 }
 
+std::string format_message(std::uint64_t sequence, const OutputRecord& record) {
+  return fmt::format(R"({{"index": {}, "type": "output", "sequence": {}, "payload_hex": "{}"}})",
+                     get_value(record.index), sequence, encode_hex(record.payload));
+}
+
+Json format_signatures(const Signatures& signatures, const char* role) {
+  Json list = Json::array();
+  for (const auto& [signer, signature] : signatures) {
+    list.push_back({{role, get_value(signer)}, {"signature", encode_hex(signature)}});
+  }
+  return list;
+}
+
 std::string format_proof(const ExtractProof& proof) {
   const ExtractClaim& claim = proof.claim;
-  Json signatures = Json::array();
-  for (const auto& [replica, signature] : proof.signatures) {
-    signatures.push_back({{"replica", get_value(replica)}, {"signature", encode_hex(signature)}});
+  Json json{{"type", "proof"},
+            {"version", kExtractVersion + (proof.output ? 1 : 0)},
+            {"cluster_id", encode_hex(proof.cluster.name)},
+            {"cluster_generation", proof.cluster.generation},
+            {"firm", get_value(claim.query.firm)},
+            {"since_ns", claim.query.since_ns},
+            {"until_ns", claim.query.until_ns},
+            {"after_index", get_value(claim.query.after_index)},
+            {"last_index", get_value(claim.query.last_index)},
+            {"after_timestamp_ns", claim.after_timestamp_ns},
+            {"last_timestamp_ns", claim.last_timestamp_ns},
+            {"order_count", claim.order_count},
+            {"digest", encode_hex(claim.digest)},
+            {"signatures", format_signatures(proof.signatures, "replica")}};
+  if (const std::optional<OutputProof>& output = proof.output) {
+    json["output"] = {{"output_generation", output->claim.output_generation},
+                      {"first_sequence", output->claim.first_sequence},
+                      {"message_count", output->claim.message_count},
+                      {"digest", encode_hex(output->claim.digest)},
+                      {"signatures", format_signatures(output->signatures, "engine")}};
   }
-  return Json{{"type", "proof"},
-              {"version", kExtractVersion},
-              {"cluster_id", encode_hex(proof.cluster.name)},
-              {"cluster_generation", proof.cluster.generation},
-              {"firm", get_value(claim.query.firm)},
-              {"since_ns", claim.query.since_ns},
-              {"until_ns", claim.query.until_ns},
-              {"after_index", get_value(claim.query.after_index)},
-              {"last_index", get_value(claim.query.last_index)},
-              {"after_timestamp_ns", claim.after_timestamp_ns},
-              {"last_timestamp_ns", claim.last_timestamp_ns},
-              {"order_count", claim.order_count},
-              {"digest", encode_hex(claim.digest)},
-              {"signatures", signatures}}
-      .dump();
+  return json.dump();
 }
 
 // These parsers may truncate a value. The caller notices when it formats the result.
@@ -81,10 +98,21 @@ ExtractedOrder parse_order(const Json& json, ByteVector& payload) {
           json.at("type") == "halted_order"};
 }
 
+Signatures parse_signatures(const Json& json, const char* role) {
+  Signatures signatures;
+  for (const Json& entry : json.at("signatures")) {
+    signatures[kReplicaIds[parse_number(entry, role) % kReplicaCount]] =
+        parse_bytes<crypto::Signature>(entry.at("signature"));
+  }
+  return signatures;
+}
+
 ExtractProof parse_proof(const Json& json) {
-  if (const std::uint64_t version = parse_number(json, "version"); version != kExtractVersion) {
-    throw std::runtime_error(fmt::format("the extract has version {}, and this release reads {}",
-                                         version, kExtractVersion));
+  if (const std::uint64_t version = parse_number(json, "version");
+      version != kExtractVersion && version != kExtractVersion + 1) {
+    throw std::runtime_error(
+        fmt::format("the extract has version {}, and this release reads {} and {}", version,
+                    kExtractVersion, kExtractVersion + 1));
   }
   ExtractProof proof{
       {parse_bytes<ClusterName>(json.at("cluster_id")), parse_number(json, "cluster_generation")},
@@ -95,23 +123,55 @@ ExtractProof parse_proof(const Json& json) {
        parse_number(json, "last_timestamp_ns"),
        parse_number(json, "order_count"),
        parse_bytes<Digest>(json.at("digest"))}};
-  for (const Json& entry : json.at("signatures")) {
-    proof.signatures[kReplicaIds[parse_number(entry, "replica") % kReplicaCount]] =
-        parse_bytes<crypto::Signature>(entry.at("signature"));
+  proof.signatures = parse_signatures(json, "replica");
+  if (const auto output = json.find("output"); output != json.end()) {
+    proof.output = {
+        {make_output_query(proof.claim),
+         static_cast<std::uint32_t>(parse_number(*output, "output_generation")),
+         parse_number(*output, "first_sequence"), parse_number(*output, "message_count"),
+         parse_bytes<Digest>(output->at("digest"))},
+        parse_signatures(*output, "engine")};
   }
   return proof;
 }
 
+struct ParsedOutput {
+  OutputHasher hasher;
+  // After the latest message; nothing without one.
+  std::optional<std::uint64_t> end_sequence;
+};
+
+bool parse_message(const Json& json, std::string_view line, ParsedOutput& output) {
+  const ByteVector payload =
+      decode_hex(json.at("payload_hex").get_ref<const std::string&>()).value_or(ByteVector());
+  const OutputRecord record{LogIndex{parse_number(json, "index")}, payload};
+  const std::uint64_t sequence = output.end_sequence.value_or(parse_number(json, "sequence"));
+  output.hasher.add_message(record);
+  output.end_sequence = sequence + 1;
+  return format_message(sequence, record) == line;
+}
+
+bool is_output_proved(ParsedOutput& output, const std::optional<OutputProof>& proof) {
+  if (!proof) return !output.end_sequence;
+  OutputClaim claim = proof->claim;
+  output.hasher.finish_claim(claim);
+  return claim == proof->claim &&
+         (!output.end_sequence ||
+          *output.end_sequence == claim.first_sequence + claim.message_count);
+}
+
 // Returns false if `line` is invalid.
-bool parse_line(std::string_view line, ExtractHasher& hasher, std::optional<ExtractProof>& proof) {
+bool parse_line(std::string_view line, ExtractHasher& hasher, ParsedOutput& output,
+                std::optional<ExtractProof>& proof) {
   if (line.ends_with('\r')) line.remove_suffix(1);
   try {
     const Json json = Json::parse(line);
     if (json.at("type") == "proof") return format_proof(proof.emplace(parse_proof(json))) == line;
+    if (json.at("type") == "output") return parse_message(json, line, output);
     ByteVector payload;
     const ExtractedOrder order = parse_order(json, payload);
     hasher.add_order(order);
-    return format_order(order) == line;
+    return !output.end_sequence && format_order(order) == line;
   } catch (const Json::exception&) {
     return false;
   }
@@ -126,6 +186,13 @@ bool verify_extract_signature(const config::ClusterConfig& config, const Extract
       encode_extract_statement(proof.cluster, proof.claim), proof.signatures.at(signer));
 }
 
+bool verify_output_signature(const config::ClusterConfig& config, const ClusterId& cluster,
+                             const OutputClaim& claim, ReplicaId engine,
+                             const crypto::Signature& signature) {
+  const auto key = config.find_public_key({link::Role::kEngine, get_value(engine)});
+  return key && crypto::verify_signature(*key, encode_output_statement(cluster, claim), signature);
+}
+
 ExtractWriter::ExtractWriter(std::filesystem::path path)
     : path_(std::move(path)),
       temporary_file_(fmt::format("{}.{}.partial", path_.string(), ::getpid()),
@@ -138,6 +205,11 @@ ExtractWriter::~ExtractWriter() {
 
 void ExtractWriter::write_order(const ExtractedOrder& order) {
   text_.append(format_order(order)).push_back('\n');
+  if (text_.size() >= kFlushSize) flush_text();
+}
+
+void ExtractWriter::write_message(std::uint64_t sequence, const OutputRecord& record) {
+  text_.append(format_message(sequence, record)).push_back('\n');
   if (text_.size() >= kFlushSize) flush_text();
 }
 
@@ -159,6 +231,7 @@ ExtractProof read_extract_file(const std::filesystem::path& path) {
   std::ifstream file(path);
   if (!file) throw_system_error("open " + path.string());
   ExtractHasher hasher;
+  ParsedOutput output;
   std::optional<ExtractProof> proof;
   std::vector<char> line(kMaxLineLength);
   for (std::uint64_t number = 1; file.peek() != std::ifstream::traits_type::eof(); ++number) {
@@ -166,7 +239,7 @@ ExtractProof read_extract_file(const std::filesystem::path& path) {
     if (proof || !file.getline(line.data(), std::ssize(line)).good() ||
         !parse_line(
             skip_byte_order_mark(std::string_view(line.data(), file.gcount() - 1), path.string()),
-            hasher, proof)) {
+            hasher, output, proof)) {
       throw std::runtime_error(
           fmt::format("{}: line {} is not as `slotlog export` writes it", path.string(), number));
     }
@@ -178,6 +251,10 @@ ExtractProof read_extract_file(const std::filesystem::path& path) {
     throw std::runtime_error(fmt::format("the {} orders in {} are not the {} that its proof covers",
                                          claim.order_count, path.string(),
                                          proof->claim.order_count));
+  }
+  if (!is_output_proved(output, proof->output)) {
+    throw std::runtime_error(
+        fmt::format("the output in {} is not that which its proof covers", path.string()));
   }
   return *proof;
 }
@@ -197,6 +274,16 @@ void check_extract_proof(const config::ClusterConfig& config, const ExtractProof
   if (proof.signatures.size() < kRequiredSignatureCount) {
     throw std::runtime_error(fmt::format("the extract has {} of {} signatures",
                                          proof.signatures.size(), kRequiredSignatureCount));
+  }
+  if (const std::optional<OutputProof>& output = proof.output;
+      output && (output->signatures.size() < kRequiredSignatureCount ||
+                 !std::ranges::all_of(output->signatures, [&](const auto& entry) {
+                   return verify_output_signature(config, proof.cluster, output->claim, entry.first,
+                                                  entry.second);
+                 }))) {
+    throw std::runtime_error(
+        "the output lacks two engines' valid signatures: the proof was altered, or cluster.toml "
+        "has other keys for them than at the export");
   }
   if (!covers_time_range(proof.claim)) {
     throw std::runtime_error(

@@ -5,19 +5,34 @@
 
 #include "base/file_io.h"
 #include "config/cluster_config.h"
-#include "protocol/extract.h"
+#include "protocol/output_extract.h"
 
-// An extract file has one line of JSON per order, and then one with the proof. Each line has
-// exactly one valid spelling, so no byte of the file can change unnoticed.
+// An extract file has one line of JSON per order, one per message of output, and then one with the
+// proof. Each line has exactly one valid spelling, so no byte of the file can change unnoticed.
 namespace slotlog::audit {
 
 inline constexpr std::size_t kRequiredSignatureCount = 2;
 
+using Signatures = std::map<protocol::ReplicaId, crypto::Signature>;
+
+struct OutputProof {
+  protocol::OutputClaim claim;
+  // By engine.
+  Signatures signatures;
+};
+
 struct ExtractProof {
   protocol::ClusterId cluster;
   protocol::ExtractClaim claim;
-  std::map<protocol::ReplicaId, crypto::Signature> signatures;
+  Signatures signatures;
+  std::optional<OutputProof> output;
 };
+
+[[nodiscard]] bool verify_output_signature(const config::ClusterConfig& config,
+                                           const protocol::ClusterId& cluster,
+                                           const protocol::OutputClaim& claim,
+                                           protocol::ReplicaId engine,
+                                           const crypto::Signature& signature);
 
 [[nodiscard]] bool verify_extract_signature(const config::ClusterConfig& config,
                                             const ExtractProof& proof, protocol::ReplicaId signer);
@@ -31,6 +46,8 @@ class ExtractWriter {
   ~ExtractWriter();
 
   void write_order(const protocol::ExtractedOrder& order);
+  // After all orders.
+  void write_message(std::uint64_t sequence, const protocol::OutputRecord& record);
   void finish_file(const ExtractProof& proof);
 
  private:
@@ -42,12 +59,12 @@ class ExtractWriter {
   std::string text_;
 };
 
-// Returns the proof of a well-formed file whose orders are those of its claim. Checks no signature.
-// Throws std::runtime_error otherwise.
+// Returns the proof of a well-formed file whose orders and output are those of its claims. Checks
+// no signature. Throws std::runtime_error otherwise.
 ExtractProof read_extract_file(const std::filesystem::path& path);
 
 // Throws std::runtime_error unless two replicas of `config` signed a claim that covers its time
-// range, and no recovery has since replaced an entry of it.
+// range, two engines signed any output, and no recovery has since replaced an entry of it.
 void check_extract_proof(const config::ClusterConfig& config, const ExtractProof& proof);
 
 }  // namespace slotlog::audit

@@ -18,15 +18,16 @@ void print_summary(const audit::ExtractProof& proof) {
   const protocol::ExtractQuery& query = proof.claim.query;
   Json signers = Json::array();
   for (const auto& [replica, signature] : proof.signatures) signers.push_back(get_value(replica));
-  fmt::print("{}\n", Json{{"verified", signers.size() >= audit::kRequiredSignatureCount},
-                          {"firm", get_value(query.firm)},
-                          {"since", config::format_timestamp(query.since_ns)},
-                          {"until", config::format_timestamp(query.until_ns)},
-                          {"order_count", proof.claim.order_count},
-                          {"last_index", get_value(query.last_index)},
-                          {"ends_with_log", query.until_ns == proof.claim.last_timestamp_ns},
-                          {"signers", signers}}
-                         .dump());
+  Json summary{{"verified", signers.size() >= audit::kRequiredSignatureCount},
+               {"firm", get_value(query.firm)},
+               {"since", config::format_timestamp(query.since_ns)},
+               {"until", config::format_timestamp(query.until_ns)},
+               {"order_count", proof.claim.order_count},
+               {"last_index", get_value(query.last_index)},
+               {"ends_with_log", query.until_ns == proof.claim.last_timestamp_ns},
+               {"signers", signers}};
+  if (proof.output) summary["output_count"] = proof.output->claim.message_count;
+  fmt::print("{}\n", summary.dump());
 }
 
 class ExportCommand final : public Command {
@@ -45,11 +46,14 @@ class ExportCommand final : public Command {
                     "Read these segments, and sign with the replica keys in DIR. With one key, "
                     "repeat it with the same FILE on a second replica's host")
         .set_value_name("PATH");
+    parser.add_flag("--orders-only", options_.omits_output,
+                    "Omit the engines' output, as --archive always does");
     parser.add_option("--subscriber", options_.subscriber_id, "Use the key subscriber-N");
     parser.add_option("--timeout", options_.timeout, "Fail after this long without progress")
         .set_range(0.001, 1e6);
     parser.set_footer(
-        "Two replicas sign that FILE has exactly the firm's orders in the range. It says nothing "
+        "Two replicas sign that FILE has exactly the firm's orders in the range, and two engines "
+        "its output. It says nothing "
         "about other firms' entries. Check it with `slotlog verify-export`.");
   }
 
@@ -122,7 +126,8 @@ class VerifyExportCommand final : public Command {
 };
 
 const bool kIsRegistered =
-    register_command("export", "Write one firm's orders in a time range, signed by two replicas",
+    register_command("export",
+                     "Write one firm's orders and output in a time range, with signatures",
                      std::make_unique<ExportCommand>()) &&
     register_command("verify-export", "Check an extract with the cluster's public keys",
                      std::make_unique<VerifyExportCommand>());

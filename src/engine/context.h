@@ -111,6 +111,8 @@ class Context {
   std::atomic<std::uint64_t> fetched_segment_count = 0;
   // The store lacks messages below the restored snapshot that retention has not deleted.
   std::atomic<bool> has_output_gap = false;
+  // The store has all output of the entries above this.
+  std::atomic<std::uint64_t> last_incomplete_index = UINT64_MAX;
   // False once a Recomputation has failed to supply what the store lacks.
   std::atomic<bool> may_recompute_output = true;
   // For the applying thread.

@@ -215,7 +215,7 @@ class Engine::Implementation final : private StateListener {
                          schedule_.add_entry(entry, state_.get_ledger());
     }
     state_.flush_output();
-    context_.applied_index.store(state_.get_index(), std::memory_order_relaxed);
+    context_.applied_index.store(state_.get_index(), std::memory_order_release);
   }
 
   [[nodiscard]] bool is_at_import_index() const {

@@ -79,7 +79,17 @@ std::size_t OutputService::run_pass(MonotonicTime now) {
   const protocol::OutputHeartbeat heartbeat{
       context_->get_state(now), progress.get_durable_index().value_or(protocol::LogIndex{})};
   for (FirmLink& link : links_) work_count += link.run_pass(now, key_time, heartbeat, read_buffer_);
+  if (signer_.has_links() && key_time != MonotonicTime{}) work_count += sign_extracts(now);
   return work_count;
+}
+
+// The applying thread queues an entry's output before it publishes the index. It holds output back
+// only while its declaration is not durable.
+std::size_t OutputService::sign_extracts(MonotonicTime now) {
+  const std::uint64_t applied_index = context_->applied_index.load();
+  if (context_->is_declaration_durable() && commands_.get_size() == 0)
+    complete_index_ = applied_index;
+  return signer_.poll_links(now, complete_index_, read_buffer_);
 }
 
 // The merged streams get the output first, so its storage does not delay them.
@@ -125,8 +135,11 @@ std::size_t OutputService::update_links() {
   if (!link) return 0;
   // During the replay after a start, a subscriber's key may be valid that later entries make void.
   if (const link::Role role = link->get_peer().role;
-      role == link::Role::kEngine ||
-      (role == link::Role::kSubscriber && link->get_link_index() != link::kOutputLinkIndex)) {
+      role == link::Role::kSubscriber && link->get_link_index() == link::kExtractLinkIndex) {
+    poller_.add_link(*link);
+    signer_.add_link(std::move(link));
+  } else if (role == link::Role::kEngine || (role == link::Role::kSubscriber &&
+                                             link->get_link_index() != link::kOutputLinkIndex)) {
     if (role == link::Role::kEngine || context_->progress.get_caught_up_time() != MonotonicTime{}) {
       on_peer_link_(std::move(link));
     }
@@ -154,6 +167,8 @@ void OutputService::handle_command(const DayHistory& days) {
 
 void OutputService::handle_command(const OutputRestart& restart) {
   links_.clear();
+  signer_.drop_links();
+  complete_index_ = 0;
   history_.restart_history(restart);
   has_history_ = true;
 }

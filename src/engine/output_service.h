@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "engine/extract_signer.h"
 #include "engine/firm_link.h"
 #include "engine/mailbox.h"
 #include "engine/polling_thread.h"
@@ -59,6 +60,7 @@ class OutputService {
   std::size_t run_pass(MonotonicTime now);
   std::size_t run_commands();
   void check_keys();
+  std::size_t sign_extracts(MonotonicTime now);
   std::size_t update_links();
   void forward_batch(const OutputBatch& batch);
   void handle_command(const OutputBatch& batch);
@@ -72,6 +74,9 @@ class OutputService {
   link::Poller poller_;
   OutputHistory history_;
   StreamGate gate_;
+  ExtractSigner signer_{*context_, history_};
+  // The history has all output up to this entry. It advances only while the signer has links.
+  std::uint64_t complete_index_ = 0;
   link::Listener listener_;
   StreamsByOutput streams_by_output_;
   std::list<FirmLink> links_;

@@ -37,8 +37,12 @@ void RecomputationPlanner::update_deficit() {
   const Manifest& manifest = store_->get_manifest();
   Deficit deficit;
   std::uint64_t message_count = 0;
+  std::uint64_t last_incomplete_index = manifest.trimmed_index;
   for (const auto& [name, is_complete] : manifest.segments) {
-    if (!is_complete) deficit.incomplete_segments.push_back(name.first_index);
+    if (!is_complete) {
+      deficit.incomplete_segments.push_back(name.first_index);
+      last_incomplete_index = name.last_index;
+    }
     if (manifest.trimmed_index != 0 || name.first_index > restored_index_) continue;
     if (const auto index = store_->get_output().find_index(name.first_index)) {
       for (const Extent& table : index->tables) {
@@ -48,6 +52,8 @@ void RecomputationPlanner::update_deficit() {
   }
   deficit.has_gap = manifest.trimmed_index == 0 && message_count < restored_message_count_;
   context_->has_output_gap.store(deficit.has_gap);
+  context_->last_incomplete_index.store(
+      std::max(last_incomplete_index, deficit.has_gap ? restored_index_ : 0));
   if (std::exchange(deficit_, deficit) == deficit) return;
   is_exhausted_ = false;
   retry_time_ = {};

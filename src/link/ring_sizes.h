@@ -34,6 +34,8 @@ struct RingSizes {
 
 // Marks a link to an engine on which a key other than a firm's reads output.
 inline constexpr std::uint8_t kOutputLinkIndex = 2;
+// The same for a subscriber that has the output of an extract signed.
+inline constexpr std::uint8_t kExtractLinkIndex = 3;
 
 // Of a link between a reader and an engine. The large ones hold a request for each of 16,384
 // streams.

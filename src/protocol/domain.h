@@ -27,6 +27,8 @@ enum class Domain : std::uint8_t {
   kMembershipChange = 21,
   kExtract = 24,
   kExtractedOrders = 25,
+  kOutputExtract = 26,
+  kExtractedOutput = 27,
 };
 
 }  // namespace slotlog::protocol
