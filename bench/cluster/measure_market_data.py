@@ -5,10 +5,19 @@ The consumer checks every message. Its latency is that over an OutputReader of t
 """
 
 import argparse
+import socket
 import subprocess
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
+
+
+def find_free_ports() -> tuple[int, int]:
+    with socket.socket(type=socket.SOCK_DGRAM) as first, \
+            socket.socket(type=socket.SOCK_DGRAM) as second:
+        for probe in (first, second):
+            probe.bind(("127.0.0.1", 0))
+        return first.getsockname()[1], second.getsockname()[1]
 
 
 def main() -> None:
@@ -18,10 +27,10 @@ def main() -> None:
     parser.add_argument("--fanout", type=int, default=10, help="messages per order")
     parser.add_argument("--duration", type=float, default=2, help="seconds")
     parser.add_argument("--loss", type=float, default=0, help="the consumer's share of loss")
-    parser.add_argument("--port", type=int, default=16000, help="also uses the next one")
     options = parser.parse_args()
     order_rate = options.rate // options.fanout
-    feed, server = (f"127.0.0.1:{options.port + offset}" for offset in (0, 1))
+    feed_port, request_port = find_free_ports()
+    feed, server = f"127.0.0.1:{feed_port}", f"127.0.0.1:{request_port}"
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster"
 
@@ -43,7 +52,7 @@ def main() -> None:
         for replica in range(3):
             start_program("feed_engine", directory, "--replica", replica)
         read_line(start_program("slotlog", "market-data", directory, "--stream", "feed",
-                                "--to", feed, "--request-port", options.port + 1))
+                                "--to", feed, "--request-port", request_port))
         print(read_line(start_program(
             "feed_consumers", directory, "--feed", feed, "--server", server, "--measure",
             "--rate", order_rate, "--orders", int(order_rate * options.duration),
