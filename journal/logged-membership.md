@@ -61,3 +61,10 @@ manifest, and a memory node compares replica keys at a rejoin. Both now fetch wh
 A memory node that lags could clear a valid certificate of the new key at a raise. So a register write names how many changes its signatures need.
 The first version named the writer's latest change, which would have delayed the signed path by up to 200 ms at each one. It names the latest
 `begin_replica` that has been finished, which two memory nodes are known to have.
+
+## Measurements
+
+With `spare_timeout_us` at 3 s, under 1.5M orders/s on shared memory and tmpfs, on 32 vCPUs that other tests shared: 8.5 s from the kill of a host to three
+copies of the history, with no refused order (one run). Logging and certifying the three changes is a small part of that, in rounds of 200 ms.
+
+The 67 behaviors of the adversary, 30 crashes at six steps, six partitions and one outage of the whole network passed at their first run on real processes.

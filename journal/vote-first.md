@@ -31,4 +31,21 @@ wait now depends on what the peers retain, not on what they offer.
 
 | Log | Votes after | Three copies after | p99 before, during the backfill |
 |---|---|---|---|
-| 1.6 GB | 3.4 s | 4.9 s | 0.7 ms, 33 ms |
+| 1.6 GB, on a saturated machine | 3.4 s | 4.9 s | 0.7 ms, 33 ms |
+| 2.7 GB, on a quieter one | 2.6 s | 5.6 s | 0.10 ms, 0.16 ms |
+
+The backfill ran at 0.6 to 1.3 GB/s per segment, and about 0.65 GB/s overall. That is three times the load's byte rate, and the target was four.
+It fetches one segment at a time, and was neither profiled nor changed here. No run had a log of 30 GB.
+
+## The engine
+
+A wiped engine already fetched the newest certified snapshot. With the default intervals that is at most 4 s of the standard load old, but an engine may
+declare any interval.
+
+| Option | Result |
+|---|---|
+| A snapshot at each `finish_replica` | Rejected on paper: a wiped host that keeps its key has no such entry |
+| A snapshot at each declaration | Rejected on paper: an unchanged declaration is not logged, and a liar can change its own at will |
+| A record that requests one, honored once per 10 million entries | Chosen. A liar then causes no more snapshots than the default interval does |
+
+The engine replays while it waits, so a request that has no effect costs nothing.

@@ -4,8 +4,9 @@ import time
 
 import pytest
 
-from harness.cluster import NODES, Cluster
+from harness.cluster import NODES, REPLICA_IDS, Cluster
 from harness.engines import start_engines
+from harness.exchange import Exchange
 from harness.hosts import wait_for_promotion
 from harness.waiting import wait_until
 
@@ -33,3 +34,23 @@ def test_default_cluster_is_repaired_in_time_under_load(cluster: Cluster,
     print(f"three copies after {repair_seconds:.1f} s")
     assert repair_seconds < MAX_REPAIR_SECONDS
     assert bench.wait_for_exit(180) == 0, bench.read_stdout()
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+def test_wiped_engine_gets_a_snapshot_on_demand(cluster: Cluster) -> None:
+    """No interval causes a snapshot, and the log is long enough for a checkpoint installation."""
+    cluster.read_output("init")
+    cluster.register_cluster_id()
+    cluster.start_nodes(*NODES)
+    exchange = Exchange(cluster, "--snapshot-interval", 1 << 40,
+                        "--snapshot-interval-bytes", 1 << 50)
+    exchange.start_engines(*REPLICA_IDS)
+    cluster.wait_until_healthy()
+    cluster.read_output("bench", "--rate", 1_500_000, "--duration", 4, "--timeout", 60)
+    report = exchange.wait_for_equal_states(*REPLICA_IDS)
+    assert report["snapshot_index"] == 0
+    exchange.wipe_host(2)
+    exchange.start_host(2)
+    cluster.wait_until_healthy()
+    exchange.wait_for_value("restored_index", report["applied_index"], 2)
+    exchange.wait_for_equal_states(*REPLICA_IDS)

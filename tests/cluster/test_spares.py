@@ -7,10 +7,13 @@ from pathlib import Path
 
 import pytest
 
+from harness.checker import Session, Submission
 from harness.cluster import NODES, REPLICA_IDS, Cluster
+from harness.gateway import Gateway
 from harness.hosts import (SETTINGS, SPARE_TIMEOUT_SECONDS, Hosts, check_load, list_changes,
                            wait_for_promotion, wait_for_retirement, wait_for_spare)
 from harness.load import Load
+from harness.ouch import format_enter_order, get_token
 from harness.waiting import wait_until
 
 on_network = pytest.mark.parametrize("transport", ["network"])
@@ -22,11 +25,23 @@ def test_all_three_hosts_are_lost_in_turn(cluster: Cluster) -> None:
     hosts = Hosts(cluster, spare_count=3, has_engines=True)
     subscriber = cluster.start_command("tail", "--quorum", "--follow", "--json",
                                        directory=hosts.get_directory("subscriber-0"))
+    gateway_directory = hosts.get_directory("gateway-0")
+    shutil.copy(cluster.directory / "keys" / "firm-1.key", gateway_directory / "keys")
+    gateway = Gateway(cluster, "--idle-timeout=600", directory=gateway_directory)
+    connection = gateway.log_in(firm=1)
     load = hosts.start_load()
     for host_id in REPLICA_IDS:
         hosts.destroy_host(host_id)
         wait_for_promotion(cluster, host_id, host_id)
         load.wait_for_commits()
+        connection.send_orders(format_enter_order(host_id + 1))
+        assert get_token(connection.read_messages(1)[0]) == host_id + 1
+    connection.close()
+    # The reference number of an Accepted message is the order's index.
+    cluster.other_sessions.append(Session(1, [
+        Submission(format_enter_order(token), "committed", int.from_bytes(message[49:57]))
+        for token, message in enumerate(gateway.log_in(firm=1).read_messages(3), 1)]))
+    cluster.stop_nodes("gateway")
     check_load(cluster, load)
     last_index = cluster.get_last_acknowledged_index()
     wait_until(lambda: subscriber.read_stdout().count("\n") >= last_index,

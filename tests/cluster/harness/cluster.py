@@ -47,6 +47,8 @@ class Cluster:
         # The nodes that are expected to be running or paused.
         self.nodes: dict[str, Process] = {}
         self.submitters: list[Submitter] = []
+        # The records of clients that are no submitter.
+        self.other_sessions: list[Session] = []
         self._processes: list[Process] = []
         self._cluster_ids: set[str] = set()
         # Set where concurrent tests use the same cluster id.
@@ -228,7 +230,7 @@ class Cluster:
         return self.read_log(replica_id)[index - 1]
 
     def get_sessions(self) -> list[Session]:
-        return [submitter.get_session() for submitter in self.submitters]
+        return [submitter.get_session() for submitter in self.submitters] + self.other_sessions
 
     def get_last_acknowledged_index(self) -> int:
         return max((outcome.get("index", 0) for submitter in self.submitters
