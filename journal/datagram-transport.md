@@ -48,6 +48,9 @@ without link-time optimization. Other work shared the machine, so differences un
   a lane is 55% busy at 1.5M/s, mostly with cache misses on 600 sessions in `commit_blocks` and `hold_batch`. On one thread that work
   delays every vote, and each hand-over between lane and core waits for a pass with four system calls. So a network cluster keeps four lanes,
   which also have the highest rate.
+- **A gateway wants one lane.** In later runs, one lane against two answered through a gateway in 117 against 140 us at 0.1M/s, and
+  another series had 113 against 276 us for four. But one lane committed at most 3.0M/s, two 4.6M/s and four 7.2M/s, and one lane's p50 at
+  1.5M/s was 146 us, so it is slower than `6403a968` for direct clients. It is therefore a documented setting, not the default.
 - Sender threads for responses and spaced batches gained nothing, and are not in the code. With 600 separate clients, two such
   threads gave 1.38 ms against 1.37.
 

@@ -145,8 +145,12 @@ void write_key_files(const ClusterConfig& config, const SecretKeys& secret_keys)
 std::uint64_t choose_lane_count(const ClusterPlan& plan) {
   const std::uint64_t default_count = config::Settings{}.lane_count;
   if (!plan.replica_hosts.empty()) return default_count;
+  // On shared memory, a fourth lane would leave too few cores for clients and engines.
+  constexpr std::uint64_t kMaxSharedMemoryCount = 3;
+  const bool uses_shared_memory = plan.settings.node_transport == config::Transport::kSharedMemory;
   const std::size_t core_share = count_available_cores() / protocol::kReplicaCount;
-  return std::clamp<std::uint64_t>(config::count_lane_cores(core_share), 1, default_count);
+  return std::clamp<std::uint64_t>(config::count_lane_cores(core_share), 1,
+                                   uses_shared_memory ? kMaxSharedMemoryCount : default_count);
 }
 
 ClusterConfig make_initial_config(const ClusterPlan& plan) {
