@@ -1,1 +1,1 @@
-slotlog_add_unit_test(membership slotlog_admin slotlog_memnode)
+slotlog_add_unit_test(membership slotlog_admin slotlog_memnode slotlog_replica)
