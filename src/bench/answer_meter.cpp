@@ -17,7 +17,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using HistoryTable = std::map<std::uint32_t, const SessionHistory*>;
 
-constexpr double kTargetRatePerThread = 2'500'000;
+// Half of what a reader can compare, so that it catches up after a stall.
+constexpr double kTargetRatePerThread = 750'000;
 constexpr std::size_t kMaxFirmsPerThread = protocol::kMaxOutputStreamsPerLink;
 constexpr std::size_t kCoresPerThread = 8;
 constexpr Duration kPollInterval = std::chrono::milliseconds(1);

@@ -30,6 +30,10 @@ void MergedStream::start_pass() {
 }
 
 bool MergedStream::handle_records(ReplicaId engine, ByteSpan records) {
+  // Most streams' counters have left the cache since their previous message.
+  visit_list<MergedRecord>(records, [this](const MergedRecord& record) {
+    if (const Slot* slot = streams_->find_slot(record.stream_id)) slot->stream.prefetch_counters();
+  });
   for (MergedRecord record; !records.empty();) {
     const ByteSpan input = records;
     if (!read_value(records, record)) return false;
@@ -46,14 +50,12 @@ void MergedStream::handle_record(ReplicaId engine, Slot& slot, const MergedRecor
                                  ByteSpan encoded) {
   OutputStream& stream = slot.stream;
   if (record.sequence < stream.get_next_sequence()) {
-    compare_late_record(engine, record, encoded);
-    stream.add_record(engine, record);
-    if (stream.needs_credit(engine) || stream.has_false_message(engine)) {
-      streams_->mark_changed(slot);
+    if (compare_late_record(engine, record, encoded)) {
+      stream.consume_late_record(engine, record);
+      if (stream.needs_credit(engine)) streams_->mark_changed(slot);
+      return;
     }
-    return;
-  }
-  if (!stream.has_buffered(record.sequence)) {
+  } else if (!stream.has_buffered(record.sequence)) {
     std::size_t& position = positions_[engine];
     position = std::max(position, delivered_end_);
     if (pass_equal_record(engine, encoded)) return stream.count_merged_record(engine);
@@ -79,20 +81,21 @@ bool MergedStream::pass_equal_record(ReplicaId engine, ByteSpan encoded) {
 }
 
 // It skips the delivered records that the engine has sent as chunks, or not at all.
-void MergedStream::compare_late_record(ReplicaId engine, const MergedRecord& record,
+bool MergedStream::compare_late_record(ReplicaId engine, const MergedRecord& record,
                                        ByteSpan encoded) {
-  std::size_t& position = positions_[engine];
-  while (position < delivered_end_ && !pass_equal_record(engine, encoded)) {
+  for (std::size_t& position = positions_[engine]; position < delivered_end_;) {
+    if (pass_equal_record(engine, encoded)) return true;
     const MergedRecord delivered = read_record(position);
     const bool is_false =
         delivered.stream_id == record.stream_id && delivered.sequence == record.sequence;
-    if (!is_false && delivered.record.index > record.record.index) return;
+    if (!is_false && delivered.record.index > record.record.index) break;
     position += get_encoded_size(delivered);
     if (is_false) {
       ++false_counts_[engine];
-      return;
+      return true;
     }
   }
+  return false;
 }
 
 void MergedStream::separate_stream(const OutputStream& stream) {

@@ -42,7 +42,8 @@ class MergedStream {
                      ByteSpan encoded);
   // Advances the engine's position if the record there is `encoded`.
   bool pass_equal_record(protocol::ReplicaId engine, ByteSpan encoded);
-  void compare_late_record(protocol::ReplicaId engine, const protocol::MergedRecord& record,
+  // Returns false if the message was not delivered from this buffer, or has left it.
+  bool compare_late_record(protocol::ReplicaId engine, const protocol::MergedRecord& record,
                            ByteSpan encoded);
   void separate_records();
   [[nodiscard]] protocol::MergedRecord read_record(std::size_t offset) const;

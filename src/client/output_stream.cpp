@@ -25,12 +25,13 @@ bool are_equal(const std::optional<Message>& left, const std::optional<Message>&
 OutputStream::OutputStream(OutputStreamHandle handle, const OutputStreamOptions& options)
     : handle_(handle),
       firm_(options.firm),
-      source_(select_output_source(options)),
       next_sequence_(options.from_sequence),
       previous_index_{find_previous_index(options).value_or(get_value(kUnknownMessageIndex))},
-      output_generation_(options.from_output_generation) {}
+      output_generation_(options.from_output_generation),
+      source_(select_output_source(options)) {}
 
-std::optional<OutputStream::Message> OutputStream::MessageQueue::peek_message() const {
+[[gnu::always_inline]] inline std::optional<OutputStream::Message>
+OutputStream::MessageQueue::peek_message() const {
   ByteSpan input = ByteSpan(bytes).subspan(offset);
   Message message;
   return read_value(input, message) ? std::optional(message) : std::nullopt;
@@ -111,6 +112,10 @@ void OutputStream::add_record(ReplicaId engine, const MergedRecord& record) {
 
 void OutputStream::consume_merged_record(ReplicaId engine, const MergedRecord& record) {
   --copies_[engine].merged_count;
+  consume_late_record(engine, record);
+}
+
+void OutputStream::consume_late_record(ReplicaId engine, const MergedRecord& record) {
   copies_[engine].consumed_bytes += get_encoded_size(record.record);
 }
 

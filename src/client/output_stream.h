@@ -4,6 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
+#include "base/units.h"
 #include "client/output_source.h"
 #include "protocol/engine_messages.h"
 #include "slotlog/output_reader.h"
@@ -49,9 +51,11 @@ class OutputStream {
   void count_merged_record(protocol::ReplicaId engine) { ++copies_[engine].merged_count; }
   void consume_merged_record(protocol::ReplicaId engine, const protocol::MergedRecord& record);
   void separate_record(protocol::ReplicaId engine, const protocol::MergedRecord& record);
-  // Whether accept_messages() has yet to count one.
-  [[nodiscard]] bool has_false_message(protocol::ReplicaId engine) const {
-    return copies_[engine].false_count != 0;
+  // Instead of add_record(), for a record that the MergedStream has compared after its delivery.
+  void consume_late_record(protocol::ReplicaId engine, const protocol::MergedRecord& record);
+  void prefetch_counters() const {
+    prefetch_for_read(this);
+    for (const Copy& copy : copies_.values) prefetch_for_read(&copy);
   }
   [[nodiscard]] bool has_merged_records() const;
   // Whether this or a later message has been in one of the stream's own buffers.
@@ -100,13 +104,8 @@ class OutputStream {
     void compact_buffer();
   };
 
-  struct Copy {
-    // What the engine has sent from next_sequence_ on.
-    MessageQueue messages;
-    // Delivered messages that the engine has yet to send, up to a limit.
-    MessageQueue expected_messages;
-    // Of late messages, since the latest accept_messages().
-    std::uint64_t false_count = 0;
+  struct alignas(kCacheLineSize) Copy {
+    // A merged record uses only the first cache line.
     // The engine sends nothing below this any more.
     std::uint64_t end_sequence = 0;
     // The MergedStream holds this many messages before `end_sequence`.
@@ -114,12 +113,19 @@ class OutputStream {
     // `messages` has had nothing from this sequence on.
     std::uint64_t buffered_end_sequence = 0;
     std::optional<std::uint64_t> last_sequence;
-    // With its OutputChunk::day_start_index.
-    std::optional<std::pair<OutputDay, protocol::LogIndex>> current_day;
     // In bytes of OutputRecords.
     std::uint64_t received_bytes = 0;
     std::uint64_t consumed_bytes = 0;
     std::uint64_t credited_bytes = 0;
+
+    // What the engine has sent from next_sequence_ on.
+    MessageQueue messages;
+    // Delivered messages that the engine has yet to send, up to a limit.
+    MessageQueue expected_messages;
+    // Of late messages, since the latest accept_messages().
+    std::uint64_t false_count = 0;
+    // With its OutputChunk::day_start_index.
+    std::optional<std::pair<OutputDay, protocol::LogIndex>> current_day;
     std::uint32_t output_generation = 0;
     // Its OutputRefusal::first_void_index.
     std::optional<protocol::LogIndex> refusal;
@@ -136,19 +142,20 @@ class OutputStream {
                       protocol::LogIndex max_index);
   void update_status(protocol::LogIndex max_index);
 
+  // Those that each message uses fill the first cache line.
   OutputStreamHandle handle_;
   std::uint32_t firm_;
-  OutputSource source_;
   OutputStreamStatus status_ = OutputStreamStatus::kOpening;
   bool is_paused_ = false;
   bool is_held_back_ = false;
   std::uint64_t next_sequence_;
   protocol::LogIndex previous_index_;
+  std::optional<std::uint64_t> last_sequence_;
   std::uint32_t output_generation_;
   protocol::LogIndex first_void_index_{};
-  std::optional<std::uint64_t> last_sequence_;
-  std::optional<OutputDay> day_;
   protocol::PerReplica<Copy> copies_;
+  std::optional<OutputDay> day_;
+  OutputSource source_;
 };
 
 }  // namespace slotlog::client
