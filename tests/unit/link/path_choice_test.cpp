@@ -130,11 +130,11 @@ TEST_P(PathChoiceTest, DatagramsWithoutValidRecordsPauseTheInput) {
   poll_until([&] {
     for (int count = 0; count < 32 && !sender.has_send_backlog(); ++count) {
       const std::size_t offset = sender.get_ring_writer().get_position() * ring::kLineSize;
-      sender.send(make_record(0, 8));
+      sender.send(make_record(0, 16'000));
       memory[offset % memory.size() + 24] ^= std::byte{1};
       sender.flush();
     }
-    EXPECT_FALSE(pair.acceptor->receive(buffer));
+    for (int count = 0; count < 64; ++count) EXPECT_FALSE(pair.acceptor->receive(buffer));
     return pair.acceptor->get_refusal_counters().get_counts().rate_limited != 0;
   });
 }
