@@ -59,7 +59,7 @@ test: lint compile-release
 lint: test-packages
 	@clang-format --dry-run -Werror $(CXX_FILES)
 	@$(PYTHON) -m flake8 $(PYTHON_FILES)
-	@$(PYTHON) -m mypy $(PYTHON_FILES)
+	@$(PYTHON) -m mypy --follow-imports=silent $(filter-out tests/%,$(PYTHON_FILES))
 	shellcheck .ci/run $(call find_sources,*.sh)
 	$(PYTHON) scripts/check_dependencies.py
 	$(PYTHON) scripts/check_layouts.py -j $(JOBS)

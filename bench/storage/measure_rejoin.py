@@ -29,9 +29,9 @@ BASELINE_SECONDS = 2
 FILL_BYTES_PER_SECOND = 600e6
 FILL_ORDER_SIZE = 1024
 MILESTONES: dict[str, Callable[[dict[str, Any]], bool]] = {
-    "vote_s": lambda status: status["replicas"][WIPED_ID].get("path") == "fast",
-    "tolerates_fault_s": lambda status: status["tolerates_fault"],
-    "three_copies_s": lambda status: status["has_three_copies"],
+    "vote_s": lambda status: bool(status["replicas"][WIPED_ID].get("path") == "fast"),
+    "tolerates_fault_s": lambda status: bool(status["tolerates_fault"]),
+    "three_copies_s": lambda status: bool(status["has_three_copies"]),
 }
 
 
