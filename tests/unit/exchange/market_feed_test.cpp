@@ -30,7 +30,7 @@ class FeedBook {
     };
     const std::uint16_t locate = boost::endian::load_big_u16(bytes + 1);
     const char type = message[0];
-    ASSERT_EQ(message.size(), kSizes.at(type));
+    ASSERT_EQ(message.size(), sizes_.at(type));
     if (type == 'S' && message[11] == 'C') stocks_.clear();
     if (type == 'R') {
       ASSERT_TRUE(stocks_.emplace(locate, message.substr(11, 8)).second);
@@ -56,7 +56,7 @@ class FeedBook {
   std::uint64_t executed_shares = 0;
 
  private:
-  const std::map<char, std::size_t> kSizes{{'S', 12}, {'R', 39}, {'H', 25}, {'A', 36},
+  const std::map<char, std::size_t> sizes_{{'S', 12}, {'R', 39}, {'H', 25}, {'A', 36},
                                            {'E', 31}, {'X', 23}, {'D', 19}, {'U', 35}};
   std::map<std::uint16_t, std::string> stocks_;
 };
