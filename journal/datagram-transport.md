@@ -20,6 +20,9 @@ a link's slots. [network-path.md](network-path.md) and [network-link.md](network
 The last decision has a price. A firewall that starts to drop UDP under load now causes reconnections and view changes, where it used
 to cost a few milliseconds.
 
+**Wrong guess: that the test could end after eight attempts.** A link that reconnected while UDP was blocked then kept TLS for good. In a
+campaign of random faults, 30% of TCP loss at one host later delayed orders by 1 to 2 s. The test now continues once a second.
+
 **The code did not shrink.** The switching rules were about 440 lines. The rest of the 2,100 was sockets, encryption, bundles and sender
 threads, which remain, and retransmission with congestion control takes more than the rules did.
 
@@ -60,3 +63,18 @@ thread, sender, ordering thread, lane, ordering thread, sender, ordering thread,
 between cuts. Each waits for a pass or a send of 3 to 5 us, because the leader's senders are 80% busy and an ordering thread reads 200 to 360
 datagrams per ms. The slowest of three replicas decides. Halving that needs fewer hand-overs in the protocol: a follower's lane that votes,
 and a cut that leaves with its block.
+
+## Result
+
+Adjacent single runs on the same shared machine, as p50 / p99 in us. The new build has batches too, which bring most of the gain without loss.
+
+| Load | `6403a968` | This design |
+|---|---|---|
+| 1.5M/s of 64 B | 130 / 3,064; 115 / 537; 232 / 2,900 | 92 / 643; 87 / 1,090; 118 / 1,843 |
+| 0.1M/s of 64 B | 49 / 140; 92 / 3,785 | 53 / 153; 89 / 481 |
+| 1.5M/s of the standard mix | 171 / 3,818 | 100 / 230 |
+| 0.1M/s of 4 KB | 98 / 3,359; 146 / 6,586 | 132 / 594 with two lanes; 153 / 10,551 |
+| MTU 1500, 1% loss, 0.1M/s of 64 B | 94 / 1,319 | 69 / 192 with two lanes |
+| The same, 0.3M/s of the mix | 142 / 6,259 | 78 / 317 with two lanes |
+| 600 separate clients, 1.5M/s | 2,212 / 240,124 | 1,368 / 4,882 |
+| Committed when offered 10M/s, with other load | 2.1M/s | 5.2M/s |

@@ -8,8 +8,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The interval doubles. A peer that polls later still answers the test packets in its socket.
-constexpr unsigned kMaxTestCount = 8;
+// The interval doubles up to 1 s. A link that connects during a fault must not keep TLS for good.
+constexpr unsigned kMaxTestDoublingCount = 10;
 constexpr Duration kFirstTestInterval = 1ms;
 
 // A thread's links with small rings share these instants, because each costs a scan of them all.
@@ -132,8 +132,7 @@ void DatagramPath::reopen_window(MonotonicTime now) {
 }
 
 MonotonicTime DatagramPath::get_next_deadline() const {
-  const bool is_testing = !has_passed_test_ && test_count_ < kMaxTestCount;
-  const MonotonicTime deadline = is_testing ? test_time_ : window_.get_probe_time();
+  const MonotonicTime deadline = has_passed_test_ ? window_.get_probe_time() : test_time_;
   if (!has_small_rings_ || deadline == MonotonicTime::max()) return deadline;
   return std::chrono::ceil<TimerTick>(deadline);
 }
@@ -143,7 +142,8 @@ bool DatagramPath::handle_timer(MonotonicTime now) {
   if (has_passed_test_) {
     window_.note_probe(now);
   } else {
-    test_time_ = now + kFirstTestInterval * (1U << test_count_++);
+    test_time_ = now + kFirstTestInterval * (1U << test_count_);
+    test_count_ = std::min(test_count_ + 1, kMaxTestDoublingCount);
   }
   ++request_.reply_request_number;
   send_directly(now);

@@ -15,11 +15,11 @@
 
 namespace slotlog::link {
 
-// Mirrors the sender's ring into the receiver's ring. It starts with segments of its TLS stream. If
-// a short path passes the test at the connection, datagrams carry all later slots, and the link
-// closes should they stop passing. The outbound ring doubles as the send queue: if the transport
-// falls a ring behind, the oldest slots are skipped, and the receiver's reader reports the overrun
-// as it would on shared memory.
+// Mirrors the sender's ring into the receiver's ring. It starts with segments of its TLS stream.
+// Once a short path has passed its test, datagrams carry all later slots, and the link closes
+// should they stop passing. The outbound ring doubles as the send queue: if the transport falls a
+// ring behind, the oldest slots are skipped, and the receiver's reader reports the overrun as it
+// would on shared memory.
 class NetworkLink final : public Link, private PacketReceiver {
  public:
   NetworkLink(Connection::Handle connection, const LinkParameters& parameters, TlsStream stream,

@@ -207,11 +207,14 @@ TEST_F(DatagramPathTest, CleanPathRepeatsNothingAndNeedsNoTimerOnceAcknowledged)
   EXPECT_FALSE(has_deadline());
 }
 
-TEST_F(DatagramPathTest, PathThatDropsLargeDatagramsInOneDirectionIsNeverUsed) {
+TEST_F(DatagramPathTest, PathThatDropsLargeDatagramsInOneDirectionIsUsedOnlyAfterThat) {
   receiver.wire.max_datagram_bytes = kDatagramBytes - 1;
-  run_for(1s);
+  run_for(5s);
   EXPECT_FALSE(sender.path.has_passed_test() || receiver.path.has_passed_test());
-  EXPECT_FALSE(has_deadline());
+  EXPECT_LE(sender.wire.sent_count, 15U);
+  receiver.wire = {};
+  run_for(1100ms);
+  EXPECT_TRUE(sender.path.is_sending() && receiver.path.is_sending());
 }
 
 TEST_F(DatagramPathTest, PeerThatPollsLatePassesTheTest) {
