@@ -70,9 +70,12 @@ def start_publisher(cluster: Cluster, stream: str, *arguments: object,
     publisher = cluster.start_process("publisher", [
         *prefix, cluster.bin_directory / "slotlog", "market-data", cluster.directory,
         "--stream", stream, *arguments])
-    wait_until(lambda: publisher.read_stdout() == "ready\n" or not publisher.is_running(),
+    pattern = re.compile(r"serving requests on \S+:(\d+)\n")
+    # Another thread writes stderr, so that line can follow `ready`.
+    wait_until(lambda: (publisher.read_stdout() == "ready\n"
+                        and pattern.search(publisher.read_stderr())) or not publisher.is_running(),
                "the publisher is ready")
-    match = re.search(r"serving requests on \S+:(\d+)", publisher.read_stderr())
+    match = pattern.search(publisher.read_stderr())
     assert match and publisher.is_running(), publisher.read_stderr()
     return publisher, int(match[1])
 
