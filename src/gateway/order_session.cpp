@@ -96,8 +96,11 @@ void OrderSession::start_output() {
 void OrderSession::submit_orders(ByteSpan packets) {
   if (!is_waiting()) packets = packets.subspan(submit_packets(packets));
   if (state_ != State::kActive || packets.empty()) return;
-  backlog_.erase(backlog_.begin(),
-                 backlog_.begin() + std::ptrdiff_t(std::exchange(backlog_offset_, 0)));
+  // Each byte moves at most once, so an overload does not raise the cost of an order.
+  if (2 * backlog_offset_ >= backlog_.size()) {
+    backlog_.erase(backlog_.begin(),
+                   backlog_.begin() + std::ptrdiff_t(std::exchange(backlog_offset_, 0)));
+  }
   backlog_.insert(backlog_.end(), packets.begin(), packets.end());
 }
 
