@@ -14,9 +14,9 @@ const Disconnection kConnectionLimit{Cause::kConnectionLimit,
 
 }  // namespace
 
-Acceptor::Acceptor(ConnectionContext& context, UserDirectory& users, std::deque<Worker>& workers)
+Acceptor::Acceptor(ConnectionContext& context, UserDirectory& users, WorkerSelector select_worker)
     : context_(&context),
-      workers_(&workers),
+      select_worker_(std::move(select_worker)),
       listener_(context.options->endpoint, link::TcpTimers::kSystemDefault),
       verifier_(users, context.options->login_thread_count, [this] { epoll_.interrupt_wait(); }),
       connections_([this](ConnectionId id) { forget_source(id); }) {
@@ -74,8 +74,7 @@ void Acceptor::handle_authentication(ConnectionId id, const Authentication& auth
   forget_source(id);
   if (!connection->is_closed()) connection->handle_authentication(authentication);
   if (connection->is_closed()) return;
-  std::ranges::min_element(*workers_, {}, &Worker::get_connection_count)
-      ->post_connection(std::move(connection));
+  select_worker_(std::get<Account>(authentication)).post_connection(std::move(connection));
 }
 
 void Acceptor::forget_source(ConnectionId id) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <functional>
 
 #include "gateway/worker.h"
 #include "link/os/socket.h"
@@ -12,8 +12,10 @@ namespace slotlog::gateway {
 // of an unknown client, therefore takes a worker's time.
 class Acceptor {
  public:
+  using WorkerSelector = std::function<Worker&(const Account&)>;
+
   // Listens. Throws InputError for an invalid TLS certificate or key, and std::system_error.
-  Acceptor(ConnectionContext& context, UserDirectory& users, std::deque<Worker>& workers);
+  Acceptor(ConnectionContext& context, UserDirectory& users, WorkerSelector select_worker);
 
   [[nodiscard]] const link::Endpoint& get_endpoint() const { return listener_.get_endpoint(); }
 
@@ -35,7 +37,7 @@ class Acceptor {
   void reload_certificate();
 
   ConnectionContext* context_;
-  std::deque<Worker>* workers_;
+  WorkerSelector select_worker_;
   std::optional<TlsServer> tls_server_;
   // Of the certificate and the key, when they were last read.
   std::array<std::filesystem::file_time_type, 2> tls_write_times_{};

@@ -36,8 +36,8 @@ void ClusterMonitor::run_pass() {
     });
     return order_queue_->flush_tasks();
   }
-  send_report(statistics_->is_output_stalled ? protocol::GatewayState::kOutputStalled
-                                             : protocol::GatewayState::kRunning);
+  send_report(statistics_->stalled_stage_count > 0 ? protocol::GatewayState::kOutputStalled
+                                                   : protocol::GatewayState::kRunning);
   sleep_epoll_.wait_for_events(MonotonicTime::clock::now() + kPollInterval);
 }
 

@@ -36,20 +36,31 @@ Gateway::Gateway(GatewayOptions options)
       context_(options_, statistics_),
       queues_(options_.worker_count),
       order_stage_(options_, session_names_, queues_),
-      output_stage_(options_, session_names_, queues_, statistics_),
-      acceptor_(context_, users_, workers_),
+      acceptor_(context_, users_, std::bind_front(&Gateway::select_worker, this)),
       monitor_(options_.name.value_or(make_default_name(get_endpoint())), users_, statistics_,
                queues_.monitor_to_orders) {
+  for (std::size_t group = 0; group < queues_.get_group_count(); ++group) {
+    output_stages_.emplace_back(options_, session_names_, queues_.get_group(group), statistics_);
+  }
   for (std::size_t index = 0; index < options_.worker_count; ++index) {
     workers_.emplace_back(queues_.workers[index], statistics_.answer_latencies[index],
                           config_.settings.idle_mode);
   }
 }
 
+// One output stage serves all readers of a firm's output, so it knows what they were sent.
+Worker& Gateway::select_worker(const Account& account) {
+  const std::size_t group = account.output.firm % queues_.get_group_count();
+  const auto first =
+      workers_.begin() + static_cast<std::ptrdiff_t>(queues_.get_first_worker(group));
+  return *std::ranges::min_element(first, first + std::ssize(queues_.get_group(group)), {},
+                                   &Worker::get_connection_count);
+}
+
 void Gateway::run_until_shutdown() {
   std::deque<StageThread> threads;
   threads.emplace_back("orders", order_stage_);
-  threads.emplace_back("output", output_stage_);
+  for (OutputStage& stage : output_stages_) threads.emplace_back("output", stage);
   threads.emplace_back("monitor", monitor_);
   for (Worker& worker : workers_) threads.emplace_back("worker", worker);
   while (!is_shutdown_requested()) {

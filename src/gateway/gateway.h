@@ -14,7 +14,7 @@ namespace slotlog::gateway {
 //
 //   acceptor ──▶ workers ──▶ order stage ──▶ replicas
 //                   ▲             │
-//                   └─────── output stage ◀── engines
+//                   └────── output stages ◀── engines
 class Gateway {
  public:
   // Listens. Throws InputError for an invalid cluster.toml or certificate, and std::system_error.
@@ -28,6 +28,7 @@ class Gateway {
   void run_until_shutdown();
 
  private:
+  Worker& select_worker(const Account& account);
   void close_sessions();
 
   const GatewayOptions options_;
@@ -38,7 +39,7 @@ class Gateway {
   ConnectionContext context_;
   Queues queues_;
   OrderStage order_stage_;
-  OutputStage output_stage_;
+  std::deque<OutputStage> output_stages_;
   std::deque<Worker> workers_;
   Acceptor acceptor_;
   ClusterMonitor monitor_;

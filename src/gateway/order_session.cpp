@@ -88,7 +88,7 @@ void OrderSession::start_output() {
   }
   Login login = login_;
   if (login.is_day_closed) --login.account.day_number;
-  context_->to_output->post_task(
+  login_.address.queues->orders_to_output.post_task(
       [login = std::move(login)](OutputStage& stage) { stage.start_output(login); });
   state_ = State::kActive;
 }
@@ -151,9 +151,10 @@ bool OrderSession::submit_order(ByteSpan payload) {
     close_connection({Cause::kSessionUnavailable, explain_refusal()});
   } else if (!std::exchange(has_discarded_order_, true)) {
     // After a close, the connection continues until the client has the rest of the day's output.
-    context_->to_output->post_task([address = login_.address](OutputStage& /*stage*/) {
-      post_notice(address, "the session's day has closed: orders are discarded");
-    });
+    login_.address.queues->orders_to_output.post_task(
+        [address = login_.address](OutputStage& /*stage*/) {
+          post_notice(address, "the session's day has closed: orders are discarded");
+        });
   }
   return true;
 }
@@ -203,9 +204,10 @@ void OrderSession::close_connection(const Disconnection& disconnection, std::siz
   }
   if (session_) close_session();
   state_ = State::kClosed;
-  context_->to_output->post_task([address = login_.address, disconnection](OutputStage& stage) {
-    stage.stop_output(address, disconnection);
-  });
+  login_.address.queues->orders_to_output.post_task(
+      [address = login_.address, disconnection](OutputStage& stage) {
+        stage.stop_output(address, disconnection);
+      });
 }
 
 void OrderSession::close_session() {

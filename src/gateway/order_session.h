@@ -9,16 +9,13 @@ namespace slotlog::gateway {
 
 // What the sessions of the order stage share.
 struct OrderContext {
-  OrderContext(const GatewayOptions& gateway_options, const SessionNames& names,
-               TaskQueue<OutputStage>& output_queue)
+  OrderContext(const GatewayOptions& gateway_options, const SessionNames& names)
       : options(&gateway_options),
         session_names(&names),
-        to_output(&output_queue),
         client({.cluster_directory = gateway_options.cluster_directory}) {}
 
   const GatewayOptions* options;
   const SessionNames* session_names;
-  TaskQueue<OutputStage>* to_output;
   Client client;
   SessionPool sessions{client};
   // A session has closed that the replicas had rejected.

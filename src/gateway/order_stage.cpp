@@ -35,7 +35,7 @@ void erase_id(std::multimap<Key, ConnectionId>& ids, const Key& key, ConnectionI
 
 OrderStage::OrderStage(const GatewayOptions& options, const SessionNames& session_names,
                        Queues& queues)
-    : queues_(&queues), context_(options, session_names, queues.orders_to_output) {
+    : queues_(&queues), context_(options, session_names) {
   queues.acceptor_to_orders.set_target(*this);
   queues.monitor_to_orders.set_target(*this);
   for (WorkerQueues& worker : queues.workers) worker.to_orders.set_target(*this);
@@ -51,8 +51,10 @@ void OrderStage::run_pass() {
   queues_->acceptor_to_orders.run_tasks();
   queues_->monitor_to_orders.run_tasks();
   if (const MonotonicTime now = MonotonicTime::clock::now(); now >= timer_time_) handle_timers(now);
-  for (WorkerQueues& worker : queues_->workers) worker.from_orders.flush_tasks();
-  queues_->orders_to_output.flush_tasks();
+  for (WorkerQueues& worker : queues_->workers) {
+    worker.from_orders.flush_tasks();
+    worker.orders_to_output.flush_tasks();
+  }
   if (is_shutting_down_ && context_.sessions.is_empty()) has_shut_down_ = true;
 }
 

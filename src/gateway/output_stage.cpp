@@ -18,13 +18,15 @@ std::span<const OutputMessage> wait_for_messages(OutputReader& reader, Duration 
 }  // namespace
 
 OutputStage::OutputStage(const GatewayOptions& options, const SessionNames& session_names,
-                         Queues& queues, Statistics& statistics)
+                         std::span<WorkerQueues> workers, Statistics& statistics)
     : session_names_(&session_names),
-      queues_(&queues),
+      workers_(workers),
       statistics_(&statistics),
       reader_({.cluster_directory = options.cluster_directory, .is_durable = options.is_durable}) {
-  queues.orders_to_output.set_target(*this);
-  for (WorkerQueues& worker : queues.workers) worker.to_output.set_target(*this);
+  for (WorkerQueues& worker : workers) {
+    worker.to_output.set_target(*this);
+    worker.orders_to_output.set_target(*this);
+  }
 }
 
 void OutputStage::run_pass() {
@@ -32,8 +34,10 @@ void OutputStage::run_pass() {
     sessions_by_stream_.at(message.stream)->forward_message(message);
   }
   flush_tasks();
-  for (WorkerQueues& worker : queues_->workers) worker.to_output.run_tasks();
-  queues_->orders_to_output.run_tasks();
+  for (WorkerQueues& worker : workers_) {
+    worker.to_output.run_tasks();
+    worker.orders_to_output.run_tasks();
+  }
   const MonotonicTime now = MonotonicTime::clock::now();
   advance_logins(now);
   if (now >= timer_time_) handle_timers(now);
@@ -41,7 +45,7 @@ void OutputStage::run_pass() {
 }
 
 void OutputStage::flush_tasks() {
-  for (WorkerQueues& worker : queues_->workers) worker.from_output.flush_tasks();
+  for (WorkerQueues& worker : workers_) worker.from_output.flush_tasks();
 }
 
 void OutputStage::start_output(const Login& login) try {
@@ -80,12 +84,15 @@ void OutputStage::advance_logins(MonotonicTime now) {
 
 void OutputStage::handle_timers(MonotonicTime now) {
   timer_time_ = now + kTimerInterval;
-  if (statistics_->is_output_stalled.exchange(reader_.is_stalled()) != reader_.is_stalled()) {
+  if (std::exchange(is_stalled_, reader_.is_stalled()) != reader_.is_stalled()) {
+    statistics_->stalled_stage_count += is_stalled_ ? 1 : -1;
     spdlog::warn("{}", describe_stall(reader_));
   }
   const std::vector<EngineStatistics> engines = reader_.get_statistics();
   for (std::size_t engine = 0; engine < engines.size(); ++engine) {
-    statistics_->false_message_counts.at(engine) = engines[engine].false_message_count;
+    const std::uint64_t count = engines[engine].false_message_count;
+    statistics_->false_message_counts.at(engine) +=
+        count - std::exchange(false_message_counts_.at(engine), count);
   }
   for (auto& [id, session] : sessions_) session.handle_timer();
 }

@@ -9,13 +9,13 @@
 
 namespace slotlog::gateway {
 
-// The thread that reads the engines' output, and passes each message to the worker of every
-// connection that reads it.
+// A thread that reads the engines' output for some workers, and passes each message to the worker
+// of every connection that reads it.
 class OutputStage {
  public:
   // The arguments must outlive the stage.
-  OutputStage(const GatewayOptions& options, const SessionNames& session_names, Queues& queues,
-              Statistics& statistics);
+  OutputStage(const GatewayOptions& options, const SessionNames& session_names,
+              std::span<WorkerQueues> workers, Statistics& statistics);
 
   void run_pass();
   // Thread-safe.
@@ -33,9 +33,12 @@ class OutputStage {
   void flush_tasks();
 
   const SessionNames* session_names_;
-  Queues* queues_;
+  std::span<WorkerQueues> workers_;
   Statistics* statistics_;
   OutputReader reader_;
+  bool is_stalled_ = false;
+  // The part of the statistics that this stage has added.
+  std::array<std::uint64_t, protocol::kReplicaCount> false_message_counts_{};
   MonotonicTime timer_time_{};
   std::unordered_map<protocol::OutputId, SentSequence> sent_sequences_;
   std::unordered_map<ConnectionId, OutputSession> sessions_;

@@ -29,7 +29,7 @@ std::string Statistics::format_metrics() const {
   metrics.add_metric("gateway_cluster_reachable", "Whether two replicas answer queries for users.",
                      is_cluster_reachable ? 1 : 0);
   metrics.add_metric("gateway_output_stalled", "Whether fewer than two engines send output.",
-                     is_output_stalled ? 1 : 0);
+                     stalled_stage_count > 0 ? 1 : 0);
   if (const std::time_t time = certificate_expiry_time; time != 0) {
     metrics.add_metric("gateway_certificate_expiry_seconds",
                        "The Unix time at which the TLS certificate expires.", time);

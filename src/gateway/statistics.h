@@ -16,7 +16,7 @@ namespace slotlog::gateway {
 using Counter = std::atomic<std::uint64_t>;
 
 struct FirmCounters {
-  // Written only by the order stage, and only by the output stage.
+  // Written only by the order stage, and only by the firm's output stage.
   alignas(kCacheLineSize) Counter order_count = 0;
   alignas(kCacheLineSize) Counter message_count = 0;
   alignas(kCacheLineSize) Counter login_count = 0;
@@ -40,7 +40,8 @@ class Statistics {
   // The connections whose socket the drainer does not have yet.
   Counter connection_count = 0;
   std::atomic<bool> is_cluster_reachable = false;
-  std::atomic<bool> is_output_stalled = false;
+  // The output stages that get no output from two engines.
+  std::atomic<int> stalled_stage_count = 0;
   // 0 without TLS.
   std::atomic<std::time_t> certificate_expiry_time = 0;
   std::array<Counter, protocol::kReplicaCount> false_message_counts{};

@@ -263,6 +263,27 @@ def test_metrics_count_per_firm_and_cover_the_alerts_and_the_dashboard(cluster: 
     wait_for_samples("cluster_reachable 0")
 
 
+def test_each_output_thread_serves_its_firms(cluster: Cluster) -> None:
+    cluster.start(disconnect_timeout_us=60_000_000, client_grace_period_us=60_000_000)
+    engines = start_engines(cluster)
+    gateway = Gateway(cluster, *LONG_TIMEOUTS, worker_count=9)
+    threads = Path(f"/proc/{gateway.process.pid}/task")
+    connections = [gateway.log_in(firm) for firm in range(6)]
+    assert [path.read_text() for path in threads.glob("*/comm")].count("output\n") == 3
+    for token, connection in enumerate(connections):
+        enter_order(connection, token)
+    later = gateway.log_in(firm=4, sequence=2)
+    assert connections.pop(4).read_disconnection() == ("", "replaced by a new login")
+    assert [(message[:1], get_token(message)) for message in later.read_messages(1)] == [(b"C", 4)]
+    for engine in engines[1:]:
+        engine.kill()
+    wait_until(lambda: [row["state"] for row in cluster.get_status()["gateways"]]
+               == ["output_stalled"], "the status shows the stall")
+    cluster.stop_nodes("gateway")
+    for connection in (*connections, later):
+        assert connection.read_disconnection() == ("", "the gateway is shutting down")
+
+
 def test_bundle_has_the_keys_of_the_gateways_firms(cluster: Cluster) -> None:
     arguments = ("init", "--firms", 5, "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3",
                  "--colocate-memnodes", "--gateway-firms")

@@ -88,20 +88,19 @@ class Gateway:
     """
 
     def __init__(self, cluster: Cluster, *arguments: object, name: str = "gateway",
-                 directory: Path | None = None) -> None:
+                 directory: Path | None = None, worker_count: int = 3) -> None:
         self._directory = directory
         self.port = 0
         self._name = name
         self._cluster = cluster
-        self._arguments = arguments
+        self._arguments = (f"--workers={worker_count}", "--login-threads=2", *arguments)
         self._passwords: dict[int, str] = {}
         self.start()
 
     def start(self) -> None:
         """A restart keeps the port."""
         self.process = self._cluster.nodes[self._name] = self._cluster.start_command(
-            "gateway", "--port", self.port, "--workers=3", "--login-threads=2", *self._arguments,
-            directory=self._directory)
+            "gateway", "--port", self.port, *self._arguments, directory=self._directory)
         wait_until(lambda: self.process.read_stdout().endswith("\n"), "the gateway listens")
         self.port = int(self.process.read_stdout().removeprefix("ready 127.0.0.1:"))
 

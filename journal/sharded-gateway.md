@@ -1,0 +1,42 @@
+# The sharded gateway
+
+**Problem.** One thread read all sockets and one wrote them. An order and its answer cost about 9 us in the kernel's TCP code, so one gateway
+stopped at 0.6M orders/s, and four answered 1.5M/s with a p50 of 3.9 ms. A prototype that only echoed needed 8 threads for 0.13 ms at that
+rate, and separate readers and writers lost to threads that do both. One thread checked passwords, 500 per second.
+
+## Who does what
+
+The options were compared on paper. Only the last was built.
+
+| Option | Result |
+|---|---|
+| A `Client` and an `OutputReader` per worker | Eight links per replica and engine. In the prototype four links raised the commit from 77 to 122 us |
+| Workers only move bytes, and one thread parses | Whether a Logout Request has arrived, and whether input preceded Login Accepted, are facts of the socket. Each would need a round trip |
+| A ring per connection | Three or four cache misses per order on the one thread that submits |
+| **Workers own the socket and the protocol; the stages own sessions and streams** | One contiguous queue per pair of threads |
+
+- **The queues grow instead of blocking.** They form cycles, so bounded ones would each need an overflow path. A credit window per connection and
+  direction bounds them. Pausing at a full socket would not: a descheduled worker reports nothing while a replay runs.
+- **Every end of a connection takes one path:** worker, order stage, output stage, worker. The cause therefore follows the last message, and the
+  session is closing before the client hears of it. `Peer`, its atomics and the rule of who may write when are gone.
+- **The acceptor keeps a connection until its password is verified.** A TLS handshake or a flood then costs no worker any time, and eviction needs no lock.
+- **Logins can overtake each other** on different threads, so each carries its arrival time, and only a later one replaces. The order stage
+  asks the worker to read the socket once more before it opens a session, which keeps an abandoned login without effect.
+- **Idle timeouts count timer intervals.** That replaced two rules about the gateway's own pauses.
+- **TLS is a codec on memory buffers.** With OpenSSL on the socket, one `SSL_read` can consume control records without bound, and an edge-triggered
+  reader needs a second system call. `MSG_PEEK` cannot find an encrypted Logout Request, so the worker reads the socket's remaining input instead.
+
+## Operating it
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How `status` finds gateways | Addresses in `cluster.toml`: a second list to maintain, and a port to open | Each reports over its existing links. The row needs two replicas |
+| How to disconnect a user | An administrative port: the gateway would have to follow the operators' keys. Looking up every user after each command: seconds for 10,000 | The log keeps each user's latest disconnection, and a gateway asks for the next after its index |
+| Passwords in an import | Chosen ones lack the 50 random bits on which the cheap hash relies | They are generated, and printed before their entry, so an interruption loses none |
+| Pairing an order with its answer | The next message: it may be another user's fill | The log index of a sampled order |
+
+## Measurements
+
+`slotlog bench --interface gateway --transport network --size 64 --duration 1`, 600 firms, verified. One 32-vCPU Xeon virtual machine ran the
+generator, the cluster on tmpfs and the engines too. At 1.5M/s they used 31 cores, and other programs ran at times.
+
