@@ -40,3 +40,21 @@ The options were compared on paper. Only the last was built.
 `slotlog bench --interface gateway --transport network --size 64 --duration 1`, 600 firms, verified. One 32-vCPU Xeon virtual machine ran the
 generator, the cluster on tmpfs and the engines too. At 1.5M/s they used 31 cores, and other programs ran at times.
 
+| Gateway, with 8 workers | 0.1M/s, p50 in us | 1.5M/s |
+|---|---|---|
+| One output thread, 4 lanes | 276 | 0.92M/s and 0.98M/s answered |
+| One output thread, `--set lane_count=1` | 113 | p50 618 us |
+| The same, with each byte of a backlog moved at most once | | p50 668 us and 19.8 ms |
+| The same, with CUBIC in place of the host's BBR | | p50 635 us and 20.6 ms. Not kept |
+| The same, with Reno, 6 workers and 6 generator threads | | p50 25.6 ms |
+
+- Four lanes spin on 12 cores, and give the order thread 12 links. Its backlogs then grew, and each append moved a whole backlog: `memmove` took 14% of that
+  thread. Moving each byte once gains nothing without an overload.
+- The runs of 20 ms were the output thread. Its passes took 2.1 ms for 3,500 messages, or 0.6 us each, of which the gateway's own forwarding is 0.05 us.
+  Once behind, it never recovered. The congestion control was a wrong guess. Each four workers now have an output thread.
+- The order thread is the next limit. At 1.5M/s its median pass spends 15 to 35 us polling, 23 to 53 us on submissions and 23 to 51 us in the three sends.
+  Sender threads, or a second order thread, are untried.
+
+**Logins.** 10,000 passwords took 17.2 s on 8 threads, and 2,000 took 3.3 s, with the threads busy for only 2 cores in all. Half of their time was in
+the kernel, because libsodium maps, fills and unmaps 4 MiB for each hash, which takes the process's memory lock. The lookups also take turns. Which of the two
+serializes them is not measured. Hashing in reused memory, and concurrent lookups, are untried.

@@ -12,7 +12,7 @@ if [[ $(uname -m) == x86_64 ]]; then build_packages+=(libipsec-mb-dev); fi
 test_packages=(
   clang clang-format clang-tidy flake8 git iproute2 libclang-rt-dev lintian lld llvm mypy nftables
   python3-matplotlib python3-numpy python3-pytest python3-pytest-xdist shellcheck spin systemd tshark
-  ccache python3-clang valgrind
+  ccache openssl python3-clang valgrind
 )
 # For the emulated guest of tests/guest.
 test_packages+=(cpio ibverbs-providers qemu-system-x86 xz-utils)

@@ -50,8 +50,7 @@ class GatewayCommand final : public Command {
                     "Threads that serve connections; one per 150,000 orders/s")
         .set_range(1, 64);
     parser
-        .add_option("--login-threads", options_.login_thread_count,
-                    "Threads that check passwords, about 500 per second each")
+        .add_option("--login-threads", options_.login_thread_count, "Threads that check passwords")
         .set_range(1, 64);
     parser.add_flag("--durable", options_.is_durable,
                     "Send a message only once two replicas have its entry on disk");

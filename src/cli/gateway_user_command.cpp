@@ -68,7 +68,7 @@ class GatewayUserCommand final : public OperatorCommand {
   admin::Json run_operation(admin::OperatorClient& client) override {
     const protocol::GatewayUserName name = gateway::parse_user_name(name_);
     if (!removes_user_ && !firm_ && !stream_name_ && !networks_ && !disconnects_user_) {
-      throw InputError("one of --allow, --disconnect, --firm, --remove or --stream is required");
+      throw InputError("one of --allow, --disconnect, --stream, --firm or --remove is required");
     }
     if (session_number_ && !firm_) throw InputError("--session requires --firm");
     if (access_ && !firm_) throw InputError("--access requires --firm");
