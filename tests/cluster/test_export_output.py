@@ -61,7 +61,7 @@ def test_extract_has_the_signed_output_of_its_range(cluster: Cluster, tmp_path: 
             [line.replace('"output", "sequence": ', '"output", "sequence": 1') for line in lines],
             [line.replace('"output_generation":0', '"output_generation":1') for line in lines],
             [line.replace(first["signature"], second["signature"]) for line in lines],
-            [line.replace("," + json.dumps(second, separators=",:"), "") for line in lines]):
+            [line.replace("," + json.dumps(second).replace(" ", ""), "") for line in lines]):
         assert altered != lines
         path.write_text("".join(altered))
         assert verify_extract(cluster, path).returncode == 1
