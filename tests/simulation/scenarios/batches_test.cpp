@@ -186,6 +186,18 @@ TEST_P(Batches, HeldBatchOfASuspendedFirmNeverCommits) {
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count_);
 }
 
+TEST_P(Batches, HeldBatchDoesNotCommitAfterAHalt) {
+  open_sessions();
+  drop_messages<Echo>([](const Envelope&, const Echo& echo) { return echo.names_batches; });
+  send_batch({make_order(0, 0), make_order(1, 0)});
+  cluster_->run_for(100us);
+  commit_command({.action = AdminAction::kHalt});
+  get_network().heal_links();
+  cluster_->run_for(50ms);
+  EXPECT_EQ(get_state(0).sequence + get_state(1).sequence, 0U);
+  EXPECT_EQ(cluster_->count_view_changes(), view_change_count_);
+}
+
 TEST_P(Batches, SignedVersionDoesNotReplaceTheFirstOneOfABatch) {
   open_sessions();
   const Order order = make_order(0, 0);
