@@ -57,3 +57,20 @@ The commit's p50 at 0.1M/s with one lane, before orders were batched. One run ea
 3. **A profile** of that run gave the send call 25% of all samples. Of the call, 29% was the receiving socket, 14% the bridge and 8% the generic mode's copy for headroom. 12% was a wake-up callback:
    the `AF_XDP` socket and the kernel's were joined in a nested epoll set, which stayed registered while the receiver spun. A socket now has two descriptors, which both leave the poller's set. This change was not timed by itself.
 4. **A veth pair per pair of hosts** in place of the bridge saves 0.2 to 0.5 us per hop (above). It would need a device per peer, and a rack has a switch anyway, so it was not built.
+
+## Result
+
+`slotlog bench --transport xdp --until answer --size 64 --duration 0.6 --set lane_count=1`, with batches, alternating with `--transport network` on loopback.
+The answer's p50 in us. Every run was verified, and had at most 20 ms of steal time.
+
+| Rate | `AF_XDP` | Kernel UDP, loopback | Kernel UDP, the veth hosts |
+|---|---|---|---|
+| 0.1M/s | 60, 59, 59 | 62, 69 | 74 |
+| 1.5M/s | 545, 210, 21,100 | 872, 214 | |
+
+The first run of each cell, and the veth column, are from an earlier commit. With the default lane count, `AF_XDP` took 108 us at 0.1M/s. In the run of 21 ms the commit took
+155 us, and the answers fell behind; one `OutputReader` sustains only about 1.4M answers/s on the network. Four more runs at 1.5M/s, two per transport, took 200 to 300 ms,
+with 4 to 7 s of steal time and 70 to 120 runnable threads.
+
+**The aim is missed.** Aeron Cluster took 38 us at 0.1M/s in one run beside these. `AF_XDP` gains 3 to 15 us at that rate, about what the roofline allows, and nothing visible at 1.5M/s.
+Half of Aeron's time needs shorter passes and fewer hand-offs first.
