@@ -252,6 +252,9 @@ TemporaryCluster::~TemporaryCluster() {
   for (const link::PeerIdentity& node : config::list_nodes()) {
     fs::remove(config::get_live_state_path(config_, node), ignored);
   }
+  for (std::uint32_t id = 0; id < protocol::kReplicaCount; ++id) {
+    fs::remove(config::get_live_state_path(config_, {link::Role::kEngine, id}), ignored);
+  }
   fs::remove_all(config_.directory, ignored);
 }
 
