@@ -52,6 +52,8 @@ generator, the cluster on tmpfs and the engines too. At 1.5M/s they used 31 core
   thread. Moving each byte once gains nothing without an overload.
 - The runs of 20 ms were the output thread. Its passes took 2.1 ms for 3,500 messages, or 0.6 us each, of which the gateway's own forwarding is 0.05 us.
   Once behind, it never recovered. The congestion control was a wrong guess. Each four workers now have an output thread.
+- The gain of that second thread is not measured. Its runs shared the host with 50 to 100 other runnable threads, and answered 0.73, 0.77, 0.82 and 0.82M/s,
+  with the wait before the log. One such run with one output thread answered 0.60M/s, and one at 0.1M/s had a p50 of 249 us.
 - The order thread is the next limit. At 1.5M/s its median pass spends 15 to 35 us polling, 23 to 53 us on submissions and 23 to 51 us in the three sends.
   Sender threads, or a second order thread, are untried.
 
