@@ -65,9 +65,9 @@ ReplicaMask Admission::find_echo_mask(ByteSpan orders, const HeldBatch* held) co
       }) == nullptr) {
     return 0;
   }
-  const PendingOrder* version =
-      versions.find_version(held != nullptr ? held->get_descriptor() : describe_batch(orders));
-  return version != nullptr && version->is_batch ? version->echo_mask : 0;
+  const PendingOrder* version = versions.find_version(
+      held != nullptr ? held->get_descriptor() : describe_batch(orders), /*is_batch=*/true);
+  return version != nullptr ? version->echo_mask : 0;
 }
 
 // A follower holds the first version of each order of a batch that it has echoed.
@@ -87,11 +87,11 @@ void Admission::handle_batch_echo(ReplicaId source, const OrderDescriptor& batch
   const SessionSlot slot = get_slot(batch.session);
   if (!context_.has_slot(slot) || batch.sequence == 0 || is_event(batch.sequence)) return;
   const VersionTable& versions = pending_.get_versions(slot);
-  PendingOrder* version = versions.find_version(batch);
+  PendingOrder* version = versions.find_version(batch, /*is_batch=*/true);
   const bool is_repeat = version != nullptr && (version->echo_mask & make_echo_bit(source)) != 0;
   if (version == nullptr && may_add_unheld(batch)) {
     pending_.add_unheld_version(source, batch, /*is_batch=*/true);
-  } else if (version != nullptr && version->is_batch) {
+  } else if (version != nullptr) {
     version->echo_mask |= make_echo_bit(source);
   }
   const bool is_single =

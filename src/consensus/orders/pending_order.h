@@ -39,7 +39,8 @@ struct alignas(64) PendingOrder {
   // Not held: it collects the echoes of a batch that starts with this entry.
   bool is_batch : 1 = false;
   // The consecutive expiry scans that found no new commit in this version's slot. A total count
-  // would depend on each replica's scan phase.
+  // would depend on each replica's scan phase. A batch's echoes also cover orders of other slots,
+  // so every scan counts for them.
   std::uint8_t age = 0;
   union alignas(64) {
     std::array<std::byte, kInlineSize> inline_payload;

@@ -114,7 +114,7 @@ PendingOrder* PendingOrders::hold_order(const Order& order, const Digest& digest
   bool is_first = true;
   const auto is_duplicate = [&](PendingOrder& other) {
     is_first &= !other.is_held;
-    if (other.descriptor.digest != digest) return other.is_unsigned && !is_signed;
+    if (other.descriptor.digest != digest || other.is_batch) return other.is_unsigned && !is_signed;
     version = &other;
     return other.is_held;
   };
@@ -133,7 +133,6 @@ PendingOrder* PendingOrders::hold_order(const Order& order, const Digest& digest
   if (version == nullptr) version = &create_version(table, {order.session, order.sequence, digest});
   version->type = order.type;
   version->is_held = true;
-  version->is_batch = false;
   if (is_first) version->first_mask |= kOwnFirstBit;
   version->is_unsigned = !is_signed;
   store_payload(*version, order.payload);
@@ -268,7 +267,7 @@ bool PendingOrders::continue_expiry_scan(ExpiryMode mode) {
     const bool is_aging = std::exchange(slots_[*slot].is_aging, true);
     count += slots_[*slot].version_count;
     remove_from_table(slots_[*slot], [is_aging, mode](PendingOrder& version) {
-      version.age = is_aging ? version.age + 1 : 0;
+      version.age = is_aging || version.is_batch ? version.age + 1 : 0;
       return expire_version(version, mode);
     });
     update_occupancy(*slot, slots_[*slot]);

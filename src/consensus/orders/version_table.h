@@ -30,9 +30,11 @@ struct alignas(64) VersionTable {
     }
     return version;
   }
-  [[nodiscard]] PendingOrder* find_version(const protocol::OrderDescriptor& descriptor) const {
+  // A liar can echo any digest in either form, so the form is part of a version's identity.
+  [[nodiscard]] PendingOrder* find_version(const protocol::OrderDescriptor& descriptor,
+                                           bool is_batch = false) const {
     return find_version(descriptor.session, descriptor.sequence, [&](const PendingOrder& version) {
-      return version.descriptor.digest == descriptor.digest;
+      return version.descriptor.digest == descriptor.digest && version.is_batch == is_batch;
     });
   }
 

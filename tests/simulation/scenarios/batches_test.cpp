@@ -212,5 +212,46 @@ TEST_P(Batches, SignedVersionDoesNotReplaceTheFirstOneOfABatch) {
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count_);
 }
 
+// The leader would otherwise wait for the correct follower's repetition, and count it as slow.
+TEST_P(Batches, MislabeledEchoHidesNoEchoOfTheOtherFollower) {
+  for (const bool names_batches : {false, true}) {
+    open_sessions();
+    const std::vector orders{make_order(0, 0), make_order(1, 0)};
+    ByteVector bytes;
+    for (const Order& order : orders) append_value(bytes, order);
+    ByteVector descriptors;
+    append_value(descriptors, names_batches ? OrderDescriptor{sessions_[0], orders[0].sequence,
+                                                              compute_order_digest(orders[0])}
+                                            : describe_batch(bytes));
+    send_as(kOtherFollower, kLeader,
+            Echo{get_status(kLeader).view, /*is_first=*/true, descriptors, 0, names_batches},
+            get_lane(protocol::get_firm(sessions_[0]), parameters_.settings.lane_count));
+    cluster_->run_for(50us);
+    send_batch(orders, std::array{kFollower});
+    cluster_->run_for(50us);
+    send_batch(orders, std::array{kLeader});
+    for (const Order& order : orders) get_firm().send_unsigned_order(kOtherFollower, order);
+    cluster_->run_for(300us);
+    EXPECT_EQ(get_state(0).sequence + get_state(1).sequence, 2U) << names_batches;
+  }
+}
+
+// The followers drop the second order, while the session of the first one keeps committing.
+TEST_P(Batches, BatchEchoExpiresBeforeAnyOfItsOrders) {
+  open_sessions();
+  const std::vector orders{make_order(0, 100), make_order(1, 0)};
+  send_batch(orders, list_peers(kLeader));
+  for (int count = 0; count < 40; ++count) {
+    cluster_->run_for(parameters_.settings.expiry_interval / 4);
+    const Order order = make_order(0, 0);
+    for (const ReplicaId id : kReplicaIds) get_firm().send_unsigned_order(id, order);
+  }
+  send_batch(orders, std::array{kLeader});
+  cluster_->run_for(50ms);
+  EXPECT_EQ(get_state(0).sequence, 40U);
+  EXPECT_EQ(get_state(1).sequence, 0U);
+  EXPECT_EQ(cluster_->count_view_changes(), view_change_count_);
+}
+
 }  // namespace
 }  // namespace slotlog::simulation
