@@ -1,5 +1,5 @@
-// Submits one shard of the standard workload through a Client per firm, and records every order and
-// its outcome. It runs until SIGTERM, and then waits for the outstanding orders.
+// Submits one shard of the standard workload, and records every order and its outcome. It runs
+// until SIGTERM, and then waits for the outstanding orders.
 
 #include <iostream>
 #include <thread>
@@ -25,8 +25,8 @@ std::int64_t get_unix_time_ns() {
 class LoadRecorder {
  public:
   LoadRecorder(const ClientOptions& options, std::vector<bench::FirmLoad> loads, std::uint64_t seed,
-               const std::filesystem::path& output_path)
-      : clients_(options, /*has_client_per_session=*/true),
+               const std::filesystem::path& output_path, bool shares_links)
+      : clients_(options, /*has_client_per_session=*/!shares_links),
         payloads_(seed),
         queue_(loads.size()),
         file_(output_path) {
@@ -166,6 +166,7 @@ class RecordLoadCommand final : public cli::Command {
     parser.add_option("--shards", shard_count_, "The number of processes")
         .set_range(1, protocol::kMaxFirmCount);
     parser.add_option("--shard", shard_, "This process, from 0");
+    parser.add_flag("--share-links", shares_links_, "Use one Client, not one per firm");
     parser.add_flag("--spin", is_spinning_, "Never sleep between orders");
     parser
         .add_option("--pass-interval", pass_interval_,
@@ -180,7 +181,8 @@ class RecordLoadCommand final : public cli::Command {
     if (shard_ >= shards.size()) {
       throw InputError("--shard must be below both --shards and --firms");
     }
-    LoadRecorder recorder(client_options_, std::move(shards[shard_]), workload_.seed, output_path_);
+    LoadRecorder recorder(client_options_, std::move(shards[shard_]), workload_.seed, output_path_,
+                          shares_links_);
     recorder.open_sessions();
     std::cerr << "ready\n";
     recorder.run_load(is_spinning_, pass_interval_);
@@ -193,6 +195,7 @@ class RecordLoadCommand final : public cli::Command {
   std::filesystem::path output_path_;
   std::uint32_t shard_count_ = 1;
   std::uint32_t shard_ = 0;
+  bool shares_links_ = false;
   bool is_spinning_ = false;
   Duration pass_interval_{};
 };
