@@ -30,7 +30,7 @@ class TailCommand final : public Command {
  public:
   void add_options(OptionParser& parser) override {
     parser.add_option("DIR", options_.cluster_directory,
-                      "The cluster directory; optional with --archive");
+                      "The cluster directory; optional with --ignore-later-recoveries");
     const Option replica = parser.add_option("--replica", replica_, "The replica to read, 0 to 2");
     const Option quorum =
         parser
@@ -84,6 +84,8 @@ class TailCommand final : public Command {
         .set_range(0.001, 1e6);
     parser.add_flag("--include-void", includes_void_,
                     "With --archive, also print last entries that a recovery replaced");
+    parser.add_flag("--ignore-later-recoveries", ignores_later_recoveries_,
+                    "Read --archive without DIR, although a recovery may have replaced entries");
     parser.set_footer("Example: slotlog tail demo --replica 0 --follow");
   }
 
@@ -91,6 +93,7 @@ class TailCommand final : public Command {
     range_.parse_times();
     options_.subscriber_id = subscriber_id_.value_or(0);
     if (session_number_ && !prints_output_) throw InputError("--session requires --output");
+    check_archive_options();
     if (prints_output_ || stream_name_) {
       print_output();
       return ExitCode::kSuccess;
@@ -99,8 +102,6 @@ class TailCommand final : public Command {
       print_archive();
       return ExitCode::kSuccess;
     }
-    if (includes_void_) throw InputError("--include-void requires --archive");
-    if (options_.cluster_directory.empty()) throw InputError("DIR is required");
     options_.requires_two_replicas |= options_.is_durable;
     if (!replica_ && !options_.requires_two_replicas) {
       throw InputError("--replica is required, unless --quorum, --durable or --archive is given");
@@ -142,13 +143,28 @@ class TailCommand final : public Command {
     return history.find_first_index(*range_.since_ns, from_index_.value_or(1));
   }
 
-  static void report_archive_limits(const storage::Archive& archive, bool has_config) {
-    const std::string path = archive.get_directory();
-    // The manifest names only the recoveries before its replica's last start.
-    if (!has_config) {
-      spdlog::warn("it is unknown whether a recovery has replaced entries of {}; give DIR to check",
-                   path);
+  // An archive knows only the recoveries before its writer's last start. cluster.toml has all.
+  void check_archive_options() const {
+    const bool has_directory = !options_.cluster_directory.empty();
+    if (includes_void_ && !archive_path_) throw InputError("--include-void requires --archive");
+    if (ignores_later_recoveries_ && (has_directory || !archive_path_)) {
+      throw InputError("--ignore-later-recoveries requires --archive and excludes DIR");
     }
+    if (has_directory || includes_void_ || ignores_later_recoveries_) return;
+    if (!archive_path_) throw InputError("DIR is required");
+    throw InputError(fmt::format(
+        "it is unknown whether a recovery has replaced entries of {}; give DIR, which needs only "
+        "the current cluster.toml, or add --ignore-later-recoveries to accept that",
+        archive_path_->string()));
+  }
+
+  [[nodiscard]] std::optional<config::ClusterConfig> load_optional_config() const {
+    if (options_.cluster_directory.empty()) return std::nullopt;
+    return config::load_cluster_config(options_.cluster_directory);
+  }
+
+  static void report_missing_start(const storage::Archive& archive) {
+    const std::string path = archive.get_directory();
     const storage::ArchivedRange listed = archive.find_listed_range();
     if (!listed.is_empty() && listed.first < archive.get_start().next_index) {
       spdlog::warn("{} lacks the indexes {} to {}, which its manifest lists", path,
@@ -189,21 +205,19 @@ class TailCommand final : public Command {
         .follows = follows_,
         .prints_json = prints_json_,
         .timeout = timeout_};
-    if (archive_path_) return print_stored_output(options, find_archive_path() / "engine");
-    if (options_.cluster_directory.empty()) throw InputError("DIR is required");
+    if (archive_path_) {
+      return print_stored_output(options, find_archive_path() / "engine", load_optional_config());
+    }
     print_engine_output(options);
   }
 
   void print_archive() {
     if (from_index_ == 0) throw InputError("--from is 0, but the log starts at index 1");
-    std::optional<config::ClusterConfig> config;
-    if (!options_.cluster_directory.empty()) {
-      config = config::load_cluster_config(options_.cluster_directory);
-    }
+    const std::optional<config::ClusterConfig> config = load_optional_config();
     storage::Archive archive(find_archive_path(), config ? config::list_first_void_indexes(*config)
                                                          : storage::FirstVoidIndexes{});
     if (config) archive.check_cluster_name(config->cluster_id);
-    report_archive_limits(archive, config.has_value());
+    report_missing_start(archive);
     if (includes_void_) archive.include_void_entries();
     const auto history = audit::open_archive_history(archive);
     try {
@@ -295,6 +309,7 @@ class TailCommand final : public Command {
   bool has_printed_ = false;
   bool follows_ = false;
   bool includes_void_ = false;
+  bool ignores_later_recoveries_ = false;
   bool prints_json_ = false;
   Duration timeout_ = std::chrono::seconds(10);
   MonotonicTime progress_time_;

@@ -8,6 +8,7 @@
 #include "cli/standard_output.h"
 #include "client/output_source.h"
 #include "engine_store/stored_output.h"
+#include "storage/format/ownership.h"
 
 namespace slotlog::cli {
 namespace {
@@ -106,9 +107,17 @@ void print_engine_output(OutputTailOptions options) {
   }
 }
 
-void print_stored_output(const OutputTailOptions& options, const std::filesystem::path& directory) {
+void print_stored_output(const OutputTailOptions& options, const std::filesystem::path& directory,
+                         const std::optional<config::ClusterConfig>& config) {
   const client::OutputSource source = client::select_output_source(options.stream);
   engine::MessageReader reader(directory);
+  const std::uint64_t generation = reader.get_cluster().generation;
+  std::uint64_t first_void_index = UINT64_MAX;
+  if (config) {
+    storage::check_cluster(reader.get_cluster(), config->get_cluster_id(), directory.string());
+    first_void_index =
+        config::find_first_reassigned_index(*config, generation).value_or(UINT64_MAX);
+  }
   const auto [first_sequence, end_sequence] = reader.find_sequences(source.output_id);
   if (first_sequence == end_sequence) {
     throw std::runtime_error(
@@ -120,7 +129,13 @@ void print_stored_output(const OutputTailOptions& options, const std::filesystem
        sequence < end_sequence; ++sequence) {
     const std::optional<protocol::OutputRecord> record =
         reader.find_message(source.output_id, sequence);
-    if ((!record || text.size() >= kWriteSize) && !write_standard_output(text)) return;
+    const bool is_void = record && get_value(record->index) >= first_void_index;
+    if ((!record || is_void || text.size() >= kWriteSize) && !write_standard_output(text)) return;
+    if (is_void) {
+      throw std::runtime_error(
+          fmt::format("{} is of generation {}, and a recovery replaced the entries from index {}",
+                      directory.string(), generation, first_void_index));
+    }
     if (!record) {
       throw std::runtime_error(fmt::format("message {} of {} is missing or damaged in {}", sequence,
                                            source.description, directory.string()));

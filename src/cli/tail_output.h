@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/time.h"
+#include "config/cluster_config.h"
 #include "slotlog/output_reader.h"
 
 // `slotlog tail --output` and `--stream`.
@@ -19,7 +20,9 @@ struct OutputTailOptions {
 // Prints the messages that two engines send.
 void print_engine_output(OutputTailOptions options);
 
-// Prints those that the engine's files in `directory` hold.
-void print_stored_output(const OutputTailOptions& options, const std::filesystem::path& directory);
+// Prints those that the engine's files in `directory` hold. Throws at the first message of an entry
+// that a recovery in `config` has replaced, and InputError for the files of another cluster.
+void print_stored_output(const OutputTailOptions& options, const std::filesystem::path& directory,
+                         const std::optional<config::ClusterConfig>& config);
 
 }  // namespace slotlog::cli

@@ -93,6 +93,7 @@ MessageReader::MessageReader(const std::filesystem::path& directory) : output_(d
     throw InputError(fmt::format("{} is missing or lists no engine files",
                                  storage::get_manifest_path(directory).string()));
   }
+  cluster_ = manifest->cluster;
   for (const StoredSegment& segment : manifest->segments) {
     if (std::optional<SegmentIndex> index = read_listed_index(directory, segment.name)) {
       for (const Extent& table : index->tables) {

@@ -69,6 +69,9 @@ class MessageReader {
   // Throws InputError if `directory` has no valid manifest.
   explicit MessageReader(const std::filesystem::path& directory);
 
+  // With the generation in which the directory's writer last started.
+  [[nodiscard]] const protocol::ClusterId& get_cluster() const { return cluster_; }
+
   // Nothing if that message is not stored or is damaged. The result is valid until the next call
   // for `output_id`. Ascending sequences read each block once.
   [[nodiscard]] std::optional<protocol::OutputRecord> find_message(OutputId output_id,
@@ -83,6 +86,7 @@ class MessageReader {
     std::vector<protocol::OutputRecord> records;
   };
 
+  protocol::ClusterId cluster_;
   StoredOutput output_;
   std::map<OutputId, std::pair<std::uint64_t, std::uint64_t>> sequences_;
   std::map<OutputId, Position> positions_;

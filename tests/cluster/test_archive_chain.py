@@ -191,7 +191,8 @@ def test_void_entries_do_not_hide_a_gap_from_a_search(cluster: Cluster, tmp_path
     assert_failure(cluster.run_command("tail", *since), 1, str(archive))
     assert_failure(cluster.run_command("export", *since, "--firm", 0, "--output",
                                        tmp_path / "extract.jsonl"), 1, str(archive))
-    assert_failure(run_without_cluster(cluster, "tail", *since), 1, str(archive))
+    assert_failure(run_without_cluster(cluster, "tail", *since, "--ignore-later-recoveries"), 1,
+                   str(archive))
     index = parse_first_index(segments[0])
     assert read_entries(cluster, *since, "--from", index)[0] == log[index - 1]
 
@@ -543,7 +544,7 @@ def test_verify_fails_for_a_missing_first_or_last_file(cluster: Cluster, tmp_pat
     path = sorted(archive.glob("*.segment"))[position]
     path.unlink()
     assert_failure(run_without_cluster(cluster, "verify", archive), 1, path.name)
-    result = run_without_cluster(cluster, "tail", "--archive", archive)
+    result = run_without_cluster(cluster, "tail", "--archive", archive, "--ignore-later-recoveries")
     assert_failure(result, -position, "which its manifest lists")
 
     sorted(archive.glob("*.manifest"))[position].unlink()
@@ -576,7 +577,7 @@ def test_verify_does_not_pass_an_archive_whose_end_is_unknown(cluster: Cluster,
 def test_readers_without_a_cluster_do_not_claim_that_entries_are_valid(cluster: Cluster,
                                                                        tmp_path: Path) -> None:
     archive = tmp_path / "archive"
-    archive_trading_day(cluster, archive)
+    log = archive_trading_day(cluster, archive)
     text = "unknown whether a recovery has replaced"
     assert text not in cluster.run_command("tail", "--archive", archive).stderr
     # The manifest cannot name this recovery, because replica 0 has not started since.
@@ -587,7 +588,14 @@ def test_readers_without_a_cluster_do_not_claim_that_entries_are_valid(cluster: 
     shutil.rmtree(cluster.get_data_directory("replica-2") / "checkpoints")
     cluster.read_output("recover", "--confirm")
     assert_failure(cluster.run_command("tail", "--archive", archive), 1, "a recovery replaced")
-    assert text in run_without_cluster(cluster, "tail", "--archive", archive).stderr
+    result = run_without_cluster(cluster, "tail", "--archive", archive)
+    assert_failure(result, 2, text)
+    assert result.stdout == ""
+    result = run_without_cluster(cluster, "tail", "--archive", archive, "--json",
+                                 "--ignore-later-recoveries")
+    assert result.returncode == 0 and parse_entries(result.stdout) == log
+    assert_failure(cluster.run_command("tail", "--archive", archive, "--ignore-later-recoveries"),
+                   2, "excludes DIR")
     assert text in run_without_cluster(cluster, "verify", archive).stdout
 
 
@@ -609,7 +617,7 @@ def test_verify_accepts_an_archive_that_is_split_by_day(cluster: Cluster, tmp_pa
     for path in archive.glob("*.manifest"):
         path.unlink()
     assert "unknown" in cluster.read_output("verify", "--archive", archive)
-    assert_failure(run_without_cluster(cluster, "tail", "--archive", archive), 0, "unknown")
+    assert read_entries(cluster, "--archive", archive)[-1]["index"] >= index
 
 
 def test_tail_without_a_cluster_prints_no_void_entry(cluster: Cluster, tmp_path: Path) -> None:
@@ -619,7 +627,8 @@ def test_tail_without_a_cluster_prints_no_void_entry(cluster: Cluster, tmp_path:
     cluster.start_nodes(*NODES)
     wait_until(lambda: "void_ranges" in run_without_cluster(
         cluster, "verify", archive, "--json").stdout, "replica 0 has archived the recovery")
-    result = run_without_cluster(cluster, "tail", "--archive", archive, "--json")
+    result = run_without_cluster(cluster, "tail", "--archive", archive, "--json",
+                                 "--ignore-later-recoveries")
     assert_failure(result, 1, "a recovery replaced")
     assert len(parse_entries(result.stdout)) == void_entries[0]["index"] - 1
     assert_failure(run_without_cluster(cluster, "verify", archive), 1, "a recovery replaced")

@@ -115,7 +115,7 @@ def test_a_copy_with_entries_that_a_recovery_replaced_is_kept(cluster: Cluster,
     assert_failure(cluster.run_command("tail", "--archive", tmp_path / "copy"), 1,
                    "a recovery replaced")
     command = [cluster.program, "tail", "--archive", tmp_path / "copy", "--json"]
-    tail = cluster.start_process("tail", command)
+    tail = cluster.start_process("tail", [*command, "--ignore-later-recoveries"])
     assert tail.wait_for_exit() == 1 and "a recovery replaced" in tail.read_stderr()
     tail = cluster.start_process("tail-void", [*command, "--include-void"])
     assert tail.wait_for_exit() == 0 and parse_entries(tail.read_stdout()) == log
