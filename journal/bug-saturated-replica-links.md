@@ -32,4 +32,4 @@ clients resend whole windows, each replica forwards them to both peers, and the 
 **Failed attempts.** None of these had a clear effect beside the second fix, in three runs per combination, so none was kept: fewer pings to a peer with a send backlog; no repeated
 positions or seals to it; no forwarded resend to it at the start of a view; a forwarding interval that grows with the resend's size.
 
-**Tests.** `SaturatedNetwork.RepeatsDoNotStopCommits` and `LightLoadCommitsOnVerySlowLinks`. `SaturationKeepsTheView` and `VerySlowLinksKeepCommitting` are expected to fail.
+**Tests.** `SaturatedNetwork.RepeatsDoNotStopCommits` and `LightLoadCommitsOnVerySlowLinks`. `SaturationKeepsTheView` on the signed path, `SaturationOfVerySlowLinksKeepsTheView` and `VerySlowLinksKeepCommitting` are expected to fail.

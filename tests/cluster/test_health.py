@@ -1,5 +1,6 @@
 """`wait-healthy` passes only if any one node may fail without a refusal."""
 
+import re
 import resource
 import shutil
 
@@ -74,6 +75,30 @@ def test_memory_node_does_not_rejoin_with_outdated_replica_keys(cluster: Cluster
     cluster.wait_for_memnodes()
     assert (directory / "membership" / "1-2.change").exists()
     cluster.start_nodes("replica-1")
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("transport", ["network"])
+def test_memory_node_does_not_rejoin_without_a_replica_key(cluster: Cluster) -> None:
+    """No change of the membership supplies the key, so only cluster.toml can."""
+    cluster.initialize()
+    directory = shutil.copytree(cluster.directory, cluster.directory.with_name("outdated"))
+    shutil.rmtree(directory / "memnode-2")
+    config_path = directory / "cluster.toml"
+    config_path.write_text(re.sub(r'(replica_keys = \[\s*")\w{8}', r"\g<1>00000000",
+                                  config_path.read_text()))
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    cluster.stop_nodes("memnode-2")
+    cluster.start_nodes("memnode-2", directory=directory)
+    wait_until(lambda: cluster.nodes["memnode-2"].read_stderr().count("cluster.toml lacks") == 2
+               or cluster.get_status()["memnodes"][2].get("ready"), "both peers have answered")
+    assert not cluster.get_status()["memnodes"][2].get("ready")
+    wait_until(lambda: "replica_keys must be equal" in cluster.read_output("status"),
+               "the table names the difference")
+    cluster.stop_nodes("memnode-2")
+    shutil.copy(cluster.directory / "cluster.toml", directory)
+    cluster.start_nodes("memnode-2", directory=directory)
     cluster.wait_until_healthy()
 
 

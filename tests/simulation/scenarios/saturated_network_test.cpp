@@ -34,6 +34,15 @@ class SaturatedNetwork : public Scenario {
     }
     cluster_->set_remaining_orders(UINT64_MAX);
   }
+
+  // Whether a burst changes the view if the replicas' links take `byte_time` per byte.
+  bool does_burst_change_view(Duration byte_time) {
+    start_cluster();
+    const std::uint64_t initial_count = cluster_->count_view_changes();
+    get_network().limit_replica_bandwidth(byte_time);
+    cluster_->set_remaining_orders(1000);
+    return cluster_->run_until([&] { return cluster_->count_view_changes() != initial_count; }, 2s);
+  }
 };
 
 SLOTLOG_INSTANTIATE_SCENARIOS(SaturatedNetwork);
@@ -77,14 +86,19 @@ TEST_P(SaturatedNetwork, LightLoadCommitsOnVerySlowLinks) {
   }
 }
 
-// Expected to fail: a delay in the network counts against a member.
+// Expected to fail on the signed path: a delay in the network counts against a member.
 TEST_P(SaturatedNetwork, SaturationKeepsTheView) {
-  start_cluster();
-  const std::uint64_t view_change_count = cluster_->count_view_changes();
-  get_network().limit_replica_bandwidth(4us);
-  cluster_->set_remaining_orders(1000);
-  const bool has_view_changed =
-      cluster_->run_until([&] { return cluster_->count_view_changes() != view_change_count; }, 2s);
+  const bool has_view_changed = does_burst_change_view(700ns);
+  if (GetParam() == consensus::PairPath::kSigned) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_view_changed), "has_view_changed");
+  } else {
+    EXPECT_FALSE(has_view_changed);
+  }
+}
+
+// Expected to fail on both paths, for the same reason.
+TEST_P(SaturatedNetwork, SaturationOfVerySlowLinksKeepsTheView) {
+  const bool has_view_changed = does_burst_change_view(4us);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_view_changed), "has_view_changed");
 }
 

@@ -6,15 +6,16 @@ namespace {
 
 using namespace protocol;
 
-// The parameter selects a buffer on disk.
-class EntryStates : public testing::TestWithParam<bool> {};
+enum class BufferForm : std::uint8_t { kSharedMemory, kInPlace, kRedoLog };
+
+class EntryStates : public testing::TestWithParam<BufferForm> {};
 
 TEST_P(EntryStates, FlippedBitIsDamageOrChangesNothing) {
   TestLog log;
   TestLog fork(4, 200, 2);
   TestReplica replica{log, 0, kMemoryFileSystem};
-  replica.options.is_buffer_on_disk = GetParam();
-  replica.options.has_redo_log = false;
+  replica.options.is_buffer_on_disk = GetParam() != BufferForm::kSharedMemory;
+  replica.options.has_redo_log = GetParam() == BufferForm::kRedoLog;
   replica.start();
   const BatchHandle committed = replica.publish_batch(log.get_batch(1));
   const BatchHandle discarded = replica.publish_batch(fork.get_batch(2));
@@ -50,7 +51,9 @@ TEST_P(EntryStates, FlippedBitIsDamageOrChangesNothing) {
   EXPECT_EQ(replica.start().damage, "");
 }
 
-INSTANTIATE_TEST_SUITE_P(, EntryStates, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(, EntryStates,
+                         testing::Values(BufferForm::kSharedMemory, BufferForm::kInPlace,
+                                         BufferForm::kRedoLog));
 
 class SharedMemoryHeader : public testing::Test {
  protected:

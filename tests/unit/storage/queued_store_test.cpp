@@ -42,12 +42,12 @@ constexpr auto kExtensionType = static_cast<EnvelopeType>(0x5852'4C53);
 
 class QueuedStoreTest : public testing::Test {
  protected:
-  QueuedStoreTest() {
+  // Without the redo log, each sync writes in place, as otherwise only some do.
+  explicit QueuedStoreTest(bool has_redo_log = false) {
     log.set_max_block_order_count(4);
     replica.options.lane_count = 2;
     replica.options.is_buffer_on_disk = true;
-    // Each sync then writes in place. See redo_log_test.cpp for the others.
-    replica.options.has_redo_log = false;
+    replica.options.has_redo_log = has_redo_log;
     replica.start();
   }
 
@@ -119,9 +119,16 @@ class QueuedStoreTest : public testing::Test {
   TestReplica replica{log, 0, kMemoryFileSystem};
 };
 
-TEST_F(QueuedStoreTest, ManyVotesAndCommitsShareOneSync) {
+// The parameter selects a buffer with a redo log.
+class SyncFormTest : public QueuedStoreTest, public testing::WithParamInterface<bool> {
+ protected:
+  SyncFormTest() : QueuedStoreTest(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(HasRedoLog, SyncFormTest, testing::Bool());
+
+TEST_P(SyncFormTest, ManyVotesAndCommitsShareOneSync) {
   const BatchHandle first = vote_for_batch(1, log);
-  EXPECT_EQ(count_syncs(), 2);
+  EXPECT_EQ(count_syncs(), GetParam() ? 1 : 2);
   replica.get_store().commit_batch(first);
   for (std::uint64_t number = 2; number <= 30; ++number) vote_for_batch(number, log);
   EXPECT_LT(get_queue().get_synced_number(), get_queue().get_group_number());
@@ -135,7 +142,7 @@ TEST_F(QueuedStoreTest, ManyVotesAndCommitsShareOneSync) {
   EXPECT_EQ(state.vote_record.voted.position, log.get_tip(30).position);
 }
 
-TEST_F(QueuedStoreTest, ReportsHowLongItsSyncsTake) {
+TEST_P(SyncFormTest, ReportsHowLongItsSyncsTake) {
   constexpr Duration kDelay = std::chrono::milliseconds(20);
   const SyncHook hook([&](const fs::path&) {
     std::this_thread::sleep_for(kDelay);
@@ -146,7 +153,7 @@ TEST_F(QueuedStoreTest, ReportsHowLongItsSyncsTake) {
   EXPECT_GE(get_queue().get_sync_time(), kDelay);
 }
 
-TEST_F(QueuedStoreTest, RootIsWrittenOnlyAfterTheViewRecordThatItSelects) {
+TEST_P(SyncFormTest, RootIsWrittenOnlyAfterTheViewRecordThatItSelects) {
   for (const View view : {View{1}, View{2}}) {
     replica.get_store().save_view_record({.seal = {view}});
     replica.get_storage().sync_buffer();
@@ -156,9 +163,16 @@ TEST_F(QueuedStoreTest, RootIsWrittenOnlyAfterTheViewRecordThatItSelects) {
   EXPECT_EQ(replica.start().view_record.seal.view, View{2});
 }
 
-// The parameter is the number of the fdatasync call that hangs: 1 for the data, 2 for the root.
-class HangingSyncTest : public QueuedStoreTest, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(CallNumber, HangingSyncTest, testing::Values(1, 2));
+// The parameter selects a redo log, and the number of the fdatasync call that hangs. Without a redo
+// log, 1 is for the data and 2 for the root.
+class HangingSyncTest : public QueuedStoreTest,
+                        public testing::WithParamInterface<std::pair<bool, int>> {
+ protected:
+  HangingSyncTest() : QueuedStoreTest(GetParam().first) {}
+};
+INSTANTIATE_TEST_SUITE_P(CallNumber, HangingSyncTest,
+                         testing::Values(std::pair(false, 1), std::pair(false, 2),
+                                         std::pair(true, 1)));
 
 TEST_P(HangingSyncTest, OrderingThreadContinuesWhileASyncHangs) {
   std::binary_semaphore has_started(0);
@@ -168,7 +182,7 @@ TEST_P(HangingSyncTest, OrderingThreadContinuesWhileASyncHangs) {
   {
     int call_count = 0;
     const SyncHook hook([&](const fs::path&) {
-      if (++call_count != GetParam()) return 0;
+      if (++call_count != GetParam().second) return 0;
       has_started.release();
       may_finish.acquire();
       return 0;
@@ -188,7 +202,7 @@ TEST_P(HangingSyncTest, OrderingThreadContinuesWhileASyncHangs) {
   EXPECT_EQ(replica.start().vote_record.voted.position, log.get_tip(1).position);
 }
 
-TEST_F(QueuedStoreTest, ConcurrentThreadsKeepTheLogAcrossManyLaps) {
+TEST_P(SyncFormTest, ConcurrentThreadsKeepTheLogAcrossManyLaps) {
   constexpr std::uint64_t kBatchCount = 3000;
   log.get_batch(kBatchCount);
   {
@@ -214,7 +228,7 @@ TEST_F(QueuedStoreTest, ConcurrentThreadsKeepTheLogAcrossManyLaps) {
   replica.expect_log();
 }
 
-TEST_F(QueuedStoreTest, RootWithoutItsEntriesIsIgnored) {
+TEST_P(SyncFormTest, RootWithoutItsEntriesIsIgnored) {
   const BatchHandle first = vote_for_batch(1, log);
   replica.get_storage().sync_buffer();
   replica.get_store().commit_batch(first);
@@ -252,7 +266,7 @@ TEST_F(QueuedStoreTest, RootIsIgnoredOverTheValidEntriesOfAnEarlierInterruptedSy
   EXPECT_EQ(state.vote_record.voted.position, Position{});
 }
 
-TEST_F(QueuedStoreTest, DiscardIsSyncedBeforeTheRootThatPassesIt) {
+TEST_P(SyncFormTest, DiscardIsSyncedBeforeTheRootThatPassesIt) {
   const BatchHandle handle = vote_for_batch(1, log);
   replica.get_storage().sync_buffer();
   replica.get_store().discard_batch(handle);
