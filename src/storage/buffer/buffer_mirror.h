@@ -85,7 +85,7 @@ class BufferMirror {
   std::optional<std::uint64_t> synced_view_version_;
   RedoLog redo_log_;
   ByteVector redo_record_;
-  // The first entry that may differ from its place in the file.
+  // The first entry that may differ from its copy in the file.
   std::uint64_t first_stale_offset_ = UINT64_MAX;
 };
 
