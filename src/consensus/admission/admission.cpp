@@ -182,8 +182,7 @@ void Admission::prefetch_versions(ByteSpan descriptors) const {
     return is_from_leader && !echo.names_batches;
   }
   if (echo.names_batches) {
-    visit_list<OrderDescriptor>(
-        echo.descriptors, [&](const OrderDescriptor& batch) { handle_batch_echo(source, batch); });
+    handle_batch_echoes(source, echo.descriptors);
     return false;
   }
   std::uint64_t sequence_bits = 0;

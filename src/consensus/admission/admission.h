@@ -141,7 +141,9 @@ class Admission {
   // The followers that have echoed the batch of `orders`. `held` only saves hashing it again.
   [[nodiscard]] ReplicaMask find_echo_mask(ByteSpan orders, const HeldBatch* held = nullptr) const;
   void add_echoes(const OrderDescriptor& order, ReplicaMask echo_mask);
-  void handle_batch_echo(ReplicaId source, const OrderDescriptor& batch);
+  void handle_batch_echoes(ReplicaId source, ByteSpan descriptors);
+  // Returns whether to return the echo.
+  bool record_batch_echo(ReplicaId source, const OrderDescriptor& batch);
   // `order` has arrived singly, so the batches that start with it will not.
   void return_batch_echoes(const Order& order);
   void handle_returned_echo(const OrderDescriptor& batch);
@@ -184,6 +186,8 @@ class Admission {
   BlockDraft block_;
   std::array<SessionCursor, kMaxBlockOrderCount> replaced_cursors_{};
   SessionSlot refused_slot_{};
+  // Reused, to save allocations.
+  ByteVector returned_echoes_;
 };
 
 }  // namespace slotlog::consensus

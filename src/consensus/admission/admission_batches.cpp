@@ -83,9 +83,17 @@ void Admission::add_echoes(const OrderDescriptor& order, ReplicaMask echo_mask) 
 
 // The leader returns the echo of a batch that it does not hold whole and will not receive, and the
 // follower then echoes the single orders.
-void Admission::handle_batch_echo(ReplicaId source, const OrderDescriptor& batch) {
+void Admission::handle_batch_echoes(ReplicaId source, ByteSpan descriptors) {
+  returned_echoes_.clear();
+  visit_list<OrderDescriptor>(descriptors, [&](const OrderDescriptor& batch) {
+    if (record_batch_echo(source, batch)) append_value(returned_echoes_, batch);
+  });
+  echoes_.return_batch_echoes(source, returned_echoes_);
+}
+
+bool Admission::record_batch_echo(ReplicaId source, const OrderDescriptor& batch) {
   const SessionSlot slot = get_slot(batch.session);
-  if (!context_.has_slot(slot) || batch.sequence == 0 || is_event(batch.sequence)) return;
+  if (!context_.has_slot(slot) || batch.sequence == 0 || is_event(batch.sequence)) return false;
   const VersionTable& versions = pending_.get_versions(slot);
   PendingOrder* version = versions.find_version(batch, /*is_batch=*/true);
   const bool is_repeat = version != nullptr && (version->echo_mask & make_echo_bit(source)) != 0;
@@ -94,22 +102,26 @@ void Admission::handle_batch_echo(ReplicaId source, const OrderDescriptor& batch
   } else if (version != nullptr) {
     version->echo_mask |= make_echo_bit(source);
   }
-  const bool is_single =
-      versions.find_version(batch.session, batch.sequence,
-                            [](const PendingOrder& other) { return other.is_held; }) != nullptr;
-  if (!is_single && batches_.may_hold(slot, batch.sequence)) {
-    mark_link_ready(batches_.get_link_index(slot));
-  } else if (is_single || (is_repeat && !context_.environment.request_orders(slot))) {
-    echoes_.return_batch_echo(source, batch);
+  if (const PendingOrder* single = versions.find_version(
+          batch.session, batch.sequence, [](const PendingOrder& other) { return other.is_held; })) {
+    // A follower that has echoed that order singly has unpacked the batch already.
+    return (single->echo_mask & make_echo_bit(source)) == 0;
   }
+  if (!batches_.may_hold(slot, batch.sequence)) {
+    return is_repeat && !context_.environment.request_orders(slot);
+  }
+  mark_link_ready(batches_.get_link_index(slot));
+  return false;
 }
 
 void Admission::return_batch_echoes(const Order& order) {
   pending_.get_versions(get_slot(order.session))
       .find_version(order.session, order.sequence, [this](const PendingOrder& version) {
         for (const ReplicaId peer : context_.peers) {
-          if (version.is_batch && (version.echo_mask & make_echo_bit(peer)) != 0)
-            echoes_.return_batch_echo(peer, version.descriptor);
+          if (!version.is_batch || (version.echo_mask & make_echo_bit(peer)) == 0) continue;
+          returned_echoes_.clear();
+          append_value(returned_echoes_, version.descriptor);
+          echoes_.return_batch_echoes(peer, returned_echoes_);
         }
         return false;
       });

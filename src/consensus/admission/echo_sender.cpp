@@ -34,10 +34,9 @@ void EchoSender::add_batch_echo(const HeldBatch& batch) {
   add_descriptor(Kind::kBatch, batch.get_descriptor());
 }
 
-void EchoSender::return_batch_echo(ReplicaId follower, const OrderDescriptor& batch) {
-  std::array<std::byte, kOrderDescriptorSize> descriptor{};
-  write_value(descriptor.data(), batch);
-  context_.send_message(follower, Echo{context_.get_view(), /*is_first=*/true, descriptor,
+void EchoSender::return_batch_echoes(ReplicaId follower, ByteSpan descriptors) {
+  if (descriptors.empty()) return;
+  context_.send_message(follower, Echo{context_.get_view(), /*is_first=*/true, descriptors,
                                        context_.get_command_count(), /*names_batches=*/true});
 }
 

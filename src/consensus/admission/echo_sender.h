@@ -23,8 +23,8 @@ class EchoSender {
   void add_echo(const PendingOrder& version);
   // Requires is_echoing().
   void add_batch_echo(const HeldBatch& batch);
-  // Asks `follower` to echo the orders of `batch` one by one.
-  void return_batch_echo(ReplicaId follower, const OrderDescriptor& batch);
+  // Asks `follower` to echo the orders of these batches one by one. Does nothing if there is none.
+  void return_batch_echoes(ReplicaId follower, ByteSpan descriptors);
   // Sends nothing within `spacing` of the previous echoes.
   void send_echoes(Duration spacing);
   void repeat_echoes(bool is_busy);

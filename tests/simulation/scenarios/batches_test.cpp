@@ -236,6 +236,29 @@ TEST_P(Batches, MislabeledEchoHidesNoEchoOfTheOtherFollower) {
   }
 }
 
+TEST_P(Batches, LeaderReturnsOnlyUsefulEchoesAndInOneMessage) {
+  open_sessions();
+  ByteVector descriptors;
+  for (std::uint64_t offset = 1; offset <= 10; ++offset) {
+    const Order order = make_order(0, offset);
+    get_firm().send_unsigned_order(kLeader, order);
+    if (offset > 6) get_firm().send_unsigned_order(kFollower, order);
+    append_value(descriptors, OrderDescriptor{order.session, order.sequence, {}});
+  }
+  cluster_->run_for(300us);
+  std::vector<std::size_t> returned_counts;
+  drop_messages<Echo>([&](const Envelope& envelope, const Echo& echo) {
+    if (envelope.source == make_address(kLeader))
+      returned_counts.push_back(echo.descriptors.size() / kOrderDescriptorSize);
+    return false;
+  });
+  send_as(kFollower, kLeader,
+          Echo{get_status(kLeader).view, /*is_first=*/true, descriptors, 0, /*names_batches=*/true},
+          get_lane(protocol::get_firm(sessions_[0]), parameters_.settings.lane_count));
+  cluster_->run_for(300us);
+  EXPECT_EQ(returned_counts, std::vector<std::size_t>{6});
+}
+
 // The followers drop the second order, while the session of the first one keeps committing.
 TEST_P(Batches, BatchEchoExpiresBeforeAnyOfItsOrders) {
   open_sessions();
