@@ -23,8 +23,11 @@ class FalsifyBatchEchoes final : public Behavior {
  public:
   using Behavior::Behavior;
 
+  // A follower that repeated the returned echoes would double their number in each round trip.
   Verdict filter_peer_input(ReplicaId /*source*/, PeerMessage& message) override {
-    return repeat_echo(message);
+    const auto* echo = std::get_if<Echo>(&message);
+    return echo != nullptr && get_leader(echo->view) == context_.id ? repeat_echo(message)
+                                                                    : Verdict::kPass;
   }
   Verdict filter_peer_output(ReplicaId /*destination*/, PeerMessage& message) override {
     return repeat_echo(message);
