@@ -75,12 +75,9 @@ void RecomputationPlanner::store_results(MonotonicTime now) {
   update_deficit();
   if (state == Recomputation::State::kReplaying) is_exhausted_ = false;
   if (state < Recomputation::State::kPostponed) return;
-  // A segment that was damaged during the replay gets another one.
-  is_exhausted_ = std::ranges::all_of(deficit_.incomplete_segments, [&](std::uint64_t index) {
-    return std::ranges::none_of(request_->manifest.segments, [&](const StoredSegment& segment) {
-      return segment.name.first_index == index && segment.is_complete;
-    });
-  });
+  // A changed deficit gets another replay: for the segments below this one's snapshot, or for one
+  // that was damaged meanwhile.
+  is_exhausted_ = deficit_ == requested_deficit_;
   if (is_exhausted_) {
     retry_time_ = state == Recomputation::State::kEnded ? MonotonicTime::max() : now + kRetryDelay;
   }
@@ -103,6 +100,7 @@ void RecomputationPlanner::create_request(const protocol::EngineLedger& ledger) 
     }
   }
   request_ = request;
+  requested_deficit_ = deficit_;
   context_->recomputations.push_value(request);
 }
 

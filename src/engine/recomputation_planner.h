@@ -45,6 +45,8 @@ class RecomputationPlanner {
   Deficit deficit_;
   std::uint64_t segment_count_ = 0;
   std::shared_ptr<Recomputation> request_;
+  // `deficit_` at the creation of `request_`.
+  Deficit requested_deficit_;
   // The latest attempt has left `deficit_`.
   bool is_exhausted_ = false;
   MonotonicTime retry_time_{};

@@ -223,6 +223,17 @@ TEST_F(UntrimmedLogTest, TheSegmentAfterAStoredSnapshotIsRecomputedFromATrimmedL
   read_output_without(0);
 }
 
+TEST_F(UntrimmedLogTest, SegmentsOnBothSidesOfAStoredSnapshotAreRecomputed) {
+  stop_and_trim(0);
+  for (const std::uint32_t replica : {0, 1, 2}) {
+    for (const std::uint64_t first_index : {101, 501}) {
+      std::filesystem::remove(get_output_path(replica, first_index));
+    }
+  }
+  start_engines();
+  read_output_without(0);
+}
+
 TEST_F(SnapshotTest, AWipedEngineRecoversTheGapInAPeersOutput) {
   start_engines();
   commit_up_to(100);
