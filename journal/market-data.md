@@ -16,6 +16,7 @@ Storage, certificates, fetching and the readers were keyed by a 32-bit firm id. 
 
 A session number's message is stored twice, because filtering the firm's output cannot find a sequence without a scan. The cost to the example's throughput was not measured.
 The read-only key is the subscriber's, which could already fetch every engine file. A key for public streams alone needs a new role, and was left out.
+A publisher's host faces outsiders, so `market-data --firm` takes the key of a suspended firm, which has the same rights without a new role. The gateway key also decrypts password hashes.
 
 The example starts ITCH and Replace Order with its other rules of 0.4, at the log's first engine record. With `set-rules`, a new cluster would have had no feed until an operator's command.
 

@@ -65,7 +65,13 @@ class MarketDataCommand final : public Command {
         .set_value_name("SEQUENCE");
     parser.add_flag("--durable", options_.is_durable,
                     "Send a message only once two replicas have its entry on disk");
-    parser.add_option("--subscriber", subscriber_id_, "Use the key subscriber-N");
+    const Option subscriber = parser.add_option("--subscriber", subscriber_id_,
+                                                "Use the key subscriber-N, which reads all orders");
+    parser
+        .add_option("--firm", firm_,
+                    "Use the key firm-N. That of a suspended firm cannot trade, and reads no other "
+                    "firm's orders or output")
+        .exclude_option(subscriber);
     parser.set_footer(
         "Prints 'ready' once it has caught up with two engines.\n"
         "Example: slotlog market-data demo --stream itch --to 127.0.0.1:16000 --request-port "
@@ -76,7 +82,8 @@ class MarketDataCommand final : public Command {
     if (options_.stream.empty()) throw InputError("--stream is empty, expected a name");
     for (const std::string& text : destinations_)
       options_.destinations.push_back(parse_destination(text));
-    options_.key_name = fmt::format("subscriber-{}", subscriber_id_);
+    options_.key_name =
+        firm_ ? fmt::format("firm-{}", *firm_) : fmt::format("subscriber-{}", subscriber_id_);
     install_shutdown_handler();
     market_data::Publisher publisher(options_);
     spdlog::info("serving requests on {}", link::format_endpoint(publisher.get_request_endpoint()));
@@ -92,6 +99,7 @@ class MarketDataCommand final : public Command {
   market_data::PublisherOptions options_;
   std::vector<std::string> destinations_;
   std::uint32_t subscriber_id_ = 0;
+  std::optional<std::uint32_t> firm_;
 };
 
 const bool kIsRegistered = register_command("market-data", "Publish a public stream over MoldUDP64",

@@ -65,10 +65,11 @@ class Consumer:
 
 
 def start_publisher(cluster: Cluster, stream: str, *arguments: object,
-                    prefix: Sequence[str] = ()) -> tuple[Process, int]:
+                    prefix: Sequence[str] = (),
+                    directory: Path | None = None) -> tuple[Process, int]:
     """Also returns the request port."""
     publisher = cluster.start_process("publisher", [
-        *prefix, cluster.bin_directory / "slotlog", "market-data", cluster.directory,
+        *prefix, cluster.bin_directory / "slotlog", "market-data", directory or cluster.directory,
         "--stream", stream, *arguments])
     pattern = re.compile(r"serving requests on \S+:(\d+)\n")
     # Another thread writes stderr, so that line can follow `ready`.
@@ -181,6 +182,29 @@ def test_two_publishers_agree_on_sessions_and_sequences(exchange: Exchange) -> N
     assert requester.request_messages(late_port, session, len(first_day) + 1) == first_day
 
 
+def test_publisher_runs_with_only_a_suspended_firms_key(exchange: Exchange, tmp_path: Path) -> None:
+    cluster = exchange.cluster
+    firm = json.loads(cluster.read_output("add-firm"))["firm"]
+    cluster.read_output("suspend-firm", "--firm", firm)
+    directory = tmp_path / "publisher"
+    (directory / "keys").mkdir(parents=True)
+    (directory / "run").symlink_to(cluster.directory / "run")
+    for name in ("cluster.toml", f"keys/firm-{firm}.key"):
+        shutil.copy(cluster.directory / name, directory / name)
+    run_trading(exchange)
+    consumer = Consumer()
+    publisher, port = start_publisher(cluster, "itch", "--to", f"127.0.0.1:{consumer.port}",
+                                      "--firm", firm, directory=directory)
+    heartbeat = consumer.receive_packet()
+    assert Consumer().request_messages(port, heartbeat.session, heartbeat.sequence) == get_payloads(
+        read_messages(cluster, "--stream", "itch"))
+
+    result = cluster.run_command("submit", "--firm", firm, stdin="order\n", directory=directory)
+    assert result.returncode == 1 and "suspended" in result.stdout + result.stderr
+    cluster.read_output("revoke-firm", "--firm", firm)
+    assert publisher.wait_for_exit() == 1
+
+
 def test_100_consumers_survive_loss_a_killed_publisher_and_a_lying_engine(
         cluster: Cluster, network: Network) -> None:
     cluster.start()
@@ -242,6 +266,7 @@ def test_publisher_refuses_bad_options(exchange: Exchange) -> None:
     for arguments, status, text in (
             (["itch", "--to", "127.0.0.1:0"], 2, "a port above 0"),
             (["itch", "--to", "127.0.0.1:9", "--interface", "missing0"], 2, "no interface"),
+            (["itch", "--to", "127.0.0.1:9", "--firm", "0", "--subscriber", "0"], 2, "excludes"),
             (["a b", "--to", "127.0.0.1:9"], 2, "the stream name"),
             (["unknown", "--to", "127.0.0.1:9"], 1, "have no stream unknown")):
         result = exchange.cluster.run_command("market-data", "--stream", *arguments)
