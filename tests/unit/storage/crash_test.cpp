@@ -181,6 +181,27 @@ void revert_unsynced_sectors(const fs::path& path, ByteSpan synced, std::mt19937
   }
 }
 
+// The power fails in one of the buffer's three syncs of a start: before the redo log is read, after
+// its entries are written in place, or after the root is.
+void cut_power_during_start(TestReplica& replica, std::mt19937& random) {
+  const fs::path& buffer_path = replica.options.buffer_path;
+  ByteVector synced_contents = read_whole_file(buffer_path).value_or(ByteVector{});
+  auto remaining_sync_count = static_cast<int>(1 + random() % 3);
+  {
+    const SyncHook hook([&](const fs::path& path) {
+      if (path != buffer_path) return 0;
+      if (--remaining_sync_count == 0) replica.save_files("interrupted-start");
+      if (remaining_sync_count > 0) synced_contents = read_whole_file(path).value_or(ByteVector{});
+      return 0;
+    });
+    replica.start();
+  }
+  ASSERT_LE(remaining_sync_count, 0);
+  replica.crash();
+  replica.restore_files("interrupted-start");
+  revert_unsynced_sectors(buffer_path, synced_contents, random);
+}
+
 TEST(PowerLossTest, BufferOnDiskSurvivesTheLossOfAnyUnsyncedSectors) {
   TestLog log(40, 2000);
   log.set_max_block_order_count(16);
@@ -223,6 +244,7 @@ TEST(PowerLossTest, BufferOnDiskSurvivesTheLossOfAnyUnsyncedSectors) {
     replica.crash();
     replica.restore_files("power-loss");
     revert_unsynced_sectors(failed_path, synced_contents[failed_path], random);
+    if (random() % 4 == 0) cut_power_during_start(replica, random);
     check_follower_state(replica, log, replica.start(), synced_count);
     replica.write_checkpoint();
   }
