@@ -33,6 +33,10 @@ class ExportTest : public testing::Test {
       if (on_subscription_) on_subscription_(get_value(subscribe->from_index));
       return send_log(link, *subscribe);
     }
+    // The log has no engines, so the extract has no output.
+    if (std::holds_alternative<EngineLedgerQuery>(request)) {
+      return cluster_.send_message<SubscriberResponse>(link, EngineLedgerAnswer{});
+    }
     for (const ReplicaId replica : kReplicaIds) {
       if (std::ranges::count(cluster_.list_links(replica), &link) == 0) continue;
       cluster_.send_message<SubscriberResponse>(
