@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "config/key_file.h"
 #include "config/layout.h"
+#include "config/membership_follower.h"
 #include "config/storage_options.h"
 #include "protocol/service_messages.h"
 
@@ -75,7 +76,7 @@ std::map<ReplicaId, crypto::SecretKey> load_replica_keys(const config::ClusterCo
   for (const ReplicaId id : kReplicaIds) {
     const link::PeerIdentity identity{link::Role::kReplica, get_value(id)};
     if (keys.size() < kRequiredSignatureCount &&
-        std::filesystem::exists(config::get_key_path(config.directory, identity))) {
+        std::filesystem::exists(config::get_secret_key_path(config, identity))) {
       keys.emplace(id, config::load_secret_key(config, identity));
     }
   }
@@ -132,9 +133,13 @@ ExtractProof attempt_export(const config::ClusterConfig& config, const ExportOpt
 
 ExtractProof export_from_replicas(const config::ClusterConfig& config,
                                   const ExportOptions& options) {
+  // The links follow the membership by themselves, but the signatures need the current keys too.
+  config::ClusterConfig current_config = config;
+  const link::PeerIdentity subscriber{link::Role::kSubscriber, options.subscriber_id};
+  config::fetch_changes(current_config, subscriber, config::load_secret_key(config, subscriber));
   for (int attempt = 1;; ++attempt) {
     try {
-      return attempt_export(config, options);
+      return attempt_export(current_config, options);
     } catch (const IndexNotRetainedError& error) {
       if (options.since_ns || attempt == kMaxAttempts) {
         throw IndexNotRetainedError(

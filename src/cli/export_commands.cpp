@@ -107,8 +107,8 @@ class VerifyExportCommand final : public Command {
     parser.add_cluster_directory(directory_);
     parser.add_option("FILE", path_, "A result of `slotlog export`").set_required();
     parser.set_footer(
-        "Needs only DIR/cluster.toml. Prints the firm and the range for which FILE is proved "
-        "unaltered and complete, or exits with 1.");
+        "Needs only DIR/cluster.toml and any DIR/membership. Prints the firm and the range for "
+        "which FILE is proved unaltered and complete, or exits with 1.");
   }
 
   ExitCode run() override {
