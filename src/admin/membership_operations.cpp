@@ -94,6 +94,26 @@ std::optional<link::PeerIdentity> find_colocated_memnode(const ClusterConfig& co
   return std::nullopt;
 }
 
+std::optional<link::NetworkEndpoint> make_new_address(const ClusterConfig& config,
+                                                      const link::PeerIdentity& node,
+                                                      const std::optional<std::string>& host) {
+  if (!host) return std::nullopt;
+  return link::NetworkEndpoint{*host,
+                               config.get_address(node).value_or(link::NetworkEndpoint{}).port};
+}
+
+// An interrupted replace_host() may have moved the memory node already, and not saved its key.
+std::optional<link::PeerIdentity> find_replaced_memnode(ClusterConfig config, const Json& status,
+                                                        const link::PeerIdentity& replica,
+                                                        const std::optional<std::string>& host) {
+  if (const auto memnode = find_colocated_memnode(config, replica)) return memnode;
+  config::set_holder(config, replica,
+                     {generate_unusable_key(), make_new_address(config, replica, host)});
+  const auto memnode = find_colocated_memnode(config, replica);
+  return memnode && status.at("memnodes").at(memnode->id).at("reachable") != true ? memnode
+                                                                                  : std::nullopt;
+}
+
 }  // namespace
 
 ClusterConfig wait_for_membership(OperatorClient& client) {
@@ -166,19 +186,15 @@ std::vector<link::PeerIdentity> replace_host(OperatorClient& client, ReplicaId r
                                              bool is_forced) {
   const ClusterConfig config = wait_for_membership(client);
   std::vector<link::PeerIdentity> nodes{{Role::kReplica, get_value(replica)}};
+  const Json status = client.query_status();
   // The replica goes last, so that a repetition of an interrupted command replaces it too.
-  if (const auto memnode = find_colocated_memnode(config, nodes.front())) {
+  if (const auto memnode = find_replaced_memnode(config, status, nodes.front(), host)) {
     nodes.insert(nodes.begin(), *memnode);
   }
-  const Json status = client.query_status();
   std::vector<NodeReplacement> replacements;
   for (const link::PeerIdentity& node : nodes) {
-    NodeReplacement& replacement =
-        replacements.emplace_back(NodeReplacement{.node = node, .is_forced = is_forced});
-    if (host) {
-      replacement.address = {*host,
-                             config.get_address(node).value_or(link::NetworkEndpoint{}).port};
-    }
+    const NodeReplacement& replacement = replacements.emplace_back(NodeReplacement{
+        .node = node, .address = make_new_address(config, node, host), .is_forced = is_forced});
     check_replacement(config, replacement);
     check_change(config, config::make_replacement(config, node,
                                                   {generate_unusable_key(), replacement.address}));

@@ -23,6 +23,8 @@ on_shared_memory = pytest.mark.parametrize("transport", ["shm"])
 @on_network
 def test_all_three_hosts_are_lost_in_turn(cluster: Cluster) -> None:
     hosts = Hosts(cluster, spare_count=3, has_engines=True)
+    auditor_directory = cluster.directory.parent / "auditor"
+    shutil.copytree(hosts.get_directory("subscriber-0"), auditor_directory)
     subscriber = cluster.start_command("tail", "--quorum", "--follow", "--json",
                                        directory=hosts.get_directory("subscriber-0"))
     gateway_directory = hosts.get_directory("gateway-0")
@@ -55,6 +57,21 @@ def test_all_three_hosts_are_lost_in_turn(cluster: Cluster) -> None:
     assert result.returncode == 0, result
     result = cluster.run_command("status", "--json", directory=hosts.get_directory("operator-0"))
     assert json.loads(result.stdout)["membership_changes"] == 9
+    check_exports(cluster, auditor_directory, hosts.get_directory("spare-0"))
+
+
+def check_exports(cluster: Cluster, auditor_directory: Path, spare_directory: Path) -> None:
+    """`auditor_directory` has no membership change, and the spare is replica 0."""
+    extract_path = cluster.directory.parent / "extract.jsonl"
+    result = cluster.run_command("export", "--firm", 1, "--output", extract_path,
+                                 directory=auditor_directory)
+    assert result.returncode == 0, result
+    assert json.loads(cluster.read_output("verify-export", extract_path))["order_count"] == 3
+    extract_path.unlink()
+    result = cluster.run_command("export", "--firm", 1, "--output", extract_path, "--archive",
+                                 spare_directory / "spare-0" / "replica-0" / "data",
+                                 directory=spare_directory)
+    assert result.returncode == 0 and json.loads(result.stdout)["signers"] == [0], result
 
 
 @on_shared_memory
@@ -133,6 +150,19 @@ def test_replace_host_needs_no_copied_file(cluster: Cluster) -> None:
     cluster.wait_until_healthy()
     hosts.destroy_host(0)
     check_load(cluster, load, (1, 2))
+
+
+@on_network
+def test_repeated_replace_host_includes_the_moved_memnode(cluster: Cluster) -> None:
+    """`replace-node` leaves the state of a `replace-host` that ended after its first change."""
+    hosts = Hosts(cluster, spare_count=0)
+    hosts.destroy_host(1)
+    port = cluster.read_config()["memnode_addresses"][1].split(":")[1]
+    cluster.read_output("replace-node", "memnode-1", "--address", f"127.0.0.9:{port}")
+    result = json.loads(cluster.read_output("replace-host", "--id", 1, "--host", "127.0.0.9"))
+    assert result["names"] == ["memnode-1", "replica-1"]
+    cluster.nodes["up"] = cluster.start_command("up", directory=Path(result["bundle"]))
+    cluster.wait_until_healthy()
 
 
 @on_shared_memory
