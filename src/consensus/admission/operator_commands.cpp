@@ -26,9 +26,10 @@ bool OperatorCommands::is_next(const SignedCommand& command) const {
   return command.number == context_.table.get_registry().get_command_count() + 1;
 }
 
+// An expired result is not reused, because this replica may no longer derive that command.
 bool OperatorCommands::verify_command(const SignedCommand& signed_command) const {
   for (const Received& other : received_.values) {
-    if (other.is_valid && other.command == signed_command) return true;
+    if (other.is_valid && is_current(other) && other.command == signed_command) return true;
   }
   const SessionTable& table = context_.table;
   const AdminCommand& command = signed_command.command;

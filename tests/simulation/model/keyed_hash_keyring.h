@@ -21,6 +21,7 @@ class KeyedHashKeyring final : public protocol::Keyring {
 
   // Firms and the operator then have the keys of `registry`, which must outlive this object.
   void follow_registry(const protocol::Registry& registry) { registry_ = &registry; }
+  void set_derived_command(const std::optional<AdminCommand>& command) { derived_ = command; }
 
   [[nodiscard]] protocol::Signature sign_statement(ByteSpan statement) const override {
     return compute_signature(owner_, statement);
@@ -44,6 +45,9 @@ class KeyedHashKeyring final : public protocol::Keyring {
   [[nodiscard]] bool verify_operator(std::uint32_t signer, ByteSpan statement,
                                      const protocol::Signature& signature) const override {
     return signature == compute_signature({Role::kOperator, signer}, statement);
+  }
+  [[nodiscard]] bool is_derived(const AdminCommand& command) const override {
+    return derived_ == command;
   }
 
  private:
@@ -71,6 +75,7 @@ class KeyedHashKeyring final : public protocol::Keyring {
 
   Address owner_;
   const protocol::Registry* registry_ = nullptr;
+  std::optional<AdminCommand> derived_;
 };
 
 }  // namespace slotlog::simulation

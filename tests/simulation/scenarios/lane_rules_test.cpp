@@ -248,6 +248,34 @@ TEST_F(LaneRules, BlockOfAnEarlierCommandCountIsNotBuilt) {
   expect_vote(send_cut(parent, {0, 2}, {first, send_block(1, {kFirstOrder})}));
 }
 
+// The parameter is whether the replica still derives the command when the liar repeats it.
+class RepeatedDerivedCommand : public LaneRules, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, RepeatedDerivedCommand, testing::Bool());
+
+TEST_P(RepeatedDerivedCommand, IsVerifiedAgainAfterItsExpiry) {
+  start_member();
+  const ByteVector message = encode_change({.generation = 1, .number = 1});
+  const AdminCommand command{.action = AdminAction::kChangeMembership,
+                             .key = crypto::compute_digest({message})};
+  const CommandRequest request{{1, kDerivedCommandSigner, command}, message};
+  const ByteVector payload = encode_command_payload(request);
+  tested_keyring_.set_derived_command(command);
+  receive_lane_message(kLiar, request);
+  if (!GetParam()) tested_keyring_.set_derived_command(std::nullopt);
+  for (const MonotonicTime end_time = now_ + std::chrono::seconds(5); now_ < end_time;) {
+    run_passes();
+  }
+  receive_lane_message(kLiar, TickRequest{1});
+  run_passes();
+  const Position parent = send_cut(
+      {}, {0, 1}, {send_block(0, {{kCommandSession, make_event_sequence(1), EntryType::kTick}})});
+  commit_position(parent);
+  receive_lane_message(kLiar, request);
+  const Order entry{kCommandSession, make_event_sequence(2), EntryType::kAdministration, payload};
+  const Position position = send_cut(parent, {1, 1}, {send_block(1, {entry})});
+  expect_vote(GetParam() ? position : parent);
+}
+
 class VoidingCommand : public LaneRules, public testing::WithParamInterface<AdminAction> {};
 INSTANTIATE_TEST_SUITE_P(, VoidingCommand,
                          testing::Values(AdminAction::kSuspendFirm, AdminAction::kRevokeFirm,

@@ -79,6 +79,7 @@ class ScriptedPeers : public testing::Test,
   }
   [[nodiscard]] consensus::Status get_status() const { return core_->get_status(); }
 
+  KeyedHashKeyring tested_keyring_{make_address(kTested)};
   // Tests may change these before start_replica(), and the last two at any time.
   ClusterParameters parameters_{.settings = {.id = kTested, .lane_count = 1}};
   PerReplica<Register> registers_;
@@ -110,7 +111,7 @@ class ScriptedPeers : public testing::Test,
 
   MachineImage image_;
   SimulatedStore store_{image_, parameters_, *this};
-  const Authenticator authenticator_ = get_authenticator(kTested);
+  const Authenticator authenticator_{kClusterId, tested_keyring_};
   std::optional<consensus::Core> core_;
   std::optional<consensus::Lane> lane_;
   std::vector<ByteVector> lane_inputs_;
