@@ -70,9 +70,11 @@ void OutputSession::advance_login(MonotonicTime now) try {
   // The replicas have accepted the firm's key, but the engines may not have applied its entry yet.
   if (status == OutputStreamStatus::kRejected && now >= next_reopen_time_) {
     next_reopen_time_ = now + kTimerInterval;
+    rejection_cause_ = reader_->explain_status(stream_);
     reopen_stream(reader_->get_next_sequence(stream_));
   }
   if (status != OutputStreamStatus::kOpen) return;
+  rejection_cause_.clear();
   const std::uint64_t last_sequence = reader_->get_last_sequence(stream_).value_or(0);
   if (state_ == State::kFindingDay) {
     if (const auto day = reader_->get_day(stream_)) select_day(*day, last_sequence);
@@ -145,6 +147,7 @@ bool OutputSession::confirm_sequence(const OutputDay& current_day) {
 }
 
 std::string OutputSession::explain_login_delay() const {
+  if (!rejection_cause_.empty()) return rejection_cause_;
   if (reader_->get_status(stream_) != OutputStreamStatus::kOpen) {
     return reader_->explain_status(stream_);
   }

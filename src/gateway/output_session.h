@@ -79,6 +79,8 @@ class OutputSession {
   // How many messages the stream had before the requested day. A SoupBinTCP sequence omits them.
   std::uint64_t sequence_offset_ = 0;
   MonotonicTime next_reopen_time_;
+  // Why the engines rejected an earlier stream of this login. Empty once one has opened.
+  std::string rejection_cause_;
 };
 
 }  // namespace slotlog::gateway

@@ -10,6 +10,7 @@ from harness.cluster import Cluster
 from harness.engines import start_engines
 from harness.gateway import Connection, Gateway, format_login
 from harness.ouch import format_enter_order, get_token
+from harness.waiting import wait_until
 from test_market_data import Consumer, start_publisher
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
@@ -64,6 +65,22 @@ def test_users_read_their_own_session_and_a_drop_copy_reads_all(cluster: Cluster
     assert [entry["type"] for entry in cluster.read_log(0) if entry["firm"] == 1] == [
         *["session_open"] * 2, *["order"] * 4]
     assert read_tokens(log_in(gateway, users[1], 2), 1) == [3]
+
+
+def test_login_to_an_unknown_stream_is_rejected_with_the_cause(cluster: Cluster) -> None:
+    cluster.start()
+    start_engines(cluster)
+    cluster.wait_until_healthy()
+    user = add_user(cluster, "FEED", "--stream", "unknown")
+    gateway = Gateway(cluster, "--login-timeout", 1)
+
+    def is_rejected_with_cause() -> bool:
+        code, cause = gateway.connect(format_login(*user)).read_disconnection()
+        return code == "S" and "two engines have no stream unknown" in cause
+
+    # On a stalling host, a login can time out before the engines answer.
+    wait_until(lambda: all(is_rejected_with_cause() for _ in range(3)),
+               "three consecutive rejections name the unknown stream")
 
 
 def test_a_late_joiner_replays_a_stream_with_the_publishers_sequences(cluster: Cluster,
