@@ -79,7 +79,4 @@ Adjacent single runs on the same shared machine, as p50 / p99 in us. The new bui
 | 600 separate clients, 1.5M/s | 2,212 / 240,124 | 1,368 / 4,882 |
 | Committed when offered 10M/s, with other load | 2.1M/s | 5.2M/s |
 
-**Open.** In that campaign, one host's MTU was 300 for 4.5 s, and after the cluster was healthy again another host lost its address for 2 s.
-Orders then waited 1.4 and 2.6 s in two runs; `6403a968` stayed under 1 s in one. No order was lost or refused. The loss of an address alone
-delays nothing that long. The cause is unknown. A guess: a link that reconnected at the small MTU still waits for TCP's retransmission
-timeout, which datagrams no longer bypass.
+Links that TLS carried into an outage resumed late: see [bug-mixed-paths-after-a-fault.md](bug-mixed-paths-after-a-fault.md).

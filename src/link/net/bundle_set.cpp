@@ -16,7 +16,10 @@ bool can_share_datagrams(const std::optional<BundleMembership>& first,
 void BundleSet::add_writer(DatagramWriter& writer,
                            const std::optional<BundleMembership>& membership) {
   auto bundle = std::ranges::find_if(bundles_, [&](const Bundle& other) {
-    return can_share_datagrams(other.front().membership, membership);
+    // After the MTU has shrunk, a link with only short packets keeps its old size.
+    return can_share_datagrams(other.front().membership, membership) &&
+           other.front().writer->get_destination().max_datagram_bytes ==
+               writer.get_destination().max_datagram_bytes;
   });
   if (bundle == bundles_.end()) bundle = bundles_.emplace(bundle);
   const auto position = std::ranges::find_if(*bundle, [&](const Member& other) {

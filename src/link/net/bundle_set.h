@@ -8,7 +8,8 @@
 
 namespace slotlog::link {
 
-// Where a link may be bundled. Links with equal `peer_key` and `offer.group_id` form a bundle.
+// Where a link may be bundled. Links with equal `peer_key`, `offer.group_id` and datagram size
+// form a bundle.
 struct BundleMembership {
   crypto::PublicKey peer_key{};
   BundleOffer offer;

@@ -8,9 +8,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The interval doubles up to 1 s. A link that connects during a fault must not keep TLS for good.
-constexpr unsigned kMaxTestDoublingCount = 10;
 constexpr Duration kFirstTestInterval = 1ms;
+
+// The interval doubles up to 64 ms, so that a node's links resume together after an outage, or up
+// to 1 s on the numerous links of single firms.
+unsigned get_max_test_doubling_count(bool has_small_rings) { return has_small_rings ? 10 : 6; }
 
 // A thread's links with small rings share these instants, because each costs a scan of them all.
 using TimerTick = std::chrono::milliseconds;
@@ -58,9 +60,9 @@ void DatagramPath::join_bundle(const BundleMembership& membership) {
   sender_->add_writer(writer_, membership);
 }
 
-void DatagramPath::start_sending(ring::Position position) {
+void DatagramPath::start_sending(ring::Position position, MonotonicTime now) {
   is_sending_ = true;
-  window_.start_at(position);
+  window_.start_at(position, now);
 }
 
 void DatagramPath::send_slots(ring::Position end, MonotonicTime now) {
@@ -143,7 +145,7 @@ bool DatagramPath::handle_timer(MonotonicTime now) {
     window_.note_probe(now);
   } else {
     test_time_ = now + kFirstTestInterval * (1U << test_count_);
-    test_count_ = std::min(test_count_ + 1, kMaxTestDoublingCount);
+    test_count_ = std::min(test_count_ + 1, get_max_test_doubling_count(has_small_rings_));
   }
   ++request_.reply_request_number;
   send_directly(now);

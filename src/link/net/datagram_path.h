@@ -35,8 +35,8 @@ class DatagramPath final : private OutputQueue::Source {
 
   // Whether a test packet has made the round trip.
   [[nodiscard]] bool has_passed_test() const { return has_passed_test_; }
-  // Requires has_passed_test(). The slots before `position` take another path.
-  void start_sending(ring::Position position);
+  // Requires has_passed_test(). The arguments are those of SendWindow::start_at().
+  void start_sending(ring::Position position, MonotonicTime now);
   [[nodiscard]] bool is_sending() const { return is_sending_; }
   // Requires is_sending(). Sends the outbound ring up to `end`, as the windows allow.
   void send_slots(ring::Position end, MonotonicTime now);

@@ -108,6 +108,7 @@ void NetworkLink::handle_poller_exit() {
 void NetworkLink::open_datagram_socket() {
   const std::optional<ConnectionPath> path = get_connection_path(get_connection().get_socket());
   if (!path || path->min_round_trip > kMaxDatagramRoundTrip) return;
+  may_open_socket_ = false;
   DatagramPoller& poller = get_poller()->get_datagram_poller();
   PacketIo& packet_io = options_.packet_io ? *options_.packet_io : get_udp_packet_io();
   DatagramSocket* socket = stream_.is_acceptor()
@@ -127,7 +128,7 @@ void NetworkLink::open_datagram_socket() {
 void NetworkLink::open_datagram_path() {
   const bool is_acceptor = stream_.is_acceptor();
   if (get_poller() == nullptr || (!is_acceptor && !peer_socket_)) return;
-  if (std::exchange(may_open_socket_, false)) open_datagram_socket();
+  if (may_open_socket_) open_datagram_socket();
   if (datagram_socket_ == nullptr || !peer_socket_) return;
   const std::optional<ConnectionPath> path = get_connection_path(get_connection().get_socket());
   if (!path) return;
@@ -149,7 +150,10 @@ void NetworkLink::open_datagram_path() {
 }
 
 void NetworkLink::close_datagram_path() {
-  if (uses_datagrams()) stream_position_ = datagrams_->get_send_window().get_unacknowledged().begin;
+  if (uses_datagrams()) {
+    stream_position_ =
+        std::max(stream_position_, datagrams_->get_send_window().get_unacknowledged().begin);
+  }
   datagrams_.reset();
   if (!is_closed()) send_over_stream(/*fills_socket=*/true);
 }
@@ -264,7 +268,7 @@ bool NetworkLink::handle_packet(MutableByteSpan& bytes, MonotonicTime now) {
 void NetworkLink::finish_input(MonotonicTime now) {
   silence_.note_activity();
   if (!datagrams_->is_sending() && datagrams_->has_passed_test()) {
-    datagrams_->start_sending(stream_position_);
+    datagrams_->start_sending(stream_position_, now);
     if (has_stream_backlog_) transmit_output();
   }
   if (const auto slot_count = datagrams_->finish_input(now)) {
@@ -278,6 +282,8 @@ void NetworkLink::handle_timer(MonotonicTime now) {
   if (now >= heartbeat_time_) {
     heartbeat_time_ = get_next_heartbeat_time(now);
     exchange_heartbeat();
+    // A queue may have lengthened all round trips of the handshake.
+    if (may_open_socket_) open_datagram_path();
   }
   if (has_input_backlog_ && !is_input_paused()) store_buffered_input();
   if (datagrams_ && datagrams_->handle_timer(now)) {

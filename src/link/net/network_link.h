@@ -100,6 +100,7 @@ class NetworkLink final : public Link, private PacketReceiver {
   // The peer's first kDatagramSocket.
   std::optional<Announcement> peer_socket_;
   NetworkOptions options_;
+  // Cleared for good at the first attempt: a second path would repeat the first one's nonces.
   bool may_open_socket_;
   bool has_small_rings_;
   // The thread may not poll after a flush, so only a full socket leaves output for the poller.

@@ -30,6 +30,12 @@ constexpr Duration kMaxProbeInterval = 1s;
 SendWindow::SendWindow(std::size_t ring_slot_count, ProbeDelays delays)
     : ring_slot_count_(ring_slot_count), delays_(delays), congestion_window_(kInitialWindowSlots) {}
 
+void SendWindow::start_at(ring::Position position, MonotonicTime now) {
+  begin_ = written_end_ = std::min(reported_position_, position);
+  sent_end_ = position;
+  if (begin_ != position) add_slots(position, now);
+}
+
 void SendWindow::add_slots(ring::Position position, MonotonicTime now) {
   if (begin_ == written_end_) note_progress(now);
   const Duration interval = std::min(now - std::exchange(flush_time_, now), delays_.maximum);
@@ -46,6 +52,7 @@ SendWindow::Range SendWindow::handle_acknowledgment(const PacketHeader& header, 
   const bool is_reply = (header.flags & PacketHeader::kIsReply) != 0;
   round_trip_ = is_reply ? now - echoed_time : std::min(round_trip_, now - echoed_time);
 
+  reported_position_ = std::max(reported_position_, header.acknowledged_position.value());
   const ring::Position acknowledged = std::min(header.acknowledged_position.value(), sent_end_);
   if (acknowledged >= begin_) has_skipped_ = false;
   if (acknowledged > begin_) {

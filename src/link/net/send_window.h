@@ -25,8 +25,9 @@ class SendWindow {
 
   SendWindow(std::size_t ring_slot_count, ProbeDelays delays);
 
-  // Precedes add_slots(). The slots before `position` take another path.
-  void start_at(ring::Position position) { begin_ = sent_end_ = written_end_ = position; }
+  // Precedes add_slots(). Another path has sent the slots before `position`. Those that the
+  // receiver has not acknowledged are repeated like lost datagrams, because that path may stall.
+  void start_at(ring::Position position, MonotonicTime now);
 
   // The ring's writer has reached `position`.
   void add_slots(ring::Position position, MonotonicTime now);
@@ -61,6 +62,8 @@ class SendWindow {
   ring::Position sent_end_ = 0;
   ring::Position written_end_ = 0;
   bool has_skipped_ = false;
+  // The receiver's highest acknowledgment, which a faulty one may put beyond `sent_end_`.
+  ring::Position reported_position_ = 0;
   // The receiver takes the slots before it.
   ring::Position limit_ = 0;
   std::uint64_t receive_window_ = 0;

@@ -46,7 +46,7 @@ struct PathEnd final : PacketReceiver {
     return path.handle_packet(bytes, now);
   }
   void finish_input(MonotonicTime now) override {
-    if (path.has_passed_test() && !path.is_sending()) path.start_sending(0);
+    if (path.has_passed_test() && !path.is_sending()) path.start_sending(writer.get_position(), now);
     path.finish_input(now);
   }
 
@@ -211,10 +211,26 @@ TEST_F(DatagramPathTest, PathThatDropsLargeDatagramsInOneDirectionIsUsedOnlyAfte
   receiver.wire.max_datagram_bytes = kDatagramBytes - 1;
   run_for(5s);
   EXPECT_FALSE(sender.path.has_passed_test() || receiver.path.has_passed_test());
-  EXPECT_LE(sender.wire.sent_count, 15U);
+  EXPECT_LE(sender.wire.sent_count, 90U);
   receiver.wire = {};
-  run_for(1100ms);
+  run_for(70ms);
   EXPECT_TRUE(sender.path.is_sending() && receiver.path.is_sending());
+}
+
+TEST_F(DatagramPathTest, SlotsThatAStalledStreamHoldsAreRepeated) {
+  for (int count = 0; count < 100; ++count) {
+    sender.writer.write_record(make_record(sender.sent_count++, 4096));
+  }
+  EXPECT_LT(wait_for_delivery(), 10ms);
+  EXPECT_EQ(receiver.read_count, 100U);
+}
+
+TEST_F(DatagramPathTest, SlotsThatWereOverwrittenBeforeTheTestPassedAreSkipped) {
+  while (sender.writer.get_position() < 2 * sender.geometry.slot_count) {
+    sender.writer.write_record(make_record(sender.sent_count++, 4096));
+  }
+  wait_for_delivery();
+  EXPECT_GT(receiver.counters.get_counts().lost_slots, 0U);
 }
 
 TEST_F(DatagramPathTest, PeerThatPollsLatePassesTheTest) {
@@ -374,6 +390,15 @@ class SingleFirmPathTest : public DatagramPathTest {
  protected:
   SingleFirmPathTest() : DatagramPathTest(/*has_small_rings=*/true) {}
 };
+
+TEST_F(SingleFirmPathTest, BlockedPathIsTestedOnceASecond) {
+  sender.wire.loss_rate = receiver.wire.loss_rate = 1;
+  run_for(5s);
+  EXPECT_LE(sender.wire.sent_count, 15U);
+  sender.wire = receiver.wire = {};
+  run_for(1100ms);
+  EXPECT_TRUE(sender.path.is_sending() && receiver.path.is_sending());
+}
 
 TEST_F(SingleFirmPathTest, AnOrderAndItsResponseAreOnePacketEach) {
   connect_ends();

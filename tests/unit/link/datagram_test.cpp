@@ -134,6 +134,7 @@ class BundleTest : public testing::Test {
     ring::Position sent_end = 0;
     ring::Position received_end = 0;
     int wake_count = 0;
+    std::size_t max_datagram_bytes = 1452;
   };
 
   // The last link has the lowest rank.
@@ -149,7 +150,7 @@ class BundleTest : public testing::Test {
       link.writer = std::make_unique<DatagramWriter>(
           DatagramDestination{.socket = get_udp_packet_io().open_dialer_socket(dialer),
                               .route = link.socket->add_receiver(link.sink).value(),
-                              .max_datagram_bytes = 1452},
+                              .max_datagram_bytes = link.max_datagram_bytes},
           kSecretA, ring_memory);
       BundleOffer offer =
           link.inbox->make_offer(link.inbox->get_dispatcher().add_receiver(link.sink).value());
@@ -227,6 +228,18 @@ TEST_F(BundleTest, ALinkToAnotherProcessIsNotBundled) {
   post_slots(links[0], 1);
   ASSERT_TRUE(sender.run_task());
   receive_all_slots(links[0]);
+  EXPECT_EQ(links[0].wake_count, 0);
+}
+
+TEST_F(BundleTest, ALinkThatConnectedAtAnotherMtuIsNotBundled) {
+  links[0].max_datagram_bytes = 1232;
+  add_links();
+  post_slots(links[0], 1);
+  ASSERT_TRUE(sender.run_task());
+  wait_until([&] {
+    for (TestLink& link : links) link.socket->receive_datagrams({});
+    return links[0].received_end != 0 || links[0].wake_count != 0;
+  });
   EXPECT_EQ(links[0].wake_count, 0);
 }
 

@@ -150,5 +150,27 @@ TEST_P(PathChoiceTest, DestroyedLinkDeliversItsLostDatagramsOverTls) {
   EXPECT_EQ(pair.acceptor->get_refusal_counters().get_counts().malformed, 0U);
 }
 
+TEST_P(PathChoiceTest, DestroyedLinkRepeatsNoSegmentThatPrecededItsDatagrams) {
+  Connector connector = start_connector();
+  io->max_bytes = 0;
+  LinkPair pair = take_separate_pair(connector);
+  poll_until([&] { return io->send_count >= 8; });
+  io->max_bytes = SIZE_MAX;
+  // The reply that ends the dialer's test precedes its last segment.
+  wait_until([&] {
+    acceptor_poller.poll_network();
+    while (pair.acceptor->receive(buffer)) {
+    }
+    pair.dialer->send(record);
+    pair.dialer->flush();
+    poller.poll_network();
+    return pair.dialer->uses_datagrams();
+  });
+  pair.dialer.reset();
+  expect_record(*pair.acceptor);
+  poll_until([&] { return pair.acceptor->is_closed(); });
+  EXPECT_EQ(pair.acceptor->get_refusal_counters().get_counts().malformed, 0U);
+}
+
 }  // namespace
 }  // namespace slotlog::link
