@@ -1,7 +1,6 @@
 """Fixtures. A test that takes `cluster` runs once per transport."""
 
 import os
-import subprocess
 from collections import Counter
 from collections.abc import Generator, Iterator
 from pathlib import Path
@@ -13,7 +12,7 @@ pytest.register_assert_rewrite("harness")
 
 from harness.audit import SMALL_SEGMENTS, start_fork  # noqa: E402
 from harness.cluster import DEFAULT_STREAM_RATE, NODES, Cluster  # noqa: E402
-from harness.network import Network  # noqa: E402
+from harness.network import NamespacesUnavailableError, Network  # noqa: E402
 
 DEFAULT_BIN_DIRECTORY = Path(__file__).parents[2] / "build" / "release" / "bin"
 CLUSTER = pytest.StashKey[Cluster]()
@@ -86,8 +85,8 @@ def network() -> Iterator[Network]:
     try:
         try:
             network.create_hosts()
-        except (subprocess.CalledProcessError, FileNotFoundError) as error:
-            pytest.skip(f"needs iproute2, nftables and the privilege to use namespaces: {error}")
+        except NamespacesUnavailableError as error:
+            pytest.skip(f"needs the privilege to use network namespaces: {error}")
         yield network
     finally:
         network.delete_hosts()

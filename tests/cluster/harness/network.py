@@ -1,5 +1,6 @@
 """Hosts in private network namespaces, joined by a bridge with an MTU of 1500."""
 
+import errno
 import json
 import os
 import subprocess
@@ -7,6 +8,8 @@ import subprocess
 NODE_HOSTS = (0, 1, 2)
 CLIENT_HOST = 3
 ALL_HOSTS = (*NODE_HOSTS, CLIENT_HOST)
+# How `ip netns add` fails without the privilege, or on a kernel without network namespaces.
+REFUSAL_ERRNOS = (errno.EPERM, errno.EACCES, errno.EROFS, errno.EINVAL, errno.ENOSPC)
 
 
 def get_address(host: int) -> str:
@@ -14,8 +17,13 @@ def get_address(host: int) -> str:
 
 
 def run_ip(arguments: str, stdin: str = "") -> None:
-    subprocess.run(["ip", *arguments.split()], input=stdin, text=True, check=True,
-                   capture_output=True)
+    result = subprocess.run(["ip", *arguments.split()], input=stdin, text=True, capture_output=True)
+    if result.returncode != 0:
+        raise RuntimeError(f"ip {arguments} exited with {result.returncode}: {result.stderr}")
+
+
+class NamespacesUnavailableError(Exception):
+    pass
 
 
 class Network:
@@ -33,8 +41,13 @@ class Network:
         return self._namespaces[-1]
 
     def create_hosts(self) -> None:
-        """Raises CalledProcessError without the privilege."""
-        switch = self._add_namespace("switch")
+        """Raises NamespacesUnavailableError only if the kernel refuses the first namespace."""
+        try:
+            switch = self._add_namespace("switch")
+        except RuntimeError as error:
+            if not any(os.strerror(number) in str(error) for number in REFUSAL_ERRNOS):
+                raise
+            raise NamespacesUnavailableError(error) from None
         run_ip(f"-n {switch} link add switch0 up type bridge")
         for host in ALL_HOSTS:
             namespace = self._add_namespace(host)
