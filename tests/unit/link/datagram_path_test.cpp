@@ -46,7 +46,8 @@ struct PathEnd final : PacketReceiver {
     return path.handle_packet(bytes, now);
   }
   void finish_input(MonotonicTime now) override {
-    if (path.has_passed_test() && !path.is_sending()) path.start_sending(writer.get_position(), now);
+    if (path.has_passed_test() && !path.is_sending())
+      path.start_sending(writer.get_position(), now);
     path.finish_input(now);
   }
 
