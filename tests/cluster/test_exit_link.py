@@ -51,9 +51,9 @@ def test_peers_close_their_link_to_a_killed_replica_whose_sockets_stay_open(
     wait_until(lambda: not cluster.get_status()["replicas"][0]["missing_links"],
                "replica-0 has dialed all of its links")
     with ExitStack() as stack:
-        # Replica 0 dials several links to each peer, and one to each memory node.
+        # Replica 0 dials several links to each peer, and two to each memory node.
         groups = duplicate_tcp_sockets(cluster.nodes["replica-0"].pid, stack)
-        peer_groups = [sockets for sockets in groups if len(sockets) > 1]
+        peer_groups = [sockets for sockets in groups if len(sockets) > 2]
         assert len(peer_groups) == 2
         cluster.kill_nodes("replica-0")
         wait_until(lambda: all(map(has_closed_connection, peer_groups)),

@@ -82,7 +82,7 @@ def test_refuses_a_directory_that_is_not_empty(cluster: Cluster) -> None:
     ("--transport sctp", "--transport"),
     ("--hosts 127.0.0.1,127.0.0.2", "expected 3 hosts"),
     ("--hosts 127.0.0.1:80,127.0.0.2,127.0.0.3", "without a port"),
-    ("--hosts 127.0.0.1,127.0.0.2,127.0.0.3 --transport shm", "network transport"),
+    ("--hosts 127.0.0.1,127.0.0.2,127.0.0.3 --transport shm", "network, xdp or rdma transport"),
     ("--memnode-hosts 127.0.0.1,127.0.0.2,127.0.0.3", "requires --hosts"),
     ("--colocate-memnodes", "requires --hosts"),
     ("--hosts 127.0.0.1,127.0.0.2,127.0.0.3", "--memnode-hosts D,E,F or --colocate-memnodes"),

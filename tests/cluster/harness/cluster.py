@@ -186,8 +186,14 @@ class Cluster:
 
     def find_leader(self) -> int:
         """The leader of the highest view that any replica reports."""
-        replicas = self.get_status()["replicas"]
-        return int(max(replicas, key=lambda replica: int(replica.get("view", -1)))["leader"])
+        replicas: list[dict[str, Any]] = []
+
+        def has_report() -> bool:
+            replicas[:] = [status for status in self.get_status()["replicas"] if "leader" in status]
+            return bool(replicas)
+
+        wait_until(has_report, "a replica reports its leader")
+        return int(max(replicas, key=lambda replica: int(replica["view"]))["leader"])
 
     def wait_for_full_view(self) -> None:
         def is_full() -> bool:
