@@ -90,11 +90,14 @@ DriverResults DriverThread::run_load(MonotonicTime start_time) {
   return results_;
 }
 
+// It has processed no earlier message, so none can be void.
 void DriverThread::open_stream_at_end(Firm& firm) {
   const std::uint64_t last_sequence = reader_.get_last_sequence(firm.stream).value_or(0);
   reader_.close_stream(firm.stream);
-  firm.stream =
-      reader_.open_stream({firm.load.firm, last_sequence + 1, reader_.get_cluster_generation()});
+  firm.stream = reader_.open_stream({.firm = firm.load.firm,
+                                     .from_sequence = last_sequence + 1,
+                                     .from_generation = reader_.get_cluster_generation(),
+                                     .previous_index = 0});
 }
 
 void DriverThread::schedule_order(std::uint32_t position) {

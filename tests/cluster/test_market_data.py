@@ -205,6 +205,22 @@ def test_publisher_runs_with_only_a_suspended_firms_key(exchange: Exchange, tmp_
     assert publisher.wait_for_exit() == 1
 
 
+def test_trading_and_a_new_session_follow_accept_build(exchange: Exchange) -> None:
+    cluster = exchange.cluster
+    early, late = Consumer(), Consumer()
+    run_trading(exchange)
+    publisher, _ = start_publisher(cluster, "itch", "--to", f"127.0.0.1:{early.port}")
+    build_hash = cluster.get_status()["engines"][0]["build_hash"]
+    exchange.stop_engines(*REPLICA_IDS)
+    cluster.read_output("accept-build", build_hash)
+    exchange.start_engines(*REPLICA_IDS)
+    cluster.wait_until_healthy()
+    assert publisher.wait_for_exit() == 1 and "accept-build" in publisher.read_stderr()
+    run_trading(exchange)
+    start_publisher(cluster, "itch", "--to", f"127.0.0.1:{late.port}")
+    assert late.receive_packet().session != early.receive_packet().session
+
+
 def test_100_consumers_survive_loss_a_killed_publisher_and_a_lying_engine(
         cluster: Cluster, network: Network) -> None:
     cluster.start()
