@@ -17,6 +17,7 @@ from harness.cluster import REPLICA_IDS, Cluster
 from harness.engines import start_engine
 from harness.exchange import Exchange, read_driver_results
 from harness.network import CLIENT_HOST, Network, get_address
+from harness.ouch import format_enter_order
 from harness.process import Process
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
@@ -131,6 +132,20 @@ def test_tail_reads_a_stream_and_output_with_only_a_subscribers_key(exchange: Ex
     for arguments in (["--output"], ["--stream", "a b"], ["--stream", "itch", "--firm", "0"],
                       ["--session", "1", "--replica", "0"]):
         assert cluster.run_command("tail", *arguments).returncode == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the example applies the rules of 0.3.0 before the first engine record")
+def test_order_before_the_engines_first_start_has_session_output(cluster: Cluster) -> None:
+    cluster.start()
+    submitter = cluster.start_submitter(firm=1)
+    submitter.send_payloads([format_enter_order(1)])
+    submitter.wait_for_outcomes()
+    exchange = Exchange(cluster)
+    exchange.start_engines(*REPLICA_IDS)
+    exchange.wait_for_equal_states(*REPLICA_IDS)
+    assert read_messages(cluster, "--output", "--firm", 1, "--session", 0) == read_messages(
+        cluster, "--output", "--firm", 1)
 
 
 def test_trimmed_output_is_read_and_published_from_its_oldest_message(

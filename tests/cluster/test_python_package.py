@@ -66,7 +66,9 @@ def test_orders_commit_and_reach_a_subscriber(cluster: Cluster) -> None:
 def test_output_reader_selects_a_session_number_or_a_public_stream(cluster: Cluster) -> None:
     cluster.start()
     start_engines(cluster)
-    cluster.wait_until_healthy()
+    # The example addresses session numbers only after the log's first engine record.
+    wait_until(lambda: any("build" in entry for entry in cluster.read_log(0)),
+               "an engine has logged its build")
     submitter = cluster.start_submitter(firm=2)
     submitter.send_payloads([format_enter_order(1)])
     submitter.wait_for_outcomes()
