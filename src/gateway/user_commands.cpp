@@ -105,8 +105,9 @@ void update_user(admin::OperatorClient& client, GatewayUserChange change) {
 }
 
 void remove_user(admin::OperatorClient& client, const GatewayUserChange& change) {
-  if (!client.query_gateway_user(change.name, {}).gateway_user.is_active)
-    throw_unknown_user(change);
+  // A removed user may still have a connection.
+  const GatewayUser user = client.query_gateway_user(change.name, {}).gateway_user;
+  if (change.disconnects ? user == GatewayUser{} : !user.is_active) throw_unknown_user(change);
   log_change(client, AdminAction::kRemoveGatewayUser, change);
   client.wait_until_durable();
 }

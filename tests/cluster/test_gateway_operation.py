@@ -168,6 +168,17 @@ def test_disconnection_ends_only_the_earlier_logins_of_its_user(cluster: Cluster
     assert_failure(cluster.run_command("gateway-user", "DAVE", "--disconnect"), 2, "no user DAVE")
 
 
+@pytest.mark.parametrize("options", [("--disconnect",), ("--remove", "--disconnect")])
+def test_removed_user_can_be_disconnected(cluster: Cluster, options: tuple[str, ...]) -> None:
+    connection = log_in(start_exchange(cluster), add_user(cluster, "ALICE", 0))
+    cluster.read_output("gateway-user", "ALICE", "--remove")
+    assert_failure(cluster.run_command("gateway-user", "ALICE", "--remove"), 2, "no user ALICE")
+    enter_order(connection, 1)
+    cluster.read_output("gateway-user", "ALICE", *options)
+    assert connection.read_disconnection() == DISCONNECTED
+    assert_failure(cluster.run_command("gateway-user", "BOB", *options), 2, "no user BOB")
+
+
 def test_table_of_users_is_imported_once_and_listed(cluster: Cluster, tmp_path: Path) -> None:
     gateway = start_exchange(cluster)
     assert list_users(cluster) == []
