@@ -198,6 +198,21 @@ TEST_P(Batches, HeldBatchDoesNotCommitAfterAHalt) {
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count_);
 }
 
+// The prepared acknowledgment may have gone to a link that has closed.
+TEST_P(Batches, SingleOrderThatIsResentAfterItsPrepareIsAcknowledgedAtItsCommit) {
+  open_sessions();
+  drop_messages<Prepared>([](const Envelope&, const Prepared&) { return true; });
+  const Order order = make_order(0, 0);
+  for (const ReplicaId id : kReplicaIds) get_firm().send_unsigned_order(id, order);
+  cluster_->run_for(300us);
+  get_firm().send_unsigned_order(kFollower, order);
+  cluster_->run_for(100us);
+  ASSERT_EQ(get_state(0).sequence, 0U);
+  count_responses();
+  cluster_->run_for(20ms);
+  EXPECT_EQ(get_response_count<Acknowledgment>(), 1U);
+}
+
 TEST_P(Batches, SignedVersionDoesNotReplaceTheFirstOneOfABatch) {
   open_sessions();
   const Order order = make_order(0, 0);

@@ -181,6 +181,17 @@ TEST_P(MembershipRules, ReplicaThatOneFirmOfFourSkipsIsReadmittedAfterHalfAProba
   EXPECT_FALSE(keeps_view(200ms));
 }
 
+TEST_P(MembershipRules, ReplicaIsReadmittedOnlyAfterItHasKeptUpForTheMinimumProbation) {
+  parameters_.settings.min_probation = 50ms;
+  start_cluster();
+  start_load();
+  exclude_third_replica();
+  cluster_->run_for(20ms);
+  get_replica(kThird).resume_process();
+  EXPECT_TRUE(keeps_view(40ms));
+  EXPECT_FALSE(keeps_view(200ms));
+}
+
 TEST_P(MembershipRules, MemberWithAFullBufferIsReplacedBeforeTheTimeout) {
   parameters_.buffer_bytes = 32 << 10;
   start_cluster();
