@@ -46,22 +46,46 @@ def replace_output(command: list[str], output_path: Path) -> list[str]:
     return [*command[:index + 1], str(output_path), *command[index + 2:]]
 
 
-def compile_copy(path: Path, text: str, build_directory: Path, output_directory: Path) -> str:
-    """Compiles `text` with the flags of `path`, and returns the path of the object file."""
-    entries = json.loads((build_directory / "compile_commands.json").read_text())
-    command = next(entry["command"] for entry in entries if Path(entry["file"]) == path)
-    copy_path = output_directory / path.name
-    copy_path.write_text(text)
-    object_path = copy_path.with_suffix(".o")
-    arguments = shlex.split(command.replace(str(path), str(copy_path)))
-    subprocess.run([*replace_output(arguments, object_path), "-w", "-fno-lto"], check=True)
-    return str(object_path)
+def list_compile_commands(path: Path, build_directory: Path) -> dict[Path, str]:
+    """That of a source file, or those of the files beside a header that include it."""
+    commands = {}
+    for entry in json.loads((build_directory / "compile_commands.json").read_text()):
+        source = Path(entry["file"])
+        if path.suffix == ".h" and source.parent == path.parent:
+            arguments = shlex.split(entry["command"])
+            dependencies = subprocess.check_output(
+                ["ninja", "-t", "deps", arguments[arguments.index("-o") + 1]],
+                cwd=build_directory, text=True)
+            if f"{path.relative_to(SOURCE_DIRECTORY)}\n" in dependencies:
+                commands[source] = entry["command"]
+        elif source == path:
+            commands[source] = entry["command"]
+    return commands
+
+
+def compile_copies(sources: dict[Path, str], build_directory: Path,
+                   output_directory: Path) -> list[str]:
+    """Compiles the patched files with their own flags, and returns the object files' paths."""
+    commands: dict[Path, str] = {}
+    copy_paths = {}
+    for path, text in sources.items():
+        copy_paths[path] = output_directory / path.relative_to(SOURCE_DIRECTORY)
+        copy_paths[path].parent.mkdir(parents=True, exist_ok=True)
+        copy_paths[path].write_text(text)
+        commands |= list_compile_commands(path, build_directory)
+    object_paths = []
+    for path, command in commands.items():
+        object_path = output_directory / path.with_suffix(".o").name
+        arguments = shlex.split(command.replace(str(path), str(copy_paths.get(path, path))))
+        subprocess.run([*replace_output(arguments, object_path), "-iquote", output_directory, "-w",
+                        "-fno-lto"], check=True)
+        object_paths.append(str(object_path))
+    return object_paths
 
 
 def build_mutant(mutation: Mutation, build_directory: Path, output_directory: Path) -> Path:
     """Links the patched objects ahead of the static libraries, whose originals they hide."""
-    objects = [compile_copy(path, text, build_directory, output_directory)
-               for path, text in patch_sources(mutation).items()]
+    objects = compile_copies(patch_sources(mutation), build_directory, output_directory)
     link_line = subprocess.run(["ninja", "-t", "commands", "-s", f"bin/{mutation.get_target()}"],
                                cwd=build_directory, check=True, capture_output=True, text=True)
     linker, *arguments = shlex.split(link_line.stdout.split(" && ")[1])
