@@ -49,7 +49,7 @@ turn, and nothing else paces a firm.
 
 ## Measurements
 
-All on 32 vCPUs, three runs each; [performance](../docs/performance.md) has the final figures.
+All on 32 vCPUs, three runs each; [a later entry](batches-and-network-figures.md#figures-that-these-replace) has the final figures.
 
 **The first version gained nothing.** `7fe7724` had a p50 of 15.0 us against 15.3, and committed
 4.1M/s against 3.9 when offered 6M/s. One lane saturated at 1.45M/s of the standard mix. The lane
