@@ -143,14 +143,12 @@ void write_key_files(const ClusterConfig& config, const SecretKeys& secret_keys)
 // Has neither the nodes' keys nor their addresses.
 // Lanes that share a thread only add messages, so a small host gets fewer.
 std::uint64_t choose_lane_count(const ClusterPlan& plan) {
-  const std::uint64_t default_count = config::Settings{}.lane_count;
-  if (!plan.replica_hosts.empty()) return default_count;
-  // On shared memory, a fourth lane would leave too few cores for clients and engines.
-  constexpr std::uint64_t kMaxSharedMemoryCount = 3;
-  const bool uses_shared_memory = plan.settings.node_transport == config::Transport::kSharedMemory;
+  if (!plan.replica_hosts.empty()) return config::Settings{}.lane_count;
+  // More would leave too few cores for clients, engines and, on the network, sender threads.
+  const std::uint64_t max_count =
+      plan.settings.node_transport == config::Transport::kSharedMemory ? 3 : 2;
   const std::size_t core_share = count_available_cores() / protocol::kReplicaCount;
-  return std::clamp<std::uint64_t>(config::count_lane_cores(core_share), 1,
-                                   uses_shared_memory ? kMaxSharedMemoryCount : default_count);
+  return std::clamp<std::uint64_t>(config::count_lane_cores(core_share), 1, max_count);
 }
 
 ClusterConfig make_initial_config(const ClusterPlan& plan) {

@@ -109,6 +109,7 @@ def build_tests(mutation: Mutation, directory: Path) -> Path:
         *Path(__file__).parent.glob("*.cpp"),
         REPOSITORY / "src/base/errors.cpp",
         REPOSITORY / "src/base/mapping.cpp",
+        REPOSITORY / "src/base/vector_hash.cpp",
     ]
     includes = [f"-I{directory}", *(f"-I{REPOSITORY / name}" for name in INCLUDE_DIRECTORIES)]
     program = directory / "ring_test"
