@@ -122,3 +122,42 @@ The cells are two runs over the loopback network. The answered rate counts until
 | 4 | 0.75M and 0.75M/s | 2.2 and 1.4 ms | 1.31M and 1.42M/s | 5.5 and 4.4 ms |
 
 With `--transport shm`, in one run, one gateway answered 0.90M of 1.5M orders/s. Two answered 1.49M/s, with a p50 of 2.4 ms.
+
+## Two lanes on one machine
+
+The gateway's 428 us with four lanes looked like a regression, so I compared both counts with `e528d0a2` on an idle 32-vCPU Intel Xeon virtual
+machine, alternately, in two runs of 0.7 s. The cells are the p50 in us.
+
+| Row | Four lanes | Two lanes |
+|---|---|---|
+| Commit, 1.5M/s | 102, 111 | 107, 100 |
+| Answer, 0.1M/s | 114, 118 | 87, 73 |
+| Answer, 1.5M/s | 444, 444 | 144, 159 |
+| Gateway, 0.1M/s | 461, 375 | 173, 159 |
+| Gateway, 0.75M/s | 29,753, 4,293 | 1,876, 979 |
+
+My guess is that the spinning threads exceed the cores; I did not count them. `init` now chooses two lanes for a network cluster on one machine. That costs
+about 30% of the highest rate. With `--hosts` it keeps four, because nothing was measured on separate machines.
+
+The same commit's answer with two lanes, alternating with Aeron Cluster 1.54.4 on that machine after 10 s of warm-up for Aeron:
+
+| Rate | Aeron Cluster, p50 | slotlog, p50 | Steal time, s |
+|---|---|---|---|
+| 0.1M/s | 33, 36, 34 | 81, 75, 62 | 1.5, 1.5, 0.7 |
+| 1.5M/s | 70, 73, 71 | 144, 163, 177 | 0.3, 2.0, 6.0 |
+
+The new default, `9ca49dac`, then ran against `6403a968` on an EPYC machine whose host stole 19, 16 and 13 vCPU-seconds from the baseline's rounds, and
+14, 9 and 6 from the others. So these rows do not compare with the earlier ones. Every run was verified.
+
+| Row | `6403a968` | `9ca49dac` |
+|---|---|---|
+| Commit p50, 0.1M/s | 91, 208, 86 | 91, 83, 86 |
+| Commit p50, 1.5M/s | 253, 2,736, 214 | 138, 165, 138 |
+| Overload, M/s | 2.7, 2.6, 3.1 | 4.6, 4.5, 4.3 |
+| 4 KB p50 | 218, 173, 153 | 99, 99, 99 |
+| 600 clients, M/s of 1.5M/s | 0.62, 0.84, 0.97 | 0.70, 0.71, 0.86 |
+| Answer p50, 0.1M/s | | 130, 132, 112 |
+| Answer p50, 1.5M/s | | 453, 289, 281 |
+| `AF_XDP` answer p50, 0.1M/s | | 232, 183, 191 |
+| Gateway p50, 0.1M/s | | 330, 330, 403 |
+| Gateway, M/s of 1.5M/s | | 0.81, 0.98, 1.02 |

@@ -86,17 +86,9 @@ TEST_P(SaturatedNetwork, LightLoadCommitsOnVerySlowLinks) {
   }
 }
 
-// Expected to fail on the signed path: a delay in the network counts against a member.
-TEST_P(SaturatedNetwork, SaturationKeepsTheView) {
-  const bool has_view_changed = does_burst_change_view(700ns);
-  if (GetParam() == consensus::PairPath::kSigned) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_view_changed), "has_view_changed");
-  } else {
-    EXPECT_FALSE(has_view_changed);
-  }
-}
+TEST_P(SaturatedNetwork, SaturationKeepsTheView) { EXPECT_FALSE(does_burst_change_view(700ns)); }
 
-// Expected to fail on both paths, for the same reason.
+// Expected to fail: a delay in the network counts against a member.
 TEST_P(SaturatedNetwork, SaturationOfVerySlowLinksKeepsTheView) {
   const bool has_view_changed = does_burst_change_view(4us);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_view_changed), "has_view_changed");
