@@ -167,19 +167,9 @@ bool OutputImporter::list_held_segments(std::uint64_t last_index, const SegmentL
 void OutputImporter::rewrite_segment(const SegmentIndex& index,
                                      std::optional<std::uint64_t> boundary) {
   const std::filesystem::path& directory = store_->get_directory();
-  const auto path = get_file_path(directory, FileKind::kOutput, index.name.first_index);
-  std::vector<Extent> blocks;
-  for (const Extent& table : index.tables) {
-    visit_list<Extent>(read_object(path, table.offset, table.object).value_or(ByteVector()),
-                       [&](const Extent& block) { blocks.push_back(block); });
-  }
-  const auto load_block = [&](std::size_t number) {
-    return read_object(path, blocks[number].offset, blocks[number].object);
-  };
   std::vector<WrittenSegment> pieces;
   const auto add_piece = [&](std::uint64_t first_index, std::uint64_t last_index) {
-    pieces.push_back(
-        write_imported_segment(directory, first_index, last_index, blocks, load_block));
+    pieces.push_back(rewrite_imported_segments(directory, first_index, last_index, {&index, 1}));
   };
   if (boundary) add_piece(index.name.first_index, *boundary - 1);
   add_piece(boundary.value_or(index.name.first_index), index.name.last_index);

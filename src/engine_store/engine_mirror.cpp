@@ -135,12 +135,31 @@ bool EngineMirror::expect_imported_output(const EngineLedger& ledger) {
         })) {
       is_listed = false;
     } else {
+      join_segments(name);
       store_->keep_surplus_output(name);
       store_->expect_segment(name);
     }
   }
   if (is_listed && !list->empty()) planned_import_ = ledger.imported_output;
   return is_listed;
+}
+
+// Engines can agree on a segment that both of its holders have split since they logged it.
+void EngineMirror::join_segments(const SegmentName& name) {
+  std::vector<SegmentIndex> pieces;
+  for (const auto& [held, is_complete] : store_->find_segments(name.first_index, name.last_index)) {
+    if (held.first_index == name.first_index && held.last_index == name.last_index) return;
+    const auto index = store_->get_output().find_index(held.first_index);
+    if (index && is_complete) pieces.push_back(*index);
+  }
+  if (pieces.empty()) return;
+  const WrittenSegment joined =
+      rewrite_imported_segments(store_->get_directory(), name.first_index, name.last_index, pieces);
+  if (joined.index.name == name) {
+    store_->add_segments({&joined, 1});
+  } else {
+    std::filesystem::remove(joined.path);
+  }
 }
 
 void EngineMirror::plan_segments(const EngineLedger& ledger) {

@@ -43,6 +43,7 @@ class EngineMirror {
   bool expect_imported_output(const protocol::EngineLedger& ledger);
   bool fetch_indexes();
   bool select_segment(MonotonicTime now);
+  void join_segments(const SegmentName& name);
   void plan_segments(const protocol::EngineLedger& ledger);
   std::optional<ByteVector> poll_index(const ObjectDigest& digest);
   std::size_t advance_fetch(MonotonicTime now);

@@ -146,8 +146,11 @@ std::optional<ByteVector> ObjectClient::poll_object(const fetch::ObjectName& nam
   }
   object.retry_time = now_ + kRetryDelay;
   object.has_failed = status.outcome != fetch::Outcome::kVerified;
-  object.is_absent = object.has_failed && object.has_all_sources &&
-                     std::cmp_equal(std::popcount(status.lacking_sources), sources_.size());
+  const bool is_lacking = object.has_failed && object.has_all_sources &&
+                          std::cmp_equal(std::popcount(status.lacking_sources), sources_.size());
+  // A source may still be joining the pieces of an index's segment.
+  const bool was_lacking = std::exchange(object.is_lacking, is_lacking);
+  object.is_absent = is_lacking && (was_lacking || FileKind{name.kind} != FileKind::kIndex);
   if (object.has_failed) return std::nullopt;
   return download->take_bytes();
 }

@@ -54,6 +54,7 @@ class ObjectClient {
     MonotonicTime retry_time{};
     bool has_all_sources = false;
     bool has_failed = false;
+    bool is_lacking = false;
     bool is_absent = false;
   };
 

@@ -96,6 +96,30 @@ WrittenSegment ImportedSegmentWriter::finish_segment() {
   return segment;
 }
 
+WrittenSegment rewrite_imported_segments(const std::filesystem::path& directory,
+                                         std::uint64_t first_index, std::uint64_t last_index,
+                                         std::span<const SegmentIndex> sources) {
+  std::vector<std::pair<Extent, std::filesystem::path>> stored_blocks;
+  for (const SegmentIndex& source : sources) {
+    const auto path = get_file_path(directory, FileKind::kOutput, source.name.first_index);
+    for (const Extent& table : source.tables) {
+      protocol::visit_list<Extent>(
+          read_object(path, table.offset, table.object).value_or(ByteVector()),
+          [&](const Extent& block) { stored_blocks.emplace_back(block, path); });
+    }
+  }
+  std::ranges::stable_sort(stored_blocks, {},
+                           [](const auto& stored) { return stored.first.output_id; });
+  std::vector<Extent> blocks;
+  blocks.reserve(stored_blocks.size());
+  for (const auto& [block, path] : stored_blocks) blocks.push_back(block);
+  return write_imported_segment(directory, first_index, last_index, blocks,
+                                [&](std::size_t number) {
+                                  return read_object(stored_blocks[number].second,
+                                                     blocks[number].offset, blocks[number].object);
+                                });
+}
+
 WrittenSegment write_imported_segment(const std::filesystem::path& directory,
                                       std::uint64_t first_index, std::uint64_t last_index,
                                       std::span<const Extent> blocks,

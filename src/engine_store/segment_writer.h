@@ -80,6 +80,13 @@ class ImportedSegmentWriter {
 // Returns nothing for a damaged block.
 using BlockLoader = std::function<std::optional<ByteVector>(std::size_t block_number)>;
 
+// Calls write_imported_segment() with the intact blocks of `sources`, which are stored segments in
+// log order.
+[[nodiscard]] WrittenSegment rewrite_imported_segments(const std::filesystem::path& directory,
+                                                       std::uint64_t first_index,
+                                                       std::uint64_t last_index,
+                                                       std::span<const SegmentIndex> sources);
+
 // Passes `blocks` to an ImportedSegmentWriter.
 [[nodiscard]] WrittenSegment write_imported_segment(const std::filesystem::path& directory,
                                                     std::uint64_t first_index,

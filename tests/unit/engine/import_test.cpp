@@ -1,4 +1,5 @@
 #include "base/whole_file.h"
+#include "engine_store/engine_store.h"
 #include "engine_store/indexed_files.h"
 #include "engine_store/stored_output.h"
 #include "migrate/engine_directory.h"
@@ -136,6 +137,24 @@ TEST_F(ImportTest, SegmentsWithDifferentBoundariesAreCertified) {
   write_old_directory(0, whole_output_);
   write_old_directory(1, {{1, 150}, {151, 300}});
   write_old_directory(2, {{251, 300}});
+  start_engines();
+  wait_until_all_healthy();
+  expect_output_from_only(2);
+}
+
+// Engines split a segment for a peer while the list that names it whole is being agreed on.
+TEST_F(ImportTest, PiecesOfACertifiedSegmentAreJoinedAgain) {
+  for (const std::uint32_t replica : {0, 1, 2}) write_old_directory(replica, whole_output_);
+  start_engines();
+  wait_until_all_healthy();
+  stop_and_trim(get_value(ledger_.import_index));
+  for (const std::uint32_t replica : {0, 1, 2}) {
+    EngineStore store(get_engine_directory(replica), config_, [](std::string_view) {});
+    const std::array whole{*store.get_output().find_index(std::uint64_t{201})};
+    store.add_segments(
+        std::array{rewrite_imported_segments(store.get_directory(), 201, 250, whole),
+                   rewrite_imported_segments(store.get_directory(), 251, 300, whole)});
+  }
   start_engines();
   wait_until_all_healthy();
   expect_output_from_only(2);
