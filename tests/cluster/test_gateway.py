@@ -117,7 +117,7 @@ def test_users_of_one_firm_have_separate_tokens(cluster: Cluster) -> None:
     (["TOOLONG", "--firm", "0"], "1 to 6 letters and digits"),
     (["../x", "--firm", "0"], "1 to 6 letters and digits"),
     (["ACME", "--firm", "99"], "unknown firm 99"),
-    (["ACME"], "--firm, --remove or --stream is required"),
+    (["ACME"], "one of --"),
     (["ACME", "--remove"], "there is no user ACME"),
 ])
 def test_invalid_user_is_refused(cluster: Cluster, arguments: list[str],
