@@ -50,7 +50,10 @@ def test_released_cluster_continues(cluster: Cluster, archive_name: str) -> None
     for firm in (3, 2, 1, 0):
         cluster.commit_orders(200, firm, payload_size=300)
     last_index = cluster.get_last_acknowledged_index()
-    wait_until(lambda: all(f"\n{last_index} " in engine.read_stdout() for engine in engines)
+    # An engine that lags restores a later snapshot, and does not print every index.
+    wait_until(lambda: all(any(state.log_index >= last_index
+                               for state in read_engine_states(engine.stdout_path))
+                           for engine in engines)
                and len(read_lines(reader.stdout_path)) == 600, "the engines have every order")
     assert all("restored snapshot 700" in engine.read_stderr() for engine in engines)
     assert not any("recovering" in cluster.nodes[node].read_stderr() for node in REPLICAS)

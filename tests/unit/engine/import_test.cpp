@@ -167,10 +167,15 @@ TEST_F(ImportTest, OneEnginesListDoesNotSplitSegmentsThatTheOthersAgreeOn) {
   write_old_directory(2, segments);
   start_engine(2);
   run_until([&] { return ledger_.import_index != LogIndex{}; });
+  // An engine that starts after the first certificate fetches its snapshot, and computes no output.
+  logs_digests_ = false;
   for (const std::uint32_t replica : {0, 1}) {
     hosts_[replica].first_index = 1;
     start_engine(replica);
   }
+  run_until(
+      [&] { return std::min(get_status(0).applied_index, get_status(1).applied_index) > 350; });
+  logs_digests_ = true;
   wait_until_all_healthy();
   EXPECT_THAT(list_output_indexes(0), testing::ElementsAre(1, 101, 201, 301));
   expect_output_from_only(2);
