@@ -124,8 +124,8 @@ class Replica {
   std::deque<SignerStage> signers_;
   LogServiceStage log_service_;
   TableStage tables_{storage_, channels_.log_service.table_links};
-  ExtractSigner extract_signer_;
-  DeliveryStage delivery_;
+  DeliveryStage engine_delivery_;
+  DeliveryStage subscriber_delivery_;
   MaintenanceStage maintenance_;
   WriterStage writer_;
   std::optional<SyncStage> sync_;
@@ -153,8 +153,10 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
       ordering_(make_ordering_options(extensions, process), channels_, shared_status_),
       verifier_(authenticator_, channels_),
       log_service_(storage_, channels_),
-      extract_signer_(storage_, config.get_cluster_id(), keys_),
-      delivery_(storage_, channels_, shared_status_, extract_signer_, engine_),
+      engine_delivery_(storage_, channels_.engine_delivery, channels_, shared_status_,
+                       config.get_cluster_id(), keys_, engine_),
+      subscriber_delivery_(storage_, channels_.subscriber_delivery, channels_, shared_status_,
+                           config.get_cluster_id(), keys_, engine_),
       maintenance_(id, config.settings.checkpoint_interval_bytes, authenticator_, storage_,
                    channels_, shared_status_),
       writer_(storage_, channels_, shared_status_),
@@ -192,7 +194,8 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
   threads_.verifier->add_stage(verifier_);
   threads_.log_service->add_stage(log_service_);
   threads_.log_service->add_stage(tables_);
-  threads_.delivery->add_stage(delivery_);
+  threads_.engine_delivery->add_stage(engine_delivery_);
+  threads_.subscriber_delivery->add_stage(subscriber_delivery_);
   threads_.maintenance->add_stage(maintenance_);
   threads_.writer->add_stage(writer_);
   threads_.control->add_stage(links_);
@@ -212,8 +215,8 @@ bool Replica::run_until_stopped() {
   stop_threads(is_shutdown_requested()         ? "shutting down"
                : threads_.has_capacity_error() ? kCapacityReason
                                                : "installing a checkpoint");
-  extract_signer_.stop_scan();
-  delivery_.stop_reads();
+  engine_delivery_.stop_reads();
+  subscriber_delivery_.stop_reads();
   threads_.rethrow_failure();
   if (!is_shutdown_requested()) {
     retry_restart_step([this] { storage_.install_requested_checkpoint(); });

@@ -63,9 +63,7 @@ void OutputRouter::report_event(std::string_view text) {
 void OutputRouter::finish_pass() {
   flush_messages();
   for (LosslessSender& lane : lanes_) lane.flush_messages();
-  if (std::exchange(has_lane_inputs_, false) && channels_->delivery.has_subscribers.load()) {
-    channels_->delivery.poller->wake();
-  }
+  if (std::exchange(has_lane_inputs_, false)) channels_->wake_delivery_stages();
   if (std::exchange(has_log_service_input_, false)) channels_->log_service.poller->wake();
 }
 

@@ -118,9 +118,13 @@ struct LogServiceChannel {
 struct DeliveryChannel {
   explicit DeliveryChannel(link::Poller& delivery_poller);
 
+  // Any thread, after the committed or the durable index has risen.
+  void wake_if_subscribed() const {
+    if (has_subscribers.load()) poller->wake();
+  }
+
   link::Poller* poller;
   LinkInbox subscriber_links;
-  // While true, the ordering stage wakes the delivery stage after each commit.
   alignas(kCacheLineSize) std::atomic<bool> has_subscribers = false;
 };
 
@@ -138,7 +142,8 @@ struct StagePollers {
   link::Poller* verifier;
   std::vector<link::Poller*> signers;
   link::Poller* log_service;
-  link::Poller* delivery;
+  link::Poller* engine_delivery;
+  link::Poller* subscriber_delivery;
   link::Poller* maintenance;
   link::Poller* control;
   link::Poller* writer;
@@ -152,10 +157,17 @@ struct Channels {
     return peers[0].peer == peer ? peers[0] : peers[1];
   }
 
+  void wake_delivery_stages() const {
+    engine_delivery.wake_if_subscribed();
+    subscriber_delivery.wake_if_subscribed();
+  }
+
   OrderingChannel ordering;
   std::vector<std::unique_ptr<SignerChannel>> signers;
   LogServiceChannel log_service;
-  DeliveryChannel delivery;
+  // For the replica's own engine, and for every other reader of the log.
+  DeliveryChannel engine_delivery;
+  DeliveryChannel subscriber_delivery;
   ControlChannel control;
   WriterChannel writer;
   std::array<PeerChannel, 2> peers;

@@ -17,7 +17,8 @@ ThreadSet::ThreadSet(std::size_t lane_count, const ThreadPlan& plan, link::IdleM
       ordering(add_thread("ordering", {.mode = idle_mode})),
       verifier(add_thread("verifier", kSleep)),
       log_service(add_thread("log-service", limit_spinning(idle_mode))),
-      delivery(add_thread("delivery", limit_spinning(idle_mode))),
+      engine_delivery(add_thread("delivery", limit_spinning(idle_mode))),
+      subscriber_delivery(add_thread("subscribers", limit_spinning(idle_mode))),
       maintenance(add_thread("maintenance", kSleep)),
       writer(add_thread("writer", kSleep)),
       control(add_thread("control", kSleep)) {
@@ -65,7 +66,8 @@ StagePollers ThreadSet::get_pollers() const {
   StagePollers pollers{.ordering = &ordering->get_poller(),
                        .verifier = &verifier->get_poller(),
                        .log_service = &log_service->get_poller(),
-                       .delivery = &delivery->get_poller(),
+                       .engine_delivery = &engine_delivery->get_poller(),
+                       .subscriber_delivery = &subscriber_delivery->get_poller(),
                        .maintenance = &maintenance->get_poller(),
                        .control = &control->get_poller(),
                        .writer = &writer->get_poller()};

@@ -39,7 +39,8 @@ class ThreadSet {
   StageThread* const verifier;
   std::vector<StageThread*> signers;
   StageThread* const log_service;
-  StageThread* const delivery;
+  StageThread* const engine_delivery;
+  StageThread* const subscriber_delivery;
   StageThread* const maintenance;
   StageThread* const writer;
   StageThread* const control;

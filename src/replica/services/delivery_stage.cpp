@@ -24,14 +24,14 @@ std::size_t DeliveryStage::update_subscribers() {
         engine_->handle_closed_link(subscriber.get_peer());
         return true;
       });
-  while (LinkLease link = channels_->delivery.subscriber_links.take_lease()) {
+  while (LinkLease link = channel_->subscriber_links.take_lease()) {
     subscribers_.emplace_back(std::move(link),
                               StreamReader(storage_->create_reader(), history_thread_),
                               channels_->registry, channels_->catch_up, *status_, channels_->writer,
-                              *extract_signer_, *engine_);
+                              extract_signer_, *engine_);
     ++change_count;
   }
-  if (change_count != 0) channels_->delivery.has_subscribers.store(!subscribers_.empty());
+  if (change_count != 0) channel_->has_subscribers.store(!subscribers_.empty());
   return change_count;
 }
 

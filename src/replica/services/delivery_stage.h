@@ -7,31 +7,37 @@
 
 namespace slotlog::replica {
 
-// Sends the committed log to subscribers. It does not share a thread with the log service, whose
-// disk reads for a peer would delay the engine.
+// Sends the committed log to the links of one DeliveryChannel, and never blocks. The replica's own
+// engine has an instance of its own, so that no subscriber delays it.
 class DeliveryStage final : public Stage {
  public:
   // The references must outlive this object.
-  DeliveryStage(const storage::ReplicaStorage& storage, Channels& channels,
-                const SharedStatus& status, ExtractSigner& extract_signer, EngineMonitor& engine)
+  DeliveryStage(const storage::ReplicaStorage& storage, DeliveryChannel& channel,
+                Channels& channels, const SharedStatus& status, const protocol::ClusterId& cluster,
+                const protocol::Keyring& keyring, EngineMonitor& engine)
       : storage_(&storage),
+        channel_(&channel),
         channels_(&channels),
         status_(&status),
-        extract_signer_(&extract_signer),
+        extract_signer_(storage, cluster, keyring),
         engine_(&engine) {}
 
   std::size_t run_pass(MonotonicTime now) override;
   [[nodiscard]] MonotonicTime get_next_deadline() const override { return next_deadline_; }
   // Call it after the last pass, and before the storage changes.
-  void stop_reads() { history_thread_.stop_thread(); }
+  void stop_reads() {
+    extract_signer_.stop_scan();
+    history_thread_.stop_thread();
+  }
 
  private:
   std::size_t update_subscribers();
 
   const storage::ReplicaStorage* storage_;
+  DeliveryChannel* channel_;
   Channels* channels_;
   const SharedStatus* status_;
-  ExtractSigner* extract_signer_;
+  ExtractSigner extract_signer_;
   EngineMonitor* engine_;
   HistoryThread history_thread_;
   std::vector<SubscriberStream> subscribers_;

@@ -33,7 +33,7 @@ class EngineMonitor {
         registry_(&channels.registry),
         catch_up_(&channels.catch_up) {}
 
-  // Delivery thread. They ignore any other `peer`.
+  // A delivery stage. They ignore any other `peer`.
   void handle_request(const link::PeerIdentity& peer, const protocol::TimerDue& request);
   void handle_request(const link::PeerIdentity& peer, const protocol::RecordSubmission& submission);
   void handle_request(const link::PeerIdentity& peer, const protocol::EngineReport& report);

@@ -82,7 +82,8 @@ link::ConnectorOptions make_connector_options(const config::ClusterConfig& confi
 
 LinkStage::LinkStage(const config::ClusterConfig& config, const link::Credentials& credentials,
                      Channels& channels, LinkRegistry& registry, membership::Agent& agent)
-    : channels_(&channels),
+    : own_engine_{Role::kEngine, credentials.identity.id},
+      channels_(&channels),
       registry_(&registry),
       agent_(&agent),
       listener_(std::in_place, credentials,
@@ -173,7 +174,9 @@ LinkInbox* LinkStage::choose_inbox(const link::Link& link) const {
       if (index == link::kBulkLinkIndex) return &channels_->log_service.table_links;
       [[fallthrough]];
     case Role::kEngine:
-      return &channels_->delivery.subscriber_links;
+      return &(link.get_peer() == own_engine_ ? channels_->engine_delivery
+                                              : channels_->subscriber_delivery)
+                  .subscriber_links;
     case Role::kOperator:
     case Role::kGateway:
       return &channels_->control.operator_links;

@@ -43,6 +43,7 @@ class LinkStage final : public Stage {
   [[nodiscard]] LinkInbox* choose_inbox(const link::Link& link) const;
   static void log_permanent_failure(Dialer& dialer);
 
+  link::PeerIdentity own_engine_;
   Channels* channels_;
   LinkRegistry* registry_;
   membership::Agent* agent_;

@@ -36,7 +36,7 @@ std::size_t SyncStage::run_pass(MonotonicTime /*now*/) {
   const protocol::LogIndex readable_index = storage_->get_readable_index();
   if (std::exchange(readable_index_, readable_index) != readable_index) {
     channels_->writer.note_commit();
-    if (channels_->delivery.has_subscribers.load()) channels_->delivery.poller->wake();
+    channels_->wake_delivery_stages();
   }
   return 1;
 }
@@ -49,7 +49,7 @@ std::size_t WriterStage::run_pass(MonotonicTime now) {
   if (const auto index = storage_->get_durable_index();
       index != shared_status_->get_durable_index()) {
     shared_status_->publish_durable_index(index);
-    if (delivery_->has_subscribers.load()) delivery_->poller->wake();
+    channels_->wake_delivery_stages();
   }
   is_idle_ = delay != Duration::zero() && channel_->is_idle();
   next_poll_time_ =

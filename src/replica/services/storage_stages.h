@@ -31,7 +31,7 @@ class WriterStage final : public Stage {
   WriterStage(storage::ReplicaStorage& storage, Channels& channels, SharedStatus& shared_status)
       : storage_(&storage),
         channel_(&channels.writer),
-        delivery_(&channels.delivery),
+        channels_(&channels),
         shared_status_(&shared_status) {}
 
   std::size_t run_pass(MonotonicTime now) override;
@@ -40,7 +40,7 @@ class WriterStage final : public Stage {
  private:
   storage::ReplicaStorage* storage_;
   WriterChannel* channel_;
-  DeliveryChannel* delivery_;
+  const Channels* channels_;
   SharedStatus* shared_status_;
   bool is_idle_ = false;
   MonotonicTime next_poll_time_{};
