@@ -93,7 +93,12 @@ Report measure_workload(const BenchmarkOptions& options, Workload workload,
   };
   Report report = run_generators(calls, shared,
                                  {.on_start = set_start_time, .on_progress = options.on_progress});
-  for (const Generator& generator : generators) generator.add_results(report, histories);
+  std::vector<FirmRates> rates;
+  for (const Generator& generator : generators) {
+    generator.add_results(report, histories);
+    generator.add_firm_rates(rates);
+  }
+  report.fairness = summarize_fairness(rates);
   if (answers) answers->add_results(report, histories);
   return report;
 }

@@ -14,8 +14,13 @@ using Clock = std::chrono::steady_clock;
 // Bounds how long a burst of submissions keeps acknowledgments unread.
 constexpr std::size_t kMaxSubmissionsPerPass = 64;
 constexpr std::size_t kMaxSubmissionsPerNetworkPass = 256;
+// A backlog submits this many orders before the other sessions have their turn. In all three
+// limits, an order counts once more for each `kBytesPerSubmission`.
+constexpr std::size_t kMaxSubmissionsPerTurn = 32;
+constexpr std::size_t kBytesPerSubmission = 512;
 constexpr Duration kLinkCheckInterval = std::chrono::milliseconds(100);
-constexpr Duration kRetryInterval = std::chrono::microseconds(100);
+constexpr Duration kMinRetryInterval = std::chrono::microseconds(10);
+constexpr Duration kRetryIntervalPerSession = std::chrono::microseconds(1);
 constexpr Duration kMaxWait = std::chrono::milliseconds(1);
 // A spinning generator sleeps only until this long before the next order, to absorb wake-up delay.
 constexpr Duration kWakeUpMargin = std::chrono::milliseconds(2);
@@ -48,8 +53,10 @@ Generator::Generator(const GeneratorOptions& options, std::vector<FirmLoad> firm
   for (FirmLoad& load : firms) {
     sessions_.push_back(
         {.source = std::move(load.source), .history = {.identity = {.firm = load.firm}}});
-    sessions_.back().latency.reserve_range(kPreallocatedLatency);
-    queue_next_arrival(sessions_.size() - 1);
+    Session& session = sessions_.back();
+    session.latency.reserve_range(kPreallocatedLatency);
+    take_next_arrival(session);
+    if (session.next_arrival) queue_.set_offset(sessions_.size() - 1, session.next_arrival->offset);
   }
   // A thread that waits for the lock of the windows sleeps, so the threads publish in turn.
   next_publication_ =
@@ -105,33 +112,46 @@ void Generator::wait_for_links() {
   }
 }
 
-// Retrying every blocked session in every pass would slow the generator most under overload.
-void Generator::retry_blocked_sessions(Duration now) {
-  const bool retries_all = now >= next_retry_;
-  if (retries_all) next_retry_ = now + kRetryInterval;
-  std::erase_if(blocked_, [&](std::size_t index) {
-    const Session& session = sessions_[index];
-    const bool is_due = retries_all || !session.is_waiting_for_outcome;
-    if (is_due) queue_.set_offset(index, session.next_arrival.value_or(Arrival{}).offset);
-    return is_due;
-  });
-}
-
+// Firms are independent, so one firm's backlog must not delay the due orders of another. Each turn
+// therefore ends by moving its session behind those that are due.
 void Generator::submit_due_orders(Duration now) {
   if (!has_unresolved_orders() && !queue_.is_empty()) unresolved_since_ = queue_.get_first_offset();
-  retry_blocked_sessions(now);
   const std::size_t max_count =
       options_.uses_network ? kMaxSubmissionsPerNetworkPass : kMaxSubmissionsPerPass;
   for (std::size_t count = 0; count < max_count && queue_.get_first_offset() <= now;) {
-    const std::size_t index = queue_.get_first_index();
-    if (submit_order(index, now)) {
-      queue_next_arrival(index);
-      ++count;
-    } else {
-      queue_.remove_session(index);
-      blocked_.push_back(index);
+    count += take_turn(queue_.get_first_index(), now, now - Duration(max_count - count));
+  }
+}
+
+std::size_t Generator::take_turn(std::size_t index, Duration now, Duration next_turn_offset) {
+  Session& session = sessions_[index];
+  std::size_t count = 0;
+  for (; session.next_arrival; take_next_arrival(session)) {
+    const Arrival arrival = *session.next_arrival;
+    if (arrival.offset > now || count >= kMaxSubmissionsPerTurn) {
+      queue_.set_offset(index, std::max(arrival.offset, next_turn_offset));
+      return count;
+    }
+    count += 1 + arrival.payload_size / kBytesPerSubmission;
+    set_blocked(session, !submit_order(index, now));
+    if (session.is_blocked) {
+      queue_.set_offset(index, now + get_retry_interval());
+      return count;
     }
   }
+  queue_.remove_session(index);
+  return count;
+}
+
+void Generator::set_blocked(Session& session, bool is_blocked) {
+  blocked_count_ += is_blocked;
+  blocked_count_ -= std::exchange(session.is_blocked, is_blocked);
+}
+
+// An outcome also ends the wait. More frequent retries would slow the generator most in overload.
+Duration Generator::get_retry_interval() const {
+  if (!options_.is_spinning) return kMaxWait;
+  return kMinRetryInterval + kRetryIntervalPerSession * static_cast<int>(blocked_count_);
 }
 
 // Returns false under back pressure.
@@ -146,7 +166,6 @@ bool Generator::submit_order(std::size_t index, Duration now) {
       index, payloads_.make_payload(history.identity, history.sent_count + 1, arrival.payload_size),
       encode_arrival(arrival));
   if (status == SubmitStatus::kBackPressure) {
-    session.is_waiting_for_outcome = session.outstanding_count > 0;
     session.back_pressure.record_refusal(now);
     return false;
   }
@@ -164,14 +183,12 @@ bool Generator::submit_order(std::size_t index, Duration now) {
   return true;
 }
 
-void Generator::queue_next_arrival(std::size_t index) {
-  Session& session = sessions_[index];
+void Generator::take_next_arrival(Session& session) {
   if (const std::optional<Arrival> arrival = session.source->take_arrival()) {
     session.next_arrival = Arrival{arrival->offset, arrival->payload_size};
-    queue_.set_offset(index, arrival->offset);
+    ++session.scheduled_count;
   } else {
     session.next_arrival.reset();
-    queue_.remove_session(index);
   }
 }
 
@@ -186,14 +203,17 @@ void Generator::poll_clients(Duration now) {
 void Generator::record_outcomes(Duration now) {
   if (!has_unresolved_orders()) return;
   shared_->commit_gaps.record_wait(thread_index_, unresolved_since_, now);
-  clients_.visit_outcomes([&](std::size_t index, const Outcome& outcome) {
-    record_outcome(sessions_[index], outcome, now);
-  });
+  clients_.visit_outcomes(
+      [&](std::size_t index, const Outcome& outcome) { record_outcome(index, outcome, now); });
   if (last_commit_ == now) shared_->commit_gaps.record_commit(thread_index_, now);
 }
 
-void Generator::record_outcome(Session& session, const Outcome& outcome, Duration now) {
-  session.is_waiting_for_outcome = false;
+void Generator::record_outcome(std::size_t index, const Outcome& outcome, Duration now) {
+  Session& session = sessions_[index];
+  if (session.is_blocked) {
+    set_blocked(session, false);
+    queue_.set_offset(index, now);
+  }
   --session.outstanding_count;
   --outstanding_count_;
   if (!outcome.is_committed) {
@@ -207,6 +227,7 @@ void Generator::record_outcome(Session& session, const Outcome& outcome, Duratio
   windows_.record_latency(arrival.offset, now - arrival.offset);
   timeline_.record_commit(now, now - arrival.offset);
   ++counts_.committed;
+  session.timely_count += now <= shared_->duration;
   last_commit_ = now;
 }
 
@@ -235,8 +256,8 @@ bool Generator::is_finished(Duration now) const {
 void Generator::resolve_remaining_orders(Duration now) {
   counts_.unknown += outstanding_count_;
   for (Session& session : sessions_) {
-    for (auto arrival = session.next_arrival; arrival && arrival->offset <= now;
-         arrival = session.source->take_arrival()) {
+    for (; session.next_arrival && session.next_arrival->offset <= now;
+         take_next_arrival(session)) {
       ++counts_.refused;
     }
   }
@@ -255,6 +276,14 @@ void Generator::add_results(Report& report, std::vector<SessionHistory>& histori
     report.latency.add_histogram(session.latency);
     report.firms[session.history.identity.firm] = summarize_histogram(session.latency);
     histories.push_back(session.history);
+  }
+}
+
+void Generator::add_firm_rates(std::vector<FirmRates>& rates) const {
+  const double seconds = Seconds(shared_->duration).count();
+  for (const Session& session : sessions_) {
+    rates.push_back({static_cast<double>(session.scheduled_count) / seconds,
+                     static_cast<double>(session.timely_count) / seconds, &session.latency});
   }
 }
 

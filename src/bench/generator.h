@@ -63,13 +63,18 @@ class Generator {
 
   // Call after run_load() has returned.
   void add_results(Report& report, std::vector<SessionHistory>& histories) const;
+  // The same. The added elements point into this object.
+  void add_firm_rates(std::vector<FirmRates>& rates) const;
 
  private:
   struct Session {
     std::unique_ptr<ArrivalSource> source;
     std::optional<Arrival> next_arrival;
     std::uint64_t outstanding_count = 0;
-    bool is_waiting_for_outcome = false;  // Set by back pressure while orders are outstanding.
+    bool is_blocked = false;  // Under back pressure.
+    std::uint64_t scheduled_count = 0;
+    // The commits within the workload's duration.
+    std::uint64_t timely_count = 0;
     // While orders are outstanding, none of them was scheduled before this.
     Duration unresolved_since{};
     BackPressureMeter back_pressure;
@@ -79,19 +84,22 @@ class Generator {
 
   void wait_for_sessions();
   void wait_for_links();
-  void retry_blocked_sessions(Duration now);
   void submit_due_orders(Duration now);
+  // Returns the work done, in small orders. A backlog's next turn is at `next_turn_offset`.
+  std::size_t take_turn(std::size_t index, Duration now, Duration next_turn_offset);
   [[nodiscard]] bool submit_order(std::size_t index, Duration now);
-  void queue_next_arrival(std::size_t index);
+  static void take_next_arrival(Session& session);
+  void set_blocked(Session& session, bool is_blocked);
+  [[nodiscard]] Duration get_retry_interval() const;
   void poll_clients(Duration now);
   void record_outcomes(Duration now);
-  void record_outcome(Session& session, const Outcome& outcome, Duration now);
+  void record_outcome(std::size_t index, const Outcome& outcome, Duration now);
   void publish_progress(Duration now);
   [[nodiscard]] bool is_finished(Duration now) const;
   void resolve_remaining_orders(Duration now);
 
   [[nodiscard]] bool has_unresolved_orders() const {
-    return outstanding_count_ > 0 || !blocked_.empty();
+    return outstanding_count_ > 0 || blocked_count_ > 0;
   }
   [[nodiscard]] Duration get_offset() const {
     return std::chrono::steady_clock::now() - start_time_;
@@ -105,10 +113,9 @@ class Generator {
   MonotonicTime start_time_;
 
   std::vector<Session> sessions_;  // Indexed as in `clients_`.
-  // Each session that has a next arrival is in one of these two.
+  // The next turn of each session that has a next arrival.
   ArrivalQueue queue_;
-  std::vector<std::size_t> blocked_;  // Under back pressure.
-  Duration next_retry_{};
+  std::size_t blocked_count_ = 0;
 
   std::uint64_t outstanding_count_ = 0;
   Duration unresolved_since_{};  // When has_unresolved_orders() last became true.

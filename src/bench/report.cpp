@@ -60,6 +60,21 @@ Json make_summary_json(const char* key, std::uint64_t value, const LatencySummar
           {"p99_us", to_microseconds(summary.p99)}};
 }
 
+Json make_fairness_json(const FairnessSummary& fairness) {
+  const std::vector<double>& rates = fairness.busy_rates;
+  return {{"committed_rate", fairness.committed_rate},
+          {"fair_rate", fairness.fair_rate},
+          {"quiet_firms", fairness.quiet_firm_count},
+          {"quiet_latency_us", make_quantiles_json(fairness.quiet_latency)},
+          {"busy_firms", rates.size()},
+          {"busy_rate",
+           {{"min", rates.front()}, {"median", rates[rates.size() / 2]}, {"max", rates.back()}}}};
+}
+
+std::string format_rate(double rate) {
+  return fmt::format("{}", fmt::group_digits(static_cast<std::uint64_t>(rate)));
+}
+
 std::string format_quantiles_row(std::string_view name, const LatencyHistogram& histogram) {
   std::string row = fmt::format("{:<18}", name);
   for (const double quantile : {0.5, 0.9, 0.99, 0.999}) {
@@ -115,6 +130,7 @@ std::string format_json(const Report& report) {
     }
     json["stages_us"]["answer"] = json["latency_us"];
   }
+  if (report.fairness) json["fairness"] = make_fairness_json(*report.fairness);
   if (report.gateway) {
     json["read_lag_us"] = make_quantiles_json(report.gateway->read_lag);
     json["login_s"] = Seconds(report.gateway->login_time).count();
@@ -134,9 +150,8 @@ std::string format_table(const Report& report) {
       "{:<18} {:>10} {:>10} {:>10} {:>10} {:>10}\n",
       fmt::group_digits(counts.get_submitted()), fmt::group_digits(counts.committed),
       fmt::group_digits(counts.refused), fmt::group_digits(counts.unknown),
-      fmt::group_digits(static_cast<std::uint64_t>(compute_throughput(report))),
-      get_elapsed_seconds(report), report.firms.size(), to_microseconds(report.max_commit_gap),
-      "Latency (us)", "p50", "p90", "p99", "p99.9", "max");
+      format_rate(compute_throughput(report)), get_elapsed_seconds(report), report.firms.size(),
+      to_microseconds(report.max_commit_gap), "Latency (us)", "p50", "p90", "p99", "p99.9", "max");
   table += format_quantiles_row(report.answers ? "  to answer" : "  to commit", report.latency);
   if (report.gateway) table += format_quantiles_row("    read lag", report.gateway->read_lag);
   for (auto stage = report.stages.rbegin(); stage != report.stages.rend(); ++stage) {
@@ -145,6 +160,15 @@ std::string format_table(const Report& report) {
   table += format_quantiles_row("  to submission", report.submit_delay);
   table += format_quantiles_row("    back pressure", report.back_pressure);
   table += format_quantiles_row("    generator lag", report.generator_lag);
+  if (const auto& fairness = report.fairness) {
+    table += format_quantiles_row("  of quiet firms", fairness->quiet_latency);
+    table += fmt::format(
+        "\nOverload      {} orders/s committed; a fair share is {}\n"
+        "Shares        {} quiet firms; {} busy firms committed {} to {} orders/s each\n",
+        format_rate(fairness->committed_rate), format_rate(fairness->fair_rate),
+        fairness->quiet_firm_count, fairness->busy_rates.size(),
+        format_rate(fairness->busy_rates.front()), format_rate(fairness->busy_rates.back()));
+  }
   table += fmt::format("\nVerification  {}\n", report.is_verified() ? "passed" : "FAILED");
   for (std::size_t id = 0; const ReplicaVerdict& replica : report.replicas) {
     table += fmt::format("  replica-{}   {}{}{}\n", id++, get_verdict_name(replica.verdict),

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "bench/commit_timeline.h"
+#include "bench/fairness.h"
 #include "bench/latency_histogram.h"
 #include "bench/verification.h"
 
@@ -43,6 +44,8 @@ struct Report {
   std::optional<AnswerSummary> answers;
   // Set if the orders passed a gateway.
   std::optional<GatewaySummary> gateway;
+  // Set if firms had a backlog at the end of the workload's duration.
+  std::optional<FairnessSummary> fairness;
   // Those between the submission and the answer, in order.
   std::vector<StageLatency> stages;
   // The workload's duration, or the time of the last commit or answer if that is later.

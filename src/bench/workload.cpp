@@ -18,8 +18,9 @@ constexpr std::uint32_t kStandardMeanSize = 117;
 
 class PoissonSource final : public ArrivalSource {
  public:
-  PoissonSource(const PoissonOptions& options, std::uint32_t firm, double order_count)
-      : end_(options.duration), mean_interval_(end_ / order_count), size_(options.payload_size) {
+  PoissonSource(const PoissonOptions& options, std::uint32_t firm, double order_count,
+                std::optional<std::uint32_t> size)
+      : end_(options.duration), mean_interval_(end_ / order_count), size_(size) {
     boost::random::seed_seq seeds{static_cast<std::uint32_t>(options.seed),
                                   static_cast<std::uint32_t>(options.seed >> 32), firm};
     random_.seed(seeds);
@@ -109,17 +110,19 @@ std::vector<FirmGroup> split_lanes(std::vector<FirmGroup> lanes, std::size_t gro
 Workload make_poisson_workload(const PoissonOptions& options) {
   double harmonic_sum = 0;
   for (std::uint32_t rank = 1; rank <= options.firm_count; ++rank) harmonic_sum += 1.0 / rank;
-  const double total_count = options.rate * Seconds(options.duration).count();
 
-  Workload workload{
-      .duration = options.duration,
-      .peak_rate = options.rate,
-      .mean_payload_size = static_cast<double>(options.payload_size.value_or(kStandardMeanSize))};
+  Workload workload{.duration = options.duration, .peak_rate = options.rate + options.runaway_rate};
   for (std::uint32_t rank = 1; rank <= options.firm_count; ++rank) {
     const std::uint32_t firm = options.first_firm + rank - 1;
-    const double order_count = total_count / harmonic_sum / rank;
+    const bool is_runaway = rank == options.firm_count && options.runaway_rate > 0;
+    const double rate =
+        options.rate / harmonic_sum / rank + (is_runaway ? options.runaway_rate : 0);
+    const double order_count = rate * Seconds(options.duration).count();
+    const auto size =
+        is_runaway && options.runaway_size ? options.runaway_size : options.payload_size;
+    workload.mean_payload_size += size.value_or(kStandardMeanSize) * rate / workload.peak_rate;
     workload.firms.push_back(
-        {firm, order_count, std::make_unique<PoissonSource>(options, firm, order_count)});
+        {firm, order_count, std::make_unique<PoissonSource>(options, firm, order_count, size)});
   }
   return workload;
 }

@@ -48,6 +48,9 @@ struct PoissonOptions {
   std::uint32_t firm_count = 600;
   std::optional<std::uint32_t> payload_size;  // By default, the standard mix of sizes.
   std::uint64_t seed = 1;
+  // The last firm offers this many orders per second in addition, of `runaway_size` if that is set.
+  double runaway_rate = 0;
+  std::optional<std::uint32_t> runaway_size;
 };
 
 // Returns Poisson arrivals with Zipf(1.0) shares. The first firm is the busiest.

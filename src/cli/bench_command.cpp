@@ -99,6 +99,15 @@ class BenchCommand final : public Command {
         .set_range(1, kMaxOrderSize)
         .set_value_name("BYTES")
         .exclude_option(trace);
+    parser
+        .add_option("--runaway-rate", poisson_.runaway_rate,
+                    "Orders per second that the last firm offers in addition")
+        .set_range(0.0, 1e9)
+        .exclude_option(trace);
+    parser.add_option("--runaway-size", poisson_.runaway_size, "The payload size of that firm")
+        .set_range(1, kMaxOrderSize)
+        .set_value_name("BYTES")
+        .exclude_option(trace);
     parser.add_option("--seed", poisson_.seed, "Determines arrivals, sizes and payloads");
   }
 
