@@ -3,36 +3,68 @@
 #include "base/file_owner.h"
 #include "base/whole_file.h"
 #include "config/layout.h"
+#include "config/market.h"
 
 namespace slotlog::admin {
 namespace {
 
 namespace fs = std::filesystem;
 
-void copy_into_bundle(const config::ClusterConfig& config, const fs::path& source,
-                      const fs::path& bundle) {
-  const fs::path target = bundle / source.lexically_relative(config.directory);
-  fs::path directory = config.directory;
-  for (const fs::path& name : target.parent_path().lexically_relative(config.directory)) {
-    create_directory_with_inherited_owner(directory /= name);
-  }
-  copy_missing_files(source, target);
+// Below the limit of any common file system.
+constexpr std::uintmax_t kMaxHardLinkCount = 1000;
+
+fs::path get_bundles_directory(const config::ClusterConfig& config) {
+  return config::get_market_directory(config) / "bundles";
 }
 
-}  // namespace
+// The path in `bundle` for a file of the market, after creating its directory.
+fs::path prepare_target(const config::ClusterConfig& config, const fs::path& source,
+                        const fs::path& bundle) {
+  fs::path directory = config::get_market_directory(config);
+  fs::path target = bundle / source.lexically_relative(directory);
+  for (const fs::path& name : target.parent_path().lexically_relative(directory)) {
+    create_directory_with_inherited_owner(directory /= name);
+  }
+  return target;
+}
 
-fs::path write_bundles(const config::ClusterConfig& config,
-                       const std::set<std::uint32_t>& gateway_firms) {
-  fs::path bundles_directory = config.directory / "bundles";
+void copy_into_bundle(const config::ClusterConfig& config, const fs::path& source,
+                      const fs::path& bundle) {
+  copy_missing_files(source, prepare_target(config, source, bundle));
+}
+
+// The file grows with the firms, so their bundles share it in the partitions above 0.
+void copy_config(const config::ClusterConfig& config, const std::set<fs::path>& bundles) {
+  const fs::path source = config::get_config_path(config.directory);
+  fs::path shared_copy;
+  for (const fs::path& bundle : bundles) {
+    const fs::path target = prepare_target(config, source, bundle);
+    if (fs::exists(target)) continue;
+    const bool is_shared =
+        config.settings.partition > 0 && bundle.filename().string().starts_with("firm-");
+    if (is_shared && !shared_copy.empty() && fs::hard_link_count(shared_copy) < kMaxHardLinkCount) {
+      fs::create_hard_link(shared_copy, target);
+      continue;
+    }
+    copy_missing_files(source, target);
+    if (is_shared) shared_copy = target;
+  }
+}
+
+// Copies the keys and genesis records of one partition, and adds their bundles to `bundles`.
+void copy_secrets(const config::ClusterConfig& config, std::set<fs::path>& bundles) {
+  const auto add_bundle = [&](const std::string& name) -> const fs::path& {
+    return *bundles.insert(get_bundles_directory(config) / name).first;
+  };
   for (const link::PeerIdentity& identity : config::list_identities(config)) {
     const bool is_node = config::is_node(identity.role);
     const bool has_host = is_node || identity.role == link::Role::kEngine;
-    const fs::path bundle =
-        bundles_directory / (has_host ? "host-" + config.get_address(identity).value().host
-                                      : link::format_identity(identity));
-    copy_into_bundle(config, config::get_config_path(config.directory), bundle);
+    const fs::path& bundle =
+        add_bundle(has_host ? "host-" + config.get_address(identity).value().host
+                            : link::format_identity(identity));
+    if (!has_host && config.settings.partition > 0) continue;
     // The successor of a cluster may have only the public keys of its clients.
-    const fs::path key_path = config::get_key_path(config.directory, identity);
+    const fs::path key_path = config::get_key_path(config, identity);
     if (fs::exists(key_path)) copy_into_bundle(config, key_path, bundle);
     if (!has_host) continue;
     const fs::path directory = is_node ? config::get_data_directory(config, identity)
@@ -44,23 +76,50 @@ fs::path write_bundles(const config::ClusterConfig& config,
       if (entry.path().filename() != "lost+found") copy_into_bundle(config, entry.path(), bundle);
     }
   }
-  for (const std::uint32_t firm : gateway_firms) {
-    const fs::path bundle = bundles_directory / link::format_identity({link::Role::kGateway, 0});
-    copy_into_bundle(config, config::get_key_path(config.directory, {link::Role::kFirm, firm}),
-                     bundle);
-  }
   for (std::uint32_t id = 0; id < config.spares.size(); ++id) {
-    write_bundle(config, config::format_spare_name(id),
-                 {config::get_spare_key_path(config.directory, id)});
+    if (config.spares[id] == config::Spare{}) continue;
+    copy_into_bundle(config, config::get_spare_key_path(config.directory, id),
+                     add_bundle(config::format_spare_name(id)));
   }
+}
+
+}  // namespace
+
+fs::path write_bundles(std::span<const config::ClusterConfig> configs,
+                       const std::set<std::uint32_t>& gateway_firms, std::size_t first_partition) {
+  fs::path bundles_directory = get_bundles_directory(configs.front());
+  std::set<fs::path> bundles;
+  for (const config::ClusterConfig& config : configs.subspan(first_partition)) {
+    copy_secrets(config, bundles);
+  }
+  for (const std::uint32_t firm : gateway_firms) {
+    copy_into_bundle(configs.front(),
+                     config::get_key_path(configs.front(), {link::Role::kFirm, firm}),
+                     bundles_directory / link::format_identity({link::Role::kGateway, 0}));
+  }
+  for (const config::ClusterConfig& config : configs) copy_config(config, bundles);
   return bundles_directory;
 }
 
 fs::path write_bundle(const config::ClusterConfig& config, const std::string& name,
                       const std::vector<fs::path>& key_paths) {
-  fs::path bundle = config.directory / "bundles" / name;
-  fs::remove_all(bundle);
-  copy_into_bundle(config, config::get_config_path(config.directory), bundle);
+  fs::path bundle = get_bundles_directory(config) / name;
+  const fs::path market_directory = config::get_market_directory(config);
+  // The partitions of a market write their parts of a bundle concurrently.
+  create_directories_durably(get_bundles_directory(config));
+  const File lock = File::lock_directory(get_bundles_directory(config));
+  const std::vector<fs::path> directories = config::list_partition_directories(market_directory);
+  const fs::path own_part = config::get_partition_directory(bundle, config.settings.partition);
+  if (fs::exists(own_part)) {
+    for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(own_part), {})) {
+      if (!path.filename().string().starts_with("partition-")) fs::remove_all(path);
+    }
+  }
+  for (const fs::path& directory : directories) {
+    const fs::path source = config::get_config_path(directory);
+    fs::remove(prepare_target(config, source, bundle));
+    copy_into_bundle(config, source, bundle);
+  }
   for (const fs::path& path : key_paths) copy_into_bundle(config, path, bundle);
   return bundle;
 }

@@ -2,19 +2,23 @@
 
 #include <filesystem>
 #include <set>
+#include <span>
 
 #include "config/cluster_config.h"
 
 namespace slotlog::admin {
 
-// Writes one cluster directory per key holder under DIR/bundles, and returns that path:
+// Writes one market directory per key holder under DIR/bundles, and returns that path:
 // host-<name> for the nodes of each host, with their genesis records, and firm-N, subscriber-N and
-// operator-N. Each holds cluster.toml and only its own secret keys. gateway-0 also gets the keys of
-// `gateway_firms`. The nodes must have addresses and must never have run.
-std::filesystem::path write_bundles(const config::ClusterConfig& config,
-                                    const std::set<std::uint32_t>& gateway_firms);
+// operator-N. Each holds every partition's cluster.toml and only its own secret keys. gateway-0
+// also gets the keys of `gateway_firms`. It copies the secrets of the partitions from
+// `first_partition` on, whose nodes must have addresses and must never have run.
+std::filesystem::path write_bundles(std::span<const config::ClusterConfig> configs,
+                                    const std::set<std::uint32_t>& gateway_firms,
+                                    std::size_t first_partition = 0);
 
-// Replaces DIR/bundles/`name` by a cluster directory for a host that starts empty, and returns it.
+// Replaces the part of DIR/bundles/`name` for the partition of `config`, for a host that starts
+// empty. Returns the bundle.
 std::filesystem::path write_bundle(const config::ClusterConfig& config, const std::string& name,
                                    const std::vector<std::filesystem::path>& key_paths);
 

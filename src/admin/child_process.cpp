@@ -20,20 +20,24 @@ constexpr int kExecFailureExitCode = 127;
 
 // Runs between fork and exec, where only async-signal-safe calls are allowed. posix_spawn cannot
 // set the parent-death signal.
-[[noreturn]] void execute_child(char* const* arguments, int output_descriptor, pid_t parent_pid) {
+[[noreturn]] void execute_child(char* const* arguments, int output_descriptor, int error_descriptor,
+                                pid_t parent_pid) {
   remove_shutdown_handler();
   sigset_t no_signals;
   sigemptyset(&no_signals);
   if (::sigprocmask(SIG_SETMASK, &no_signals, nullptr) == 0 &&
       ::prctl(PR_SET_PDEATHSIG, SIGTERM) == 0 && ::getppid() == parent_pid &&
       ::dup2(output_descriptor, STDOUT_FILENO) >= 0 &&
-      ::dup2(output_descriptor, STDERR_FILENO) >= 0) {
+      ::dup2(error_descriptor, STDERR_FILENO) >= 0) {
     ::execv(arguments[0], arguments);
   }
   ::_exit(kExecFailureExitCode);
 }
 
-pid_t start_child(std::vector<std::string> command, int output_descriptor) {
+pid_t start_child(const std::filesystem::path& program, std::vector<std::string> command,
+                  int output_descriptor, int error_descriptor) {
+  if (::access(program.c_str(), X_OK) != 0) throw_system_error("executing " + program.string());
+  command.insert(command.begin(), program.string());
   std::vector<char*> arguments(command.size() + 1);
   for (std::size_t index = 0; index < command.size(); ++index) {
     arguments[index] = command[index].data();
@@ -44,7 +48,7 @@ pid_t start_child(std::vector<std::string> command, int output_descriptor) {
   sigfillset(&all_signals);
   ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
   const pid_t pid = ::fork();
-  if (pid == 0) execute_child(arguments.data(), output_descriptor, parent_pid);
+  if (pid == 0) execute_child(arguments.data(), output_descriptor, error_descriptor, parent_pid);
   ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   if (pid < 0) throw_system_error("fork");
   return pid;
@@ -66,16 +70,19 @@ std::filesystem::path get_own_program() { return std::filesystem::read_symlink("
 ChildProcess::ChildProcess(const std::filesystem::path& program,
                            const std::vector<std::string>& arguments,
                            const std::filesystem::path& log_path) {
-  if (::access(program.c_str(), X_OK) != 0) throw_system_error("executing " + program.string());
   FileDescriptor log;
   if (!log_path.empty()) {
     log = open_with_inherited_owner(log_path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
     if (!log.is_open()) throw_system_error("opening " + log_path.string());
   }
-  std::vector<std::string> command{program.string()};
-  command.insert(command.end(), arguments.begin(), arguments.end());
-  pid_ = start_child(std::move(command), log.is_open() ? log.get() : STDERR_FILENO);
+  const int descriptor = log.is_open() ? log.get() : STDERR_FILENO;
+  pid_ = start_child(program, arguments, descriptor, descriptor);
 }
+
+ChildProcess::ChildProcess(const std::filesystem::path& program,
+                           const std::vector<std::string>& arguments, int output_descriptor,
+                           int error_descriptor)
+    : pid_(start_child(program, arguments, output_descriptor, error_descriptor)) {}
 
 ChildProcess::~ChildProcess() {
   if (exit_status_) return;

@@ -32,6 +32,9 @@ class ChildProcess {
   // `log_path`, or go to this process's stderr if that is empty. Throws std::system_error.
   ChildProcess(const std::filesystem::path& program, const std::vector<std::string>& arguments,
                const std::filesystem::path& log_path = {});
+  // The same with these descriptors as its stdout and stderr.
+  ChildProcess(const std::filesystem::path& program, const std::vector<std::string>& arguments,
+               int output_descriptor, int error_descriptor);
   ChildProcess(const ChildProcess&) = delete;
   ChildProcess& operator=(const ChildProcess&) = delete;
   ~ChildProcess();

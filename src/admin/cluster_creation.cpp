@@ -8,7 +8,7 @@
 
 #include "admin/colocation.h"
 #include "admin/local_address.h"
-#include "base/core_count.h"
+#include "admin/market_creation.h"
 #include "base/directory_contents.h"
 #include "base/errors.h"
 #include "base/file_io.h"
@@ -18,6 +18,7 @@
 #include "config/key_file.h"
 #include "config/key_owner.h"
 #include "config/layout.h"
+#include "config/market.h"
 #include "memnode/genesis.h"
 #include "protocol/depth_limit.h"
 #include "storage/format/genesis.h"
@@ -56,11 +57,7 @@ config::NodeAddresses make_addresses(const std::vector<std::string>& hosts, int 
 }
 
 void assign_addresses(ClusterConfig& config, const ClusterPlan& plan) {
-  // By default the engines listen on the ports that follow the nodes'.
-  const auto group_count =
-      static_cast<std::uint16_t>(1 + (plan.spares.size() + kNodeCount - 1) / kNodeCount);
-  const int base_port =
-      plan.base_port ? *plan.base_port : find_free_port_range(group_count * kPortsPerGroup);
+  const int base_port = plan.base_port ? *plan.base_port : find_free_port_range(plan.count_ports());
   constexpr int kMaxBasePort = std::numeric_limits<std::uint16_t>::max() - kPortCount + 1;
   if (base_port == 0 || base_port > kMaxBasePort) {
     throw InputError(fmt::format("base port is {}, expected 1 to {}", base_port, kMaxBasePort));
@@ -90,7 +87,7 @@ SecretKeys generate_keys(ClusterConfig& config, const ClusterPlan& plan) {
         fmt::format("firm count is {}, expected 1 to {}", firm_count, protocol::kMaxFirmCount));
   }
   // A predecessor's log may have a gateway key that its cluster.toml lacks.
-  const std::uint32_t gateway_key_count = plan.predecessor ? 0 : 1;
+  const std::uint32_t gateway_key_count = plan.predecessor || plan.first_partition ? 0 : 1;
   const std::array<std::uint32_t, config::kRoles.size()> key_counts{
       kNodeCount, kNodeCount, firm_count, 1, 1, kNodeCount, gateway_key_count};
   SecretKeys secret_keys;
@@ -140,17 +137,21 @@ void write_key_files(const ClusterConfig& config, const SecretKeys& secret_keys)
   sync_path(config::get_key_path(config.directory, {}).parent_path());
 }
 
-// Has neither the nodes' keys nor their addresses.
 // Lanes that share a thread only add messages, so a small host gets fewer.
 std::uint64_t choose_lane_count(const ClusterPlan& plan) {
-  if (!plan.replica_hosts.empty()) return config::Settings{}.lane_count;
+  if (!plan.replica_hosts.empty()) {
+    return std::max<std::uint64_t>(
+        config::Settings{}.lane_count / plan.settings.partitions_per_host, 1);
+  }
   // More would leave too few cores for clients, engines and, on the network, sender threads.
   const std::uint64_t max_count =
       plan.settings.node_transport == config::Transport::kSharedMemory ? 3 : 2;
-  const std::size_t core_share = count_available_cores() / protocol::kReplicaCount;
+  const std::size_t core_share =
+      config::count_partition_cores(plan.settings) / protocol::kReplicaCount;
   return std::clamp<std::uint64_t>(config::count_lane_cores(core_share), 1, max_count);
 }
 
+// Has neither the nodes' keys nor their addresses.
 ClusterConfig make_initial_config(const ClusterPlan& plan) {
   ClusterConfig config = plan.predecessor.value_or(ClusterConfig());
   config.settings = plan.settings;
@@ -168,6 +169,12 @@ ClusterConfig make_initial_config(const ClusterPlan& plan) {
     crypto::fill_random(config.cluster_id);
     protocol::set_depth_limit(config.cluster_id,
                               protocol::choose_depth_limit(plan.settings.write_ahead_buffer_bytes));
+  }
+  if (plan.first_partition) {
+    for (const Role role : config::kKeyRoles) {
+      config.public_keys[protocol::get_value(role)] = plan.first_partition->get_public_keys(role);
+    }
+    config.added_firms = plan.first_partition->added_firms;
   }
   return config;
 }
@@ -189,6 +196,12 @@ void write_genesis_state(const ClusterConfig& config) {
   }
   // Written last, so that an interrupted creation is not mistaken for a cluster.
   config::save_cluster_config(config);
+}
+
+// By default the engines listen on the ports that follow the nodes'.
+std::uint32_t ClusterPlan::count_ports() const {
+  return kPortsPerGroup *
+         static_cast<std::uint32_t>(1 + (spares.size() + kNodeCount - 1) / kNodeCount);
 }
 
 void ClusterPlan::set_transport(config::Transport transport) {
@@ -238,7 +251,7 @@ TemporaryCluster::TemporaryCluster(const ClusterPlan& plan, const fs::path& pare
   std::string directory = parent_directory / "slotlog-XXXXXX";
   if (::mkdtemp(directory.data()) == nullptr) throw_system_error("creating " + directory);
   try {
-    config_ = create_cluster(directory, plan);
+    configs_ = create_market(directory, plan);
   } catch (const std::exception&) {
     ::rmdir(directory.c_str());
     throw;
@@ -247,13 +260,14 @@ TemporaryCluster::TemporaryCluster(const ClusterPlan& plan, const fs::path& pare
 
 TemporaryCluster::~TemporaryCluster() {
   std::error_code ignored;
-  for (const link::PeerIdentity& node : config::list_nodes()) {
-    fs::remove(config::get_live_state_path(config_, node), ignored);
+  for (const ClusterConfig& config : configs_) {
+    for (const Role role : {Role::kReplica, Role::kMemnode, Role::kEngine}) {
+      for (std::uint32_t id = 0; id < kNodeCount; ++id) {
+        fs::remove(config::get_live_state_path(config, {role, id}), ignored);
+      }
+    }
   }
-  for (std::uint32_t id = 0; id < protocol::kReplicaCount; ++id) {
-    fs::remove(config::get_live_state_path(config_, {link::Role::kEngine, id}), ignored);
-  }
-  fs::remove_all(config_.directory, ignored);
+  fs::remove_all(get_config().directory, ignored);
 }
 
 }  // namespace slotlog::admin

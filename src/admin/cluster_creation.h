@@ -14,6 +14,8 @@ namespace slotlog::admin {
 
 struct ClusterPlan {
   std::uint32_t firm_count = 600;
+  // Only create_market() and TemporaryCluster accept more than one.
+  std::uint32_t partition_count = 1;
   // A `lane_count` of 0 is chosen from the host.
   config::Settings settings{.lane_count = 0};
   // Three hosts, or none for loopback. Used if any role has the network transport.
@@ -28,7 +30,11 @@ struct ClusterPlan {
   std::vector<SparePlan> spares;
   // The cluster whose id, generation and clients' public keys to keep. Ignores `firm_count`.
   std::optional<config::ClusterConfig> predecessor;
+  // For a partition above 0: the partition whose clients' keys it shares. Ignores `firm_count`.
+  std::optional<config::ClusterConfig> first_partition;
 
+  // Of one partition's nodes, engines and spares.
+  [[nodiscard]] std::uint32_t count_ports() const;
   // Sets the transport of every role.
   void set_transport(config::Transport transport);
   // Also lowers the checkpoint interval and the segment size to fit.
@@ -48,7 +54,7 @@ config::ClusterConfig create_cluster(const std::filesystem::path& directory,
                                      const ClusterPlan& plan,
                                      const StateWriter& write_state = write_genesis_state);
 
-// A new cluster in a unique directory. The destructor removes it and its shared-memory files, so
+// A new market in a unique directory. The destructor removes it and its shared-memory files, so
 // declare it before the LocalCluster that runs it.
 class TemporaryCluster {
  public:
@@ -58,10 +64,12 @@ class TemporaryCluster {
   TemporaryCluster& operator=(const TemporaryCluster&) = delete;
   ~TemporaryCluster();
 
-  [[nodiscard]] const config::ClusterConfig& get_config() const { return config_; }
+  // Of partition 0.
+  [[nodiscard]] const config::ClusterConfig& get_config() const { return configs_.front(); }
+  [[nodiscard]] const std::vector<config::ClusterConfig>& get_configs() const { return configs_; }
 
  private:
-  config::ClusterConfig config_;
+  std::vector<config::ClusterConfig> configs_;
 };
 
 }  // namespace slotlog::admin

@@ -8,14 +8,13 @@
 #include <random>
 #include <stdexcept>
 
+#include "admin/spare_plan.h"
 #include "link/os/socket.h"
 
 namespace slotlog::admin {
 namespace {
 
-// Below the kernel's ephemeral range, where an outgoing connection could take a node's port.
 constexpr int kFirstPort = 10'000;
-constexpr int kLastPort = 32'767;
 constexpr int kMaxAttemptCount = 100;
 
 bool can_bind(const std::string& host, int port) {
@@ -54,15 +53,20 @@ bool reserve_port(int port) {
 
 bool is_local_host(const std::string& host) { return can_bind(host, 0); }
 
-std::uint16_t find_free_port_range(std::uint16_t port_count) {
+std::uint16_t find_free_port_range(std::uint32_t port_count, std::uint16_t last_port) {
+  const int count = static_cast<int>(port_count);
+  const int unused_count = last_port + 1 - kFirstPort - count;
   std::random_device random;
-  std::uniform_int_distribution<int> range_index(0, (kLastPort - kFirstPort) / port_count - 1);
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    const int first_port = kFirstPort + range_index(random) * port_count;
-    if (!reserve_port(first_port)) continue;
-    int free_count = 1;
-    while (free_count < port_count && can_bind("0.0.0.0", first_port + free_count)) ++free_count;
-    if (free_count == port_count) return static_cast<std::uint16_t>(first_port);
+  for (int attempt = 0; unused_count >= 0 && attempt < kMaxAttemptCount; ++attempt) {
+    const int first_port =
+        kFirstPort +
+        std::uniform_int_distribution(0, unused_count / kPortsPerGroup)(random) * kPortsPerGroup;
+    int port = first_port;
+    while (port < first_port + count && can_bind("0.0.0.0", port)) ++port;
+    if (port < first_port + count) continue;
+    port = first_port;
+    while (port < first_port + count && reserve_port(port)) port += kPortsPerGroup;
+    if (port >= first_port + count) return static_cast<std::uint16_t>(first_port);
   }
   throw std::runtime_error("found no free range of ports; choose one with --base-port");
 }

@@ -11,7 +11,9 @@
 #include "base/errors.h"
 #include "base/file_io.h"
 #include "base/shutdown_signal.h"
+#include "config/config_file.h"
 #include "config/layout.h"
+#include "config/market.h"
 
 namespace slotlog::admin {
 namespace {
@@ -25,12 +27,11 @@ constexpr Duration kProgressInterval = 10s;
 constexpr Duration kFullViewTimeout = 5s;
 // A clean shutdown writes the whole write-ahead buffer to disk.
 constexpr Duration kShutdownTimeout = 60s;
+constexpr Duration kMinRestartInterval = 1s;
 
-// The key of a spare's process has this role, and the spare's id.
-constexpr link::Role kSpareRole = link::Role::kHost;
-
-std::string format_name(const link::PeerIdentity& node) {
-  return node.role == kSpareRole ? config::format_spare_name(node.id) : link::format_identity(node);
+// Status 2 is an invalid configuration or a replaced node, and 127 a missing program.
+bool can_restart_help(const ExitStatus& status) {
+  return status.exit_code != 0 && status.exit_code != 2 && status.exit_code != 127;
 }
 
 // Changes when the node starts to listen, because it then creates or replaces its socket file.
@@ -64,28 +65,55 @@ class AvailabilityCheck {
 
 }  // namespace
 
-LocalCluster::LocalCluster(config::ClusterConfig config, const LaunchOptions& options)
-    : config_(std::move(config)), log_directory_(options.log_directory) {
-  if (!log_directory_.empty()) create_directories_durably(log_directory_);
-  const std::vector<link::PeerIdentity> nodes =
-      options.run_on_host ? config::list_nodes() : list_local_nodes(config_);
-  runs_all_nodes_ = nodes.size() == config::list_nodes().size();
-  for (const link::PeerIdentity& node : nodes) {
-    if (config_.find_spare(node)) continue;
-    const std::vector<std::string> arguments{std::string(link::get_role_name(node.role)),
-                                             config_.directory, "--id", std::to_string(node.id)};
-    old_socket_times_[node] = get_socket_time(config_, node);
-    const auto start_node = [&] {
-      processes_.try_emplace(node, options.program, arguments, get_log_path(node));
-    };
-    options.run_on_host ? options.run_on_host(node.id, start_node) : start_node();
+LocalCluster::LocalCluster(const config::ClusterConfig& config, LaunchOptions options)
+    : options_(std::move(options)),
+      configs_(options_.partition
+                   ? std::vector{config::load_cluster_config(
+                         config::select_partition_directory(config.directory, *options_.partition))}
+                   : config::load_market(config.directory)) {
+  if (!options_.log_directory.empty()) create_directories_durably(options_.log_directory);
+  const bool has_process = std::ranges::any_of(configs_, has_local_process);
+  for (const config::ClusterConfig& partition : configs_) {
+    // If no partition has a local process, the first one reports that.
+    if (options_.run_on_host || !has_process || has_local_process(partition))
+      start_partition(partition);
   }
-  for (const std::uint32_t id : list_local_spares(config_)) {
-    const link::PeerIdentity spare{kSpareRole, id};
-    const std::vector<std::string> arguments{"spare", config_.directory, "--id",
-                                             std::to_string(id)};
-    processes_.try_emplace(spare, options.program, arguments, get_log_path(spare));
+}
+
+void LocalCluster::start_partition(const config::ClusterConfig& config) {
+  const std::vector<link::PeerIdentity> identities =
+      options_.run_on_host ? config::list_nodes() : list_local_nodes(config);
+  if (identities.size() == config::list_nodes().size() &&
+      has_secret_key(config, {link::Role::kOperator, 0})) {
+    whole_partitions_.push_back(&config);
   }
+  const auto add_node = [&](const link::PeerIdentity& identity) {
+    Node& node = nodes_.emplace_back();
+    node.config = &config;
+    node.identity = identity;
+    if (config::is_node(identity.role)) node.old_socket_time = get_socket_time(config, identity);
+    start_node(node);
+  };
+  for (const link::PeerIdentity& identity : identities) {
+    if (config.find_spare(identity)) continue;
+    // An engine precedes its replica, which then keeps the entries that the engine needs.
+    if (identity.role == link::Role::kReplica && !options_.engine_command.empty()) {
+      add_node({link::Role::kEngine, identity.id});
+    }
+    add_node(identity);
+  }
+  for (const std::uint32_t id : list_local_spares(config)) add_node({kSpareRole, id});
+}
+
+void LocalCluster::start_node(Node& node) {
+  const NodeCommand command =
+      make_node_command(*node.config, node.identity, options_.program, options_.engine_command);
+  const auto start_process = [&] {
+    node.process.emplace(command.program, command.arguments, get_log_path(node));
+  };
+  node.start_time = std::chrono::steady_clock::now();
+  const bool has_host = options_.run_on_host && node.identity.role != kSpareRole;
+  has_host ? options_.run_on_host(node.identity.id, start_process) : start_process();
 }
 
 LocalCluster::~LocalCluster() {
@@ -98,18 +126,22 @@ LocalCluster::~LocalCluster() {
 
 bool LocalCluster::wait_until_ready(Duration timeout) {
   const MonotonicTime start = std::chrono::steady_clock::now();
-  const bool can_check_availability =
-      runs_all_nodes_ && has_secret_key(config_, {link::Role::kOperator, 0});
-  AvailabilityCheck availability;
+  std::vector<AvailabilityCheck> checks(whole_partitions_.size());
+  std::size_t ready_count = 0;
   while (!wait_for_shutdown(kPollInterval)) {
-    const bool is_ready =
-        are_nodes_listening() && (!can_check_availability || availability.is_ready(config_));
+    const bool is_listening = are_nodes_listening();
+    while (is_listening && ready_count < checks.size() &&
+           checks[ready_count].is_ready(*whole_partitions_[ready_count])) {
+      ++ready_count;
+    }
     const std::vector<std::string> exits = collect_exits();
     if (is_shutdown_requested()) break;
-    if (!exits.empty()) {
+    if (!exits.empty() && !options_.restarts_nodes) {
       throw std::runtime_error(fmt::format("start-up failed: {}", fmt::join(exits, "; ")));
     }
-    if (is_ready) return true;
+    for (const std::string& description : exits) spdlog::warn("{}", description);
+    if (nodes_.empty()) break;
+    if (is_listening && ready_count == checks.size()) return true;
     if (std::chrono::steady_clock::now() - start > timeout) {
       throw std::runtime_error(fmt::format("the cluster is not ready after {} s", timeout / 1s));
     }
@@ -119,30 +151,40 @@ bool LocalCluster::wait_until_ready(Duration timeout) {
 
 std::vector<std::string> LocalCluster::collect_exits() {
   std::vector<std::string> exits;
-  for (auto entry = processes_.begin(); entry != processes_.end();) {
-    const auto status = entry->second.wait_for_exit(Duration::zero());
-    if (status) exits.push_back(describe_exit(entry->first, *status));
-    entry = status ? processes_.erase(entry) : std::next(entry);
+  for (auto node = nodes_.begin(); node != nodes_.end();) {
+    if (!node->process &&
+        std::chrono::steady_clock::now() > node->start_time + kMinRestartInterval) {
+      start_node(*node);
+    }
+    const auto status = node->process ? node->process->wait_for_exit({}) : std::nullopt;
+    if (status) {
+      exits.push_back(describe_exit(*node, *status));
+      node->process.reset();
+    }
+    const bool is_final = status && !(options_.restarts_nodes && can_restart_help(*status));
+    node = is_final ? nodes_.erase(node) : std::next(node);
   }
   return exits;
 }
 
 bool LocalCluster::stop_nodes() {
-  const bool are_replicas_clean = stop_role(link::Role::kReplica);
-  const bool are_spares_clean = stop_role(kSpareRole);
-  const bool are_memnodes_clean = stop_role(link::Role::kMemnode);
-  processes_.clear();
-  return are_replicas_clean && are_spares_clean && are_memnodes_clean;
+  bool is_clean = true;
+  for (const link::Role role :
+       {link::Role::kReplica, link::Role::kEngine, kSpareRole, link::Role::kMemnode}) {
+    is_clean &= stop_role(role);
+  }
+  nodes_.clear();
+  return is_clean;
 }
 
 bool LocalCluster::stop_role(link::Role role) {
-  for (auto& [node, process] : processes_) {
-    if (node.role == role) process.request_termination();
+  for (Node& node : nodes_) {
+    if (node.identity.role == role && node.process) node.process->request_termination();
   }
   bool is_clean = true;
-  for (auto& [node, process] : processes_) {
-    if (node.role != role) continue;
-    const auto status = process.wait_for_exit(kShutdownTimeout);
+  for (Node& node : nodes_) {
+    if (node.identity.role != role || !node.process) continue;
+    const auto status = node.process->wait_for_exit(kShutdownTimeout);
     if (status && status->is_clean()) continue;
     spdlog::error("{}", status ? describe_exit(node, *status)
                                : format_name(node) + " did not stop and is killed");
@@ -152,20 +194,28 @@ bool LocalCluster::stop_role(link::Role role) {
 }
 
 bool LocalCluster::are_nodes_listening() const {
-  return std::ranges::all_of(old_socket_times_, [this](const auto& entry) {
+  return std::ranges::all_of(nodes_, [](const Node& node) {
+    if (!config::is_node(node.identity.role)) return true;
     // A missing file has the minimum time.
-    const auto socket_time = get_socket_time(config_, entry.first);
-    return socket_time != std::filesystem::file_time_type::min() && socket_time != entry.second;
+    const auto socket_time = get_socket_time(*node.config, node.identity);
+    return socket_time != std::filesystem::file_time_type::min() &&
+           socket_time != node.old_socket_time;
   });
 }
 
-std::filesystem::path LocalCluster::get_log_path(const link::PeerIdentity& node) const {
-  if (log_directory_.empty()) return {};
-  return log_directory_ / (format_name(node) + ".log");
+std::string LocalCluster::format_name(const Node& node) const {
+  const std::uint64_t partition = node.config->settings.partition;
+  return (configs_.size() == 1 && partition == 0 ? "" : fmt::format("partition-{}-", partition)) +
+         (node.identity.role == kSpareRole ? config::format_spare_name(node.identity.id)
+                                           : link::format_identity(node.identity));
 }
 
-std::string LocalCluster::describe_exit(const link::PeerIdentity& node,
-                                        const ExitStatus& status) const {
+std::filesystem::path LocalCluster::get_log_path(const Node& node) const {
+  if (options_.log_directory.empty()) return {};
+  return options_.log_directory / (format_name(node) + ".log");
+}
+
+std::string LocalCluster::describe_exit(const Node& node, const ExitStatus& status) const {
   std::string text = format_name(node) + " " + status.format_description();
   std::ifstream log(get_log_path(node));
   std::string last_line;

@@ -35,6 +35,11 @@ std::vector<std::uint32_t> list_local_spares(const config::ClusterConfig& config
   return ids;
 }
 
+bool has_local_process(const config::ClusterConfig& config) {
+  const auto is_local = [&](const link::PeerIdentity& node) { return is_local_node(config, node); };
+  return std::ranges::any_of(config::list_nodes(), is_local) || !list_local_spares(config).empty();
+}
+
 std::vector<link::PeerIdentity> list_local_nodes(const config::ClusterConfig& config) {
   std::vector<link::PeerIdentity> nodes;
   std::ranges::copy_if(config::list_nodes(), std::back_inserter(nodes),
@@ -44,6 +49,24 @@ std::vector<link::PeerIdentity> list_local_nodes(const config::ClusterConfig& co
                                  config.directory.string()));
   }
   return nodes;
+}
+
+NodeCommand make_node_command(const config::ClusterConfig& config, const link::PeerIdentity& node,
+                              const std::filesystem::path& program,
+                              const std::string& engine_command) {
+  const std::string id = std::to_string(node.id);
+  if (node.role == link::Role::kEngine) {
+    const std::string script = fmt::format(R"(exec {} "$@")", engine_command);
+    return {"/bin/sh", {"-c", script, "sh", config.directory, "--replica", id}};
+  }
+  NodeCommand command{
+      program,
+      {std::string(node.role == kSpareRole ? "spare" : link::get_role_name(node.role)),
+       config.directory, "--id", id}};
+  // The directory of partition 0 is also that of the market.
+  if (node.role == kSpareRole)
+    command.arguments.push_back(fmt::format("--partition={}", config.settings.partition));
+  return command;
 }
 
 }  // namespace slotlog::admin

@@ -13,8 +13,26 @@ namespace slotlog::admin {
 // to this host.
 [[nodiscard]] std::vector<std::uint32_t> list_local_spares(const config::ClusterConfig& config);
 
+// Whether there is such a spare, or such a node as below.
+[[nodiscard]] bool has_local_process(const config::ClusterConfig& config);
+
 // Each node whose secret key is in the cluster directory and whose address, if it has one, belongs
 // to this host. Throws InputError if there is none, and no local spare.
 [[nodiscard]] std::vector<link::PeerIdentity> list_local_nodes(const config::ClusterConfig& config);
+
+// A spare's process is the node with this role and the spare's id.
+inline constexpr link::Role kSpareRole = link::Role::kHost;
+
+struct NodeCommand {
+  std::filesystem::path program;
+  std::vector<std::string> arguments;
+};
+
+// How to run a replica, memory node or spare with the `slotlog` executable `program`, or an engine
+// with the shell command `engine_command`.
+[[nodiscard]] NodeCommand make_node_command(const config::ClusterConfig& config,
+                                            const link::PeerIdentity& node,
+                                            const std::filesystem::path& program,
+                                            const std::string& engine_command);
 
 }  // namespace slotlog::admin

@@ -29,7 +29,7 @@ constexpr Duration kStatusTimeout = 2s;
 crypto::SecretKey read_operator_key(const config::ClusterConfig& config,
                                     const link::PeerIdentity& identity) {
   config::check_identity(config, identity);
-  return config::read_key_file(config::get_key_path(config.directory, identity));
+  return config::read_key_file(config::get_key_path(config, identity));
 }
 
 std::uint32_t generate_nonce() {

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "admin/local_nodes.h"
 #include "base/errors.h"
 #include "base/shutdown_signal.h"
 #include "config/key_file.h"
@@ -100,18 +101,10 @@ void SpareHost::supervise_child(const config::ClusterConfig& config,
   if (child.start_time > now - kMinRestartInterval) return;
   child.start_time = now;
   spdlog::info("spare-{} starts {}", id_, name);
-  const std::string id = std::to_string(node.id);
   try {
-    if (node.role == Role::kEngine) {
-      const std::string script =
-          fmt::format(R"(exec {} "$@")", config.settings.spare_engine_command);
-      child.process.emplace("/bin/sh", std::vector<std::string>{"-c", script, "sh",
-                                                                config.directory, "--replica", id});
-    } else {
-      child.process.emplace(program_,
-                            std::vector<std::string>{std::string(get_role_name(node.role)),
-                                                     config.directory, "--id", id});
-    }
+    const NodeCommand command =
+        make_node_command(config, node, program_, config.settings.spare_engine_command);
+    child.process.emplace(command.program, command.arguments);
   } catch (const std::system_error& error) {
     spdlog::error("cannot start {}: {}", name, error.what());
   }

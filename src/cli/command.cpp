@@ -21,6 +21,8 @@ std::map<std::string, Registration>& get_registrations() {
   return registrations;
 }
 
+std::vector<std::string> program_arguments;
+
 ExitCode parse_and_run(CLI::App& app, const std::function<Command&()>& select_command,
                        int argument_count, char** arguments) {
   try {
@@ -53,6 +55,7 @@ bool register_command(const std::string& name, const std::string& summary,
 }
 
 int run_subcommand(int argument_count, char** arguments) {
+  program_arguments.assign(arguments + 1, arguments + argument_count);
   CLI::App app("A Byzantine fault tolerant replicated log for exchange orders", "slotlog");
   app.require_subcommand(0, 1);
   for (const auto& [name, registration] : get_registrations()) {
@@ -65,6 +68,8 @@ int run_subcommand(int argument_count, char** arguments) {
   };
   return finish_program(parse_and_run(app, select_command, argument_count, arguments));
 }
+
+const std::vector<std::string>& get_program_arguments() { return program_arguments; }
 
 int run_program(const std::string& summary, Command& command, int argument_count,
                 char** arguments) {

@@ -31,7 +31,10 @@ bool register_command(const std::string& name, const std::string& summary,
 // Returns the exit status.
 int run_subcommand(int argument_count, char** arguments);
 
-// The same for a program that consists of `command` alone.
+// The arguments of run_subcommand(), without the program's name.
+[[nodiscard]] const std::vector<std::string>& get_program_arguments();
+
+// Like run_subcommand(), for a program that consists of `command` alone.
 int run_program(const std::string& summary, Command& command, int argument_count, char** arguments);
 
 }  // namespace slotlog::cli

@@ -4,6 +4,7 @@
 #include <regex>
 
 #include "admin/bundles.h"
+#include "admin/market_creation.h"
 #include "admin/successor_cluster.h"
 #include "base/errors.h"
 #include "cli/command.h"
@@ -22,11 +23,14 @@ class InitCommand final : public Command {
     const Option firms =
         parser.add_option("--firms", plan_.firm_count, "Number of firms, with ids from 0")
             .set_range(1, protocol::kMaxFirmCount);
+    parser.add_option("--partitions", plan_.partition_count, "Independent logs of one market")
+        .set_range(1, config::kMaxPartitionCount);
     parser.add_option("--transport", transport_, "Default: shm, or network with --hosts")
         .set_choices({"shm", "network", "rdma", "xdp"});
     parser
         .add_option("--hosts", plan_.replica_hosts,
-                    "Hosts of the replicas (default: loopback). Also writes DIR/bundles, one "
+                    "Hosts of the replicas (default: loopback): three, or with --partitions any "
+                    "more. Also writes DIR/bundles, one "
                     "directory per host and per firm that holds only its own secret keys")
         .split_at_commas()
         .set_value_name("A,B,C");
@@ -71,23 +75,27 @@ class InitCommand final : public Command {
   ExitCode run() override {
     complete_plan();
     const std::set<std::uint32_t> gateway_firms = parse_gateway_firms();
-    const config::ClusterConfig config = archive_path_ ? create_successor() : create_cluster();
+    const std::vector<config::ClusterConfig> configs =
+        archive_path_ ? std::vector{create_successor()} : create_market();
     if (plan_.replica_hosts.empty()) {
       std::cerr << fmt::format("Start it with: slotlog up {}\n", directory_.string());
     } else {
       std::cerr << fmt::format(
           "Copy each directory in {} to its owner, then run `slotlog up` on each host.\n",
-          admin::write_bundles(config, gateway_firms).string());
+          admin::write_bundles(configs, gateway_firms).string());
     }
     return ExitCode::kSuccess;
   }
 
  private:
-  [[nodiscard]] config::ClusterConfig create_cluster() const {
-    config::ClusterConfig config = admin::create_cluster(directory_, plan_);
-    std::cerr << fmt::format("Created a cluster of {} firms in {}.\n", plan_.firm_count,
-                             directory_.string());
-    return config;
+  [[nodiscard]] std::vector<config::ClusterConfig> create_market() const {
+    std::vector<config::ClusterConfig> configs = admin::create_market(directory_, plan_);
+    std::cerr << fmt::format("Created a {} {} firms in {}.\n",
+                             configs.size() == 1
+                                 ? "cluster of"
+                                 : fmt::format("market of {} partitions and", configs.size()),
+                             plan_.firm_count, directory_.string());
+    return configs;
   }
 
   static void report_engine_start(const admin::EngineStart& engines, std::uint64_t first_index) {
@@ -174,10 +182,8 @@ class InitCommand final : public Command {
       plan_.set_transport(config::Transport::kNetwork);
     }
     plan_.spares = spares_.plan_spares(plan_);
-    if (buffer_size_) plan_.set_buffer_size(*buffer_size_);
-    for (const std::string& assignment : assignments_) {
-      config::apply_setting(plan_.settings, assignment);
-    }
+    buffer_size_ ? plan_.set_buffer_size(*buffer_size_) : admin::fit_buffers_to_hosts(plan_);
+    admin::apply_settings(plan_, assignments_);
     if (has_hosts && plan_.settings.node_transport == config::Transport::kSharedMemory) {
       throw InputError(
           "--hosts requires the network, xdp or rdma transport between nodes, not shm");

@@ -8,6 +8,7 @@
 #include "admin/spare_host.h"
 #include "base/errors.h"
 #include "base/shutdown_signal.h"
+#include "cli/market_report.h"
 #include "cli/operator_command.h"
 #include "config/config_file.h"
 #include "config/layout.h"
@@ -156,10 +157,10 @@ class MaintenanceCommand final : public OperatorCommand {
   bool is_begin_;
 };
 
-class SpareCommand final : public Command {
+class SpareCommand final : public MarketCommand {
  public:
   void add_options(OptionParser& parser) override {
-    parser.add_cluster_directory(directory_);
+    add_market_directory(parser, directory_);
     parser.add_option("--id", id_, "The spare to run")
         .set_required()
         .set_range(0, protocol::kMaxSpareCount - 1);
@@ -168,7 +169,11 @@ class SpareCommand final : public Command {
         "beside a replica. SIGINT or SIGTERM shuts them down cleanly.");
   }
 
-  ExitCode run() override {
+  ExitCode run_market(const Market& market) override {
+    return stream_partitions(list_partitions(market), /*restarts_processes=*/true);
+  }
+
+  ExitCode run_partition() override {
     install_shutdown_handler();
     admin::SpareHost spare(config::load_cluster_config(directory_), id_);
     std::cout << "ready\n" << std::flush;

@@ -3,6 +3,7 @@
 #include "base/shutdown_signal.h"
 #include "cli/command.h"
 #include "config/config_file.h"
+#include "config/market.h"
 #include "memnode/server.h"
 #include "migrate/migration.h"
 
@@ -13,6 +14,8 @@ class MemnodeCommand final : public Command {
  public:
   void add_options(OptionParser& parser) override {
     parser.add_cluster_directory(directory_);
+    parser.add_option("--partition", partition_,
+                      "Of a market; by default that of DIR/cluster.toml");
     parser.add_option("--id", id_, "The memory node to run")
         .set_required()
         .set_range(0, config::kNodeCount - 1);
@@ -21,6 +24,7 @@ class MemnodeCommand final : public Command {
 
   ExitCode run() override {
     install_shutdown_handler();
+    if (partition_) directory_ = config::select_partition_directory(directory_, *partition_);
     const config::ClusterConfig config = config::load_cluster_config(directory_);
     const protocol::MemnodeId id = protocol::kMemnodeIds.at(id_);
     migrate::migrate_memnode(config, id);
@@ -37,6 +41,7 @@ class MemnodeCommand final : public Command {
 
  private:
   std::filesystem::path directory_;
+  std::optional<std::uint32_t> partition_;
   std::uint32_t id_ = 0;
 };
 

@@ -8,13 +8,13 @@
 namespace slotlog::cli {
 
 void OperatorCommand::add_options(OptionParser& parser) {
-  parser.add_cluster_directory(options_.cluster_directory);
+  add_market_directory(parser, options_.cluster_directory);
   add_own_options(parser);
   parser.add_option("--operator", options_.operator_id, "Use the key operator-N");
   parser.add_option("--timeout", options_.timeout, "Fail after this long").set_range(0.1, 1e6);
 }
 
-ExitCode OperatorCommand::run() {
+ExitCode OperatorCommand::run_partition() {
   admin::OperatorClient client(options_);
   try {
     const admin::Json result = run_operation(client);

@@ -1,17 +1,18 @@
 #pragma once
 
 #include "admin/operator_client.h"
-#include "cli/command.h"
+#include "cli/market_command.h"
 
 namespace slotlog::cli {
 
 // A subcommand that acts on a running cluster with an operator's key, and prints one JSON object.
-class OperatorCommand : public Command {
+class OperatorCommand : public MarketCommand {
  public:
   void add_options(OptionParser& parser) final;
-  ExitCode run() final;
 
  protected:
+  ExitCode run_partition() final;
+  [[nodiscard]] const admin::OperatorOptions& get_options() const { return options_; }
   // For a command that may generate a key.
   void add_public_key_option(OptionParser& parser);
   // Throws InputError for an invalid value.

@@ -91,6 +91,11 @@ Option& Option::exclude_option(const Option& other) {
   return *this;
 }
 
+Option& Option::hide_in_help() {
+  option_->group("");
+  return *this;
+}
+
 template <typename Value>
 Option OptionParser::add_option(const std::string& name, Value& value,
                                 const std::string& description) {

@@ -30,6 +30,7 @@ class Option {
   Option& split_at_commas();
   // Refuses this option together with `other`.
   Option& exclude_option(const Option& other);
+  Option& hide_in_help();
 
  private:
   CLI::Option* option_;

@@ -1,6 +1,7 @@
 #include "base/shutdown_signal.h"
 #include "cli/command.h"
 #include "config/config_file.h"
+#include "config/market.h"
 #include "migrate/migration.h"
 #include "replica/replica.h"
 
@@ -11,6 +12,8 @@ class ReplicaCommand final : public Command {
  public:
   void add_options(OptionParser& parser) override {
     parser.add_cluster_directory(directory_);
+    parser.add_option("--partition", partition_,
+                      "Of a market; by default that of DIR/cluster.toml");
     parser.add_option("--id", id_, "The replica to run")
         .set_required()
         .set_range(0, config::kNodeCount - 1);
@@ -23,6 +26,7 @@ class ReplicaCommand final : public Command {
 
   ExitCode run() override {
     install_shutdown_handler();
+    if (partition_) directory_ = config::select_partition_directory(directory_, *partition_);
     const config::ClusterConfig config = config::load_cluster_config(directory_);
     const protocol::ReplicaId id = protocol::kReplicaIds.at(id_);
     migrate::migrate_replica(config, id);
@@ -32,6 +36,7 @@ class ReplicaCommand final : public Command {
 
  private:
   std::filesystem::path directory_;
+  std::optional<std::uint32_t> partition_;
   std::uint32_t id_ = 0;
   std::optional<std::string> pinned_cores_;
 };

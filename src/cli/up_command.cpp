@@ -4,6 +4,7 @@
 
 #include "admin/cluster_creation.h"
 #include "admin/local_cluster.h"
+#include "base/errors.h"
 #include "base/shutdown_signal.h"
 #include "cli/command.h"
 #include "config/config_file.h"
@@ -29,9 +30,17 @@ class UpCommand final : public Command {
     parser.add_cluster_directory(directory_);
     parser.add_option("--log-directory", options_.log_directory,
                       "Write one log file per node here instead of to stderr");
+    parser.add_option("--partition", options_.partition, "Run only the nodes of this partition");
+    parser
+        .add_option(
+            "--engine", options_.engine_command,
+            "Also run this shell command beside each replica, with `DIR --replica N` appended")
+        .set_value_name("COMMAND");
+    parser.add_flag("--restart", options_.restarts_nodes,
+                    "Start a process again after it fails, unless it exits with 2 or 127");
     parser.set_footer(
-        "Runs `init` if DIR is missing or empty, and prints `ready` on stdout. A node that exits\n"
-        "is not restarted. SIGINT or SIGTERM shuts all nodes down cleanly.");
+        "Runs `init` if DIR is missing or empty, and prints `ready` on stdout. Without --restart,\n"
+        "a node that exits stays down. SIGINT or SIGTERM shuts all nodes down cleanly.");
   }
 
   ExitCode run() override {
@@ -43,6 +52,8 @@ class UpCommand final : public Command {
         spdlog::warn("{}", description);
       }
       if (!cluster.has_running_node() && !is_shutdown_requested()) {
+        if (options_.restarts_nodes)
+          throw InputError("every node has exited, and a restart cannot help");
         throw std::runtime_error("every node has exited");
       }
     }
@@ -55,7 +66,7 @@ class UpCommand final : public Command {
 };
 
 const bool kIsRegistered =
-    register_command("up", "Run every local node and spare of a cluster in the foreground",
+    register_command("up", "Run every local node and spare of a market in the foreground",
                      std::make_unique<UpCommand>());
 
 }  // namespace

@@ -52,8 +52,7 @@ SessionHandle Client::Implementation::open_session(const SessionOptions& options
       config::load_secret_key(*context_.live_config->reload_config(), firm));
   const client::SessionNumberSet own_numbers = list_session_numbers(protocol::FirmId{options.firm});
   check_session_number(options, own_numbers);
-  client::SessionNumberLock number_lock(config::get_key_path(context_.config.directory, firm),
-                                        options.number, own_numbers);
+  client::SessionNumberLock number_lock(context_.config, firm, options.number, own_numbers);
   if (std::ranges::none_of(groups_, &LinkGroup::is_active)) restart_connection_period();
   const std::size_t index = std::ranges::find_if(sessions_, std::logical_not()) - sessions_.begin();
   if (index == sessions_.size()) sessions_.emplace_back();
@@ -82,8 +81,7 @@ void Client::Implementation::try_next_number(SessionHandle handle) try {
   const link::Credentials& credentials = ended->get_credentials();
   client::SessionNumberSet skipped_numbers = list_session_numbers(get_firm(ended->get_slot()));
   skipped_numbers |= (2U << get_session_number(ended->get_slot())) - 1;
-  client::SessionNumberLock number_lock(
-      config::get_key_path(context_.config.directory, credentials.identity), {}, skipped_numbers);
+  client::SessionNumberLock number_lock(context_.config, credentials.identity, {}, skipped_numbers);
   ended->get_group().remove_session(*ended);
   start_session(handle, ended->get_group(), credentials, std::move(number_lock),
                 ended->get_options());

@@ -4,10 +4,12 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
+#include "config/layout.h"
 #include "link/os/close_on_fork.h"
 
-// Byte N of the key file stands for session number N. A key file may be read-only, which permits
-// only read locks, so a process takes a read lock and then tests for other holders.
+// Byte 8 K + N of the key file stands for session number N in partition K. A key file may be
+// read-only, which permits only read locks, so a process takes a read lock and then tests for other
+// holders.
 namespace slotlog::client {
 namespace {
 
@@ -33,19 +35,23 @@ bool acquire_number(const FileDescriptor& file, std::uint32_t number) {
 
 }  // namespace
 
-SessionNumberLock::SessionNumberLock(const std::filesystem::path& key_path,
+SessionNumberLock::SessionNumberLock(const config::ClusterConfig& config,
+                                     const link::PeerIdentity& firm,
                                      std::optional<std::uint32_t> number,
                                      SessionNumberSet own_numbers)
-    : key_file_(::open(key_path.c_str(), O_RDONLY | O_CLOEXEC)) {
+    : first_offset_(
+          static_cast<std::uint32_t>(config.settings.partition * protocol::kSessionsPerFirm)) {
+  const std::filesystem::path key_path = config::get_key_path(config, firm);
+  key_file_ = FileDescriptor(::open(key_path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!key_file_.is_open()) throw_system_error("open " + key_path.string());
   link::set_close_on_fork(key_file_.get());
   if (number) {
     number_ = *number;
-    apply_lock(key_file_, F_OFD_SETLK, F_RDLCK, number_);
+    apply_lock(key_file_, F_OFD_SETLK, F_RDLCK, first_offset_ + number_);
     return;
   }
   for (; number_ < protocol::kSessionsPerFirm; ++number_) {
-    if (!own_numbers[number_] && acquire_number(key_file_, number_)) return;
+    if (!own_numbers[number_] && acquire_number(key_file_, first_offset_ + number_)) return;
   }
   throw NoFreeSessionError(fmt::format("running processes use all {} session numbers of {}",
                                        protocol::kSessionsPerFirm, key_path.stem().string()));
@@ -54,7 +60,7 @@ SessionNumberLock::SessionNumberLock(const std::filesystem::path& key_path,
 // Closing the file would not release the lock while a new child has a copy of the descriptor.
 void SessionNumberLock::release_lock() {
   if (!key_file_.is_open()) return;
-  apply_lock(key_file_, F_OFD_SETLK, F_UNLCK, number_);
+  apply_lock(key_file_, F_OFD_SETLK, F_UNLCK, first_offset_ + number_);
   link::clear_close_on_fork(key_file_.get());
   key_file_ = FileDescriptor();
 }

@@ -2,10 +2,10 @@
 
 #include <bitset>
 #include <cstdint>
-#include <filesystem>
 #include <optional>
 
 #include "base/file_descriptor.h"
+#include "config/cluster_config.h"
 #include "protocol/ids.h"
 
 namespace slotlog::client {
@@ -19,8 +19,8 @@ class SessionNumberLock {
  public:
   // Takes `number` even if it is in use, or else the lowest free number outside `own_numbers`,
   // whose locks may be on a key file that has been replaced. Throws NoFreeSessionError.
-  SessionNumberLock(const std::filesystem::path& key_path, std::optional<std::uint32_t> number,
-                    SessionNumberSet own_numbers = {});
+  SessionNumberLock(const config::ClusterConfig& config, const link::PeerIdentity& firm,
+                    std::optional<std::uint32_t> number, SessionNumberSet own_numbers = {});
   SessionNumberLock(SessionNumberLock&&) noexcept = default;
   ~SessionNumberLock() { release_lock(); }
 
@@ -29,6 +29,7 @@ class SessionNumberLock {
 
  private:
   FileDescriptor key_file_;
+  std::uint32_t first_offset_;
   std::uint32_t number_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/hex.h"
+#include "config/key_owner.h"
 #include "crypto/digest.h"
 
 namespace slotlog::config {
@@ -37,6 +38,16 @@ std::filesystem::path get_key_path(const std::filesystem::path& directory,
   return directory / "keys" / (link::format_identity(identity) + ".key");
 }
 
+std::filesystem::path get_key_path(const ClusterConfig& config,
+                                   const link::PeerIdentity& identity) {
+  return get_key_path(find_key_owner(identity) ? get_market_directory(config) : config.directory,
+                      identity);
+}
+
+std::filesystem::path get_market_directory(const ClusterConfig& config) {
+  return config.settings.partition == 0 ? config.directory : config.directory.parent_path();
+}
+
 std::string format_spare_name(std::uint32_t id) { return fmt::format("spare-{}", id); }
 
 std::filesystem::path get_spare_key_path(const std::filesystem::path& directory, std::uint32_t id) {
@@ -47,8 +58,7 @@ std::filesystem::path get_secret_key_path(const ClusterConfig& config,
                                           const link::PeerIdentity& identity) {
   const link::PeerIdentity holder = config.get_key_holder(identity);
   const auto spare = is_node(holder.role) ? config.find_spare(holder) : std::nullopt;
-  return spare ? get_spare_key_path(config.directory, *spare)
-               : get_key_path(config.directory, holder);
+  return spare ? get_spare_key_path(config.directory, *spare) : get_key_path(config, holder);
 }
 
 std::filesystem::path get_data_directory(const ClusterConfig& config,

@@ -16,6 +16,14 @@ namespace slotlog::config {
 [[nodiscard]] std::filesystem::path get_key_path(const std::filesystem::path& directory,
                                                  const link::PeerIdentity& identity);
 
+// The same for the cluster of `config`. All partitions of a market share the keys of firms,
+// subscribers, operators and the gateway, which are in the directory of partition 0.
+[[nodiscard]] std::filesystem::path get_key_path(const ClusterConfig& config,
+                                                 const link::PeerIdentity& identity);
+
+// The directory of partition 0.
+[[nodiscard]] std::filesystem::path get_market_directory(const ClusterConfig& config);
+
 // "spare-0"
 [[nodiscard]] std::string format_spare_name(std::uint32_t id);
 

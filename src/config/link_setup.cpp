@@ -5,11 +5,11 @@
 #include <limits>
 #include <memory>
 
-#include "base/core_count.h"
 #include "base/errors.h"
 #include "base/file_io.h"
 #include "config/key_file.h"
 #include "config/layout.h"
+#include "config/market.h"
 #include "config/membership_follower.h"
 #include "config/rdma_checks.h"
 #include "link/os/background_thread.h"
@@ -70,7 +70,7 @@ link::NetworkOptions make_network_options(const Settings& settings) {
   const bool has_senders =
       settings.cores_per_sender_thread != 0 && settings.idle_mode != link::IdleMode::kSleep;
   const std::size_t sender_count =
-      has_senders ? count_available_cores() / settings.cores_per_sender_thread : 0;
+      has_senders ? count_partition_cores(settings) / settings.cores_per_sender_thread : 0;
   return {.use_datagrams = settings.network_path == NetworkPath::kDatagrams,
           .max_sender_threads = sender_count};
 }

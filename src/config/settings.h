@@ -16,9 +16,18 @@ enum class NetworkPath { kDatagrams, kTcp };
 enum class Durability { kMemory, kDisk };
 enum class PairPath { kUnsigned, kSigned };
 
+inline constexpr std::uint64_t kMaxPartitionCount = 256;
+
 // The tunable values of cluster.toml, with their defaults. To add one, add a member here, a line to
 // visit_settings (settings_table.h) and a row to docs/configuration.md.
 struct Settings {
+  // This log's number in its market (market.h).
+  std::uint64_t partition = 0;
+  // The market's partitions at its creation, among which a hash divides the routing keys.
+  std::uint64_t hash_partition_count = 1;
+  // How many partitions divide this host's cores.
+  std::uint64_t partitions_per_host = 1;
+
   // The transport that each role connects with. A node always accepts shared-memory links,
   // network links if it has an address, and RDMA links if any role uses them.
   Transport node_transport = Transport::kSharedMemory;

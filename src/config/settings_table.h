@@ -58,6 +58,14 @@ template <class SettingsType, class Visitor>
 void visit_settings(SettingsType& settings, const Visitor& visit) {
   constexpr std::uint64_t kTebibyte = kMebibyte * kMebibyte;
   constexpr std::uint64_t kMinuteUs = 60'000'000;
+  visit(
+      {"partition", "This log's number in its market; never change it", 0, kMaxPartitionCount - 1},
+      settings.partition);
+  visit({"hash_partition_count", "The market's partitions at its creation; never change it", 1,
+         kMaxPartitionCount},
+        settings.hash_partition_count);
+  visit({"partitions_per_host", "How many partitions divide a host's cores", 1, 1024},
+        settings.partitions_per_host);
   visit({"node_transport", "Links among replicas and memory nodes"}, settings.node_transport);
   visit({"firm_transport", "Links from firms"}, settings.firm_transport);
   visit({"subscriber_transport", "Links from subscribers"}, settings.subscriber_transport);

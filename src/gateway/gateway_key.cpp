@@ -17,7 +17,7 @@ crypto::PublicKey provide_gateway_key(admin::OperatorClient& client) {
   if (config.find_public_key(kGatewayIdentity)) {
     if (const crypto::PublicKey key = query_key(); key != crypto::PublicKey{}) return key;
   }
-  const std::filesystem::path path = config::get_key_path(config.directory, kGatewayIdentity);
+  const std::filesystem::path path = config::get_key_path(config, kGatewayIdentity);
   const File lock = File::lock_directory(path.parent_path());
   const crypto::PublicKey logged_key = query_key();
   // An interrupted run may have logged the key that is still in its pending file.
@@ -41,7 +41,7 @@ crypto::PublicKey provide_gateway_key(admin::OperatorClient& client) {
 
 std::string decrypt_password_hash(const config::ClusterConfig& config,
                                   const crypto::SealedPasswordHash& sealed_hash) {
-  const std::filesystem::path path = config::get_key_path(config.directory, kGatewayIdentity);
+  const std::filesystem::path path = config::get_key_path(config, kGatewayIdentity);
   if (auto hash = crypto::open_password_hash(sealed_hash, config::read_key_file(path)))
     return *hash;
   for (const crypto::SecretKey& key : admin::read_former_keys(config, kGatewayIdentity)) {

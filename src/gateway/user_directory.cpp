@@ -54,7 +54,7 @@ std::optional<protocol::RegistryState> UserDirectory::run_query(protocol::Gatewa
                                                                 Duration timeout) {
   // The file is read for each login, so a new key needs no restart.
   const crypto::SecretKey key =
-      config::read_key_file(config::get_key_path(config_.directory, kGatewayIdentity));
+      config::read_key_file(config::get_key_path(config_, kGatewayIdentity));
   const MonotonicTime deadline = MonotonicTime::clock::now() + timeout;
   const std::lock_guard lock(mutex_);
   if (std::exchange(link_key_, key.get_public_key()) != key.get_public_key() || !links_) {

@@ -133,7 +133,9 @@ std::optional<MembershipChange> ChangePlanner::derive_promotion(
   std::vector<link::PeerIdentity> nodes = config::list_nodes();
   std::ranges::sort(nodes);
   for (const link::PeerIdentity& node : nodes) {
-    for (std::size_t spare = 0; spare < config.spares.size(); ++spare) {
+    for (std::size_t rank = 0; rank < config.spares.size(); ++rank) {
+      // The partitions of a lost host prefer different spares.
+      const std::size_t spare = (config.settings.partition + rank) % config.spares.size();
       const config::SeatHolder* holder =
           config::find_unused_node(config, config.spares[spare], node.role);
       const auto permits = [&](const MembershipAnswer& answer) {

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "base/cgroup.h"
-#include "base/core_count.h"
 #include "base/core_pinning.h"
 #include "base/errors.h"
+#include "config/market.h"
 #include "replica/runtime/channels.h"
 
 namespace slotlog::replica {
@@ -57,7 +57,7 @@ ThreadPlan plan_threads(const config::ClusterConfig& config, protocol::ReplicaId
 
 ThreadPlan prepare_threads(const config::ClusterConfig& config, protocol::ReplicaId id,
                            const std::optional<std::string>& core_list) {
-  if (!core_list) return plan_threads(config, id, count_available_cores());
+  if (!core_list) return plan_threads(config, id, config::count_partition_cores(config.settings));
   try {
     const std::vector<int> cores = parse_core_list(*core_list);
     // Spinning threads that use up the quota would stop the whole process in each period.
@@ -67,7 +67,7 @@ ThreadPlan prepare_threads(const config::ClusterConfig& config, protocol::Replic
                                    *quota, required_quota));
     }
     reserve_cores(cores);
-    return plan_threads(config, id, count_available_cores(), cores);
+    return plan_threads(config, id, config::count_partition_cores(config.settings), cores);
   } catch (const InputError& error) {
     throw InputError(fmt::format("--pin-cores '{}': {}", *core_list, error.what()));
   }

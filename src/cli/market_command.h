@@ -1,0 +1,50 @@
+#pragma once
+
+#include "cli/command.h"
+#include "cli/partition_processes.h"
+#include "config/cluster_config.h"
+
+namespace slotlog::cli {
+
+// A subcommand that is written for one log. It gets --partition, and without that covers a market
+// by running itself once per partition.
+class MarketCommand : public Command {
+ public:
+  ExitCode run() final;
+
+ protected:
+  using Market = std::vector<config::ClusterConfig>;
+
+  // Adds DIR and --partition. In run_partition(), `directory` is that of the partition.
+  void add_market_directory(OptionParser& parser, std::filesystem::path& directory);
+  // The same for a command that has declared `directory` itself.
+  void add_partition_option(OptionParser& parser, std::filesystem::path& directory);
+
+  virtual ExitCode run_partition() = 0;
+  // For several partitions. By default it runs all at once, and combines their output.
+  virtual ExitCode run_market(const Market& market);
+
+  // Whether this process is one of those that run_market() has started.
+  [[nodiscard]] bool is_market_member() const { return is_market_member_; }
+  // In such a process, the partition's part of a path that the user gave for the market: `path`
+  // with the number for "{partition}", or else laid out as a market's directory. Otherwise `path`.
+  [[nodiscard]] std::filesystem::path get_partition_path(const std::filesystem::path& path) const;
+  // In such a process its partition, and otherwise 0.
+  [[nodiscard]] std::uint32_t get_member_offset() const {
+    return is_market_member_ ? partition_.value_or(0) : 0;
+  }
+
+  // For a run_market() of a command that applies to one partition. Throws InputError.
+  [[noreturn]] static void require_partition(const Market& market);
+
+ private:
+  std::filesystem::path* directory_ = nullptr;
+  std::optional<std::uint32_t> partition_;
+  bool is_market_member_ = false;
+};
+
+// The numbers of the partitions from `first` on.
+[[nodiscard]] std::vector<std::uint32_t> list_partitions(
+    const std::vector<config::ClusterConfig>& market, std::uint32_t first = 0);
+
+}  // namespace slotlog::cli

@@ -1,0 +1,115 @@
+#include "cli/market_report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "cli/standard_error.h"
+#include "cli/standard_output.h"
+
+namespace slotlog::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Outcomes = std::vector<PartitionOutcome>;
+
+bool have_exit_code(const Outcomes& outcomes, ExitCode exit_code) {
+  return std::ranges::all_of(
+      outcomes, [&](const PartitionOutcome& outcome) { return outcome.exit_code == exit_code; });
+}
+
+// Indexes of different logs are equal only by chance.
+void add_common_members(Json& report, const Json& results) {
+  for (const auto& item : results.front().items()) {
+    const auto has_item = [&](const Json& result) {
+      return result.contains(item.key()) && result[item.key()] == item.value();
+    };
+    if (!item.key().ends_with("index") && std::all_of(results.begin(), results.end(), has_item)) {
+      report[item.key()] = item.value();
+    }
+  }
+}
+
+// Nothing unless some outputs are JSON objects, and the others are empty.
+std::optional<Json> merge_objects(const Outcomes& outcomes) {
+  Json results = Json::array();
+  Json partitions = Json::array();
+  for (const PartitionOutcome& outcome : outcomes) {
+    Json& entry = partitions.emplace_back(Json{{"partition", outcome.partition}});
+    if (!outcome.error.empty()) entry["error"] = outcome.error;
+    if (outcome.output.empty()) continue;
+    const Json result = Json::parse(outcome.output, nullptr, /*allow_exceptions=*/false);
+    if (!result.is_object()) return std::nullopt;
+    entry.update(result);
+    results.push_back(result);
+  }
+  if (results.empty()) return std::nullopt;
+  Json report{{"complete", have_exit_code(outcomes, ExitCode::kSuccess)}};
+  // A member such as "verified" must not seem to hold for a partition that gave no result.
+  if (results.size() == outcomes.size()) add_common_members(report, results);
+  report["partitions"] = std::move(partitions);
+  return report;
+}
+
+std::string merge_texts(const Outcomes& outcomes) {
+  std::string text;
+  bool are_equal = true;
+  for (const PartitionOutcome& outcome : outcomes) {
+    are_equal &= outcome.output == outcomes.front().output;
+    if (outcome.output.empty()) continue;
+    text += fmt::format("{}Partition {}:\n{}", text.empty() ? "" : "\n", outcome.partition,
+                        outcome.output);
+  }
+  return are_equal ? outcomes.front().output : text;
+}
+
+}  // namespace
+
+ExitCode report_failures(const Outcomes& outcomes) {
+  if (have_exit_code(outcomes, ExitCode::kSuccess)) return ExitCode::kSuccess;
+  std::map<std::string, std::vector<std::uint32_t>> partitions_by_error;
+  std::vector<std::uint32_t> failed;
+  for (const PartitionOutcome& outcome : outcomes) {
+    if (outcome.exit_code == ExitCode::kSuccess) continue;
+    failed.push_back(outcome.partition);
+    if (!outcome.error.empty()) partitions_by_error[outcome.error].push_back(outcome.partition);
+  }
+  for (const auto& [error, partitions] : partitions_by_error) {
+    write_standard_error(
+        fmt::format("error: partition {}: {}\n", fmt::join(partitions, ", "), error));
+  }
+  if (have_exit_code(outcomes, ExitCode::kBadInput)) return ExitCode::kBadInput;
+  write_standard_error(fmt::format(
+      "error: incomplete: it failed in partition {}. Repair the cause, and run the command again\n",
+      fmt::join(failed, ", ")));
+  return ExitCode::kFailure;
+}
+
+ExitCode report_outcomes(const Outcomes& outcomes) {
+  const std::optional<Json> report = merge_objects(outcomes);
+  fmt::print("{}", report ? report->dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"
+                          : merge_texts(outcomes));
+  return report_failures(outcomes);
+}
+
+ExitCode stream_partitions(const std::vector<std::uint32_t>& partitions, bool restarts_processes) {
+  std::set<std::uint32_t> ready_partitions;
+  const auto print_line = [&](std::uint32_t partition, const std::string& line) {
+    if (line == "ready") {
+      const bool is_last =
+          ready_partitions.insert(partition).second && ready_partitions.size() == partitions.size();
+      return !is_last || write_standard_output("ready\n");
+    }
+    return write_standard_output(
+        line.starts_with("{\"")
+            ? fmt::format("{{\"partition\": {}, {}\n", partition, line.substr(1))
+            : fmt::format("partition {}: {}\n", partition, line));
+  };
+  return report_failures(run_partitions(
+      partitions, {.on_line = print_line, .restarts_processes = restarts_processes}));
+}
+
+}  // namespace slotlog::cli

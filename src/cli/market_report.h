@@ -1,0 +1,20 @@
+#pragma once
+
+#include "cli/partition_processes.h"
+
+namespace slotlog::cli {
+
+// Success only if every partition succeeded, and kBadInput only if none has changed anything.
+// Otherwise it names the failed partitions on stderr.
+ExitCode report_failures(const std::vector<PartitionOutcome>& outcomes);
+
+// The same, after it has printed the outputs. JSON objects become one, with "complete",
+// "partitions", and the members that are equal in all. Other text is printed once if it is equal,
+// and otherwise under a heading per partition.
+ExitCode report_outcomes(const std::vector<PartitionOutcome>& outcomes);
+
+// For a command that prints lines as it runs. Each line gets its partition's number, and `ready` is
+// printed once for all.
+ExitCode stream_partitions(const std::vector<std::uint32_t>& partitions, bool restarts_processes);
+
+}  // namespace slotlog::cli
