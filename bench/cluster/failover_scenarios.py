@@ -3,10 +3,11 @@
 import itertools
 import signal
 import statistics
+from collections import Counter
 from dataclasses import dataclass, replace
 
 from harness.cluster import REPLICAS
-from measurement import Measurement, MeasurementError, Options, start_measurement
+from measurement import RETENTION_SETTING, Measurement, MeasurementError, Options, start_measurement
 
 FAULT_OFFSET = 1.0
 # A fault's gap, peak latency and view change fall within this time.
@@ -79,6 +80,24 @@ def pause_replica(measurement: Measurement, name: str, offset: float, seconds: f
         pass
     process.resume()
     return pause_offset
+
+
+def measure_leader_pause(options: Options) -> str:
+    """The commit gap when the leader hangs, and why replicas left a view before and after it."""
+    pause_offset = options.duration / 2
+    with start_measurement(replace(options, has_timeline=True), RETENTION_SETTING) as measurement:
+        measurement.sleep_until(pause_offset - 0.2)
+        leader = REPLICAS[measurement.cluster.find_leader()]
+        pause_offset = pause_replica(measurement, leader, pause_offset, 4 * EFFECT_SECONDS)
+        statuses = [measurement.cluster.get_replica_status(index) for index in range(3)]
+        measurement.wait_for_report()
+    reasons = Counter(event.reason for event in measurement.view_events
+                      if event.reason and 0 <= event.offset < pause_offset)
+    return (f"rate={options.rate} throughput={measurement.report['throughput']:.0f} "
+            f"gap_ms={compute_gap_ms(measurement, pause_offset):.1f} "
+            f"timeout_us={[status['failure_timeout_us'] for status in statuses]} "
+            f"views={len(measurement.list_view_starts(pause_offset, options.duration))} "
+            f"earlier_reasons={dict(reasons)}")
 
 
 def compute_return_ms(measurement: Measurement, pause_offset: float) -> float:

@@ -37,6 +37,7 @@ SCENARIOS: dict[str, Callable[[Options], str]] = {
     "pair-unsigned": partial(fault_scenarios.measure_pair, pair_path="unsigned"),
     "pair-signed": partial(fault_scenarios.measure_pair, pair_path="signed"),
     "leader-kill": failover_scenarios.measure_leader_kill,
+    "leader-pause": failover_scenarios.measure_leader_pause,
     "pause-1ms": partial(failover_scenarios.measure_pauses, pause_seconds=0.001),
     "pause-20ms": partial(failover_scenarios.measure_pauses, pause_seconds=0.02),
     "frequent-pauses": failover_scenarios.measure_frequent_pauses,

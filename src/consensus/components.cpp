@@ -87,7 +87,7 @@ void Core::Components::send_core_state() {
       context.is_recovering,
       context.phase == Phase::kActive ? selector.is_working() : context.phase == Phase::kNonMember,
       context.is_overloaded(),
-      context.is_storage_blocked,
+      context.is_blocked,
       follow_value(sent_state_.timeout_ns, context.timeout),
       follow_value(sent_state_.failure_timeout_ns, context.failure_timeout),
       follow_value(sent_state_.delay_threshold_ns, context.delay_threshold)};
@@ -222,7 +222,7 @@ Heartbeat Core::Components::make_heartbeat(std::uint64_t ping_time_ns) const {
           ledger.get_committed(),
           ledger.is_store_full(),
           static_cast<std::uint64_t>(context.wall_clocks.get_time().count()),
-          context.has_own_overload()};
+          context.is_store_behind()};
 }
 
 std::string_view Core::Components::get_unavailable_reason() const {
@@ -270,7 +270,7 @@ Status Core::Components::get_status() const {
   status.view_change_count = view_change_count_;
   status.retraction_count = context.retraction_count;
   status.attempt = context.attempt;
-  status.timeout = detector.get_unloaded_timeout();
+  status.timeout = context.failure_timeout;
   status.peers = context.counters;
   status.clock = context.log_clock.get_status(status.committed);
   status.timer_time = context.get_time();

@@ -261,9 +261,9 @@ void ViewChange::run_timers() {
     if (attempt_.sent_state) context_.send_to_members(*attempt_.sent_state);
     if (attempt_.own_signature) context_.send_to_members(*attempt_.own_signature);
   }
-  const Duration timeout = context_.failure_timeout;
-  if (!context_.clock.is_due(attempt_.start_time + timeout)) return;
-  context_.raise_suspicion(find_late_member(), "the view change did not finish in time", timeout);
+  if (!context_.clock.is_due(context_.get_wait_deadline(attempt_.start_time))) return;
+  context_.raise_suspicion(find_late_member(), "the view change did not finish in time",
+                           context_.failure_timeout);
 }
 
 // The followers wait for the leader's state and signature, and the leader for their states.

@@ -66,8 +66,7 @@ void Lane::Components::handle_input(const CoreState& state) {
   const Phase previous_phase = std::exchange(context.phase, state.phase);
   context.is_recovering = state.is_recovering;
   if (context.is_stalled()) context.stall_end_time = context.get_time();
-  if (context.is_overloaded) context.overload_end_time = context.get_time();
-  context.is_storage_blocked = state.is_storage_blocked;
+  context.is_blocked = state.is_blocked;
   context.is_working = state.is_working;
   context.is_overloaded = state.is_overloaded;
   context.timeout = Duration(state.timeout_ns);

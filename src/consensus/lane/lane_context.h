@@ -26,17 +26,14 @@ struct LaneContext : BasicContext<LaneContext> {
     return table.has_slot(slot) && get_lane(get_firm(slot), settings.lane_count) == lane;
   }
 
-  // A stalled member is ProgressMonitor's concern, and a blocked disk is back pressure.
-  [[nodiscard]] bool is_stalled() const { return !is_working || is_storage_blocked; }
+  // A stalled member is ProgressMonitor's concern, and back pressure is nobody's fault.
+  [[nodiscard]] bool is_stalled() const { return !is_working || is_blocked; }
   // When an entry that waits since `start_time` has waited for `timeout_count` failure timeouts. A
-  // stall restarts the wait. So does overload, but only within as many of its longer timeouts.
+  // stall restarts the wait. In overload the entry also waits for the blocks ahead of it.
   [[nodiscard]] MonotonicTime get_wait_deadline(MonotonicTime start_time, int timeout_count) const {
-    start_time = is_stalled() ? get_time() : std::max(start_time, stall_end_time);
-    if (!is_overloaded) {
-      start_time = std::clamp(overload_end_time, start_time,
-                              start_time + timeout_count * settings.get_overload_allowance());
-    }
-    return start_time + timeout_count * failure_timeout;
+    constexpr int kOverloadFactor = 4;
+    return (is_stalled() ? get_time() : std::max(start_time, stall_end_time)) +
+           (is_overloaded ? kOverloadFactor : 1) * timeout_count * failure_timeout;
   }
 
   template <class Report>
@@ -63,9 +60,8 @@ struct LaneContext : BasicContext<LaneContext> {
   View view{};
   bool is_working = false;
   bool is_overloaded = false;
-  bool is_storage_blocked = false;
+  bool is_blocked = false;
   MonotonicTime stall_end_time;
-  MonotonicTime overload_end_time;
   // The next one to send.
   LaneStatus status;
   MonotonicTime suspicion_time;

@@ -24,7 +24,7 @@ void OrderWaiter::wait_for_order(SessionSlot missing_slot, ByteSpan block_slots)
 
   // The other members' stall timers run meanwhile.
   const Duration timeout = std::min(context_.delay_threshold, context_.failure_timeout / 8);
-  if (wait.empty_time < timeout && now - wait.start_time < context_.failure_timeout / 4) {
+  if (wait.empty_time < timeout && now - wait.start_time < context_.failure_timeout / 2) {
     // A sleeping lane would otherwise see its link empty only once.
     return context_.clock.request_pass_at(now + context_.delay_threshold / kCheckDivisor);
   }

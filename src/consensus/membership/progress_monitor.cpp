@@ -62,23 +62,23 @@ void ProgressMonitor::check_member(ReplicaId peer) {
   if (state.is_working && state.view == context_.get_view()) {
     working_times_[peer] = context_.get_time();
   }
-  const Duration absence_timeout =
-      context_.failure_timeout + 2 * context_.settings.idle_ping_interval;
+  const Duration idle_time = 2 * context_.settings.idle_ping_interval;
   const ReplicaId third = get_third_replica(context_.get_id(), peer);
   if (is_unresponsive(peer)) {
     const bool is_closed = detector_.is_disconnected(peer);
     context_.report_stall(peer, is_closed ? "its link has closed" : "it does not answer pings",
                           is_closed ? Duration{} : context_.failure_timeout);
   } else if (state.is_store_full && !context_.is_overloaded() && has_replacement() &&
-             context_.clock.is_due(detector_.get_stall_start_time() +
-                                   context_.failure_timeout / 4)) {
+             context_.clock.is_due(detector_.get_stall_deadline({}) -
+                                   context_.failure_timeout * 3 / 4)) {
     // One firm can fill a correct member's buffer for the duration of a sync.
     context_.raise_suspicion(peer, "its write-ahead buffer is full");
   } else if (context_.wall_clocks.is_skewed(peer) && detector_.is_intact(third) &&
              context_.wall_clocks.is_confirmed_by(third)) {
     context_.raise_suspicion(peer, "its clock differs from two replicas' clocks");
-  } else if (context_.get_time() - working_times_[peer] > absence_timeout) {
-    context_.report_stall(peer, "it takes no part in the view", absence_timeout);
+  } else if (context_.get_time() > context_.get_wait_deadline(working_times_[peer] + idle_time)) {
+    context_.report_stall(peer, "it takes no part in the view",
+                          idle_time + context_.failure_timeout);
   }
 }
 
@@ -89,7 +89,7 @@ bool ProgressMonitor::is_unresponsive(ReplicaId peer) {
   return detector_.is_silent(peer) &&
          context_.clock.is_due(ping_start_time + context_.timeout / 2) &&
          (detector_.is_disconnected(peer) ||
-          context_.clock.is_due(detector_.get_stall_start_time() + context_.failure_timeout));
+          context_.clock.is_due(detector_.get_stall_deadline(detector_.get_pong_time(peer))));
 }
 
 // A view change needs two memory nodes, and a pair needs a third replica that could take over. One
@@ -104,10 +104,9 @@ bool ProgressMonitor::has_replacement() const {
 }
 
 void ProgressMonitor::check_probe(const Probe& probe) {
-  const MonotonicTime progress_time = detector_.get_stall_start_time(probe.start_time);
-  if (context_.clock.is_due(progress_time + context_.failure_timeout)) {
+  if (context_.clock.is_due(detector_.get_stall_deadline(probe.start_time))) {
     context_.report_stall(voting_.find_late_member(probe.batch_number),
-                          "a batch did not commit in time", context_.get_time() - progress_time);
+                          "a batch did not commit in time", context_.failure_timeout);
   }
 }
 

@@ -28,7 +28,7 @@ void Readmission::add_debt(Duration failure_cost) {
   // A liar may stall the view and then end it itself, before any timeout here.
   if (detector_.has_recent_commit()) {
     const Duration gap = now - detector_.get_commit_time();
-    failure_cost = std::max(failure_cost, std::min(gap, detector_.get_unloaded_timeout()));
+    failure_cost = std::max(failure_cost, std::min(gap, context_.failure_timeout));
   }
   // The exclusion and the readmission each take a view change.
   const Duration view_change_time = settings.min_retry_timeout + 4 * detector_.get_round_trip();

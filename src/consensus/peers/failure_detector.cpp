@@ -29,7 +29,7 @@ void FailureDetector::note_activity() {
 
 void FailureDetector::note_pair_view() {
   // A liar can end pairs at once. Those do not show that the timeout is too short.
-  if (pair_count_ == 0 || context_.get_time() - pair_time_ >= unloaded_timeout_ / 2) {
+  if (pair_count_ == 0 || context_.get_time() - pair_time_ >= context_.failure_timeout / 2) {
     pair_count_ = std::min(pair_count_ + 1, kMaxPairCount);
   }
   pair_time_ = context_.get_time();
@@ -62,45 +62,46 @@ void FailureDetector::update_timeouts() {
   // A third of the capped timeout could be less than a view change takes on a slow disk.
   const bool is_trial =
       !is_full_view(context_.get_view()) && pair_count_ > 0 && pair_count_ < kPairShapeCount;
-  unloaded_timeout_ = std::min(is_trial ? uncapped_timeout / 3 : backoff_factor * silence_timeout_,
-                               settings.max_timeout);
-  context_.are_peers_overloaded = std::ranges::all_of(context_.peers, [this](ReplicaId peer) {
+  context_.failure_timeout = std::min(
+      is_trial ? uncapped_timeout / 3 : backoff_factor * silence_timeout_, settings.max_timeout);
+  context_.are_peer_stores_behind = std::ranges::all_of(context_.peers, [this](ReplicaId peer) {
     return !is_silent(peer) && get_peer_state(peer).is_overloaded;
   });
-  const bool was_blocked = std::exchange(context_.is_storage_blocked, is_storage_blocked());
-  if (was_blocked && !context_.is_storage_blocked) unblock_time_ = context_.get_time();
-  const Duration overload_time =
-      context_.is_overloaded() ? settings.get_overload_allowance() : Duration{};
-  context_.failure_timeout =
-      context_.is_storage_blocked
-          ? settings.max_timeout
-          : std::min(unloaded_timeout_ + overload_time, settings.max_timeout);
+  context_.is_blocked = is_storage_blocked() || !has_prompt_peer();
+  if (context_.is_blocked) context_.blocked_time = context_.get_time();
   context_.delay_threshold = retry_floor / 4 + 2 * network_time + pause_time / 2;
   if (!is_full_view(context_.get_view())) context_.delay_threshold += memnode_time;
   if (context_.is_signed_pair()) context_.delay_threshold += retry_floor;
 }
 
-// A liar can claim a full buffer and saturate a correct peer's lanes, but the latter only while
-// batches commit.
+// A liar can claim a full buffer, so a second replica's store must be behind too.
 bool FailureDetector::is_storage_blocked() const {
-  if (is_store_full_ || context_.get_sync_wait() > unloaded_timeout_) return true;
+  if (is_store_full_ || context_.get_sync_wait() > context_.failure_timeout) return true;
   const bool has_full_peer = std::ranges::any_of(context_.peers, [this](ReplicaId peer) {
     return !is_silent(peer) && get_peer_state(peer).is_store_full;
   });
-  const bool is_stalled = context_.get_time() - commit_time_ > unloaded_timeout_;
-  return has_full_peer &&
-         (!context_.store.has_headroom() || (context_.are_peers_overloaded && is_stalled));
+  return has_full_peer && (!context_.store.has_headroom() || context_.are_peer_stores_behind);
 }
 
-MonotonicTime FailureDetector::get_stall_start_time(MonotonicTime wait_start_time) const {
+// A commit takes up to three round trips.
+bool FailureDetector::has_prompt_peer() const {
+  return std::ranges::any_of(context_.peers, [this](ReplicaId peer) {
+    return get_answer_delay(peer) <= silence_timeout_ / 4;
+  });
+}
+
+Duration FailureDetector::get_answer_delay(ReplicaId id) const {
+  const Peer& peer = peers_[id];
+  const MonotonicTime now = context_.get_time();
+  return std::max(peer.latest_round_trip, now - peer.unanswered_ping_time.value_or(now));
+}
+
+// With two silent peers, no view can follow, and clients must learn of the outage.
+MonotonicTime FailureDetector::get_stall_deadline(MonotonicTime wait_start_time) const {
   const MonotonicTime start_time = std::max(wait_start_time, commit_time_);
-  if (context_.is_storage_blocked) return start_time;
-  return std::clamp(unblock_time_, start_time, start_time + context_.settings.max_timeout);
-}
-
-bool FailureDetector::is_overdue(ReplicaId peer) const {
-  return context_.get_time() - std::max(peers_[peer].pong_time, busy_start_time_) >
-         silence_timeout_ / 2;
+  return is_silent(context_.peers[0]) && is_silent(context_.peers[1])
+             ? start_time + context_.failure_timeout
+             : context_.get_wait_deadline(start_time);
 }
 
 std::optional<std::uint64_t> FailureDetector::start_ping() {
@@ -113,6 +114,9 @@ std::optional<std::uint64_t> FailureDetector::start_ping() {
   pauses_.add_sample(context_.clock.get_real_time(),
                      (core_paused_time + lane_paused_time) / (context_.settings.lane_count + 1),
                      core_paused_time);
+  for (Peer& peer : peers_.values) {
+    if (!peer.unanswered_ping_time) peer.unanswered_ping_time = last_ping_time_;
+  }
   ping_times_.push_back(ping_offset_ + last_ping_time_.time_since_epoch().count());
   return ping_times_.back();
 }
@@ -141,6 +145,7 @@ void FailureDetector::handle_pong(ReplicaId source, const Heartbeat& state) {
   }
   peer.state = state;
   peer.pong_time = now;
+  peer.unanswered_ping_time.reset();
   if (first_pong_time_ == MonotonicTime{}) first_pong_time_ = now;
   peer.is_silent = peer.is_disconnected = false;
 

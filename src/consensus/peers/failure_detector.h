@@ -26,7 +26,7 @@ class FailureDetector {
   [[nodiscard]] bool has_recent_commit() const;
   void set_memnode_round_trip(Duration round_trip) { memnode_round_trip_ = round_trip; }
   void set_store_full(bool is_full) { is_store_full_ = is_full; }
-  // Follows the round trips, the view, and this replica's pauses and overload.
+  // Follows the round trips, the view, and this replica's pauses and back pressure.
   void update_timeouts();
   // This replica's host withholds cycles from it.
   [[nodiscard]] bool has_frequent_pauses() const { return pauses_.has_frequent_pauses(); }
@@ -46,7 +46,9 @@ class FailureDetector {
     return is_silent(peer) || peers_[peer].latest_round_trip > context_.delay_threshold;
   }
   // The peer has not answered for half of the time after which it is silent.
-  [[nodiscard]] bool is_overdue(ReplicaId peer) const;
+  [[nodiscard]] bool is_overdue(ReplicaId peer) const {
+    return get_answer_delay(peer) > silence_timeout_ / 2;
+  }
   // The peer answers pings and is not recovering.
   [[nodiscard]] bool is_intact(ReplicaId peer) const {
     return !is_silent(peer) && !get_peer_state(peer).is_recovering;
@@ -71,12 +73,10 @@ class FailureDetector {
   }
   // The estimated round trip of the faster peer, which a liar cannot inflate.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
-  // The failure timeout while this replica is not overloaded.
-  [[nodiscard]] Duration get_unloaded_timeout() const { return unloaded_timeout_; }
   [[nodiscard]] MonotonicTime get_commit_time() const { return commit_time_; }
-  // From when a wait counts against a member. A commit restarts it. So does the end of this
-  // replica's back pressure, within Settings::max_timeout, because the peers' disks resume later.
-  [[nodiscard]] MonotonicTime get_stall_start_time(MonotonicTime wait_start_time = {}) const;
+  [[nodiscard]] MonotonicTime get_pong_time(ReplicaId peer) const { return peers_[peer].pong_time; }
+  // Context::get_wait_deadline() of a wait that each commit restarts.
+  [[nodiscard]] MonotonicTime get_stall_deadline(MonotonicTime wait_start_time) const;
   // From either peer. Until then the timeouts are those of a slow network, and pings are rare.
   [[nodiscard]] MonotonicTime get_first_pong_time() const { return first_pong_time_; }
 
@@ -84,6 +84,8 @@ class FailureDetector {
   struct Peer {
     Heartbeat state;
     MonotonicTime pong_time;
+    // Of the first ping after `pong_time`.
+    std::optional<MonotonicTime> unanswered_ping_time;
     Duration latest_round_trip{};
     Duration smoothed_round_trip{};
     // When `smoothed_round_trip` last took a sample.
@@ -94,6 +96,9 @@ class FailureDetector {
 
   [[nodiscard]] bool is_own_ping(std::uint64_t ping_time_ns) const;
   [[nodiscard]] bool is_storage_blocked() const;
+  [[nodiscard]] bool has_prompt_peer() const;
+  // The peer's latest round trip, or the age of a ping that it has yet to answer.
+  [[nodiscard]] Duration get_answer_delay(ReplicaId peer) const;
 
   Context& context_;
   PerReplica<Peer> peers_;
@@ -105,16 +110,13 @@ class FailureDetector {
   MonotonicTime busy_start_time_;
   MonotonicTime busy_end_time_;
   MonotonicTime commit_time_;
-  // When Context::is_storage_blocked last became false.
-  MonotonicTime unblock_time_;
   MonotonicTime first_pong_time_;
   // Until the first pong, that of a slow network.
   Duration round_trip_ = std::chrono::milliseconds(4);
   Duration memnode_round_trip_{};
   bool is_store_full_ = false;
-  // The failure timeout without backoff or overload.
+  // The failure timeout without backoff.
   Duration silence_timeout_{};
-  Duration unloaded_timeout_{};
   // The pair views since the last commit or full view. On an idle log the count expires.
   int pair_count_ = 0;
   MonotonicTime pair_time_;

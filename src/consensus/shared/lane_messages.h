@@ -27,7 +27,7 @@ struct CoreState {
   bool is_working = false;
   // Those of Context.
   bool is_overloaded = false;
-  bool is_storage_blocked = false;
+  bool is_blocked = false;
   // Those of BasicContext, each to within an eighth.
   std::int64_t timeout_ns = 0;
   std::int64_t failure_timeout_ns = 0;

@@ -60,9 +60,6 @@ struct Settings {
   // twice `depth_limit_bytes`.
   std::size_t max_staged_bytes = std::size_t{256} << 20;
 
-  // What overload adds to the failure timeout. Nine such timeouts, which replace a censor in three
-  // views, stay below `max_timeout`.
-  [[nodiscard]] Duration get_overload_allowance() const { return 8 * min_timeout; }
   // After a retraction no firm is direct for at least this long, and a replica defers the next one
   // for half as long.
   [[nodiscard]] Duration get_min_direct_backoff() const { return 4 * min_timeout; }

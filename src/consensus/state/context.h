@@ -44,12 +44,17 @@ struct Context : BasicContext<Context> {
     return sync_gate ? sync_gate->get_wait_duration() : Duration{};
   }
   [[nodiscard]] bool has_slow_sync() const { return get_sync_wait() > timeout / 4; }
-  // This replica's own lanes or disk limit the commit rate, so a peer's may do so too.
-  [[nodiscard]] bool has_own_overload() const {
-    return !store.has_headroom() || has_slow_sync() ||
+  [[nodiscard]] bool is_store_behind() const { return !store.has_headroom() || has_slow_sync(); }
+  // A correct replica's lanes or disk limit the commit rate, so orders queue at any member.
+  [[nodiscard]] bool is_overloaded() const {
+    return are_peer_stores_behind || is_store_behind() ||
            std::ranges::any_of(lane_statuses, &LaneStatus::is_saturated);
   }
-  [[nodiscard]] bool is_overloaded() const { return are_peers_overloaded || has_own_overload(); }
+  // When a wait for a member times out. Back pressure restarts it, within Settings::max_timeout.
+  [[nodiscard]] MonotonicTime get_wait_deadline(MonotonicTime start_time) const {
+    return std::clamp(blocked_time, start_time, start_time + settings.max_timeout) +
+           failure_timeout;
+  }
 
   template <class Input>
   void send_to_lane(LaneId lane, const Input& input) {
@@ -108,9 +113,11 @@ struct Context : BasicContext<Context> {
   // The first reason since the last pass; PairSelector takes it.
   std::optional<Suspicion> suspicion;
   // Both report it, so a correct one does. Replacing either would not help.
-  bool are_peers_overloaded = false;
-  // A correct replica's disk holds up the commits, so a stall is back pressure.
-  bool is_storage_blocked = false;
+  bool are_peer_stores_behind = false;
+  // Back pressure: a correct replica's disk or link holds up the commits, so a stall says nothing
+  // about any member. `blocked_time` is when that last held.
+  bool is_blocked = false;
+  MonotonicTime blocked_time;
   PerReplica<PeerCounters> counters;
   std::uint64_t retraction_count = 0;
   PerReplica<MonotonicTime> fault_times;

@@ -1,4 +1,4 @@
-// Overload lengthens the timeouts, but hides no faulty member. These use the production timeouts.
+// Overload changes no view, and hides no faulty member. These use the production timeouts.
 #include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
@@ -58,8 +58,8 @@ TEST_P(Overload, ReplicasWithHalfFullBuffersReplaceAHungMember) {
   wait_until("both report overload", [&] { return overloaded_replicas.size() == 2; });
   get_replica(kOtherFollower).pause_process();
   const auto is_replaced = [&] { return !is_member(get_status(kLeader).view, kOtherFollower); };
-  EXPECT_FALSE(cluster_->run_until(is_replaced, 50ms));
-  EXPECT_TRUE(cluster_->run_until(is_replaced, 60ms));
+  EXPECT_FALSE(cluster_->run_until(is_replaced, consensus::Settings{}.min_timeout));
+  EXPECT_TRUE(cluster_->run_until(is_replaced, 5ms));
 }
 
 // Each burst takes a few short passes, and the lanes sleep until the next.
