@@ -6,3 +6,8 @@ slotlog_optimize_at_link_time(order_driver)
 add_executable(exchange_benchmark exchange_benchmark.cpp order_flow.cpp)
 target_link_libraries(exchange_benchmark PRIVATE example_exchange benchmark::benchmark_main)
 slotlog_set_warnings(exchange_benchmark)
+
+add_executable(catch_up_benchmark catch_up_benchmark.cpp)
+target_link_libraries(catch_up_benchmark PRIVATE slotlog_bench slotlog_command_line)
+slotlog_set_warnings(catch_up_benchmark)
+slotlog_optimize_at_link_time(catch_up_benchmark)

@@ -10,6 +10,8 @@ using namespace protocol;
 using Slot = OutputStreamTable::Slot;
 
 constexpr std::size_t kMaxReadsPerPoll = 16;
+// The three copies of a backlog are compared while they are in the cache.
+constexpr std::size_t kBytesPerPoll = 64 * 1024;
 // With more streams than this, the channel changes to a link with large rings.
 constexpr std::size_t kMaxSmallLinkStreamCount = 16;
 // An engine that is replaying may not know a firm's key yet, so a refusal is not final.
@@ -154,7 +156,8 @@ std::size_t EngineChannel::read_responses(link::Link& link) {
   const bool is_closed = link.is_closed();
   bool is_intact = !channel_->is_link_outdated();
   std::size_t record_count = 0;
-  for (; is_intact && record_count < kMaxReadsPerPoll; ++record_count) {
+  for (const std::uint64_t end = consumed_bytes_ + kBytesPerPoll;
+       is_intact && record_count < kMaxReadsPerPoll && consumed_bytes_ < end; ++record_count) {
     const std::optional<ByteSpan> record = link.receive(read_buffer_);
     is_intact = link.get_refusal_counters().get_counts().lost_slots == 0;
     if (!record || !is_intact) break;
@@ -194,7 +197,7 @@ bool EngineChannel::handle_response(const OutputChunk& chunk) {
   Slot* slot = streams_->find_slot(chunk.stream_id);
   if (slot == nullptr) return true;
   streams_->mark_changed(*slot);
-  merged_stream_->separate_stream(slot->stream);
+  merged_stream_->separate_stream(*slot);
   return slot->stream.handle_chunk(engine_, chunk);
 }
 
@@ -206,7 +209,7 @@ bool EngineChannel::handle_response(const OutputRefusal& refusal) {
 }
 
 void EngineChannel::handle_refusal(Slot& slot, LogIndex first_void_index) {
-  merged_stream_->separate_stream(slot.stream);
+  merged_stream_->separate_stream(slot);
   slot.stream.handle_refusal(engine_, first_void_index);
   streams_->mark_changed(slot);
   has_refusals_ = true;

@@ -4,7 +4,6 @@
 
 #include "base/units.h"
 #include "client/second_highest.h"
-#include "protocol/codec.h"
 
 namespace slotlog::client {
 namespace {
@@ -13,83 +12,104 @@ using namespace protocol;
 
 // The records of an engine that is further behind are not compared.
 constexpr std::size_t kMaxLateBytes = 256 * kKibibyte;
+// A record that no second engine sends would keep all later entries, also the separated ones.
+constexpr std::size_t kMaxUndeliveredBytes = 16 * kMebibyte;
+constexpr std::uint64_t kSeparatedStreamId = UINT64_MAX;
 
 }  // namespace
 
+[[gnu::always_inline]] inline MergedStream::Entry MergedStream::read_entry(Offset offset) const {
+  ByteSpan input = get_bytes(offset);
+  Entry entry;
+  static_cast<void>(read_value(input, entry));
+  return entry;
+}
+
 void MergedStream::start_pass() {
-  if (std::exchange(needs_separation_, false)) separate_records();
-  std::size_t first_offset = delivered_end_;
-  for (std::size_t& position : positions_.values) {
+  while (delivered_end_ < end_ &&
+         (std::exchange(needs_separation_, false) || end_ - delivered_end_ > kMaxUndeliveredBytes ||
+          read_entry(delivered_end_).record.stream_id == kSeparatedStreamId)) {
+    delivered_end_ = separate_entry(delivered_end_);
+  }
+  Offset first_offset = delivered_end_;
+  for (Offset& position : positions_.values) {
     if (position + kMaxLateBytes < delivered_end_) position = delivered_end_;
     first_offset = std::min(first_offset, position);
   }
-  if (first_offset == 0 || 2 * first_offset < records_.size()) return;
-  records_.erase(records_.begin(), records_.begin() + static_cast<std::ptrdiff_t>(first_offset));
-  delivered_end_ -= first_offset;
-  for (std::size_t& position : positions_.values) position -= first_offset;
+  if (first_offset - buffer_offset_ < end_ - first_offset) return;
+  copy_bytes(get_bytes(first_offset), buffer_.data());
+  buffer_offset_ = first_offset;
 }
 
 bool MergedStream::handle_records(ReplicaId engine, ByteSpan records) {
-  // Most streams' counters have left the cache since their previous message.
-  visit_list<MergedRecord>(records, [this](const MergedRecord& record) {
-    if (const Slot* slot = streams_->find_slot(record.stream_id)) slot->stream.prefetch_counters();
-  });
   for (MergedRecord record; !records.empty();) {
     const ByteSpan input = records;
     if (!read_value(records, record)) return false;
+    const ByteSpan encoded = input.first(input.size() - records.size());
+    // Only a record's first copy accesses its stream.
+    if (pass_equal_record(engine, encoded)) continue;
     Slot* slot = streams_->find_slot(record.stream_id);
-    if (slot == nullptr) continue;
-    if (!slot->stream.count_record(engine, record)) return false;
-    handle_record(engine, *slot, record, input.first(input.size() - records.size()));
+    if (slot != nullptr && !handle_record(engine, *slot, record, encoded)) return false;
   }
   return true;
 }
 
 // A stream's undelivered records here follow all messages in its own buffers.
-void MergedStream::handle_record(ReplicaId engine, Slot& slot, const MergedRecord& record,
+bool MergedStream::handle_record(ReplicaId engine, Slot& slot, const MergedRecord& record,
                                  ByteSpan encoded) {
   OutputStream& stream = slot.stream;
   if (record.sequence < stream.get_next_sequence()) {
-    if (compare_late_record(engine, record, encoded)) {
-      stream.consume_late_record(engine, record);
-      if (stream.needs_credit(engine)) streams_->mark_changed(slot);
-      return;
+    if (compare_late_record(engine, record, encoded)) return true;
+  } else {
+    if (!stream.has_buffered(record.sequence) &&
+        seek_record(engine, record.record.index, encoded)) {
+      return true;
     }
-  } else if (!stream.has_buffered(record.sequence)) {
-    std::size_t& position = positions_[engine];
-    position = std::max(position, delivered_end_);
-    if (pass_equal_record(engine, encoded)) return stream.count_merged_record(engine);
-    if (position != records_.size()) separate_records();
-    if (stream.is_delivering() && !stream.has_buffered(record.sequence)) {
-      records_.insert(records_.end(), encoded.begin(), encoded.end());
-      position = records_.size();
-      return stream.count_merged_record(engine);
+    if (positions_[engine] == end_ && stream.is_delivering() &&
+        !stream.has_buffered(record.sequence)) {
+      if (!stream.can_hold_record()) return false;
+      append_entry(stream.hold_record(record.record, end_), encoded);
+      positions_[engine] = end_;
+      return true;
     }
-    separate_stream(stream);
+    separate_stream(slot);
   }
-  stream.add_record(engine, record);
   streams_->mark_changed(slot);
+  return stream.add_record(engine, record, encoded);
 }
 
-bool MergedStream::pass_equal_record(ReplicaId engine, ByteSpan encoded) {
-  const ByteSpan rest = ByteSpan(records_).subspan(positions_[engine]);
+inline bool MergedStream::pass_equal_record(ReplicaId engine, ByteSpan encoded) {
+  if (positions_[engine] == end_) return false;
+  const ByteSpan rest = get_bytes(positions_[engine] + sizeof(Offset));
   if (rest.size() < encoded.size() || !are_equal_bytes(rest.first(encoded.size()), encoded)) {
     return false;
   }
-  positions_[engine] += encoded.size();
+  positions_[engine] += sizeof(Offset) + encoded.size();
   return true;
+}
+
+bool MergedStream::seek_record(ReplicaId engine, LogIndex index, ByteSpan encoded) {
+  Offset& position = positions_[engine];
+  for (position = std::max(position, delivered_end_); position < end_;
+       position = separate_entry(position)) {
+    if (pass_equal_record(engine, encoded)) return true;
+    const MergedRecord record = read_entry(position).record;
+    if (record.record.index > index && record.stream_id != kSeparatedStreamId) break;
+  }
+  return false;
 }
 
 // It skips the delivered records that the engine has sent as chunks, or not at all.
 bool MergedStream::compare_late_record(ReplicaId engine, const MergedRecord& record,
                                        ByteSpan encoded) {
-  for (std::size_t& position = positions_[engine]; position < delivered_end_;) {
+  for (Offset& position = positions_[engine]; position < delivered_end_;) {
     if (pass_equal_record(engine, encoded)) return true;
-    const MergedRecord delivered = read_record(position);
+    const Entry entry = read_entry(position);
+    const MergedRecord& delivered = entry.record;
     const bool is_false =
         delivered.stream_id == record.stream_id && delivered.sequence == record.sequence;
     if (!is_false && delivered.record.index > record.record.index) break;
-    position += get_encoded_size(delivered);
+    position += get_encoded_size(entry);
     if (is_false) {
       ++false_counts_[engine];
       return true;
@@ -98,28 +118,54 @@ bool MergedStream::compare_late_record(ReplicaId engine, const MergedRecord& rec
   return false;
 }
 
-void MergedStream::separate_stream(const OutputStream& stream) {
-  if (stream.has_merged_records()) separate_records();
+void MergedStream::append_entry(Offset previous_offset, ByteSpan encoded) {
+  const std::size_t size = get_buffer_size();
+  end_ += sizeof(previous_offset) + encoded.size();
+  if (buffer_.size() < get_buffer_size()) buffer_.resize(2 * get_buffer_size());
+  copy_bytes(encoded, write_value(buffer_.data() + size, previous_offset));
 }
 
-void MergedStream::separate_records() {
-  for (std::size_t offset = delivered_end_; offset < records_.size();) {
-    const MergedRecord record = read_record(offset);
-    offset += get_encoded_size(record);
-    Slot* slot = streams_->find_slot(record.stream_id);
-    if (slot == nullptr) continue;
-    for (const ReplicaId engine : kReplicaIds) {
-      if (positions_[engine] >= offset) slot->stream.separate_record(engine, record);
-    }
-    streams_->mark_changed(*slot);
+MergedStream::Offset MergedStream::separate_entry(Offset offset) {
+  const Entry entry = read_entry(offset);
+  if (Slot* slot = streams_->find_slot(entry.record.stream_id)) separate_stream(*slot);
+  return offset + get_encoded_size(entry);
+}
+
+void MergedStream::separate_stream(Slot& slot) {
+  OutputStream& stream = slot.stream;
+  for (Offset offset = stream.get_last_held_offset(); stream.has_merged_records();) {
+    const Entry entry = read_entry(offset);
+    stream.release_record(entry.record.record);
+    separated_offsets_.push_back(std::exchange(offset, entry.previous_offset));
   }
-  records_.resize(delivered_end_);
-  for (std::size_t& position : positions_.values) position = std::min(position, delivered_end_);
+  for (; !separated_offsets_.empty(); separated_offsets_.pop_back()) {
+    const Offset offset = separated_offsets_.back();
+    const MergedRecord record = read_entry(offset).record;
+    const ByteSpan encoded = get_bytes(offset).subspan(sizeof(Offset), get_encoded_size(record));
+    for (const ReplicaId engine : kReplicaIds) {
+      // It refuses only the records of a faulty engine, which need no vote.
+      if (positions_[engine] > offset)
+        static_cast<void>(stream.add_record(engine, record, encoded));
+    }
+    write_value(buffer_.data() + (offset - buffer_offset_) + sizeof(Offset), kSeparatedStreamId);
+    streams_->mark_changed(slot);
+  }
 }
 
 void MergedStream::reset_copy(ReplicaId engine) {
   positions_[engine] = delivered_end_;
-  records_.resize(std::ranges::max(positions_.values));
+  const Offset end = std::ranges::max(positions_.values);
+  for (Offset offset = end; offset < end_;) {
+    const Entry entry = read_entry(offset);
+    offset += get_encoded_size(entry);
+    Slot* slot = streams_->find_slot(entry.record.stream_id);
+    if (slot == nullptr) continue;
+    slot->stream.release_record(entry.record.record);
+    if (entry.previous_offset < end) slot->stream.set_last_held_offset(entry.previous_offset);
+  }
+  end_ = end;
+  held_back_end_ = 0;
+  needs_separation_ &= delivered_end_ < end_;
 }
 
 void MergedStream::accept_messages(std::vector<OutputMessage>& messages,
@@ -128,31 +174,33 @@ void MergedStream::accept_messages(std::vector<OutputMessage>& messages,
     false_counts[engine] += std::exchange(false_counts_[engine], 0);
   }
   is_held_back_ = false;
-  const std::size_t agreed_end = get_second_highest(positions_.values);
+  const Offset agreed_end = get_second_highest(positions_.values);
   while (delivered_end_ < agreed_end) {
-    const MergedRecord record = read_record(delivered_end_);
-    const std::size_t end = delivered_end_ + get_encoded_size(record);
+    const Entry entry = read_entry(delivered_end_);
+    const MergedRecord& record = entry.record;
     if (Slot* slot = streams_->find_slot(record.stream_id)) {
       OutputStream& stream = slot->stream;
       needs_separation_ = !stream.is_delivering() || record.sequence != stream.get_next_sequence();
-      is_held_back_ = !needs_separation_ && record.record.index > max_index;
-      if (needs_separation_ || is_held_back_) return;
-      messages.push_back(stream.deliver_message(record.record, record.day));
-      for (const ReplicaId engine : kReplicaIds) {
-        if (positions_[engine] < end) continue;
-        stream.consume_merged_record(engine, record);
-        if (stream.needs_credit(engine)) streams_->mark_changed(*slot);
-      }
+      if (needs_separation_) return;
+      is_held_back_ = record.record.index > max_index;
+      if (is_held_back_) return report_held_back_messages(agreed_end);
+      const std::uint32_t credit_number = stream.get_credit_number();
+      stream.release_record(record.record);
+      stream.deliver_message(record.record, record.day, messages);
+      if (stream.get_credit_number() != credit_number) streams_->mark_changed(*slot);
     }
-    delivered_end_ = end;
+    delivered_end_ += get_encoded_size(entry);
   }
 }
 
-MergedRecord MergedStream::read_record(std::size_t offset) const {
-  ByteSpan input = ByteSpan(records_).subspan(offset);
-  MergedRecord record;
-  static_cast<void>(read_value(input, record));
-  return record;
+void MergedStream::report_held_back_messages(Offset agreed_end) {
+  for (held_back_end_ = std::max(held_back_end_, delivered_end_); held_back_end_ < agreed_end;) {
+    const Entry entry = read_entry(held_back_end_);
+    if (Slot* slot = streams_->find_slot(entry.record.stream_id)) {
+      slot->stream.raise_last_sequence(entry.record.sequence);
+    }
+    held_back_end_ += get_encoded_size(entry);
+  }
 }
 
 }  // namespace slotlog::client

@@ -28,6 +28,7 @@ class OutputStreamTable {
   void remove_stream(OutputStreamHandle handle) {
     const std::uint64_t id = protocol::get_value(handle);
     std::erase(changed_, &get_slot(handle));
+    std::erase(previously_changed_, &get_slot(handle));
     removed_.push_back(std::move(slots_.at(id)));
     slots_.erase(id);
   }
@@ -56,7 +57,12 @@ class OutputStreamTable {
   }
   [[nodiscard]] std::span<Slot* const> get_changed_slots() const { return changed_; }
   void clear_changes() {
+    // The messages of the previous pass have expired.
+    for (Slot* slot : previously_changed_) {
+      if (!slot->is_changed) slot->stream.release_buffers();
+    }
     for (Slot* slot : changed_) slot->is_changed = false;
+    previously_changed_.swap(changed_);
     changed_.clear();
     removed_.clear();
   }
@@ -65,6 +71,7 @@ class OutputStreamTable {
   boost::unordered_flat_map<std::uint64_t, std::unique_ptr<Slot>> slots_;
   std::uint64_t next_id_ = 0;
   std::vector<Slot*> changed_;
+  std::vector<Slot*> previously_changed_;
   std::vector<std::unique_ptr<Slot>> removed_;
 };
 

@@ -21,8 +21,9 @@ constexpr std::size_t kFullRecordBytes = 32 * 1024;
 constexpr std::size_t kReservedRingBytes = 200 * 1024;
 static_assert(ring::get_record_footprint(2 * (kFullRecordBytes + kMaxOutputChunkBytes)) <
               kReservedRingBytes);
-// Twice the ring bytes after which a reader sends credit.
-constexpr std::size_t kMaxJoinBacklogBytes = link::kSmallOutputRings.to_dialer_bytes / 2;
+// A reader that is behind needs the time for its messages, not for many small chunks. And streams
+// that catch up need the rest of the ring for their merged records.
+constexpr std::size_t kMaxChunkBacklogBytes = 512 * 1024;
 
 // The same bytes as a MergedRecord, with the encoded OutputRecord behind them.
 struct MergedRecordHeader {
@@ -45,7 +46,7 @@ std::size_t FirmLink::run_pass(MonotonicTime now, MonotonicTime key_time,
 }
 
 void FirmLink::forward_record(Stream& stream, ByteSpan record) {
-  if (!stream.is_merged || !stream.has_credit() || (merged_size_ == 0 && !has_ring_room())) {
+  if (!stream.is_merged || !stream.window.has_credit() || (merged_size_ == 0 && !has_ring_room())) {
     return make_pending(stream);
   }
   const MergedRecordHeader header{stream.id, stream.sent_sequence++, stream.sent_day_number};
@@ -53,7 +54,7 @@ void FirmLink::forward_record(Stream& stream, ByteSpan record) {
   if (end > merged_records_.size()) merged_records_.resize(end);
   copy_bytes(record,
              write_value(merged_records_.data() + std::exchange(merged_size_, end), header));
-  stream.sent_bytes += record.size();
+  stream.window.add_records(record.size(), stream.sent_sequence);
   stream.cursor.offset += record.size();
   if (OutputRecord decoded; is_durable_ && read_value(record, decoded)) {
     awaited_index_ = std::max(awaited_index_, decoded.index);
@@ -203,14 +204,27 @@ void FirmLink::admit_deferred_request(Stream& stream, MonotonicTime now) {
 
 void FirmLink::handle_request(const OutputCredit& credit, MonotonicTime /*now*/) {
   const auto found = streams_.find(credit.stream_id);
-  if (found == streams_.end()) return;
+  if (found == streams_.end()) return advance_queued_open(credit);
   Stream& stream = found->second;
-  stream.consumed_bytes = credit.consumed_bytes;
-  if (stream.is_merged && credit.next_sequence <= stream.sent_sequence) return;
+  stream.window.add_credit(credit.next_sequence);
+  // An engine that is slightly behind the others stays merged, so that its records equal theirs.
+  if (stream.is_merged) return;
   make_pending(stream);
   // The other two engines have delivered the messages in between.
-  if (credit.next_sequence > stream.cursor.next_sequence) {
-    stream.cursor = {stream.cursor.output_id, credit.next_sequence};
+  if (OutputCursor& cursor = stream.cursor; credit.next_sequence > cursor.next_sequence) {
+    cursor = {.output_id = cursor.output_id,
+              .next_sequence = credit.next_sequence,
+              .table_cache = std::move(cursor.table_cache)};
+  }
+}
+
+// The reader does not repeat a credit.
+void FirmLink::advance_queued_open(const OutputCredit& credit) {
+  for (auto& [reader, queue] : open_queues_) {
+    for (OpenOutput& request : queue.requests) {
+      if (request.stream_id != credit.stream_id) continue;
+      request.from_sequence = std::max(request.from_sequence, credit.next_sequence);
+    }
   }
 }
 
@@ -225,6 +239,7 @@ void FirmLink::handle_request(const CloseOutput& request, MonotonicTime /*now*/)
 
 void FirmLink::handle_request(const RingCredit& credit, MonotonicTime /*now*/) {
   consumed_bytes_ = credit.consumed_bytes;
+  has_new_ring_credit_ = true;
 }
 
 bool FirmLink::has_ring_room() const {
@@ -249,7 +264,11 @@ std::size_t FirmLink::send_responses(MonotonicTime now, MonotonicTime key_time,
   if (!has_ring_room()) return 0;
   record_.clear();
   decltype(pending_streams_) turns;
-  turns.swap(pending_streams_);
+  // One record per credit keeps the merged streams from starving the others.
+  if (std::exchange(has_new_ring_credit_, false) ||
+      sent_bytes_ < consumed_bytes_ + kMaxChunkBacklogBytes) {
+    turns.swap(pending_streams_);
+  }
   while (!turns.empty() && record_.size() < kFullRecordBytes) {
     Stream& stream = turns.front();
     turns.pop_front();
@@ -278,14 +297,13 @@ void FirmLink::serve_stream(Stream& stream, MonotonicTime key_time) {
     return;
   }
   append_chunk(stream);
-  if (!stream.has_credit()) return;
+  if (!stream.window.has_credit()) return;
   const OutputCursor& cursor = stream.cursor;
   const std::uint64_t end_sequence = history_->get_last_sequence(cursor.output_id) + 1;
   if (cursor.next_sequence < end_sequence) return make_pending(stream);
-  // A reader that is behind gets chunks. Its streams would soon leave the merged stream again, at
-  // other messages on each engine, and it compares those most slowly.
+  // With less room the stream would soon leave again, at another message on each engine.
   stream.is_merged = cursor.next_sequence == end_sequence && stream.sent_sequence == end_sequence &&
-                     sent_bytes_ <= consumed_bytes_ + kMaxJoinBacklogBytes;
+                     sent_bytes_ <= consumed_bytes_ + link_->get_send_ring_bytes() / 2;
 }
 
 void FirmLink::append_chunk(Stream& stream) {
@@ -293,7 +311,7 @@ void FirmLink::append_chunk(Stream& stream) {
   const bool knows_day = stream.sent_day_number == history_->get_days().get_day_number();
   const std::uint64_t last_sequence = history_->get_last_sequence(cursor.output_id);
   const bool is_at_end = cursor.next_sequence > last_sequence;
-  const bool has_credit = stream.has_credit();
+  const bool has_credit = stream.window.has_credit();
   // A chunk without records needs no credit, and reports the day and the last sequence.
   const bool needs_report = !knows_day || (is_at_end && stream.sent_last_sequence != last_sequence);
   if (!needs_report && (is_at_end || !has_credit)) return;
@@ -316,7 +334,7 @@ void FirmLink::append_chunk(Stream& stream) {
     });
   }
   append_response(chunk);
-  stream.sent_bytes += chunk.records.size();
+  stream.window.add_records(chunk.records.size(), cursor.next_sequence);
   stream.sent_sequence = cursor.next_sequence;
   stream.sent_day_number = chunk.current_day.number;
 }

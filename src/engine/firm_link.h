@@ -66,6 +66,7 @@ class FirmLink {
   void handle_request(const protocol::OutputCredit& credit, MonotonicTime now);
   void handle_request(const protocol::CloseOutput& request, MonotonicTime now);
   void handle_request(const protocol::RingCredit& credit, MonotonicTime now);
+  void advance_queued_open(const protocol::OutputCredit& credit);
   void make_pending(Stream& stream);
   void serve_stream(Stream& stream, MonotonicTime key_time);
   [[nodiscard]] bool has_ring_room() const;
@@ -105,6 +106,7 @@ class FirmLink {
   // In ring bytes.
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t consumed_bytes_ = 0;
+  bool has_new_ring_credit_ = false;
   ByteVector record_;
   // The MergedRecords that have not been sent are the first `merged_size_` bytes.
   ByteVector merged_records_;

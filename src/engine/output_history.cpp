@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "protocol/codec.h"
 
 namespace slotlog::engine {
@@ -10,6 +11,7 @@ namespace {
 static_assert(kMaxBlockBytes <= protocol::kMaxOutputChunkBytes);
 constexpr std::uint64_t kCacheBytes = 32 * kMebibyte;
 constexpr std::uint64_t kMaxBacklogBytes = 256 * kMebibyte;
+constexpr std::size_t kPrefetchBytes = 3 * kCacheLineSize;
 constexpr Duration kReadRetryDelay = std::chrono::milliseconds(100);
 
 std::size_t find_record_offset(const OutputBlock& block, std::uint64_t sequence) {
@@ -43,6 +45,12 @@ void OutputHistory::append_record(OutputId output_id, ByteSpan record) {
     block->records.reserve(kMaxBlockBytes);
   }
   block->records.insert(block->records.end(), record.begin(), record.end());
+  // A block's memory is cold, and the output's next record follows after many of other outputs.
+  const std::size_t end =
+      std::min(block->records.size() + kPrefetchBytes, block->records.capacity());
+  for (std::size_t offset = block->records.size(); offset < end; offset += kCacheLineSize) {
+    prefetch_for_write(block->records.data() + offset);
+  }
   last_sequences_[output_id] = block->end_sequence++;
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "engine/output_history.h"
+#include "engine/output_window.h"
 #include "engine/stream_gate.h"
 
 namespace slotlog::engine {
@@ -18,20 +19,15 @@ struct ServedStream {
   using Hook = boost::intrusive::list_member_hook<
       boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
-  [[nodiscard]] bool has_credit() const {
-    return sent_bytes < consumed_bytes + protocol::kOutputWindowBytes;
-  }
-
   Hook output_hook;
   Hook pending_hook;
   FirmLink* link = nullptr;
   std::uint64_t id = 0;
   bool is_merged = false;
   std::uint32_t sent_day_number = 0;
-  std::uint64_t sent_bytes = 0;
-  std::uint64_t consumed_bytes = 0;
   // The next sequence that the reader expects; 0 before the first chunk.
   std::uint64_t sent_sequence = 0;
+  OutputWindow window;
   // This and `cursor.next_sequence` are outdated while the stream is merged.
   std::uint64_t sent_last_sequence = 0;
   OutputCursor cursor;

@@ -49,12 +49,10 @@ struct OpenOutput {
   std::uint32_t output_generation = 0;
 };
 
-// The reader has disposed of `consumed_bytes` of the stream's records, and needs none below
-// `next_sequence`.
+// The reader has delivered the stream's messages below `next_sequence`, and needs none of them.
 struct OutputCredit {
   std::uint64_t stream_id = 0;
   std::uint64_t next_sequence = 0;
-  std::uint64_t consumed_bytes = 0;
 };
 
 struct CloseOutput {

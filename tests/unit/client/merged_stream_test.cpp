@@ -31,7 +31,7 @@ class MergedStreamTest : public testing::Test {
   OutputStream& get_stream(std::uint64_t id) { return streams_.find_slot(id)->stream; }
 
   void send_chunk(ReplicaId engine, const OutputChunk& chunk) {
-    merged_.separate_stream(get_stream(chunk.stream_id));
+    merged_.separate_stream(*streams_.find_slot(chunk.stream_id));
     EXPECT_TRUE(get_stream(chunk.stream_id).handle_chunk(engine, chunk));
     streams_.mark_changed(*streams_.find_slot(chunk.stream_id));
   }
@@ -134,12 +134,67 @@ TEST_F(MergedStreamTest, AMessageWaitsForTheDurableIndexAndIsNoGap) {
   EXPECT_EQ(accept_text(), "a");
 }
 
-TEST_F(MergedStreamTest, ARecordContinuesItsStreamWithinItsWindow) {
+TEST_F(MergedStreamTest, ARecordOutOfSequenceIsNotDelivered) {
+  for (const int engine : {0, 1}) send_text(engine, 0, 2, "b");
+  for (int pass = 0; pass < 2; ++pass) EXPECT_EQ(accept_text(), "");
+  EXPECT_EQ(get_stream(0).get_status(), OutputStreamStatus::kNotRetained);
+}
+
+TEST_F(MergedStreamTest, AnEngineCannotExceedAStreamsWindow) {
   const ByteVector payload(kMaxOutputPayloadSize);
-  MergedRecord record{0, 2, 1, {LogIndex{1}, payload}};
-  EXPECT_FALSE(send_record(ReplicaId{0}, record));
-  for (record.sequence = 1; send_record(ReplicaId{0}, record);) ++record.sequence;
+  MergedRecord record{0, 1, 1, {LogIndex{1}, payload}};
+  while (send_record(ReplicaId{0}, record)) ++record.sequence;
   EXPECT_EQ(record.sequence, kOutputWindowBytes / kMaxOutputPayloadSize + 1);
+}
+
+TEST_F(MergedStreamTest, ASkippedRecordIsNoVote) {
+  send_text(0, 0, 1, "x", 1);
+  for (const int engine : {0, 1}) send_text(engine, 1, 1, "b", 2);
+  EXPECT_EQ(accept_text(), "b");
+  EXPECT_EQ(accept_text(), "");
+}
+
+TEST_F(MergedStreamTest, AStreamThatOneEngineOmitsSeparatesNoOther) {
+  for (std::uint64_t sequence = 1; sequence <= 3; ++sequence) {
+    send_text(0, 0, sequence, "a", 2 * sequence);
+    send_text(0, 1, sequence, "b", 2 * sequence + 1);
+  }
+  for (std::uint64_t sequence = 1; sequence <= 3; ++sequence) {
+    send_text(1, 2, sequence, "c", 2 * sequence);
+    send_text(1, 1, sequence, "b", 2 * sequence + 1);
+  }
+  EXPECT_FALSE(streams_.find_slot(1)->is_changed);
+  EXPECT_EQ(accept_text(), "bbb");
+}
+
+TEST_F(MergedStreamTest, ARecordWithoutASecondCopyKeepsBoundedMemory) {
+  send_text(0, 1, 1, "x");
+  const ByteVector payload(kMaxOutputPayloadSize);
+  for (std::uint64_t sequence = 1; sequence <= 10'000; ++sequence) {
+    ASSERT_TRUE(send_record(ReplicaId{0}, {0, sequence, 1, {LogIndex{1}, payload}}));
+    ByteVector records;
+    append_value(records, OutputRecord{LogIndex{1}, payload});
+    send_chunk(ReplicaId{1}, {0, sequence, sequence, records});
+    ASSERT_EQ(accept_text().size(), payload.size());
+    ASSERT_LT(merged_.get_buffer_size(), 20 * kMebibyte);
+  }
+}
+
+TEST_F(MergedStreamTest, ACreditFollowsEachQuarterOfAWindowForEveryEngine) {
+  const ByteVector payload(kMaxOutputPayloadSize);
+  const std::uint64_t count = kOutputWindowBytes / 4 / kMaxOutputPayloadSize;
+  for (std::uint64_t sequence = 1; sequence <= count; ++sequence) {
+    EXPECT_FALSE(get_stream(0).take_credit(ReplicaId{0}));
+    for (const ReplicaId engine : {ReplicaId{0}, ReplicaId{1}}) {
+      ASSERT_TRUE(send_record(engine, {0, sequence, 1, {LogIndex{1}, payload}}));
+    }
+    accept_text();
+  }
+  EXPECT_TRUE(streams_.find_slot(0)->is_changed);
+  for (const ReplicaId engine : kReplicaIds) {
+    EXPECT_EQ(get_stream(0).take_credit(engine).value().next_sequence, count + 1);
+    EXPECT_FALSE(get_stream(0).take_credit(engine));
+  }
 }
 
 // Engines at different speeds, whose streams join and leave at random. Engine 2 may lie.
@@ -253,7 +308,7 @@ TEST_P(RandomEnginesTest, EachMessageIsDeliveredOnceAndUnchanged) {
   EXPECT_EQ(false_counts_[ReplicaId{2}] != 0, has_liar_);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomEnginesTest, testing::Range(0U, 40U));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomEnginesTest, testing::Range(0U, 100U));
 
 }  // namespace
 }  // namespace slotlog::client
