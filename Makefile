@@ -1,4 +1,4 @@
-# `make run` and `make test` need nothing but Debian 12 and make. See docs/testing.md.
+# `make run` and `make test` need nothing but Debian 12 and make. See docs/internals/testing.md.
 
 SHELL := bash
 .SHELLFLAGS := -euo pipefail -c

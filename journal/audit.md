@@ -71,7 +71,7 @@ The same campaign on `ab81429`, after the last code change, had 16 fault runs an
 ## Second audit, for version 0.2.0
 
 Another model that wrote none of the replicas' code moved the campaign into the repository
-(`make campaign`, see `docs/testing.md`) and reviewed the changes since `728b1d5`.
+(`make campaign`, see `docs/internals/testing.md`) and reviewed the changes since `728b1d5`.
 
 The campaign now uses the cluster tests' harness and checker instead of copies. The checker still shares
 no code with the product. It lost the comparison of acknowledgment and send times, and gained streams

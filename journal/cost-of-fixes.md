@@ -19,4 +19,4 @@ In the first runs of the two rows of `24b9f6d`, the machine's cores waited for t
 against under 7 s in the other runs. Apart from those, the ranges of the two versions overlap.
 
 A whole run on shared memory takes about 1 s longer. The cause was not investigated. Disk durability
-[has a second sync](bug-damaged-last-sync-rolls-back.md), measured separately.
+[has a second sync](bugs/bug-damaged-last-sync-rolls-back.md), measured separately.

@@ -79,4 +79,4 @@ Adjacent single runs on the same shared machine, as p50 / p99 in us. The new bui
 | 600 separate clients, 1.5M/s | 2,212 / 240,124 | 1,368 / 4,882 |
 | Committed when offered 10M/s, with other load | 2.1M/s | 5.2M/s |
 
-Links that TLS carried into an outage resumed late: see [bug-mixed-paths-after-a-fault.md](bug-mixed-paths-after-a-fault.md).
+Links that TLS carried into an outage resumed late: see [bug-mixed-paths-after-a-fault.md](bugs/bug-mixed-paths-after-a-fault.md).

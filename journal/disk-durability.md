@@ -32,7 +32,7 @@ has no list of messages that promise something: every message waits, except the 
   both peers'. A replica that loses the mark is one that has not committed yet, because all that it sent
   later waited for the mark. Readers see a commit only after its sync, so no segment is ahead of the buffer.
 
-**One `fdatasync` per sync** ([since reverted](bug-damaged-last-sync-rolls-back.md))**.** [The first design](write-ahead-buffer.md) rejected that, because a damaged newest
+**One `fdatasync` per sync** ([since reverted](bugs/bug-damaged-last-sync-rolls-back.md))**.** [The first design](write-ahead-buffer.md) rejected that, because a damaged newest
 root looks like a torn one. Now one sector holds a confirmed and a tentative root, so only damage to the last
 sync's entries is ambiguous. An unsynced write then confirms the root, which leaves that case to a power loss.
 The tentative root carries a checksum of its entries' checksums and states: an interrupted sync of an earlier

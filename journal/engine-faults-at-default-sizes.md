@@ -13,4 +13,4 @@ Afterwards the output files were compared between the engines, and firms' stream
 
 No output differed or was lost.
 
-The run also showed that [output of 0.3.0 was signed slowly](bug-older-output-signed-slowly.md).
+The run also showed that [output of 0.3.0 was signed slowly](bugs/bug-older-output-signed-slowly.md).

@@ -3,7 +3,7 @@
 **Problem.** The gateway let a client send orders behind its Login Request. It then had to know when that request had arrived, to
 choose its day, and whether its client was still there, to decide whether it could replace a live session. It inferred both from
 `TCP_INFO`, Debug packets as probes, and times that the replicas reported. About 20 fixes each corrected the previous one (see
-[the late login](bug-waiting-login-trades-in-next-day.md) and [the closed login](bug-closed-login-commits-after-next-login.md)), and six tests were still
+[the late login](bugs/bug-waiting-login-trades-in-next-day.md) and [the closed login](bugs/bug-closed-login-commits-after-next-login.md)), and six tests were still
 expected to fail. A halt discarded orders, so a cancel got no answer and its order filled after the resume.
 
 The options were compared by their failure cases. Only the chosen ones were built.
@@ -21,7 +21,7 @@ The input thread reads the socket until it is empty before it replaces a connect
 stalled gateway therefore has no effect. `may_supersede`, the probes and the queue of logins went.
 
 One wait remains: a login follows the orders before an accepted connection's Logout Request. Replacing that connection would
-[drop them](bug-next-login-drops-orders-before-logout.md). Extending the login timeout while they commit would leave a client without any packet for minutes
+[drop them](bugs/bug-next-login-drops-orders-before-logout.md). Extending the login timeout while they commit would leave a client without any packet for minutes
 under a rate limit, so the login is rejected with the cause and can be repeated.
 
 ## The day

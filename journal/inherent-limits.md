@@ -57,7 +57,7 @@ entries that the third never received, or refuse orders because of one fault. No
 
 The premise is that the replicas' disks are the only source; an archive can still hold the entries. What the code must
 ensure is that the gap is an error and never a skip (`test_subscriber_behind_the_log_gets_an_error`), and that
-[one liar cannot cause it](bug-one-offer-forces-installation.md).
+[one liar cannot cause it](bugs/bug-one-offer-forces-installation.md).
 
 ## One engine's files prove nothing
 

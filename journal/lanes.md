@@ -8,7 +8,7 @@ read and hashed it. The rate stopped at 4 to 6M orders/s, by host, and above it 
 ## Design
 
 A lane owns a set of firms from ring to acknowledgment. The ordering thread agrees on cuts of the
-lanes' blocks. [The protocol](../docs/protocol.md) has the rules; these were the choices.
+lanes' blocks. [The protocol](../docs/internals/protocol.md) has the rules; these were the choices.
 
 ### Where a block is stored
 
@@ -165,4 +165,4 @@ against `587a8ef` in a 0.4 s run is no rate at all: its one buffer absorbed 512 
 after 280 MiB of orders.
 
 Lanes do not ping each other. A lane link that carries nothing delays most of that lane's firms, which the
-[delay score](../docs/liveness.md#replacing-a-member) times.
+[delay score](../docs/internals/liveness.md#replacing-a-member) times.

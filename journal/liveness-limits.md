@@ -22,7 +22,7 @@ full view for the third replica gives another pair, never a full view. What can 
 
 Take a run in which a lying follower ignores all unsigned orders, and one in which it is correct and all firms send it none. The other two replicas receive the same inputs in
 both. The requirement F3 demands a view change in the first, because every order would otherwise need a signature for ever. So the second has one too. The premise is that
-unsigned orders prove nothing to a third party. The argument does not cover a minority of firms: see [that fix](bug-minority-of-firms-changes-view.md).
+unsigned orders prove nothing to a third party. The argument does not cover a minority of firms: see [that fix](bugs/bug-minority-of-firms-changes-view.md).
 
 ## A liar can add a small delay, or stall three views (K46, K48)
 
@@ -34,7 +34,7 @@ A stall between two replicas does not show the third which of them is at fault. 
 
 ## A targeted firm waits before it signs (K42)
 
-The backlog of 0.5 s is [fixed](bug-liar-delays-busy-firm.md). A few failure timeouts remain, because a shorter wait may be a correct member's pause, during which signing would only add load.
+The backlog of 0.5 s is [fixed](bugs/bug-liar-delays-busy-firm.md). A few failure timeouts remain, because a shorter wait may be a correct member's pause, during which signing would only add load.
 
 ## Not shown impossible: an equivocating direct firm
 

@@ -1,6 +1,6 @@
 # One liveness policy
 
-`docs/liveness.md` has the result. It replaces the rules for slow members, timeouts and probation in
+`docs/internals/liveness.md` has the result. It replaces the rules for slow members, timeouts and probation in
 `view-changes.md`.
 
 ## Problem

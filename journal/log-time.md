@@ -28,5 +28,5 @@ These were compared on paper; only the chosen ones were built.
 
 - A log that is ahead loses 1/64 of the elapsed time, so a lead of 1 s ends in about a minute, and a 1 s order lasts
   16 ms longer meanwhile. It also loses the time between the last batch and a view's start.
-- After a real forward step of all clocks, timestamps lag for 60 s. [A suspend](bug-timestamps-lag-after-suspend.md) is exempt.
+- After a real forward step of all clocks, timestamps lag for 60 s. [A suspend](bugs/bug-timestamps-lag-after-suspend.md) is exempt.
 - One heartbeat after a pause is as old as the pause, so skew counts only after 200 ms of such heartbeats.

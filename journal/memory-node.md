@@ -20,7 +20,7 @@ a later state only shows more. Matches coalesce too: one `MatchAnswer` per membe
 |---|---|---|
 | Two checksummed slots, newest valid wins | 1 | Damage to the newest slot silently rolls back an answered write |
 | Two slots and a selector word, synced in turn | 2 | Twice the latency |
-| Two slots, and the last complete sequence written after the sync (chosen, and [since replaced](bug-damaged-last-sync-rolls-back.md) on a disk) | 1 | Only damage together with a power loss right after a save goes unnoticed |
+| Two slots, and the last complete sequence written after the sync (chosen, and [since replaced](bugs/bug-damaged-last-sync-rolls-back.md) on a disk) | 1 | Only damage together with a power loss right after a save goes unnoticed |
 
 **Signatures are verified only on a raise, and raises are rate-limited.** Verifying every write would
 cost up to 0.5 ms per message of a liar, and would put 160 us on the signed path's commit. Caching which

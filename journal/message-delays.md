@@ -8,7 +8,7 @@ and on the network slotlog lost to Aeron Cluster. Two rules each remove one dela
 - **Direct firms.** The leader does not wait for echoes. If a follower lacks an order, the members retract their votes.
 - **Early acknowledgments.** The client accepts three prepared acknowledgments, and does not wait for the commit.
 
-[The protocol](../docs/protocol.md#direct-firms) has both. `spec/` checks them with the view change, and with disk durability.
+[The protocol](../docs/internals/protocol.md#direct-firms) has both. `spec/` checks them with the view change, and with disk durability.
 
 ## Each step alone
 

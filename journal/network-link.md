@@ -84,7 +84,7 @@ A segment must now be exactly one TLS record, and each call has a budget that ch
 ## The second design
 
 The first had a p50 of 177 us at 0.1M orders/s, and 1.5M/s overloaded it. The second has 78 us and
-391 us, and sustains 1.5M/s but not 2M/s. `docs/links.md` has the budget. Timestamps at each flush, send
+391 us, and sustains 1.5M/s but not 2M/s. `docs/internals/links.md` has the budget. Timestamps at each flush, send
 and receive found every cause below; profiles of spinning threads found none.
 
 | Change | Measured alone |
@@ -173,4 +173,4 @@ The restored test found a second defect: the old process, on exit, removed its r
 `SO_PASSRIGHTS` needs Linux 6.16 and must be on while rings are exchanged. Clearing `SO_LINGER` races with
 the sender and misses nested sockets. A closer thread would block in turn, and a thread per descriptor is
 unbounded. The kernel does not linger for an exiting thread, so a thread unshares the descriptor table and
-exits as the last holder. A FUSE file blocks in every `close`, not only the last; see [its fix](bug-fuse-file-stalls-handshakes.md).
+exits as the last holder. A FUSE file blocks in every `close`, not only the last; see [its fix](bugs/bug-fuse-file-stalls-handshakes.md).

@@ -4,7 +4,7 @@
 
 A replica's directory had eleven marker and side files, each with its own rule for damage. Two of them, `segments-checked.*` and
 `segment-times`, told copied segments from the replica's own by inode numbers, birth times and change times. That took three fixes, and
-a segment that was [copied with the clock set back](bug-backdated-segment-is-not-checked.md) still passed, so a replica served another cluster's orders.
+a segment that was [copied with the clock set back](bugs/bug-backdated-segment-is-not-checked.md) still passed, so a replica served another cluster's orders.
 
 ## Which segments a start trusts
 

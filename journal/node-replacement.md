@@ -24,7 +24,7 @@ polls. Signatures were first verified only against the last snapshot, which was 
 ([protocol-review.md](protocol-review.md)); now one that fails checks the file too.
 
 A stolen old key and a liar can still forge a checkpoint below the bound, so
-[a running replica does not trust one](bug-former-key-forges-checkpoint.md).
+[a running replica does not trust one](bugs/bug-former-key-forges-checkpoint.md).
 
 The argument was not model-checked. `test_maintenance.py` replaces all three replicas in turn under load
 and requires that no replica counts an invalid message.

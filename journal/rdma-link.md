@@ -3,7 +3,7 @@
 ## Problem
 
 Shared memory puts all replicas in one failure domain. Over the kernel's network stack a hop costs 8 us and a commit
-about 80 us at best (docs/links.md), against a target of 20. Only one-sided writes close that gap. There was no
+about 80 us at best (docs/internals/links.md), against a target of 20. Only one-sided writes close that gap. There was no
 hardware, so everything below ran on soft-RoCE in QEMU, whose timings mean nothing.
 
 ## Library

@@ -3,7 +3,7 @@
 ## Problem
 
 With `durability = "disk"`, a sync wrote and flushed its entries, and then its root, because
-[with one flush](bug-damaged-last-sync-rolls-back.md) damage to the last sync looked like an interrupted write. A commit takes two syncs and the
+[with one flush](bugs/bug-damaged-last-sync-rolls-back.md) damage to the last sync looked like an interrupted write. A commit takes two syncs and the
 waits for those in progress, which was 8 to 10 bare syncs at 1.5M orders/s.
 
 ## Options

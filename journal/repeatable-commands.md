@@ -28,7 +28,7 @@ That table trails the log, so the answer counts as current only once the table h
 
 ## A repeated halt or resume still logs an entry
 
-Two current replicas can show that trading is halted, which was not possible when [that shortcut was removed](bug-halt-trusts-stale-answers.md). It is
+Two current replicas can show that trading is halted, which was not possible when [that shortcut was removed](bugs/bug-halt-trusts-stale-answers.md). It is
 still unsafe. A `resume` that timed out is signed for the next command number, and a liar or a slow link may hold it for any time. Only an entry with that
 number makes it void. Asking the replicas whether they hold such a command does not find a liar's copy. So a repeated `halt` logs one entry instead of two, and
 does not wait for the drain. A `resume` must log anyway after a close, because it begins a day that `close-day` can end.

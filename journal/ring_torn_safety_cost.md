@@ -7,7 +7,7 @@ is a plain ring (`bench/ring/plain_ring.h`): one or two cache-line transfers per
 
 ## Result
 
-From the table in `docs/ring.md`: about 140 ns per hop at 64 B, under 1 us per commit, and about 1.2 us per hop at 4 KB.
+From the table in `docs/internals/ring.md`: about 140 ns per hop at 64 B, under 1 us per commit, and about 1.2 us per hop at 4 KB.
 The instruction cost of a write and a read is 70 ns against 7 ns.
 
 ## Changes, one at a time

@@ -8,11 +8,11 @@ witness, and separate halves for intact and wiped starts. Tests that were expect
 
 | Case | Entry |
 |---|---|
-| Two starts drew one epoch, and both ran | [two-copies-share-an-epoch](bug-two-copies-share-an-epoch.md) |
-| A third process's base hid a replacement | [erased-epoch-hides-replacement](bug-erased-epoch-hides-replacement.md) |
-| A node refused a running replica until it restarted. After a liar, 5 of 7 runs on real processes showed it | [memory-node-refuses-successor](bug-memory-node-refuses-successor.md) |
-| A paused start fenced its replacement after the memory nodes had restarted | [paused-start-fences-replacement](bug-paused-start-fences-replacement.md) |
-| A partial raise looked like another process's epoch | [partial-raise-blocks-start](bug-partial-raise-blocks-start.md) |
+| Two starts drew one epoch, and both ran | [two-copies-share-an-epoch](bugs/bug-two-copies-share-an-epoch.md) |
+| A third process's base hid a replacement | [erased-epoch-hides-replacement](bugs/bug-erased-epoch-hides-replacement.md) |
+| A node refused a running replica until it restarted. After a liar, 5 of 7 runs on real processes showed it | [memory-node-refuses-successor](bugs/bug-memory-node-refuses-successor.md) |
+| A paused start fenced its replacement after the memory nodes had restarted | [paused-start-fences-replacement](bugs/bug-paused-start-fences-replacement.md) |
+| A partial raise looked like another process's epoch | [partial-raise-blocks-start](bugs/bug-partial-raise-blocks-start.md) |
 
 The common cause was that one number served as a promise and as the record of a completed start.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[No rule of the replicas](bug-timestamps-lag-after-suspend.md#steps-remain) can tell a corrected clock from a glitch. After all clocks
+[No rule of the replicas](bugs/bug-timestamps-lag-after-suspend.md#steps-remain) can tell a corrected clock from a glitch. After all clocks
 stepped forward, timestamps lagged for 60 s. After they stepped back, timestamps were ahead for 64 times the step, by an amount
 that changed with time and with each view change, so nobody could compute an entry's true time.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs load, retention, three engines and random single faults on a local cluster under TMPDIR.
 
-Prints one JSON report, and exits with 1 if a check failed. docs/testing.md describes it.
+Prints one JSON report, and exits with 1 if a check failed. docs/internals/testing.md describes it.
 """
 
 import argparse

@@ -1,6 +1,6 @@
 #pragma once
 
-// The slot format, shared by the writer and the reader. docs/ring.md has the diagram.
+// The slot format, shared by the writer and the reader. docs/internals/ring.md has the diagram.
 
 #include <algorithm>
 #include <bit>

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks files that were recorded from any cluster. docs/testing.md lists them."""
+"""Checks files that were recorded from any cluster. docs/internals/testing.md lists them."""
 
 import argparse
 import json

@@ -60,7 +60,7 @@ def write_records(path: Path, records: Array) -> None:
 
 
 def read_load_record(directory: Path) -> LoadRecord:
-    """docs/testing.md lists the files."""
+    """docs/internals/testing.md lists the files."""
     def read_files(suffix: str, record_type: np.dtype[Any]) -> dict[str, Array]:
         return {path.name: read_records(path, record_type)
                 for path in sorted(directory.glob(f"*.{suffix}"))}

@@ -39,7 +39,7 @@ def read_output_messages(path: Path) -> list[OutputMessage]:
 
 
 def read_record(directory: Path) -> Record:
-    """docs/testing.md lists the files."""
+    """docs/internals/testing.md lists the files."""
     def get_firm(path: Path) -> int:
         return int(path.name.split(".")[0].removeprefix("firm-"))
 
