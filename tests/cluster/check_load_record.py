@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Checks the files of record_load and load_engine from any cluster. docs/internals/testing.md lists them."""
+"""Checks the files of record_load and load_engine that docs/internals/testing.md lists."""
 
 import argparse
 import json
