@@ -8,6 +8,7 @@
 #include "base/core_count.h"
 #include "base/shutdown_signal.h"
 #include "bench/answer_checker.h"
+#include "config/market.h"
 #include "protocol/engine_messages.h"
 #include "slotlog/output_reader.h"
 
@@ -15,7 +16,8 @@ namespace slotlog::bench {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-using HistoryTable = std::map<std::uint32_t, const SessionHistory*>;
+// By partition and firm.
+using HistoryTable = std::map<std::pair<std::uint32_t, std::uint32_t>, const SessionHistory*>;
 
 // Half of what a reader can compare, so that it catches up after a stall.
 constexpr double kTargetRatePerThread = 750'000;
@@ -23,30 +25,38 @@ constexpr std::size_t kMaxFirmsPerThread = protocol::kMaxOutputStreamsPerLink;
 constexpr std::size_t kCoresPerThread = 8;
 constexpr Duration kPollInterval = std::chrono::milliseconds(1);
 
-std::vector<std::vector<FirmLoad>> partition_workload(const Workload& workload) {
+std::vector<std::vector<FirmLoad>> group_loads(const Workload& workload) {
+  std::map<std::uint32_t, std::vector<const FirmLoad*>> partitions;
+  for (const FirmLoad& load : workload.firms) partitions[load.partition].push_back(&load);
   const auto demand =
       static_cast<std::size_t>(std::ceil(workload.peak_rate / kTargetRatePerThread));
-  const std::size_t thread_count =
-      std::min(std::max(std::min(demand, count_available_cores() / kCoresPerThread),
-                        workload.firms.size() / kMaxFirmsPerThread + 1),
-               workload.firms.size());
-  // The shares fall with the id, so alternating firms balances both the rates and the streams.
-  std::vector<std::vector<FirmLoad>> groups(thread_count);
-  for (std::size_t index = 0; const FirmLoad& load : workload.firms) {
-    groups[index++ % thread_count].push_back(
-        {load.firm, load.expected_order_count, load.source->clone_source()});
+  const std::size_t demand_per_partition =
+      std::min(demand, count_available_cores() / kCoresPerThread) / partitions.size();
+  std::vector<std::vector<FirmLoad>> groups;
+  for (const auto& [partition, loads] : partitions) {
+    const std::size_t thread_count = std::min(
+        std::max(demand_per_partition, loads.size() / kMaxFirmsPerThread + 1), loads.size());
+    const std::size_t first_group = groups.size();
+    groups.resize(first_group + thread_count);
+    // The shares fall with the id, so alternating firms balances both the rates and the streams.
+    for (std::size_t index = 0; const FirmLoad* load : loads) {
+      groups[first_group + index++ % thread_count].push_back(
+          {load->firm, load->expected_order_count, load->source->clone_source(), partition});
+    }
   }
   return groups;
 }
 
 }  // namespace
 
-// One thread's firms.
+// One thread's firms, all in one partition.
 class AnswerMeter::Reader {
  public:
   Reader(AnswerMeter& meter, std::vector<FirmLoad> loads)
       : meter_(&meter),
-        output_({.cluster_directory = meter.options_.client.cluster_directory}),
+        partition_(loads.front().partition),
+        output_({.cluster_directory = config::get_partition_directory(
+                     meter.options_.client.cluster_directory, partition_)}),
         windows_(meter.windows_.value()) {
     for (FirmLoad& load : loads) {
       Firm& firm = firms_.emplace_back(Firm{.id = load.firm,
@@ -98,14 +108,13 @@ class AnswerMeter::Reader {
     summary.answer_count += get_answer_count();
     report.elapsed = std::max(report.elapsed, last_answer_);
     for (Firm& firm : firms_) {
-      report.latency.add_histogram(firm.latency);
-      report.firms[firm.id] = summarize_histogram(firm.latency);
+      report.add_latencies(firm.id, partition_, firm.latency);
       if (!summary.mismatch.empty()) continue;
-      summary.mismatch =
-          firm.checker.find_mismatch(*histories.at(firm.id), *firm.unread_source, payloads);
+      summary.mismatch = firm.checker.find_mismatch(*histories.at({partition_, firm.id}),
+                                                    *firm.unread_source, payloads);
     }
     for (const auto& [index, offset] : samples_) {
-      if (const auto time = meter_->engines_->find_apply_time(index)) {
+      if (const auto time = meter_->engines_->find_apply_time(index, partition_)) {
         engine_latency.record_latency(*time - meter_->start_time_.load() - offset);
       }
     }
@@ -144,6 +153,7 @@ class AnswerMeter::Reader {
   }
 
   AnswerMeter* meter_;
+  std::uint32_t partition_;
   OutputReader output_;
   // Indexed by stream.
   std::vector<Firm> firms_;
@@ -158,7 +168,7 @@ class AnswerMeter::Reader {
 AnswerMeter::AnswerMeter(const GeneratorOptions& options, const Workload& workload,
                          EchoEngines& engines)
     : options_(options), engines_(&engines) {
-  std::vector<std::vector<FirmLoad>> groups = partition_workload(workload);
+  std::vector<std::vector<FirmLoad>> groups = group_loads(workload);
   windows_.emplace(count_windows(workload.duration), groups.size());
   for (std::vector<FirmLoad>& loads : groups) {
     readers_.push_back(std::make_unique<Reader>(*this, std::move(loads)));
@@ -185,8 +195,12 @@ void AnswerMeter::add_results(Report& report, std::span<const SessionHistory> hi
   engines_->stop_engines();
 
   HistoryTable history_table;
-  for (const SessionHistory& history : histories) history_table[history.identity.firm] = &history;
+  for (const SessionHistory& history : histories) {
+    history_table[{history.partition, history.identity.firm}] = &history;
+  }
   const LatencyHistogram commit_latency = std::exchange(report.latency, {});
+  report.firms.clear();
+  for (PartitionReport& partition : report.partitions) partition.latency = {};
   LatencyHistogram engine_latency;
   AnswerSummary& summary = report.answers.emplace();
   for (const std::unique_ptr<Reader>& reader : readers_) {

@@ -3,11 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <cmath>
+#include <deque>
 #include <list>
 
 #include "base/core_count.h"
+#include "base/errors.h"
+#include "base/parallel.h"
+#include "base/shutdown_signal.h"
 #include "bench/answer_meter.h"
 #include "bench/generator_threads.h"
+#include "config/market.h"
 
 namespace slotlog::bench {
 namespace {
@@ -59,13 +64,40 @@ double estimate_thread_demand(const GeneratorOptions& options, const Workload& w
 }
 
 std::size_t choose_thread_count(const BenchmarkOptions& options, const Workload& workload) {
-  const double demand = estimate_thread_demand(options.generator, workload, options.lane_count);
+  const double demand = estimate_thread_demand(options.generator, workload,
+                                               options.lane_count * options.partition_count);
   const std::size_t max_count =
       count_available_cores() /
       (shares_connections(options.generator) ? kCoresPerNetworkThread : kCoresPerThread);
   const std::size_t count = options.thread_count.value_or(
       std::min(static_cast<std::size_t>(std::ceil(demand)), max_count));
   return std::clamp<std::size_t>(count, 1, workload.firms.size());
+}
+
+void wait_for_start_time(WallTime start_time) {
+  const Duration delay = start_time - WallTime::clock::now();
+  if (delay < Duration::zero()) {
+    spdlog::warn("the sessions opened {:.3f} s after --start-time", -Seconds(delay).count());
+  } else {
+    static_cast<void>(wait_for_shutdown(delay));
+  }
+}
+
+// The subscribers of one partition take three cores, so the partitions take turns.
+std::vector<ReplicaVerdict> verify_partitions(std::deque<LogVerifier>& verifiers,
+                                              std::span<const SessionHistory> histories) {
+  std::vector<ReplicaVerdict> verdicts(verifiers.size() * protocol::kReplicaCount);
+  const auto verify_partition = [&](std::size_t partition) {
+    std::vector<SessionHistory> own_histories;
+    std::ranges::copy_if(
+        histories, std::back_inserter(own_histories),
+        [&](const SessionHistory& history) { return history.partition == partition; });
+    std::ranges::move(verifiers[partition].verify_histories(std::move(own_histories)),
+                      &verdicts[partition * protocol::kReplicaCount]);
+  };
+  run_in_parallel(verifiers.size(), count_available_cores() / protocol::kReplicaCount + 1,
+                  verify_partition);
+  return verdicts;
 }
 
 Report measure_workload(const BenchmarkOptions& options, Workload workload,
@@ -85,20 +117,30 @@ Report measure_workload(const BenchmarkOptions& options, Workload workload,
   std::vector<GeneratorCalls> calls;
   calls.reserve(groups.size());
   for (auto& firms : groups) {
+    if (firms.size() > protocol::kMaxFirmCount) {
+      throw InputError(
+          fmt::format("a thread would have {} sessions, expected at most {}; raise --threads",
+                      firms.size(), protocol::kMaxFirmCount));
+    }
     calls.emplace_back(
         generators.emplace_back(generator_options, std::move(firms), shared, generators.size()));
   }
   const auto set_start_time = [&](MonotonicTime time) {
     if (answers) answers->set_start_time(time);
   };
-  Report report = run_generators(calls, shared,
-                                 {.on_start = set_start_time, .on_progress = options.on_progress});
+  const auto delay_start = [&] {
+    if (options.start_time) wait_for_start_time(*options.start_time);
+  };
+  Report report = run_generators(
+      calls, shared,
+      {.on_open = delay_start, .on_start = set_start_time, .on_progress = options.on_progress});
+  report.partitions.resize(options.partition_count);
   std::vector<FirmRates> rates;
   for (const Generator& generator : generators) {
     generator.add_results(report, histories);
     generator.add_firm_rates(rates);
   }
-  report.fairness = summarize_fairness(rates);
+  if (options.partition_count == 1) report.fairness = summarize_fairness(rates);
   if (answers) answers->add_results(report, histories);
   return report;
 }
@@ -106,12 +148,18 @@ Report measure_workload(const BenchmarkOptions& options, Workload workload,
 }  // namespace
 
 Report run_benchmark(const BenchmarkOptions& options, Workload workload) {
-  LogVerifier verifier(options.generator.client.cluster_directory, options.generator.seed,
-                       options.generator.timeout);
+  const GeneratorOptions& generator = options.generator;
+  const FirmRange firms{workload.firms.front().firm, workload.firms.back().firm};
+  std::deque<LogVerifier> verifiers;
+  for (std::uint32_t partition = 0; partition < options.partition_count; ++partition) {
+    verifiers.emplace_back(
+        config::get_partition_directory(generator.client.cluster_directory, partition),
+        generator.seed, generator.timeout, firms);
+  }
   std::vector<SessionHistory> histories;
   Report report = measure_workload(options, std::move(workload), histories);
   spdlog::info("verifying {} orders on each replica", fmt::group_digits(report.counts.committed));
-  report.replicas = verifier.verify_histories(std::move(histories));
+  report.replicas = verify_partitions(verifiers, histories);
   return report;
 }
 

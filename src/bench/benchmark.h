@@ -11,6 +11,10 @@ class EchoEngines;
 struct BenchmarkOptions {
   GeneratorOptions generator;
   std::uint32_t lane_count = 1;
+  // Of the market in `generator.client.cluster_directory`.
+  std::uint32_t partition_count = 1;
+  // The earliest time of the first order, which lets several processes start together.
+  std::optional<WallTime> start_time;
   // By default, chosen from the workload and the available cores.
   std::optional<std::uint32_t> thread_count;
   // If set, the latency runs to the answers of these engines, which the run stops at its end.

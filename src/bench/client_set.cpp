@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "config/market.h"
+
 namespace slotlog::bench {
 namespace {
 
@@ -20,11 +22,20 @@ constexpr std::size_t kUrgentOutstandingCount = 64;
 ClientSet::ClientSet(ClientOptions options, bool has_client_per_session, bool uses_network)
     : options_(std::move(options)),
       has_client_per_session_(has_client_per_session),
-      max_turn_count_(uses_network ? kMaxNetworkTurnCount : SIZE_MAX) {}
+      max_turn_count_(uses_network && has_client_per_session ? kMaxNetworkTurnCount : SIZE_MAX) {}
 
-void ClientSet::open_session(std::uint32_t firm) {
-  if (members_.empty() || has_client_per_session_) members_.push_back({Client(options_)});
-  static_cast<void>(members_.back().client.open_session({.firm = firm}));
+void ClientSet::open_session(std::uint32_t firm, std::uint32_t partition) {
+  if (has_client_per_session_ || !partition_members_.contains(partition)) {
+    ClientOptions options = options_;
+    options.cluster_directory =
+        config::get_partition_directory(options.cluster_directory, partition);
+    members_.push_back({Client(options)});
+    partition_members_[partition] = static_cast<std::uint32_t>(members_.size() - 1);
+  }
+  const std::uint32_t member_index = partition_members_[partition];
+  Member& member = members_[member_index];
+  sessions_.push_back({member_index, member.client.open_session({.firm = firm})});
+  member.session_indexes.push_back(static_cast<std::uint32_t>(sessions_.size() - 1));
 }
 
 std::size_t ClientSet::count_links() const {
@@ -39,7 +50,7 @@ std::size_t ClientSet::count_links() const {
 
 SubmitStatus ClientSet::submit_order(std::size_t session_index, std::span<const std::byte> payload,
                                      std::uint64_t user_data) {
-  const std::size_t index = get_member_index(session_index);
+  const std::size_t index = sessions_[session_index].member_index;
   Member& member = members_[index];
   const SubmitStatus status = member.client.submit(get_handle(session_index), payload, user_data);
   if (status == SubmitStatus::kAccepted && member.outstanding_count++ == 0) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -8,18 +9,19 @@
 
 namespace slotlog::bench {
 
-// The sessions of one generator thread, numbered from 0. They share one Client, or have one each.
+// The sessions of one generator thread, numbered from 0. Those of a partition share one Client,
+// or have one each.
 class ClientSet {
  public:
   ClientSet(ClientOptions options, bool has_client_per_session, bool uses_network = false);
 
   // Throws as Client::open_session does.
-  void open_session(std::uint32_t firm);
+  void open_session(std::uint32_t firm, std::uint32_t partition = 0);
   [[nodiscard]] const Client& get_client(std::size_t session_index) const {
-    return members_[get_member_index(session_index)].client;
+    return members_[sessions_[session_index].member_index].client;
   }
   [[nodiscard]] SessionHandle get_handle(std::size_t session_index) const {
-    return static_cast<SessionHandle>(session_index - get_member_index(session_index));
+    return sessions_[session_index].handle;
   }
   [[nodiscard]] std::size_t count_links() const;
 
@@ -34,7 +36,8 @@ class ClientSet {
   void visit_outcomes(const Visitor& visitor) const {
     for (const std::size_t index : members_with_outcomes_) {
       for (const Outcome& outcome : members_[index].client.get_outcomes()) {
-        visitor(index + static_cast<std::size_t>(outcome.session), outcome);
+        visitor(members_[index].session_indexes[static_cast<std::size_t>(outcome.session)],
+                outcome);
       }
     }
   }
@@ -43,11 +46,14 @@ class ClientSet {
   struct Member {
     Client client;
     std::size_t outstanding_count = 0;
+    // By handle.
+    std::vector<std::uint32_t> session_indexes;
+  };
+  struct Session {
+    std::uint32_t member_index = 0;
+    SessionHandle handle{};
   };
 
-  [[nodiscard]] std::size_t get_member_index(std::size_t session_index) const {
-    return has_client_per_session_ ? session_index : 0;
-  }
   void poll_member(std::size_t index, Duration timeout);
   void poll_busy_members();
   void poll_idle_members();
@@ -56,6 +62,9 @@ class ClientSet {
   bool has_client_per_session_;
   std::size_t max_turn_count_;
   std::vector<Member> members_;
+  std::vector<Session> sessions_;
+  // The index of each partition's latest member.
+  std::map<std::uint32_t, std::uint32_t> partition_members_;
   // The members with outstanding orders, in the order of their turns.
   std::vector<std::size_t> busy_members_;
   std::vector<std::size_t> members_with_outcomes_;

@@ -6,6 +6,7 @@
 #include "admin/status_query.h"
 #include "base/shutdown_signal.h"
 #include "client/second_highest.h"
+#include "config/market.h"
 
 namespace slotlog::bench {
 namespace {
@@ -39,24 +40,27 @@ class EchoEngines::Machine final : public StateMachine {
   ApplyTimes apply_times_;
 };
 
-EchoEngines::EchoEngines(config::ClusterConfig config, const admin::HostRunner& run_on_host,
+EchoEngines::EchoEngines(const config::ClusterConfig& config, const admin::HostRunner& run_on_host,
                          std::size_t max_answer_size)
-    : config_(std::move(config)) {
+    : configs_(config::load_market(config.directory)), apply_times_(configs_.size()) {
   for (std::uint32_t replica = 0; replica < protocol::kReplicaCount; ++replica) {
     const auto start_thread = [&] {
-      threads_.push_back(
-          std::async(std::launch::async, &EchoEngines::run_engine, this, replica, max_answer_size));
+      for (std::size_t partition = 0; partition < configs_.size(); ++partition) {
+        threads_.push_back(std::async(std::launch::async, &EchoEngines::run_engine, this, partition,
+                                      replica, max_answer_size));
+      }
     };
     run_on_host ? run_on_host(replica, start_thread) : start_thread();
   }
 }
 
-void EchoEngines::run_engine(std::uint32_t replica, std::size_t max_answer_size) try {
+void EchoEngines::run_engine(std::size_t partition, std::uint32_t replica,
+                             std::size_t max_answer_size) try {
   ::pthread_setname_np(::pthread_self(), "engine-apply");
   Machine machine(max_answer_size);
-  Engine engine({.cluster_directory = config_.directory, .replica = replica}, machine);
+  Engine engine({.cluster_directory = configs_[partition].directory, .replica = replica}, machine);
   while (!is_stopping_.load()) engine.run_for(kPollInterval);
-  apply_times_.at(replica) = machine.take_apply_times();
+  apply_times_[partition].at(replica) = machine.take_apply_times();
 } catch (const std::exception& error) {
   spdlog::error("engine-{} has failed: {}", replica, error.what());
   request_shutdown();
@@ -65,11 +69,12 @@ void EchoEngines::run_engine(std::uint32_t replica, std::size_t max_answer_size)
 void EchoEngines::wait_until_running(Duration timeout) const {
   const MonotonicTime deadline = Clock::now() + timeout;
   const auto is_running = [](const admin::Json& engine) { return engine["state"] == "running"; };
-  while (!wait_for_shutdown(kPollInterval)) {
-    const admin::Json engines = admin::query_cluster_status(config_, kStatusTimeout)["engines"];
-    if (std::count_if(engines.begin(), engines.end(), is_running) == protocol::kReplicaCount)
-      return;
-    if (Clock::now() > deadline) {
+  for (auto config = configs_.begin();
+       config != configs_.end() && !wait_for_shutdown(kPollInterval);) {
+    const admin::Json engines = admin::query_cluster_status(*config, kStatusTimeout)["engines"];
+    if (std::count_if(engines.begin(), engines.end(), is_running) == protocol::kReplicaCount) {
+      ++config;
+    } else if (Clock::now() > deadline) {
       throw std::runtime_error(fmt::format("the engines are not running after {:.0f} s: {}",
                                            Seconds(timeout).count(), engines.dump()));
     }
@@ -81,9 +86,10 @@ void EchoEngines::stop_engines() {
   threads_.clear();
 }
 
-std::optional<MonotonicTime> EchoEngines::find_apply_time(std::uint64_t index) const {
+std::optional<MonotonicTime> EchoEngines::find_apply_time(std::uint64_t index,
+                                                          std::uint32_t partition) const {
   std::array<MonotonicTime, protocol::kReplicaCount> times;
-  std::ranges::transform(apply_times_, times.begin(), [&](const ApplyTimes& samples) {
+  std::ranges::transform(apply_times_.at(partition), times.begin(), [&](const ApplyTimes& samples) {
     const std::uint64_t sample_index = index / kSampleInterval;
     return sample_index < samples.size() ? samples[sample_index] : MonotonicTime::max();
   });

@@ -12,13 +12,15 @@
 
 namespace slotlog::bench {
 
-// Three engines of a local cluster, each on a thread of this process. They answer each order with
-// its payload, to its firm, and send nothing else. An engine that fails logs its error and requests
-// the process's shutdown.
+// Three engines for each partition of a local market, each on a thread of this process. They answer
+// each order with its payload, to its firm, and send nothing else. An engine that fails logs its
+// error and requests the process's shutdown.
 class EchoEngines {
  public:
-  // `run_on_host` is that of the nodes. An answer is cut to `max_answer_size`.
-  explicit EchoEngines(config::ClusterConfig config, const admin::HostRunner& run_on_host = {},
+  // `config` is that of partition 0, and `run_on_host` that of the nodes. An answer is cut to
+  // `max_answer_size`.
+  explicit EchoEngines(const config::ClusterConfig& config,
+                       const admin::HostRunner& run_on_host = {},
                        std::size_t max_answer_size = kMaxOutputSize);
   ~EchoEngines() { stop_engines(); }
 
@@ -31,7 +33,8 @@ class EchoEngines {
     return index % kSampleInterval == 0;
   }
   // When the second engine applied a sampled order. Follows stop_engines().
-  [[nodiscard]] std::optional<MonotonicTime> find_apply_time(std::uint64_t index) const;
+  [[nodiscard]] std::optional<MonotonicTime> find_apply_time(std::uint64_t index,
+                                                             std::uint32_t partition = 0) const;
 
  private:
   class Machine;
@@ -41,11 +44,11 @@ class EchoEngines {
   // A prime, so that the samples do not align with batches.
   static constexpr std::uint64_t kSampleInterval = 61;
 
-  void run_engine(std::uint32_t replica, std::size_t max_answer_size);
+  void run_engine(std::size_t partition, std::uint32_t replica, std::size_t max_answer_size);
 
-  config::ClusterConfig config_;
+  std::vector<config::ClusterConfig> configs_;
   std::atomic<bool> is_stopping_ = false;
-  std::array<ApplyTimes, protocol::kReplicaCount> apply_times_;
+  std::vector<std::array<ApplyTimes, protocol::kReplicaCount>> apply_times_;
   std::vector<std::future<void>> threads_;
 };
 

@@ -241,7 +241,7 @@ void GatewayGenerator::add_results(Report& report, std::vector<SessionHistory>& 
   report.timeline.add_timeline(timeline_);
   for (const Firm& firm : firms_) {
     report.latency.add_histogram(firm.latency);
-    report.firms[firm.history.identity.firm] = summarize_histogram(firm.latency);
+    report.firms[firm.history.identity.firm] = firm.latency;
     histories.push_back(firm.history);
   }
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <bit>
+#include <set>
 
 #include "base/shutdown_signal.h"
 
@@ -52,7 +53,8 @@ Generator::Generator(const GeneratorOptions& options, std::vector<FirmLoad> firm
       windows_(shared.windows) {
   for (FirmLoad& load : firms) {
     sessions_.push_back(
-        {.source = std::move(load.source), .history = {.identity = {.firm = load.firm}}});
+        {.source = std::move(load.source),
+         .history = {.identity = {.firm = load.firm}, .partition = load.partition}});
     Session& session = sessions_.back();
     session.latency.reserve_range(kPreallocatedLatency);
     take_next_arrival(session);
@@ -64,7 +66,9 @@ Generator::Generator(const GeneratorOptions& options, std::vector<FirmLoad> firm
 }
 
 void Generator::run_load() {
-  for (const Session& session : sessions_) clients_.open_session(session.history.identity.firm);
+  for (const Session& session : sessions_) {
+    clients_.open_session(session.history.identity.firm, session.history.partition);
+  }
   wait_for_sessions();
   if (options_.uses_network) wait_for_links();
   --shared_->opening_count;
@@ -85,16 +89,20 @@ void Generator::run_load() {
 
 // After a timeout the run starts anyway, and reports the orders of unopened sessions as refused.
 void Generator::wait_for_sessions() {
+  std::set<std::uint32_t> failed_partitions;
   for (std::size_t index = 0; index < sessions_.size(); ++index) {
+    const SessionHistory& history = sessions_[index].history;
+    if (failed_partitions.contains(history.partition)) continue;
     const Client& client = clients_.get_client(index);
     const SessionHandle handle = clients_.get_handle(index);
     const MonotonicTime deadline = Clock::now() + options_.timeout;
     while (client.get_status(handle) != SessionStatus::kOpen || !client.is_available()) {
       if (is_shutdown_requested()) return;
       if (Clock::now() > deadline || client.get_status(handle) > SessionStatus::kOpen) {
-        spdlog::warn("the session of firm {} did not open: {}",
-                     sessions_[index].history.identity.firm, client.explain_refusal(handle));
-        return;
+        spdlog::warn("the session of firm {} did not open: {}", history.identity.firm,
+                     client.explain_refusal(handle));
+        failed_partitions.insert(history.partition);
+        break;
       }
       clients_.poll_clients(kMaxWait);
     }
@@ -273,9 +281,12 @@ void Generator::add_results(Report& report, std::vector<SessionHistory>& histori
   report.generator_lag.add_histogram(generator_lag_);
   report.timeline.add_timeline(timeline_);
   for (const Session& session : sessions_) {
-    report.latency.add_histogram(session.latency);
-    report.firms[session.history.identity.firm] = summarize_histogram(session.latency);
-    histories.push_back(session.history);
+    const SessionHistory& history = session.history;
+    report.add_latencies(history.identity.firm, history.partition, session.latency);
+    PartitionReport& partition = report.partitions[history.partition];
+    partition.submitted_count += session.scheduled_count - (session.next_arrival ? 1 : 0);
+    partition.committed_count += history.acknowledged.order_count;
+    histories.push_back(history);
   }
 }
 

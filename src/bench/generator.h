@@ -46,7 +46,7 @@ struct SharedRunState {
   std::atomic<MonotonicTime> start_time{MonotonicTime::max()};  // Set once all have finished.
 };
 
-// One thread's share of an open-loop run: one session for each of its firms.
+// One thread's share of an open-loop run: one session for each of its loads.
 class Generator {
  public:
   Generator(const GeneratorOptions& options, std::vector<FirmLoad> firms, SharedRunState& shared,

@@ -5,11 +5,13 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/latency_windows.h"
+#include "protocol/ids.h"
 
 namespace slotlog::bench {
 namespace {
 
 using Json = nlohmann::ordered_json;
+using protocol::kReplicaCount;
 
 double to_microseconds(Duration duration) {
   return std::chrono::duration<double, std::micro>(duration).count();
@@ -71,6 +73,23 @@ Json make_fairness_json(const FairnessSummary& fairness) {
            {{"min", rates.front()}, {"median", rates[rates.size() / 2]}, {"max", rates.back()}}}};
 }
 
+std::span<const ReplicaVerdict> get_verdicts(const Report& report, std::size_t partition) {
+  return std::span(report.replicas).subspan(partition * kReplicaCount, kReplicaCount);
+}
+
+Json make_partitions_json(const Report& report) {
+  Json json;
+  for (const PartitionReport& partition : report.partitions) {
+    const std::size_t number = json.size();
+    json.push_back({{"partition", number},
+                    {"submitted", partition.submitted_count},
+                    {"committed", partition.committed_count},
+                    {"verified", is_verified(get_verdicts(report, number))},
+                    {"latency_us", make_quantiles_json(partition.latency)}});
+  }
+  return json;
+}
+
 std::string format_rate(double rate) {
   return fmt::format("{}", fmt::group_digits(static_cast<std::uint64_t>(rate)));
 }
@@ -85,8 +104,19 @@ std::string format_quantiles_row(std::string_view name, const LatencyHistogram& 
 
 }  // namespace
 
+void Report::add_latencies(std::uint32_t firm, std::uint32_t partition,
+                           const LatencyHistogram& histogram) {
+  if (partition >= partitions.size()) partitions.resize(partition + 1);
+  latency.add_histogram(histogram);
+  firms[firm].add_histogram(histogram);
+  partitions[partition].latency.add_histogram(histogram);
+}
+
 bool Report::is_verified() const {
-  return bench::is_verified(replicas) && (!answers || answers->mismatch.empty());
+  for (std::size_t partition = 0; partition < replicas.size() / kReplicaCount; ++partition) {
+    if (!bench::is_verified(get_verdicts(*this, partition))) return false;
+  }
+  return !replicas.empty() && (!answers || answers->mismatch.empty());
 }
 
 bool Report::is_success() const {
@@ -111,16 +141,21 @@ std::string format_json(const Report& report) {
                {"replicas", Json::array()},
                {"windows", Json::array()},
                {"firms", Json::array()}};
-  for (std::size_t id = 0; const ReplicaVerdict& replica : report.replicas) {
-    json["replicas"].push_back(
-        {{"id", id++}, {"verdict", get_verdict_name(replica.verdict)}, {"reason", replica.reason}});
+  const bool is_market = report.partitions.size() > 1;
+  for (std::size_t index = 0; const ReplicaVerdict& replica : report.replicas) {
+    json["replicas"].push_back({{"id", index % kReplicaCount},
+                                {"verdict", get_verdict_name(replica.verdict)},
+                                {"reason", replica.reason}});
+    if (is_market) json["replicas"].back()["partition"] = index / kReplicaCount;
+    ++index;
   }
+  if (is_market) json["partitions"] = make_partitions_json(report);
   constexpr std::uint64_t kWindowMilliseconds = kWindowDuration / std::chrono::milliseconds(1);
   for (std::size_t index = 0; const LatencySummary& window : report.windows) {
     json["windows"].push_back(make_summary_json("start_ms", index++ * kWindowMilliseconds, window));
   }
-  for (const auto& [firm, summary] : report.firms) {
-    json["firms"].push_back(make_summary_json("id", firm, summary));
+  for (const auto& [firm, latency] : report.firms) {
+    json["firms"].push_back(make_summary_json("id", firm, summarize_histogram(latency)));
   }
   if (report.answers) {
     json["answered"] = report.answers->answer_count;
@@ -153,6 +188,11 @@ std::string format_table(const Report& report) {
       format_rate(compute_throughput(report)), get_elapsed_seconds(report), report.firms.size(),
       to_microseconds(report.max_commit_gap), "Latency (us)", "p50", "p90", "p99", "p99.9", "max");
   table += format_quantiles_row(report.answers ? "  to answer" : "  to commit", report.latency);
+  const bool is_market = report.partitions.size() > 1;
+  for (std::size_t number = 0; is_market && number < report.partitions.size(); ++number) {
+    table += format_quantiles_row(fmt::format("    partition {}", number),
+                                  report.partitions[number].latency);
+  }
   if (report.gateway) table += format_quantiles_row("    read lag", report.gateway->read_lag);
   for (auto stage = report.stages.rbegin(); stage != report.stages.rend(); ++stage) {
     table += format_quantiles_row("  to " + stage->name, stage->latency);
@@ -170,9 +210,11 @@ std::string format_table(const Report& report) {
         format_rate(fairness->busy_rates.front()), format_rate(fairness->busy_rates.back()));
   }
   table += fmt::format("\nVerification  {}\n", report.is_verified() ? "passed" : "FAILED");
-  for (std::size_t id = 0; const ReplicaVerdict& replica : report.replicas) {
-    table += fmt::format("  replica-{}   {}{}{}\n", id++, get_verdict_name(replica.verdict),
-                         replica.reason.empty() ? "" : ": ", replica.reason);
+  for (std::size_t index = 0; const ReplicaVerdict& replica : report.replicas) {
+    if (is_market) table += fmt::format("  partition {}", index / kReplicaCount);
+    table += fmt::format("  replica-{}   {}{}{}\n", index++ % kReplicaCount,
+                         get_verdict_name(replica.verdict), replica.reason.empty() ? "" : ": ",
+                         replica.reason);
   }
   if (const auto& answers = report.answers) {
     table += fmt::format("  answers     {}\n",

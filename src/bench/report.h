@@ -38,6 +38,12 @@ struct GatewaySummary {
   LatencyHistogram read_lag;
 };
 
+struct PartitionReport {
+  std::uint64_t submitted_count = 0;
+  std::uint64_t committed_count = 0;
+  LatencyHistogram latency;
+};
+
 struct Report {
   OrderCounts counts;
   // Set if the latencies, also those of `windows` and `firms`, run to the orders' answers.
@@ -59,10 +65,16 @@ struct Report {
   WallTime start_time;
   std::vector<LatencySummary> windows;
   CommitTimeline timeline;
-  std::map<std::uint32_t, LatencySummary> firms;
+  std::map<std::uint32_t, LatencyHistogram> firms;
+  // Three for each partition.
   std::vector<ReplicaVerdict> replicas;
+  // Indexed by partition. The formatted report omits a single one.
+  std::vector<PartitionReport> partitions;
   std::size_t thread_count = 0;
 
+  // Adds the latencies of one firm in one partition to `latency`, `firms` and `partitions`.
+  void add_latencies(std::uint32_t firm, std::uint32_t partition,
+                     const LatencyHistogram& histogram);
   // Whether the log, and any answers, match the acknowledged orders.
   [[nodiscard]] bool is_verified() const;
   // Whether every order committed and was verified.

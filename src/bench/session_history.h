@@ -36,6 +36,7 @@ struct SessionHistory {
   SessionIdentity identity;
   std::uint64_t sent_count = 0;
   CommitDigest acknowledged;
+  std::uint32_t partition = 0;
 };
 
 }  // namespace slotlog::bench

@@ -24,9 +24,10 @@
 namespace slotlog::bench {
 namespace {
 
-using CsvReader = io::CSVReader<3, io::trim_chars<' ', '\t'>, io::double_quote_escape<',', '"'>,
+using CsvReader = io::CSVReader<4, io::trim_chars<' ', '\t'>, io::double_quote_escape<',', '"'>,
                                 io::throw_on_overflow, io::empty_line_comment>;
-using ArrivalsByFirm = std::map<std::uint32_t, std::vector<Arrival>>;
+// By firm and partition.
+using ArrivalsByFirm = std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Arrival>>;
 
 constexpr std::string_view kExpectedFormat =
     "Expected comma-separated UTF-8 lines that end in LF or CRLF, and the header "
@@ -74,12 +75,35 @@ std::string quote_first_line(const std::filesystem::path& path) {
   return fmt::format("{:?}", line.substr(0, kMaxQuotedSize));
 }
 
-ArrivalsByFirm read_rows(const std::filesystem::path& path, Duration duration) {
+// A number is normalized as in the other columns, so 7 and 7.0 are one key.
+std::string_view parse_routing_key(const CsvReader& reader, std::string_view text) {
+  if (text.empty()) {
+    throw InputError(fmt::format("trace {}, line {}: symbol_id is empty; expected a routing key",
+                                 reader.get_truncated_file_name(), reader.get_file_line()));
+  }
+  const std::size_t digit_count = std::min(text.find_first_not_of("0123456789"), text.size());
+  return text.substr(digit_count) == ".0" ? text.substr(0, digit_count) : text;
+}
+
+ArrivalsByFirm read_rows(const std::filesystem::path& path, Duration duration,
+                         const RoutingMap& routes) {
   CsvReader reader(path.string());
-  reader.read_header(io::ignore_extra_column, "offset_ns", "firm_id", "payload_size");
+  reader.read_header(io::ignore_extra_column | io::ignore_missing_column, "offset_ns", "firm_id",
+                     "payload_size", "symbol_id");
+  for (const char* column : {"offset_ns", "firm_id", "payload_size"}) {
+    if (reader.has_column(column)) continue;
+    throw InputError(fmt::format(
+        R"(trace: Missing column "{}" in header of file "{}". Its first line is {}. {})", column,
+        path.string(), quote_first_line(path), kExpectedFormat));
+  }
+  const bool needs_keys = routes != RoutingMap();
+  if (needs_keys && !reader.has_column("symbol_id")) {
+    throw InputError(fmt::format(
+        "trace {} has no column symbol_id, which selects each order's partition", path.string()));
+  }
   ArrivalsByFirm arrivals;
-  for (char *offset_text{}, *firm_text{}, *size_text{};
-       reader.read_row(offset_text, firm_text, size_text);) {
+  for (char *offset_text{}, *firm_text{}, *size_text{}, *symbol_text{};
+       reader.read_row(offset_text, firm_text, size_text, symbol_text);) {
     if (*offset_text == '\0' && *firm_text == '\0' && *size_text == '\0') continue;
     const Duration offset(
         parse_field(reader, "offset_ns", offset_text, 0, kMaxWorkloadDuration.count() - 1));
@@ -87,7 +111,9 @@ ArrivalsByFirm read_rows(const std::filesystem::path& path, Duration duration) {
         parse_field(reader, "firm_id", firm_text, 0, std::numeric_limits<std::int32_t>::max()));
     const auto size = static_cast<std::uint32_t>(
         parse_field(reader, "payload_size", size_text, 1, kMaxOrderSize));
-    if (offset < duration) arrivals[firm].push_back({offset, size});
+    const std::uint32_t partition =
+        needs_keys ? routes.find_partition(parse_routing_key(reader, symbol_text)) : 0;
+    if (offset < duration) arrivals[{firm, partition}].push_back({offset, size});
   }
   return arrivals;
 }
@@ -115,15 +141,13 @@ double compute_mean_size(const ArrivalsByFirm& arrivals_by_firm) {
 
 }  // namespace
 
-Workload load_trace(const std::filesystem::path& path, Duration duration) {
+Workload load_trace(const std::filesystem::path& path, Duration duration,
+                    const RoutingMap& routes) {
   ArrivalsByFirm arrivals_by_firm;
   try {
-    arrivals_by_firm = read_rows(path, duration);
+    arrivals_by_firm = read_rows(path, duration, routes);
   } catch (const io::error::can_not_open_file& error) {
     throw InputError(fmt::format("trace: {}", error.what()));
-  } catch (const io::error::missing_column_in_header& error) {
-    throw InputError(fmt::format("trace: {} Its first line is {}. {}", error.what(),
-                                 quote_first_line(path), kExpectedFormat));
   } catch (const io::error::base& error) {
     throw InputError(fmt::format("trace: {} {}", error.what(), kExpectedFormat));
   }
@@ -133,12 +157,13 @@ Workload load_trace(const std::filesystem::path& path, Duration duration) {
 
   Workload workload{.peak_rate = compute_peak_rate(arrivals_by_firm),
                     .mean_payload_size = compute_mean_size(arrivals_by_firm)};
-  for (auto& [firm, arrivals] : arrivals_by_firm) {
+  for (auto& [key, arrivals] : arrivals_by_firm) {
+    const auto [firm, partition] = key;
     std::ranges::stable_sort(arrivals, {}, &Arrival::offset);
     workload.duration = std::max(workload.duration, arrivals.back().offset + Duration(1));
     const auto order_count = static_cast<double>(arrivals.size());
     workload.firms.push_back(
-        {firm, order_count, std::make_unique<TraceSource>(std::move(arrivals))});
+        {firm, order_count, std::make_unique<TraceSource>(std::move(arrivals)), partition});
   }
   return workload;
 }

@@ -38,8 +38,11 @@ ReplicaVerdict describe_timeout(const Subscriber& subscriber, std::uint64_t last
 }  // namespace
 
 LogVerifier::LogVerifier(std::filesystem::path cluster_directory, std::uint64_t seed,
-                         Duration timeout)
-    : cluster_directory_(std::move(cluster_directory)), seed_(seed), timeout_(timeout) {
+                         Duration timeout, FirmRange firms)
+    : cluster_directory_(std::move(cluster_directory)),
+      seed_(seed),
+      timeout_(timeout),
+      firms_(firms) {
   const config::Settings settings = config::load_cluster_config(cluster_directory_).settings;
   if (settings.has_retention()) start_threads(find_next_index(cluster_directory_));
 }
@@ -94,7 +97,10 @@ ReplicaVerdict LogVerifier::replay_log(Subscriber& subscriber) const {
       return {Verdict::kIncomplete, "the run was interrupted"};
     }
     const std::span<const Entry> entries = subscriber.wait(kPollTimeout);
-    for (const Entry& entry : entries) checker.add_entry(entry);
+    for (const Entry& entry : entries) {
+      if (entry.session.firm >= firms_.first && entry.session.firm <= firms_.last)
+        checker.add_entry(entry);
+    }
     const MonotonicTime now = Clock::now();
     if (!entries.empty() || !has_histories_) {
       progress_time = now;

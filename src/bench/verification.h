@@ -26,12 +26,20 @@ struct ReplicaVerdict {
   std::string reason;
 };
 
+// A closed range of ids.
+struct FirmRange {
+  std::uint32_t first = 0;
+  std::uint32_t last = UINT32_MAX;
+};
+
 // Replays each replica's log against the clients' histories, on one thread per replica. That starts
 // after the run, or with it if retention could trim its orders first.
 class LogVerifier {
  public:
   // Precedes the run. `timeout` is how long a replica that answers may deliver no entry after it.
-  LogVerifier(std::filesystem::path cluster_directory, std::uint64_t seed, Duration timeout);
+  // The orders of firms outside `firms` belong to other runs, and are skipped.
+  LogVerifier(std::filesystem::path cluster_directory, std::uint64_t seed, Duration timeout,
+              FirmRange firms = {});
   ~LogVerifier();
 
   // Call once. Returns the verdicts by replica id.
@@ -46,6 +54,7 @@ class LogVerifier {
   std::filesystem::path cluster_directory_;
   std::uint64_t seed_;
   Duration timeout_;
+  FirmRange firms_;
   // The threads read these two only once `has_histories_` is set.
   std::vector<SessionHistory> histories_;
   std::uint64_t last_index_ = 0;

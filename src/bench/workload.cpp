@@ -5,7 +5,9 @@
 #include <boost/random/seed_seq.hpp>
 #include <boost/random/taus88.hpp>
 #include <boost/random/uniform_int_distribution.hpp>
+#include <cmath>
 #include <iterator>
+#include <map>
 
 #include "protocol/ids.h"
 
@@ -18,11 +20,12 @@ constexpr std::uint32_t kStandardMeanSize = 117;
 
 class PoissonSource final : public ArrivalSource {
  public:
-  PoissonSource(const PoissonOptions& options, std::uint32_t firm, double order_count,
-                std::optional<std::uint32_t> size)
+  PoissonSource(const PoissonOptions& options, std::uint32_t firm, std::uint32_t partition,
+                double order_count, std::optional<std::uint32_t> size)
       : end_(options.duration), mean_interval_(end_ / order_count), size_(size) {
     boost::random::seed_seq seeds{static_cast<std::uint32_t>(options.seed),
-                                  static_cast<std::uint32_t>(options.seed >> 32), firm};
+                                  static_cast<std::uint32_t>(options.seed >> 32),
+                                  partition * protocol::kMaxFirmCount + firm};
     random_.seed(seeds);
   }
 
@@ -55,6 +58,21 @@ class PoissonSource final : public ArrivalSource {
   Nanoseconds mean_interval_;
   std::optional<std::uint32_t> size_;
 };
+
+// Omits the partitions that get no key. A Poisson process whose arrivals draw their keys equals one
+// independent Poisson process per partition, so no order needs a key of its own.
+std::map<std::uint32_t, double> compute_partition_shares(const PoissonOptions& options,
+                                                         const RoutingMap& routes) {
+  std::map<std::uint32_t, double> shares;
+  double total_weight = 0;
+  for (std::uint32_t symbol = 0; symbol < options.symbol_count; ++symbol) {
+    const double weight = std::pow(symbol + 1, -options.symbol_exponent);
+    shares[routes.find_partition(std::to_string(symbol))] += weight;
+    total_weight += weight;
+  }
+  for (auto& [partition, share] : shares) share /= total_weight;
+  return shares;
+}
 
 // Firms that stay on one thread.
 struct FirmGroup {
@@ -107,7 +125,9 @@ std::vector<FirmGroup> split_lanes(std::vector<FirmGroup> lanes, std::size_t gro
 
 }  // namespace
 
-Workload make_poisson_workload(const PoissonOptions& options) {
+Workload make_poisson_workload(const PoissonOptions& options, const RoutingMap& routes) {
+  const std::map<std::uint32_t, double> partition_shares =
+      compute_partition_shares(options, routes);
   double harmonic_sum = 0;
   for (std::uint32_t rank = 1; rank <= options.firm_count; ++rank) harmonic_sum += 1.0 / rank;
 
@@ -121,8 +141,12 @@ Workload make_poisson_workload(const PoissonOptions& options) {
     const auto size =
         is_runaway && options.runaway_size ? options.runaway_size : options.payload_size;
     workload.mean_payload_size += size.value_or(kStandardMeanSize) * rate / workload.peak_rate;
-    workload.firms.push_back(
-        {firm, order_count, std::make_unique<PoissonSource>(options, firm, order_count, size)});
+    for (const auto& [partition, share] : partition_shares) {
+      const double count = order_count * share;
+      workload.firms.push_back(
+          {firm, count, std::make_unique<PoissonSource>(options, firm, partition, count, size),
+           partition});
+    }
   }
   return workload;
 }
@@ -130,20 +154,23 @@ Workload make_poisson_workload(const PoissonOptions& options) {
 std::vector<std::vector<FirmLoad>> partition_firms(std::vector<FirmLoad> firms,
                                                    std::size_t group_count,
                                                    std::uint32_t lane_count) {
-  std::vector<FirmGroup> lanes(lane_count);
+  std::vector<FirmGroup> lanes;
   for (FirmGroup& part : split_group(std::move(firms))) {
-    const protocol::LaneId lane = get_lane(protocol::FirmId{part.firms.front().firm}, lane_count);
-    lanes[get_value(lane)].add_group(std::move(part));
+    const FirmLoad& load = part.firms.front();
+    const std::size_t lane_index = std::size_t{load.partition} * lane_count +
+                                   get_value(get_lane(protocol::FirmId{load.firm}, lane_count));
+    if (lane_index >= lanes.size()) lanes.resize(lane_index + 1);
+    lanes[lane_index].add_group(std::move(part));
   }
   std::erase_if(lanes, [](const FirmGroup& lane) { return lane.firms.empty(); });
   std::vector<FirmGroup> groups = lanes.size() > group_count
                                       ? balance_groups(std::move(lanes), group_count)
                                       : split_lanes(std::move(lanes), group_count);
-  std::vector<std::vector<FirmLoad>> partition;
+  std::vector<std::vector<FirmLoad>> loads;
   for (FirmGroup& group : groups) {
-    if (!group.firms.empty()) partition.push_back(std::move(group.firms));
+    if (!group.firms.empty()) loads.push_back(std::move(group.firms));
   }
-  return partition;
+  return loads;
 }
 
 }  // namespace slotlog::bench

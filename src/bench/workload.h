@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "slotlog/routing_map.h"
 
 namespace slotlog::bench {
 
@@ -27,14 +28,16 @@ class ArrivalSource {
   [[nodiscard]] virtual std::unique_ptr<ArrivalSource> clone_source() const = 0;
 };
 
+// One firm's orders for one partition.
 struct FirmLoad {
   std::uint32_t firm = 0;
   double expected_order_count = 0;
   std::unique_ptr<ArrivalSource> source;
+  std::uint32_t partition = 0;
 };
 
 struct Workload {
-  std::vector<FirmLoad> firms;  // In ascending order of id.
+  std::vector<FirmLoad> firms;  // In ascending order of id, then of partition.
   Duration duration{};          // Above every arrival's offset.
   double peak_rate = 0;         // Orders per second.
   double mean_payload_size = 0;
@@ -51,13 +54,19 @@ struct PoissonOptions {
   // The last firm offers this many orders per second in addition, of `runaway_size` if that is set.
   double runaway_rate = 0;
   std::optional<std::uint32_t> runaway_size;
+  // The routing keys are the decimal numbers below `symbol_count`, with Zipf shares. Key 0 is the
+  // busiest.
+  std::uint32_t symbol_count = 10'000;
+  double symbol_exponent = 1;
 };
 
 // Returns Poisson arrivals with Zipf(1.0) shares. The first firm is the busiest.
-[[nodiscard]] Workload make_poisson_workload(const PoissonOptions& options);
+[[nodiscard]] Workload make_poisson_workload(const PoissonOptions& options,
+                                             const RoutingMap& routes = RoutingMap());
 
 // Divides `firms` into at most `group_count` groups, none empty, of about equal order counts. A
 // group has firms of one of `lane_count` lanes, or whole lanes if there are more lanes than groups.
+// Each partition has lanes of its own.
 [[nodiscard]] std::vector<std::vector<FirmLoad>> partition_firms(std::vector<FirmLoad> firms,
                                                                  std::size_t group_count,
                                                                  std::uint32_t lane_count = 1);

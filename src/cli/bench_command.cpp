@@ -2,6 +2,7 @@
 
 #include "admin/cluster_creation.h"
 #include "admin/local_cluster.h"
+#include "admin/market_creation.h"
 #include "admin/virtual_hosts.h"
 #include "base/shutdown_signal.h"
 #include "bench/benchmark.h"
@@ -12,6 +13,7 @@
 #include "cli/standard_output.h"
 #include "config/config_file.h"
 #include "config/key_file.h"
+#include "config/market.h"
 #include "link/rdma/host.h"
 #include "link/xdp/xdp_packet_io.h"
 
@@ -23,7 +25,13 @@ constexpr Duration kClusterStartTimeout = std::chrono::seconds(60);
 class BenchCommand final : public Command {
  public:
   void add_options(OptionParser& parser) override {
-    parser.add_option("DIR", directory_, "A running cluster; by default, a temporary one");
+    const Option directory = parser.add_option(
+        "DIR", directory_, "A running cluster or market; by default, a temporary one");
+    parser.add_option("--partitions", partition_count_, "The partitions of the temporary market")
+        .set_range(1, config::kMaxPartitionCount)
+        .exclude_option(directory);
+    parser.add_option("--partition", partition_, "Send all orders to this partition of DIR")
+        .set_range(0, config::kMaxPartitionCount - 1);
     add_workload_options(parser);
     parser
         .add_option("--until", until_,
@@ -57,6 +65,10 @@ class BenchCommand final : public Command {
         .add_option("--timeline", options_.generator.timeline_duration,
                     "Add the commits of each 20 us of the run's first SECONDS to the JSON report")
         .set_range(0.0, 60.0);
+    parser
+        .add_option("--start-time", start_time_,
+                    "Send no order before this Unix time, so that several runs start together")
+        .set_range(0.0, 9e9);
     parser.add_flag("--json", prints_json_, "Print the report as JSON");
     parser.set_footer(
         "Exits with 0 if every order committed and was verified.\n"
@@ -65,6 +77,8 @@ class BenchCommand final : public Command {
 
   ExitCode run() override {
     check_interface_options();
+    if (partition_ && !directory_) throw InputError("--partition requires DIR");
+    if (start_time_) options_.start_time = WallTime(*start_time_);
     install_shutdown_handler();
     const bench::Report report =
         directory_ ? run_on_existing_cluster(*directory_) : run_on_temporary_cluster();
@@ -77,7 +91,9 @@ class BenchCommand final : public Command {
  private:
   void add_workload_options(OptionParser& parser) {
     const Option trace =
-        parser.add_option("--trace", trace_, "Replay a CSV file: offset_ns,firm_id,payload_size")
+        parser
+            .add_option("--trace", trace_,
+                        "Replay a CSV file: offset_ns,firm_id,payload_size[,symbol_id]")
             .set_value_name("FILE");
     parser.add_option("--rate", poisson_.rate, "Orders per second, as Poisson arrivals")
         .set_range(0.001, 1e9)
@@ -108,17 +124,27 @@ class BenchCommand final : public Command {
         .set_range(1, kMaxOrderSize)
         .set_value_name("BYTES")
         .exclude_option(trace);
+    parser
+        .add_option("--symbols", poisson_.symbol_count, "Routing keys, which select the partitions")
+        .set_range(1, 10'000'000)
+        .exclude_option(trace);
+    parser
+        .add_option("--symbol-exponent", poisson_.symbol_exponent,
+                    "Of the routing keys' Zipf shares; 0 for equal shares")
+        .set_range(0.0, 10.0)
+        .exclude_option(trace);
     parser.add_option("--seed", poisson_.seed, "Determines arrivals, sizes and payloads");
   }
 
-  [[nodiscard]] bench::Workload make_workload(std::uint32_t default_firm_count) const {
+  [[nodiscard]] bench::Workload make_workload(std::uint32_t default_firm_count,
+                                              const RoutingMap& routes) const {
     bench::PoissonOptions poisson = poisson_;
     poisson.firm_count = firm_count_.value_or(default_firm_count);
     poisson.duration = duration_.value_or(poisson.duration);
-    if (!trace_) return bench::make_poisson_workload(poisson);
+    if (!trace_) return bench::make_poisson_workload(poisson, routes);
 
     bench::Workload workload =
-        bench::load_trace(*trace_, duration_.value_or(bench::kMaxWorkloadDuration));
+        bench::load_trace(*trace_, duration_.value_or(bench::kMaxWorkloadDuration), routes);
     const std::uint32_t firm_limit = firm_count_.value_or(protocol::kMaxFirmCount);
     if (workload.firms.back().firm >= firm_limit) {
       throw InputError(fmt::format("trace {} has firm_id {}, but firm ids must be below {}",
@@ -139,6 +165,9 @@ class BenchCommand final : public Command {
       if (gateway_arguments_.empty()) return;
       throw InputError("--gateway-option requires --interface gateway");
     }
+    if (partition_count_ > 1 || start_time_) {
+      throw InputError("--interface gateway excludes --partitions and --start-time");
+    }
     if (until_ == "commit") {
       throw InputError("--interface gateway excludes --until commit: a gateway reports no commit");
     }
@@ -154,15 +183,22 @@ class BenchCommand final : public Command {
           "answers are measured only on a temporary cluster, because the echoing engines would log "
           "their build and certify their state in the log of DIR; omit DIR");
     }
-    const config::ClusterConfig config = config::load_cluster_config(directory);
+    const std::vector<config::ClusterConfig> market =
+        partition_ ? std::vector{config::load_cluster_config(
+                         config::select_partition_directory(directory, *partition_))}
+                   : config::load_market(directory);
+    const config::ClusterConfig& config = market.front();
+    options_.partition_count = static_cast<std::uint32_t>(market.size());
+    const RoutingMap routes(
+        static_cast<std::uint32_t>(market.size() > 1 ? config.settings.hash_partition_count : 1));
     if (!settings_.empty()) throw InputError("--set applies only to a temporary cluster; omit DIR");
     if (transport_ && get_transport() != config.get_transport(link::Role::kFirm)) {
       throw InputError(fmt::format("--transport {} differs from the firms' transport in {}",
                                    *transport_, directory.string()));
     }
     config::check_identity(config, {link::Role::kFirm, poisson_.first_firm});
-    bench::Workload workload =
-        make_workload(std::min(poisson_.firm_count, config.get_firm_count() - poisson_.first_firm));
+    bench::Workload workload = make_workload(
+        std::min(poisson_.firm_count, config.get_firm_count() - poisson_.first_firm), routes);
     config::check_identity(config, {link::Role::kFirm, workload.firms.back().firm});
     // Without this key, the run would fail only at its verification.
     static_cast<void>(config::load_secret_key(config, {link::Role::kSubscriber, 0}));
@@ -170,10 +206,13 @@ class BenchCommand final : public Command {
   }
 
   bench::Report run_on_temporary_cluster() {
-    bench::Workload workload = make_workload(poisson_.firm_count);
-    admin::ClusterPlan plan{.firm_count = workload.firms.back().firm + 1};
+    bench::Workload workload = make_workload(poisson_.firm_count, RoutingMap(partition_count_));
+    options_.partition_count = partition_count_;
+    admin::ClusterPlan plan{.firm_count = workload.firms.back().firm + 1,
+                            .partition_count = partition_count_};
     plan.set_transport(get_transport());
-    for (const std::string& setting : settings_) config::apply_setting(plan.settings, setting);
+    admin::fit_buffers_to_hosts(plan);
+    admin::apply_settings(plan, settings_);
     admin::LaunchOptions launch;
     std::optional<admin::VirtualHosts> hosts;
     if (get_transport() == config::Transport::kXdp) {
@@ -225,6 +264,9 @@ class BenchCommand final : public Command {
   std::optional<std::filesystem::path> directory_;
   std::optional<std::filesystem::path> trace_;
   std::optional<Duration> duration_;
+  std::optional<Duration> start_time_;
+  std::uint32_t partition_count_ = 1;
+  std::optional<std::uint32_t> partition_;
   std::optional<std::uint32_t> firm_count_;
   std::optional<std::string> transport_;
   std::optional<std::string> until_;

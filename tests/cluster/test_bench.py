@@ -9,6 +9,7 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.process import Process
+from harness.routing import kill_replicas, start_market
 from harness.waiting import wait_until
 
 TRACE_HEADER = "offset_ns,firm_id,payload_size\n"
@@ -61,6 +62,32 @@ def test_every_scheduled_order_is_reported_without_a_quorum(cluster: Cluster,
     report = read_report(bench, 1)
     assert report["submitted"] == 3000 and report["refused"] > 0
     assert [replica["verdict"] for replica in report["replicas"][1:]] == ["unreachable"] * 2
+
+
+def test_market_routes_a_trace_by_symbol(cluster: Cluster, tmp_path: Path) -> None:
+    trace = tmp_path / "trace.csv"
+    # XXH64 of "AAPL" is even, and that of "2" odd.
+    trace.write_text("symbol_id," + TRACE_HEADER + "AAPL,0,1,64\n" * 30 + "2.0,0,1,64\n" * 5
+                     + "2,0,2,64\n" * 7)
+    start_market(cluster)
+    report = read_report(start_bench(cluster, "--trace", trace, "--threads", 1), 0)
+    assert [partition["committed"] for partition in report["partitions"]] == [30, 12]
+    assert [(firm["id"], firm["committed"]) for firm in report["firms"]] == [(1, 35), (2, 7)]
+    assert [replica["verdict"] for replica in report["replicas"]] == ["verified"] * 6
+
+    runs = [start_bench(cluster, "--rate", 2000, "--duration", 0.2, "--first-firm", firm,
+                        "--firms", 4) for firm in (0, 4)]
+    for run in runs:
+        assert all(partition["committed"] > 0 for partition in read_report(run, 0)["partitions"])
+
+    kill_replicas(cluster, 1)
+    report = read_report(start_bench(cluster, "--trace", trace, "--timeout", 5), 1)
+    assert [(partition["submitted"], partition["committed"], partition["verified"])
+            for partition in report["partitions"]] == [(30, 30, True), (12, 0, False)]
+
+    trace.write_text(TRACE_HEADER + "0,1,64\n")
+    result = cluster.run_command("bench", "--trace", trace)
+    assert result.returncode == 2 and "no column symbol_id" in result.stderr
 
 
 def test_interrupt_prints_a_partial_report(cluster: Cluster) -> None:

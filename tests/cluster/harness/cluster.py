@@ -94,7 +94,10 @@ class Cluster:
 
     def register_cluster_id(self) -> None:
         """Adds the cluster in the directory to those whose shared memory is listed and removed."""
-        self._cluster_ids.add(self.read_config()["cluster_id"])
+        self.add_cluster_id(self.read_config()["cluster_id"])
+
+    def add_cluster_id(self, cluster_id: str) -> None:
+        self._cluster_ids.add(cluster_id)
 
     def read_config(self) -> dict[str, Any]:
         return tomllib.loads((self.directory / "cluster.toml").read_text())
