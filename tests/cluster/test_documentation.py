@@ -1,4 +1,4 @@
-"""Runs the shell examples of the introductory pages, as a reader would paste them."""
+"""Runs the shell examples of the introductory pages, and checks the links of all pages."""
 
 import os
 import re
@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import Cluster
+from harness.markdown import list_dead_links
 from harness.waiting import TIMEOUT_SECONDS
 
 REPOSITORY = Path(__file__).parents[2]
@@ -49,3 +50,10 @@ def test_examples_commit_an_order(cluster: Cluster, tmp_path: Path, page: str,
         with suppress(ProcessLookupError):
             os.killpg(shell.pid, signal.SIGKILL)
     assert expected_output in output_path.read_text()
+
+
+def test_pages_have_no_dead_links() -> None:
+    pages = [page for pattern in ("*.md", "docs/**/*.md", "journal/**/*.md", "spec/*.md")
+             for page in REPOSITORY.glob(pattern)]
+    assert REPOSITORY / "docs" / "guarantees.md" in pages
+    assert list_dead_links(pages) == []

@@ -12,6 +12,7 @@ from typing import Any
 import pytest
 
 from harness.cluster import Cluster
+from harness.markdown import list_dead_links
 
 REPOSITORY = Path(__file__).parents[2]
 EXAMPLES = REPOSITORY / "examples"
@@ -85,6 +86,12 @@ def test_pkg_config(cluster: Cluster, tmp_path: Path, prefix: Path) -> None:
                  tmp_path / library)
         commands.append(["env", f"LD_LIBRARY_PATH={prefix / 'lib'}", tmp_path / library])
     check_programs_commit(cluster, commands)
+
+
+def test_installed_pages_have_no_dead_links(prefix: Path) -> None:
+    directory = prefix / "share" / "doc" / "slotlog"
+    assert (directory / "examples" / "gateway_order.py").is_file()
+    assert list_dead_links(directory.rglob("*.md")) == []
 
 
 def test_c_library_exports_exactly_its_header(prefix: Path) -> None:

@@ -1,0 +1,132 @@
+# Journal
+
+Each entry is one design decision: the problem, every option with its numbers, and the wrong guesses. An entry describes the code of its time.
+[`bugs/`](bugs) has one entry per bug, with its cause, its fix and its test.
+
+## Agreement
+
+- [What slotlog takes from uBFT, and where it differs](ubft.md)
+- [Structure of the consensus core](core-structure.md)
+- [Lanes](lanes.md)
+- [Commands at one log position](commands-in-lanes.md)
+- [One digest per block](block-digest.md)
+- [Fewer message delays](message-delays.md)
+- [Two commit paths for a pair view](pair-paths.md)
+- [Fast and rare view changes](view-changes.md)
+- [Memory node design](memory-node.md)
+- [A start claims its epoch with a counter and a nonce](start-claims.md)
+- [Opening and fencing a session when one replica may lie](client-sessions.md)
+- [Entries that no client sends](log-events.md)
+- [Log time](log-time.md)
+- [The operator corrects log time](time-correction.md)
+- [Review of the protocol, rule by rule](protocol-review.md)
+
+## Liveness and overload
+
+- [One liveness policy](liveness-policy.md)
+- [Earlier liveness promises that no implementation keeps](liveness-limits.md)
+- [Fairness between firms](fairness.md)
+- [Limiting a faulty firm or peer](faulty-sender-limits.md)
+- [Refusals and retries on a slow but healthy cluster](stalls-and-retries.md)
+- [Attempts to reproduce earlier stalls](stall-reproductions.md)
+- [A replica exited with 0 after SIGCONT](lead-exit-after-sigcont.md)
+
+## The commit path
+
+- [Baseline](baseline.md)
+- [Order batches in the lanes](order-batches.md)
+- [Batches in the client](client-batches.md)
+- [How one client thread serves hundreds of sessions](client-polling.md)
+- [Speed of the commit path](commit-path-speed.md)
+- [What limits the highest rate over shared memory](lane-capacity.md)
+- [The replica's threads and queues](replica-threads.md)
+- [The ordering thread's core](core-placement.md)
+- [Link-time optimization](link-time-optimization.md)
+- [The writer, the checkpointer and the fetcher at 10M orders/s](behind-the-commit.md)
+
+## Rings and links
+
+- [Ring: small slots or one record per slot](ring_slot_layout.md)
+- [Ring: tags and resynchronization](ring_resynchronization.md)
+- [Ring: the price of torn safety](ring_torn_safety_cost.md)
+- [The network link](network-link.md)
+- [The network path with lanes](network-path.md)
+- [One data path per link](datagram-transport.md)
+- [An AF_XDP transport](af-xdp.md)
+- [The RDMA link](rdma-link.md)
+- [Memory per firm link](link-memory.md)
+- [Link set-up and wake-up](link-setup-and-wake-up.md)
+
+## Storage and recovery
+
+- [The write-ahead buffer](write-ahead-buffer.md)
+- [Segments, repair and recovery](segments.md)
+- [Disk durability](disk-durability.md)
+- [One `fdatasync` per sync of the buffer](redo-log.md)
+- [The durable watermark](durable-watermark.md)
+- [Retention, checkpoint installation and a filling disk](retention.md)
+- [A manifest for archives, and `slotlog restore`](archive-manifest.md)
+- [One manifest per node directory](node-manifest.md)
+- [One migration, and a check of the layouts](migration.md)
+- [Refusing stored data instead of destroying it](refusing-stored-data.md)
+- [Catching up](catch-up.md)
+- [One fetcher for certified data](one-fetcher.md)
+- [Resuming after a crash or a recovery](resumption.md)
+- [Extracts that are complete without showing other firms' orders](extracts.md)
+
+## Membership, sites and partitions
+
+- [Replacing a replica's key](node-replacement.md)
+- [The membership is in the log, and spares take lost seats](logged-membership.md)
+- [An empty replica votes first and backfills later](vote-first.md)
+- [The engines' files at a second site](failover-with-engine-files.md)
+
+## Engines and market data
+
+- [Where engine output and snapshots live](engine-host.md)
+- [Engine records in the log](engine-records.md)
+- [Snapshots and output are certified by the log](certified-engine-files.md)
+- [How a changed engine is kept from rewriting output](engine-build-check.md)
+- [Output that no engine has is recomputed beside the live state](recomputed-output.md)
+- [Engine faults at the default sizes](engine-faults-at-default-sizes.md)
+- [One merged output stream per engine and reader](merged-stream.md)
+- [The example order book](example-order-book.md)
+- [Public streams, MoldUDP64 and signed output](market-data.md)
+
+## Clients and the gateway
+
+- [The gateway, C and Python](interfaces.md)
+- [Automatic session numbers](automatic-session-numbers.md)
+- [`submit` and `tail` on large inputs](submit-and-tail.md)
+- [Blocking calls, and the library in other processes](real-hosts.md)
+- [The sharded gateway](sharded-gateway.md)
+- [The log decides a login's day and an order's halt](gateway-sessions.md)
+- [Gateway users in the log](gateway-users.md)
+- [Orders that the gateway discards, repeats or commits late](gateway-order-limits.md)
+
+## Operation
+
+- [Halts, timers, the close, and engines that stop](trading-day.md)
+- [A session's day and an order's halt](days-and-halts-in-the-log.md)
+- [Commands that an operator can repeat](repeatable-commands.md)
+- [What healthy means](health.md)
+- [Status that always answers](status-always-answers.md)
+- [The commit latency histogram](latency-metric.md)
+
+## Measurements
+
+- [Load generator: open loop in bounded memory](bench_generator.md)
+- [A load generator for the gateway that does not measure itself](gateway-load-generator.md)
+- [The figures of batches and the datagram transport](batches-and-network-figures.md)
+- [Running on separate machines](separate-machines.md)
+- [What the fixes after 0.3.0 cost](cost-of-fixes.md)
+
+## Tests and reviews
+
+- [Deterministic simulator](simulator.md)
+- [Model checking the protocol](model.md)
+- [Testing real clusters](cluster-tests.md)
+- [Independent audit](audit.md)
+- [Design and usability review](design-review.md)
+- [Limits that no fix removes](inherent-limits.md)
+- [Statements that are weaker than those of 0.3.0](weakened-statements.md)
