@@ -33,7 +33,7 @@ def read_thread_seconds() -> dict[str, float]:
 
 
 def read_network_counts() -> dict[str, float]:
-    counts = {}
+    counts: dict[str, float] = {}
     for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
         device, *fields = line.replace(":", " ").split()
         counts |= {f"received_mb.{device}": int(fields[0]) / 1e6,
@@ -44,7 +44,7 @@ def read_network_counts() -> dict[str, float]:
 
 
 def read_disk_counts() -> dict[str, float]:
-    counts = {}
+    counts: dict[str, float] = {}
     for disk in Path("/sys/block").iterdir():
         fields = (disk / "stat").read_text().split()
         counts |= {f"written_mb.{disk.name}": int(fields[6]) * SECTOR_BYTES / 1e6,
