@@ -6,7 +6,7 @@ build_packages=(
   cmake dpkg-dev file g++ make ninja-build pkg-config
   libbenchmark-dev libboost1.81-dev libcli11-dev libfccp-dev libfmt-dev libgmock-dev libgtest-dev
   libbpf-dev libibverbs-dev libsodium-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxdp-dev
-  libxxhash-dev nlohmann-json3-dev python3
+  libargon2-dev libxxhash-dev nlohmann-json3-dev python3
 )
 if [[ $(uname -m) == x86_64 ]]; then build_packages+=(libipsec-mb-dev); fi
 test_packages=(

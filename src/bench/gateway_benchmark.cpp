@@ -6,10 +6,12 @@
 #include <list>
 
 #include "admin/child_process.h"
+#include "base/core_count.h"
 #include "base/shutdown_signal.h"
 #include "bench/echo_engines.h"
 #include "bench/gateway_load.h"
 #include "bench/gateway_users.h"
+#include "gateway/queues.h"
 
 namespace slotlog::bench {
 namespace {
@@ -18,6 +20,7 @@ namespace fs = std::filesystem;
 using Clock = MonotonicTime::clock;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+constexpr std::size_t kMaxWorkerCount = 64;
 constexpr std::string_view kReadyPrefix = "ready ";
 
 link::NetworkEndpoint wait_for_gateway(admin::ChildProcess& gateway, const fs::path& log_path) {
@@ -130,8 +133,35 @@ class LogMatcher {
   LatencyHistogram engine_latency_;
 };
 
-GatewayLoadResult load_new_gateway(const BenchmarkOptions& options,
-                                   std::vector<std::string> arguments, Workload workload) {
+// The number of workers, and of generator threads. A polling thread that shares its core waits for
+// whole time slices, so they get only the cores that the cluster and the engines leave.
+std::size_t choose_tcp_thread_count(std::size_t lane_count, const Workload& workload) {
+  // A replica's ordering and delivery threads, and its engine's applying and output threads.
+  constexpr std::size_t kOtherThreadsPerReplica = 4;
+  // For the writers, checkpoints and snapshots.
+  constexpr std::size_t kBackgroundCoreCount = 2;
+  const std::size_t core_count = count_available_cores();
+  const auto count_used_cores = [&](std::size_t thread_count) {
+    return protocol::kReplicaCount * (lane_count + kOtherThreadsPerReplica) + kBackgroundCoreCount +
+           2 * (thread_count + gateway::choose_group_count(thread_count));
+  };
+  // On a smaller host all threads share cores anyway.
+  const std::size_t min_count = std::clamp<std::size_t>(core_count / 7, 1, 4);
+  std::size_t count =
+      std::clamp<std::size_t>(count_needed_tcp_threads(workload), 1, kMaxWorkerCount);
+  while (count > min_count && count_used_cores(count) > core_count) --count;
+  return count;
+}
+
+GatewayLoadResult load_new_gateway(BenchmarkOptions options, std::vector<std::string> arguments,
+                                   Workload workload) {
+  const std::size_t thread_count = choose_tcp_thread_count(options.lane_count, workload);
+  options.thread_count = options.thread_count.value_or(thread_count);
+  if (std::ranges::none_of(arguments,
+                           [](const auto& text) { return text.starts_with("--workers"); })) {
+    arguments.push_back(fmt::format("--workers={}", thread_count));
+  }
+  spdlog::info("the gateway's options: {}", fmt::join(arguments, " "));
   const fs::path& directory = options.generator.client.cluster_directory;
   std::vector<std::uint32_t> firms(workload.firms.size());
   std::ranges::transform(workload.firms, firms.begin(), &FirmLoad::firm);

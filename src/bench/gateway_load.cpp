@@ -11,16 +11,15 @@
 namespace slotlog::bench {
 namespace {
 
-// An order and its answer cost a thread about 7 us in the kernel, until a connection's orders
-// share a segment. So a thread at this rate is idle for four fifths of the time.
-constexpr double kTargetRatePerThread = 25'000;
+// An order and its answer cost a thread about 6.4 us in the kernel, until a connection's orders
+// share a segment. So a thread at this rate is idle for three quarters of the time.
+constexpr double kTargetRatePerThread = 40'000;
 // The gateway needs as many cores for the same system calls, and the cluster the rest.
 constexpr std::size_t kCoresPerThread = 4;
 constexpr double kMaxSampleCount = 1'000'000;
 
 std::size_t choose_thread_count(const BenchmarkOptions& options, const Workload& workload) {
-  const auto demand =
-      static_cast<std::size_t>(std::ceil(workload.peak_rate / kTargetRatePerThread));
+  const std::size_t demand = count_needed_tcp_threads(workload);
   return std::clamp<std::size_t>(
       options.thread_count.value_or(std::min(demand, count_available_cores() / kCoresPerThread)), 1,
       workload.firms.size());
@@ -33,6 +32,10 @@ std::uint64_t choose_sample_interval(const Workload& workload) {
 }
 
 }  // namespace
+
+std::size_t count_needed_tcp_threads(const Workload& workload) {
+  return static_cast<std::size_t>(std::ceil(workload.peak_rate / kTargetRatePerThread));
+}
 
 GatewayLoadResult run_gateway_load(const BenchmarkOptions& options,
                                    const GatewayLoadOptions& gateway, Workload workload) {

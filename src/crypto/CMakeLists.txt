@@ -1,1 +1,2 @@
-slotlog_add_library(crypto slotlog_base OpenSSL::Crypto PkgConfig::sodium Boost::headers)
+slotlog_add_library(crypto slotlog_base OpenSSL::Crypto PkgConfig::argon2 PkgConfig::sodium
+  Boost::headers)

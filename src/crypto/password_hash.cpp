@@ -1,5 +1,7 @@
 #include "crypto/password_hash.h"
 
+#include <argon2.h>
+
 #include <array>
 #include <new>
 
@@ -35,9 +37,10 @@ bool is_password_hash(const std::string& hash) {
          crypto_pwhash_str_needs_rehash(hash.c_str(), kPassCount, kMemoryBytes) >= 0;
 }
 
+// libargon2 reuses the heap. libsodium maps and unmaps its memory for each hash, and the kernel's
+// lock on the address space then serializes all threads (journal/gateway-logins.md).
 bool verify_password(const std::string& hash, std::string_view password) {
-  initialize_sodium();
-  return crypto_pwhash_str_verify(hash.c_str(), password.data(), password.size()) == 0;
+  return argon2id_verify(hash.c_str(), password.data(), password.size()) == ARGON2_OK;
 }
 
 SealedPasswordHash seal_password_hash(const std::string& hash, const PublicKey& key) {

@@ -8,7 +8,7 @@
 
 namespace slotlog::crypto {
 
-// Argon2id with a random salt, in the PHC string format. The cost, about 2 ms, suits generated
+// Argon2id with a random salt, in the PHC string format. The cost, 2 to 4 ms, suits generated
 // passwords of 50 bits or more, not user-chosen passwords.
 [[nodiscard]] std::string hash_password(std::string_view password);
 

@@ -15,8 +15,8 @@ constexpr Duration kQueryTimeout = std::chrono::seconds(1);
 }  // namespace
 
 ClusterMonitor::ClusterMonitor(const std::string& name, UserDirectory& users,
-                               Statistics& statistics, TaskQueue<OrderStage>& order_queue)
-    : users_(&users), statistics_(&statistics), order_queue_(&order_queue) {
+                               Statistics& statistics, Queues& queues)
+    : users_(&users), statistics_(&statistics), queues_(&queues) {
   const auto is_printable = [](char value) { return value > ' ' && value <= '~'; };
   if (name.empty() || name.size() > kMaxNameSize || !std::ranges::all_of(name, is_printable)) {
     throw InputError(
@@ -31,10 +31,13 @@ void ClusterMonitor::run_pass() {
   statistics_->is_cluster_reachable = disconnection.has_value();
   if (disconnection && disconnection->index > disconnection_index_) {
     disconnection_index_ = disconnection->index;
-    order_queue_->post_task([disconnection = *disconnection](OrderStage& stage) {
-      stage.disconnect_user(format_user_name(disconnection.name), disconnection.index);
-    });
-    return order_queue_->flush_tasks();
+    for (GroupQueues& group : *queues_) {
+      group.monitor_to_orders.post_task([disconnection = *disconnection](OrderStage& stage) {
+        stage.disconnect_user(format_user_name(disconnection.name), disconnection.index);
+      });
+      group.monitor_to_orders.flush_tasks();
+    }
+    return;
   }
   send_report(statistics_->stalled_stage_count > 0 ? protocol::GatewayState::kOutputStalled
                                                    : protocol::GatewayState::kRunning);

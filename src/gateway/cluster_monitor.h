@@ -15,7 +15,7 @@ class ClusterMonitor {
  public:
   // The references must outlive the monitor. Throws InputError for an invalid `name`.
   ClusterMonitor(const std::string& name, UserDirectory& users, Statistics& statistics,
-                 TaskQueue<OrderStage>& order_queue);
+                 Queues& queues);
 
   void run_pass();
   // Thread-safe.
@@ -31,7 +31,7 @@ class ClusterMonitor {
   protocol::GatewayReport report_;
   UserDirectory* users_;
   Statistics* statistics_;
-  TaskQueue<OrderStage>* order_queue_;
+  Queues* queues_;
   // Of the last disconnection that the order stage was given.
   protocol::LogIndex disconnection_index_{};
   std::string last_error_;

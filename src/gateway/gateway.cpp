@@ -34,35 +34,35 @@ Gateway::Gateway(GatewayOptions options)
       users_(config_),
       statistics_(options_),
       context_(options_, statistics_),
-      queues_(options_.worker_count),
-      order_stage_(options_, session_names_, queues_),
+      queues_(make_queues(options_.worker_count)),
       acceptor_(context_, users_, std::bind_front(&Gateway::select_worker, this)),
       monitor_(options_.name.value_or(make_default_name(get_endpoint())), users_, statistics_,
-               queues_.monitor_to_orders) {
-  for (std::size_t group = 0; group < queues_.get_group_count(); ++group) {
-    output_stages_.emplace_back(options_, session_names_, queues_.get_group(group), statistics_);
-  }
-  for (std::size_t index = 0; index < options_.worker_count; ++index) {
-    workers_.emplace_back(queues_.workers[index], statistics_.answer_latencies[index],
-                          config_.settings.idle_mode);
+               queues_) {
+  auto latency = statistics_.answer_latencies.begin();
+  for (std::size_t group = 0; group < queues_.size(); ++group) {
+    order_stages_.emplace_back(options_, session_names_, session_users_, queues_, group);
+    output_stages_.emplace_back(options_, session_names_, queues_[group].workers, statistics_);
+    std::deque<Worker>& workers = workers_by_group_.emplace_back();
+    for (WorkerQueues& queues : queues_[group].workers) {
+      workers.emplace_back(queues, *latency++, config_.settings.idle_mode);
+    }
   }
 }
 
-// One output stage serves all readers of a firm's output, so it knows what they were sent.
+// One group serves all users of a firm, so it knows the firm's sessions and what they were sent.
 Worker& Gateway::select_worker(const Account& account) {
-  const std::size_t group = account.output.firm % queues_.get_group_count();
-  const auto first =
-      workers_.begin() + static_cast<std::ptrdiff_t>(queues_.get_first_worker(group));
-  return *std::ranges::min_element(first, first + std::ssize(queues_.get_group(group)), {},
+  return *std::ranges::min_element(workers_by_group_[account.output.firm % queues_.size()], {},
                                    &Worker::get_connection_count);
 }
 
 void Gateway::run_until_shutdown() {
   std::deque<StageThread> threads;
-  threads.emplace_back("orders", order_stage_);
+  for (OrderStage& stage : order_stages_) threads.emplace_back("orders", stage);
   for (OutputStage& stage : output_stages_) threads.emplace_back("output", stage);
   threads.emplace_back("monitor", monitor_);
-  for (Worker& worker : workers_) threads.emplace_back("worker", worker);
+  for (std::deque<Worker>& workers : workers_by_group_) {
+    for (Worker& worker : workers) threads.emplace_back("worker", worker);
+  }
   while (!is_shutdown_requested()) {
     acceptor_.run_pass();
     for (StageThread& thread : threads) thread.check_thread();
@@ -76,10 +76,13 @@ void Gateway::run_until_shutdown() {
 
 void Gateway::close_sessions() {
   acceptor_.close_connections();
-  queues_.acceptor_to_orders.post_task([](OrderStage& stage) { stage.shut_down(); });
-  queues_.acceptor_to_orders.flush_tasks();
+  for (GroupQueues& group : queues_) {
+    group.acceptor_to_orders.post_task([](OrderStage& stage) { stage.shut_down(); });
+    group.acceptor_to_orders.flush_tasks();
+  }
   const MonotonicTime deadline = Clock::now() + kShutdownTimeout;
-  while ((!order_stage_.has_shut_down() || statistics_.connection_count > 0) &&
+  while ((!std::ranges::all_of(order_stages_, &OrderStage::has_shut_down) ||
+          statistics_.connection_count > 0) &&
          Clock::now() < deadline) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }

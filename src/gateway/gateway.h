@@ -12,7 +12,7 @@ namespace slotlog::gateway {
 
 // A SoupBinTCP 3.00 server. The caller's thread runs the acceptor.
 //
-//   acceptor ──▶ workers ──▶ order stage ──▶ replicas
+//   acceptor ──▶ workers ──▶ order stages ──▶ replicas
 //                   ▲             │
 //                   └────── output stages ◀── engines
 class Gateway {
@@ -38,9 +38,10 @@ class Gateway {
   Statistics statistics_;
   ConnectionContext context_;
   Queues queues_;
-  OrderStage order_stage_;
+  SessionUsers session_users_;
+  std::deque<OrderStage> order_stages_;
   std::deque<OutputStage> output_stages_;
-  std::deque<Worker> workers_;
+  std::deque<std::deque<Worker>> workers_by_group_;
   Acceptor acceptor_;
   ClusterMonitor monitor_;
 };

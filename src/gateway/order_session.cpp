@@ -52,10 +52,8 @@ bool OrderSession::run_step() {
 }
 
 void OrderSession::confirm_login() try {
-  state_ = State::kAwaitingSlot;
-  if (!context_->sessions.is_free(login_.account)) return;
-  session_ = context_->sessions.open_session(login_.account);
-  state_ = State::kOpeningSession;
+  session_ = context_->sessions.try_open_session(login_.account);
+  state_ = session_ ? State::kOpeningSession : State::kAwaitingSlot;
 } catch (const std::runtime_error& error) {
   spdlog::error("{}: {}", login_.name, error.what());
   close_connection({Cause::kSessionUnavailable, "the gateway cannot open a session for the firm"});

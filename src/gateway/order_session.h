@@ -7,17 +7,19 @@
 
 namespace slotlog::gateway {
 
-// What the sessions of the order stage share.
+// What the sessions of an order stage share.
 struct OrderContext {
-  OrderContext(const GatewayOptions& gateway_options, const SessionNames& names)
+  OrderContext(const GatewayOptions& gateway_options, const SessionNames& names,
+               SessionUsers& users)
       : options(&gateway_options),
         session_names(&names),
-        client({.cluster_directory = gateway_options.cluster_directory}) {}
+        client({.cluster_directory = gateway_options.cluster_directory}),
+        sessions(client, users) {}
 
   const GatewayOptions* options;
   const SessionNames* session_names;
   Client client;
-  SessionPool sessions{client};
+  SessionPool sessions;
   // A session has closed that the replicas had rejected.
   bool has_rejected_session = false;
 };

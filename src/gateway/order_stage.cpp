@@ -31,14 +31,26 @@ void erase_id(std::multimap<Key, ConnectionId>& ids, const Key& key, ConnectionI
   ids.erase(position);
 }
 
+// The worker of an earlier connection decides whether its waiting orders are submitted. The new
+// login waits for the end of that session.
+void abort_replaced_connection(const OrderSession& session) {
+  const ConnectionAddress& address = session.get_login().address;
+  Worker::post_update(address.queues->from_orders, address.id,
+                      [](Connection& connection) { connection.abort_connection(kReplacedLogin); });
+}
+
 }  // namespace
 
 OrderStage::OrderStage(const GatewayOptions& options, const SessionNames& session_names,
-                       Queues& queues)
-    : queues_(&queues), context_(options, session_names) {
-  queues.acceptor_to_orders.set_target(*this);
-  queues.monitor_to_orders.set_target(*this);
-  for (WorkerQueues& worker : queues.workers) worker.to_orders.set_target(*this);
+                       SessionUsers& users, Queues& queues, std::size_t group)
+    : all_queues_(&queues),
+      group_(group),
+      queues_(&queues.at(group)),
+      context_(options, session_names, users) {
+  queues_->acceptor_to_orders.set_target(*this);
+  queues_->monitor_to_orders.set_target(*this);
+  for (TaskQueue<OrderStage>& queue : queues_->groups_to_orders) queue.set_target(*this);
+  for (WorkerQueues& worker : queues_->workers) worker.to_orders.set_target(*this);
 }
 
 void OrderStage::run_pass() {
@@ -50,6 +62,7 @@ void OrderStage::run_pass() {
   context_.client.flush();
   queues_->acceptor_to_orders.run_tasks();
   queues_->monitor_to_orders.run_tasks();
+  for (TaskQueue<OrderStage>& queue : queues_->groups_to_orders) queue.run_tasks();
   if (const MonotonicTime now = MonotonicTime::clock::now(); now >= timer_time_) handle_timers(now);
   for (WorkerQueues& worker : queues_->workers) {
     worker.from_orders.flush_tasks();
@@ -86,25 +99,47 @@ void OrderStage::start_login(Login login) {
   });
 }
 
-// The worker of an earlier connection decides whether its waiting orders are submitted. The new
-// login waits for the end of that session.
+template <class Task>
+void OrderStage::post_to_group(std::size_t group, Task task) {
+  TaskQueue<OrderStage>& queue = (*all_queues_)[group].groups_to_orders[group_];
+  queue.post_task(std::move(task));
+  queue.flush_tasks();
+}
+
+template <class Iterator>
+bool OrderStage::replace_earlier_logins(std::pair<Iterator, Iterator> ids, const Login& login) {
+  for (auto position = ids.first; position != ids.second; ++position) {
+    const OrderSession& other = entries_.at(position->second).session;
+    if (position->second == login.address.id || other.is_closed()) continue;
+    if (other.get_login().arrival_time > login.arrival_time) return false;
+    abort_replaced_connection(other);
+  }
+  return true;
+}
+
 void OrderStage::replace_other_logins(OrderSession& session) {
+  if (session.is_closed()) return;
   const Login& login = session.get_login();
-  const auto replace_logins = [&](auto ids) {
-    for (auto position = ids.first; position != ids.second && !session.is_closed(); ++position) {
-      const OrderSession& other = entries_.at(position->second).session;
-      if (&other == &session || other.is_closed()) continue;
-      if (other.get_login().arrival_time > login.arrival_time) {
-        return session.close_connection(kReplacedLogin);
-      }
-      const ConnectionAddress& address = other.get_login().address;
-      Worker::post_update(address.queues->from_orders, address.id, [](Connection& connection) {
-        connection.abort_connection(kReplacedLogin);
-      });
-    }
-  };
-  if (login.account.slot) replace_logins(ids_by_slot_.equal_range(*login.account.slot));
-  replace_logins(ids_by_username_.equal_range(login.account.username));
+  const std::optional<SessionSlot>& slot = login.account.slot;
+  if ((slot && !replace_earlier_logins(ids_by_slot_.equal_range(*slot), login)) ||
+      !replace_earlier_logins(ids_by_username_.equal_range(login.account.username), login)) {
+    return session.close_connection(kReplacedLogin);
+  }
+  // The user may have belonged to a firm of another group.
+  for (std::size_t group = 0; group < all_queues_->size(); ++group) {
+    if (group == group_) continue;
+    post_to_group(group, [origin = group_, login](OrderStage& stage) {
+      stage.handle_login_of_group(origin, login);
+    });
+  }
+}
+
+void OrderStage::handle_login_of_group(std::size_t group, const Login& login) {
+  if (replace_earlier_logins(ids_by_username_.equal_range(login.account.username), login)) return;
+  post_to_group(group, [id = login.address.id](OrderStage& stage) {
+    stage.update_session(id,
+                         [](const OrderSession& session) { abort_replaced_connection(session); });
+  });
 }
 
 void OrderStage::confirm_login(ConnectionId id) {

@@ -9,12 +9,13 @@
 
 namespace slotlog::gateway {
 
-// The thread that submits all connections' orders through one Client, so that they share its links
-// and batches.
+// A thread that submits the orders of one group's connections through one Client, so that they
+// share its links and batches.
 class OrderStage {
  public:
   // The arguments must outlive the stage.
-  OrderStage(const GatewayOptions& options, const SessionNames& session_names, Queues& queues);
+  OrderStage(const GatewayOptions& options, const SessionNames& session_names, SessionUsers& users,
+             Queues& queues, std::size_t group);
 
   // Throws RecoveryError once the cluster has a new generation.
   void run_pass();
@@ -45,13 +46,23 @@ class OrderStage {
   void schedule_entry(Entry& entry);
   void check_disconnection(OrderSession& session) const;
   void replace_other_logins(OrderSession& session);
+  // Aborts the connections of `ids` that arrived before `login`. Returns false if one arrived
+  // later.
+  template <class Iterator>
+  bool replace_earlier_logins(std::pair<Iterator, Iterator> ids, const Login& login);
+  void handle_login_of_group(std::size_t group, const Login& login);
+  // Calls `task(stage)` on the order stage of another group.
+  template <class Task>
+  void post_to_group(std::size_t group, Task task);
   // Tells the workers the log indexes of the orders whose answers they time.
   void report_samples();
   void step_waiting_sessions();
   void remove_session(const Login& login);
   void handle_timers(MonotonicTime now);
 
-  Queues* queues_;
+  Queues* all_queues_;
+  std::size_t group_;
+  GroupQueues* queues_;
   OrderContext context_;
   std::unordered_map<ConnectionId, Entry> entries_;
   std::multimap<SessionSlot, ConnectionId> ids_by_slot_;

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
-#include <span>
+#include <deque>
 #include <vector>
 
 #include "gateway/task_queue.h"
@@ -20,9 +21,6 @@ enum class ConnectionId : std::uint64_t {};
 inline constexpr std::size_t kInputWindowBytes = 64 * kKibibyte;
 inline constexpr std::size_t kOutputWindowBytes = 256 * kKibibyte;
 
-// An output stage saturates at about 1.5 million messages/s (journal/sharded-gateway.md).
-inline constexpr std::size_t kMaxWorkersPerGroup = 4;
-
 struct WorkerQueues {
   TaskQueue<Worker> from_acceptor;
   TaskQueue<Worker> from_orders;
@@ -33,28 +31,38 @@ struct WorkerQueues {
   TaskQueue<OutputStage> orders_to_output;
 };
 
-// Everything that the gateway's threads send each other. A login and the end of a connection both
-// travel from the worker to the order stage, to the output stage and back, behind the connection's
-// orders and messages.
-struct Queues {
-  explicit Queues(std::size_t worker_count) : workers(worker_count) {}
+// A group is an order stage, an output stage and the workers that they serve. Each stage saturates
+// at about 1.5 million orders/s (journal/sharded-gateway.md). The count is a power of two, as that
+// of the lanes is by default, so that a group has links only to the lanes of its firms.
+constexpr std::size_t choose_group_count(std::size_t worker_count) {
+  return std::bit_floor(worker_count / 4 + 1);
+}
 
-  // A group is an output stage and the workers that it serves.
-  [[nodiscard]] std::size_t get_group_count() const {
-    return (workers.size() + kMaxWorkersPerGroup - 1) / kMaxWorkersPerGroup;
-  }
-  // A group ends at the first worker of the next number.
-  [[nodiscard]] std::size_t get_first_worker(std::size_t group) const {
-    return group * workers.size() / get_group_count();
-  }
-  [[nodiscard]] std::span<WorkerQueues> get_group(std::size_t group) {
-    return std::span(workers).first(get_first_worker(group + 1)).subspan(get_first_worker(group));
-  }
+// What a group's threads send each other, and what its order stage receives from other threads. A
+// login and the end of a connection both travel from the worker to the order stage, to the output
+// stage and back, behind the connection's orders and messages.
+struct GroupQueues {
+  GroupQueues(std::size_t worker_count, std::size_t group_count)
+      : workers(worker_count), groups_to_orders(group_count) {}
 
   std::vector<WorkerQueues> workers;
   TaskQueue<OrderStage> acceptor_to_orders;
   TaskQueue<OrderStage> monitor_to_orders;
+  // From each group's order stage.
+  std::vector<TaskQueue<OrderStage>> groups_to_orders;
 };
+
+// Indexed by group.
+using Queues = std::deque<GroupQueues>;
+
+inline Queues make_queues(std::size_t worker_count) {
+  const std::size_t group_count = choose_group_count(worker_count);
+  Queues queues;
+  for (std::size_t group = 0; group < group_count; ++group) {
+    queues.emplace_back((worker_count + group_count - 1 - group) / group_count, group_count);
+  }
+  return queues;
+}
 
 // How the stages reach a connection.
 struct ConnectionAddress {

@@ -2,13 +2,18 @@
 
 namespace slotlog::gateway {
 
-SessionHandle SessionPool::open_session(const Account& account) {
-  const SessionHandle session = client_->open_session({.firm = account.slot->firm,
-                                                       .number = account.slot->number,
-                                                       .trading_day = account.day_number});
-  sessions_.emplace(*account.slot, UserSession{session, account.username});
-  usernames_.insert(account.username);
-  return session;
+std::optional<SessionHandle> SessionPool::try_open_session(const Account& account) {
+  const SessionSlot slot = account.slot.value();
+  if (sessions_.contains(slot) || !users_->try_add_user(account.username)) return std::nullopt;
+  try {
+    const SessionHandle session = client_->open_session(
+        {.firm = slot.firm, .number = slot.number, .trading_day = account.day_number});
+    sessions_.emplace(slot, UserSession{session, account.username});
+    return session;
+  } catch (...) {
+    users_->remove_user(account.username);
+    throw;
+  }
 }
 
 void SessionPool::close_session(const SessionSlot& slot) {
@@ -21,7 +26,7 @@ void SessionPool::release_ended_sessions() {
     const UserSession& session = sessions_.at(slot);
     if (client_->get_status(session.handle) == SessionStatus::kClosing) return false;
     client_->release_session(session.handle);
-    usernames_.erase(session.username);
+    users_->remove_user(session.username);
     sessions_.erase(slot);
     return true;
   });

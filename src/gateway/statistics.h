@@ -16,7 +16,7 @@ namespace slotlog::gateway {
 using Counter = std::atomic<std::uint64_t>;
 
 struct FirmCounters {
-  // Written only by the order stage, and only by the firm's output stage.
+  // Written only by the firm's order stage, and only by its output stage.
   alignas(kCacheLineSize) Counter order_count = 0;
   alignas(kCacheLineSize) Counter message_count = 0;
   alignas(kCacheLineSize) Counter login_count = 0;

@@ -292,6 +292,19 @@ def test_login_ends_the_connection_with_the_previous_session_number(cluster: Clu
     later.close()
 
 
+def test_login_ends_the_connection_with_a_firm_of_another_group(cluster: Cluster) -> None:
+    gateway = start_gateway(cluster)
+    earlier = log_in(gateway, add_user(cluster, "ALICE", 0))
+    enter_order(earlier, 1)
+    later = log_in(gateway, add_user(cluster, "ALICE", 1))
+    wait_until(lambda: count_entries(cluster, "session_open") == 2, "the replica has the open")
+    assert [(entry["type"], entry["firm"]) for entry in cluster.read_log(0)
+            if entry["type"].startswith("session_")] == [
+        ("session_open", 0), ("session_close", 0), ("session_open", 1)]
+    wait_for_packet(earlier, b"+", b"replaced by a new login")
+    enter_order(later, 1)
+
+
 def test_new_user_does_not_inherit_the_account_of_a_removed_one(cluster: Cluster) -> None:
     gateway = start_gateway(cluster)
     removed = log_in(gateway, add_user(cluster, "ALICE", 0))

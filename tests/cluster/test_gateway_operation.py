@@ -274,13 +274,14 @@ def test_metrics_count_per_firm_and_cover_the_alerts_and_the_dashboard(cluster: 
     wait_for_samples("cluster_reachable 0")
 
 
-def test_each_output_thread_serves_its_firms(cluster: Cluster) -> None:
+def test_each_group_serves_its_firms(cluster: Cluster) -> None:
     cluster.start(disconnect_timeout_us=60_000_000, client_grace_period_us=60_000_000)
     engines = start_engines(cluster)
-    gateway = Gateway(cluster, *LONG_TIMEOUTS, worker_count=9)
+    gateway = Gateway(cluster, *LONG_TIMEOUTS, worker_count=13)
     threads = Path(f"/proc/{gateway.process.pid}/task")
     connections = [gateway.log_in(firm) for firm in range(6)]
-    assert [path.read_text() for path in threads.glob("*/comm")].count("output\n") == 3
+    names = [path.read_text().strip() for path in threads.glob("*/comm")]
+    assert [names.count(name) for name in ("worker", "orders", "output")] == [13, 4, 4]
     for token, connection in enumerate(connections):
         enter_order(connection, token)
     later = gateway.log_in(firm=4, sequence=2)
