@@ -14,6 +14,15 @@ class BatchDeferral {
   // About this many batches are in flight. A link with no more unanswered orders defers nothing.
   static constexpr std::size_t kBatchCount = 4;
 
+  // About the time of a commit on one host. A longer path has as many batches in flight only if
+  // they are further apart.
+  [[nodiscard]] static constexpr Duration get_max_delay(bool uses_shared_memory,
+                                                        Duration lowest_latency) {
+    using namespace std::chrono_literals;
+    if (uses_shared_memory) return 20us;
+    return std::clamp<Duration>(lowest_latency / std::int64_t{kBatchCount}, 100us, 4ms);
+  }
+
   // Call with each pass's counts, for as long as orders are unsent. `max_delay` bounds the wait
   // behind orders that do not commit.
   [[nodiscard]] bool defer_batch(std::size_t unsent_count, std::size_t unanswered_count,

@@ -24,10 +24,6 @@ constexpr Duration kAdoptionIntervalPerSession = std::chrono::microseconds(500);
 // A check takes locks and copies messages, which is too slow for thousands of groups per period.
 constexpr Duration kRejectionCheckInterval = std::chrono::milliseconds(100);
 
-// Each is about the time of a commit.
-constexpr Duration kMaxSharedMemoryDeferral = std::chrono::microseconds(20);
-constexpr Duration kMaxNetworkDeferral = std::chrono::microseconds(100);
-
 // A correct replica needs one credit per acknowledgment, CommittedThrough and heartbeat. Any other
 // request may be answered by a whole window of acknowledgments.
 constexpr std::int64_t kCreditPerOrder = 3;
@@ -187,8 +183,8 @@ void LinkGroup::flush_links() {
 void LinkGroup::flush_due_output(MonotonicTime now) {
   if (!needs_flush_) return;
   const std::size_t unsent_count = multiplexer_.get_unsent_count();
-  const Duration max_delay =
-      context_->uses_shared_memory ? kMaxSharedMemoryDeferral : kMaxNetworkDeferral;
+  const Duration max_delay = BatchDeferral::get_max_delay(
+      context_->uses_shared_memory, context_->resend_policy.get_lowest_latency());
   if (context_->may_defer_batches && unsent_count > 0 &&
       deferral_.defer_batch(unsent_count, outstanding_count_ - unsent_count, max_delay, now)) {
     flush_records();

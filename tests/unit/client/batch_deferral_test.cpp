@@ -27,5 +27,12 @@ TEST(BatchDeferralTest, OrdersThatDoNotCommitDelayEachBatchByAtMostTheLimit) {
   }
 }
 
+TEST(BatchDeferralTest, LimitFollowsTheLatencyOfTheNetwork) {
+  EXPECT_EQ(BatchDeferral::get_max_delay(/*uses_shared_memory=*/true, 8ms), 20us);
+  EXPECT_EQ(BatchDeferral::get_max_delay(/*uses_shared_memory=*/false, 50us), 100us);
+  EXPECT_EQ(BatchDeferral::get_max_delay(/*uses_shared_memory=*/false, 8ms), 2ms);
+  EXPECT_EQ(BatchDeferral::get_max_delay(/*uses_shared_memory=*/false, 1s), 4ms);
+}
+
 }  // namespace
 }  // namespace slotlog::client
