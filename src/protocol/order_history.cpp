@@ -93,8 +93,12 @@ std::optional<Acknowledgment> OrderHistory::find_acknowledgment(SessionId sessio
   return std::nullopt;
 }
 
+std::size_t OrderHistory::get_encoded_size() const {
+  return (order_count_ - get_first_number()) * protocol::get_encoded_size(Acknowledgment{});
+}
+
 ByteVector OrderHistory::encode_acknowledgments() const {
-  ByteVector bytes((order_count_ - get_first_number()) * get_encoded_size(Acknowledgment{}));
+  ByteVector bytes(get_encoded_size());
   std::byte* end = bytes.data();
   for (std::uint64_t number = get_first_number(); number < order_count_; ++number) {
     end = write_value(end, make_acknowledgment(number));

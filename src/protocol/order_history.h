@@ -53,6 +53,8 @@ class OrderHistory {
   // Both oldest first: encoded Acknowledgments, and their 16-bit payload sizes.
   [[nodiscard]] ByteVector encode_acknowledgments() const;
   void append_payload_sizes(ByteVector& sizes) const;
+  // Of encode_acknowledgments().
+  [[nodiscard]] std::size_t get_encoded_size() const;
 
  private:
   struct Record {

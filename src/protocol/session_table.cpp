@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "base/huge_page_allocator.h"
 
@@ -204,6 +205,22 @@ ByteVector SessionTable::encode_table() const {
   });
   tip_ = protocol::get_tip(header);
   log_size_ += header.record_size;
+}
+
+bool SessionTable::is_checkpoint_due(std::uint64_t previous_log_size,
+                                     std::uint64_t min_interval_bytes) const {
+  const std::uint64_t previous_count = previous_log_size / min_interval_bytes;
+  const std::uint64_t interval_count = log_size_ / min_interval_bytes;
+  if (interval_count == previous_count) [[likely]] {
+    return false;
+  }
+  std::uint64_t history_bytes = 0;
+  for (std::uint32_t index = 0; index < get_slot_count(); ++index) {
+    history_bytes += histories_[SessionSlot{index}].get_encoded_size();
+  }
+  const std::uint64_t factor = std::min(std::bit_ceil(history_bytes / kHistoryBytesPerInterval + 1),
+                                        std::bit_floor(interval_count));
+  return interval_count / factor != previous_count / factor;
 }
 
 SessionTable SessionTable::copy_lane(LaneId lane, std::uint32_t lane_count) const {

@@ -21,6 +21,9 @@ class FirmCapacityError : public InputError {
 // The state of every session slot and the registry, as a function of a log prefix.
 class SessionTable {
  public:
+  // About 4,600 full histories.
+  static constexpr std::uint64_t kHistoryBytesPerInterval = 64 * kMebibyte;
+
   explicit SessionTable(std::uint32_t firm_count);
 
   // Returns nothing if `bytes` is not the result of encode_table() for at most `firm_count` firms.
@@ -64,6 +67,12 @@ class SessionTable {
 
   // Applies the committed successor of the tip.
   void apply_batch(const BatchRecord& batch);
+  // Whether the log has crossed a multiple of the checkpoint interval since it had
+  // `previous_log_size`. The interval is `min_interval_bytes`, doubled until the encoded histories
+  // have at most kHistoryBytesPerInterval for each `min_interval_bytes`, so that the cost of
+  // checkpoints per byte of log does not grow with the table. It never exceeds the log's size.
+  [[nodiscard]] bool is_checkpoint_due(std::uint64_t previous_log_size,
+                                       std::uint64_t min_interval_bytes) const;
 
   // A lane's copy has only that lane's slots and the registry, and its tip is not maintained. An
   // entry of kCommandSession goes to apply_entry() in lane 0, and to apply_command() in every lane.

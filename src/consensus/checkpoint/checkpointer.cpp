@@ -36,10 +36,10 @@ Checkpointer::Checkpointer(ReplicaId id, std::uint64_t interval_bytes,
 }
 
 void Checkpointer::apply_batch(const BatchRecord& batch) {
-  const std::uint64_t interval_count = table_.get_log_size() / interval_bytes_;
+  const std::uint64_t log_size = table_.get_log_size();
   const std::uint64_t day_number = get_day().number;
   table_.apply_batch(batch);
-  if (table_.get_log_size() / interval_bytes_ != interval_count || get_day().number != day_number) {
+  if (table_.is_checkpoint_due(log_size, interval_bytes_) || get_day().number != day_number) {
     create_checkpoint();
   }
 }

@@ -10,10 +10,9 @@
 
 namespace slotlog::consensus {
 
-// Signs a checkpoint at each batch that takes the log's size across a multiple of the interval
-// or closes a trading day, and collects a second signature for every one of them. It has no I/O,
-// thread or clock, and runs off the ordering thread: a checkpoint takes about 1 ms per MB of
-// session table.
+// Signs a checkpoint at each batch after which SessionTable::is_checkpoint_due(), or that closes a
+// trading day, and collects a second signature for every one of them. It has no I/O, thread or
+// clock, and runs off the ordering thread: a checkpoint takes about 1 ms per MB of session table.
 //
 // A vote for a checkpoint that this replica has not reached is dropped. The replica sends its own
 // vote when it gets there and the peer replies, so no state is kept on a peer's behalf.

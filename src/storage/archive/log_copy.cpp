@@ -294,9 +294,9 @@ void LogCopy::append_records(ByteSpan records) {
 }
 
 void LogCopy::apply_to_table(const DigestedBatch& batch) {
-  const std::uint64_t interval_count = table_->get_log_size() / checkpoint_interval_bytes_;
+  const std::uint64_t log_size = table_->get_log_size();
   table_->apply_batch(batch.record);
-  if (table_->get_log_size() / checkpoint_interval_bytes_ != interval_count) store_checkpoint();
+  if (table_->is_checkpoint_due(log_size, checkpoint_interval_bytes_)) store_checkpoint();
 }
 
 // The replicas of the next generation certify it.

@@ -78,6 +78,38 @@ TEST(SessionTableTest, DecodedTableContinuesLikeTheOriginal) {
   EXPECT_FALSE(SessionTable::decode_table(original.encode_table(), 1));
 }
 
+// Commits orders until the log has `interval_count` intervals. Returns the number of complete
+// intervals at each checkpoint.
+std::vector<std::uint64_t> list_checkpoints(SessionTable& table, std::uint64_t interval_count) {
+  constexpr std::uint64_t kIntervalBytes = 1000;
+  std::vector<std::uint64_t> checkpoints;
+  while (table.get_log_size() / kIntervalBytes < interval_count) {
+    const std::uint64_t log_size = table.get_log_size();
+    commit_order(table, make_order(kFirst, table.get_cursor(kSlot).next_sequence));
+    if (table.is_checkpoint_due(log_size, kIntervalBytes)) {
+      checkpoints.push_back(table.get_log_size() / kIntervalBytes);
+    }
+  }
+  return checkpoints;
+}
+
+TEST(SessionTableTest, CheckpointIntervalGrowsWithTheHistories) {
+  SessionTable small_table = make_table(0);
+  EXPECT_EQ(list_checkpoints(small_table, 5), (std::vector<std::uint64_t>{1, 2, 3, 4, 5}));
+
+  // Their histories have 137 MiB.
+  constexpr std::uint32_t kSlotCount = 10'000;
+  SessionTable table(kSlotCount / kSessionsPerFirm);
+  commit_order(table, make_open(kFirst));
+  for (std::uint32_t index = get_value(kSlot) + 1; index < kSlotCount; ++index) {
+    const SessionId session = make_session_id(SessionSlot{index}, 1);
+    for (std::uint64_t sequence = 1; sequence <= kSessionWindow; ++sequence) {
+      table.apply_digested_entry({session, sequence, {}, LogIndex{1}}, EntryType::kOrder, 0);
+    }
+  }
+  EXPECT_EQ(list_checkpoints(table, 17), (std::vector<std::uint64_t>{1, 2, 4, 8, 12, 16}));
+}
+
 void commit_command(SessionTable& table, const AdminCommand& command) {
   const std::uint64_t number = table.get_registry().get_command_count() + 1;
   ByteVector payload;
