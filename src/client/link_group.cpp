@@ -94,7 +94,9 @@ bool LinkGroup::admit_firm(const link::Credentials& credentials) {
 }
 
 void LinkGroup::add_session(LinkedSession& session) {
+  session.set_group_index(sessions_.size());
   sessions_.push_back(&session);
+  visits_.emplace_back();
   multiplexer_.add_session(session.get_session());
   // The links may need the new session's key.
   next_rejection_check_time_ = {};
@@ -102,13 +104,15 @@ void LinkGroup::add_session(LinkedSession& session) {
 }
 
 void LinkGroup::remove_session(const LinkedSession& session) {
-  const auto position = std::ranges::find(sessions_, &session);
+  const std::size_t index = session.get_group_index();
   for (Connection& connection : connections_) {
-    if (std::cmp_less(position - sessions_.begin(), connection.attached_count)) {
-      --connection.attached_count;
-    }
+    if (index < connection.attached_count) --connection.attached_count;
   }
-  sessions_.erase(position);
+  sessions_.erase(sessions_.begin() + static_cast<std::ptrdiff_t>(index));
+  visits_.erase(visits_.begin() + static_cast<std::ptrdiff_t>(index));
+  for (std::size_t later = index; later < sessions_.size(); ++later) {
+    sessions_[later]->set_group_index(later);
+  }
   multiplexer_.remove_session(session.get_session());
 }
 
@@ -414,23 +418,31 @@ void LinkGroup::redial_with(const link::Credentials& credentials) {
   }
 }
 
+void LinkGroup::request_all_visits() {
+  for (std::size_t index = 0; index < visits_.size(); ++index) request_visit(index);
+}
+
 void LinkGroup::maintain_sessions(MonotonicTime now) {
   is_in_transition_ = std::ranges::any_of(connections_, [&](const Connection& connection) {
     return connection.channel.get_link() != nullptr && connection.attached_count < sessions_.size();
   });
-  for (LinkedSession* linked : sessions_) {
-    Session& session = linked->get_session();
+  for (std::size_t index = 0; index < visits_.size(); ++index) {
+    if (now < visits_[index].time && !visits_[index].has_orders) continue;
+    Session& session = sessions_[index]->get_session();
     if (now >= session.get_deadline()) session.handle_timers(now);
-    linked->publish_status();
+    sessions_[index]->publish_status();
+    const bool is_halted = session.get_reports().is_halted() && !session.has_ended();
+    if (!is_halted && !session.is_awaiting_response()) visits_[index].time = session.get_deadline();
     is_in_transition_ |= session.is_awaiting_response() && session.get_outstanding_count() == 0 &&
                          count_links() >= 2;
     // Each pass must look for the resume, or submit() would refuse orders after it.
-    is_in_transition_ |= session.get_reports().is_halted() && !session.has_ended();
+    is_in_transition_ |= is_halted;
   }
 }
 
 void LinkGroup::restart_timers(MonotonicTime now) {
   for (LinkedSession* linked : sessions_) linked->get_session().restart_timers(now);
+  request_all_visits();
 }
 
 }  // namespace slotlog::client

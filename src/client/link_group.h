@@ -31,6 +31,13 @@ class LinkGroup final : private MultiplexerEnvironment {
   // `session` must have ended. A group without sessions must be destroyed.
   void remove_session(const LinkedSession& session);
   [[nodiscard]] bool has_sessions() const { return !sessions_.empty(); }
+  // For the session with that LinkedSession::get_group_index(). maintain_group() visits it only
+  // while it has orders, at its deadline, and after request_visit(), which must follow any other
+  // event that may change its status or deadline.
+  void request_visit(std::size_t index) { visits_[index].time = MonotonicTime::min(); }
+  void set_has_orders(std::size_t index, bool has_orders) {
+    visits_[index].has_orders = has_orders;
+  }
   // Whether the group has a link, or a session that needs one.
   [[nodiscard]] bool is_active() const;
 
@@ -85,6 +92,11 @@ class LinkGroup final : private MultiplexerEnvironment {
     MonotonicTime next_adoption_time{};
   };
 
+  struct Visit {
+    MonotonicTime time = MonotonicTime::min();
+    bool has_orders = false;
+  };
+
   [[nodiscard]] Connection& get_connection(protocol::ReplicaId replica) {
     return connections_[get_value(replica)];
   }
@@ -113,6 +125,7 @@ class LinkGroup final : private MultiplexerEnvironment {
   void replace_refused_dialer(ReplicaChannel& channel);
   void reject_sessions(const std::string& reason, bool is_only_key_refused);
   void drop_link(protocol::ReplicaId replica);
+  void request_all_visits();
   void maintain_sessions(MonotonicTime now);
 
   ClientContext* context_;
@@ -128,6 +141,8 @@ class LinkGroup final : private MultiplexerEnvironment {
   BatchDeferral deferral_;
   SessionMultiplexer multiplexer_;
   std::vector<LinkedSession*> sessions_;
+  // Indexed like `sessions_`. A scan of thousands of sessions themselves would miss the cache.
+  std::vector<Visit> visits_;
   std::array<Connection, protocol::kReplicaCount> connections_;
   std::int64_t max_read_credit_ = 0;
   // The latest report on each open link.

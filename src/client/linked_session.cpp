@@ -62,6 +62,7 @@ LinkedSession::LinkedSession(ClientContext& context, LinkGroup& group, SessionHa
 }
 
 void LinkedSession::publish_status() {
+  group_->request_visit(group_index_);
   const SessionStatus status = session_.get_status();
   if (status == published_status_ && session_.get_notice_count() == published_notice_count_) return;
   published_status_ = status;
@@ -85,10 +86,12 @@ void LinkedSession::reject_session(const std::string& reason) {
 }
 
 void LinkedSession::send_request(protocol::ReplicaId replica, ByteSpan request) {
+  group_->request_visit(group_index_);
   group_->send_request(replica, request);
 }
 
 void LinkedSession::send_order(ReplicaSet recipients, ByteSpan order) {
+  group_->set_has_orders(group_index_, true);
   group_->send_order(session_, recipients, order);
 }
 
@@ -123,6 +126,7 @@ void LinkedSession::send_attach_message(protocol::ReplicaId replica, bool is_pro
 
 void LinkedSession::report_result(const OrderResult& result) {
   group_->release_capacity(result.payload_size);
+  group_->set_has_orders(group_index_, session_.get_outstanding_count() > 0);
   context_->outcomes.push_back({.session = handle_,
                                 .is_committed = result.index != protocol::LogIndex{},
                                 .sequence = result.sequence,

@@ -25,6 +25,9 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   [[nodiscard]] Session& get_session() { return session_; }
   [[nodiscard]] const Session& get_session() const { return session_; }
   [[nodiscard]] LinkGroup& get_group() const { return *group_; }
+  // Among the group's sessions.
+  [[nodiscard]] std::size_t get_group_index() const { return group_index_; }
+  void set_group_index(std::size_t index) { group_index_ = static_cast<std::uint32_t>(index); }
   [[nodiscard]] protocol::SessionSlot get_slot() const { return slot_; }
 
   // Starts loading the members that an order touches.
@@ -34,7 +37,7 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
     }
   }
 
-  // Call after anything that may have changed the session's status.
+  // Call after anything that may have changed the session's status or deadline.
   void publish_status();
   // Ends the session as kRejected, unless it has ended.
   void reject_session(const std::string& reason);
@@ -62,6 +65,7 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   LinkGroup* group_;
   SessionHandle handle_;
   protocol::SessionSlot slot_;
+  std::uint32_t group_index_ = 0;
   SessionStatus published_status_ = SessionStatus::kOpening;
   std::uint32_t published_notice_count_ = 0;
   SessionNumberLock number_lock_;

@@ -51,7 +51,7 @@ class SessionEnvironment {
   virtual void send_key_proof(protocol::ReplicaId /*replica*/) {}
   // The session is about to end without having opened, because another client has its slot.
   virtual void report_slot_in_use() {}
-  // The status or the count of notices may have changed through a response.
+  // The status, the count of notices or the deadline may have changed through a response.
   virtual void report_status() {}
   // Called once per accepted order, in sequence order.
   virtual void report_result(const OrderResult& result) = 0;

@@ -121,6 +121,7 @@ void Session::handle_response(ReplicaId replica, const protocol::AttachResult& r
     const bool is_new_loss = std::exchange(bindings_[replica], Binding::kLost) != Binding::kLost;
     if (is_new_loss && count_bindings(Binding::kLost) == 2) defers_next_attach_ = true;
     schedule_probe(now);
+    environment_->report_status();
   } else {
     bindings_[replica] = Binding::kRejected;
     if (count_bindings(Binding::kRejected) < 2) return;

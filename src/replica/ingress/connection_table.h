@@ -36,6 +36,8 @@ struct Connection {
   bool is_attach_probe = false;
   // Each slot that this link has proved the key of, and whether its client believes it attached.
   std::map<protocol::SessionSlot, bool> proved_slots;
+  // The slots that another link has taken since the latest RequestHandler::review_slots().
+  std::set<protocol::SessionSlot> lost_slots;
   // The slots whose proof a revocation or a new key has voided.
   std::set<protocol::SessionSlot> revoked_slots;
   // The firms whose key this link has lost or failed to prove, and has not proved since. The value

@@ -184,7 +184,9 @@ std::size_t RequestHandler::handle_attach_verdicts() {
 }
 
 void RequestHandler::attach_slot(Connection& connection, SessionSlot slot) {
-  slots_->set_input_time(slot, now_);
+  Connection* previous = connections_->find_connection(slots_->get_owner(slot));
+  if (previous != nullptr && previous != &connection) previous->lost_slots.insert(slot);
+  slots_->set_input_time(connection.id, now_);
   slots_->set_owner(slot, connection.id);
   connection.proved_slots[slot] = true;
   connection.has_other_firms |= get_firm(slot) != connection.firm;
@@ -200,10 +202,14 @@ void RequestHandler::refuse_attach(Connection& connection, AttachResult result, 
 }
 
 void RequestHandler::review_slots(Connection& connection) {
-  for (auto& [slot, is_attached] : connection.proved_slots) {
-    report_if_superseded(connection, slot, is_attached);
-    if (is_attached) slots_->set_input_time(slot, connection.input_time);
+  slots_->set_input_time(connection.id, connection.input_time);
+  for (const SessionSlot slot : connection.lost_slots) {
+    const auto proved = connection.proved_slots.find(slot);
+    if (proved != connection.proved_slots.end()) {
+      report_if_superseded(connection, slot, proved->second);
+    }
   }
+  connection.lost_slots.clear();
 }
 
 void RequestHandler::report_if_superseded(Connection& connection, SessionSlot slot,

@@ -37,8 +37,7 @@ class RequestHandler {
   // Returns the number of verdicts.
   std::size_t handle_attach_verdicts();
 
-  // Tells the client about each slot that another link has taken, and publishes the input time of
-  // the others.
+  // Tells the client about each slot that another link has taken, and publishes the input time.
   void review_slots(Connection& connection);
   void detach_all_slots(const Connection& connection);
 

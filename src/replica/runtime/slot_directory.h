@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <atomic>
+#include <deque>
 
 #include "base/time.h"
 #include "protocol/slot_map.h"
@@ -37,23 +39,36 @@ class SlotDirectory {
 
   // Both require has_slot(slot).
   void set_owner(protocol::SessionSlot slot, ConnectionId owner) {
+    input_times_[slot].store(&get_connection_time(owner), std::memory_order_release);
     owners_[slot].store(owner, std::memory_order_relaxed);
   }
   void clear_owner(protocol::SessionSlot slot, ConnectionId expected_owner) {
     owners_[slot].compare_exchange_strong(expected_owner, {}, std::memory_order_relaxed);
   }
 
-  // When the slot's connection last carried a record, for the status. Both require has_slot(slot).
-  void set_input_time(protocol::SessionSlot slot, MonotonicTime time) {
-    input_times_[slot].store(time, std::memory_order_relaxed);
+  // When a connection last carried a record, for the status. Only its lane sets that.
+  void set_input_time(ConnectionId connection, MonotonicTime time) {
+    get_connection_time(connection).store(time, std::memory_order_relaxed);
   }
+  // That of the slot's owner. Requires has_slot(slot).
   [[nodiscard]] MonotonicTime get_input_time(protocol::SessionSlot slot) const {
-    return input_times_[slot].load(std::memory_order_relaxed);
+    const SharedTime* time = input_times_[slot].load(std::memory_order_acquire);
+    return time == nullptr ? MonotonicTime{} : time->load(std::memory_order_relaxed);
   }
 
  private:
+  using SharedTime = std::atomic<MonotonicTime>;
+
+  SharedTime& get_connection_time(ConnectionId connection) {
+    std::deque<SharedTime>& times = connection_times_[connection.get_lane_index()];
+    while (times.size() <= connection.get_table_index()) times.emplace_back();
+    return times[connection.get_table_index()];
+  }
+
   protocol::SlotMap<std::atomic<ConnectionId>> owners_;
-  protocol::SlotMap<std::atomic<MonotonicTime>> input_times_;
+  // These point into `connection_times_`, whose elements never move.
+  protocol::SlotMap<std::atomic<const SharedTime*>> input_times_;
+  std::array<std::deque<SharedTime>, protocol::kMaxLaneCount> connection_times_;
 };
 
 }  // namespace slotlog::replica
