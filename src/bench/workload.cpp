@@ -128,15 +128,19 @@ std::vector<FirmGroup> split_lanes(std::vector<FirmGroup> lanes, std::size_t gro
 Workload make_poisson_workload(const PoissonOptions& options, const RoutingMap& routes) {
   const std::map<std::uint32_t, double> partition_shares =
       compute_partition_shares(options, routes);
+  const auto get_divisor = [&](std::uint32_t rank) {
+    return std::pow(rank, options.firm_exponent);
+  };
   double harmonic_sum = 0;
-  for (std::uint32_t rank = 1; rank <= options.firm_count; ++rank) harmonic_sum += 1.0 / rank;
+  for (std::uint32_t rank = 1; rank <= options.firm_count; ++rank)
+    harmonic_sum += 1.0 / get_divisor(rank);
 
   Workload workload{.duration = options.duration, .peak_rate = options.rate + options.runaway_rate};
   for (std::uint32_t rank = 1; rank <= options.firm_count; ++rank) {
     const std::uint32_t firm = options.first_firm + rank - 1;
     const bool is_runaway = rank == options.firm_count && options.runaway_rate > 0;
     const double rate =
-        options.rate / harmonic_sum / rank + (is_runaway ? options.runaway_rate : 0);
+        options.rate / harmonic_sum / get_divisor(rank) + (is_runaway ? options.runaway_rate : 0);
     const double order_count = rate * Seconds(options.duration).count();
     const auto size =
         is_runaway && options.runaway_size ? options.runaway_size : options.payload_size;

@@ -58,9 +58,11 @@ struct PoissonOptions {
   // busiest.
   std::uint32_t symbol_count = 10'000;
   double symbol_exponent = 1;
+  // Of the firms' Zipf shares.
+  double firm_exponent = 1;
 };
 
-// Returns Poisson arrivals with Zipf(1.0) shares. The first firm is the busiest.
+// Returns Poisson arrivals with Zipf shares. The first firm is the busiest.
 [[nodiscard]] Workload make_poisson_workload(const PoissonOptions& options,
                                              const RoutingMap& routes = RoutingMap());
 

@@ -103,8 +103,13 @@ class BenchCommand final : public Command {
         .set_range(0.001, Seconds(bench::kMaxWorkloadDuration).count());
     parser
         .add_option("--firms", firm_count_,
-                    "Firms, with Zipf(1.0) shares (default 600, or all that DIR has if fewer)")
+                    "Firms, with Zipf shares (default 600, or all that DIR has if fewer)")
         .set_range(1, protocol::kMaxFirmCount);
+    parser
+        .add_option("--firm-exponent", poisson_.firm_exponent,
+                    "Of the firms' Zipf shares; 0 for equal shares")
+        .set_range(0.0, 2.0)
+        .exclude_option(trace);
     parser
         .add_option("--first-firm", poisson_.first_firm,
                     "The lowest firm id, to share a cluster between runs")

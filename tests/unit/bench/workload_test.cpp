@@ -59,6 +59,12 @@ TEST(PoissonWorkload, DependsOnlyOnItsOptions) {
   EXPECT_NE(make_rows(1), make_rows(2));
 }
 
+TEST(PoissonWorkload, ExponentZeroGivesEqualShares) {
+  const Workload workload =
+      make_poisson_workload({.rate = 400, .duration = 1s, .firm_count = 4, .firm_exponent = 0});
+  for (const FirmLoad& load : workload.firms) EXPECT_DOUBLE_EQ(load.expected_order_count, 100);
+}
+
 TEST(PoissonWorkload, PartitionsEvenly) {
   for (const auto& group : partition_firms(make_poisson_workload({.duration = 1s}).firms, 6)) {
     double order_count = 0;
