@@ -28,6 +28,7 @@ std::span<const Entry> LogFeed::wait_for_entries(Duration timeout) {
     const std::span<const Entry> entries = subscription_->wait_for_entries(timeout);
     next_index_ += entries.size();
     if (!entries.empty()) context_->is_stalled.store(false, std::memory_order_relaxed);
+    if (entries.empty()) report_connect_failure();
     return entries;
   } catch (const IndexNotRetainedError& error) {
     context_->is_stalled.store(true);
@@ -94,6 +95,13 @@ bool LogFeed::try_subscribe() try {
 } catch (const InputError& error) {
   handle_error(error, "an engine key that matches cluster.toml");
   return false;
+}
+
+void LogFeed::report_connect_failure() {
+  const auto failure = get_local_source().get_channel().get_connect_failure();
+  const bool is_unreachable = failure && failure->reason == link::FailureReason::kUnreachable;
+  if (std::exchange(is_replica_unreachable_, is_unreachable) || !is_unreachable) return;
+  context_->report_event(failure->message + "; waiting for the engine's replica");
 }
 
 void LogFeed::handle_error(const std::exception& error, std::string_view awaited_input) {

@@ -35,6 +35,8 @@ class LogFeed {
   [[nodiscard]] const client::LogSource& get_local_source() const;
   bool try_subscribe();
   void end_subscription();
+  // Once for each time that the engine's replica becomes unreachable.
+  void report_connect_failure();
   void handle_error(const std::exception& error, std::string_view awaited_input);
 
   Context* context_;
@@ -44,6 +46,7 @@ class LogFeed {
   // That of the subscriptions that have ended.
   std::uint64_t highest_reported_index_ = 0;
   bool reads_peers_ = false;
+  bool is_replica_unreachable_ = false;
   std::unique_ptr<client::Subscription> subscription_;
   ByteVector send_buffer_;
   MonotonicTime retry_time_{};

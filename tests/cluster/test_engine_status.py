@@ -5,6 +5,7 @@ import json
 import pytest
 
 from harness.cluster import REPLICA_IDS, Cluster
+from harness.engines import start_engine
 from harness.exchange import Exchange, read_driver_results
 from harness.waiting import wait_until
 
@@ -55,3 +56,9 @@ def test_output_bytes_counts_the_files_that_exist(cluster: Cluster) -> None:
                "engine-0 awaits the segment")
     assert get_output_bytes(0) == 0
     exchange.stop_engines(0)
+
+
+def test_engine_names_the_socket_of_a_replica_that_it_cannot_reach(cluster: Cluster) -> None:
+    cluster.initialize()
+    engine = cluster.nodes["engine-0"] = start_engine(cluster, 0)
+    wait_until(lambda: "replica-0.sock" in engine.read_stderr(), "the engine names the socket")
