@@ -107,13 +107,13 @@ mutations: configure-release
 campaign: configure-release
 	cmake --build --preset release -j $(JOBS) \
 	  --target slotlog slotlog-adversary slotlog-faulty-client recording_engine record_output \
-	  load_engine record_load offset_clock matching_engine
+	  load_engine record_answers record_load offset_clock matching_engine
 	$(PYTHON) -m pytest tests/cluster/spare_campaign.py -n $(CLUSTER_JOBS) --stream-rate 1000
 	$(PYTHON) -m pytest tests/cluster/fault_campaign.py tests/cluster/test_checker.py \
 	  -n $(CLUSTER_JOBS) --stream-rate 1000 --campaign-seed $(SEED)
 	TMPDIR=/dev/shm $(PYTHON) -m pytest tests/cluster/default_settings_campaign.py \
 	  tests/cluster/load_campaign.py tests/cluster/saturation_campaign.py \
-	  tests/cluster/repair_campaign.py \
+	  tests/cluster/repair_campaign.py tests/cluster/promise_campaign.py \
 	  -rP --load-rate $(RUN_RATE) --campaign-seed $(SEED)
 
 build-packages test-packages: %-packages:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs load, retention, three engines and random single faults on a local cluster under TMPDIR.
+"""Runs load, retention, engines, a gateway, closes and random single faults under TMPDIR.
 
 Prints one JSON report, and exits with 1 if a check failed. docs/internals/testing.md describes it.
 """
@@ -29,7 +29,10 @@ def parse_options() -> SoakOptions:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add = parser.add_argument
-    add("--rate", type=int, default=1_500_000, help="orders per second")
+    add("--rate", type=int, default=1_500_000, help="orders per second of all partitions")
+    add("--partitions", type=int, default=1, help="the logs of the market")
+    add("--first-index", type=int, default=1,
+        help="of each log, and its first batch number; 4294000000 is just below 2^32")
     add("--duration", type=float, default=3600, help="seconds of load")
     add("--firms", type=int, default=600, help="of the standard workload")
     add("--engine-share", type=float, default=0.1,
@@ -39,6 +42,7 @@ def parse_options() -> SoakOptions:
     add("--fault-interval", type=float, default=20, help="seconds from a recovery to a fault")
     add("--seed", type=int, default=1, help="selects the faults and the orders")
     add("--max-memory-growth", type=float, default=1.25, help="last quarter over second quarter")
+    add("--max-descriptor-growth", type=float, default=1.1, help="last quarter over second quarter")
     add("--max-latency-drift", type=float, default=2, help="last quarter over second quarter")
     add("--transport", choices=["shm", "network"], default="shm", help="of every link")
     add("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE",
@@ -46,8 +50,10 @@ def parse_options() -> SoakOptions:
     add("--bin-directory", type=lambda text: Path(text).resolve(),
         default=REPOSITORY / "build/release/bin", help="holds the programs")
     options = SoakOptions(**vars(parser.parse_args()))
-    if min(options.rate, options.duration, options.round_seconds) <= 0:
-        parser.error("--rate, --duration and --round-seconds must be positive")
+    if min(options.rate, options.duration, options.round_seconds, options.partitions,
+           options.first_index) <= 0:
+        parser.error("--rate, --duration, --round-seconds, --partitions and --first-index must be "
+                     "positive")
     if not 0 < options.engine_share < 1:
         parser.error(f"--engine-share is {options.engine_share}, expected between 0 and 1")
     return options
@@ -62,8 +68,9 @@ def run_soak(cluster: Cluster, options: SoakOptions) -> Report:
         run.wait_for(options.fault_interval)
         names = names or random.sample(options.faults, len(options.faults))
         name = names.pop()
-        run.log_progress(f"fault: {name}")
-        run.run_fault(name, partial(FAULTS[name], run, random))
+        partition = random.choice(run.partitions)
+        run.log_progress(f"fault: {name} in partition {partition.number}")
+        run.run_fault(name, partial(FAULTS[name], run, partition, random))
     while run.load.get_remaining_seconds() > 0 or run.load.has_running_round():
         run.wait_for(0.1)
     return make_report(run)
@@ -84,7 +91,7 @@ def main() -> int:
         cluster.release_resources(keeps_files=bool(report["failures"]))
         if report["failures"]:
             shutil.rmtree(cluster.directory, ignore_errors=True)
-            print(f"The logs are in {cluster.log_directory}", file=sys.stderr)
+            print(f"The logs are under {cluster.directory.parent}", file=sys.stderr)
     print(json.dumps(report, indent=1))
     return 1 if report["failures"] else 0
 

@@ -14,6 +14,8 @@ from soak_options import ENGINE_FIRM_COUNT, SoakOptions
 
 # Covers the catch-up of a wiped replica, for which verification waits.
 TIMEOUT_SECONDS = 120
+# Gives the partitions about equal rates.
+SYMBOL_EXPONENT = 0.5
 
 
 class SoakError(Exception):
@@ -85,7 +87,7 @@ class SoakLoad:
             "bench", "--json", "--rate", options.rate * (1 - options.engine_share),
             "--duration", self._round_seconds, "--firms", options.firms,
             "--seed", options.seed + len(self.rounds) + len(self._benches),
-            "--timeout", TIMEOUT_SECONDS))
+            "--symbol-exponent", SYMBOL_EXPONENT, "--timeout", TIMEOUT_SECONDS))
         self._benches[-1].stdin.close()
 
     def _record_round(self, bench: Process) -> None:

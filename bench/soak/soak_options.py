@@ -16,6 +16,8 @@ class SoakOptions:
     transport: str
     settings: list[str]
     rate: int
+    partitions: int
+    first_index: int
     duration: float
     firms: int
     engine_share: float
@@ -24,15 +26,20 @@ class SoakOptions:
     fault_interval: float
     seed: int
     max_memory_growth: float
+    max_descriptor_growth: float
     max_latency_drift: float
+
+    def get_partition_rate(self) -> int:
+        return self.rate // self.partitions
 
     def list_settings(self) -> list[str]:
         """Keeps a few seconds of the log at any rate, so that an outage exceeds it."""
-        bytes_per_second = max(self.rate * LOG_BYTES_PER_ORDER, MEBIBYTE)
+        bytes_per_second = max(self.get_partition_rate() * LOG_BYTES_PER_ORDER, MEBIBYTE)
         return [f"retention_bytes={RETENTION_SECONDS * bytes_per_second}",
                 f"segment_bytes={min(bytes_per_second, 256 * MEBIBYTE)}",
                 f"checkpoint_interval_bytes={min(bytes_per_second // 2, 128 * MEBIBYTE)}",
                 *self.settings]
 
     def list_engine_arguments(self) -> list[object]:
-        return ["--snapshot-interval", SNAPSHOT_SECONDS * self.rate, "--output-retention", "1GiB"]
+        return ["--snapshot-interval", SNAPSHOT_SECONDS * self.get_partition_rate(),
+                "--output-retention", "1GiB"]

@@ -1,17 +1,23 @@
-"""A cluster with engines under load, which is sampled while its caller injects faults."""
+"""A market with engines and a gateway under load, sampled while its caller injects faults."""
 
 import json
+import os
 import sys
 import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import product
 from pathlib import Path
 from typing import Any
 
-from harness.cluster import NODES, REPLICA_IDS, Cluster
+from harness.cluster import REPLICA_IDS, Cluster
 from harness.engines import start_engine
+from harness.gateway import Gateway
+from harness.partition_cluster import list_partitions, start_partitions
+from harness.process import Process
+from soak_gateway import GatewayUser
 from soak_load import SoakError, SoakLoad
 from soak_options import ENGINE_FIRM_COUNT, SoakOptions
 
@@ -20,7 +26,7 @@ SAMPLE_SECONDS = 1.0
 RECOVERY_TIMEOUT_SECONDS = 180.0
 # The latency of this long after a recovery still counts as part of the fault.
 SETTLING_SECONDS = 0.5
-# No fault restarts this replica, its engine or its memory node, so their memory shows any leak.
+# No fault restarts this replica, its engine or its memory node, so they show any leak.
 CONTROL_ID = 0
 CONTROL_NODES = tuple(f"{role}-{CONTROL_ID}" for role in ("replica", "engine", "memnode"))
 
@@ -28,6 +34,7 @@ CONTROL_NODES = tuple(f"{role}-{CONTROL_ID}" for role in ("replica", "engine", "
 @dataclass(frozen=True)
 class Sample:
     resident_bytes: dict[str, int]
+    descriptor_counts: dict[str, int]
     disk_bytes: int
 
 
@@ -40,9 +47,24 @@ def sum_file_sizes(directory: Path) -> int:
     return byte_count
 
 
+def skip_log(cluster: Cluster, entry_count: int) -> None:
+    if entry_count > 0:
+        process = cluster.start_process("skip_log", [
+            cluster.bin_directory / "skip_log", cluster.directory, "--entries", entry_count,
+            "--batches", entry_count, "--engines"])
+        if process.wait_for_exit() != 0:
+            raise SoakError(f"skip_log failed: {process.read_stderr()}")
+
+
+def read_engine_report(cluster: Cluster, replica_id: int) -> dict[str, Any]:
+    """The latest complete line; empty before the first."""
+    lines = cluster.nodes[f"engine-{replica_id}"].read_stdout().split("\n")[1:-1]
+    return dict(json.loads(lines[-1])) if lines else {}
+
+
 class SoakRun:
-    def __init__(self, cluster: Cluster, options: SoakOptions) -> None:
-        self.cluster = cluster
+    def __init__(self, market: Cluster, options: SoakOptions) -> None:
+        self.market = market
         self.options = options
         self.samples: list[Sample] = []
         self.fault_counts: Counter[str] = Counter()
@@ -50,23 +72,29 @@ class SoakRun:
         self._fault_intervals: list[tuple[float, float]] = []
         self._next_sample_time = 0.0
         self._start_time = time.monotonic()
-        cluster.read_output("init", "--firms", options.firms + ENGINE_FIRM_COUNT,
-                            "--transport", options.transport,
-                            *(f"--set={setting}" for setting in options.list_settings()))
-        cluster.start_nodes(*NODES)
-        cluster.wait_for_full_view()
-        for replica_id in REPLICA_IDS:
-            self.start_engine(replica_id)
-        self.load = SoakLoad(cluster, options, self._is_fault_time)
+        gateway_firm = options.firms + ENGINE_FIRM_COUNT
+        market.read_output("init", "--firms", gateway_firm + 1, "--partitions", options.partitions,
+                           "--transport", options.transport,
+                           *(f"--set={setting}" for setting in options.list_settings()))
+        self.partitions = list_partitions(market)
+        for partition in self.partitions:
+            skip_log(partition, options.first_index - 1)
+        start_partitions(self.partitions)
+        for partition, replica_id in product(self.partitions, REPLICA_IDS):
+            self.start_engine(partition, replica_id)
+        market.wait_until_healthy()
+        gateway = Gateway(market)
+        self.users = [GatewayUser(gateway.port + partition.number,
+                                  gateway.get_credentials(gateway_firm))
+                      for partition in self.partitions]
+        self.control_processes = {"gateway": gateway.process} | {
+            f"{partition.number}/{node}": partition.nodes[node]
+            for partition, node in product(self.partitions, CONTROL_NODES)}
+        self.load = SoakLoad(market, options, self.is_fault_time)
 
-    def start_engine(self, replica_id: int) -> None:
-        self.cluster.nodes[f"engine-{replica_id}"] = start_engine(
-            self.cluster, replica_id, *self.options.list_engine_arguments())
-
-    def read_engine_report(self, replica_id: int) -> dict[str, Any]:
-        """The latest complete line; empty before the first."""
-        lines = self.cluster.nodes[f"engine-{replica_id}"].read_stdout().split("\n")[1:-1]
-        return dict(json.loads(lines[-1])) if lines else {}
+    def start_engine(self, cluster: Cluster, replica_id: int) -> None:
+        cluster.nodes[f"engine-{replica_id}"] = start_engine(
+            cluster, replica_id, *self.options.list_engine_arguments())
 
     def log_progress(self, text: str) -> None:
         print(f"{time.monotonic() - self._start_time:7.1f} s  {text}", file=sys.stderr, flush=True)
@@ -85,34 +113,44 @@ class SoakRun:
                 raise SoakError(f"waited {RECOVERY_TIMEOUT_SECONDS} s until {description}")
             self.wait_for(0.2)
 
+    def wait_for_command(self, command: Process) -> None:
+        self.wait_until(lambda: not command.is_running(), f"{command.name} has exited")
+        if command.wait_for_exit() != 0:
+            raise SoakError(f"{command.name} failed: {command.read_stderr()[-500:]}")
+
     def run_fault(self, name: str, inject_fault: Callable[[], None]) -> None:
         """`inject_fault` also ends the fault. Returns once the cluster has recovered."""
         start_time = time.time()
         self._fault_intervals.append((start_time, float("inf")))
         inject_fault()
         end_time = time.time()
-        self.wait_until(self._has_recovered, f"the cluster has recovered from {name}")
+        self.wait_until(lambda: all(map(self._has_recovered, self.partitions)),
+                        f"the market has recovered from {name}")
         seconds = time.time() - end_time
         self._fault_intervals[-1] = (start_time, time.time() + SETTLING_SECONDS)
         self.fault_counts[name] += 1
         self.max_recovery_seconds[name] = max(self.max_recovery_seconds.get(name, 0), seconds)
         self.log_progress(f"recovered in {seconds:.1f} s")
 
-    def _has_recovered(self) -> bool:
-        status = self.cluster.get_status()
+    def is_fault_time(self, wall_time: float) -> bool:
+        return any(start <= wall_time < end for start, end in self._fault_intervals)
+
+    def _has_recovered(self, cluster: Cluster) -> bool:
+        status = cluster.get_status()
         if not (all(replica.get("path") == "fast" for replica in status["replicas"])
                 and all(node["ready"] for node in status["memnodes"])):
             return False
         # An engine reports once a second.
-        min_index = status["replicas"][CONTROL_ID]["committed_index"] - 3 * self.options.rate
-        return all(self.read_engine_report(replica_id).get("applied_index", -1) >= max(min_index, 0)
+        min_index = max(0, status["replicas"][CONTROL_ID]["committed_index"]
+                        - 3 * self.options.get_partition_rate())
+        return all(read_engine_report(cluster, replica_id).get("applied_index", -1) >= min_index
                    for replica_id in REPLICA_IDS)
 
-    def _is_fault_time(self, wall_time: float) -> bool:
-        return any(start <= wall_time < end for start, end in self._fault_intervals)
-
     def _poll_cluster(self) -> None:
-        self.cluster.check_nodes_are_running()
+        for cluster in (self.market, *self.partitions):
+            cluster.check_nodes_are_running()
+        for user in self.users:
+            user.check_answers()
         round_count = len(self.load.rounds)
         self.load.poll_rounds()
         for finished_round in self.load.rounds[round_count:]:
@@ -120,6 +158,8 @@ class SoakRun:
         if time.monotonic() < self._next_sample_time:
             return
         self._next_sample_time = time.monotonic() + SAMPLE_SECONDS
+        processes = self.control_processes.items()
         self.samples.append(Sample(
-            {node: self.cluster.nodes[node].read_memory_bytes("VmRSS") for node in CONTROL_NODES},
-            sum_file_sizes(self.cluster.directory)))
+            {name: process.read_memory_bytes("VmRSS") for name, process in processes},
+            {name: len(os.listdir(f"/proc/{process.pid}/fd")) for name, process in processes},
+            sum_file_sizes(self.market.directory)))

@@ -28,6 +28,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
                      help="determines the faults of the campaigns and their order")
     parser.addoption("--load-rate", type=int, default=1_500_000,
                      help="orders per second of all firms in load_campaign.py")
+    parser.addoption("--max-latency", type=float, default=1.0,
+                     help="seconds that an order may wait in promise_campaign.py")
 
 
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:

@@ -11,7 +11,7 @@ import pytest
 
 from harness.adversary import BEHAVIORS
 from harness.cluster import REPLICAS, Cluster
-from harness.load_campaign import LoadCampaign, LoadOptions
+from harness.load_campaign import LoadCampaign, LoadOptions, start_with_product_defaults
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
@@ -59,13 +59,15 @@ def start_campaign(cluster: Cluster, request: pytest.FixtureRequest,
                 "durability": durability or random.choice(["memory", "disk"])}
     print(settings)
     options = LoadOptions(request.config.getoption("--load-rate"), FIRM_COUNT, MAX_LATENCY_SECONDS)
-    campaign = LoadCampaign(cluster, random, options, **settings,
-                            **(RETENTION_SETTINGS if has_retention else {}))
+    start_with_product_defaults(cluster, options.count_all_firms(), **settings,
+                                **(RETENTION_SETTINGS if has_retention else {}))
+    campaign = LoadCampaign(cluster, random, options)
     campaign.start_load()
     return campaign
 
 
 def check_promises(campaign: LoadCampaign, record_property: RecordProperty) -> None:
+    campaign.stop_load()
     summary = campaign.check_promises()[-1]
     for status in ("committed", "refused"):
         record_property(f"orders {status} during faults", int(str(summary[status])))

@@ -11,7 +11,7 @@ from harness.cluster import Cluster
 
 SOAK_PATH = Path(__file__).parents[2] / "bench" / "soak" / "run_soak.py"
 # These depend on the machine's speed, or on a longer run.
-SPEED_FAILURES = {"orders were refused", "memory grew", "latency drifted"}
+SPEED_FAILURES = {"orders were refused", "memory grew", "descriptors grew", "latency drifted"}
 
 
 @pytest.mark.parametrize("transport", ["shm"])

@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass
-from itertools import count, pairwise
+from itertools import count
 from pathlib import Path
 from random import Random
 from typing import Literal
@@ -18,10 +18,11 @@ from harness.engines import EngineSet, start_engine
 from harness.faults import OUTAGE_SECONDS, FaultInjector
 from harness.gateway import Gateway
 from harness.gateway_recorder import GatewayRecorder
-from harness.load_checker import find_load_violations, summarize_faults
+from harness.load_checker import (find_answered_entries, find_load_violations, merge_engines,
+                                  summarize_faults)
 from harness.load_planting import find_missed_load_plants
-from harness.load_record import (CRASHED_SUFFIX, ENTRY_TYPE, ORDER_TYPE, Fault, Status,
-                                 read_load_record, read_records)
+from harness.load_record import (ANSWER_TYPE, CRASHED_SUFFIX, ENTRY_TYPE, ORDER_TYPE, Action, Array,
+                                 Fault, Status, read_load_record, read_records)
 from harness.process import Process
 from harness.waiting import wait_until
 
@@ -30,6 +31,7 @@ ATTACK_SECONDS = 1.0
 MAX_RECONNECTION_SECONDS = 1.0
 RATE_PER_CLIENT_PROCESS = 250_000
 CRASHING_FIRM_COUNT = 4
+GATEWAY_COUNT = 2
 MIN_CORES_FOR_SPINNING = 16
 # Not the busiest firm, whose delay would show in the totals.
 CENSORED_FIRM = 3
@@ -41,14 +43,27 @@ class LoadOptions:
     firm_count: int
     max_latency_seconds: float
 
+    def count_all_firms(self) -> int:
+        """After the workload's firms come the crashing ones, and then one for each gateway."""
+        return self.firm_count + CRASHING_FIRM_COUNT + GATEWAY_COUNT
 
-def start_with_product_defaults(cluster: Cluster, firm_count: int, **settings: object) -> None:
-    """Unlike `Cluster.start`, changes no setting but `settings`."""
-    cluster.read_output("init", "--firms", firm_count, "--transport", cluster.transport,
+
+def start_gateways(cluster: Cluster) -> list[Gateway]:
+    return [Gateway(cluster, name=f"gateway-{number}") for number in range(GATEWAY_COUNT)]
+
+
+def start_with_product_defaults(cluster: Cluster, firm_count: int, *arguments: object,
+                                **settings: object) -> None:
+    """Unlike `Cluster.start`, changes no setting but `settings`. `arguments` are for `init`."""
+    cluster.read_output("init", "--firms", firm_count, "--transport", cluster.transport, *arguments,
                         *(f"--set={key}={value}" for key, value in settings.items()))
     cluster.register_cluster_id()
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
+
+
+def get_record_directory(cluster: Cluster) -> Path:
+    return cluster.log_directory.parent / "record"
 
 
 class LoadEngines(EngineSet):
@@ -80,29 +95,33 @@ class LoadEngines(EngineSet):
 
 
 class LoadCampaign(FaultInjector):
-    """The firms after those of the workload are the crashing ones, and then the gateway's."""
-
     _engines: LoadEngines
 
-    def __init__(self, cluster: Cluster, random: Random, options: LoadOptions,
-                 **settings: object) -> None:
+    def __init__(self, cluster: Cluster, random: Random, options: LoadOptions) -> None:
+        """`cluster` runs, and has `options.count_all_firms()` firms."""
         self._options = options
-        self._directory = cluster.directory.parent / "record"
+        self._directory = get_record_directory(cluster)
         self._directory.mkdir()
-        self._gateway_firm = options.firm_count + CRASHING_FIRM_COUNT
-        start_with_product_defaults(cluster, self._gateway_firm + 1, **settings)
         super().__init__(cluster, random, LoadEngines(cluster, self._directory, options.rate))
         self._faults: list[Fault] = []
         self._full_view_ns = 0
         self._numbers = count()
-        self._answered_indexes: list[int] = []
         self._clients: dict[Path, Process] = {}
+        self._readers: dict[Path, Process] = {}
+        # By the index that the command printed.
+        self._commands: dict[int, Action] = {}
 
-    def start_load(self) -> None:
-        """Call once, before any fault."""
+    def start_load(self, gateways: list[Gateway] | None = None, partition: int = 0) -> None:
+        """Call once, before any fault. The partitions of a market share their `gateways`."""
+        self._gateways = gateways or start_gateways(self._cluster)
+        first_firm = self._options.firm_count + CRASHING_FIRM_COUNT
+        self._users = [GatewayRecorder(gateway, firm, self._directory, partition)
+                       for firm, gateway in enumerate(self._gateways, first_firm)]
+        self._start_clients()
+
+    def _start_clients(self) -> None:
         options = self._options
-        self._gateway = Gateway(self._cluster)
-        self._user = self._log_in()
+        self._start_reader()
         shard_count = -(-options.rate // RATE_PER_CLIENT_PROCESS)
         spin = ["--spin"] if len(os.sched_getaffinity(0)) >= MIN_CORES_FOR_SPINNING else []
         seed = self._random.getrandbits(32)
@@ -122,8 +141,8 @@ class LoadCampaign(FaultInjector):
         start_ns = time.time_ns()
         yield
         self._wait_for_recovery()
-        if kind == "outage" and not self._user.is_connected():
-            self._replace_user()
+        if kind == "outage":
+            self._reconnect_users()
         self._faults.append(Fault(name, start_ns, time.time_ns(), kind,
                                   self._full_view_ns + int(MAX_RECONNECTION_SECONDS * 1e9)))
         if kind == "outage":
@@ -155,26 +174,36 @@ class LoadCampaign(FaultInjector):
             set_clock_offset(self._cluster, 0, replica_id)
 
     def crash_clients(self, replica: str) -> None:
-        """A client and the gateway die with orders outstanding, just after `replica`."""
+        """A client and a gateway die with orders outstanding, just after `replica`."""
         self._kill_hosts(replica)
-        self._cluster.kill_nodes("gateway")
+        self._cluster.kill_nodes("gateway-0")
         self._replace_crashing_client()
-        self._gateway.start()
-        self._replace_user()
+        self._gateways[0].start()
+        self._users[0].replace_connection(self._gateways[0])
         self._restart_replica(replica)
 
-    def check_promises(self) -> list[dict[str, object]]:
-        """Ends the load. Returns the figures of each fault."""
-        self._user.stop_orders()
+    def stop_load(self) -> None:
+        for user in self._users:
+            user.connection.stop_orders()
         for client in self._clients.values():
             assert client.terminate() == 0, f"{client.name}: {client.read_stderr()}"
-        wait_until(lambda: self._user.has_all_answers() or not self._user.is_connected(),
-                   "the gateway's user has all answers")
-        assert self._user.is_connected(), "the gateway disconnected its user outside of an outage"
-        self._finish_user(".sent")
-        self._engines.wait_for_index(max(self._answered_indexes[-1], self._find_last_index()))
+        for user in self._users:
+            connection = user.connection
+            wait_until(lambda: connection.has_all_answers() or not connection.is_connected(),
+                       "a gateway's user has all answers")
+            assert connection.is_connected(), "a gateway disconnected a user outside of an outage"
+            user.finish()
+
+    def check_promises(self) -> list[dict[str, object]]:
+        """Call after `stop_load`. Returns the figures of each fault."""
+        self._write_faults()
+        self._engines.wait_for_index(max(int(orders["index"].max(initial=0)) for orders
+                                         in read_load_record(self._directory).clients.values()))
+        log, violations = merge_engines(read_load_record(self._directory).engines)
+        assert not violations, violations
+        assert {index: log["action"][index - 1] for index in self._commands} == self._commands
+        self._read_all_answers(log)
         self._engines.stop_engines()
-        (self._directory / "faults.json").write_text(json.dumps(list(map(asdict, self._faults))))
 
         record = read_load_record(self._directory)
         summaries = list(summarize_faults(record))
@@ -182,9 +211,28 @@ class LoadCampaign(FaultInjector):
         violations = (find_load_violations(record, self._options.max_latency_seconds)
                       or list(find_missed_load_plants(record)))
         assert not violations, f"{len(violations)} violations, starting with {violations[:5]}"
-        assert all(first < second for first, second in pairwise(self._answered_indexes)), \
-            "the gateway repeated or reordered an answer"
         return summaries
+
+    def _write_faults(self) -> None:
+        (self._directory / "faults.json").write_text(json.dumps(list(map(asdict, self._faults))))
+
+    def _start_reader(self) -> None:
+        path = self._directory / f"reader-{next(self._numbers)}.answers"
+        reader = self._readers[path] = self._cluster.start_process("record_answers", [
+            self._cluster.bin_directory / "record_answers", self._cluster.directory, "--output",
+            path, "--firms", self._options.count_all_firms()])
+        wait_until(lambda: "ready" in reader.read_stderr() or not reader.is_running(),
+                   f"{reader.name} is ready")
+
+    def _read_all_answers(self, log: Array) -> None:
+        """A second reader gets from the engines' files what the first has followed."""
+        self._start_reader()
+        answer_count = find_answered_entries(log).sum()
+        for path, reader in self._readers.items():
+            wait_until(lambda: not reader.is_running()
+                       or len(read_records(path, ANSWER_TYPE)) >= answer_count,
+                       f"{path.name} has {answer_count} answers")
+            assert reader.terminate() == 0, f"{reader.name}: {reader.read_stderr()}"
 
     def _start_client(self, *arguments: object) -> Path:
         path = self._directory / f"client-{next(self._numbers)}.sent"
@@ -203,17 +251,10 @@ class LoadCampaign(FaultInjector):
         self._crashing_path.rename(self._crashing_path.with_suffix(CRASHED_SUFFIX))
         self._crashing_path = self._start_crashing_client()
 
-    def _log_in(self) -> GatewayRecorder:
-        connection = self._gateway.log_in(self._gateway_firm, len(self._answered_indexes) + 1)
-        return GatewayRecorder(connection, self._gateway_firm)
-
-    def _finish_user(self, suffix: str) -> None:
-        self._user.finish(self._directory / f"gateway-{next(self._numbers)}{suffix}")
-        self._answered_indexes += self._user.answered_indexes
-
-    def _replace_user(self) -> None:
-        self._finish_user(CRASHED_SUFFIX)
-        self._user = self._log_in()
+    def _reconnect_users(self) -> None:
+        for user, gateway in zip(self._users, self._gateways):
+            if not user.connection.is_connected():
+                user.replace_connection(gateway)
 
     def _find_last_index(self) -> int:
         return max(int(read_records(path, ORDER_TYPE, 1 << 16)["index"].max())

@@ -7,18 +7,20 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from harness.load_record import (CRASHED_SUFFIX, ENTRY_TYPE, ORDER_KIND, Array, Fault, LoadRecord,
-                                 Status)
+from harness.load_record import (ANSWER_INTERVAL, COMMAND_KIND, CRASHED_SUFFIX, ENTRY_TYPE,
+                                 GATEWAY_PREFIX, ORDER_KIND, PARTIAL_SUFFIX, Action, Array, Fault,
+                                 LoadRecord, Status)
 
 MAX_TIME_NS = np.iinfo(np.int64).max
 MAX_LISTED_FIRMS = 8
 
 
 def find_load_violations(record: LoadRecord, max_latency_seconds: float) -> list[str]:
-    log, violations = _merge_engines(record.engines)
+    log, violations = merge_engines(record.engines)
     if violations:
         return violations
-    violations += _check_log(log)
+    violations += [*_check_log(log), *_check_commands(log), *_check_answers(record.readers, log),
+                   *_check_connections(record.clients, log)]
     # The acknowledged order at each index, and the other orders.
     submit_times, acknowledgment_times = np.zeros(len(log), "i8"), np.full(len(log), MAX_TIME_NS)
     acknowledgment_counts = np.zeros(len(log), "i8")
@@ -42,6 +44,11 @@ def find_load_violations(record: LoadRecord, max_latency_seconds: float) -> list
         violations += _check_availability(orders, record.faults, max_latency_seconds,
                                           name.endswith(CRASHED_SUFFIX))
     return violations
+
+
+def find_answered_entries(log: Array) -> Array:
+    is_answered: Array = (log["kind"] == ORDER_KIND) & (log["fingerprint"] % ANSWER_INTERVAL == 0)
+    return is_answered
 
 
 def summarize_faults(record: LoadRecord) -> Iterator[dict[str, object]]:
@@ -85,7 +92,7 @@ def _report_firms(text: str, records: Array, is_violated: Array) -> list[str]:
             f"first {violated[0]}"]
 
 
-def _merge_engines(engines: dict[str, Array]) -> tuple[Array, list[str]]:
+def merge_engines(engines: dict[str, Array]) -> tuple[Array, list[str]]:
     """An engine may start at any snapshot, and restore a later one. Together they cover the log."""
     violations = []
     length = max(entries["index"].max(initial=0) for entries in engines.values())
@@ -107,6 +114,75 @@ def _check_log(log: Array) -> list[str]:
     return [*_report_firms("timestamp: it decreases", log[1:], np.diff(log["timestamp_ns"]) < 0),
             *_report_firms("engine: its state omits or repeats an entry", log,
                            np.cumsum(log["fingerprint"]) != log["state"])]
+
+
+def _find_commands(log: Array, action: Action) -> Array:
+    is_command: Array = (log["kind"] == COMMAND_KIND) & (log["action"] == action)
+    return is_command
+
+
+def _find_days(log: Array, indexes: Array) -> Array:
+    """The trading day of each of `indexes`, from 1."""
+    return np.searchsorted(log["index"][_find_commands(log, Action.CLOSE_DAY)], indexes) + 1
+
+
+def _check_commands(log: Array) -> Iterator[str]:
+    """A halt stops all orders, and a suspension its firm's, from its index until it is undone."""
+    commands = log[log["kind"] == COMMAND_KIND]
+    for text, action, inverse in (("halt", Action.HALT, Action.RESUME),
+                                  ("suspension", Action.SUSPEND_FIRM, Action.RESUME_FIRM)):
+        for index, firm in commands[commands["action"] == action][["index", "firm"]].tolist():
+            end_indexes = commands["index"][(commands["action"] == inverse)
+                                            & (commands["firm"] == firm)
+                                            & (commands["index"] > index)]
+            entries = log[index:end_indexes.min(initial=len(log))]
+            yield from _report_firms(f"{text}: an order follows it", entries,
+                                     (entries["kind"] == ORDER_KIND)
+                                     & ((action == Action.HALT) | (entries["firm"] == firm)))
+
+
+def _check_answers(readers: dict[str, Array], log: Array) -> Iterator[str]:
+    """Each stream has the answers that the log implies for its firm, once each and in order."""
+    entries = log[find_answered_entries(log)]
+    entries = entries[_sort_by_firm(entries["firm"])]
+    # A firm's answer with the sequence N is for entries[starts[firm] + N - 1].
+    starts = np.searchsorted(entries["firm"], np.arange((1 << 16) + 1))
+    for name, answers in readers.items():
+        answers = answers[_sort_by_firm(answers["firm"])]
+        offsets = starts[answers["firm"]] + answers["sequence"] - 1
+        is_logged = (answers["sequence"] > 0) & (offsets < starts[answers["firm"] + 1])
+        yield from _report_firms(f"output: {name} has an answer beyond the log", answers,
+                                 ~is_logged)
+        answers, offsets = answers[is_logged], offsets[is_logged]
+        expected = entries[offsets]
+        yield from _report_firms(f"output: {name} has a wrong answer", answers,
+                                 (answers["fingerprint"] != expected["fingerprint"])
+                                 | (answers["payload_index"] != expected["index"])
+                                 | (answers["index"] != expected["index"]))
+        yield from _report_firms(f"day: {name} has an answer in the wrong one", answers,
+                                 answers["day"] != _find_days(log, answers["index"]))
+        yield from _report_firms(f"output: {name} skips or repeats an answer", answers[1:],
+                                 (np.diff(answers["firm"]) == 0) & (np.diff(offsets) != 1))
+        if not name.endswith(PARTIAL_SUFFIX):
+            yield from _report_firms(f"output: {name} lacks an answer", entries,
+                                     np.bincount(offsets, minlength=len(entries)) == 0)
+
+
+def _check_connections(clients: dict[str, Array], log: Array) -> Iterator[str]:
+    """A gateway connection's orders commit in one day, and before those of the next login."""
+    connections = sorted((orders for name, orders in clients.items()
+                          if name.startswith(GATEWAY_PREFIX) and len(orders) > 0),
+                         key=lambda orders: int(orders["submit_time_ns"][0]))
+    candidates = log[np.isin(log["firm"], [orders["firm"][0] for orders in connections])]
+    last_indexes: dict[int, int] = {}
+    for orders in connections:
+        entries = candidates[_is_among(candidates, orders)]
+        firm = orders["firm"][0]
+        days = _find_days(log, entries["index"])
+        yield from _report_firms("day: a connection traded in two", entries, days != days[:1])
+        yield from _report_firms("login: an order of the previous connection follows it", entries,
+                                 entries["index"] < last_indexes.get(firm, 0))
+        last_indexes[firm] = entries["index"].max(initial=last_indexes.get(firm, 0))
 
 
 def _check_acknowledgments(orders: Array, log: Array) -> list[str]:
@@ -183,8 +259,10 @@ def _check_availability(orders: Array, faults: list[Fault], max_latency_seconds:
     for fault in faults:
         if fault.kind == "tolerated":
             continue
-        overlaps = (orders["schedule_time_ns"] < fault.end_ns) & (end_times > fault.start_ns)
-        is_in_outage |= ((overlaps | _find_continued_refusals(orders, fault.end_ns))
+        is_excused = fault.firm is None or orders["firm"] == fault.firm
+        overlaps = (is_excused & (orders["schedule_time_ns"] < fault.end_ns)
+                    & (end_times > fault.start_ns))
+        is_in_outage |= (is_excused & (overlaps | _find_continued_refusals(orders, fault.end_ns))
                          & (orders["schedule_time_ns"] < (fault.refusal_end_ns or fault.end_ns)))
         start_times[overlaps] = np.maximum(start_times[overlaps], fault.end_ns)
         if fault.kind == "no quorum":

@@ -1,7 +1,7 @@
 """What clients and engines observed under full load. programs/load_record.h writes the files."""
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 from pathlib import Path
 from typing import Any, Literal
@@ -14,10 +14,27 @@ ORDER_TYPE = np.dtype([("fingerprint", "u8"), ("index", "i8"), ("schedule_time_n
                        ("submit_time_ns", "i8"), ("outcome_time_ns", "i8"), ("firm", "u4"),
                        ("status", "u4")])
 ENTRY_TYPE = np.dtype([("fingerprint", "u8"), ("index", "i8"), ("timestamp_ns", "i8"),
-                       ("state", "u8"), ("firm", "u4"), ("kind", "u4")])
+                       ("state", "u8"), ("firm", "u4"), ("kind", "u2"), ("action", "u2")])
+ANSWER_TYPE = np.dtype([("fingerprint", "u8"), ("payload_index", "i8"), ("index", "i8"),
+                        ("sequence", "i8"), ("firm", "u4"), ("day", "u4")])
 ORDER_KIND = 0
+COMMAND_KIND = 4
+# The engines answer each order whose fingerprint is a multiple of this.
+ANSWER_INTERVAL = 4
 COUNT_SIZE = 8
 CRASHED_SUFFIX = ".crashed.sent"
+PARTIAL_SUFFIX = ".partial.answers"
+GATEWAY_PREFIX = "gateway-"
+
+
+class Action(IntEnum):
+    """The values of AdminAction that the checker interprets."""
+
+    SUSPEND_FIRM = 1
+    RESUME_FIRM = 2
+    HALT = 11
+    RESUME = 12
+    CLOSE_DAY = 13
 
 
 class Status(IntEnum):
@@ -37,6 +54,8 @@ class Fault:
     kind: Literal["tolerated", "outage", "no quorum"] = "tolerated"
     # If set, refusals must end by then. After `end_ns`, a firm may only continue its refusals.
     refusal_end_ns: int | None = None
+    # If set, the fault excuses only this firm's orders.
+    firm: int | None = None
 
 
 @dataclass(frozen=True)
@@ -45,6 +64,8 @@ class LoadRecord:
     clients: dict[str, Array]
     engines: dict[str, Array]
     faults: list[Fault]
+    # By file name. A firm's answers in one file are one stream's, in the order of delivery.
+    readers: dict[str, Array] = field(default_factory=dict)
 
 
 def read_records(path: Path, record_type: np.dtype[Any], max_count: int | None = None) -> Array:
@@ -67,4 +88,14 @@ def read_load_record(directory: Path) -> LoadRecord:
 
     faults = json.loads((directory / "faults.json").read_text())
     return LoadRecord(read_files("sent", ORDER_TYPE), read_files("received", ENTRY_TYPE),
-                      [Fault(**fault) for fault in faults])
+                      [Fault(**fault) for fault in faults], read_files("answers", ANSWER_TYPE))
+
+
+def cut_record(record: LoadRecord, last_index: int) -> LoadRecord:
+    """The log through `last_index` with its orders and answers, as if all had then crashed."""
+    def cut_files(files: dict[str, Array], suffix: str = "") -> dict[str, Array]:
+        return {name if name.endswith(suffix) else name + suffix:
+                records[records["index"] <= last_index] for name, records in files.items()}
+
+    return LoadRecord(cut_files(record.clients, CRASHED_SUFFIX), cut_files(record.engines),
+                      record.faults, cut_files(record.readers, PARTIAL_SUFFIX))

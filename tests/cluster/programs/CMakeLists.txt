@@ -1,11 +1,13 @@
-foreach(program IN ITEMS feed_consumers feed_engine load_engine record_load record_output
-                         recording_engine scripted_engine send_record skip_log)
+foreach(program IN ITEMS feed_consumers feed_engine load_engine record_answers record_load
+                         record_output recording_engine scripted_engine send_record skip_log)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE slotlog_command_line slotlog_engine)
   slotlog_set_warnings(${program})
 endforeach()
 target_link_libraries(load_engine PRIVATE PkgConfig::xxhash)
+target_link_libraries(record_answers PRIVATE PkgConfig::xxhash)
 target_link_libraries(record_load PRIVATE slotlog_bench PkgConfig::xxhash)
+target_link_libraries(skip_log PRIVATE example_exchange)
 
 # Libraries for LD_PRELOAD, in bin/.
 foreach(library IN ITEMS file_faults kill_at_operation offset_clock slow_reads stop_before_recv)

@@ -37,11 +37,14 @@ class LoadEngineCommand final : public cli::Command, private StateMachine {
   void apply_entry(const Entry& entry, OutputWriter& output) override {
     const std::uint64_t fingerprint = compute_fingerprint(entry.payload);
     state_ += fingerprint;
-    file_->append_record({fingerprint, entry.index, entry.timestamp_ns, state_, entry.session.firm,
-                          static_cast<std::uint32_t>(entry.kind)});
-    if (entry.payload.size() != kAnsweredPayloadSize) return;
-    const std::array answer{fingerprint, entry.index};
-    output.send_message(entry.session.firm, std::as_bytes(std::span(answer)));
+    const std::optional<AdminCommand> command = decode_command(entry);
+    file_->append_record({fingerprint, entry.index, entry.timestamp_ns, state_,
+                          command ? command->subject : entry.session.firm,
+                          static_cast<std::uint16_t>(entry.kind),
+                          static_cast<std::uint16_t>(command.value_or(AdminCommand{}).action)});
+    if (entry.kind != EntryKind::kOrder || fingerprint % kAnswerInterval != 0) return;
+    const Answer answer{fingerprint, entry.index};
+    output.send_message(entry.session.firm, std::as_bytes(std::span(&answer, 1)));
   }
   void save_state(ByteVector& bytes) const override {
     const ByteSpan state = std::as_bytes(std::span(&state_, 1));

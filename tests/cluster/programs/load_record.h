@@ -33,15 +33,33 @@ struct EntryRecord {
   std::uint64_t timestamp_ns = 0;
   // The sum of all fingerprints through this entry, which is the engine's state.
   std::uint64_t state = 0;
+  // Of a command, its subject.
   std::uint32_t firm = 0;
-  std::uint32_t kind = 0;
+  std::uint16_t kind = 0;
+  // The AdminAction of a command.
+  std::uint16_t action = 0;
 };
 
-// A payload of this size is its own fingerprint, and the engines answer it.
-inline constexpr std::size_t kAnsweredPayloadSize = sizeof(std::uint64_t);
+// The payload of an engine's answer to an order.
+struct Answer {
+  std::uint64_t fingerprint = 0;
+  std::uint64_t index = 0;
+};
 
+struct AnswerRecord {
+  Answer payload;
+  std::uint64_t index = 0;
+  std::uint64_t sequence = 0;
+  std::uint32_t firm = 0;
+  std::uint32_t day = 0;
+};
+
+// The engines answer each order whose fingerprint is a multiple of this.
+inline constexpr std::uint64_t kAnswerInterval = 4;
+
+// A payload of 8 bytes is its own fingerprint.
 inline std::uint64_t compute_fingerprint(ByteSpan payload) {
-  if (payload.size() != kAnsweredPayloadSize) return XXH3_64bits(payload.data(), payload.size());
+  if (payload.size() != sizeof(std::uint64_t)) return XXH3_64bits(payload.data(), payload.size());
   std::uint64_t fingerprint = 0;
   std::memcpy(&fingerprint, payload.data(), payload.size());
   return fingerprint;

@@ -1,6 +1,8 @@
 // Submits one shard of the standard workload, and records every order and its outcome. It runs
 // until SIGTERM, and then waits for the outstanding orders.
 
+#include <fmt/format.h>
+
 #include <iostream>
 #include <thread>
 
@@ -71,6 +73,7 @@ class LoadRecorder {
     // Set while `arrival` has a record and is under back pressure.
     std::optional<std::uint64_t> record_number{};
     std::uint64_t order_count = 0;
+    std::uint64_t outcome_count = 0;
   };
 
   void queue_next_arrival(std::size_t index) {
@@ -132,10 +135,18 @@ class LoadRecorder {
   void record_outcomes(Duration timeout) {
     clients_.poll_clients(timeout);
     const std::int64_t time_ns = get_unix_time_ns();
-    clients_.visit_outcomes([&](std::size_t /*index*/, const Outcome& outcome) {
+    clients_.visit_outcomes([&](std::size_t index, const Outcome& outcome) {
       --outstanding_count_;
-      if (!outcome.is_committed) return;
       OrderRecord& record = file_.get_record(outcome.user_data);
+      Firm& firm = firms_[index];
+      if (outcome.sequence != ++firm.outcome_count || record.firm != firm.load.firm ||
+          record.status != OrderStatus::kSent) {
+        throw std::runtime_error(fmt::format(
+            "outcome {} of firm {} has the sequence {}, and names a record of firm {} in status {}",
+            firm.outcome_count, firm.load.firm, outcome.sequence, record.firm,
+            static_cast<int>(record.status)));
+      }
+      if (!outcome.is_committed) return;
       record.index = outcome.index;
       record.outcome_time_ns = time_ns;
       std::atomic_ref(record.status).store(OrderStatus::kCommitted, std::memory_order_release);

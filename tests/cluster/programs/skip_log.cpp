@@ -1,10 +1,14 @@
 // Gives the replicas of a new cluster a certified checkpoint at any batch number and index, as if
-// the log before it had been committed and trimmed.
+// the log before it had been committed and trimmed. It can give matching_engine a snapshot there.
 
 #include "cli/command.h"
 #include "config/config_file.h"
 #include "config/key_file.h"
+#include "config/layout.h"
 #include "config/storage_options.h"
+#include "engine/replicated_state.h"
+#include "engine_store/engine_store.h"
+#include "matching_engine/exchange.h"
 #include "protocol/session_table.h"
 #include "storage/checkpoints/installation.h"
 
@@ -36,12 +40,33 @@ CertifiedTable make_certified_table(const config::ClusterConfig& config, const L
   return result;
 }
 
+struct IgnoringListener final : engine::StateListener {
+  void handle_registry(const Registry& /*registry*/) override {}
+  void handle_command(engine::OutputCommand /*command*/) override {}
+};
+
+// The empty exchange, after a tick at `index`.
+void store_snapshot(const config::ClusterConfig& config, ReplicaId id, LogIndex index) {
+  exchange::Exchange machine;
+  IgnoringListener listener;
+  engine::ReplicatedState state(machine, listener);
+  state.apply_entry({.index = get_value(index), .kind = EntryKind::kTick}, {});
+  ByteVector snapshot;
+  state.save_snapshot(snapshot);
+  engine::EngineStore store(config::get_engine_directory(config, id), config,
+                            [](std::string_view /*text*/) {});
+  store.add_snapshot({.index = index, .snapshot = engine::compute_object_digest(snapshot)},
+                     snapshot);
+  store.save_manifest();
+}
+
 class SkipLogCommand final : public cli::Command {
  public:
   void add_options(cli::OptionParser& parser) override {
     parser.add_cluster_directory(directory_);
     parser.add_option("--batches", batch_count_, "Batches to skip").set_required();
     parser.add_option("--entries", entry_count_, "Entries to skip").set_required();
+    parser.add_flag("--engines", has_engines_, "Also store a snapshot for each matching_engine");
   }
 
   cli::ExitCode run() override {
@@ -50,6 +75,7 @@ class SkipLogCommand final : public cli::Command {
         config, {.position = {batch_count_}, .next_index = LogIndex{entry_count_ + 1}});
     for (const ReplicaId id : kReplicaIds) {
       storage::install_checkpoint(config::make_storage_options(config, id), table);
+      if (has_engines_) store_snapshot(config, id, LogIndex{entry_count_});
     }
     return cli::ExitCode::kSuccess;
   }
@@ -58,6 +84,7 @@ class SkipLogCommand final : public cli::Command {
   std::filesystem::path directory_;
   std::uint64_t batch_count_ = 0;
   std::uint64_t entry_count_ = 0;
+  bool has_engines_ = false;
 };
 
 }  // namespace

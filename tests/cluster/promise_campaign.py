@@ -1,0 +1,91 @@
+"""The promises under faults and operators' commands, with the default settings on each transport.
+
+`make campaign` runs it; the name keeps it out of `make test`. It needs an idle machine.
+"""
+
+from random import Random
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.load_campaign import LoadOptions, get_record_directory, start_with_product_defaults
+from harness.operations_campaign import SPARE_RECORD_NAME, OperationsCampaign
+from load_campaign import FIRM_COUNT, limit_directory_size  # noqa: F401
+
+BATCH_BEHAVIORS = ("split-batches", "false-batch-acknowledgments", "false-batch-echoes")
+
+
+@pytest.fixture
+def options(request: pytest.FixtureRequest) -> LoadOptions:
+    return LoadOptions(request.config.getoption("--load-rate"), FIRM_COUNT,
+                       request.config.getoption("--max-latency"))
+
+
+@pytest.fixture
+def random(request: pytest.FixtureRequest) -> Random:
+    return Random(f"{request.config.getoption('--campaign-seed')}/{request.node.name}")
+
+
+def start_campaign(cluster: Cluster, random: Random, options: LoadOptions, *arguments: object,
+                   **settings: object) -> OperationsCampaign:
+    start_with_product_defaults(cluster, options.count_all_firms(), *arguments, **settings)
+    campaign = OperationsCampaign(cluster, random, options)
+    campaign.start_load()
+    return campaign
+
+
+def check_promises(*campaigns: OperationsCampaign) -> None:
+    for campaign in campaigns:
+        campaign.stop_load()
+    for campaign in campaigns:
+        campaign.check_promises()
+
+
+def test_crashes(cluster: Cluster, random: Random, options: LoadOptions) -> None:
+    campaign = start_campaign(cluster, random, options)
+    for fault in (campaign.wipe_replica, campaign.pause_replica, campaign.crash_clients):
+        with campaign.record_fault(fault.__name__):
+            fault(campaign.choose_replica())
+    with campaign.record_fault("kill_two_replicas", "outage"):
+        campaign.kill_two_replicas(campaign.choose_replica())
+    check_promises(campaign)
+
+
+def test_lie_about_batches(cluster: Cluster, random: Random, options: LoadOptions) -> None:
+    campaign = start_campaign(cluster, random, options)
+    behavior = random.choice(BATCH_BEHAVIORS)
+    with campaign.record_fault(behavior):
+        campaign.run_adversary(campaign.choose_replica(), behavior)
+    check_promises(campaign)
+
+
+def test_trading_day(cluster: Cluster, random: Random, options: LoadOptions) -> None:
+    campaign = start_campaign(cluster, random, options)
+    for step in (campaign.switch_gateways, campaign.suspend_firm, campaign.close_day):
+        with campaign.record_fault(step.__name__):
+            step()
+    with campaign.record_fault("halt_trading", "outage"):
+        campaign.halt_trading(campaign.choose_replica())
+    check_promises(campaign)
+
+
+def test_spare(cluster: Cluster, random: Random, options: LoadOptions) -> None:
+    command = (f"{cluster.bin_directory / 'load_engine'} --snapshot-interval {options.rate} "
+               f"--output {get_record_directory(cluster) / SPARE_RECORD_NAME}")
+    campaign = start_campaign(cluster, random, options, "--spares", 1, spare_engine_command=command)
+    cluster.start_nodes("spare-0")
+    with campaign.record_fault("lose_host"):
+        campaign.lose_host(campaign.choose_replica())
+    check_promises(campaign)
+    assert (get_record_directory(cluster) / SPARE_RECORD_NAME).exists()
+
+
+@pytest.mark.parametrize("remedy", ["fail_over", "recover_from_power_loss"])
+def test_loss_of_all_hosts(cluster: Cluster, random: Random, options: LoadOptions,
+                           remedy: str) -> None:
+    campaign = start_campaign(cluster, random, options)
+    with campaign.record_fault("close_day"):
+        campaign.close_day()
+    campaign.start_standby()
+    getattr(campaign, remedy)()
+    check_promises(campaign)
