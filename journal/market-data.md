@@ -38,8 +38,24 @@ The history holds finished message blocks, so a packet is a header and one slice
 
 The two builds did not alternate, and the load differed, so these rows do not isolate the gain. In the profile, comparing buffered messages one by one had 21% of the publisher's time, and comparing runs has 7%.
 
-The target of 30 us holds at 0.3M/s, and is missed at 3M/s. There the thread is saturated: 44% is the kernel, mostly UDP, and about 17% re-encodes three copies of each message
-in `OutputStream`. Segmentation offload, a separate sending thread, and buffering chunks as they arrive are untried.
+These builds met the target of 30 us at 0.3M/s, and missed it at 3M/s. There the thread was saturated: 44% was the kernel, mostly UDP, and about 17% re-encoded three copies of each message
+in `OutputStream`.
+
+### A sender thread
+
+With chunks [buffered in bulk](merged-stream.md#catching-up), a message cost the one thread 250 ns: 100 to send, 85 to read three copies, 30 in page faults of the history and 25 to append.
+The limit was thus 4M/s, and a backlog shrank by only 1M/s. The runs below offer 3M/s for 1.5 s on 24 cores of a Xeon virtual machine, of which other work took up to a fifth. The rows did not alternate.
+
+| Variant | Carried, M/s | Added p50, us | Added p99, us |
+|---|---|---|---|
+| One thread, four lanes, 28 cores | 2.67, 2.60 | 24,552, 177,986 | 62,705, 340,872 |
+| One thread, one lane, since the script has one firm | 2.88, 2.99 | 3,789, 34,375 | 91,564, 145,008 |
+| A thread that sleeps between batches of at least eight packets | 3.01, 3.00, 2.99 | 604, 330, 521 | 3,280, 3,501, 6,261 |
+| **Four packets wake it, and it then spins and takes every batch** | 3.01, 3.00, 3.00 | 43, 30, 17 | 3,795, 2,011, 871 |
+
+- **Wrong guess:** that the reader would keep up by itself between backlogs. A merged record costs it 180 ns, twice as much as one of a chunk.
+- The thread has no queue. It sends slices of the history, and what arrives meanwhile forms the next batch, so packets fill up under load.
+- Segmentation offload needs datagrams of equal size, and MoldUDP64 has no padding.
 
 Nassau's `MoldUDP64Client`, built from its repository, joined in mid-session, filled the gap with 66 requests, and read 5,550 messages that equal `tail --stream`, and then End of Session.
 Wireshark's dissector comments on End of Session as if it were a request.

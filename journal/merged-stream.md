@@ -56,5 +56,16 @@ The profile of the merged path at 0.7M/s has about 500 ns per message for its th
 | And no chunks until the reader has read its merged records (`drain_merged_records_first.patch`) | 1.21 to 1.25; once 1.50 | 217 to 234 ms; once 226 us |
 
 The last attempt fails because the engines then merge different streams for long, and each difference separates all undelivered records. The guess that
-the count of datagrams was the limit was wrong. So `bench` uses one reader per 750,000 orders per second. Not tried: separating only the stream that
-differs, and a shorter record header than 32 bytes.
+the count of datagrams was the limit was wrong. So `bench` uses one reader per 750,000 orders per second. A shorter record header than 32 bytes is untried.
+
+## Catching up
+
+Commit `f097348b` removed the causes of that bistability. Its own measurements were lost, so the gain of each change by itself is not known.
+
+| Cause | Change |
+|---|---|
+| One difference between two engines moved the records of all streams to the per-stream comparison | Only the stream that differs moves. Each entry links to its stream's previous one |
+| Chunks were decoded, encoded and compared one message at a time | `RecordQueue` holds runs as they arrive, and one comparison covers a run |
+| A credit counted bytes per engine | It names a sequence, and the engine maps that to bytes |
+| Small chunks filled the ring of a reader that was behind | An engine has at most 512 KiB of chunks in flight |
+

@@ -47,7 +47,9 @@ def main() -> None:
             assert line, f"{process.args!r} has exited"
             return line
 
-        assert start_program("slotlog", "init", directory, "--firms", 1).wait() == 0
+        # The one firm uses one lane, and other lanes' threads would only spin.
+        assert start_program("slotlog", "init", directory, "--firms", 1,
+                             "--set", "lane_count=1").wait() == 0
         read_line(start_program("slotlog", "up", directory))
         for replica in range(3):
             start_program("feed_engine", directory, "--replica", replica)

@@ -40,9 +40,12 @@ void MessageHistory::append_message(ByteSpan payload) {
   chunk.offsets.push_back(static_cast<std::uint32_t>(chunk.blocks.size()));
 }
 
-void MessageHistory::trim_messages() {
+void MessageHistory::trim_messages(std::uint64_t kept_count) {
   while (full_bytes_ > max_bytes_) {
     std::deque<Chunk>& chunks = sessions_.front().chunks;
+    if (sessions_.size() == 1 &&
+        get_end().sequence - chunks.front().get_end_sequence() < kept_count)
+      return;
     full_bytes_ -= chunks.front().count_bytes();
     spare_chunk_ = std::move(chunks.front());
     chunks.pop_front();

@@ -19,7 +19,8 @@ class MessageHistory {
   void start_session(const SessionName& name, std::uint64_t next_sequence = 1);
   // Requires a session.
   void append_message(ByteSpan payload);
-  void trim_messages();
+  // Keeps at least the current session's last `kept_count` messages, and their blocks valid.
+  void trim_messages(std::uint64_t kept_count = 0);
 
   // A heartbeat of the current session. Requires a session.
   [[nodiscard]] Header get_end() const;

@@ -16,13 +16,16 @@ constexpr Duration kFirstHeartbeatDelay = std::chrono::milliseconds(10);
 constexpr int kEndRepeatCount = 16;
 // Estimates how many of the day's messages the history can hold.
 constexpr std::uint64_t kTypicalMessageBytes = 40;
+// With more, the stream waits for the sender thread.
+constexpr std::uint64_t kMaxUnsentCount = 8192;
 
 }  // namespace
 
 Publisher::Publisher(const PublisherOptions& options)
     : options_(options),
+      config_(config::load_cluster_config(options.cluster_directory)),
       reader_({options.cluster_directory, options.is_durable}),
-      names_(config::load_cluster_config(options.cluster_directory)),
+      names_(config_),
       sender_(options),
       history_(options.history_bytes, options.max_packet_bytes),
       server_(options, sender_.get_source_address(), history_, history_mutex_),
@@ -65,6 +68,7 @@ void Publisher::poll_stream() {
         "`slotlog accept-build` has changed the session names: restart the publisher");
   }
   if (!messages.empty()) publish_messages(messages);
+  send_new_messages();
   const std::optional<OutputDay> day = check_stream() ? reader_.get_day(stream_) : std::nullopt;
   if (day && day_number_ == 0) return start_reading(*day);
   if (day && day->number > day_number_ && next_sequence_ >= day->first_sequence)
@@ -96,27 +100,47 @@ void Publisher::publish_messages(std::span<const OutputMessage> messages) {
     const std::span<const OutputMessage> run(
         messages.begin(), std::ranges::upper_bound(messages, day_number_, {}, &OutputMessage::day));
     messages = messages.subspan(run.size());
-    Header next = history_.get_end();
-    next.sequence += first_sent_sequence_ - std::min(first_sent_sequence_, next_sequence_);
-    next.message_count = kEndOfSession - 1;
     {
       const std::lock_guard lock(history_mutex_);
-      history_.trim_messages();
+      history_.trim_messages(batch_message_count_ + unsent_count_);
       for (const OutputMessage& message : run) history_.append_message(message.payload);
     }
     next_sequence_ += run.size();
-    packets_.clear();
-    while (const std::optional<Packet> packet = history_.find_packet(next)) {
-      next.sequence += packets_.emplace_back(*packet).header.message_count;
-    }
-    sender_.send_packets(packets_);
+    unsent_count_ += std::min<std::uint64_t>(
+        run.size(), next_sequence_ - std::min(next_sequence_, first_sent_sequence_));
   }
   heartbeat_delay_.reset_delay();
   // A busy session must not delay the repetitions of its predecessor's end.
   if (end_repeat_count_ == 0) heartbeat_time_ = Clock::now() + heartbeat_delay_.get_delay();
 }
 
+void Publisher::take_unsent_packets() {
+  packets_.clear();
+  batch_message_count_ = std::exchange(unsent_count_, 0);
+  if (batch_message_count_ == 0) return;
+  Header next = history_.get_end();
+  next.sequence -= batch_message_count_;
+  next.message_count = kEndOfSession - 1;
+  while (const std::optional<Packet> packet = history_.find_packet(next)) {
+    next.sequence += packets_.emplace_back(*packet).header.message_count;
+  }
+}
+
+void Publisher::send_new_messages() {
+  if (unsent_count_ >= kMaxUnsentCount) sender_thread_.wait_until_idle();
+  if (unsent_count_ == 0 || sender_thread_.is_busy()) return;
+  take_unsent_packets();
+  sender_thread_.send_batch(packets_);
+}
+
+void Publisher::flush_messages() {
+  sender_thread_.wait_until_idle();
+  take_unsent_packets();
+  sender_.send_packets(packets_);
+}
+
 void Publisher::start_session(std::uint32_t day_number, std::uint64_t next_sequence) {
+  flush_messages();
   SessionName name{};
   names_.get_name(day_number, output_generation_).copy(name.data(), name.size());
   day_number_ = day_number;
@@ -135,6 +159,7 @@ void Publisher::end_session(std::uint32_t next_day_number) {
 
 // During a stall it sends no heartbeat, which would claim that no message is missing.
 void Publisher::send_heartbeat(MonotonicTime now) {
+  flush_messages();
   heartbeat_time_ = now + heartbeat_delay_.get_delay();
   heartbeat_delay_.double_delay();
   packets_.clear();

@@ -4,6 +4,7 @@
 #include "gateway/session_name.h"
 #include "market_data/packet_sender.h"
 #include "market_data/request_server.h"
+#include "market_data/sender_thread.h"
 #include "slotlog/output_reader.h"
 
 namespace slotlog::market_data {
@@ -32,11 +33,18 @@ class Publisher {
   // Returns whether the stream is open.
   bool check_stream();
   void publish_messages(std::span<const OutputMessage> messages);
+  // Requires an idle sender thread. Sets `packets_` to the unsent messages.
+  void take_unsent_packets();
+  // Leaves them unsent while the sender thread is busy.
+  void send_new_messages();
+  // Returns once every message has been sent.
+  void flush_messages();
   void start_session(std::uint32_t day_number, std::uint64_t next_sequence);
   void end_session(std::uint32_t next_day_number);
   void send_heartbeat(MonotonicTime now);
 
   PublisherOptions options_;
+  config::ClusterConfig config_;
   OutputReader reader_;
   gateway::SessionNames names_;
   PacketSender sender_;
@@ -53,7 +61,10 @@ class Publisher {
   // Both are sequences of the stream. Earlier messages only fill the history.
   std::uint64_t next_sequence_ = 0;
   std::uint64_t first_sent_sequence_ = 0;
+  // The history ends with the messages of `packets_`, and then the unsent ones.
   std::vector<Packet> packets_;
+  std::uint64_t batch_message_count_ = 0;
+  std::uint64_t unsent_count_ = 0;
   // It starts short, so that a consumer soon notices the loss of the last packet.
   Backoff heartbeat_delay_;
   MonotonicTime heartbeat_time_{};
@@ -61,6 +72,7 @@ class Publisher {
   Header session_end_;
   int end_repeat_count_ = 0;
   bool is_stalled_ = false;
+  SenderThread sender_thread_{sender_, config_.settings.idle_mode, [this] { reader_.wake(); }};
 };
 
 }  // namespace slotlog::market_data

@@ -7,6 +7,7 @@ import shutil
 import socket
 import struct
 import subprocess
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -234,6 +235,31 @@ def test_trading_and_a_new_session_follow_accept_build(exchange: Exchange) -> No
     run_trading(exchange)
     start_publisher(cluster, "itch", "--to", f"127.0.0.1:{late.port}")
     assert late.receive_packet().session != early.receive_packet().session
+
+
+def test_bursts_and_single_messages_are_sent_once(cluster: Cluster) -> None:
+    cluster.start()
+    for engine_id in REPLICA_IDS:
+        start_engine(cluster, engine_id, program="feed_engine")
+    cluster.wait_until_healthy()
+    consumer = Consumer()
+    start_publisher(cluster, "feed", "--to", f"127.0.0.1:{consumer.port}")
+    messages: dict[int, bytes] = {}
+    # The sender thread sends the 7 packets of 255 messages. A round fits the consumer's socket.
+    for message_counts in ([255], [1], [255, 1, 255, 2], [3]):
+        end_count = len(messages) + sum(message_counts)
+        orders = "".join(f"{count:02x}\n" for count in message_counts)
+        result = cluster.run_command("submit", "--firm", 0, "--hex", "--timeout", 50, stdin=orders)
+        assert result.returncode == 0, result
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while len(messages) < end_count:
+            assert time.monotonic() < deadline, f"{len(messages)} of {end_count} messages arrived"
+            packet = consumer.receive_packet()
+            for sequence, message in enumerate(packet.messages, packet.sequence):
+                assert sequence not in messages
+                messages[sequence] = message
+    stored_messages = get_payloads(read_messages(cluster, "--stream", "feed"))
+    assert messages == dict(enumerate(stored_messages, 1))
 
 
 def test_100_consumers_survive_loss_a_killed_publisher_and_a_lying_engine(

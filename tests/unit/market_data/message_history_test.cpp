@@ -58,6 +58,15 @@ TEST(MessageHistoryTest, TrimsTheOldestMessagesAcrossSessions) {
   EXPECT_EQ(history.get_end().sequence, 2011U);
 }
 
+TEST(MessageHistoryTest, KeepsTheUnsentMessagesBeyondItsSize) {
+  MessageHistory history(kMebibyte, 1452);
+  history.start_session(kFirstDay);
+  for (int count = 0; count < 5000; ++count) history.append_message(ByteVector(1000));
+  history.trim_messages(3000);
+  EXPECT_FALSE(history.find_packet({kFirstDay, 1500, 1}));
+  EXPECT_TRUE(history.find_packet({kFirstDay, 2001, 1}));
+}
+
 TEST(RequestLimiterTest, BoundsEachAddressAndAllTogether) {
   RequestLimiter limiter(1000);
   const MonotonicTime now = MonotonicTime::clock::now();
