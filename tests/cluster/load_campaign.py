@@ -29,15 +29,15 @@ RecordProperty = Callable[[str, int], None]
 
 
 @pytest.fixture(autouse=True)
-def limit_directory_size(tmp_path: Path) -> Iterator[None]:
-    """Fails a case whose files exceed MAX_DIRECTORY_BYTES. A failed case keeps no log data."""
+def limit_directory_size(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[None]:
+    """Fails a case whose files exceed its module's MAX_DIRECTORY_BYTES, and deletes its logs."""
     def check_size(*_: object) -> None:
         byte_count = 0
         # Retention and faults delete files during the scan.
         with suppress(FileNotFoundError):
             for path in tmp_path.rglob("*"):
                 byte_count += path.lstat().st_blocks * 512
-        if byte_count > MAX_DIRECTORY_BYTES:
+        if byte_count > request.module.MAX_DIRECTORY_BYTES:
             pytest.fail(f"{tmp_path} grew to {byte_count} bytes before the cluster recovered")
         signal.alarm(1)
 

@@ -12,13 +12,17 @@ from harness.load_campaign import LoadOptions, get_record_directory, start_with_
 from harness.operations_campaign import SPARE_RECORD_NAME, OperationsCampaign
 from load_campaign import FIRM_COUNT, limit_directory_size  # noqa: F401
 
+# One machine runs both ends of every network link.
+NETWORK_DIVISOR = 3
+# Nothing is trimmed, and a promotion takes over 10 s.
+MAX_DIRECTORY_BYTES = 48_000_000_000
 BATCH_BEHAVIORS = ("split-batches", "false-batch-acknowledgments", "false-batch-echoes")
 
 
 @pytest.fixture
-def options(request: pytest.FixtureRequest) -> LoadOptions:
-    return LoadOptions(request.config.getoption("--load-rate"), FIRM_COUNT,
-                       request.config.getoption("--max-latency"))
+def options(request: pytest.FixtureRequest, transport: str) -> LoadOptions:
+    rate = request.config.getoption("--load-rate") // (1 if transport == "shm" else NETWORK_DIVISOR)
+    return LoadOptions(rate, FIRM_COUNT, request.config.getoption("--max-latency"))
 
 
 @pytest.fixture

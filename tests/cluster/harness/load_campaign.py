@@ -126,7 +126,9 @@ class LoadCampaign(FaultInjector):
         spin = ["--spin"] if len(os.sched_getaffinity(0)) >= MIN_CORES_FOR_SPINNING else []
         seed = self._random.getrandbits(32)
         for shard in range(shard_count):
-            sharing = ["--share-links"] if shard % 2 == 0 else []
+            # On the network, one thread with a Client per firm cannot send a shard's orders.
+            is_shared = shard % 2 == 0 or self._cluster.transport != "shm"
+            sharing = ["--share-links"] if is_shared else []
             self._start_client("--rate", options.rate, "--firms", options.firm_count, "--seed",
                                seed, "--shards", shard_count, "--shard", shard, *spin, *sharing)
         self._crashing_path = self._start_crashing_client()

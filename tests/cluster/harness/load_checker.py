@@ -19,8 +19,11 @@ def find_load_violations(record: LoadRecord, max_latency_seconds: float) -> list
     log, violations = merge_engines(record.engines)
     if violations:
         return violations
-    violations += [*_check_log(log), *_check_commands(log), *_check_answers(record.readers, log),
-                   *_check_connections(record.clients, log)]
+    commands = log[log["kind"] == COMMAND_KIND]
+    close_indexes = commands["index"][commands["action"] == Action.CLOSE_DAY]
+    violations += [*_check_log(log), *_check_commands(commands, log),
+                   *_check_answers(record.readers, log, close_indexes),
+                   *_check_connections(record.clients, log, close_indexes)]
     # The acknowledged order at each index, and the other orders.
     submit_times, acknowledgment_times = np.zeros(len(log), "i8"), np.full(len(log), MAX_TIME_NS)
     acknowledgment_counts = np.zeros(len(log), "i8")
@@ -102,9 +105,13 @@ def merge_engines(engines: dict[str, Array]) -> tuple[Array, list[str]]:
         violations += _report_firms(f"duplicate: {name} repeats an index", entries[1:], steps <= 0)
         for part in filter(len, np.split(entries, np.flatnonzero(steps != 1) + 1)):
             known = log[part["index"][0] - 1:part["index"][-1]]
+            # Comparing and copying words is several times faster than doing so by field.
+            known_words, part_words = (array.view("u8").reshape(len(part), -1)
+                                       for array in (known, part))
+            differs = (known_words != part_words).any(axis=1)
             violations += _report_firms(f"divergence: {name} differs from an earlier engine", part,
-                                        (known["index"] != 0) & (known != part))
-            known[:] = part
+                                        (known["index"] != 0) & differs)
+            known_words[:] = part_words
     if (missing_offsets := np.flatnonzero(log["index"] == 0)).size > 0:
         violations.append(f"gap: no engine received index {missing_offsets[0] + 1}")
     return log, violations
@@ -116,19 +123,13 @@ def _check_log(log: Array) -> list[str]:
                            np.cumsum(log["fingerprint"]) != log["state"])]
 
 
-def _find_commands(log: Array, action: Action) -> Array:
-    is_command: Array = (log["kind"] == COMMAND_KIND) & (log["action"] == action)
-    return is_command
-
-
-def _find_days(log: Array, indexes: Array) -> Array:
+def _find_days(close_indexes: Array, indexes: Array) -> Array:
     """The trading day of each of `indexes`, from 1."""
-    return np.searchsorted(log["index"][_find_commands(log, Action.CLOSE_DAY)], indexes) + 1
+    return np.searchsorted(close_indexes, indexes) + 1
 
 
-def _check_commands(log: Array) -> Iterator[str]:
+def _check_commands(commands: Array, log: Array) -> Iterator[str]:
     """A halt stops all orders, and a suspension its firm's, from its index until it is undone."""
-    commands = log[log["kind"] == COMMAND_KIND]
     for text, action, inverse in (("halt", Action.HALT, Action.RESUME),
                                   ("suspension", Action.SUSPEND_FIRM, Action.RESUME_FIRM)):
         for index, firm in commands[commands["action"] == action][["index", "firm"]].tolist():
@@ -141,7 +142,7 @@ def _check_commands(log: Array) -> Iterator[str]:
                                      & ((action == Action.HALT) | (entries["firm"] == firm)))
 
 
-def _check_answers(readers: dict[str, Array], log: Array) -> Iterator[str]:
+def _check_answers(readers: dict[str, Array], log: Array, close_indexes: Array) -> Iterator[str]:
     """Each stream has the answers that the log implies for its firm, once each and in order."""
     entries = log[find_answered_entries(log)]
     entries = entries[_sort_by_firm(entries["firm"])]
@@ -160,7 +161,7 @@ def _check_answers(readers: dict[str, Array], log: Array) -> Iterator[str]:
                                  | (answers["payload_index"] != expected["index"])
                                  | (answers["index"] != expected["index"]))
         yield from _report_firms(f"day: {name} has an answer in the wrong one", answers,
-                                 answers["day"] != _find_days(log, answers["index"]))
+                                 answers["day"] != _find_days(close_indexes, answers["index"]))
         yield from _report_firms(f"output: {name} skips or repeats an answer", answers[1:],
                                  (np.diff(answers["firm"]) == 0) & (np.diff(offsets) != 1))
         if not name.endswith(PARTIAL_SUFFIX):
@@ -168,7 +169,8 @@ def _check_answers(readers: dict[str, Array], log: Array) -> Iterator[str]:
                                      np.bincount(offsets, minlength=len(entries)) == 0)
 
 
-def _check_connections(clients: dict[str, Array], log: Array) -> Iterator[str]:
+def _check_connections(clients: dict[str, Array], log: Array,
+                       close_indexes: Array) -> Iterator[str]:
     """A gateway connection's orders commit in one day, and before those of the next login."""
     connections = sorted((orders for name, orders in clients.items()
                           if name.startswith(GATEWAY_PREFIX) and len(orders) > 0),
@@ -178,7 +180,7 @@ def _check_connections(clients: dict[str, Array], log: Array) -> Iterator[str]:
     for orders in connections:
         entries = candidates[_is_among(candidates, orders)]
         firm = orders["firm"][0]
-        days = _find_days(log, entries["index"])
+        days = _find_days(close_indexes, entries["index"])
         yield from _report_firms("day: a connection traded in two", entries, days != days[:1])
         yield from _report_firms("login: an order of the previous connection follows it", entries,
                                  entries["index"] < last_indexes.get(firm, 0))
@@ -239,8 +241,10 @@ def _find_continued_refusals(orders: Array, time_ns: int) -> Array:
     is_refused = orders["status"] == Status.REFUSED
     is_later = orders["schedule_time_ns"] >= time_ns
     is_continued = np.zeros(len(orders), bool)
-    for firm in np.unique(orders["firm"][is_refused & is_later]):
-        numbers = np.flatnonzero(orders["firm"] == firm)
+    if not (is_refused & is_later).any():
+        return is_continued
+    by_firm = _sort_by_firm(orders["firm"])
+    for numbers in np.split(by_firm, np.flatnonzero(np.diff(orders["firm"][by_firm])) + 1):
         if (earlier_count := np.count_nonzero(~is_later[numbers])) > 0:
             numbers = numbers[earlier_count - 1:]
             is_continued[numbers] = np.logical_and.accumulate(is_refused[numbers])
