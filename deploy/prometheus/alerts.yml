@@ -93,6 +93,15 @@ groups:
         annotations:
           summary: Replicas differ in a setting that must be equal, so a failover may stop the log
 
+      - alert: SlotlogPartitionsDisagree
+        expr: >-
+          max by (market, topic) (quantile by (market, job, topic) (0.5, slotlog_market_state{market!=""}))
+          != min by (market, topic) (quantile by (market, job, topic) (0.5, slotlog_market_state{market!=""}))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: An operator's command, such as a suspension, has missed a partition
+
       - alert: SlotlogFileLost
         expr: slotlog_lost_paths > 0
         for: 15s

@@ -619,3 +619,22 @@ tests:
           - exp_labels: {job: g, engine: "1", severity: warning}
             exp_annotations:
               summary: An engine has sent a gateway output that differs from the other two's
+
+  - interval: 30s
+    input_series:
+      - series: 'slotlog_market_state{job="slotlog-0", market="m", instance="a", topic="firms"}'
+        values: 7x10 9x19
+      - series: 'slotlog_market_state{job="slotlog-1", market="m", instance="b", topic="firms"}'
+        values: 7x30
+      - series: 'slotlog_market_state{job="slotlog-2", instance="c", topic="firms"}'
+        values: 1x30
+      - series: 'slotlog_market_state{job="slotlog-3", instance="d", topic="firms"}'
+        values: 2x30
+    alert_rule_test:
+      - {eval_time: 5m, alertname: SlotlogPartitionsDisagree}
+      - eval_time: 14m
+        alertname: SlotlogPartitionsDisagree
+        exp_alerts:
+          - exp_labels: {market: m, topic: firms, severity: critical}
+            exp_annotations:
+              summary: An operator's command, such as a suspension, has missed a partition

@@ -12,6 +12,12 @@ scrape_configs:
     static_configs:
       - targets: ["10.0.0.1:9400", "10.0.0.2:9401", "10.0.0.3:9402"]
 
+  # A market has one job per partition, and a `market` label. Partition K adds 3 * K to the ports.
+  # - job_name: slotlog-equities-1
+  #   static_configs:
+  #     - targets: ["10.0.0.4:9403", "10.0.0.5:9404", "10.0.0.6:9405"]
+  #       labels: {market: equities}
+
   # The gateways, each with `--metrics 0.0.0.0:9410`. Their job's name starts with "gateway-slotlog".
   - job_name: gateway-slotlog
     static_configs:

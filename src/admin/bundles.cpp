@@ -86,11 +86,13 @@ void copy_secrets(const config::ClusterConfig& config, std::set<fs::path>& bundl
 }  // namespace
 
 fs::path write_bundles(std::span<const config::ClusterConfig> configs,
-                       const std::set<std::uint32_t>& gateway_firms, std::size_t first_partition) {
+                       const std::set<std::uint32_t>& gateway_firms,
+                       std::optional<std::uint32_t> new_partition) {
   fs::path bundles_directory = get_bundles_directory(configs.front());
   std::set<fs::path> bundles;
-  for (const config::ClusterConfig& config : configs.subspan(first_partition)) {
-    copy_secrets(config, bundles);
+  for (const config::ClusterConfig& config : configs) {
+    if (!new_partition || config.settings.partition == *new_partition)
+      copy_secrets(config, bundles);
   }
   for (const std::uint32_t firm : gateway_firms) {
     copy_into_bundle(configs.front(),

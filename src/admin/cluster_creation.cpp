@@ -112,18 +112,13 @@ std::vector<crypto::SecretKey> generate_spares(ClusterConfig& config, const Clus
       check_host_name(spare.host);
       spare.port = choose_spare_port(address->port, static_cast<std::uint32_t>(keys.size()));
     }
-    config.spares.push_back(
-        make_spare(spare, keys.emplace_back(crypto::SecretKey::generate_key())));
+    const crypto::SecretKey& key = keys.emplace_back(crypto::SecretKey::generate_key());
+    config.spares.push_back(spare.runs_replica || spare.runs_memnode ? make_spare(spare, key)
+                                                                     : config::Spare{});
   }
   check_one_seat_per_host(previous, config);
   if (!find_shared_host(previous) && !plan.colocates_memnodes) check_separate_hosts(config);
   return keys;
-}
-
-void check_directory_is_empty(const fs::path& directory) {
-  if (!fs::exists(directory)) return;
-  if (!fs::is_directory(directory)) throw InputError(directory.string() + " is not a directory");
-  if (has_files(directory)) throw InputError(directory.string() + " is not empty");
 }
 
 void write_key_files(const ClusterConfig& config, const SecretKeys& secret_keys) {
@@ -180,6 +175,12 @@ ClusterConfig make_initial_config(const ClusterPlan& plan) {
 }
 
 }  // namespace
+
+void check_directory_is_empty(const fs::path& directory) {
+  if (!fs::exists(directory)) return;
+  if (!fs::is_directory(directory)) throw InputError(directory.string() + " is not a directory");
+  if (has_files(directory)) throw InputError(directory.string() + " is not empty");
+}
 
 void check_host_name(const std::string& host) {
   if (is_host_name(host)) return;

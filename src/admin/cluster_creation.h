@@ -41,6 +41,9 @@ struct ClusterPlan {
   void set_buffer_size(std::uint64_t byte_count);
 };
 
+// Throws InputError unless `directory` is missing or has no file.
+void check_directory_is_empty(const std::filesystem::path& directory);
+
 // Throws InputError unless `host` is a name or an IP address.
 void check_host_name(const std::string& host);
 

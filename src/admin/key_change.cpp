@@ -11,7 +11,9 @@
 #include "base/whole_file.h"
 #include "config/config_file.h"
 #include "config/key_file.h"
+#include "config/key_owner.h"
 #include "config/layout.h"
+#include "config/market.h"
 
 namespace slotlog::admin {
 namespace {
@@ -20,12 +22,29 @@ namespace fs = std::filesystem;
 
 fs::path get_pending_key_path(const config::ClusterConfig& config,
                               const link::PeerIdentity& identity) {
-  return config::get_key_path(config.directory, identity) += ".new";
+  return config::get_key_path(config, identity) += ".new";
 }
 
 fs::path get_addition_marker_path(const config::ClusterConfig& config,
                                   const link::PeerIdentity& identity) {
-  return config::get_key_path(config.directory, identity).replace_extension(".adding");
+  return config::get_key_path(config, identity).replace_extension(".adding");
+}
+
+fs::path get_rotation_marker_path(const config::ClusterConfig& config,
+                                  const link::PeerIdentity& identity) {
+  return config::get_key_path(config, identity).replace_extension(".rotating");
+}
+
+// Gives the other partitions of the market the public keys of `role` that `config` has.
+void share_public_keys(const config::ClusterConfig& config, link::Role role) {
+  for (const fs::path& directory : config::list_partition_directories(config.directory)) {
+    if (directory == config.directory) continue;
+    const File lock = File::lock_directory(directory);
+    config::ClusterConfig partition = config::load_cluster_config(directory);
+    partition.public_keys.at(protocol::get_value(role)) = config.get_public_keys(role);
+    partition.added_firms = config.added_firms;
+    config::save_cluster_config(partition);
+  }
 }
 
 bool has_former_keys(const link::PeerIdentity& identity) {
@@ -34,7 +53,7 @@ bool has_former_keys(const link::PeerIdentity& identity) {
 
 std::string get_former_key_prefix(const config::ClusterConfig& config,
                                   const link::PeerIdentity& identity) {
-  return config::get_key_path(config.directory, identity).string() + ".former-";
+  return config::get_key_path(config, identity).string() + ".former-";
 }
 
 // By their numbers, the latest first.
@@ -95,10 +114,19 @@ bool is_addition_interrupted(const config::ClusterConfig& config,
   return fs::exists(get_addition_marker_path(config, identity));
 }
 
+bool is_rotation_incomplete(const config::ClusterConfig& config,
+                            const link::PeerIdentity& identity) {
+  return fs::exists(get_rotation_marker_path(config, identity));
+}
+
+bool has_pending_key(const config::ClusterConfig& config, const link::PeerIdentity& identity) {
+  return fs::exists(get_pending_key_path(config, identity));
+}
+
 std::optional<fs::path> find_key_file(const config::ClusterConfig& config,
                                       const link::PeerIdentity& identity) {
   for (const fs::path& path :
-       {get_pending_key_path(config, identity), config::get_key_path(config.directory, identity)}) {
+       {get_pending_key_path(config, identity), config::get_key_path(config, identity)}) {
     const auto key =
         fs::exists(path) && !fs::is_empty(path) ? config::try_read_key_file(path) : std::nullopt;
     if (key && key->get_public_key() == config.find_public_key(identity)) return path;
@@ -162,10 +190,16 @@ const crypto::SecretKey& KeyChange::prepare_pending_key() {
                                                  : generate_key_file(path));
 }
 
-void KeyChange::save_files() const {
+void KeyChange::mark_incomplete_rotation() const {
+  replace_file_durably(get_rotation_marker_path(config_, identity_), {});
+}
+
+void KeyChange::save_files(bool is_complete) const {
   config::check_cluster_config(config_);
   const fs::path marker_path = get_addition_marker_path(config_, identity_);
   if (is_addition_) replace_file_durably(marker_path, {});
+  // A repetition decides from the file of partition 0, so that one comes last.
+  if (config::find_key_owner(identity_)) share_public_keys(config_, identity_.role);
   config::save_cluster_config(config_);
   if (generated_key_) {
     const fs::path path = config::get_key_path(config_.directory, identity_);
@@ -181,6 +215,10 @@ void KeyChange::save_files() const {
   } else {
     // An interrupted run may have committed that key. The next rotation must not restore it.
     remove_unused_pending_key(config_, identity_);
+  }
+  if (!is_complete) return;
+  if (is_rotation_incomplete(config_, identity_)) {
+    remove_file_durably(get_rotation_marker_path(config_, identity_));
   }
   if (!fs::exists(marker_path)) return;
   install_shutdown_handler();

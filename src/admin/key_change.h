@@ -25,8 +25,12 @@ class KeyChange {
   }
 
   // Replaces cluster.toml, and the key file if the key was generated. After an addition, the
-  // process ignores SIGINT, SIGTERM and SIGHUP, so that it reports the new id.
-  void save_files() const;
+  // process ignores SIGINT, SIGTERM and SIGHUP, so that it reports the new id. Unless
+  // `is_complete`, a partition of the market lacks the key, so the marker file of the addition or
+  // rotation stays, and the next such command repeats this one.
+  void save_files(bool is_complete = true) const;
+  // Creates that file for a rotation.
+  void mark_incomplete_rotation() const;
 
  private:
   [[nodiscard]] std::filesystem::path get_pending_path() const;
@@ -47,6 +51,11 @@ class KeyChange {
 // Whether a command ended while it saved the files that add `identity`.
 [[nodiscard]] bool is_addition_interrupted(const config::ClusterConfig& config,
                                            const link::PeerIdentity& identity);
+// Whether a rotation has saved its files, but missed a partition.
+[[nodiscard]] bool is_rotation_incomplete(const config::ClusterConfig& config,
+                                          const link::PeerIdentity& identity);
+[[nodiscard]] bool has_pending_key(const config::ClusterConfig& config,
+                                   const link::PeerIdentity& identity);
 // The file, pending or not, that has the secret of the identity's key in `config`, if one does.
 std::optional<std::filesystem::path> find_key_file(const config::ClusterConfig& config,
                                                    const link::PeerIdentity& identity);

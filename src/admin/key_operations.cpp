@@ -1,10 +1,13 @@
 #include "admin/key_operations.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "admin/key_change.h"
 #include "admin/membership_operations.h"
+#include "base/assertion.h"
 #include "base/errors.h"
+#include "config/key_file.h"
 #include "config/key_owner.h"
 #include "config/layout.h"
 
@@ -43,23 +46,27 @@ struct AdditionPlan {
 
 // Whether `owner`, which is in cluster.toml, still has to be added. Replicas that started with that
 // file have the key of a void addition too.
-bool is_addition_incomplete(OperatorClient& client, const KeyOwner& owner) {
-  if (is_addition_interrupted(client.get_config(), config::make_identity(owner))) return true;
-  if (client.get_config().generation == 1) return false;
-  const RegistryState state = client.query_registry(owner).state;
-  return state.key == crypto::PublicKey{} ||
-         (owner.role == KeyRole::kFirm && state.firm == FirmRecord{});
+bool is_addition_incomplete(MarketClient& market, const KeyOwner& owner) {
+  if (is_addition_interrupted(market.get_config(), config::make_identity(owner))) return true;
+  const auto is_void = [&](OperatorClient& client) {
+    if (client.get_config().generation == 1) return false;
+    const RegistryState state = client.query_registry(owner).state;
+    return state.key == crypto::PublicKey{} ||
+           (owner.role == KeyRole::kFirm && state.firm == FirmRecord{});
+  };
+  const std::vector<bool> results = market.query_partitions(is_void);
+  return std::count(results.begin(), results.end(), true) > 0;
 }
 
 // Only `public_key` selects a void addition, because its secret key has been distributed.
-AdditionPlan plan_addition(OperatorClient& client, KeyRole role,
+AdditionPlan plan_addition(MarketClient& market, KeyRole role,
                            const std::optional<crypto::PublicKey>& public_key) {
-  const config::ClusterConfig& config = client.get_config();
+  const config::ClusterConfig& config = market.get_config();
   const auto& keys = config.get_public_keys(config::make_identity({role, 0}).role);
   AdditionPlan plan{static_cast<std::uint32_t>(keys.size()), public_key};
   if (public_key) {
     const auto id = static_cast<std::uint32_t>(std::ranges::find(keys, *public_key) - keys.begin());
-    if (id < keys.size() && is_addition_incomplete(client, {role, id})) plan.id = id;
+    if (id < keys.size() && is_addition_incomplete(market, {role, id})) plan.id = id;
     return plan;
   }
   for (std::uint32_t id = plan.id; id-- > 0;) {
@@ -73,6 +80,14 @@ AdditionPlan plan_addition(OperatorClient& client, KeyRole role,
   return plan;
 }
 
+// In a market, a later change would hide an addition that missed a partition from its repetition.
+void check_addition_complete(const MarketClient& market, const link::PeerIdentity& identity) {
+  if (market.get_partition_count() > 1 && is_addition_interrupted(market.get_config(), identity)) {
+    throw InputError(fmt::format("the addition of {} is incomplete; repeat that command first",
+                                 link::format_identity(identity)));
+  }
+}
+
 }  // namespace
 
 void check_key_not_retired(OperatorClient& client,
@@ -83,80 +98,115 @@ void check_key_not_retired(OperatorClient& client,
   }
 }
 
-Addition add_subscriber(OperatorClient& client,
-                        const std::optional<crypto::PublicKey>& public_key) {
-  const auto [subscriber, planned_key] = plan_addition(client, KeyRole::kSubscriber, public_key);
-  const KeyChange change(client.get_config().directory, {link::Role::kSubscriber, subscriber},
-                         planned_key);
-  const crypto::PublicKey key = client.query_registry({KeyRole::kSubscriber, subscriber}).state.key;
-  if (key != crypto::PublicKey{} && key != change.get_public_key()) {
+Addition add_subscriber(MarketClient& market, const std::optional<crypto::PublicKey>& public_key) {
+  const AdditionPlan plan = plan_addition(market, KeyRole::kSubscriber, public_key);
+  const link::PeerIdentity identity{link::Role::kSubscriber, plan.id};
+  check_addition_complete(market, {identity.role, identity.id - 1});
+  const KeyChange change(market.get_config().directory, identity, plan.public_key);
+  for (const crypto::PublicKey& key : market.query_partitions([&](OperatorClient& client) {
+         return client.query_registry({KeyRole::kSubscriber, plan.id}).state.key;
+       })) {
+    if (key == crypto::PublicKey{} || key == change.get_public_key()) continue;
     throw InputError(fmt::format(
-        "the cluster has subscriber {} already, so this cluster.toml is out of date", subscriber));
+        "the cluster has subscriber {} already, so this cluster.toml is out of date", plan.id));
   }
-  const LogIndex index = client.commit_command({.action = AdminAction::kRotateSubscriberKey,
-                                                .subject = subscriber,
-                                                .key = change.get_public_key()});
-  change.save_files();
-  return {subscriber, index};
+  const std::vector<LogIndex> indexes = market.collect_results([&](OperatorClient& client) {
+    return client.commit_command({.action = AdminAction::kRotateSubscriberKey,
+                                  .subject = plan.id,
+                                  .key = change.get_public_key()});
+  });
+  change.save_files(market.is_complete());
+  return {plan.id, indexes.front()};
 }
 
-Addition add_firm(OperatorClient& client, std::uint32_t rate_limit,
+Addition add_firm(MarketClient& market, std::uint32_t rate_limit,
                   const std::optional<crypto::PublicKey>& public_key) {
-  const auto [firm, planned_key] = plan_addition(client, KeyRole::kFirm, public_key);
-  const RegistryAnswer answer = client.query_registry({KeyRole::kFirm, firm});
-  if (firm >= answer.firm_capacity) {
+  const AdditionPlan plan = plan_addition(market, KeyRole::kFirm, public_key);
+  const std::uint32_t firm = plan.id;
+  const link::PeerIdentity identity{link::Role::kFirm, firm};
+  check_addition_complete(market, {identity.role, identity.id - 1});
+  const std::vector<RegistryState> states = market.query_partitions([&](OperatorClient& client) {
+    const RegistryAnswer answer = client.query_registry({KeyRole::kFirm, firm});
+    if (firm < answer.firm_capacity) return answer.state;
     throw InputError(
         fmt::format("the replicas have room for {} firms; restart them one by one with the current "
                     "cluster.toml, which makes room for spare_firm_count more",
                     answer.firm_capacity));
+  });
+  const KeyChange change(market.get_config().directory, identity, plan.public_key);
+  bool changes_limit = false;
+  for (const RegistryState& state : states) {
+    if (state.key == crypto::PublicKey{}) continue;
+    if (state.key != change.get_public_key()) {
+      throw InputError(fmt::format(
+          "the cluster has firm {} already, so this cluster.toml is out of date", firm));
+    }
+    // An interrupted run may have added the firm with another limit.
+    changes_limit |= state.firm.rate_limit != rate_limit;
   }
-  const KeyChange change(client.get_config().directory, {link::Role::kFirm, firm}, planned_key);
-  if (answer.state.key != crypto::PublicKey{} && answer.state.key != change.get_public_key()) {
-    throw InputError(
-        fmt::format("the cluster has firm {} already, so this cluster.toml is out of date", firm));
-  }
-  const RegistryState outcome =
-      client.execute_command({AdminAction::kAddFirm, firm, rate_limit, change.get_public_key()});
+  std::vector<LogIndex> indexes = market.collect_results([&](OperatorClient& client) {
+    return client.commit_command(
+        {AdminAction::kAddFirm, firm, rate_limit, change.get_public_key()});
+  });
   // Two stale answers can make a firm look void. Only an entry of this run proves that it was.
-  if (firm < client.get_config().get_firm_count() && outcome.last_command.number == 0 &&
-      !is_addition_interrupted(client.get_config(), {link::Role::kFirm, firm})) {
+  if (firm < market.get_config().get_firm_count() && !market.has_logged_entry() &&
+      !is_addition_interrupted(market.get_config(), identity)) {
     throw std::runtime_error(fmt::format(
         "firm {} exists, although two replicas did not report it; nothing was added", firm));
   }
-  LogIndex index = outcome.last_index;
-  // An interrupted run may have added the firm with another limit.
-  if (answer.state.key != crypto::PublicKey{} && answer.state.firm.rate_limit != rate_limit) {
-    index = client.commit_command({AdminAction::kSetRateLimit, firm, rate_limit});
+  if (changes_limit) {
+    indexes = market.collect_results([&](OperatorClient& client) {
+      return client.commit_command({AdminAction::kSetRateLimit, firm, rate_limit});
+    });
   }
-  change.save_files();
-  return {firm, index};
+  change.save_files(market.is_complete());
+  return {firm, indexes.front()};
 }
 
-LogIndex rotate_key(OperatorClient& client, const link::PeerIdentity& identity,
+LogIndex rotate_key(MarketClient& market, const link::PeerIdentity& identity,
                     const std::optional<crypto::PublicKey>& public_key) {
-  if (identity.role == link::Role::kEngine) return rotate_engine_key(client, identity, public_key);
+  if (identity.role == link::Role::kEngine) {
+    SLOTLOG_ASSERT(market.get_partition_count() == 1);
+    const auto rotate = [&](OperatorClient& client) {
+      return rotate_engine_key(client, identity, public_key);
+    };
+    return market.collect_results(rotate).front();
+  }
   const std::optional<KeyOwner> owner = config::find_key_owner(identity);
   if (!owner) {
     throw InputError("`slotlog replace-node` changes the key of a replica or memory node");
   }
-  const bool is_own_key = identity == client.get_identity();
+  const bool is_own_key = identity == market.get_identity();
   if (is_own_key && public_key) {
     throw InputError(
         "an operator needs its new secret key to confirm the rotation; omit --public-key");
   }
-  config::check_identity(client.get_config(), identity);
-  const KeyChange change(client.get_config().directory, identity, public_key);
-  if (is_own_key) client.add_next_key(change.get_generated_key().value());
-  client.query_known_owner(*owner);
+  const config::ClusterConfig& config = market.get_config();
+  config::check_identity(config, identity);
+  check_addition_complete(market, identity);
+  const bool is_repeat =
+      !public_key && is_rotation_incomplete(config, identity) && !has_pending_key(config, identity);
+  if (is_repeat) spdlog::warn("completing the previous rotation; no new key is generated");
+  const KeyChange change(config.directory, identity,
+                         is_repeat ? config.find_public_key(identity) : public_key);
 
   // Indexed by KeyRole.
-  constexpr std::array kActions{AdminAction::kRotateFirmKey, AdminAction::kRotateSubscriberKey,
-                                AdminAction::kRotateOperatorKey, AdminAction::kSetGatewayKey};
-  const LogIndex index = client.commit_command({.action = kActions.at(get_value(owner->role)),
-                                                .subject = identity.id,
-                                                .key = change.get_public_key()});
-  change.save_files();
-  return index;
+  static constexpr std::array kActions{
+      AdminAction::kRotateFirmKey, AdminAction::kRotateSubscriberKey,
+      AdminAction::kRotateOperatorKey, AdminAction::kSetGatewayKey};
+  const std::vector<LogIndex> indexes = market.collect_results([&](OperatorClient& client) {
+    if (is_own_key) {
+      client.add_next_key(is_repeat ? config::load_secret_key(config, identity)
+                                    : change.get_generated_key().value());
+    }
+    client.query_known_owner(*owner);
+    return client.commit_command({.action = kActions.at(get_value(owner->role)),
+                                  .subject = identity.id,
+                                  .key = change.get_public_key()});
+  });
+  if (!market.is_complete()) change.mark_incomplete_rotation();
+  change.save_files(market.is_complete());
+  return indexes.front();
 }
 
 }  // namespace slotlog::admin

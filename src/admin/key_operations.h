@@ -1,9 +1,10 @@
 #pragma once
 
-#include "admin/operator_client.h"
+#include "admin/market_client.h"
 
 // The commands that give a firm, a subscriber or an operator a key. Each generates one unless
-// `public_key` is given, updates the cluster directory, and returns the command's log index.
+// `public_key` is given, updates the cluster directory, and returns the command's index in the
+// first log that has it.
 namespace slotlog::admin {
 
 struct Addition {
@@ -13,11 +14,12 @@ struct Addition {
 
 // Both use the next id of cluster.toml, unless they repeat an addition that was interrupted or that
 // a recovery made void.
-Addition add_firm(OperatorClient& client, std::uint32_t rate_limit,
+Addition add_firm(MarketClient& market, std::uint32_t rate_limit,
                   const std::optional<crypto::PublicKey>& public_key);
-Addition add_subscriber(OperatorClient& client, const std::optional<crypto::PublicKey>& public_key);
+Addition add_subscriber(MarketClient& market, const std::optional<crypto::PublicKey>& public_key);
 
-protocol::LogIndex rotate_key(OperatorClient& client, const link::PeerIdentity& identity,
+// If the previous rotation missed a partition, it generates no key, and completes that rotation.
+protocol::LogIndex rotate_key(MarketClient& market, const link::PeerIdentity& identity,
                               const std::optional<crypto::PublicKey>& public_key);
 
 // Throws InputError if `public_key` is given, and the replicas refuse it for nodes and engines.

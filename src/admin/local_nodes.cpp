@@ -35,9 +35,13 @@ std::vector<std::uint32_t> list_local_spares(const config::ClusterConfig& config
   return ids;
 }
 
-bool has_local_process(const config::ClusterConfig& config) {
+bool has_local_node(const config::ClusterConfig& config) {
   const auto is_local = [&](const link::PeerIdentity& node) { return is_local_node(config, node); };
-  return std::ranges::any_of(config::list_nodes(), is_local) || !list_local_spares(config).empty();
+  return std::ranges::any_of(config::list_nodes(), is_local);
+}
+
+bool has_local_process(const config::ClusterConfig& config) {
+  return has_local_node(config) || !list_local_spares(config).empty();
 }
 
 std::vector<link::PeerIdentity> list_local_nodes(const config::ClusterConfig& config) {

@@ -13,7 +13,9 @@ namespace slotlog::admin {
 // to this host.
 [[nodiscard]] std::vector<std::uint32_t> list_local_spares(const config::ClusterConfig& config);
 
-// Whether there is such a spare, or such a node as below.
+// Whether there is such a node as below.
+[[nodiscard]] bool has_local_node(const config::ClusterConfig& config);
+// The same, or such a spare.
 [[nodiscard]] bool has_local_process(const config::ClusterConfig& config);
 
 // Each node whose secret key is in the cluster directory and whose address, if it has one, belongs

@@ -19,39 +19,6 @@ using config::kNodeCount;
 // Firewalls and cloud networks often pass no higher port.
 constexpr std::uint16_t kLastMarketPort = 16'383;
 
-std::uint16_t offset_port(std::string_view name, std::uint64_t port, std::uint64_t offset) {
-  if (port + offset <= UINT16_MAX) return static_cast<std::uint16_t>(port + offset);
-  throw InputError(fmt::format("{} is {}, so a partition would need port {}, expected at most {}",
-                               name, port, port + offset, UINT16_MAX));
-}
-
-// Segments and sockets have the same names in every partition.
-void check_separate_files(const config::Settings& settings) {
-  const auto check_setting = [](std::string_view key, const std::string& value) {
-    if (value.find(kPartitionPlaceholder) != std::string::npos) return;
-    throw InputError(fmt::format(
-        "{} is '{}', so the partitions would overwrite each other's files; put {} in it, which "
-        "stands for the partition's number",
-        key, value, kPartitionPlaceholder));
-  };
-  if (!settings.archive_command.empty()) check_setting("archive_command", settings.archive_command);
-  const std::filesystem::path sockets = settings.socket_directory.lexically_normal();
-  if (sockets.is_absolute() || *sockets.begin() == "..") check_setting("socket_directory", sockets);
-}
-
-void set_partition(config::Settings& settings, std::uint64_t partition) {
-  const auto replace_placeholder = [&](const std::string& text) {
-    return boost::replace_all_copy(text, kPartitionPlaceholder, std::to_string(partition));
-  };
-  settings.partition = partition;
-  settings.archive_command = replace_placeholder(settings.archive_command);
-  settings.spare_engine_command = replace_placeholder(settings.spare_engine_command);
-  settings.socket_directory = replace_placeholder(settings.socket_directory);
-  if (settings.metrics_base_port == 0) return;
-  settings.metrics_base_port =
-      offset_port("metrics_base_port", settings.metrics_base_port, kNodeCount * partition);
-}
-
 void place_seats(std::vector<ClusterPlan>& plans, std::vector<std::string> ClusterPlan::*hosts) {
   if ((plans.front().*hosts).empty()) return;
   Placement placement(plans.front().*hosts);
@@ -59,6 +26,43 @@ void place_seats(std::vector<ClusterPlan>& plans, std::vector<std::string> Clust
 }
 
 }  // namespace
+
+std::string insert_partition_number(const std::string& text, std::uint64_t partition) {
+  return boost::replace_all_copy(text, kPartitionPlaceholder, std::to_string(partition));
+}
+
+std::uint16_t offset_port(std::string_view name, std::uint64_t port, std::uint64_t offset) {
+  if (port + offset <= UINT16_MAX) return static_cast<std::uint16_t>(port + offset);
+  throw InputError(fmt::format("{} is {}, so a partition would need port {}, expected at most {}",
+                               name, port, port + offset, UINT16_MAX));
+}
+
+void adapt_settings(config::Settings& settings, std::span<const config::Settings> others) {
+  const std::uint64_t partition = settings.partition;
+  settings.archive_command = insert_partition_number(settings.archive_command, partition);
+  settings.spare_engine_command = insert_partition_number(settings.spare_engine_command, partition);
+  settings.socket_directory = insert_partition_number(settings.socket_directory, partition);
+  const std::filesystem::path sockets = settings.socket_directory.lexically_normal();
+  const bool has_shared_sockets =
+      !sockets.empty() && (sockets.is_absolute() || *sockets.begin() == "..");
+  // Segments and sockets have the same names in every partition.
+  const auto check_setting = [&](std::string_view key, auto member) {
+    if (std::ranges::count(others, settings.*member, member) == 0) return;
+    throw InputError(fmt::format(
+        "{} is '{}', so the partitions would overwrite each other's files; use --set to put {} in "
+        "it, which stands for the partition's number",
+        key, std::string(settings.*member), kPartitionPlaceholder));
+  };
+  if (!settings.archive_command.empty()) {
+    check_setting("archive_command", &config::Settings::archive_command);
+  }
+  if (has_shared_sockets) check_setting("socket_directory", &config::Settings::socket_directory);
+  if (settings.metrics_base_port != 0 && !others.empty() &&
+      settings.metrics_base_port == others.front().metrics_base_port) {
+    settings.metrics_base_port =
+        offset_port("metrics_base_port", settings.metrics_base_port, kNodeCount * partition);
+  }
+}
 
 std::uint64_t count_partitions_per_host(const ClusterPlan& plan) {
   const std::size_t host_count = std::max<std::size_t>(plan.replica_hosts.size(), kNodeCount);
@@ -83,42 +87,48 @@ void apply_settings(ClusterPlan& plan, const std::vector<std::string>& assignmen
   }
 }
 
-std::vector<ClusterPlan> plan_partitions(ClusterPlan plan) {
-  const std::uint32_t count = plan.partition_count;
-  if (count == 0 || count > config::kMaxPartitionCount) {
-    throw InputError(
-        fmt::format("partition count is {}, expected 1 to {}", count, config::kMaxPartitionCount));
-  }
-  if (!plan.predecessor) plan.settings.hash_partition_count = count;
-  if (plan.settings.partitions_per_host == 1) {
-    plan.settings.partitions_per_host = count_partitions_per_host(plan);
-  }
-  std::vector plans(count, plan);
-  if (count > 1) {
-    check_separate_files(plan.settings);
-    if (plan.settings.node_transport == config::Transport::kXdp &&
-        count_partitions_per_host(plan) > 1) {
+void place_partitions(std::vector<ClusterPlan>& plans) {
+  const ClusterPlan first = plans.front();
+  const std::uint64_t partitions_per_host = count_partitions_per_host(first);
+  std::optional<std::uint16_t> base_port = first.base_port;
+  if (plans.size() > 1) {
+    if (first.settings.node_transport == config::Transport::kXdp && partitions_per_host > 1) {
       throw InputError("a device serves one AF_XDP replica, so each needs a host of its own");
     }
     place_seats(plans, &ClusterPlan::replica_hosts);
     place_seats(plans, &ClusterPlan::memnode_hosts);
     // On one machine, each partition takes its own free range.
-    if (!plan.base_port && !plan.replica_hosts.empty()) {
-      plan.base_port = find_free_port_range(count * plan.count_ports(), kLastMarketPort);
+    if (!base_port && !first.replica_hosts.empty()) {
+      base_port =
+          find_free_port_range(first.partition_count * first.count_ports(), kLastMarketPort);
     }
   }
-  for (std::uint32_t index = 0; index < count; ++index) {
-    set_partition(plans[index].settings, index);
-    if (!plan.base_port) continue;
-    plans[index].base_port =
-        offset_port("base port", *plan.base_port, std::uint64_t{index} * plan.count_ports());
+  std::vector<config::Settings> others;
+  for (ClusterPlan& plan : plans) {
+    if (plan.settings.partitions_per_host == 1) {
+      plan.settings.partitions_per_host = partitions_per_host;
+    }
+    adapt_settings(plan.settings, others);
+    if (base_port) {
+      plan.base_port = offset_port("base port", *base_port, others.size() * first.count_ports());
+    }
+    others.push_back(plan.settings);
   }
-  return plans;
 }
 
 std::vector<ClusterConfig> create_market(const std::filesystem::path& directory,
                                          const ClusterPlan& plan) {
-  std::vector<ClusterPlan> plans = plan_partitions(plan);
+  const std::uint32_t count = plan.partition_count;
+  if (count == 0 || count > config::kMaxPartitionCount) {
+    throw InputError(
+        fmt::format("partition count is {}, expected 1 to {}", count, config::kMaxPartitionCount));
+  }
+  std::vector plans(count, plan);
+  for (std::uint32_t number = 0; number < count; ++number) {
+    plans[number].settings.partition = number;
+    plans[number].settings.hash_partition_count = count;
+  }
+  place_partitions(plans);
   std::vector<ClusterConfig> configs(plans.size());
   // The cluster.toml of partition 0 comes last, so an interrupted creation is no market.
   const auto write_state = [&](const ClusterConfig& first_config) {

@@ -7,6 +7,16 @@ namespace slotlog::admin {
 // In a setting that must differ between partitions, this stands for the partition's number.
 inline constexpr std::string_view kPartitionPlaceholder = "{partition}";
 
+[[nodiscard]] std::string insert_partition_number(const std::string& text, std::uint64_t partition);
+
+// `port` plus `offset`. Throws InputError, which has `name`, if that is no port.
+[[nodiscard]] std::uint16_t offset_port(std::string_view name, std::uint64_t port,
+                                        std::uint64_t offset);
+
+// Gives the partition of `settings` paths and ports that differ from those of `others`, which begin
+// with partition 0. Throws InputError if a path would be equal.
+void adapt_settings(config::Settings& settings, std::span<const config::Settings> others);
+
 // How many partitions of `plan` share the cores of its busiest host.
 [[nodiscard]] std::uint64_t count_partitions_per_host(const ClusterPlan& plan);
 
@@ -16,9 +26,9 @@ void fit_buffers_to_hosts(ClusterPlan& plan);
 // Applies each KEY=VALUE of --set. Throws InputError.
 void apply_settings(ClusterPlan& plan, const std::vector<std::string>& assignments);
 
-// One plan for each of the `partition_count` partitions of `plan`, which may list more than three
-// hosts. Throws InputError.
-[[nodiscard]] std::vector<ClusterPlan> plan_partitions(ClusterPlan plan);
+// `plans` have the same hosts, which may be more than three, and their count as `partition_count`.
+// Gives each its own hosts, ports and settings. Throws InputError.
+void place_partitions(std::vector<ClusterPlan>& plans);
 
 // Like create_cluster(), for all partitions. Returns their configurations.
 std::vector<config::ClusterConfig> create_market(const std::filesystem::path& directory,

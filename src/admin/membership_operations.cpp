@@ -114,6 +114,26 @@ std::optional<link::PeerIdentity> find_replaced_memnode(ClusterConfig config, co
                                                                                   : std::nullopt;
 }
 
+// Every refusal precedes the first change.
+void replace_nodes(OperatorClient& client, const ClusterConfig& config, const Json& status,
+                   const std::vector<link::PeerIdentity>& nodes,
+                   const std::optional<std::string>& host, bool is_forced) {
+  std::vector<NodeReplacement> replacements;
+  for (const link::PeerIdentity& node : nodes) {
+    const NodeReplacement& replacement = replacements.emplace_back(NodeReplacement{
+        .node = node, .address = make_new_address(config, node, host), .is_forced = is_forced});
+    check_replacement(config, replacement);
+    check_change(config, config::make_replacement(config, node,
+                                                  {generate_unusable_key(), replacement.address}));
+    check_seat_status(status, node, is_forced);
+  }
+  for (const NodeReplacement& replacement : replacements) replace_node(client, replacement);
+}
+
+fs::path get_pending_spare_path(const fs::path& directory) {
+  return directory / "keys" / "spare.key.new";
+}
+
 }  // namespace
 
 ClusterConfig wait_for_membership(OperatorClient& client) {
@@ -191,24 +211,72 @@ std::vector<link::PeerIdentity> replace_host(OperatorClient& client, ReplicaId r
   if (const auto memnode = find_replaced_memnode(config, status, nodes.front(), host)) {
     nodes.insert(nodes.begin(), *memnode);
   }
-  std::vector<NodeReplacement> replacements;
-  for (const link::PeerIdentity& node : nodes) {
-    const NodeReplacement& replacement = replacements.emplace_back(NodeReplacement{
-        .node = node, .address = make_new_address(config, node, host), .is_forced = is_forced});
-    check_replacement(config, replacement);
-    check_change(config, config::make_replacement(config, node,
-                                                  {generate_unusable_key(), replacement.address}));
-    check_seat_status(status, node, is_forced);
-  }
-  for (const NodeReplacement& replacement : replacements) replace_node(client, replacement);
+  replace_nodes(client, config, status, nodes, host, is_forced);
   return nodes;
 }
 
-std::uint32_t add_spare(OperatorClient& client, const SparePlan& plan) {
+std::vector<link::PeerIdentity> list_host_nodes(const ClusterConfig& config,
+                                                const std::string& host) {
+  std::vector<link::PeerIdentity> nodes = config::list_nodes();
+  std::erase_if(nodes, [&](const link::PeerIdentity& node) {
+    const auto& address = config.get_address(node);
+    return !address || !boost::iequals(address->host, host);
+  });
+  return nodes;
+}
+
+std::vector<link::PeerIdentity> replace_named_host(OperatorClient& client,
+                                                   const std::string& lost_host,
+                                                   const std::optional<std::string>& host,
+                                                   bool is_forced) {
+  const ClusterConfig config = wait_for_membership(client);
+  const Json status = client.query_status();
+  std::vector<link::PeerIdentity> nodes = list_host_nodes(config, lost_host);
+  std::vector<link::PeerIdentity> moved_nodes;
+  if (host && !boost::iequals(*host, lost_host)) moved_nodes = list_host_nodes(config, *host);
+  std::erase_if(moved_nodes, [&](const link::PeerIdentity& node) {
+    const Json& entry =
+        status.at(node.role == Role::kReplica ? "replicas" : "memnodes").at(node.id);
+    return entry.at("reachable") == true || config.find_spare(node);
+  });
+  for (const link::PeerIdentity& node : moved_nodes) adopt_pending_key(config, node, false);
+  if (!moved_nodes.empty()) config::save_cluster_config(config);
+  replace_nodes(client, config, status, nodes, host, is_forced);
+  nodes.insert(nodes.begin(), moved_nodes.begin(), moved_nodes.end());
+  return nodes;
+}
+
+std::uint32_t choose_market_spare_id(std::span<const ClusterConfig> market,
+                                     const std::string& host) {
+  std::optional<std::uint32_t> unused_id;
+  for (std::uint32_t id = 0; id < kMaxSpareCount; ++id) {
+    std::size_t use_count = 0;
+    std::size_t saved_count = 0;
+    bool is_on_host = true;
+    for (const ClusterConfig& config : market) {
+      if (id >= config.spares.size() || config.spares[id] == config::Spare{}) continue;
+      ++use_count;
+      saved_count += fs::exists(get_pending_spare_path(config.directory)) ? 0 : 1;
+      is_on_host &= boost::iequals(make_spare_plan(config.spares[id]).host, host);
+    }
+    if (use_count == 0 && !unused_id) unused_id = id;
+    if (use_count > 0 && is_on_host && saved_count < market.size()) return id;
+  }
+  if (unused_id) return *unused_id;
+  throw InputError(fmt::format("the market has its maximum of {} spares", kMaxSpareCount));
+}
+
+std::uint32_t add_spare(OperatorClient& client, const SparePlan& plan,
+                        std::optional<std::uint32_t> requested_id) {
   const fs::path& directory = client.get_config().directory;
   const File lock = lock_key_directory(directory);
   // An interrupted run leaves its key here, and may have logged it.
-  const fs::path pending_path = directory / "keys" / "spare.key.new";
+  const fs::path pending_path = get_pending_spare_path(directory);
+  const std::vector<config::Spare>& spares = client.get_config().spares;
+  if (requested_id && *requested_id < spares.size() && !fs::exists(pending_path) &&
+      make_spare_plan(spares[*requested_id]) == plan) {
+    return *requested_id;
+  }
   if (fs::exists(pending_path) && fs::is_empty(pending_path)) fs::remove(pending_path);
   const crypto::SecretKey key = fs::exists(pending_path) ? config::read_key_file(pending_path)
                                                          : generate_key_file(pending_path);
@@ -219,7 +287,10 @@ std::uint32_t add_spare(OperatorClient& client, const SparePlan& plan) {
   const ClusterConfig result =
       commit_change(client, [&](const ClusterConfig& config) -> std::optional<MembershipChange> {
         if (find_id(config, key.get_public_key()) < config.spares.size()) return std::nullopt;
-        const std::uint32_t id = find_id(config, {});
+        const std::uint32_t id = requested_id.value_or(find_id(config, {}));
+        if (id < config.spares.size() && config.spares[id] != config::Spare{}) {
+          throw InputError(fmt::format("spare-{} exists with another key, address or role", id));
+        }
         if (id == kMaxSpareCount) {
           throw InputError(fmt::format("the cluster has its maximum of {} spares", id));
         }

@@ -40,8 +40,24 @@ std::vector<link::PeerIdentity> replace_host(OperatorClient& client, protocol::R
                                              const std::optional<std::string>& host,
                                              bool is_forced);
 
-// Logs a spare with the lowest unused id, which it returns, and generates DIR/keys/spare-N.key.
-std::uint32_t add_spare(OperatorClient& client, const SparePlan& plan);
+// The nodes whose address is on `host`, the memory nodes first.
+[[nodiscard]] std::vector<link::PeerIdentity> list_host_nodes(const config::ClusterConfig& config,
+                                                              const std::string& host);
+// The same as replace_host() for those nodes of `lost_host`, which may be none. The result also has
+// those that an earlier run has moved to `host`, unless they run.
+std::vector<link::PeerIdentity> replace_named_host(OperatorClient& client,
+                                                   const std::string& lost_host,
+                                                   const std::optional<std::string>& host,
+                                                   bool is_forced);
+
+// The id of a spare on `host` whose addition has missed a partition of `market`, or else the lowest
+// that is unused in all.
+[[nodiscard]] std::uint32_t choose_market_spare_id(std::span<const config::ClusterConfig> market,
+                                                   const std::string& host);
+// Logs a spare with `requested_id` or the lowest unused id, which it returns, and generates
+// DIR/keys/spare-N.key. It does nothing if that file and that spare exist as planned.
+std::uint32_t add_spare(OperatorClient& client, const SparePlan& plan,
+                        std::optional<std::uint32_t> requested_id = {});
 void remove_spare(OperatorClient& client, std::uint32_t id);
 void set_maintenance(OperatorClient& client, bool is_in_maintenance);
 

@@ -49,8 +49,11 @@ OperatorClient::OperatorClient(const OperatorOptions& options)
       links_(std::in_place, config_, get_identity(), std::vector{key_}) {}
 
 void OperatorClient::add_next_key(const crypto::SecretKey& key) {
-  if (config_.generation > 1) former_keys_ = read_former_keys(config_, get_identity());
-  std::vector keys{key_, key};
+  if (config_.generation > 1 || is_rotation_incomplete(config_, get_identity())) {
+    former_keys_ = read_former_keys(config_, get_identity());
+  }
+  std::vector keys{key_};
+  if (key.get_public_key() != key_.get_public_key()) keys.push_back(key);
   keys.insert(keys.end(), former_keys_.begin(), former_keys_.end());
   links_.emplace(config_, get_identity(), keys);
 }

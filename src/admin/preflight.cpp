@@ -60,6 +60,14 @@ class Preflight {
         nodes_(list_local_nodes(config)) {
     std::ranges::copy_if(nodes_, std::back_inserter(replicas_),
                          [](const auto& node) { return node.role == link::Role::kReplica; });
+    std::vector<const config::ClusterConfig*> configs{&config};
+    for (const config::ClusterConfig& other : options_.other_partitions) configs.push_back(&other);
+    for (const config::ClusterConfig* partition : configs) {
+      for (const link::PeerIdentity& node : list_local_nodes(*partition)) {
+        host_nodes_.emplace_back(partition, node);
+        if (node.role == link::Role::kReplica) ++host_replica_count_;
+      }
+    }
   }
 
   std::vector<PreflightCheck> run_checks() {
@@ -85,18 +93,20 @@ class Preflight {
     checks_.push_back({name, has_passed ? CheckResult::kOk : otherwise, std::move(detail)});
   }
 
-  [[nodiscard]] double get_replica_count() const { return static_cast<double>(replicas_.size()); }
+  [[nodiscard]] double get_replica_count() const {
+    return static_cast<double>(host_replica_count_);
+  }
 
   void check_cores() {
     const double required =
         get_replica_count() * (kMinCoresPerReplica + std::floor(rate_ / kOrdersPerAdditionalCore)) +
-        (nodes_.size() > replicas_.size() ? 1 : 0);
+        (host_nodes_.size() > host_replica_count_ ? 1 : 0);
     const double usable = count_usable_cores();
     add_check(
         "cores", usable >= required, CheckResult::kWarning,
         fmt::format("{:g} usable; {} local nodes need {:g} at {:.0f} orders/s, without clients "
                     "and engines",
-                    usable, nodes_.size(), required, rate_));
+                    usable, host_nodes_.size(), required, rate_));
   }
 
   // A file that a running or killed node already has needs no new space. With `directory`, only the
@@ -104,14 +114,14 @@ class Preflight {
   [[nodiscard]] std::uint64_t count_missing_live_state_bytes(
       const std::filesystem::path& directory = {}) const {
     std::uint64_t byte_count = 0;
-    for (const link::PeerIdentity& node : nodes_) {
-      const auto path = config::get_live_state_path(config_, node);
+    for (const auto& [partition, node] : host_nodes_) {
+      const auto path = config::get_live_state_path(*partition, node);
       if (std::filesystem::exists(path)) continue;
       if (!directory.empty() && !is_same_volume(path, directory)) continue;
       byte_count += kLiveStateOverhead;
       if (node.role != link::Role::kReplica) continue;
       const storage::BufferLayout layout = storage::choose_buffer_layout(
-          config::make_storage_options(config_, static_cast<protocol::ReplicaId>(node.id)));
+          config::make_storage_options(*partition, static_cast<protocol::ReplicaId>(node.id)));
       byte_count += layout.capacity + layout.regions.get_total_size() + layout.redo_log_size;
     }
     return byte_count;
@@ -151,7 +161,7 @@ class Preflight {
   void check_memory() {
     const std::uint64_t required =
         count_missing_live_state_bytes() +
-        replicas_.size() *
+        host_replica_count_ *
             (kMemoryBytesPerReplica + config_.get_firm_count() * kMemoryBytesPerFirm);
     const std::uint64_t available = get_available_memory_bytes();
     add_check("memory", available >= required, CheckResult::kWarning,
@@ -310,6 +320,9 @@ class Preflight {
   double rate_;
   std::vector<link::PeerIdentity> nodes_;
   std::vector<link::PeerIdentity> replicas_;
+  // Of all partitions.
+  std::vector<std::pair<const config::ClusterConfig*, link::PeerIdentity>> host_nodes_;
+  std::size_t host_replica_count_ = 0;
   std::vector<PreflightCheck> checks_;
 };
 

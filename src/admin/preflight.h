@@ -30,6 +30,8 @@ struct PreflightOptions {
   std::uint64_t snapshot_bytes = 64 * kMebibyte;
   // As in EngineOptions.
   std::uint64_t snapshot_interval_bytes = 0;
+  // Further partitions with a node on this host, each with the same load.
+  std::vector<config::ClusterConfig> other_partitions;
 };
 
 // Checks this host for the nodes of `config` that are local. It writes and removes one temporary

@@ -22,6 +22,18 @@ config::Spare make_spare(const SparePlan& plan, const crypto::SecretKey& key) {
   return spare;
 }
 
+SparePlan make_spare_plan(const config::Spare& spare) {
+  SparePlan plan{.runs_replica = spare.replica.has_value(),
+                 .runs_memnode = spare.memnode.has_value()};
+  const std::optional<config::SeatHolder>& holder = spare.replica ? spare.replica : spare.memnode;
+  if (holder && holder->address) {
+    plan.host = holder->address->host;
+    plan.port =
+        static_cast<std::uint16_t>(holder->address->port - (spare.replica ? 0 : kNodeCount));
+  }
+  return plan;
+}
+
 std::uint16_t choose_spare_port(std::uint16_t base_port, std::uint32_t id) {
   const std::uint32_t port = base_port + kPortsPerGroup * (id / kNodeCount + 1) + id % kNodeCount;
   if (port + 2 * kNodeCount > UINT16_MAX) {

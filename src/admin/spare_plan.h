@@ -15,10 +15,15 @@ struct SparePlan {
   bool runs_replica = true;
   // The operator trusts the host not to lie.
   bool runs_memnode = false;
+
+  bool operator==(const SparePlan&) const = default;
 };
 
 // The entry of cluster.toml for the spare whose secret key is `key`.
 [[nodiscard]] config::Spare make_spare(const SparePlan& plan, const crypto::SecretKey& key);
+
+// The inverse. The plan for an unused id has no role.
+[[nodiscard]] SparePlan make_spare_plan(const config::Spare& spare);
 
 // The default port of a spare's replica: the spares continue the nodes' ports in groups of three.
 // Throws InputError if that is too high.

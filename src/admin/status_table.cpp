@@ -12,23 +12,6 @@ namespace {
 
 using Row = std::vector<std::string>;
 
-std::string format_rows(const std::vector<Row>& rows) {
-  std::vector<std::size_t> widths(rows.front().size());
-  for (const Row& row : rows) {
-    for (std::size_t column = 0; column < row.size(); ++column) {
-      widths[column] = std::max(widths[column], row[column].size());
-    }
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (std::size_t column = 0; column + 1 < row.size(); ++column) {
-      text += fmt::format("{:{}}  ", row[column], widths[column]);
-    }
-    text += row.back() + "\n";
-  }
-  return text;
-}
-
 std::string format_name(std::string_view role, const Json& node) {
   return fmt::format("{}-{}", role, format_value(node["id"]));
 }
@@ -127,6 +110,23 @@ std::string format_notes(std::string_view role, const Json& node) {
 }
 
 }  // namespace
+
+std::string format_rows(const std::vector<Row>& rows) {
+  std::vector<std::size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (std::size_t column = 0; column + 1 < row.size(); ++column) {
+      text += fmt::format("{:{}}  ", row[column], widths[column]);
+    }
+    text += row.back() + "\n";
+  }
+  return text;
+}
 
 std::string format_status_table(const Json& status) {
   std::vector<Row> rows{{"NODE", "STATE", "PATH", "VIEW", "LEADER", "MEMBERS", "FIRST", "COMMITTED",

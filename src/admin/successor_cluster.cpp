@@ -7,12 +7,14 @@
 
 #include "admin/cluster_recovery.h"
 #include "admin/key_change.h"
+#include "base/directory_contents.h"
 #include "base/errors.h"
 #include "base/whole_file.h"
 #include "config/config_file.h"
 #include "config/key_file.h"
 #include "config/key_owner.h"
 #include "config/layout.h"
+#include "config/market.h"
 #include "config/storage_options.h"
 #include "engine_store/copied_files.h"
 #include "storage/archive/archive.h"
@@ -130,6 +132,8 @@ void apply_logged_keys(const protocol::Registry& registry, ClusterConfig& config
       // A void addition leaves an unused id.
       while (id >= keys.size()) keys.push_back(generate_unusable_key());
       keys[id] = *key;
+      // Partition 0 has the market's key files.
+      if (config.settings.partition > 0) continue;
       const fs::path path = config::get_key_path(config.directory, {role, id});
       const auto secret_key = fs::exists(path) ? config::try_read_key_file(path) : std::nullopt;
       if (!secret_key || secret_key->get_public_key() != *key) fs::remove(path);
@@ -148,6 +152,7 @@ void apply_logged_keys(const protocol::Registry& registry, ClusterConfig& config
 // pending key belongs to the predecessor, so a later command must not install it.
 void adopt_pending_keys(const ClusterConfig& predecessor, const ClusterConfig& config) {
   for (const link::PeerIdentity& identity : config::list_identities(config)) {
+    if (config.settings.partition > 0 && config::find_key_owner(identity)) continue;
     adopt_pending_key(config, identity, !predecessor.find_public_key(identity));
     if (!config::find_key_owner(identity)) remove_unused_pending_key(config, identity);
   }
@@ -164,10 +169,10 @@ void skip_generations(ClusterConfig& config) {
                             {.owner = options.owner, .is_recovering = true});
 }
 
-}  // namespace
-
+// `create_other_partitions` runs before cluster.toml is written.
 EngineStart create_successor_cluster(const fs::path& directory, const ClusterPlan& plan,
-                                     const fs::path& archive_path) {
+                                     const fs::path& archive_path,
+                                     const std::function<void()>& create_other_partitions) {
   const ClusterConfig& predecessor = plan.predecessor.value();
   storage::Archive archive(archive_path);
   config::check_archive(predecessor, archive.get_cluster(), archive.get_tip(), archive_path);
@@ -178,6 +183,7 @@ EngineStart create_successor_cluster(const fs::path& directory, const ClusterPla
   EngineStart engine_start;
   create_cluster(directory, plan, [&](ClusterConfig config) {
     copy_client_keys(predecessor, config);
+    create_other_partitions();
     for (const storage::Options& options : config::make_storage_options(config).values) {
       create_directories_durably(options.data_directory);
     }
@@ -194,6 +200,44 @@ EngineStart create_successor_cluster(const fs::path& directory, const ClusterPla
                                    certificates, registry.get_engine_ledger());
   });
   return engine_start;
+}
+
+// For a partition that keeps its nodes.
+void copy_partition(const fs::path& directory, const ClusterConfig& predecessor,
+                    const std::function<void()>& create_other_partitions) {
+  check_directory_is_empty(directory);
+  create_directories_durably(directory);
+  ClusterConfig config = predecessor;
+  config.directory = fs::canonical(directory);
+  try {
+    copy_client_keys(predecessor, config);
+    create_other_partitions();
+    config::save_cluster_config(config);
+  } catch (const std::exception&) {
+    remove_directory_contents(directory);
+    throw;
+  }
+}
+
+}  // namespace
+
+std::vector<EngineStart> create_successor_market(const fs::path& directory,
+                                                 std::span<const SuccessorPlan> plans) {
+  std::vector<EngineStart> engine_starts(plans.size());
+  const auto create_partition = [&](std::size_t index, const std::function<void()>& create_others) {
+    const fs::path path = config::get_partition_directory(directory, index);
+    const SuccessorPlan& successor = plans[index];
+    if (!successor.archive_path) {
+      return copy_partition(path, successor.plan.predecessor.value(), create_others);
+    }
+    engine_starts[index] =
+        create_successor_cluster(path, successor.plan, *successor.archive_path, create_others);
+  };
+  // The cluster.toml of partition 0 comes last, so an interrupted creation is no market.
+  create_partition(0, [&] {
+    for (std::size_t index = 1; index < plans.size(); ++index) create_partition(index, [] {});
+  });
+  return engine_starts;
 }
 
 }  // namespace slotlog::admin

@@ -12,11 +12,17 @@ struct EngineStart {
   std::uint64_t last_missing_index = 0;
 };
 
-// Creates the next generation of `plan.predecessor`, on new nodes, with the log and the
-// engines' files in `archive_path`. Changes neither the predecessor nor the archive. Otherwise as
+struct SuccessorPlan {
+  // It has a `predecessor`.
+  ClusterPlan plan;
+  // Without it, the partition keeps its nodes and its generation.
+  std::optional<std::filesystem::path> archive_path;
+};
+
+// Creates the next generation of each partition's predecessor, on new nodes, with the log and the
+// engines' files of its archive. Changes neither the predecessors nor the archives. Otherwise as
 // create_cluster().
-EngineStart create_successor_cluster(const std::filesystem::path& directory,
-                                     const ClusterPlan& plan,
-                                     const std::filesystem::path& archive_path);
+std::vector<EngineStart> create_successor_market(const std::filesystem::path& directory,
+                                                 std::span<const SuccessorPlan> plans);
 
 }  // namespace slotlog::admin

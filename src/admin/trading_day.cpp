@@ -60,15 +60,28 @@ LogIndex resume_trading(OperatorClient& client) {
   return client.execute_command({AdminAction::kResume}).day.state_index;
 }
 
+std::uint32_t select_closing_day(std::span<const RegistryState> states,
+                                 std::optional<std::uint32_t> number) {
+  const auto get_day = [](const RegistryState& state) { return state.day.number; };
+  const std::uint64_t day = get_day(std::ranges::max(states, {}, get_day));
+  if (number > day) {
+    throw InputError(fmt::format("--day is {}, but the current day is {}", *number, day));
+  }
+  const bool is_repeat = get_day(std::ranges::min(states, {}, get_day)) < day ||
+                         (day > 1 && std::ranges::none_of(states, &RegistryState::is_day_used));
+  return number.value_or(day - (is_repeat ? 1 : 0));
+}
+
+void advance_to_day(OperatorClient& client, std::uint64_t number) {
+  for (auto day = client.query_registry({}).state.day.number; day < number; ++day) {
+    client.commit_command({AdminAction::kCloseDay, static_cast<std::uint32_t>(day)});
+    client.restart_timeout();
+  }
+}
+
 ClosedDay close_day(OperatorClient& client, std::optional<std::uint32_t> number) {
   const RegistryState state = number ? client.query_registry({}).state : client.query_day_use();
-  if (number > state.day.number) {
-    throw InputError(
-        fmt::format("--day is {}, but the current day is {}", *number, state.day.number));
-  }
-  const bool is_repeat = state.day.number > 1 && !state.is_day_used;
-  AdminCommand command{AdminAction::kCloseDay,
-                       number.value_or(state.day.number - (is_repeat ? 1 : 0))};
+  AdminCommand command{AdminAction::kCloseDay, select_closing_day({&state, 1}, number)};
   const RegistryState outcome = client.execute_command(command);
   ClosedDay day{command.subject, outcome.last_index, std::nullopt, outcome.last_index};
   if (outcome.day.number == day.number + 1) return day;

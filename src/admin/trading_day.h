@@ -31,4 +31,12 @@ ClosedDay close_day(OperatorClient& client, std::optional<std::uint32_t> number)
 protocol::LogIndex send_operator_message(OperatorClient& client, ByteSpan message,
                                          std::string_view id);
 
+// The day that close_day() closes or reports, from the `states` of one or more partitions. Without
+// `number`, a close that has missed a partition is completed first.
+[[nodiscard]] std::uint32_t select_closing_day(std::span<const protocol::RegistryState> states,
+                                               std::optional<std::uint32_t> number);
+
+// Closes each day before `number` that is not closed.
+void advance_to_day(OperatorClient& client, std::uint64_t number);
+
 }  // namespace slotlog::admin

@@ -1,9 +1,11 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/day_close.h"
+#include "admin/market_client.h"
 #include "admin/trading_day.h"
 #include "base/errors.h"
 #include "base/hex.h"
+#include "cli/market_report.h"
 #include "cli/operator_command.h"
 
 namespace slotlog::cli {
@@ -45,7 +47,41 @@ class CloseDayCommand final : public OperatorCommand {
         "has followed that.\n\nExample: slotlog halt demo && slotlog close-day demo");
   }
 
+  ExitCode run_market(const Market& market) override {
+    if (only_waits_) return OperatorCommand::run_market(market);
+    std::vector<PartitionOutcome> outcomes(market.size());
+    const std::uint32_t day_number = select_market_day(outcomes);
+    std::vector<std::uint32_t> partitions = list_partitions(market);
+    std::erase_if(partitions,
+                  [&](std::uint32_t number) { return !outcomes[number].error.empty(); });
+    PartitionRunOptions options;
+    if (!day_number_) options.arguments.push_back(fmt::format("--day={}", day_number));
+    for (const PartitionOutcome& outcome : run_partitions(partitions, options)) {
+      outcomes[outcome.partition] = outcome;
+    }
+    const ExitCode exit_code = report_outcomes(outcomes);
+    if (exit_code == ExitCode::kFailure) spdlog::warn("repeat it with --day {}", day_number);
+    return exit_code;
+  }
+
+  // Gives an error to the outcome of each partition that does not answer.
+  std::uint32_t select_market_day(std::vector<PartitionOutcome>& outcomes) const {
+    // The close of the others waits this long for a partition that is down.
+    constexpr Duration kQueryTimeout = std::chrono::seconds(10);
+    admin::OperatorOptions options = get_options();
+    options.timeout = std::min(options.timeout, kQueryTimeout);
+    const auto clients = admin::connect_partitions(options);
+    admin::MarketClient market(clients);
+    const auto states = market.query_partitions(&admin::OperatorClient::query_day_use);
+    for (std::uint32_t number = 0; number < outcomes.size(); ++number) {
+      outcomes[number] = {.partition = number, .error = market.describe_failure(number)};
+    }
+    return admin::select_closing_day(states, day_number_);
+  }
+
   Json run_operation(admin::OperatorClient& client) override {
+    // The market has reached that day, so this partition has missed a close.
+    if (is_market_member() && day_number_) admin::advance_to_day(client, *day_number_);
     const admin::ClosedDay day =
         only_waits_ ? admin::query_closed_day(client) : admin::close_day(client, day_number_);
     if (client.get_last_outcome()) {
@@ -81,6 +117,13 @@ class SendMessageCommand final : public OperatorCommand {
     parser.set_footer(
         "Every engine applies the message at the printed index, also during a halt.\n\nExample: "
         "slotlog send-message demo 'auction ACME'");
+  }
+
+  ExitCode run_market(const Market& market) override {
+    if (id_) return OperatorCommand::run_market(market);
+    throw InputError(
+        "a message to all partitions needs --id, so that a repeat reaches only those that have "
+        "missed it; or give --partition");
   }
 
   Json run_operation(admin::OperatorClient& client) override {

@@ -44,6 +44,8 @@ class AcceptBuildCommand final : public OperatorCommand {
         "Lets that build replay the entries after the newest certified snapshot unchecked. Their "
         "output becomes void, and firms that have read any of it get RecoveryError.");
   }
+  // It makes output void, which is decided for each log.
+  ExitCode run_market(const Market& market) override { require_partition(market); }
   Json run_operation(admin::OperatorClient& client) override {
     crypto::Digest build_hash;
     if (!decode_hex(text_, build_hash)) {

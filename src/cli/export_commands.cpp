@@ -4,7 +4,7 @@
 
 #include "audit/export.h"
 #include "base/errors.h"
-#include "cli/command.h"
+#include "cli/market_command.h"
 #include "cli/time_range.h"
 #include "config/config_file.h"
 #include "config/timestamp.h"
@@ -30,10 +30,10 @@ void print_summary(const audit::ExtractProof& proof) {
   fmt::print("{}\n", summary.dump());
 }
 
-class ExportCommand final : public Command {
+class ExportCommand final : public MarketCommand {
  public:
   void add_options(OptionParser& parser) override {
-    parser.add_cluster_directory(directory_);
+    add_market_directory(parser, directory_);
     parser.add_option("--firm", options_.firm, "The firm whose orders to export")
         .set_required()
         .set_range(0, protocol::kMaxFirmCount - 1);
@@ -57,7 +57,8 @@ class ExportCommand final : public Command {
         "about other firms' entries. Check it with `slotlog verify-export`.");
   }
 
-  ExitCode run() override {
+  ExitCode run_partition() override {
+    options_.output_path = get_partition_file(options_.output_path);
     range_.parse_times();
     options_.since_ns = range_.since_ns;
     options_.until_ns = range_.until_ns;
@@ -71,8 +72,9 @@ class ExportCommand final : public Command {
       throw InputError(options_.output_path.string() + " is not a regular file");
     }
     const audit::ExtractProof proof =
-        archive_path_ ? audit::export_from_archive(config, options_, *archive_path_)
-                      : audit::export_from_replicas(config, options_);
+        archive_path_
+            ? audit::export_from_archive(config, options_, get_partition_path(*archive_path_))
+            : audit::export_from_replicas(config, options_);
     report_limits(proof);
     print_summary(proof);
     return ExitCode::kSuccess;
@@ -101,18 +103,19 @@ class ExportCommand final : public Command {
   std::optional<std::filesystem::path> archive_path_;
 };
 
-class VerifyExportCommand final : public Command {
+class VerifyExportCommand final : public MarketCommand {
  public:
   void add_options(OptionParser& parser) override {
-    parser.add_cluster_directory(directory_);
+    add_market_directory(parser, directory_);
     parser.add_option("FILE", path_, "A result of `slotlog export`").set_required();
     parser.set_footer(
         "Needs only DIR/cluster.toml and any DIR/membership. Prints the firm and the range for "
         "which FILE is proved unaltered and complete, or exits with 1.");
   }
 
-  ExitCode run() override {
+  ExitCode run_partition() override {
     const config::ClusterConfig config = config::load_cluster_config(directory_);
+    path_ = get_partition_file(path_);
     if (!exists(path_) || is_directory(path_)) throw InputError(path_.string() + ": no such file");
     const audit::ExtractProof proof = audit::read_extract_file(path_);
     audit::check_extract_proof(config, proof);

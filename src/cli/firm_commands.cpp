@@ -4,7 +4,7 @@
 #include "admin/key_change.h"
 #include "admin/key_operations.h"
 #include "base/hex.h"
-#include "cli/operator_command.h"
+#include "cli/shared_state_command.h"
 
 namespace slotlog::cli {
 namespace {
@@ -65,7 +65,7 @@ class FirmsCommand final : public OperatorCommand {
   bool is_json_ = false;
 };
 
-class AddFirmCommand final : public OperatorCommand {
+class AddFirmCommand final : public SharedStateCommand {
   void add_own_options(OptionParser& parser) override {
     parser.add_option("--rate", rate_limit_, kRateDescription);
     add_public_key_option(parser);
@@ -75,8 +75,9 @@ class AddFirmCommand final : public OperatorCommand {
         "5000");
   }
 
-  Json run_operation(admin::OperatorClient& client) override {
-    const auto [firm, index] = admin::add_firm(client, rate_limit_, get_public_key());
+  Json change_state(admin::MarketClient& market) override {
+    require_whole_market(market, "a firm's id and key");
+    const auto [firm, index] = admin::add_firm(market, rate_limit_, get_public_key());
     return {{"firm", firm}, {"index", get_value(index)}};
   }
 

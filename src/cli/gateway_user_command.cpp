@@ -2,7 +2,8 @@
 
 #include "base/errors.h"
 #include "base/whole_file.h"
-#include "cli/operator_command.h"
+#include "cli/market_report.h"
+#include "cli/shared_state_command.h"
 #include "cli/standard_output.h"
 #include "config/layout.h"
 #include "gateway/gateway_key.h"
@@ -24,7 +25,7 @@ void print_password(const std::string& line) {
   }
 }
 
-class GatewayUserCommand final : public OperatorCommand {
+class GatewayUserCommand final : public SharedStateCommand {
   void add_own_options(OptionParser& parser) override {
     parser.add_option("NAME", name_, "The SoupBinTCP user name: 1 to 6 letters and digits")
         .set_required();
@@ -65,7 +66,7 @@ class GatewayUserCommand final : public OperatorCommand {
         "replaced.\nExample: slotlog gateway-user demo ACME --firm 0");
   }
 
-  admin::Json run_operation(admin::OperatorClient& client) override {
+  admin::Json change_state(admin::MarketClient& market) override {
     const protocol::GatewayUserName name = gateway::parse_user_name(name_);
     if (!removes_user_ && !firm_ && !stream_name_ && !networks_ && !disconnects_user_) {
       throw InputError("one of --allow, --disconnect, --stream, --firm or --remove is required");
@@ -75,39 +76,49 @@ class GatewayUserCommand final : public OperatorCommand {
     protocol::GatewayUserChange change{
         .name = name, .sets_networks = networks_.has_value(), .disconnects = disconnects_user_};
     if (networks_) change.networks = gateway::parse_networks(*networks_);
-    if (firm_) config::check_identity(client.get_config(), {link::Role::kFirm, *firm_});
+    if (firm_) config::check_identity(market.get_config(), {link::Role::kFirm, *firm_});
     // The users of an earlier release keep their session numbers.
-    const fs::path& directory = client.get_config().directory;
-    for (const std::string& error : gateway::import_user_files(client, directory).errors) {
-      spdlog::warn("{}", error);
+    const fs::path& directory = market.get_config().directory;
+    // `add-partition` has required the import of those files.
+    if (market.get_partition_count() == 1) {
+      market.run_step([&](admin::OperatorClient& client) {
+        for (const std::string& error : gateway::import_user_files(client, directory).errors) {
+          spdlog::warn("{}", error);
+        }
+      });
     }
     if (removes_user_) {
-      gateway::remove_user(client, change);
+      gateway::remove_user(market, change);
       gateway::retire_user_file(directory, name);
       return {};
     }
     if (!firm_ && !stream_name_) {
-      gateway::update_user(client, change);
+      market.run_step([&](admin::OperatorClient& client) { gateway::update_user(client, change); });
       return {};
     }
+    require_whole_market(market, "a user's password");
     change.firm = protocol::FirmId{firm_.value_or(0)};
-    change.access = select_access(client, name);
+    change.access = select_access(market, name);
     if (session_number_ && !change.access.can_trade())
       throw InputError("--session requires a user that trades");
     if (session_number_) change.session_number = static_cast<std::uint8_t>(*session_number_);
     const std::string password = gateway::generate_password();
-    gateway::set_user(client, change, crypto::hash_password(password));
+    gateway::set_market_user(market, change, crypto::hash_password(password));
     gateway::retire_user_file(directory, name);
     print_password(password);
     return {};
   }
 
   // A new password must not let a user trade, or change its sequence numbers.
-  protocol::GatewayAccess select_access(admin::OperatorClient& client,
+  protocol::GatewayAccess select_access(admin::MarketClient& market,
                                         const protocol::GatewayUserName& name) const {
     if (stream_name_) return gateway::make_stream_access(*stream_name_);
     if (access_) return gateway::parse_access(*access_);
-    const protocol::GatewayUser user = client.query_gateway_user(name, {}).gateway_user;
+    const auto users = market.query_partitions([&](admin::OperatorClient& client) {
+      return client.query_gateway_user(name, {}).gateway_user;
+    });
+    const protocol::GatewayUser user =
+        std::ranges::max(users, {}, &protocol::GatewayUser::is_active);
     if (!user.is_active) return {};
     if (user.access.kind == protocol::GatewayAccess::Kind::kStream) {
       throw InputError(
@@ -133,6 +144,10 @@ class GatewayUserCommand final : public OperatorCommand {
 class ListGatewayUsersCommand final : public OperatorCommand {
   void add_own_options(OptionParser& /*parser*/) override {}
 
+  ExitCode run_market(const Market& market) override {
+    return report_lines(run_partitions(list_partitions(market)));
+  }
+
   admin::Json run_operation(admin::OperatorClient& client) override {
     return gateway::list_users(client);
   }
@@ -145,7 +160,7 @@ class ListGatewayUsersCommand final : public OperatorCommand {
   }
 };
 
-class ImportGatewayUsersCommand final : public OperatorCommand {
+class ImportGatewayUsersCommand final : public SharedStateCommand {
   void add_own_options(OptionParser& parser) override {
     parser.add_option("PATH", path_, "A CSV file, or a directory that has gateway-users/")
         .set_required();
@@ -156,14 +171,25 @@ class ImportGatewayUsersCommand final : public OperatorCommand {
         "import-gateway-users demo users.csv > passwords.csv");
   }
 
-  admin::Json run_operation(admin::OperatorClient& client) override {
+  admin::Json change_state(admin::MarketClient& market) override {
+    require_whole_market(market, "a user's password");
     if (!fs::is_directory(path_)) {
-      gateway::import_user_table(client, path_,
+      gateway::import_user_table(market, path_,
                                  [](const std::string& name, const std::string& password) {
                                    print_password(name + "," + password);
                                  });
       return {};
     }
+    if (market.get_partition_count() > 1) {
+      throw InputError(path_.string() + " is a directory, but a market imports only a CSV file");
+    }
+    const auto import_files = [this](admin::OperatorClient& client) {
+      return import_directory(client);
+    };
+    return market.collect_results(import_files).front();
+  }
+
+  admin::Json import_directory(admin::OperatorClient& client) const {
     if (!fs::is_directory(path_ / "gateway-users")) {
       throw InputError(path_.string() + " has no directory gateway-users");
     }

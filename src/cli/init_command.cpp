@@ -11,6 +11,7 @@
 #include "cli/spare_options.h"
 #include "config/config_file.h"
 #include "config/layout.h"
+#include "config/market.h"
 #include "storage/segments/log_start.h"
 
 namespace slotlog::cli {
@@ -23,8 +24,9 @@ class InitCommand final : public Command {
     const Option firms =
         parser.add_option("--firms", plan_.firm_count, "Number of firms, with ids from 0")
             .set_range(1, protocol::kMaxFirmCount);
-    parser.add_option("--partitions", plan_.partition_count, "Independent logs of one market")
-        .set_range(1, config::kMaxPartitionCount);
+    const Option partitions =
+        parser.add_option("--partitions", plan_.partition_count, "Independent logs of one market")
+            .set_range(1, config::kMaxPartitionCount);
     parser.add_option("--transport", transport_, "Default: shm, or network with --hosts")
         .set_choices({"shm", "network", "rdma", "xdp"});
     parser
@@ -61,7 +63,11 @@ class InitCommand final : public Command {
         .add_option("--from-cluster", predecessor_directory_,
                     "Continue this lost cluster on new nodes, with its settings and clients")
         .set_value_name("OLD_DIR")
-        .exclude_option(firms);
+        .exclude_option(firms)
+        .exclude_option(partitions);
+    parser.add_option(
+        "--partition", lost_partition_,
+        "With --from-cluster: only this partition is lost, and the others keep their nodes");
     parser
         .add_option("--from-archive", archive_path_,
                     "The log of --from-cluster: a standby's copy, or an archive from index 1")
@@ -73,23 +79,24 @@ class InitCommand final : public Command {
   }
 
   ExitCode run() override {
-    complete_plan();
+    check_options();
     const std::set<std::uint32_t> gateway_firms = parse_gateway_firms();
     const std::vector<config::ClusterConfig> configs =
-        archive_path_ ? std::vector{create_successor()} : create_market();
+        archive_path_ ? create_successors() : create_market();
     if (plan_.replica_hosts.empty()) {
       std::cerr << fmt::format("Start it with: slotlog up {}\n", directory_.string());
     } else {
       std::cerr << fmt::format(
           "Copy each directory in {} to its owner, then run `slotlog up` on each host.\n",
-          admin::write_bundles(configs, gateway_firms).string());
+          admin::write_bundles(configs, gateway_firms, lost_partition_).string());
     }
     return ExitCode::kSuccess;
   }
 
  private:
   [[nodiscard]] std::vector<config::ClusterConfig> create_market() const {
-    std::vector<config::ClusterConfig> configs = admin::create_market(directory_, plan_);
+    std::vector<config::ClusterConfig> configs =
+        admin::create_market(directory_, complete_plan(plan_));
     std::cerr << fmt::format("Created a {} {} firms in {}.\n",
                              configs.size() == 1
                                  ? "cluster of"
@@ -120,10 +127,58 @@ class InitCommand final : public Command {
     }
   }
 
-  [[nodiscard]] config::ClusterConfig create_successor() const {
-    const admin::EngineStart engines =
-        admin::create_successor_cluster(directory_, plan_, *archive_path_);
-    config::ClusterConfig config = config::load_cluster_config(directory_);
+  [[nodiscard]] std::vector<admin::SuccessorPlan> plan_successors() const {
+    const std::vector<config::ClusterConfig> market = config::load_market(*predecessor_directory_);
+    if (market.front().settings.partition != 0) {
+      throw InputError("--from-cluster is a partition's directory; give that of the market");
+    }
+    if (lost_partition_ >= market.size()) {
+      throw InputError(
+          fmt::format("--partition is {}, expected 0 to {}", *lost_partition_, market.size() - 1));
+    }
+    std::vector<admin::SuccessorPlan> successors;
+    std::vector<admin::ClusterPlan> plans;
+    for (const config::ClusterConfig& predecessor : market) {
+      admin::ClusterPlan plan = plan_;
+      plan.predecessor = predecessor;
+      successors.push_back({plan});
+      if (lost_partition_ && *lost_partition_ != predecessor.settings.partition) continue;
+      plan.partition_count = lost_partition_ ? 1 : static_cast<std::uint32_t>(market.size());
+      plan.settings = predecessor.settings;
+      if (plan.partition_count > 1) plan.settings.partitions_per_host = 1;
+      // New engines have no snapshot, so they need the whole log.
+      plan.settings.retention_bytes = plan.settings.retention_seconds = 0;
+      plans.push_back(complete_plan(plan));
+    }
+    admin::place_partitions(plans);
+    for (const admin::ClusterPlan& plan : plans) {
+      const std::uint64_t number = plan.settings.partition;
+      std::filesystem::path path = admin::insert_partition_number(*archive_path_, number);
+      if (path == *archive_path_ && !lost_partition_) {
+        path = config::get_partition_directory(path, number);
+      }
+      successors[number] = {plan, path};
+    }
+    return successors;
+  }
+
+  [[nodiscard]] std::vector<config::ClusterConfig> create_successors() const {
+    const std::vector<admin::SuccessorPlan> successors = plan_successors();
+    const std::vector<admin::EngineStart> engines =
+        admin::create_successor_market(directory_, successors);
+    std::vector<config::ClusterConfig> configs = config::load_market(directory_);
+    for (std::size_t number = 0; number < configs.size(); ++number) {
+      if (!successors[number].archive_path) continue;
+      if (configs.size() > 1) std::cerr << fmt::format("Partition {}:\n", number);
+      report_successor(successors[number].plan.predecessor.value(), configs[number],
+                       engines[number]);
+    }
+    return configs;
+  }
+
+  void report_successor(const config::ClusterConfig& predecessor,
+                        const config::ClusterConfig& config,
+                        const admin::EngineStart& engines) const {
     std::cerr << fmt::format(
         "Created generation {} in {}, with the log through index {}. Any order acknowledged with a "
         "higher index is lost.\nThe old nodes must never run again. Give the new cluster.toml to "
@@ -132,14 +187,13 @@ class InitCommand final : public Command {
     const protocol::LogTip start =
         storage::read_log_start(config::get_data_directory(config, {link::Role::kReplica, 0}));
     report_engine_start(engines, get_value(start.next_index));
-    if (plan_.predecessor->settings.has_retention() && !config.settings.has_retention()) {
+    if (predecessor.settings.has_retention() && !config.settings.has_retention()) {
       std::cerr << "Retention is off. Set its limits again once the engines have a snapshot.\n";
     }
-    return config;
   }
 
   [[nodiscard]] std::set<std::uint32_t> parse_gateway_firms() const {
-    if (!gateway_firm_ranges_.empty() && (plan_.replica_hosts.empty() || plan_.predecessor)) {
+    if (!gateway_firm_ranges_.empty() && (plan_.replica_hosts.empty() || archive_path_)) {
       throw InputError("--gateway-firms requires --hosts, and excludes --from-cluster");
     }
     std::set<std::uint32_t> firms;
@@ -159,35 +213,41 @@ class InitCommand final : public Command {
     return firms;
   }
 
-  void complete_plan() {
+  void check_options() const {
     if (predecessor_directory_.has_value() != archive_path_.has_value()) {
       throw InputError("--from-cluster and --from-archive require each other");
     }
-    if (predecessor_directory_) {
-      plan_.predecessor = config::load_cluster_config(*predecessor_directory_);
-      plan_.settings = plan_.predecessor->settings;
-      // New engines have no snapshot, so they need the whole log.
-      plan_.settings.retention_bytes = plan_.settings.retention_seconds = 0;
-    }
     const bool has_hosts = !plan_.replica_hosts.empty();
+    if (lost_partition_ && (!archive_path_ || !has_hosts)) {
+      throw InputError("--partition requires --from-cluster and --hosts");
+    }
     if (!has_hosts && !plan_.memnode_hosts.empty()) {
       throw InputError("--memnode-hosts requires --hosts");
     }
     if (!has_hosts && plan_.colocates_memnodes) {
       throw InputError("--colocate-memnodes requires --hosts");
     }
+  }
+
+  [[nodiscard]] admin::ClusterPlan complete_plan(admin::ClusterPlan plan) const {
+    const bool has_hosts = !plan.replica_hosts.empty();
     if (transport_) {
-      plan_.set_transport(config::parse_transport(*transport_));
-    } else if (has_hosts && plan_.settings.node_transport == config::Transport::kSharedMemory) {
-      plan_.set_transport(config::Transport::kNetwork);
+      plan.set_transport(config::parse_transport(*transport_));
+    } else if (has_hosts && plan.settings.node_transport == config::Transport::kSharedMemory) {
+      plan.set_transport(config::Transport::kNetwork);
     }
-    plan_.spares = spares_.plan_spares(plan_);
-    buffer_size_ ? plan_.set_buffer_size(*buffer_size_) : admin::fit_buffers_to_hosts(plan_);
-    admin::apply_settings(plan_, assignments_);
-    if (has_hosts && plan_.settings.node_transport == config::Transport::kSharedMemory) {
+    plan.spares = spares_.plan_spares(plan);
+    if (buffer_size_) {
+      plan.set_buffer_size(*buffer_size_);
+    } else if (!plan.predecessor) {
+      admin::fit_buffers_to_hosts(plan);
+    }
+    admin::apply_settings(plan, assignments_);
+    if (has_hosts && plan.settings.node_transport == config::Transport::kSharedMemory) {
       throw InputError(
           "--hosts requires the network, xdp or rdma transport between nodes, not shm");
     }
+    return plan;
   }
 
   std::filesystem::path directory_;
@@ -195,6 +255,7 @@ class InitCommand final : public Command {
   SpareOptions spares_;
   std::optional<std::filesystem::path> predecessor_directory_;
   std::optional<std::filesystem::path> archive_path_;
+  std::optional<std::uint32_t> lost_partition_;
   std::optional<std::string> transport_;
   std::optional<std::uint64_t> buffer_size_;
   std::vector<std::string> assignments_;

@@ -4,7 +4,8 @@
 #include "admin/key_operations.h"
 #include "base/errors.h"
 #include "base/hex.h"
-#include "cli/operator_command.h"
+#include "cli/shared_state_command.h"
+#include "config/key_owner.h"
 
 namespace slotlog::cli {
 namespace {
@@ -30,7 +31,7 @@ class GenerateKeyCommand final : public Command {
   std::filesystem::path path_;
 };
 
-class RotateKeyCommand final : public OperatorCommand {
+class RotateKeyCommand final : public SharedStateCommand {
   void add_own_options(OptionParser& parser) override {
     parser.add_option("NAME", name_, "firm-N, subscriber-N, operator-N, engine-N or gateway-0")
         .set_required();
@@ -43,16 +44,22 @@ class RotateKeyCommand final : public OperatorCommand {
         "again.\n\nExample: slotlog rotate-key demo firm-3");
   }
 
-  admin::Json run_operation(admin::OperatorClient& client) override {
-    const protocol::LogIndex index =
-        admin::rotate_key(client, link::parse_identity(name_), get_public_key());
+  ExitCode run_market(const Market& market) override {
+    if (link::parse_identity(name_).role == link::Role::kEngine) require_partition(market);
+    return SharedStateCommand::run_market(market);
+  }
+
+  admin::Json change_state(admin::MarketClient& market) override {
+    const link::PeerIdentity identity = link::parse_identity(name_);
+    if (config::find_key_owner(identity)) require_whole_market(market, "the key of " + name_);
+    const protocol::LogIndex index = admin::rotate_key(market, identity, get_public_key());
     return {{"name", name_}, {"index", get_value(index)}};
   }
 
   std::string name_;
 };
 
-class AddSubscriberCommand final : public OperatorCommand {
+class AddSubscriberCommand final : public SharedStateCommand {
   void add_own_options(OptionParser& parser) override {
     add_public_key_option(parser);
     parser.set_footer(
@@ -61,8 +68,9 @@ class AddSubscriberCommand final : public OperatorCommand {
         "add-subscriber demo");
   }
 
-  admin::Json run_operation(admin::OperatorClient& client) override {
-    const auto [subscriber, index] = admin::add_subscriber(client, get_public_key());
+  admin::Json change_state(admin::MarketClient& market) override {
+    require_whole_market(market, "a subscriber's id and key");
+    const auto [subscriber, index] = admin::add_subscriber(market, get_public_key());
     return {{"subscriber", subscriber}, {"index", get_value(index)}};
   }
 };

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/replace.hpp>
-
 #include "admin/market_creation.h"
 #include "base/errors.h"
 #include "cli/market_report.h"
@@ -11,6 +9,15 @@
 #include "config/market.h"
 
 namespace slotlog::cli {
+namespace {
+
+std::optional<std::filesystem::path> replace_placeholder(const std::filesystem::path& path,
+                                                         std::optional<std::uint32_t> partition) {
+  const std::string text = admin::insert_partition_number(path, partition.value_or(0));
+  return partition && text != path.string() ? std::optional(text) : std::nullopt;
+}
+
+}  // namespace
 
 void MarketCommand::add_market_directory(OptionParser& parser, std::filesystem::path& directory) {
   parser.add_cluster_directory(directory);
@@ -26,6 +33,7 @@ void MarketCommand::add_partition_option(OptionParser& parser, std::filesystem::
 
 ExitCode MarketCommand::run() {
   if (partition_) {
+    if (directory_->empty()) throw InputError("--partition requires DIR");
     *directory_ = config::select_partition_directory(*directory_, *partition_);
   } else if (!directory_->empty() && exists(config::get_config_path(*directory_))) {
     if (const Market market = config::load_market(*directory_); market.size() > 1) {
@@ -40,11 +48,19 @@ ExitCode MarketCommand::run_market(const Market& market) {
 }
 
 std::filesystem::path MarketCommand::get_partition_path(const std::filesystem::path& path) const {
-  if (!is_market_member_) return path;
-  const std::string text = boost::replace_all_copy(path.string(), admin::kPartitionPlaceholder,
-                                                   std::to_string(get_member_offset()));
-  if (text != path.string()) return text;
-  return config::get_partition_directory(path, get_member_offset());
+  return replace_placeholder(path, partition_)
+      .value_or(config::get_partition_directory(path, get_member_offset()));
+}
+
+std::filesystem::path MarketCommand::get_partition_file(const std::filesystem::path& path) const {
+  const std::uint32_t offset = get_member_offset();
+  return replace_placeholder(path, partition_)
+      .value_or(offset == 0 ? path.string()
+                            : fmt::format("{}.partition-{}", path.string(), offset));
+}
+
+std::uint16_t MarketCommand::get_partition_port(std::string_view name, std::uint16_t port) const {
+  return port == 0 ? port : admin::offset_port(name, port, get_member_offset());
 }
 
 void MarketCommand::require_partition(const Market& market) {
@@ -52,11 +68,21 @@ void MarketCommand::require_partition(const Market& market) {
                                market.size() - 1));
 }
 
-std::vector<std::uint32_t> list_partitions(const std::vector<config::ClusterConfig>& market,
-                                           std::uint32_t first) {
+std::vector<std::uint32_t> list_partitions(const std::vector<config::ClusterConfig>& market) {
   std::vector<std::uint32_t> partitions;
-  for (std::uint32_t number = first; number < market.size(); ++number) partitions.push_back(number);
+  for (std::uint32_t number = 0; number < market.size(); ++number) partitions.push_back(number);
   return partitions;
+}
+
+std::vector<std::uint32_t> select_partitions(
+    const std::vector<config::ClusterConfig>& market,
+    const std::function<bool(const config::ClusterConfig&)>& predicate,
+    std::string_view condition) {
+  std::vector<std::uint32_t> partitions = list_partitions(market);
+  std::erase_if(partitions, [&](std::uint32_t number) { return !predicate(market[number]); });
+  if (!partitions.empty()) return partitions;
+  throw InputError(
+      fmt::format("no partition of {} {}", market.front().directory.string(), condition));
 }
 
 }  // namespace slotlog::cli

@@ -29,6 +29,10 @@ class MarketCommand : public Command {
   // In such a process, the partition's part of a path that the user gave for the market: `path`
   // with the number for "{partition}", or else laid out as a market's directory. Otherwise `path`.
   [[nodiscard]] std::filesystem::path get_partition_path(const std::filesystem::path& path) const;
+  // The same for a file, whose name by default gets the suffix ".partition-K" for K above 0.
+  [[nodiscard]] std::filesystem::path get_partition_file(const std::filesystem::path& path) const;
+  // The same for the port of the option `name`, to which the partition is added unless it is 0.
+  [[nodiscard]] std::uint16_t get_partition_port(std::string_view name, std::uint16_t port) const;
   // In such a process its partition, and otherwise 0.
   [[nodiscard]] std::uint32_t get_member_offset() const {
     return is_market_member_ ? partition_.value_or(0) : 0;
@@ -43,8 +47,11 @@ class MarketCommand : public Command {
   bool is_market_member_ = false;
 };
 
-// The numbers of the partitions from `first` on.
 [[nodiscard]] std::vector<std::uint32_t> list_partitions(
-    const std::vector<config::ClusterConfig>& market, std::uint32_t first = 0);
+    const std::vector<config::ClusterConfig>& market);
+// Those that satisfy `predicate`. Throws InputError, "no partition of DIR `condition`", for none.
+[[nodiscard]] std::vector<std::uint32_t> select_partitions(
+    const std::vector<config::ClusterConfig>& market,
+    const std::function<bool(const config::ClusterConfig&)>& predicate, std::string_view condition);
 
 }  // namespace slotlog::cli

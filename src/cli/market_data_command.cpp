@@ -4,7 +4,8 @@
 
 #include "base/errors.h"
 #include "base/shutdown_signal.h"
-#include "cli/command.h"
+#include "cli/market_command.h"
+#include "cli/market_report.h"
 #include "market_data/publisher.h"
 
 namespace slotlog::cli {
@@ -19,10 +20,10 @@ link::NetworkEndpoint parse_destination(const std::string& text) {
   return *address;
 }
 
-class MarketDataCommand final : public Command {
+class MarketDataCommand final : public MarketCommand {
  public:
   void add_options(OptionParser& parser) override {
-    parser.add_cluster_directory(options_.cluster_directory);
+    add_market_directory(parser, options_.cluster_directory);
     parser.add_option("--stream", options_.stream, "The public stream")
         .set_required()
         .set_value_name("NAME");
@@ -78,10 +79,18 @@ class MarketDataCommand final : public Command {
         "16001");
   }
 
-  ExitCode run() override {
+  ExitCode run_market(const Market& market) override {
+    if (options_.from_sequence > 1U) require_partition(market);
+    return stream_partitions(list_partitions(market), /*restarts_processes=*/true);
+  }
+
+  ExitCode run_partition() override {
     if (options_.stream.empty()) throw InputError("--stream is empty, expected a name");
-    for (const std::string& text : destinations_)
-      options_.destinations.push_back(parse_destination(text));
+    for (const std::string& text : destinations_) {
+      auto& destination = options_.destinations.emplace_back(parse_destination(text));
+      destination.port = get_partition_port("the port of --to", destination.port);
+    }
+    options_.request_port = get_partition_port("--request-port", options_.request_port);
     options_.key_name =
         firm_ ? fmt::format("firm-{}", *firm_) : fmt::format("subscriber-{}", subscriber_id_);
     install_shutdown_handler();

@@ -6,6 +6,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <sstream>
 
 #include "cli/standard_error.h"
 #include "cli/standard_output.h"
@@ -54,16 +55,32 @@ std::optional<Json> merge_objects(const Outcomes& outcomes) {
   return report;
 }
 
-std::string merge_texts(const Outcomes& outcomes) {
-  std::string text;
-  bool are_equal = true;
+// Ignores the partitions that failed without output.
+std::optional<std::string> find_common_output(const Outcomes& outcomes) {
+  std::set<std::string> outputs;
   for (const PartitionOutcome& outcome : outcomes) {
-    are_equal &= outcome.output == outcomes.front().output;
+    if (outcome.exit_code == ExitCode::kSuccess || !outcome.output.empty()) {
+      outputs.insert(outcome.output);
+    }
+  }
+  return outputs.size() == 1 ? std::optional(*outputs.begin()) : std::nullopt;
+}
+
+std::string merge_texts(const Outcomes& outcomes) {
+  if (const std::optional<std::string> output = find_common_output(outcomes)) return *output;
+  std::string text;
+  for (const PartitionOutcome& outcome : outcomes) {
     if (outcome.output.empty()) continue;
     text += fmt::format("{}Partition {}:\n{}", text.empty() ? "" : "\n", outcome.partition,
                         outcome.output);
   }
-  return are_equal ? outcomes.front().output : text;
+  return text;
+}
+
+std::string label_line(std::uint32_t partition, const std::string& line) {
+  return line.starts_with("{\"")
+             ? fmt::format("{{\"partition\": {}, {}\n", partition, line.substr(1))
+             : fmt::format("partition {}: {}\n", partition, line);
 }
 
 }  // namespace
@@ -95,6 +112,20 @@ ExitCode report_outcomes(const Outcomes& outcomes) {
   return report_failures(outcomes);
 }
 
+ExitCode report_lines(const Outcomes& outcomes) {
+  if (const std::optional<std::string> output = find_common_output(outcomes)) {
+    fmt::print("{}", *output);
+    return report_failures(outcomes);
+  }
+  for (const PartitionOutcome& outcome : outcomes) {
+    std::istringstream lines(outcome.output);
+    for (std::string line; std::getline(lines, line);) {
+      fmt::print("{}", label_line(outcome.partition, line));
+    }
+  }
+  return report_failures(outcomes);
+}
+
 ExitCode stream_partitions(const std::vector<std::uint32_t>& partitions, bool restarts_processes) {
   std::set<std::uint32_t> ready_partitions;
   const auto print_line = [&](std::uint32_t partition, const std::string& line) {
@@ -103,10 +134,7 @@ ExitCode stream_partitions(const std::vector<std::uint32_t>& partitions, bool re
           ready_partitions.insert(partition).second && ready_partitions.size() == partitions.size();
       return !is_last || write_standard_output("ready\n");
     }
-    return write_standard_output(
-        line.starts_with("{\"")
-            ? fmt::format("{{\"partition\": {}, {}\n", partition, line.substr(1))
-            : fmt::format("partition {}: {}\n", partition, line));
+    return write_standard_output(label_line(partition, line));
   };
   return report_failures(run_partitions(
       partitions, {.on_line = print_line, .restarts_processes = restarts_processes}));

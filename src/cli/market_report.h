@@ -13,6 +13,10 @@ ExitCode report_failures(const std::vector<PartitionOutcome>& outcomes);
 // and otherwise under a heading per partition.
 ExitCode report_outcomes(const std::vector<PartitionOutcome>& outcomes);
 
+// The same for outputs that are lists of lines. Unless the lists are equal, each line gets its
+// partition's number.
+ExitCode report_lines(const std::vector<PartitionOutcome>& outcomes);
+
 // For a command that prints lines as it runs. Each line gets its partition's number, and `ready` is
 // printed once for all.
 ExitCode stream_partitions(const std::vector<std::uint32_t>& partitions, bool restarts_processes);

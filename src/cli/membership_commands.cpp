@@ -4,6 +4,7 @@
 
 #include "admin/bundles.h"
 #include "admin/cluster_creation.h"
+#include "admin/market_creation.h"
 #include "admin/membership_operations.h"
 #include "admin/spare_host.h"
 #include "base/errors.h"
@@ -44,6 +45,8 @@ class ReplaceNodeCommand final : public OperatorCommand {
         "Example: slotlog replace-node demo replica-1 --address 10.0.0.9:7001");
   }
 
+  ExitCode run_market(const Market& market) override { require_partition(market); }
+
   Json run_operation(admin::OperatorClient& client) override {
     admin::replace_node(client, {link::parse_identity(name_), parse_address(address_),
                                  get_public_key(), colocates_memnodes_, is_forced_});
@@ -59,7 +62,12 @@ class ReplaceNodeCommand final : public OperatorCommand {
 
 class ReplaceHostCommand final : public OperatorCommand {
   void add_own_options(OptionParser& parser) override {
-    parser.add_option("--id", id_, "The replica on the lost host").set_required().set_range(0, 2);
+    const Option id =
+        parser.add_option("--id", id_, "The replica on the lost host").set_range(0, 2);
+    parser
+        .add_option("--lost-host", lost_host_,
+                    "Or that host's name, for its seats in all partitions")
+        .exclude_option(id);
     parser.add_option("--host", host_, "The new host; by default the addresses stay");
     add_force_option(parser, is_forced_);
     parser.set_footer(
@@ -68,10 +76,31 @@ class ReplaceHostCommand final : public OperatorCommand {
         "\n\nExample: slotlog replace-host demo --id 1 --host 10.0.0.9");
   }
 
+  ExitCode run_market(const Market& market) override {
+    if (!lost_host_) throw InputError("give --lost-host, or --id with --partition");
+    check_lost_host(market);
+    return OperatorCommand::run_market(market);
+  }
+
+  // A repetition finds the seats on the new host.
+  void check_lost_host(const Market& market) const {
+    admin::check_host_name(lost_host_.value());
+    const auto has_seat = [this](const config::ClusterConfig& config) {
+      return !admin::list_host_nodes(config, *lost_host_).empty() ||
+             (host_ && !admin::list_host_nodes(config, *host_).empty());
+    };
+    if (std::ranges::any_of(market, has_seat)) return;
+    throw InputError(fmt::format("no node has its address on host '{}'", *lost_host_));
+  }
+
   Json run_operation(admin::OperatorClient& client) override {
+    if (!id_ && !lost_host_) throw InputError("--id or --lost-host is required");
     if (host_) admin::check_host_name(*host_);
+    if (lost_host_ && !is_market_member()) check_lost_host({client.get_config()});
+    const std::string name = "replacement-" + (id_ ? std::to_string(*id_) : *lost_host_);
     const auto nodes =
-        admin::replace_host(client, protocol::kReplicaIds.at(id_), host_, is_forced_);
+        id_ ? admin::replace_host(client, protocol::kReplicaIds.at(*id_), host_, is_forced_)
+            : admin::replace_named_host(client, *lost_host_, host_, is_forced_);
     const config::ClusterConfig config = config::load_cluster_config(client.get_config().directory);
     Json result{{"names", Json::array()}};
     std::vector<std::filesystem::path> key_paths;
@@ -79,11 +108,12 @@ class ReplaceHostCommand final : public OperatorCommand {
       result["names"].push_back(link::format_identity(node));
       key_paths.push_back(config::get_key_path(config.directory, node));
     }
-    result["bundle"] = admin::write_bundle(config, fmt::format("replacement-{}", id_), key_paths);
+    result["bundle"] = admin::write_bundle(config, name, key_paths);
     return result;
   }
 
-  std::uint32_t id_ = 0;
+  std::optional<std::uint32_t> id_;
+  std::optional<std::string> lost_host_;
   std::optional<std::string> host_;
   bool is_forced_ = false;
 };
@@ -100,13 +130,27 @@ class AddSpareCommand final : public OperatorCommand {
                     "The seats that it may take. Memory nodes are trusted not to lie, and with "
                     "both roles a lying host could fork the log")
         .set_choices({"replica", "memnode", "both"});
+    parser.add_option("--id", id_, "").set_range(0, protocol::kMaxSpareCount - 1).hide_in_help();
     parser.set_footer(
         "Run `slotlog spare` with the printed bundle and id on that host.\n\n"
         "Example: slotlog add-spare demo --address 10.0.0.9:7400 --role both");
   }
 
+  // A spare has one id in all partitions.
+  ExitCode run_market(const Market& market) override {
+    if (id_) return OperatorCommand::run_market(market);
+    const std::uint32_t id = admin::choose_market_spare_id(
+        market, parse_address(address_).value_or(link::NetworkEndpoint{}).host);
+    return report_outcomes(
+        run_partitions(list_partitions(market), {.arguments = {fmt::format("--id={}", id)}}));
+  }
+
   Json run_operation(admin::OperatorClient& client) override {
-    const link::NetworkEndpoint address = parse_address(address_).value_or(link::NetworkEndpoint{});
+    link::NetworkEndpoint address = parse_address(address_).value_or(link::NetworkEndpoint{});
+    if (address.port != 0) {
+      address.port = admin::offset_port("the port of --address", address.port,
+                                        std::uint64_t{admin::kPortsPerGroup} * get_member_offset());
+    }
     if (address_.has_value() != client.get_config().replica_addresses[0].has_value()) {
       throw InputError(address_ ? "the nodes of this cluster have no network addresses"
                                 : "the nodes have network addresses, so a spare needs --address");
@@ -118,7 +162,7 @@ class AddSpareCommand final : public OperatorCommand {
       throw InputError(fmt::format("the port is {}, expected 1 to {}", address.port, max_port));
     }
     const std::uint32_t id = admin::add_spare(
-        client, {address.host, address.port, role_ != "memnode", role_ != "replica"});
+        client, {address.host, address.port, role_ != "memnode", role_ != "replica"}, id_);
     const config::ClusterConfig config = config::load_cluster_config(client.get_config().directory);
     return {{"spare", id},
             {"bundle", admin::write_bundle(config, config::format_spare_name(id),
@@ -127,6 +171,7 @@ class AddSpareCommand final : public OperatorCommand {
 
   std::optional<std::string> address_;
   std::string role_ = "replica";
+  std::optional<std::uint32_t> id_;
 };
 
 class RemoveSpareCommand final : public OperatorCommand {
@@ -170,7 +215,13 @@ class SpareCommand final : public MarketCommand {
   }
 
   ExitCode run_market(const Market& market) override {
-    return stream_partitions(list_partitions(market), /*restarts_processes=*/true);
+    // A spare may have been added to only some partitions.
+    const auto has_key = [this](const config::ClusterConfig& config) {
+      return exists(config::get_spare_key_path(config.directory, id_));
+    };
+    return stream_partitions(
+        select_partitions(market, has_key, fmt::format("has the key of spare-{}", id_)),
+        /*restarts_processes=*/true);
   }
 
   ExitCode run_partition() override {

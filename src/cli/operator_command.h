@@ -17,13 +17,13 @@ class OperatorCommand : public MarketCommand {
   void add_public_key_option(OptionParser& parser);
   // Throws InputError for an invalid value.
   [[nodiscard]] std::optional<crypto::PublicKey> get_public_key() const;
+  [[nodiscard]] virtual std::string format_result(const admin::Json& result) const {
+    return result.dump() + "\n";
+  }
 
  private:
   virtual void add_own_options(OptionParser& parser) = 0;
   virtual admin::Json run_operation(admin::OperatorClient& client) = 0;
-  [[nodiscard]] virtual std::string format_result(const admin::Json& result) const {
-    return result.dump() + "\n";
-  }
 
   admin::OperatorOptions options_;
   std::optional<std::string> public_key_;

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
+#include "admin/local_nodes.h"
 #include "admin/preflight.h"
-#include "cli/command.h"
+#include "cli/market_command.h"
 #include "config/config_file.h"
 
 namespace slotlog::cli {
@@ -11,11 +12,12 @@ namespace {
 
 using admin::CheckResult;
 
-class PreflightCommand final : public Command {
+class PreflightCommand final : public MarketCommand {
  public:
   void add_options(OptionParser& parser) override {
-    parser.add_cluster_directory(directory_);
-    parser.add_option("--rate", options_.rate, "The planned orders per second").set_range(1, 1e9);
+    add_market_directory(parser, directory_);
+    parser.add_option("--rate", options_.rate, "The planned orders per second of one log")
+        .set_range(1, 1e9);
     parser.add_flag("--no-engines", lacks_engines_, "No engine will run beside the replicas");
     parser
         .add_option("--output-per-order", options_.output_bytes_per_order,
@@ -34,7 +36,17 @@ class PreflightCommand final : public Command {
         "it under load.");
   }
 
-  ExitCode run() override {
+  ExitCode run_market(const Market& market) override {
+    const std::vector<std::uint32_t> partitions =
+        select_partitions(market, admin::has_local_node, "has a node on this host");
+    directory_ = market[partitions.front()].directory;
+    for (const std::uint32_t number : std::span(partitions).subspan(1)) {
+      options_.other_partitions.push_back(market[number]);
+    }
+    return run_partition();
+  }
+
+  ExitCode run_partition() override {
     constexpr std::array kResultNames{"ok", "warning", "FAILURE"};
     options_.has_engines = !lacks_engines_;
     CheckResult worst = CheckResult::kOk;

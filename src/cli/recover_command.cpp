@@ -2,18 +2,20 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/cluster_recovery.h"
+#include "admin/local_nodes.h"
 #include "admin/recovery_exchange.h"
-#include "cli/command.h"
+#include "cli/market_command.h"
+#include "cli/market_report.h"
 #include "config/config_file.h"
 #include "migrate/migration.h"
 
 namespace slotlog::cli {
 namespace {
 
-class RecoverCommand final : public Command {
+class RecoverCommand final : public MarketCommand {
  public:
   void add_options(OptionParser& parser) override {
-    parser.add_cluster_directory(directory_);
+    add_market_directory(parser, directory_);
     const Option confirm = parser.add_flag("--confirm", is_confirmed_,
                                            "Accept the report and start the next generation");
     const Option source =
@@ -45,10 +47,19 @@ class RecoverCommand final : public Command {
         "each.");
   }
 
-  ExitCode run() override {
+  ExitCode run_market(const Market& market) override {
+    // Both discard entries, so they are decided for each log.
+    if (source_ || truncates_at_damage_) require_partition(market);
+    const bool is_for_host = export_directory_ || import_directory_;
+    return report_outcomes(run_partitions(
+        is_for_host ? select_partitions(market, admin::has_local_node, "has a node on this host")
+                    : list_partitions(market)));
+  }
+
+  ExitCode run_partition() override {
     const config::ClusterConfig config = config::load_cluster_config(directory_);
     if (import_directory_) {
-      admin::import_recovery(config, *import_directory_);
+      admin::import_recovery(config, get_partition_path(*import_directory_));
       return ExitCode::kSuccess;
     }
     if (!is_confirmed_ && !export_directory_ && migrate::has_old_nodes(config)) {
@@ -61,7 +72,7 @@ class RecoverCommand final : public Command {
     }
     migrate::migrate_nodes(config);
     if (!export_directory_) return recover_cluster(config);
-    admin::export_local_replicas(config, *export_directory_);
+    admin::export_local_replicas(config, get_partition_path(*export_directory_));
     return ExitCode::kSuccess;
   }
 

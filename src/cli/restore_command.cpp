@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/command.h"
+#include "cli/market_command.h"
 #include "config/config_file.h"
 #include "config/storage_options.h"
 #include "migrate/migration.h"
@@ -11,10 +11,10 @@
 namespace slotlog::cli {
 namespace {
 
-class RestoreCommand final : public Command {
+class RestoreCommand final : public MarketCommand {
  public:
   void add_options(OptionParser& parser) override {
-    parser.add_cluster_directory(directory_);
+    add_market_directory(parser, directory_);
     parser.add_option("--replica", replica_, "The stopped replica").set_required().set_range(0, 2);
     parser.add_option("--archive", archive_path_, "An archive, or a standby's copy")
         .set_required()
@@ -25,7 +25,10 @@ class RestoreCommand final : public Command {
         "limits before the next start, or the replica trims those entries again.");
   }
 
-  ExitCode run() override {
+  ExitCode run_market(const Market& market) override { require_partition(market); }
+
+  ExitCode run_partition() override {
+    archive_path_ = get_partition_path(archive_path_);
     const config::ClusterConfig config = config::load_cluster_config(directory_);
     const protocol::ReplicaId id = protocol::kReplicaIds.at(replica_);
     migrate::migrate_replica(config, id);

@@ -8,7 +8,8 @@
 #include "audit/standby.h"
 #include "base/errors.h"
 #include "base/shutdown_signal.h"
-#include "cli/command.h"
+#include "cli/market_command.h"
+#include "cli/market_report.h"
 #include "cli/metrics_option.h"
 #include "cli/standard_output.h"
 #include "config/config_file.h"
@@ -29,10 +30,10 @@ Json make_report(const audit::StandbyStatus& status) {
           {"restorable", status.is_restorable}};
 }
 
-class StandbyCommand final : public Command {
+class StandbyCommand final : public MarketCommand {
  public:
   void add_options(OptionParser& parser) override {
-    parser.add_cluster_directory(directory_);
+    add_market_directory(parser, directory_);
     parser.add_option("--output", options_.output_directory, "The directory of the copy")
         .set_required()
         .set_value_name("PATH");
@@ -46,11 +47,16 @@ class StandbyCommand final : public Command {
         "the copy, and `init --from-archive PATH` starts a cluster from it.");
   }
 
-  ExitCode run() override {
+  ExitCode run_market(const Market& market) override {
+    return stream_partitions(list_partitions(market), /*restarts_processes=*/true);
+  }
+
+  ExitCode run_partition() override {
+    options_.output_directory = get_partition_path(options_.output_directory);
     install_shutdown_handler();
     const config::ClusterConfig config = config::load_cluster_config(directory_);
-    const auto metrics_server =
-        start_metrics_server(metrics_endpoint_, [this] { return format_metrics(); });
+    const auto metrics_server = start_metrics_server(
+        metrics_endpoint_, [this] { return format_metrics(); }, get_member_offset());
     options_.report_status = std::bind_front(&StandbyCommand::report_status, this);
     audit::run_standby(config, options_);
     return ExitCode::kSuccess;

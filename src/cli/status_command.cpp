@@ -1,14 +1,17 @@
 #include <fmt/chrono.h>
 #include <unistd.h>
 
+#include <future>
 #include <thread>
 
+#include "admin/market_status.h"
 #include "admin/status_query.h"
 #include "admin/status_table.h"
 #include "base/shutdown_signal.h"
-#include "cli/command.h"
+#include "cli/market_command.h"
 #include "cli/standard_output.h"
 #include "config/config_file.h"
+#include "config/market.h"
 
 namespace slotlog::cli {
 namespace {
@@ -22,19 +25,58 @@ constexpr Duration kViewChangeTimeout = std::chrono::milliseconds(250);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(10);
 constexpr std::string_view kClearScreen = "\x1b[H\x1b[2J";
 
-class StatusCommand final : public Command {
+admin::Json query_partition(const config::ClusterConfig& config) {
+  const MonotonicTime last_retry_time = Clock::now() + kViewChangeTimeout;
+  while (true) {
+    admin::Json status = admin::query_cluster_status(config, kAnswerTimeout);
+    if (!admin::may_be_changing_view(status) || Clock::now() >= last_retry_time) return status;
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+admin::Json query_market(const std::vector<config::ClusterConfig>& market) {
+  std::vector<std::future<admin::Json>> queries;
+  queries.reserve(market.size());
+  for (const config::ClusterConfig& config : market) {
+    queries.push_back(std::async(std::launch::async, query_partition, std::cref(config)));
+  }
+  admin::Json partitions = admin::Json::array();
+  for (auto& query : queries) partitions.push_back(query.get());
+  return admin::make_market_status(std::move(partitions));
+}
+
+// Of a market, the sum over its partitions.
+std::optional<std::uint64_t> count_committed_entries(const admin::Json& status) {
+  if (!status.contains("partitions")) return admin::find_committed_index(status);
+  std::uint64_t count = 0;
+  for (const admin::Json& partition : status["partitions"]) {
+    const std::optional<std::uint64_t> index = admin::find_committed_index(partition);
+    if (!index) return std::nullopt;
+    count += *index;
+  }
+  return count;
+}
+
+class StatusCommand final : public MarketCommand {
  public:
   void add_options(OptionParser& parser) override {
-    parser.add_cluster_directory(directory_);
+    add_market_directory(parser, directory_);
     parser.add_flag("--json", is_json_, "Print one JSON object instead of a table");
     const Option check =
-        parser.add_flag("--check", is_check_, "Exit with status 1 if the cluster is unavailable");
+        parser.add_flag("--check", is_check_,
+                        "Exit with status 1 if the cluster, or any partition, is unavailable");
     parser.add_flag("--watch", is_watch_, "Repeat until interrupted").exclude_option(check);
     parser.add_option("--interval", interval_, "The period of --watch").set_range(0.1, 86'400);
     parser.set_footer("Needs the operator's key. Answers within 2 s even if nodes hang.");
   }
 
-  ExitCode run() override {
+ private:
+  ExitCode run_market(const Market& /*market*/) override {
+    covers_market_ = true;
+    return run_partition();
+  }
+
+  ExitCode run_partition() override {
     if (is_watch_) {
       watch_status();
       return ExitCode::kSuccess;
@@ -44,20 +86,14 @@ class StatusCommand final : public Command {
     return is_check_ && status["available"] != true ? ExitCode::kFailure : ExitCode::kSuccess;
   }
 
- private:
   [[nodiscard]] admin::Json query_status() const {
-    const config::ClusterConfig config = config::load_cluster_config(directory_);
-    const MonotonicTime last_retry_time = Clock::now() + kViewChangeTimeout;
-    while (true) {
-      admin::Json status = admin::query_cluster_status(config, kAnswerTimeout);
-      if (!admin::may_be_changing_view(status) || Clock::now() >= last_retry_time) return status;
-      std::this_thread::sleep_for(kRetryInterval);
-    }
+    return covers_market_ ? query_market(config::load_market(directory_))
+                          : query_partition(config::load_cluster_config(directory_));
   }
 
   [[nodiscard]] std::string format_status(const admin::Json& status) const {
-    return is_json_ ? status.dump(-1, ' ', false, admin::Json::error_handler_t::replace) + "\n"
-                    : admin::format_status_table(status);
+    if (is_json_) return status.dump(-1, ' ', false, admin::Json::error_handler_t::replace) + "\n";
+    return covers_market_ ? admin::format_market_table(status) : admin::format_status_table(status);
   }
 
   void watch_status() {
@@ -73,7 +109,7 @@ class StatusCommand final : public Command {
 
   // The time, and the commit rate since the previous call.
   std::string format_heading(const admin::Json& status, MonotonicTime now) {
-    const std::optional<std::uint64_t> index = admin::find_committed_index(status);
+    const std::optional<std::uint64_t> index = count_committed_entries(status);
     std::string text = fmt::format("{}{:%F %T}", ::isatty(STDOUT_FILENO) != 0 ? kClearScreen : "\n",
                                    fmt::localtime(std::time(nullptr)));
     if (index && previous_index_ && *index >= *previous_index_) {
@@ -86,6 +122,7 @@ class StatusCommand final : public Command {
   }
 
   std::filesystem::path directory_;
+  bool covers_market_ = false;
   bool is_json_ = false;
   bool is_check_ = false;
   bool is_watch_ = false;

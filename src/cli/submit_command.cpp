@@ -1,13 +1,13 @@
-#include "cli/command.h"
+#include "cli/market_command.h"
 #include "cli/submit_pipeline.h"
 
 namespace slotlog::cli {
 namespace {
 
-class SubmitCommand final : public Command {
+class SubmitCommand final : public MarketCommand {
  public:
   void add_options(OptionParser& parser) override {
-    parser.add_cluster_directory(options_.client.cluster_directory);
+    add_market_directory(parser, options_.client.cluster_directory);
     parser.add_option("--firm", options_.session.firm, "The firm whose key submits").set_required();
     parser.add_flag("--hex", options_.is_hex, "Each line is the payload in hexadecimal");
     parser
@@ -23,7 +23,8 @@ class SubmitCommand final : public Command {
         "Example: echo 'BUY 100 ACME' | slotlog submit demo --firm 0");
   }
 
-  ExitCode run() override { return SubmitPipeline(options_).run_to_end(); }
+  ExitCode run_market(const Market& market) override { require_partition(market); }
+  ExitCode run_partition() override { return SubmitPipeline(options_).run_to_end(); }
 
  private:
   SubmitOptions options_;

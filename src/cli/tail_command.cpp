@@ -6,8 +6,9 @@
 
 #include "audit/log_history.h"
 #include "base/time.h"
-#include "cli/command.h"
 #include "cli/entry_format.h"
+#include "cli/market_command.h"
+#include "cli/market_report.h"
 #include "cli/standard_output.h"
 #include "cli/tail_output.h"
 #include "cli/time_range.h"
@@ -26,11 +27,12 @@ constexpr std::size_t kWriteSize = 64 * 1024;
 // The start of a log that is being trimmed may move between two subscriptions.
 constexpr int kMaxStartAttempts = 16;
 
-class TailCommand final : public Command {
+class TailCommand final : public MarketCommand {
  public:
   void add_options(OptionParser& parser) override {
     parser.add_option("DIR", options_.cluster_directory,
                       "The cluster directory; optional with --ignore-later-recoveries");
+    add_partition_option(parser, options_.cluster_directory);
     const Option replica = parser.add_option("--replica", replica_, "The replica to read, 0 to 2");
     const Option quorum =
         parser
@@ -89,7 +91,14 @@ class TailCommand final : public Command {
     parser.set_footer("Example: slotlog tail demo --replica 0 --follow");
   }
 
-  ExitCode run() override {
+  ExitCode run_market(const Market& market) override {
+    // Each log has its own indexes and generations.
+    if (from_index_ > 1U || options_.from_generation) require_partition(market);
+    return stream_partitions(list_partitions(market), /*restarts_processes=*/false);
+  }
+
+  ExitCode run_partition() override {
+    if (archive_path_) archive_path_ = get_partition_path(*archive_path_);
     range_.parse_times();
     options_.subscriber_id = subscriber_id_.value_or(0);
     if (session_number_ && !prints_output_) throw InputError("--session requires --output");
@@ -181,7 +190,9 @@ class TailCommand final : public Command {
   // A firm's directory has no subscriber's key.
   [[nodiscard]] link::PeerIdentity select_output_key() const {
     const link::PeerIdentity subscriber{link::Role::kSubscriber, options_.subscriber_id};
-    const bool has_key = exists(config::get_key_path(options_.cluster_directory, subscriber));
+    const bool has_key = !options_.cluster_directory.empty() &&
+                         exists(config::get_key_path(
+                             config::load_cluster_config(options_.cluster_directory), subscriber));
     return firm_ && !subscriber_id_ && !has_key ? link::PeerIdentity{link::Role::kFirm, *firm_}
                                                 : subscriber;
   }

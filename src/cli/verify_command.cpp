@@ -1,10 +1,12 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/core_count.h"
 #include "base/hex.h"
-#include "cli/command.h"
+#include "cli/market_command.h"
+#include "cli/market_report.h"
 #include "cli/verify_archive.h"
 #include "config/config_file.h"
 #include "config/layout.h"
@@ -111,10 +113,10 @@ void print_json(const storage::Verification& verification) {
   fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
-class VerifyCommand final : public Command {
+class VerifyCommand final : public MarketCommand {
  public:
   void add_options(OptionParser& parser) override {
-    parser.add_cluster_directory(directory_);
+    add_market_directory(parser, directory_);
     parser.add_option("--threads", thread_count_, "The number of segments to check at once")
         .set_range(1, 1024);
     parser
@@ -131,12 +133,29 @@ class VerifyCommand final : public Command {
         "that is merely behind passes.");
   }
 
-  ExitCode run() override {
+  // A host has the replicas of only some partitions.
+  ExitCode run_market(const Market& market) override {
+    const auto has_files = [this](const config::ClusterConfig& config) {
+      return archive_path_ || std::ranges::any_of(protocol::kReplicaIds, [&](ReplicaId id) {
+               return exists(
+                   config::get_data_directory(config, {link::Role::kReplica, get_value(id)}));
+             });
+    };
+    const std::vector<std::uint32_t> partitions =
+        select_partitions(market, has_files, "has a replica's data directory");
+    if (partitions.size() < market.size()) {
+      spdlog::warn("verifying only partition {}: the others have no replica in this directory",
+                   fmt::join(partitions, ", "));
+    }
+    return report_outcomes(run_partitions(partitions));
+  }
+
+  ExitCode run_partition() override {
     const ArchiveVerificationOptions archive_options{thread_count_, prints_json_,
                                                      allows_partial_days_};
     if (archive_path_) {
-      return run_archive_verification(*archive_path_, config::load_cluster_config(directory_),
-                                      archive_options);
+      return run_archive_verification(get_partition_path(*archive_path_),
+                                      config::load_cluster_config(directory_), archive_options);
     }
     if (!exists(config::get_config_path(directory_)) &&
         storage::find_segment_directory(directory_)) {

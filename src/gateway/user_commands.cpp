@@ -68,11 +68,16 @@ std::uint8_t select_session_number(const GatewaySessions& sessions,
       format_user_name(sessions[change.session_number].last_user)));
 }
 
-// A concurrent command can make the entry ineffective, so the result is read back. The encryption
-// is randomized, which makes the logged hash identify this call.
 void log_user(admin::OperatorClient& client, GatewayUserChange change,
               const std::string& password_hash) {
   change.password_hash = crypto::seal_password_hash(password_hash, provide_gateway_key(client));
+  log_sealed_user(client, change, password_hash);
+}
+
+// A concurrent command can make the entry ineffective, so the result is read back. The encryption
+// is randomized, which makes the logged hash identify this call.
+void log_sealed_user(admin::OperatorClient& client, const GatewayUserChange& change,
+                     const std::string& password_hash) {
   for (;;) {
     const RegistryState state = client.query_gateway_user(change.name, change.firm);
     const GatewayUser& user = state.gateway_user;
@@ -91,6 +96,43 @@ void set_user(admin::OperatorClient& client, const GatewayUserChange& change,
   client.wait_until_durable();
 }
 
+void set_market_user(admin::MarketClient& market, GatewayUserChange change,
+                     const std::string& password_hash) {
+  const auto proposals = market.query_partitions([&](admin::OperatorClient& client) {
+    const RegistryState state = client.query_gateway_user(change.name, change.firm);
+    const std::uint8_t number = select_session_number(state.gateway_sessions, change);
+    return std::tuple(state.gateway_sessions.at(number).last_user != change.name, number,
+                      provide_gateway_key(client));
+  });
+  // A number that the user has comes first. Otherwise the lowest is unused in every partition.
+  const auto& [is_new_number, number, key] = *std::ranges::min_element(proposals);
+  if (proposals.size() > 1) change.session_number = number;
+  change.password_hash = crypto::seal_password_hash(password_hash, key);
+  market.run_step([&](admin::OperatorClient& client) {
+    log_sealed_user(client, change);
+    client.wait_until_durable();
+  });
+}
+
+GatewayUserChange make_user_change(const GatewayUserName& name, const GatewayUser& user) {
+  return {.name = name,
+          .firm = user.firm,
+          .session_number = user.session_number,
+          .password_hash = user.password_hash,
+          .sets_networks = true,
+          .networks = user.networks,
+          .access = user.access};
+}
+
+void copy_users(admin::OperatorClient& source, admin::OperatorClient& target) {
+  for (GatewayUserName name{};; source.restart_timeout(), target.restart_timeout()) {
+    const RegistryState state = source.query_next_gateway_user(name);
+    name = state.gateway_user_name;
+    if (name == GatewayUserName{}) return;
+    log_sealed_user(target, make_user_change(name, state.gateway_user));
+  }
+}
+
 void update_user(admin::OperatorClient& client, GatewayUserChange change) {
   const auto check_user = [&] {
     const GatewayUser user = client.query_gateway_user(change.name, {}).gateway_user;
@@ -104,12 +146,18 @@ void update_user(admin::OperatorClient& client, GatewayUserChange change) {
   check_user();
 }
 
-void remove_user(admin::OperatorClient& client, const GatewayUserChange& change) {
-  // A removed user may still have a connection.
-  const GatewayUser user = client.query_gateway_user(change.name, {}).gateway_user;
-  if (change.disconnects ? user == GatewayUser{} : !user.is_active) throw_unknown_user(change);
-  log_change(client, AdminAction::kRemoveGatewayUser, change);
-  client.wait_until_durable();
+void remove_user(admin::MarketClient& market, const GatewayUserChange& change) {
+  const std::vector<bool> removals = market.collect_results([&](admin::OperatorClient& client) {
+    // A removed user may still have a connection.
+    const GatewayUser user = client.query_gateway_user(change.name, {}).gateway_user;
+    if (change.disconnects ? user == GatewayUser{} : !user.is_active) return false;
+    log_change(client, AdminAction::kRemoveGatewayUser, change);
+    client.wait_until_durable();
+    return true;
+  });
+  if (market.is_complete() && std::count(removals.begin(), removals.end(), true) == 0) {
+    throw_unknown_user(change);
+  }
 }
 
 admin::Json list_users(admin::OperatorClient& client) {

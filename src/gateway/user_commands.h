@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admin/operator_client.h"
+#include "admin/market_client.h"
 
 // An operator's changes of the logged users. Each function throws InputError for a change that does
 // not apply, and what OperatorClient throws.
@@ -20,9 +20,21 @@ void set_user(admin::OperatorClient& client, const protocol::GatewayUserChange& 
 // The same without the wait for the disks.
 void log_user(admin::OperatorClient& client, protocol::GatewayUserChange change,
               const std::string& password_hash);
+// The same for a `change` that has the encrypted hash. Only an import needs `password_hash`.
+void log_sealed_user(admin::OperatorClient& client, const protocol::GatewayUserChange& change,
+                     const std::string& password_hash = {});
+// Like set_user(), with one session number and one encrypted hash for all partitions.
+void set_market_user(admin::MarketClient& market, protocol::GatewayUserChange change,
+                     const std::string& password_hash);
+// The change that gives another log this active user.
+[[nodiscard]] protocol::GatewayUserChange make_user_change(const protocol::GatewayUserName& name,
+                                                           const protocol::GatewayUser& user);
+// Logs the active users of `source` in `target`, without the wait for the disks.
+void copy_users(admin::OperatorClient& source, admin::OperatorClient& target);
 // Sets the networks of an active user, or disconnects a present or removed one, or both.
 void update_user(admin::OperatorClient& client, protocol::GatewayUserChange change);
-void remove_user(admin::OperatorClient& client, const protocol::GatewayUserChange& change);
+// Throws InputError if no partition has the user.
+void remove_user(admin::MarketClient& market, const protocol::GatewayUserChange& change);
 // The active users, by name. Each takes one query, so they may be of different times.
 [[nodiscard]] admin::Json list_users(admin::OperatorClient& client);
 // Imports the session number of a removed user, unless the log knows a user of that number.

@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "config/layout.h"
+#include "gateway/gateway_key.h"
 #include "gateway/source_networks.h"
 #include "gateway/user_commands.h"
 #include "gateway/user_import.h"
@@ -100,8 +101,10 @@ class ImportPlan {
           "changes it",
           name, get_value(user.firm), user.session_number, format_networks(user.networks)));
     }
+    changes.push_back(make_user_change(change.name, user));
   }
 
+  // One per line. That of a user that the log has includes its encrypted password hash.
   std::vector<GatewayUserChange> changes;
 
  private:
@@ -111,12 +114,12 @@ class ImportPlan {
 };
 
 std::vector<GatewayUserChange> plan_import(admin::OperatorClient& client,
-                                           const std::filesystem::path& path) {
+                                           const std::filesystem::path& path,
+                                           const std::string& text) {
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   ImportPlan plan(client);
   std::size_t line_number = 0;
   try {
-    const std::string text = read_text(path);
     std::istringstream lines(
         text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
     std::string line;
@@ -138,15 +141,42 @@ std::vector<GatewayUserChange> plan_import(admin::OperatorClient& client,
 }  // namespace
 
 void import_user_table(
-    admin::OperatorClient& client, const std::filesystem::path& path,
+    admin::MarketClient& market, const std::filesystem::path& path,
     const std::function<void(const std::string&, const std::string&)>& report_password) {
-  for (const GatewayUserChange& change : plan_import(client, path)) {
-    const std::string password = generate_password();
-    report_password(format_user_name(change.name), password);
-    client.restart_timeout();
-    log_user(client, change, crypto::hash_password(password));
+  // Read once, because it may be a pipe.
+  std::string text;
+  try {
+    text = read_text(path);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", path.string(), error.what()));
   }
-  client.wait_until_durable();
+  const auto plans = market.query_partitions(
+      [&](admin::OperatorClient& client) { return plan_import(client, path, text); });
+  const auto is_new = [](const GatewayUserChange& change) {
+    return change.password_hash == crypto::SealedPasswordHash{};
+  };
+  std::optional<crypto::PublicKey> key;
+  for (std::size_t line = 0; line < plans.front().size(); ++line) {
+    std::vector<GatewayUserChange> changes;
+    changes.reserve(plans.size());
+    for (const auto& plan : plans) changes.push_back(plan[line]);
+    if (std::ranges::none_of(changes, is_new)) continue;
+    // A user that an earlier run has logged in some partition keeps its password.
+    GatewayUserChange change = std::ranges::min(changes, {}, [&](const GatewayUserChange& other) {
+      return std::pair(is_new(other), other.session_number);
+    });
+    if (is_new(change)) {
+      if (!key) key = market.collect_results(provide_gateway_key).front();
+      const std::string password = generate_password();
+      report_password(format_user_name(change.name), password);
+      change.password_hash = crypto::seal_password_hash(crypto::hash_password(password), *key);
+    }
+    market.run_step([&](admin::OperatorClient& client) {
+      client.restart_timeout();
+      log_sealed_user(client, change);
+    });
+  }
+  market.run_step(&admin::OperatorClient::wait_until_durable);
 }
 
 }  // namespace slotlog::gateway

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "admin/operator_client.h"
+#include "admin/market_client.h"
 
 namespace slotlog::gateway {
 
@@ -11,7 +11,7 @@ namespace slotlog::gateway {
 // invalid line or another user of that name. `report_password(name, password)` precedes each
 // user's entry, so an interruption loses no password, and the import can be repeated.
 void import_user_table(
-    admin::OperatorClient& client, const std::filesystem::path& path,
+    admin::MarketClient& market, const std::filesystem::path& path,
     const std::function<void(const std::string&, const std::string&)>& report_password);
 
 }  // namespace slotlog::gateway

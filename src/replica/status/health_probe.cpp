@@ -18,7 +18,8 @@ void HealthProbe::sample_storage(const storage::StorageStatus& status, Monotonic
 
 HealthReport HealthProbe::collect_report(std::set<link::PeerIdentity> missing_links,
                                          MonotonicTime now) const {
-  HealthReport report{.shared_settings = config_->reload_shared_settings(),
+  HealthReport report{.initial_config = &config_->get_initial_config(),
+                      .shared_settings = config_->reload_shared_settings(),
                       .missing_links = std::move(missing_links),
                       .lost_paths = files_.list_lost_paths(),
                       .is_disk_stalled = is_disk_stalled_};

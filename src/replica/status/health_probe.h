@@ -14,6 +14,8 @@ namespace slotlog::replica {
 
 // What a failover or a crash relies on, although a full view commits without it.
 struct HealthReport {
+  // Of the replica's start. The HealthProbe owns it.
+  const config::ClusterConfig* initial_config = nullptr;
   config::SettingTexts shared_settings;
   std::set<link::PeerIdentity> missing_links;
   std::vector<std::string> lost_paths;

@@ -5,6 +5,7 @@
 
 #include "base/hex.h"
 #include "protocol/view.h"
+#include "replica/status/market_digests.h"
 #include "replica/status/status_report.h"
 
 namespace slotlog::replica {
@@ -238,6 +239,11 @@ std::string format_status_json(const StatusReport& report, std::size_t max_size)
   json.update(make_health_json(report));
   json.update(make_day_json(report));
   json.update(make_rules_json(*report.registry));
+  if (const config::ClusterConfig* config = report.health.initial_config) {
+    for (const auto& [topic, digest] : compute_market_digests(*config, *report.registry)) {
+      json[topic + "_digest"] = digest;
+    }
+  }
   if (!report.gateways.empty()) json["gateways"] = make_gateways_json(report.gateways);
   if (report.engine) json["engine"] = make_engine_json(*report.engine);
   for (std::size_t limit = source_count;; limit /= 2) {

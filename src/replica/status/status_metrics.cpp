@@ -5,6 +5,7 @@
 #include "base/metrics_text.h"
 #include "link/rdma/host.h"
 #include "protocol/view.h"
+#include "replica/status/market_digests.h"
 #include "replica/status/status_report.h"
 
 namespace slotlog::replica {
@@ -166,6 +167,17 @@ void add_health_metrics(const HealthReport& health, MetricsText& metrics) {
   }
 }
 
+void add_market_metrics(const StatusReport& report, MetricsText& metrics) {
+  if (report.health.initial_config == nullptr) return;
+  auto values = compute_market_digests(*report.health.initial_config, *report.registry);
+  values["day"] = report.registry->get_day().number;
+  values["trading"] = get_value(report.registry->get_day().state);
+  metrics.start_family("market_state", "A value that must be equal in all partitions of a market.");
+  for (const auto& [topic, value] : values) {
+    metrics.add_sample(fmt::format(R"(topic="{}")", topic), value);
+  }
+}
+
 void add_rdma_metrics(const link::RdmaCounts& counts, MetricsText& metrics) {
   if (counts.post_count == 0) return;
   metrics.add_metric("rdma_posts_total", "RDMA writes posted.", counts.post_count);
@@ -189,6 +201,7 @@ std::string format_metrics(const StatusReport& report) {
   add_health_metrics(report.health, metrics);
   add_rdma_metrics(link::get_rdma_counts(), metrics);
   add_day_metrics(report, metrics);
+  add_market_metrics(report, metrics);
   if (report.engine) add_engine_metrics(report.engine->report, metrics);
   add_sources(metrics, "refused_slots_total", "Ring records that failed validation.",
               report.refused_slots);

@@ -22,10 +22,14 @@ def run_checker(*command: object, stdin: str = "") -> str:
     return result.stdout + result.stderr
 
 
-def scrape_metrics(cluster: Cluster, replica_id: int) -> str:
+def scrape_url(url: str) -> str:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(cluster.get_replica_status(replica_id)["metrics_url"]) as response:
+    with opener.open(url) as response:
         return str(response.read().decode())
+
+
+def scrape_metrics(cluster: Cluster, replica_id: int) -> str:
+    return scrape_url(cluster.get_replica_status(replica_id)["metrics_url"])
 
 
 def read_metric(cluster: Cluster, replica_id: int, series: str) -> float:

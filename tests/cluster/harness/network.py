@@ -49,7 +49,12 @@ class Network:
                 raise
             raise NamespacesUnavailableError(error) from None
         run_ip(f"-n {switch} link add switch0 up type bridge")
-        for host in ALL_HOSTS:
+        self.add_hosts(*ALL_HOSTS)
+        self.heal()
+
+    def add_hosts(self, *hosts: int) -> None:
+        switch = self._get_namespace("switch")
+        for host in hosts:
             namespace = self._add_namespace(host)
             # Without segmentation offload, loss applies to single packets.
             run_ip(f"-n {namespace} link add eth0 gso_max_segs 1 type veth "
@@ -58,7 +63,10 @@ class Network:
             run_ip(f"-n {namespace} address add {get_address(host)}/24 dev eth0")
             run_ip(f"-n {namespace} link set eth0 up")
             run_ip(f"-n {namespace} link set lo up")
-        self.heal()
+
+    def disconnect_host(self, host: int) -> None:
+        """Its packets are lost in both directions, also after heal()."""
+        run_ip(f"-n {self._get_namespace('switch')} link set port{host} nomaster")
 
     def delete_hosts(self) -> None:
         for namespace in self._namespaces:

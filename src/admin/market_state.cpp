@@ -1,0 +1,46 @@
+#include "admin/market_state.h"
+
+#include "admin/trading_day.h"
+
+namespace slotlog::admin {
+namespace {
+
+using namespace protocol;
+
+void copy_firm(OperatorClient& source, OperatorClient& target, std::uint32_t firm) {
+  const RegistryState state = source.query_registry({KeyRole::kFirm, firm}).state;
+  // A void addition leaves an unused id.
+  if (state.key == crypto::PublicKey{}) return;
+  if (target.get_config().added_firms.contains(firm)) {
+    target.log_command({AdminAction::kAddFirm, firm, state.firm.rate_limit, state.key});
+  } else if (state.firm.rate_limit != 0) {
+    target.log_command({AdminAction::kSetRateLimit, firm, state.firm.rate_limit});
+  }
+  if (state.firm.status == FirmStatus::kActive) return;
+  target.log_command({state.firm.status == FirmStatus::kSuspended ? AdminAction::kSuspendFirm
+                                                                  : AdminAction::kRevokeFirm,
+                      firm});
+}
+
+}  // namespace
+
+void copy_market_state(OperatorClient& source, OperatorClient& target) {
+  for (std::uint32_t firm = 0; firm < target.get_config().get_firm_count(); ++firm) {
+    copy_firm(source, target, firm);
+    source.restart_timeout();
+    target.restart_timeout();
+  }
+  std::optional<std::uint64_t> rules_version;
+  source.wait_for_status([&](const Json& status) {
+    rules_version = find_reached_index(status.at("replicas"), "rules_version");
+    return rules_version ? "" : "no two replicas report the rules version";
+  });
+  if (rules_version > 0U) {
+    target.log_command({AdminAction::kSetRules, static_cast<std::uint32_t>(*rules_version)});
+  }
+  const TradingDay day = source.query_registry({}).state.day;
+  advance_to_day(target, day.number);
+  if (day.state != TradingState::kOpen) target.log_command({AdminAction::kHalt});
+}
+
+}  // namespace slotlog::admin

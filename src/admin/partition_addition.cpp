@@ -1,0 +1,192 @@
+#include "admin/partition_addition.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "admin/bundles.h"
+#include "admin/local_cluster.h"
+#include "admin/market_client.h"
+#include "admin/market_creation.h"
+#include "admin/market_status.h"
+#include "admin/membership_operations.h"
+#include "base/errors.h"
+#include "base/whole_file.h"
+#include "config/config_file.h"
+#include "config/layout.h"
+#include "config/market.h"
+
+namespace slotlog::admin {
+namespace {
+
+namespace fs = std::filesystem;
+using config::ClusterConfig;
+
+constexpr Duration kStartTimeout = std::chrono::seconds(60);
+constexpr const char* kBundleMarkerName = "needs-bundles";
+
+bool is_on_one_host(const ClusterConfig& config) {
+  const auto& address = config.get_address({link::Role::kReplica, 0});
+  return !address || list_host_nodes(config, address->host).size() == config::list_nodes().size();
+}
+
+std::uint16_t find_next_port(std::span<const ClusterConfig> market) {
+  std::uint64_t last_port = 0;
+  for (const ClusterConfig& config : market) {
+    const std::uint64_t offset =
+        std::max<std::uint64_t>(config.settings.engine_port_offset, config::kNodeCount);
+    for (const link::PeerIdentity& node : config::list_nodes()) {
+      const std::uint64_t port = config.get_address(node).value_or(link::NetworkEndpoint{}).port;
+      last_port = std::max(last_port, port + (node.role == link::Role::kReplica ? offset : 0));
+    }
+    for (const config::Spare& spare : config.spares) {
+      last_port = std::max(last_port, make_spare_plan(spare).port + offset);
+    }
+  }
+  return offset_port("the market's highest port", last_port, 1);
+}
+
+std::uint64_t count_sharing_partitions(std::span<const ClusterConfig> market,
+                                       const std::vector<std::string>& hosts) {
+  if (hosts.empty()) return market.size();
+  std::uint64_t count = 0;
+  for (const std::string& host : hosts) {
+    count = std::max<std::uint64_t>(count, std::ranges::count_if(market, [&](const auto& config) {
+                                      return !list_host_nodes(config, host).empty();
+                                    }));
+  }
+  return count;
+}
+
+// The nodes of this configuration have no address, and no file outside of its directory.
+ClusterConfig make_staging_config(ClusterConfig config) {
+  ClusterPlan plan{.settings = config.settings};
+  plan.set_transport(config::Transport::kSharedMemory);
+  config.settings = plan.settings;
+  config.settings.socket_directory = config.settings.shared_memory_directory = "staging";
+  config.settings.archive_command.clear();
+  config.settings.retention_bytes = config.settings.retention_seconds = 0;
+  config.settings.metrics_base_port = 0;
+  config.settings.idle_mode = link::IdleMode::kSleep;
+  config.replica_addresses = config.memnode_addresses = {};
+  config.spares.clear();
+  return config;
+}
+
+// It also finds a command that ran during the copy, and a cluster.toml that is out of date.
+void check_agreement(std::span<const std::unique_ptr<OperatorClient>> clients) {
+  MarketClient market(clients);
+  const std::vector<Json> statuses = market.collect_results([](OperatorClient& client) {
+    const std::uint64_t index = get_value(client.query_registry({}).state.last_index);
+    return client.wait_for_status([&](const Json& status) {
+      return find_committed_index(status) >= index ? "" : "no two replicas report their status";
+    });
+  });
+  for (std::size_t number = 0; number < clients.size(); ++number) {
+    if (const std::string error = market.describe_failure(number); !error.empty()) {
+      throw std::runtime_error(fmt::format("nothing was added: partition {}: {}", number, error));
+    }
+  }
+  const Json status = make_market_status(statuses);
+  for (const Json& problem : status.at("problems")) {
+    if (problem.at("condition") != "agreement") continue;
+    throw std::runtime_error(fmt::format("nothing was added: with partition {} as the new one, {}",
+                                         clients.size() - 1, format_value(problem.at("message"))));
+  }
+}
+
+void seed_log(OperatorOptions options, const ClusterConfig& staging,
+              const StateCopier& copy_state) {
+  const fs::path runtime_directory = staging.directory / staging.settings.socket_directory;
+  LocalCluster nodes(staging, {.log_directory = runtime_directory});
+  if (!nodes.wait_until_ready(kStartTimeout)) throw std::runtime_error("interrupted");
+  auto clients = connect_partitions(options);
+  options.cluster_directory = staging.directory;
+  clients.push_back(std::make_unique<OperatorClient>(options));
+  copy_state(*clients.front(), *clients.back());
+  clients.back()->wait_until_durable();
+  check_agreement(clients);
+  clients.clear();
+  if (!nodes.stop_nodes()) throw std::runtime_error("the new nodes did not stop cleanly");
+  fs::remove_all(runtime_directory);
+}
+
+}  // namespace
+
+ClusterPlan plan_added_partition(std::span<const ClusterConfig> market,
+                                 const ClusterPlan& placement,
+                                 const std::vector<std::string>& assignments) {
+  const ClusterConfig& first = market.front();
+  ClusterPlan plan = placement;
+  const bool has_hosts = !plan.replica_hosts.empty();
+  if (!has_hosts && (!is_on_one_host(first) || !plan.memnode_hosts.empty())) {
+    throw InputError("--hosts is required, unless the whole market runs on one machine");
+  }
+  plan.first_partition = first;
+  plan.settings = first.settings;
+  plan.settings.partition = market.size();
+  plan.settings.partitions_per_host = count_sharing_partitions(market, plan.replica_hosts) + 1;
+  if (has_hosts && plan.settings.node_transport == config::Transport::kSharedMemory) {
+    plan.set_transport(config::Transport::kNetwork);
+  }
+  apply_settings(plan, assignments);
+  std::vector<config::Settings> others;
+  for (const ClusterConfig& config : market) others.push_back(config.settings);
+  adapt_settings(plan.settings, others);
+  if (has_hosts && !plan.base_port && !is_on_one_host(first)) {
+    plan.base_port = find_next_port(market);
+  }
+  for (const config::Spare& spare : first.spares) {
+    SparePlan& spare_plan = plan.spares.emplace_back(make_spare_plan(spare));
+    // Such a spare keeps its id, but has no role in this partition.
+    if (std::ranges::count(plan.replica_hosts, spare_plan.host) > 0 ||
+        std::ranges::count(plan.memnode_hosts, spare_plan.host) > 0 ||
+        (has_hosts && is_on_one_host(first))) {
+      spare_plan = {.runs_replica = false};
+    }
+  }
+  return plan;
+}
+
+void add_partition(const OperatorOptions& options, const ClusterPlan& plan,
+                   const StateCopier& copy_state) {
+  const fs::path directory =
+      config::get_partition_directory(options.cluster_directory, plan.settings.partition);
+  check_directory_is_empty(directory);
+  // An interrupted run leaves it, and no client has known its keys.
+  const fs::path staging_directory = directory.string() + ".new";
+  fs::remove_all(staging_directory);
+  try {
+    const ClusterConfig config = create_cluster(staging_directory, plan);
+    const ClusterConfig staging = make_staging_config(config);
+    config::save_cluster_config(staging);
+    seed_log(options, staging, copy_state);
+    config::save_cluster_config(config);
+    if (!plan.replica_hosts.empty())
+      replace_file_durably(staging_directory / kBundleMarkerName, {});
+    fs::rename(staging_directory, directory);
+  } catch (const std::exception&) {
+    std::error_code ignored;
+    fs::remove_all(staging_directory, ignored);
+    throw;
+  }
+  sync_path(options.cluster_directory);
+}
+
+std::optional<fs::path> finish_partition(std::span<const ClusterConfig> market,
+                                         std::uint32_t partition) {
+  const fs::path marker_path = market[partition].directory / kBundleMarkerName;
+  if (!fs::exists(marker_path)) return std::nullopt;
+  // A file of an interrupted run may be incomplete.
+  const fs::path bundles = market.front().directory / "bundles";
+  if (fs::exists(bundles)) {
+    for (const fs::path& bundle : fs::directory_iterator(bundles)) {
+      if (is_directory(bundle)) fs::remove_all(config::get_partition_directory(bundle, partition));
+    }
+  }
+  fs::path result = write_bundles(market, {}, partition);
+  remove_file_durably(marker_path);
+  return result;
+}
+
+}  // namespace slotlog::admin

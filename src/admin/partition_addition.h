@@ -1,0 +1,28 @@
+#pragma once
+
+#include "admin/cluster_creation.h"
+#include "admin/operator_client.h"
+
+namespace slotlog::admin {
+
+// The plan of the next partition of `market`, with the settings, client keys and spares of
+// partition 0. `placement` gives its hosts and base port, and `assignments` are those of --set.
+// Throws InputError.
+[[nodiscard]] ClusterPlan plan_added_partition(std::span<const config::ClusterConfig> market,
+                                               const ClusterPlan& placement,
+                                               const std::vector<std::string>& assignments);
+
+using StateCopier = std::function<void(OperatorClient& source, OperatorClient& target)>;
+
+// Creates the partition of `plan` in the running market of `options`. Its nodes first run in a
+// staging directory on this host, where no client reaches them, until `copy_state` has made it
+// agree with the market. So a suspended firm can never trade in it, and a failure changes nothing.
+void add_partition(const OperatorOptions& options, const ClusterPlan& plan,
+                   const StateCopier& copy_state);
+
+// Writes the bundles that add_partition() has left to write. Returns their directory, or nothing if
+// none were left.
+std::optional<std::filesystem::path> finish_partition(std::span<const config::ClusterConfig> market,
+                                                      std::uint32_t partition);
+
+}  // namespace slotlog::admin

@@ -1,0 +1,67 @@
+#include "replica/status/market_digests.h"
+
+#include "config/key_owner.h"
+#include "crypto/digest.h"
+
+namespace slotlog::replica {
+namespace {
+
+using namespace protocol;
+
+// A double, and so Prometheus and any JSON parser, holds 48 bits exactly.
+std::uint64_t compute_short_digest(ByteSpan bytes) {
+  const crypto::Digest digest = crypto::compute_digest({bytes});
+  std::uint64_t value = 0;
+  for (const std::byte byte : std::span(digest).first(6)) {
+    value = value << 8 | std::to_integer<std::uint64_t>(byte);
+  }
+  return value;
+}
+
+ByteVector encode_firms(const Registry& registry) {
+  ByteVector bytes;
+  for (auto [firm, record] : registry.get_firms()) {
+    record.revision = {};
+    if (record == FirmRecord{}) continue;
+    append_value(bytes, firm);
+    append_value(bytes, record);
+  }
+  return bytes;
+}
+
+ByteVector encode_keys(const config::ClusterConfig& config, const Registry& registry) {
+  ByteVector bytes;
+  for (const KeyRole role :
+       {KeyRole::kFirm, KeyRole::kSubscriber, KeyRole::kOperator, KeyRole::kGateway}) {
+    const std::size_t count = config.get_public_keys(config::make_identity({role, 0}).role).size();
+    for (KeyOwner owner{role, 0}; owner.id < count || registry.find_key(owner) != nullptr;
+         ++owner.id) {
+      const auto key = config::find_valid_key(config, registry, owner);
+      if (!key) continue;
+      append_value(bytes, owner);
+      append_value(bytes, *key);
+    }
+  }
+  return bytes;
+}
+
+ByteVector encode_gateway_users(const Registry& registry) {
+  ByteVector bytes;
+  for (const auto& [name, user] : registry.get_gateway_users().users) {
+    if (!user.is_active) continue;
+    append_value(bytes, name);
+    append_value(bytes, user);
+  }
+  return bytes;
+}
+
+}  // namespace
+
+std::map<std::string, std::uint64_t> compute_market_digests(const config::ClusterConfig& config,
+                                                            const Registry& registry) {
+  return {{"firms", compute_short_digest(encode_firms(registry))},
+          {"keys", compute_short_digest(encode_keys(config, registry))},
+          {"gateway_users", compute_short_digest(encode_gateway_users(registry))}};
+}
+
+}  // namespace slotlog::replica

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "config/cluster_config.h"
+#include "protocol/registry.h"
+
+namespace slotlog::replica {
+
+// By topic, 48 bits of a digest of what all partitions of a market must share. They cover no index,
+// so two logs with the same firms, keys and gateway users have the same values.
+[[nodiscard]] std::map<std::string, std::uint64_t> compute_market_digests(
+    const config::ClusterConfig& config, const protocol::Registry& registry);
+
+}  // namespace slotlog::replica
