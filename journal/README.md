@@ -26,6 +26,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [One liveness policy](liveness-policy.md)
 - [Earlier liveness promises that no implementation keeps](liveness-limits.md)
 - [Fairness between firms](fairness.md)
+- [Flow control](flow-control.md)
 - [Limiting a faulty firm or peer](faulty-sender-limits.md)
 - [Refusals and retries on a slow but healthy cluster](stalls-and-retries.md)
 - [Attempts to reproduce earlier stalls](stall-reproductions.md)

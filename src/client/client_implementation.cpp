@@ -166,13 +166,12 @@ SubmitStatus Client::Implementation::submit_order(SessionHandle handle, ByteSpan
   const SubmitStatus status = session.check_order(payload.size());
   if (status != SubmitStatus::kAccepted && status != SubmitStatus::kBackPressure) return status;
   if (is_refusing_) return SubmitStatus::kUnavailable;
-  if (status == SubmitStatus::kBackPressure || is_backlogged(session) ||
+  if (status == SubmitStatus::kBackPressure || !has_credit(linked) ||
       !linked.get_group().reserve_capacity(payload.size())) {
     return SubmitStatus::kBackPressure;
   }
   if (!session.has_new_orders()) submitting_sessions_.push_back(&linked);
   session.submit_order(payload, user_data);
-  backlog_limit_.add_order();
   schedule_polling(linked.get_group());
   return SubmitStatus::kAccepted;
 }
@@ -202,8 +201,6 @@ std::size_t Client::Implementation::run_pass(MonotonicTime now) {
   for (const SessionHandle handle : context_.colliding_sessions) try_next_number(handle);
   context_.colliding_sessions.clear();
   update_availability(now);
-  backlog_limit_.record_outcomes(context_.outcomes.size(),
-                                 context_.resend_policy.get_lowest_latency(), now);
   return work_count + context_.status_change_count;
 }
 
@@ -288,12 +285,15 @@ bool Client::Implementation::is_connecting(MonotonicTime now) const {
 std::size_t Client::Implementation::poll_once() {
   polling_loop_.get_idle_strategy().cancel_sleep();
   context_.may_defer_batches = true;
-  return run_pass(Clock::now());
+  const MonotonicTime now = Clock::now();
+  call_interval_ = now - last_pass_time_;
+  return run_pass(now);
 }
 
 std::size_t Client::Implementation::wait_for_event(Duration timeout) {
   std::size_t total_work_count = 0;
   context_.may_defer_batches = false;
+  call_interval_ = Clock::now() - last_pass_time_;
   const auto check_events = [&]() -> link::PassResult {
     const MonotonicTime now = Clock::now();
     const std::size_t work_count = run_pass(now);

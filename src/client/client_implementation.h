@@ -4,7 +4,6 @@
 #include <memory_resource>
 #include <vector>
 
-#include "client/backlog_limit.h"
 #include "client/client_context.h"
 #include "client/link_group.h"
 #include "client/linked_session.h"
@@ -34,9 +33,10 @@ class Client::Implementation {
   [[nodiscard]] const client::ClientContext& get_context() const { return context_; }
   [[nodiscard]] bool is_available() const { return is_available_; }
   [[nodiscard]] bool is_refusing() const { return is_refusing_; }
-  // A session's first order is exempt, so that busy sessions cannot shut out a quiet one.
-  [[nodiscard]] bool is_backlogged(const client::Session& session) const {
-    return backlog_limit_.is_reached() && session.get_outstanding_count() > 0;
+  [[nodiscard]] bool has_credit(const client::LinkedSession& linked) const {
+    return linked.get_group().get_granted_credit().permits_order(
+        linked.get_session().get_used_credit(),
+        context_.resend_policy.get_lowest_latency() + call_interval_);
   }
   [[nodiscard]] ClientStatistics get_statistics() const;
 
@@ -62,7 +62,6 @@ class Client::Implementation {
 
   client::ClientContext context_;
   link::PollingLoop polling_loop_;
-  client::BacklogLimit backlog_limit_;
   bool shares_links_;
   bool is_available_ = false;
   bool has_been_available_ = false;
@@ -70,6 +69,8 @@ class Client::Implementation {
   // Until then, the absence of reports means that the links are still connecting.
   MonotonicTime start_up_deadline_ = MonotonicTime::max();
   MonotonicTime last_pass_time_{};
+  // From the last pass of one poll or wait to the start of the next, in which outcomes go unread.
+  Duration call_interval_{};
 
   std::vector<std::unique_ptr<client::LinkGroup>> groups_;
   // Keeps the sessions on few pages. The heap would put each between its own large buffers.

@@ -247,6 +247,7 @@ void LinkGroup::route_response(ReplicaId replica, const protocol::Liveness& live
   // If the thread was descheduled during this pass, `now` may precede the report by more than the
   // grace period.
   context_->availability.record_report(replica, liveness, MonotonicTime::clock::now());
+  granted_credit_.record_grant(replica, liveness.credit);
   durable_indexes_[replica] = liveness.durable_index;
   context_->durable_index = std::max(context_->durable_index, get_quorum_value(durable_indexes_));
   context_->write_order.record_leader(replica, liveness.leader);
@@ -255,6 +256,9 @@ void LinkGroup::route_response(ReplicaId replica, const protocol::Liveness& live
 // Under load a heartbeat may wait behind acknowledgments, which prove as much.
 template <class Response>
 void LinkGroup::route_response(ReplicaId replica, const Response& response, MonotonicTime now) {
+  if constexpr (std::is_same_v<Response, protocol::BatchAcknowledgment>) {
+    granted_credit_.record_grant(replica, response.credit);
+  }
   if (multiplexer_.handle_response(replica, response, now)) {
     context_->availability.record_live_report(replica, now);
   }
@@ -329,6 +333,7 @@ std::size_t LinkGroup::maintain_connection(ReplicaId replica, MonotonicTime now)
 void LinkGroup::drop_link(ReplicaId replica) {
   multiplexer_.handle_disconnect(replica, MonotonicTime::clock::now());
   durable_indexes_[replica] = {};
+  granted_credit_.forget_grant(replica);
   get_connection(replica).channel.drop_link();
 }
 

@@ -7,6 +7,7 @@
 
 #include "client/batch_deferral.h"
 #include "client/client_context.h"
+#include "client/granted_credit.h"
 #include "client/replica_channel.h"
 #include "client/session_multiplexer.h"
 
@@ -46,6 +47,8 @@ class LinkGroup final : private MultiplexerEnvironment {
   [[nodiscard]] bool reserve_capacity(std::size_t payload_size);
   [[nodiscard]] bool has_capacity(std::size_t payload_size) const;
   void release_capacity(std::size_t payload_size);
+
+  [[nodiscard]] const GrantedCredit& get_granted_credit() const { return granted_credit_; }
 
   // The link to `replica` must be connected.
   void send_request(protocol::ReplicaId replica, ByteSpan request);
@@ -138,6 +141,7 @@ class LinkGroup final : private MultiplexerEnvironment {
   bool needs_flush_ = false;
   LinkSharing sharing_;
   protocol::FirmId link_firm_;
+  GrantedCredit granted_credit_;
   BatchDeferral deferral_;
   SessionMultiplexer multiplexer_;
   std::vector<LinkedSession*> sessions_;

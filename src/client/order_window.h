@@ -28,6 +28,7 @@ class OrderWindow {
   [[nodiscard]] protocol::SessionId get_session() const { return session_; }
   [[nodiscard]] std::uint64_t get_first_sequence() const { return first_sequence_; }
   [[nodiscard]] std::size_t get_size() const { return size_; }
+  [[nodiscard]] std::size_t get_payload_bytes() const { return payload_bytes_; }
   [[nodiscard]] bool is_empty() const { return size_ == 0; }
   [[nodiscard]] bool has_capacity(std::size_t payload_size) const {
     return size_ < protocol::kSessionWindow &&

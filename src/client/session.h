@@ -171,6 +171,9 @@ class Session {
     return {window_.get_session(), window_.get_first_sequence() + window_.get_size() - 1};
   }
   [[nodiscard]] std::size_t get_outstanding_count() const { return outstanding_count_; }
+  [[nodiscard]] std::size_t get_used_credit() const {
+    return protocol::get_credit_bytes(outstanding_count_, window_.get_payload_bytes());
+  }
   [[nodiscard]] const SessionReports& get_reports() const { return reports_; }
   [[nodiscard]] std::uint32_t get_named_day() const { return parameters_.trading_day; }
   [[nodiscard]] bool has_day_closed() const {

@@ -5,6 +5,7 @@
 
 #include "crypto/signature.h"
 #include "protocol/codec.h"
+#include "protocol/credit.h"
 #include "protocol/order_batch.h"
 #include "protocol/registry.h"
 
@@ -104,6 +105,8 @@ struct Liveness {
   LogIndex durable_index{};
   // Of the sender's view.
   ReplicaId leader{};
+  // Of the link's lane.
+  std::uint32_t credit = kMaxCredit;
 
   bool operator==(const Liveness&) const = default;
 };
@@ -134,6 +137,8 @@ struct BatchAcknowledgment {
   // Has a value only if `is_only_prepared`.
   CommittedThrough committed;
   bool is_only_prepared = false;
+  // Of the link's lane.
+  std::uint32_t credit = kMaxCredit;
 };
 
 using ClientResponse = std::variant<Acknowledgment, Liveness, AttachResult, SessionState,

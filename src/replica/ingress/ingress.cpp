@@ -30,13 +30,15 @@ constexpr std::size_t kVisitsPerLateStep = 16;
 }  // namespace
 
 Ingress::Ingress(LaneId lane_id, consensus::Lane& lane, Channels& channels,
-                 ConnectionTable& connections, FirmLimits& limits, LatencySampler& latency_sampler,
-                 SharedStatus& shared_status)
+                 ConnectionTable& connections, FirmLimits& limits, CreditController& credits,
+                 LatencySampler& latency_sampler, SharedStatus& shared_status)
     : channel_(channels.lanes[get_value(lane_id)].get()),
       shared_status_(&shared_status),
       connections_(&connections),
       limits_(&limits),
-      handler_(lane_id, lane, channels, connections, limits, latency_sampler, shared_status) {}
+      credits_(&credits),
+      handler_(lane_id, lane, channels, connections, limits, credits, latency_sampler,
+               shared_status) {}
 
 std::size_t Ingress::read_requests(MonotonicTime now) {
   now_ = now;
@@ -59,6 +61,7 @@ std::size_t Ingress::read_requests(MonotonicTime now) {
 void Ingress::find_ready_links() {
   constexpr std::size_t kMaskWidth = 64;
   const auto watches = connections_->get_watches();
+  credits_->begin_sweep();
   ready_positions_.clear();
   ready_positions_.reserve(watches.size());
   read_count_ = 0;
@@ -141,8 +144,11 @@ std::size_t Ingress::read_connection(Connection& connection) {
     }
     record_count += handler_.handle_record(connection, *record);
     byte_count += record->size();
-  } while (record_count < record_share && byte_count < record_share * kBytesPerShare &&
-           link.has_input());
+    if (record_count >= record_share || byte_count >= record_share * kBytesPerShare) {
+      if (link.has_input()) credits_->record_unread_input();
+      break;
+    }
+  } while (link.has_input());
   connections_->get_watches()[connection.position] = link.get_watch();
   return record_count;
 }
@@ -198,6 +204,7 @@ void Ingress::visit_connection(std::size_t position) {
     return;
   }
   handler_.review_slots(connection);
+  reported_liveness_.credit = credits_->get_credit();
   connections_->send_response(connection, reported_liveness_);
 }
 

@@ -10,8 +10,8 @@ class Ingress {
  public:
   // The references must outlive this object.
   Ingress(protocol::LaneId lane_id, consensus::Lane& lane, Channels& channels,
-          ConnectionTable& connections, FirmLimits& limits, LatencySampler& latency_sampler,
-          SharedStatus& shared_status);
+          ConnectionTable& connections, FirmLimits& limits, CreditController& credits,
+          LatencySampler& latency_sampler, SharedStatus& shared_status);
 
   // Reads the next few links that have input. Returns a work count, 0 only if no link has any.
   std::size_t read_requests(MonotonicTime now);
@@ -36,6 +36,7 @@ class Ingress {
   SharedStatus* shared_status_;
   ConnectionTable* connections_;
   FirmLimits* limits_;
+  CreditController* credits_;
   RequestHandler handler_;
   ring::ReadBuffer read_buffer_{protocol::kMaxClientMessageSize};
 

@@ -16,7 +16,8 @@ bool has_proved_key(const Connection& connection, SessionSlot slot) {
 
 RequestHandler::RequestHandler(LaneId lane_id, consensus::Lane& lane, Channels& channels,
                                ConnectionTable& connections, FirmLimits& limits,
-                               LatencySampler& latency_sampler, SharedStatus& shared_status)
+                               CreditController& credits, LatencySampler& latency_sampler,
+                               SharedStatus& shared_status)
     : lane_id_(lane_id),
       lane_count_(static_cast<std::uint32_t>(channels.lanes.size())),
       lane_(&lane),
@@ -25,6 +26,7 @@ RequestHandler::RequestHandler(LaneId lane_id, consensus::Lane& lane, Channels& 
       channel_(channels.lanes[get_value(lane_id)].get()),
       connections_(&connections),
       limits_(&limits),
+      credits_(&credits),
       shared_status_(&shared_status),
       revocation_(channels, connections),
       latency_sampler_(&latency_sampler) {}
@@ -86,7 +88,9 @@ bool RequestHandler::admit_batched_order(Connection& connection, const Order& or
     drop_record(connection, DropReason::kMalformed);
     return false;
   }
-  return admit_order(connection, get_slot(order.session));
+  if (!admit_order(connection, get_slot(order.session))) return false;
+  credits_->record_order(get_slot(order.session), order.payload.size());
+  return true;
 }
 
 void RequestHandler::handle_request(Connection& connection, const SignedOrders& orders) {

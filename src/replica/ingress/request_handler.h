@@ -2,6 +2,7 @@
 
 #include "consensus/lane/lane.h"
 #include "replica/ingress/connection_table.h"
+#include "replica/ingress/credit_controller.h"
 #include "replica/ingress/firm_limits.h"
 #include "replica/ingress/key_revocation.h"
 #include "replica/ingress/slot_claims.h"
@@ -16,8 +17,8 @@ class RequestHandler {
  public:
   // The references must outlive this object.
   RequestHandler(protocol::LaneId lane_id, consensus::Lane& lane, Channels& channels,
-                 ConnectionTable& connections, FirmLimits& limits, LatencySampler& latency_sampler,
-                 SharedStatus& shared_status);
+                 ConnectionTable& connections, FirmLimits& limits, CreditController& credits,
+                 LatencySampler& latency_sampler, SharedStatus& shared_status);
 
   void begin_pass(MonotonicTime now) {
     now_ = now;
@@ -73,6 +74,7 @@ class RequestHandler {
   LaneChannel* channel_;
   ConnectionTable* connections_;
   FirmLimits* limits_;
+  CreditController* credits_;
   SharedStatus* shared_status_;
   KeyRevocation revocation_;
   SlotClaims claims_;

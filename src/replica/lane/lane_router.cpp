@@ -5,12 +5,14 @@ namespace slotlog::replica {
 using namespace protocol;
 
 LaneRouter::LaneRouter(LaneId lane, Channels& channels, NodeLinks& peer_links,
-                       ConnectionTable& connections, LatencySampler& latency_sampler)
+                       ConnectionTable& connections, CreditController& credits,
+                       LatencySampler& latency_sampler)
     : channel_(channels.lanes[get_value(lane)].get()),
       verifier_poller_(channels.verifier_poller),
       slots_(&channels.slots),
       peer_links_(&peer_links),
       connections_(&connections),
+      credits_(&credits),
       latency_sampler_(&latency_sampler),
       reports_(channel_->reports, *channels.ordering.poller) {}
 
@@ -32,7 +34,10 @@ bool LaneRouter::send_batch_acknowledgment(const consensus::BatchSource& source,
                                            const BatchAcknowledgment& acknowledgment) {
   Connection* connection = connections_->find_connection({source.connection});
   if (connection == nullptr) return false;
-  connections_->send_response(*connection, acknowledgment);
+  BatchAcknowledgment response = acknowledgment;
+  response.credit = credits_->get_credit();
+  connections_->send_response(*connection, response);
+  credits_->record_acknowledgment(source.order_count, now_ - source.arrival_time);
   if (acknowledgment.is_only_prepared) connection->committed_through = acknowledgment.committed;
   latency_sampler_->record_batch(source.order_count, now_ - source.arrival_time);
   return true;

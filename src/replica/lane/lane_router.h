@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replica/ingress/connection_table.h"
+#include "replica/ingress/credit_controller.h"
 #include "replica/runtime/channels.h"
 #include "replica/runtime/lossless_sender.h"
 #include "replica/runtime/node_links.h"
@@ -13,7 +14,8 @@ class LaneRouter final : public consensus::LaneEnvironment {
  public:
   // The references must outlive this object.
   LaneRouter(protocol::LaneId lane, Channels& channels, NodeLinks& peer_links,
-             ConnectionTable& connections, LatencySampler& latency_sampler);
+             ConnectionTable& connections, CreditController& credits,
+             LatencySampler& latency_sampler);
 
   void set_time(MonotonicTime now) { now_ = now; }
 
@@ -56,6 +58,7 @@ class LaneRouter final : public consensus::LaneEnvironment {
   const SlotDirectory* slots_;
   NodeLinks* peer_links_;
   ConnectionTable* connections_;
+  CreditController* credits_;
   LatencySampler* latency_sampler_;
   LosslessSender reports_;
   std::vector<ConnectionId> awaited_connections_;

@@ -18,9 +18,11 @@ LaneStage::LaneStage(LaneId id, const CreateLane& create_lane, Channels& channel
       peer_links_{.before_flush = before_flush},
       connections_(get_value(id), before_flush),
       limits_(static_cast<std::uint32_t>(shared_status.get_firm_count())),
-      router_(id, channels, peer_links_, connections_, *latency_sampler_),
+      credits_(static_cast<std::uint32_t>(shared_status.get_firm_count())),
+      router_(id, channels, peer_links_, connections_, credits_, *latency_sampler_),
       lane_(create_lane(router_)),
-      ingress_(id, *lane_, channels, connections_, limits_, *latency_sampler_, shared_status) {}
+      ingress_(id, *lane_, channels, connections_, limits_, credits_, *latency_sampler_,
+               shared_status) {}
 
 // Each kind of input has its outputs sent before the next kind is read.
 std::size_t LaneStage::run_pass(MonotonicTime now) {
@@ -29,6 +31,7 @@ std::size_t LaneStage::run_pass(MonotonicTime now) {
   lane_->set_time(now);
   router_.set_time(now);
   reader_.begin_pass(now);
+  credits_.begin_pass(now);
 
   std::size_t work_count = read_core_inputs();
   std::size_t message_count = read_peers();

@@ -37,6 +37,7 @@ class LaneStage final : public Stage {
   NodeLinks peer_links_;
   ConnectionTable connections_;
   FirmLimits limits_;
+  CreditController credits_;
   LatencySampler* latency_sampler_ = &shared_status_->add_latency_sampler();
   LaneRouter router_;
   std::unique_ptr<consensus::Lane> lane_;

@@ -79,6 +79,23 @@ TEST_P(ClientTest, SmallOrdersDoNotOvertakeALargeOneOnAFullLink) {
   EXPECT_EQ(client_.submit(sessions.back(), kPayload), SubmitStatus::kBackPressure);
 }
 
+TEST_P(ClientTest, CreditLimitsABusySessionButNotAQuietOne) {
+  const SessionHandle busy_session = open_session(0);
+  const SessionHandle quiet_session = open_session(0);
+  const auto fill_window = [&] {
+    wait_until([&] { return client_.get_outstanding_count(busy_session) == 0; });
+    while (client_.submit(busy_session, kPayload) == SubmitStatus::kAccepted) {
+    }
+    return client_.get_outstanding_count(busy_session);
+  };
+  cluster_.liveness.credit = 1;
+  wait_until([&] { return fill_window() < protocol::kSessionWindow; });
+  EXPECT_THAT(client_.explain_refusal(busy_session), HasSubstr("credit"));
+  EXPECT_EQ(client_.submit(quiet_session, kPayload), SubmitStatus::kAccepted);
+  cluster_.liveness.credit = protocol::kMaxCredit;
+  wait_until([&] { return fill_window() == protocol::kSessionWindow; });
+}
+
 TEST_P(ClientTest, ReusesTheHandleOfAReleasedSession) {
   SessionHandle session = open_session(0);
   const SessionHandle other_session = open_session(1);

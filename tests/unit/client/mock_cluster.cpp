@@ -121,7 +121,7 @@ void MockCluster::poll_link(ReplicaId replica, FakeReplicas::LinkId link_id, boo
   link::Link& link = *links_[replica][link_id];
   const bool follows_membership = link.get_link_index() == config::kMembershipLinkIndex;
   const bool is_firm = link.get_peer().role == Role::kFirm && !follows_membership;
-  if (is_firm && sends_heartbeat) send_response(replica, link_id, protocol::Liveness{true});
+  if (is_firm && sends_heartbeat) send_response(replica, link_id, liveness);
   while (const std::optional<ByteSpan> request = link.receive(read_buffer_)) {
     if (follows_membership) {
       const auto message = protocol::decode_message<protocol::MembershipMessage>(*request).value();

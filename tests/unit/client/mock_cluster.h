@@ -43,6 +43,8 @@ class MockCluster {
 
   // A silent replica sends nothing to firms.
   protocol::PerReplica<bool> is_silent;
+  // Of each heartbeat.
+  protocol::Liveness liveness{.is_live = true};
   std::function<void(link::Link&, ByteSpan)> on_subscriber_request;
 
  private:

@@ -316,6 +316,24 @@ TEST_F(LaneStageTest, AcknowledgesABatchOnlyOnTheLinkThatCarriedIt) {
   EXPECT_THAT(take_responses<BatchAcknowledgment>(*new_link), IsEmpty());
 }
 
+TEST_F(LaneStageTest, OverloadLowersTheCreditOfAcknowledgmentsAndReports) {
+  const auto link = connect_firm(1);
+  send_request(*link, Attach{kSlot});
+  send_batch(*link, {make_order(kSlot, 1)});
+  run_until_idle();
+  consensus::BatchSource source = lane_->batch_source;
+  source.order_count = 128;
+  for (const MonotonicTime end_time = now_ + 25ms; now_ < end_time; now_ += 100us) {
+    stage_.run_pass(now_);
+    ASSERT_TRUE(environment_->send_batch_acknowledgment(source, {1, LogIndex{9}}));
+  }
+  const auto acknowledgments = take_responses<BatchAcknowledgment>(*link);
+  EXPECT_EQ(acknowledgments.front().credit, kMaxCredit);
+  EXPECT_EQ(acknowledgments.back().credit, kOrderCreditBytes);
+  now_ += 20ms;
+  EXPECT_LT(take_responses<Liveness>(*link).at(0).credit, kMaxCredit);
+}
+
 TEST_F(LaneStageTest, RefusesASupersededLink) {
   const auto old_link = connect_firm(1);
   const auto new_link = connect_firm(1);

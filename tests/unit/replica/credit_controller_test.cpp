@@ -1,0 +1,113 @@
+#include "replica/ingress/credit_controller.h"
+
+#include <gtest/gtest.h>
+
+namespace slotlog::replica {
+namespace {
+
+using namespace protocol;
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kFirmCount = 32;
+constexpr std::size_t kPayloadSize = 64;
+constexpr std::size_t kOrderBytes = get_credit_bytes(1, kPayloadSize);
+constexpr Duration kOrderWork = 250ns;
+constexpr std::uint32_t kOrdersPerPass = 32;
+
+class CreditControllerTest : public testing::Test {
+ protected:
+  void run_pass(std::uint32_t firm, std::uint32_t order_count, Duration latency,
+                Duration duration) {
+    controller_.begin_pass(now_);
+    controller_.begin_sweep();
+    for (std::uint32_t count = 0; count < order_count; ++count) {
+      controller_.record_order(make_session_slot(FirmId{firm}, 0), kPayloadSize);
+    }
+    controller_.record_acknowledgment(order_count, latency);
+    if (leaves_unread_input_) controller_.record_unread_input();
+    now_ += duration;
+  }
+
+  // The firms take turns, and the lane has no idle time.
+  void run_busy_passes(Duration duration, Duration latency) {
+    for (const MonotonicTime end_time = now_ + duration; now_ < end_time;) {
+      run_pass(pass_count_++ % kFirmCount, kOrdersPerPass, latency, kOrdersPerPass * kOrderWork);
+    }
+  }
+
+  // Each firm keeps as many orders outstanding as the credit allows. Returns the last latency.
+  Duration run_overload(Duration duration, Duration path_latency) {
+    Duration latency{};
+    for (const MonotonicTime end_time = now_ + duration; now_ < end_time;) {
+      const auto order_count =
+          static_cast<std::int64_t>((controller_.get_credit() + kOrderBytes - 1) / kOrderBytes);
+      latency = std::max(path_latency, kFirmCount * order_count * kOrderWork);
+      run_busy_passes(1ns, latency);
+    }
+    return latency;
+  }
+
+  void run_light_load(Duration duration, Duration latency) {
+    for (const MonotonicTime end_time = now_ + duration; now_ < end_time;) {
+      run_pass(0, 1, latency, 10us);
+    }
+  }
+
+  CreditController controller_{kFirmCount};
+  MonotonicTime now_{1h};
+  std::uint32_t pass_count_ = 0;
+  bool leaves_unread_input_ = false;
+};
+
+TEST_F(CreditControllerTest, OverloadSettlesNearTheTargetLatency) {
+  run_overload(5ms, 10us);
+  for (int count = 0; count < 20; ++count) {
+    const Duration latency = run_overload(1ms, 10us);
+    EXPECT_GT(latency, 150us);
+    EXPECT_LT(latency, 300us);
+  }
+}
+
+TEST_F(CreditControllerTest, LimitEndsAfterTheOverload) {
+  run_overload(20ms, 10us);
+  ASSERT_LT(controller_.get_credit(), kMaxCredit / 10);
+  run_light_load(5ms, 10us);
+  EXPECT_EQ(controller_.get_credit(), kMaxCredit);
+}
+
+TEST_F(CreditControllerTest, BusyLaneWithoutAQueueHasNoLimit) {
+  run_busy_passes(20ms, 100us);
+  EXPECT_EQ(controller_.get_credit(), kMaxCredit);
+}
+
+TEST_F(CreditControllerTest, LinkThatNeverDrainsCountsAsAQueue) {
+  leaves_unread_input_ = true;
+  run_busy_passes(20ms, 100us);
+  EXPECT_LT(controller_.get_credit(), kMaxCredit / 10);
+}
+
+TEST_F(CreditControllerTest, DelaysDoNotThrottleALaneThatIsNotBusy) {
+  run_light_load(1ms, 50ms);
+  EXPECT_EQ(controller_.get_credit(), kMaxCredit);
+}
+
+TEST_F(CreditControllerTest, PreemptionIsNotWork) {
+  for (std::uint32_t count = 0; count < 100; ++count) run_pass(0, kOrdersPerPass, 20ms, 4ms);
+  EXPECT_EQ(controller_.get_credit(), kMaxCredit);
+}
+
+TEST_F(CreditControllerTest, TargetLatencyIncludesASlowPath) {
+  run_light_load(100ms, 2ms);
+  run_busy_passes(100ms, 3ms);
+  EXPECT_EQ(controller_.get_credit(), kMaxCredit);
+}
+
+TEST_F(CreditControllerTest, SessionThatIgnoresItsCreditDoesNotStarveTheOthers) {
+  for (const MonotonicTime end_time = now_ + 20ms; now_ < end_time;) {
+    run_pass(0, kOrdersPerPass, 2ms, kOrdersPerPass * kOrderWork);
+  }
+  EXPECT_GT(controller_.get_credit(), kMaxCredit / 2);
+}
+
+}  // namespace
+}  // namespace slotlog::replica
