@@ -13,8 +13,10 @@ namespace {
 
 using namespace protocol;
 
-constexpr Duration kRepeatInterval = std::chrono::milliseconds(20);
-constexpr Duration kDurablePollInterval = std::chrono::milliseconds(1);
+// A replica ignores a query while its vote is pending, which usually ends within the first
+// interval.
+constexpr Duration kMinRepeatInterval = std::chrono::milliseconds(1);
+constexpr Duration kMaxRepeatInterval = std::chrono::milliseconds(20);
 
 // A recovering replica may have lost a command that a lagging one lacks. Its answer counts only if
 // no replica is intact, as after a power loss.
@@ -109,8 +111,7 @@ void OperatorLinks::wait_until_durable(MonotonicTime deadline) {
     durable_index_ = std::max(durable_index_, client::get_second_highest(reports));
     return durable_index_ >= observed_index_;
   };
-  if (repeat_query(RegistryQuery{++request_id_}, kDurablePollInterval, deadline, is_durable))
-    return;
+  if (repeat_query(RegistryQuery{++request_id_}, deadline, is_durable)) return;
   throw std::runtime_error(fmt::format(
       "the outcome is unknown: two disks do not have the command at index {} yet, so a power loss "
       "would make it void. Check the disks with `slotlog status`, and run this again{}",
@@ -122,7 +123,7 @@ RegistryAnswer OperatorLinks::run_query(const OperatorRequest& query, MonotonicT
   const auto has_agreement = [&](const Answers& answers) {
     return (agreed = find_agreement(answers)).has_value();
   };
-  if (!repeat_query(query, kRepeatInterval, deadline, has_agreement)) {
+  if (!repeat_query(query, deadline, has_agreement)) {
     throw std::runtime_error(
         "no two replicas give the same answer and can show that it is current" +
         describe_failures());
@@ -131,12 +132,11 @@ RegistryAnswer OperatorLinks::run_query(const OperatorRequest& query, MonotonicT
   return agreed.value();
 }
 
-bool OperatorLinks::repeat_query(const OperatorRequest& query, Duration interval,
-                                 MonotonicTime deadline,
+bool OperatorLinks::repeat_query(const OperatorRequest& query, MonotonicTime deadline,
                                  const std::function<bool(const Answers&)>& is_done) {
   link::IdleStrategy idle_strategy(poller_, {.mode = link::IdleMode::kSleep});
   Answers answers;
-  Duration delay = interval;
+  Duration delay = kMinRepeatInterval;
   for (MonotonicTime repeat_time{};;) {
     poller_.poll_network();
     std::size_t work_count = 0;
@@ -146,7 +146,7 @@ bool OperatorLinks::repeat_query(const OperatorRequest& query, Duration interval
     if (now >= deadline || is_refused()) return false;
     if (now >= repeat_time) {
       send_request(query);
-      repeat_time = now + std::exchange(delay, std::min(2 * delay, kRepeatInterval));
+      repeat_time = now + std::exchange(delay, std::min(2 * delay, kMaxRepeatInterval));
     }
     idle_strategy.finish_pass(work_count, repeat_time);
   }

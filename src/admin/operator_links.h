@@ -45,9 +45,9 @@ class OperatorLinks {
 
   protocol::RegistryAnswer run_query(const protocol::OperatorRequest& query,
                                      MonotonicTime deadline);
-  // Repeats `query`, first after `interval`. Returns false if `is_done` has not held by `deadline`.
-  bool repeat_query(const protocol::OperatorRequest& query, Duration interval,
-                    MonotonicTime deadline, const std::function<bool(const Answers&)>& is_done);
+  // Repeats `query` with a backoff. Returns false if `is_done` has not held by `deadline`.
+  bool repeat_query(const protocol::OperatorRequest& query, MonotonicTime deadline,
+                    const std::function<bool(const Answers&)>& is_done);
   // Returns a work count.
   std::size_t poll_channel(Channel& channel, Answers& answers);
   [[nodiscard]] std::string describe_failures() const;
