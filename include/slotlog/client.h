@@ -162,7 +162,7 @@ class Client {
   void release_session(SessionHandle session);
 
   // Copies `payload`, and never blocks or allocates. The order reaches the replicas at the next
-  // flush() or wait() at the latest, and at the next poll() unless that defers it.
+  // flush() at the latest, and at the next poll() or wait() unless that defers it.
   [[nodiscard]] SubmitStatus submit(SessionHandle session, std::span<const std::byte> payload,
                                     std::uint64_t user_data = 0);
   void flush();
@@ -173,6 +173,7 @@ class Client {
   std::size_t poll();
   // Polls until there is an outcome, a status or is_available() changes, `timeout` expires or
   // wake() is called. Spins or sleeps according to the cluster's idle mode. Returns the work count.
+  // On the network, a positive `timeout` of at most 4 ms may defer orders as poll() does.
   std::size_t wait(std::chrono::nanoseconds timeout);
   // Ends the current or next wait(). Thread-safe.
   void wake();

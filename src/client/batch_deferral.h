@@ -23,6 +23,13 @@ class BatchDeferral {
     return std::clamp<Duration>(lowest_latency / std::int64_t{kBatchCount}, 100us, 4ms);
   }
 
+  // A caller with so short a `timeout` is pacing its orders, and returns before a batch is overdue.
+  [[nodiscard]] static constexpr bool may_defer_in_wait(Duration timeout, bool uses_shared_memory,
+                                                        Duration lowest_latency) {
+    return !uses_shared_memory && timeout > Duration::zero() &&
+           timeout <= get_max_delay(uses_shared_memory, lowest_latency);
+  }
+
   // Call with each pass's counts, for as long as orders are unsent. `max_delay` bounds the wait
   // behind orders that do not commit.
   [[nodiscard]] bool defer_batch(std::size_t unsent_count, std::size_t unanswered_count,

@@ -41,7 +41,7 @@ struct ClientContext {
   // Two replicas have refused a link because they run another cluster generation.
   bool is_generation_refused = false;
 
-  // Whether the current pass is a poll(). A wait() gets no further orders, and may sleep.
+  // Whether the current pass is a poll() or a short wait(). A long one gets no further orders.
   bool may_defer_batches = false;
   // The results of the current pass.
   std::vector<Outcome> outcomes;

@@ -292,7 +292,8 @@ std::size_t Client::Implementation::poll_once() {
 
 std::size_t Client::Implementation::wait_for_event(Duration timeout) {
   std::size_t total_work_count = 0;
-  context_.may_defer_batches = false;
+  context_.may_defer_batches = client::BatchDeferral::may_defer_in_wait(
+      timeout, context_.uses_shared_memory, context_.resend_policy.get_lowest_latency());
   call_interval_ = Clock::now() - last_pass_time_;
   const auto check_events = [&]() -> link::PassResult {
     const MonotonicTime now = Clock::now();

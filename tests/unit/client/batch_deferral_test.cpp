@@ -34,5 +34,13 @@ TEST(BatchDeferralTest, LimitFollowsTheLatencyOfTheNetwork) {
   EXPECT_EQ(BatchDeferral::get_max_delay(/*uses_shared_memory=*/false, 1s), 4ms);
 }
 
+TEST(BatchDeferralTest, OnlyAShortWaitOnTheNetworkDefers) {
+  EXPECT_TRUE(BatchDeferral::may_defer_in_wait(2ms, false, 8ms));
+  EXPECT_FALSE(BatchDeferral::may_defer_in_wait(3ms, false, 8ms));
+  EXPECT_FALSE(BatchDeferral::may_defer_in_wait(5ms, false, 1s));
+  EXPECT_FALSE(BatchDeferral::may_defer_in_wait(0ms, false, 8ms));
+  EXPECT_FALSE(BatchDeferral::may_defer_in_wait(1us, true, 8ms));
+}
+
 }  // namespace
 }  // namespace slotlog::client
