@@ -40,6 +40,8 @@ class IdleStrategy {
   void finish_pass(std::size_t work_count, MonotonicTime deadline = MonotonicTime::max());
   // Call when the thread leaves the loop, so that writers do not wake it with system calls.
   void cancel_sleep();
+  // Makes kAdaptive sleep until the next work, unless its spinning is unlimited.
+  void discard_spin_budget() { spin_budget_ = {}; }
   // While set, kAdaptive sleeps only if other threads need its core.
   void set_unlimited_spinning(bool is_unlimited) {
     if (is_unlimited && !has_unlimited_budget_) cancel_sleep();

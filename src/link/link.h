@@ -68,6 +68,9 @@ class alignas(ring::kLineSize) Link {
   // Whether a network link has chosen datagrams for its output.
   [[nodiscard]] virtual bool uses_datagrams() const { return false; }
 
+  // Whether a network link between replicas has seen no round trip as short as a rack's.
+  [[nodiscard]] virtual bool has_long_path() const { return false; }
+
   // May cost a system call. Both positions are 0 on a transport without a send queue.
   [[nodiscard]] virtual SendProgress get_send_progress() const { return {}; }
   // Whether flushed output still waits for its first transmission.

@@ -132,10 +132,17 @@ void Poller::run_timers(TimerGroup& group, MonotonicTime now) {
 }
 
 void Poller::poll_sockets() {
-  const std::span<const epoll_event> events = epoll_.poll_events();
   const MonotonicTime now = MonotonicTime::clock::now();
+  const std::span<const epoll_event> events = poll_epoll_set(now);
   if (datagrams_->poll_busy_sockets(now)) skip_next_sleep();
   handle_events(events, now);
+}
+
+std::span<const epoll_event> Poller::poll_epoll_set(MonotonicTime now) {
+  if (datagrams_->has_busy_sockets() && !epoll_backoff_.is_poll_due(now)) return {};
+  const std::span<const epoll_event> events = epoll_.poll_events();
+  epoll_backoff_.record_poll(now, /*has_events=*/!events.empty());
+  return events;
 }
 
 void Poller::handle_events(std::span<const epoll_event> events, MonotonicTime now) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "link/epoll_backoff.h"
 #include "link/epoll_watch.h"
 #include "link/input_budget.h"
 #include "link/os/epoll.h"
@@ -97,6 +98,7 @@ class Poller {
   [[nodiscard]] TimerGroup& get_timer_group(const Link& link);
   void note_deadline(const Link& link);
   void poll_sockets();
+  [[nodiscard]] std::span<const epoll_event> poll_epoll_set(MonotonicTime now);
   void handle_events(std::span<const epoll_event> events, MonotonicTime now);
   void handle_link_event(Link& link, std::uint32_t epoll_events);
   void run_timers(TimerGroup& group, MonotonicTime now);
@@ -104,6 +106,7 @@ class Poller {
   [[nodiscard]] static std::uint32_t get_interest(const Link& link);
 
   Epoll epoll_;
+  EpollBackoff epoll_backoff_;
   std::vector<Entry> entries_;
   std::unique_ptr<DatagramPoller> datagrams_;
   std::size_t network_link_count_ = 0;

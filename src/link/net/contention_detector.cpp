@@ -1,5 +1,7 @@
 #include "link/net/contention_detector.h"
 
+#include <sched.h>
+
 #include <fstream>
 #include <thread>
 #include <utility>
@@ -18,6 +20,9 @@ constexpr Duration kMaxSampleInterval = 20ms;
 
 long count_idle_cores() {
   static const long kCoreCount = std::thread::hardware_concurrency();
+  cpu_set_t cores;
+  if (::sched_getaffinity(0, sizeof(cores), &cores) == 0 && CPU_COUNT(&cores) < kCoreCount)
+    return 1;
   std::ifstream file("/proc/loadavg");
   double average = 0;
   long runnable_count = 0;

@@ -7,7 +7,8 @@
 
 namespace slotlog::link {
 
-// The machine's cores minus its runnable threads, at this instant. Positive if that is unknown.
+// The machine's cores minus its runnable threads, at this instant. Positive if that is unknown,
+// or if this process may use only some of the cores: the count then says nothing about those.
 [[nodiscard]] long count_idle_cores();
 
 // Tells an optional spinning thread when other threads need its core. One stall does not show that:

@@ -33,6 +33,7 @@ class DatagramPoller {
   [[nodiscard]] SenderThreadSet& get_sender_threads() { return sender_threads_; }
   [[nodiscard]] OutputQueue& get_output_queue() { return output_queue_; }
 
+  [[nodiscard]] bool has_busy_sockets() const { return !busy_entries_.empty(); }
   // Both return false if there was no input.
   bool poll_busy_sockets(MonotonicTime now);
   bool poll_inbox(MonotonicTime now);

@@ -38,6 +38,11 @@ TrafficClass get_traffic_class(Role peer_role) {
                                                                  : TrafficClass::kNodes;
 }
 
+bool is_long_path(int socket) {
+  const std::optional<ConnectionPath> path = get_connection_path(socket);
+  return path && path->min_round_trip > kMaxDatagramRoundTrip;
+}
+
 constexpr Duration estimate_send_work(std::uint64_t slot_count) {
   return kDatagramSendWork + estimate_decryption_work(slot_count * ring::kLineSize);
 }
@@ -63,7 +68,9 @@ NetworkLink::NetworkLink(Connection::Handle connection, const LinkParameters& pa
       has_small_rings_(std::min(parameters.inbound_ring_bytes, parameters.outbound_ring_bytes) <
                        kMinNodeRingBytes),
       is_client_(get_peer().role == Role::kReplica && !stream_.is_acceptor() &&
-                 !parameters.is_between_replicas) {
+                 !parameters.is_between_replicas),
+      has_long_path_(parameters.is_between_replicas &&
+                     is_long_path(get_connection().get_socket())) {
   if (std::max(parameters.inbound_ring_bytes, parameters.outbound_ring_bytes) >= kLargeRingBytes) {
     stream_.enlarge_buffers();
   }
@@ -284,6 +291,7 @@ void NetworkLink::handle_timer(MonotonicTime now) {
     exchange_heartbeat();
     // A queue may have lengthened all round trips of the handshake.
     if (may_open_socket_) open_datagram_path();
+    if (has_long_path_) has_long_path_ = is_long_path(get_connection().get_socket());
   }
   if (has_input_backlog_ && !is_input_paused()) store_buffered_input();
   if (datagrams_ && datagrams_->handle_timer(now)) {

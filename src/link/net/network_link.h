@@ -30,6 +30,7 @@ class NetworkLink final : public Link, private PacketReceiver {
   [[nodiscard]] bool uses_datagrams() const override {
     return datagrams_ && datagrams_->is_sending();
   }
+  [[nodiscard]] bool has_long_path() const override { return has_long_path_; }
   void enable_exit_notification() override;
   void flush_raw_slots(ring::Position position, std::size_t slot_count) override;
 
@@ -105,6 +106,7 @@ class NetworkLink final : public Link, private PacketReceiver {
   bool has_small_rings_;
   // The thread may not poll after a flush, so only a full socket leaves output for the poller.
   bool is_client_;
+  bool has_long_path_;
   // Whether buffered input is left for the next polling pass.
   bool has_input_backlog_ = false;
   // Not 0 while `input_` holds a segment that has not been stored.

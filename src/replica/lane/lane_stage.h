@@ -19,6 +19,8 @@ class LaneStage final : public Stage {
 
   std::size_t run_pass(MonotonicTime now) override;
   [[nodiscard]] MonotonicTime get_next_deadline() const override;
+  [[nodiscard]] bool has_queued_input() const override { return channel_->inputs.has_message(); }
+  [[nodiscard]] bool has_distant_peers() const override { return peer_links_.has_distant_peers(); }
   [[nodiscard]] bool has_clients() const override {
     return !connections_.get_connections().empty();
   }

@@ -85,6 +85,11 @@ MonotonicTime OrderingStage::get_next_deadline() const {
                    publish_time_ + publish_interval, now_ + max_delay});
 }
 
+bool OrderingStage::has_queued_input() const {
+  return std::ranges::any_of(channels_->lanes,
+                             [](const auto& lane) { return lane->reports.has_message(); });
+}
+
 std::size_t OrderingStage::read_peer(PeerChannel& channel) {
   const auto handle_message = [&](const auto& message) {
     if (!link_monitor_.is_retired(channel.peer)) this->handle_received(channel.peer, message);

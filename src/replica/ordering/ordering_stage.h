@@ -22,6 +22,8 @@ class OrderingStage final : public Stage {
 
   std::size_t run_pass(MonotonicTime now) override;
   [[nodiscard]] MonotonicTime get_next_deadline() const override;
+  [[nodiscard]] bool has_queued_input() const override;
+  [[nodiscard]] bool has_distant_peers() const override { return links_.has_distant_peers(); }
 
  private:
   void read_wall_clock();

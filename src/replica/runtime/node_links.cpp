@@ -1,5 +1,7 @@
 #include "replica/runtime/node_links.h"
 
+#include <algorithm>
+
 #include "link/network_options.h"
 
 namespace slotlog::replica {
@@ -25,6 +27,13 @@ std::size_t NodeLinks::update_links(LinkInbox& inbox) {
     ++link_count;
   }
   return link_count;
+}
+
+bool NodeLinks::has_distant_peers() const {
+  const auto is_distant = [](const LinkLease& link) { return link && link->has_long_path(); };
+  const auto is_near = [](const LinkLease& link) { return link && !link->has_long_path(); };
+  return std::ranges::any_of(replicas.values, is_distant) &&
+         std::ranges::none_of(replicas.values, is_near);
 }
 
 void NodeLinks::flush_links() {

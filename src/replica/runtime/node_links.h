@@ -12,6 +12,8 @@ struct NodeLinks {
   // Replaces links with the new ones in `inbox`, and releases those that are closed and drained.
   // Returns the number of new links.
   std::size_t update_links(LinkInbox& inbox);
+  // Whether a replica is connected, and each one over a long path.
+  [[nodiscard]] bool has_distant_peers() const;
   void flush_links();
   [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const {
     return replicas[replica] && replicas[replica]->has_send_backlog();

@@ -49,9 +49,14 @@ link::PassResult StageThread::run_pass() {
   poller_.hold_datagrams();
   poller_.poll_network();
   link::PassResult result;
-  for (Stage* stage : stages_) {
+  const auto run_stage = [&result](Stage& stage) {
     result.time = std::chrono::steady_clock::now();
-    result.work_count += stage->run_pass(result.time);
+    result.work_count += stage.run_pass(result.time);
+  };
+  for (Stage* stage : stages_) run_stage(*stage);
+  // A lane on the ordering thread so acknowledges in the pass that read the last vote.
+  for (Stage* stage : stages_) {
+    if (stage->has_queued_input()) run_stage(*stage);
   }
   poller_.send_held_datagrams();
   if (pass_hook_) pass_hook_(result.time);
@@ -60,6 +65,9 @@ link::PassResult StageThread::run_pass() {
     polling_loop_.get_idle_strategy().set_unlimited_spinning(spin_group_->has_clients());
   }
   if (result.work_count != 0) return result;
+  if (std::ranges::any_of(stages_, &Stage::has_distant_peers)) {
+    polling_loop_.get_idle_strategy().discard_spin_budget();
+  }
   for (const Stage* stage : stages_) {
     result.next_pass_time = std::min(result.next_pass_time, stage->get_next_deadline());
   }

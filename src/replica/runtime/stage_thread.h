@@ -25,6 +25,11 @@ class Stage {
   virtual std::size_t run_pass(MonotonicTime now) = 0;
   // Without new input, the next pass is due at this time.
   [[nodiscard]] virtual MonotonicTime get_next_deadline() const { return MonotonicTime::max(); }
+  // Whether another stage on the commit path has queued a message for this one.
+  [[nodiscard]] virtual bool has_queued_input() const { return false; }
+  // Whether this stage mostly waits for round trips that dwarf a wake-up, so that its thread spins
+  // only if it has a core of its own.
+  [[nodiscard]] virtual bool has_distant_peers() const { return false; }
   // Whether a firm is connected to this stage.
   [[nodiscard]] virtual bool has_clients() const { return false; }
 };

@@ -8,7 +8,7 @@
 namespace slotlog::replica {
 
 struct ThreadPlan {
-  // With 0, the ordering thread also runs the lanes.
+  // With 0, the ordering thread also runs the lanes and serves the engine.
   std::size_t lane_thread_count = 0;
   // 1 unless the signed pair path has cores to spare.
   std::size_t signer_count = 1;
