@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <unordered_map>
 #include <vector>
@@ -38,26 +39,31 @@ class ConnectionSet {
   template <class Callback>
   std::size_t receive_input(MonotonicTime now, const Callback& on_received) {
     const std::size_t event_count = poll_sockets();
+    read_count_ = 0;
     for (Entry* entry : scheduled_entries_) {
       if (!entry->connection->can_receive()) continue;
+      ++read_count_;
       entry->connection->receive_input(now);
       on_received();
     }
     return event_count;
   }
-  // Runs the timers if they are due, sends, and destroys the closed connections.
+  // Runs the timers if they are due, destroys the closed connections, and sends to some of those
+  // that have waited longest.
   std::size_t send_output(MonotonicTime now);
 
  private:
   struct Entry {
     std::unique_ptr<Connection> connection;
     bool is_scheduled = false;
+    bool is_sending = false;
   };
 
   void schedule_entry(Entry& entry) {
     if (!std::exchange(entry.is_scheduled, true)) scheduled_entries_.push_back(&entry);
   }
   std::size_t poll_sockets();
+  void send_to_next_entries(MonotonicTime now);
   std::unique_ptr<Connection> remove_entry(ConnectionId id);
 
   std::function<void(ConnectionId)> on_closed_;
@@ -66,6 +72,10 @@ class ConnectionSet {
   std::unordered_map<ConnectionId, Entry> entries_;
   // Those that may be able to receive or send, or may have closed.
   std::vector<Entry*> scheduled_entries_;
+  // Those with output, in the order of its arrival.
+  std::deque<Entry*> sending_entries_;
+  // Of the latest receive_input().
+  std::size_t read_count_ = 0;
   MonotonicTime timer_time_{};
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <deque>
@@ -33,9 +34,10 @@ struct WorkerQueues {
 
 // A group is an order stage, an output stage and the workers that they serve. Each stage saturates
 // at about 1.5 million orders/s (journal/sharded-gateway.md). The count is a power of two, as that
-// of the lanes is by default, so that a group has links only to the lanes of its firms.
+// of the lanes is by default, so that a group has links only to the lanes of its firms. That also
+// shortens a pass, so even two workers form two groups.
 constexpr std::size_t choose_group_count(std::size_t worker_count) {
-  return std::bit_floor(worker_count / 4 + 1);
+  return std::bit_floor(std::min(worker_count, std::max<std::size_t>(2, worker_count / 4 + 1)));
 }
 
 // What a group's threads send each other, and what its order stage receives from other threads. A

@@ -88,7 +88,7 @@ class Gateway:
     """
 
     def __init__(self, cluster: Cluster, *arguments: object, name: str = "gateway",
-                 directory: Path | None = None, worker_count: int = 4) -> None:
+                 directory: Path | None = None, worker_count: int = 3) -> None:
         self._directory = directory
         self.port = 0
         self._name = name
