@@ -132,20 +132,6 @@ void write_key_files(const ClusterConfig& config, const SecretKeys& secret_keys)
   sync_path(config::get_key_path(config.directory, {}).parent_path());
 }
 
-// Lanes that share a thread only add messages, so a small host gets fewer.
-std::uint64_t choose_lane_count(const ClusterPlan& plan) {
-  if (!plan.replica_hosts.empty()) {
-    return std::max<std::uint64_t>(
-        config::Settings{}.lane_count / plan.settings.partitions_per_host, 1);
-  }
-  // More would leave too few cores for clients, engines and, on the network, sender threads.
-  const std::uint64_t max_count =
-      plan.settings.node_transport == config::Transport::kSharedMemory ? 3 : 2;
-  const std::size_t core_share =
-      config::count_partition_cores(plan.settings) / protocol::kReplicaCount;
-  return std::clamp<std::uint64_t>(config::count_lane_cores(core_share), 1, max_count);
-}
-
 // Has neither the nodes' keys nor their addresses.
 ClusterConfig make_initial_config(const ClusterPlan& plan) {
   ClusterConfig config = plan.predecessor.value_or(ClusterConfig());
@@ -180,6 +166,20 @@ void check_directory_is_empty(const fs::path& directory) {
   if (!fs::exists(directory)) return;
   if (!fs::is_directory(directory)) throw InputError(directory.string() + " is not a directory");
   if (has_files(directory)) throw InputError(directory.string() + " is not empty");
+}
+
+// Lanes that share a thread only add messages, so a small host gets fewer.
+std::uint64_t choose_lane_count(const ClusterPlan& plan) {
+  if (!plan.replica_hosts.empty()) {
+    return std::max<std::uint64_t>(
+        config::Settings{}.lane_count / plan.settings.partitions_per_host, 1);
+  }
+  // More would leave too few cores for clients, engines and, on the network, sender threads.
+  const std::uint64_t max_count =
+      plan.settings.node_transport == config::Transport::kSharedMemory ? 3 : 2;
+  const std::size_t core_share =
+      config::count_partition_cores(plan.settings) / protocol::kReplicaCount;
+  return std::clamp<std::uint64_t>(config::count_lane_cores(core_share), 1, max_count);
 }
 
 void check_host_name(const std::string& host) {

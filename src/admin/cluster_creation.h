@@ -44,6 +44,9 @@ struct ClusterPlan {
 // Throws InputError unless `directory` is missing or has no file.
 void check_directory_is_empty(const std::filesystem::path& directory);
 
+// What a `lane_count` of 0 stands for.
+[[nodiscard]] std::uint64_t choose_lane_count(const ClusterPlan& plan);
+
 // Throws InputError unless `host` is a name or an IP address.
 void check_host_name(const std::string& host);
 

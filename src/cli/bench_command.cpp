@@ -224,6 +224,8 @@ class BenchCommand final : public Command {
     std::optional<admin::VirtualHosts> hosts;
     if (get_transport() == config::Transport::kXdp) {
       link::check_xdp_support();
+      // The virtual hosts share this machine's cores, so it decides as if there were none.
+      if (plan.settings.lane_count == 0) plan.settings.lane_count = admin::choose_lane_count(plan);
       launch.run_on_host =
           std::bind_front(&admin::VirtualHosts::run_on_host, &hosts.emplace(config::kNodeCount));
       for (std::uint32_t id = 0; id < config::kNodeCount; ++id) {
