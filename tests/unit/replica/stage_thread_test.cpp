@@ -1,6 +1,7 @@
 #include "replica/runtime/stage_thread.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include "replica/runtime/thread_set.h"
 
@@ -71,15 +72,26 @@ TEST(SpinGroupTest, AllMembersSpinExactlyWhileOneHasAClient) {
 TEST(StageThreadTest, SpinsAfterWorkUnlessItsPeersAreDistant) {
   IdleStage stage;
   stage.work_count = 1;
+  // Unlike a pass count that stands still, this tells a sleep from a preemption.
+  std::atomic<long> sleep_count = 0;
   StageThread thread("stage", {.spin_duration = 1h,
                                .spin_per_busy_pass = 1h,
                                .ignored_work_count = 0,
                                .yield_threshold = Duration::max()});
   thread.add_stage(stage);
+  thread.set_pass_hook([&](MonotonicTime) {
+    rusage usage{};
+    ::getrusage(RUSAGE_THREAD, &usage);
+    sleep_count = usage.ru_nvcsw;
+  });
   thread.start_thread();
-  EXPECT_TRUE(wait_until([&] { return stage.pass_count > 100'000; }));
+  EXPECT_TRUE(wait_until([&] { return stage.pass_count > 10'000; }));
+  const long expected_count = sleep_count + 20;
   stage.is_distant = true;
-  EXPECT_TRUE(wait_until([&] { return stage.is_sleeping(); }));
+  EXPECT_TRUE(wait_until([&] {
+    thread.get_poller().wake();
+    return sleep_count > expected_count;
+  }));
 }
 
 // Consumes its message, and then queues one for `successor`.
