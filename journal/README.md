@@ -53,6 +53,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [The network link](network-link.md)
 - [The network path with lanes](network-path.md)
 - [One data path per link](datagram-transport.md)
+- [Where a network commit's time goes](network-commit-time.md)
 - [An AF_XDP transport](af-xdp.md)
 - [The RDMA link](rdma-link.md)
 - [Memory per firm link](link-memory.md)
