@@ -102,6 +102,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [`submit` and `tail` on large inputs](submit-and-tail.md)
 - [Blocking calls, and the library in other processes](real-hosts.md)
 - [The sharded gateway](sharded-gateway.md)
+- [From the commit to the firm: where the time goes](commit-to-firm.md)
+- [Logging in 10,000 users](gateway-logins.md)
 - [The log decides a login's day and an order's halt](gateway-sessions.md)
 - [Gateway users in the log](gateway-users.md)
 - [Orders that the gateway discards, repeats or commits late](gateway-order-limits.md)

@@ -14,3 +14,17 @@ waits for every other thread's filling. A program that only verifies one hash sh
 | **libargon2, the same hashes** | 272 | 2,114 | Chosen. It takes its memory from `malloc`, which reuses it. It costs a dependency |
 
 Each unmapping also interrupted the workers' cores to flush their TLBs. 600 users now log in within 0.61 to 0.80 s, against 1.39 to 2.23 s.
+
+## Lookups
+
+A replica ignores a query while its own vote is pending, and the gateway repeated it only after 20 ms, during which all other lookups waited. The repeats now
+start after 1 ms and double. I found that in the code, and did not time it by itself.
+
+## The result
+
+On 28 cores with seven login threads, 4,000 users logged in within 3.19, 3.07 and 3.01 s, which extrapolates to 7.7 s for 10,000. The hashes keep six cores busy, at 4.8 ms each. The next limits
+are the signatures: 0.2 ms per login on each engine's output thread, and 0.3 ms on an output thread of the gateway. With one lane, four workers and four generator threads, these
+users then had 1.49M of 1.5M orders/s answered, with a p50 of 8.5 ms and a p90 of 135 ms. The [model of the TCP ends](commit-to-firm.md#the-limit) predicts a cycle of milliseconds there.
+
+10,000 users were not timed. Adding a user takes 1.2 ms among 600 firms and 2.9 ms among 4,000, because each command makes the lanes visit every session slot. And they need
+over 20,000 descriptors, which was that machine's hard limit.

@@ -52,6 +52,8 @@ The limit was thus 4M/s, and a backlog shrank by only 1M/s. The runs below offer
 | One thread, one lane, since the script has one firm | 2.88, 2.99 | 3,789, 34,375 | 91,564, 145,008 |
 | A thread that sleeps between batches of at least eight packets | 3.01, 3.00, 2.99 | 604, 330, 521 | 3,280, 3,501, 6,261 |
 | **Four packets wake it, and it then spins and takes every batch** | 3.01, 3.00, 3.00 | 43, 30, 17 | 3,795, 2,011, 871 |
+| The same later | 3.00, 3.01, 3.00 | 22, 38, 22 | 2,019, 3,170, 1,185 |
+| The same at 0.3M/s | 0.30 | 5.6 | 24 |
 
 - **Wrong guess:** that the reader would keep up by itself between backlogs. A merged record costs it 180 ns, twice as much as one of a chunk.
 - The thread has no queue. It sends slices of the history, and what arrives meanwhile forms the next batch, so packets fill up under load.

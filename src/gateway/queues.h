@@ -33,7 +33,7 @@ struct WorkerQueues {
 };
 
 // A group is an order stage, an output stage and the workers that they serve. Each stage saturates
-// at about 1.5 million orders/s (journal/sharded-gateway.md). The count is a power of two, as that
+// at about 1.5 million orders/s (journal/commit-to-firm.md). The count is a power of two, as that
 // of the lanes is by default, so that a group has links only to the lanes of its firms. That also
 // shortens a pass, so even two workers form two groups.
 constexpr std::size_t choose_group_count(std::size_t worker_count) {
