@@ -297,7 +297,8 @@ void NetworkLink::handle_timer(MonotonicTime now) {
   if (datagrams_ && datagrams_->handle_timer(now)) {
     charge_input(kDatagramSendWork);
     const unsigned failed_count = datagrams_->get_send_window().get_failed_probe_count();
-    if (watchdog_.note_probe(failed_count, now) && !datagrams_->has_unsent_request()) {
+    if (watchdog_.note_probe(failed_count, datagram_socket_->has_backlog(), now) &&
+        !datagrams_->has_unsent_request()) {
       watchdog_.note_ping(now);
       send_announcement({Announcement::Kind::kPing});
     }

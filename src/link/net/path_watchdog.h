@@ -12,16 +12,18 @@ namespace slotlog::link {
 class PathWatchdog {
  public:
   // Follows each probe, with SendWindow::get_failed_probe_count(). Returns whether a ping is due.
-  [[nodiscard]] bool note_probe(unsigned failed_probe_count, MonotonicTime now) {
+  // `is_behind` says that the reply may be waiting in this process, which defers the ping like a
+  // pong.
+  [[nodiscard]] bool note_probe(unsigned failed_probe_count, bool is_behind, MonotonicTime now) {
     if (failed_probe_count == 1) {
       pong_count_ = 0;
-      next_ping_time_ = now + kPingInterval;
+      ping_time_ = now;
     }
-    return !awaits_pong_ && now >= next_ping_time_;
+    return !awaits_pong_ && now >= ping_time_ + (is_behind ? kMaxDeferral : kPingInterval);
   }
   void note_ping(MonotonicTime now) {
     awaits_pong_ = true;
-    next_ping_time_ = now + kPingInterval;
+    ping_time_ = now;
   }
   // Returns true if the path has failed.
   [[nodiscard]] bool handle_pong(unsigned failed_probe_count) {
@@ -38,7 +40,7 @@ class PathWatchdog {
   // defers the pong, but not for ever: a flood can keep a socket full.
   [[nodiscard]] bool take_pong(bool is_behind, MonotonicTime now) {
     if (now < pong_time_) return false;
-    const bool is_deferred = is_behind && now < ping_arrival_time_ + kMaxPongDelay;
+    const bool is_deferred = is_behind && now < ping_arrival_time_ + kMaxDeferral;
     pong_time_ = is_deferred ? now + kPingInterval : MonotonicTime::max();
     return !is_deferred;
   }
@@ -46,9 +48,10 @@ class PathWatchdog {
  private:
   static constexpr unsigned kMaxPongCount = 8;
   static constexpr Duration kPingInterval = std::chrono::milliseconds(2);
-  static constexpr Duration kMaxPongDelay = std::chrono::milliseconds(50);
+  static constexpr Duration kMaxDeferral = std::chrono::milliseconds(50);
 
-  MonotonicTime next_ping_time_;
+  // Of the latest ping, or of the first failed probe.
+  MonotonicTime ping_time_;
   bool awaits_pong_ = false;
   unsigned pong_count_ = 0;
 
