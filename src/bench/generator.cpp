@@ -5,7 +5,9 @@
 #include <bit>
 #include <set>
 
+#include "base/prefetch.h"
 #include "base/shutdown_signal.h"
+#include "base/units.h"
 
 namespace slotlog::bench {
 namespace {
@@ -84,6 +86,7 @@ void Generator::run_load() {
     record_outcomes(now);
     if (now >= next_publication_) publish_progress(now);
   }
+  firm_latencies_.flush_latencies();
   resolve_remaining_orders(now);
 }
 
@@ -128,11 +131,19 @@ void Generator::submit_due_orders(Duration now) {
       options_.uses_network ? kMaxSubmissionsPerNetworkPass : kMaxSubmissionsPerPass;
   for (std::size_t count = 0; count < max_count && queue_.get_first_offset() <= now;) {
     count += take_turn(queue_.get_first_index(), now, now - Duration(max_count - count));
+    if (!queue_.is_empty()) prefetch_session(sessions_[queue_.get_first_index()]);
+  }
+}
+
+void Generator::prefetch_session(const Session& session) {
+  for (std::size_t offset = 0; offset < sizeof(Session); offset += kCacheLineSize) {
+    prefetch_for_write(reinterpret_cast<const std::byte*>(&session) + offset);
   }
 }
 
 std::size_t Generator::take_turn(std::size_t index, Duration now, Duration next_turn_offset) {
   Session& session = sessions_[index];
+  prefetch_for_write(session.source.get());
   std::size_t count = 0;
   for (; session.next_arrival; take_next_arrival(session)) {
     const Arrival arrival = *session.next_arrival;
@@ -231,7 +242,7 @@ void Generator::record_outcome(std::size_t index, const Outcome& outcome, Durati
   const Arrival arrival = decode_arrival(outcome.user_data);
   session.history.acknowledged.add_order(outcome.index, arrival.payload_size);
   session.unresolved_since = arrival.offset;
-  session.latency.record_latency(now - arrival.offset);
+  firm_latencies_.record_latency(session.latency, now - arrival.offset);
   windows_.record_latency(arrival.offset, now - arrival.offset);
   timeline_.record_commit(now, now - arrival.offset);
   ++counts_.committed;

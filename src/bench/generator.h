@@ -67,7 +67,7 @@ class Generator {
   void add_firm_rates(std::vector<FirmRates>& rates) const;
 
  private:
-  struct Session {
+  struct alignas(64) Session {
     std::unique_ptr<ArrivalSource> source;
     std::optional<Arrival> next_arrival;
     std::uint64_t outstanding_count = 0;
@@ -85,6 +85,7 @@ class Generator {
   void wait_for_sessions();
   void wait_for_links();
   void submit_due_orders(Duration now);
+  static void prefetch_session(const Session& session);
   // Returns the work done, in small orders. A backlog's next turn is at `next_turn_offset`.
   std::size_t take_turn(std::size_t index, Duration now, Duration next_turn_offset);
   [[nodiscard]] bool submit_order(std::size_t index, Duration now);
@@ -123,6 +124,7 @@ class Generator {
   Duration next_publication_{};
   OrderCounts counts_;
   WindowRecorder windows_;
+  DeferredRecorder firm_latencies_;
   LatencyHistogram submit_delay_;
   LatencyHistogram back_pressure_;
   LatencyHistogram generator_lag_;

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <utility>
+
+#include "base/prefetch.h"
 
 namespace slotlog::bench {
 namespace {
@@ -35,6 +38,11 @@ void LatencyHistogram::record_latency(Duration latency) {
   maximum_ = std::max(maximum_, latency);
 }
 
+void LatencyHistogram::prefetch_bucket(Duration latency) const {
+  const std::size_t index = get_bucket_index(std::max(latency, Duration::zero()).count());
+  if (index < bucket_counts_.size()) prefetch_for_write(&bucket_counts_[index]);
+}
+
 void LatencyHistogram::add_histogram(const LatencyHistogram& other) {
   bucket_counts_.resize(std::max(bucket_counts_.size(), other.bucket_counts_.size()));
   for (std::size_t index = 0; index < other.bucket_counts_.size(); ++index) {
@@ -52,6 +60,20 @@ Duration LatencyHistogram::compute_quantile(double quantile) const {
     if (cumulative_count >= rank) return std::min(get_bucket_midpoint(index), maximum_);
   }
   return maximum_;
+}
+
+void DeferredRecorder::record_latency(LatencyHistogram& histogram, Duration latency) {
+  histogram.prefetch_bucket(latency);
+  replace_oldest({&histogram, latency});
+}
+
+void DeferredRecorder::flush_latencies() {
+  for (std::size_t count = 0; count < samples_.size(); ++count) replace_oldest({});
+}
+
+void DeferredRecorder::replace_oldest(Sample sample) {
+  const Sample oldest = std::exchange(samples_[sample_count_++ % samples_.size()], sample);
+  if (oldest.histogram != nullptr) oldest.histogram->record_latency(oldest.latency);
 }
 
 LatencySummary summarize_histogram(const LatencyHistogram& histogram) {

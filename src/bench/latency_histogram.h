@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -13,6 +14,8 @@ class LatencyHistogram {
   // Allocates for latencies up to `latency`, so that recording them causes no page fault.
   void reserve_range(Duration latency);
   void record_latency(Duration latency);
+  // Starts loading what record_latency() will change.
+  void prefetch_bucket(Duration latency) const;
   void add_histogram(const LatencyHistogram& other);
 
   [[nodiscard]] std::uint64_t get_count() const { return count_; }
@@ -24,6 +27,26 @@ class LatencyHistogram {
   std::vector<std::uint64_t> bucket_counts_;
   std::uint64_t count_ = 0;
   Duration maximum_{};
+};
+
+// Records each latency a few calls after it has prefetched the bucket. With thousands of
+// histograms, an immediate update would miss the cache and delay the thread's next order.
+class DeferredRecorder {
+ public:
+  // `histogram` must stay valid until flush_latencies().
+  void record_latency(LatencyHistogram& histogram, Duration latency);
+  void flush_latencies();
+
+ private:
+  struct Sample {
+    LatencyHistogram* histogram = nullptr;
+    Duration latency{};
+  };
+
+  void replace_oldest(Sample sample);
+
+  std::array<Sample, 8> samples_{};
+  std::size_t sample_count_ = 0;
 };
 
 // What the report keeps of a window's or a firm's histogram.
