@@ -65,6 +65,12 @@ class SessionTable {
   [[nodiscard]] LogIndex get_last_order_index() const { return last_order_index_; }
   [[nodiscard]] const Registry& get_registry() const { return registry_; }
 
+  // Starts loading what an order of `slot` reads. Requires has_slot(slot).
+  void prefetch_slot(SessionSlot slot) const {
+    cursors_.prefetch_value(slot);
+    histories_.prefetch_value(slot);
+  }
+
   // Applies the committed successor of the tip.
   void apply_batch(const BatchRecord& batch);
   // Whether the log has crossed a multiple of the checkpoint interval since it had

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/prefetch.h"
 #include "protocol/ids.h"
 
 namespace slotlog::protocol {
@@ -24,6 +25,8 @@ class SlotMap {
   // Both require has_slot(slot).
   Value& operator[](SessionSlot slot) { return values_[get_index(slot)]; }
   const Value& operator[](SessionSlot slot) const { return values_[get_index(slot)]; }
+  // Starts loading the value's first cache line. Requires has_slot(slot).
+  void prefetch_value(SessionSlot slot) const { prefetch_for_read(&(*this)[slot]); }
 
  private:
   static constexpr std::size_t kFirmsPerBlock = 64;

@@ -90,6 +90,13 @@ class Admission {
   // The one member for which the slot's next held entry waits: on the leader, the one that has not
   // echoed it, and elsewhere the leader.
   [[nodiscard]] std::optional<ReplicaId> find_awaited_member(SessionSlot slot) const;
+  // Starts loading what an order of a batch reads. Requires that `slot` exists.
+  void prefetch_slot(SessionSlot slot) const {
+    batches_.prefetch_slot(slot);
+    context_.table.prefetch_slot(slot);
+    slots_.prefetch_value(slot);
+    prefetch_for_read(&pending_.get_versions(slot));
+  }
 
  private:
   // The leader turns to the next session or link once it has taken this much from one, so small

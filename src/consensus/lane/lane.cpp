@@ -69,6 +69,8 @@ std::uint64_t Lane::get_commit_count(SessionSlot slot) const {
   return components_->context.table.get_commit_count(slot);
 }
 
+void Lane::prefetch_slot(SessionSlot slot) const { components_->admission.prefetch_slot(slot); }
+
 std::uint64_t Lane::get_generation(SessionSlot slot) const {
   const LaneContext& context = components_->context;
   return context.has_slot(slot) ? context.table.get_cursor(slot).generation : 0;

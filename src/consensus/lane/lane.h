@@ -54,6 +54,8 @@ class Lane {
   [[nodiscard]] std::uint64_t get_commit_count(protocol::SessionSlot slot) const;
   // The committed generation of one of this lane's slots.
   [[nodiscard]] std::uint64_t get_generation(protocol::SessionSlot slot) const;
+  // Starts loading the state of `slot`, which must exist, for a later handle_batch().
+  void prefetch_slot(protocol::SessionSlot slot) const;
 
  private:
   class Components;

@@ -77,6 +77,7 @@ class HeldBatches {
     forget_order(order).first_sequence = order.sequence + 1;
   }
   void free_batch(const HeldBatch& batch) { get_pool(batch.byte_count).release_block(&batch); }
+  void prefetch_slot(protocol::SessionSlot slot) const { slots_.prefetch_value(slot); }
 
  private:
   struct Slot {

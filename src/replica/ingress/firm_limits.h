@@ -58,6 +58,8 @@ class FirmLimits {
                                                                         kAttachRetryBurst);
   }
 
+  void prefetch_slot(protocol::SessionSlot slot) const { slots_.prefetch_value(slot); }
+
  private:
   static constexpr Duration kOrderCost = std::chrono::milliseconds(1);
   static constexpr int kWasteFactor = 1000;

@@ -7,6 +7,8 @@ using namespace protocol;
 namespace {
 
 constexpr Duration kVerificationWork = std::chrono::microseconds(100);
+// The state of fewer slots stays in a lane's cache.
+constexpr std::size_t kMinPrefetchedSlotCount = 512;
 
 bool has_proved_key(const Connection& connection, SessionSlot slot) {
   return get_firm(slot) == connection.firm || connection.proved_slots.contains(slot);
@@ -64,6 +66,7 @@ void RequestHandler::handle_request(Connection& connection, const Order& order) 
 // An order that is refused does not fail the others.
 [[gnu::flatten]] void RequestHandler::handle_request(Connection& connection,
                                                      const OrderBatch& record) {
+  if (connection.proved_slots.size() >= kMinPrefetchedSlotCount) prefetch_slots(record.orders);
   consensus::ReceivedBatch batch{
       {connection.id.bits, static_cast<std::uint32_t>(connection.id.get_table_index()), 0, now_},
       record};
@@ -81,6 +84,18 @@ void RequestHandler::handle_request(Connection& connection, const Order& order) 
   }
   request_count_ = count;
   lane_->handle_batch(batch);
+}
+
+void RequestHandler::prefetch_slots(ByteSpan orders) const {
+  Order order;
+  for (std::size_t count = 0; count < kMaxOrderBatchCount && read_unchecked_order(orders, order);
+       ++count) {
+    const SessionSlot slot = get_slot(order.session);
+    if (!slots_->has_slot(slot)) return;
+    slots_->prefetch_owner(slot);
+    limits_->prefetch_slot(slot);
+    lane_->prefetch_slot(slot);
+  }
 }
 
 bool RequestHandler::admit_batched_order(Connection& connection, const Order& order) {

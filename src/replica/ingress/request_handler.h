@@ -60,6 +60,8 @@ class RequestHandler {
   void report_if_superseded(Connection& connection, protocol::SessionSlot slot, bool& is_attached);
   [[nodiscard]] bool check_attached(Connection& connection, protocol::SessionSlot slot);
   [[nodiscard]] bool admit_order(Connection& connection, protocol::SessionSlot slot);
+  // Overlaps the cache misses of the encoded `orders`, which may be any bytes.
+  void prefetch_slots(ByteSpan orders) const;
   [[nodiscard]] bool admit_batched_order(Connection& connection, const protocol::Order& order);
   [[nodiscard]] bool admit_orders(protocol::SessionSlot slot, std::uint32_t order_count);
   [[nodiscard]] bool check_request_rate(Connection& connection, protocol::SessionSlot slot);

@@ -37,7 +37,8 @@ class SlotDirectory {
     return has_slot(slot) ? owners_[slot].load(std::memory_order_relaxed) : ConnectionId{};
   }
 
-  // Both require has_slot(slot).
+  // These require has_slot(slot).
+  void prefetch_owner(protocol::SessionSlot slot) const { owners_.prefetch_value(slot); }
   void set_owner(protocol::SessionSlot slot, ConnectionId owner) {
     input_times_[slot].store(&get_connection_time(owner), std::memory_order_release);
     owners_[slot].store(owner, std::memory_order_relaxed);
