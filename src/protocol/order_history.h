@@ -14,8 +14,7 @@ namespace slotlog::protocol {
 //
 // An order that does not fit kSessionWindowBytes together with its successors cannot be
 // outstanding, and has a zero digest. The const functions fill a cache, so they are not
-// thread-safe.
-// Aligned, so that append_order() reads one line of it.
+// thread-safe. With the alignment, append_order() reads one cache line of this object.
 class alignas(kCacheLineSize) OrderHistory {
  public:
   [[nodiscard]] std::uint64_t get_order_count() const { return order_count_; }

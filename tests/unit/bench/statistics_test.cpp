@@ -11,6 +11,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
+TEST(DeferredRecorderTest, RecordsEachLatencyOnceInItsOwnHistogram) {
+  std::array<LatencyHistogram, 2> histograms;
+  DeferredRecorder recorder;
+  for (int number = 0; number < 21; ++number) {
+    recorder.record_latency(histograms[number % 2], Duration(number));
+  }
+  recorder.flush_latencies();
+  EXPECT_EQ(histograms[0].get_count(), 11U);
+  EXPECT_EQ(histograms[0].get_maximum(), Duration(20));
+  EXPECT_EQ(histograms[1].get_count(), 10U);
+  EXPECT_EQ(histograms[1].get_maximum(), Duration(19));
+}
+
 TEST(LatencyHistogram, QuantilesAreWithinOnePercentAtEveryScale) {
   for (Duration unit = 1ns; unit < 10s; unit *= 7) {
     LatencyHistogram even;

@@ -112,6 +112,19 @@ TEST_P(ClientTest, ReusesTheHandleOfAReleasedSession) {
   }
 }
 
+TEST_P(ClientTest, SessionKeepsItsTimersWhenEarlierOnesOfItsLinkAreReleased) {
+  const std::array sessions{open_session(0), open_session(0), open_session(0)};
+  for (const SessionHandle session : {sessions[0], sessions[1]}) {
+    client_.close_session(session);
+    wait_for_status(session, SessionStatus::kClosed);
+    client_.release_session(session);
+  }
+  // The order then commits only after a resend timeout.
+  cluster_.get_replicas().required_copy_count = protocol::kReplicaCount + 1;
+  commit_order(sessions[2]);
+  EXPECT_GT(client_.get_statistics().signed_resend_count, 0U);
+}
+
 TEST_P(ClientTest, OnePollReadsAResume) {
   if (GetParam() != Transport::kSharedMemory) GTEST_SKIP() << "a network delays the report";
   const SessionHandle session = open_session(0);

@@ -349,6 +349,17 @@ TEST_F(LaneStageTest, RefusesASupersededLink) {
   EXPECT_THAT(take_attach_statuses(*old_link), ElementsAre(AttachStatus::kSuperseded));
 }
 
+TEST_F(LaneStageTest, TellsAnIdleLinkOnceThatItIsSuperseded) {
+  const auto old_link = connect_firm(1);
+  const auto new_link = connect_firm(1);
+  send_request(*old_link, Attach{kSlot});
+  EXPECT_THAT(take_attach_statuses(*old_link), ElementsAre(AttachStatus::kAttached));
+  send_request(*new_link, Attach{kSlot});
+  for (int round = 0; round < 3; ++round, now_ += 20ms) run_until_idle();
+  EXPECT_THAT(take_attach_statuses(*old_link), ElementsAre(AttachStatus::kSuperseded));
+  EXPECT_THAT(take_attach_statuses(*new_link), ElementsAre(AttachStatus::kAttached));
+}
+
 TEST_F(LaneStageTest, SendsAnAcknowledgmentOnlyToTheSlotsLink) {
   const auto link = connect_firm(1);
   const auto other_link = connect_firm(2);
