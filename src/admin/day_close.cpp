@@ -85,9 +85,10 @@ std::ptrdiff_t count_with_field(const Json& nodes, const char* key) {
                        [key](const Json& node) { return !get_field(node, key).is_null(); });
 }
 
-// Rises as two replicas archive and two engines apply the log up to `index`.
-std::uint64_t measure_progress(const Json& status, std::uint64_t index) {
-  return std::min(find_reached_index(status.at("replicas"), "archived_index").value_or(0), index) +
+// Rises as two engines apply the log up to `index`, and two replicas archive it up to `log_index`.
+std::uint64_t measure_progress(const Json& status, std::uint64_t index, std::uint64_t log_index) {
+  return std::min(find_reached_index(status.at("replicas"), "archived_index").value_or(0),
+                  log_index) +
          std::min(find_reached_index(status.at("replicas"), "archived_output_index").value_or(0),
                   index) +
          std::min(find_reached_index(status.at("engines"), "applied_index").value_or(0), index);
@@ -99,7 +100,14 @@ class CloseMonitor {
       : client_(&client), day_(day), index_(get_value(day.last_index)) {}
 
   std::string find_problem(const Json& status) {
-    if (const std::uint64_t progress = measure_progress(status, index_); progress > progress_) {
+    // The archive also needs the entry that certifies the snapshot, which may be much later.
+    if (!certificate_bound_ &&
+        find_reached_index(status.at("engines"), "snapshot_index") >= index_) {
+      certificate_bound_ = find_committed_index(status);
+    }
+    const std::uint64_t progress =
+        measure_progress(status, index_, std::max(index_, certificate_bound_.value_or(0)));
+    if (progress > progress_) {
       progress_ = progress;
       client_->restart_timeout();
     }
@@ -163,6 +171,8 @@ class CloseMonitor {
   OperatorClient* client_;
   ClosedDay day_;
   std::uint64_t index_;
+  // The committed index when two engines first reported the snapshot.
+  std::optional<std::uint64_t> certificate_bound_;
   std::uint64_t progress_ = 0;
   bool has_engines_ = false;
   bool needs_engines_ = false;
