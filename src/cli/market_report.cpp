@@ -128,16 +128,21 @@ ExitCode report_lines(const Outcomes& outcomes) {
 
 ExitCode stream_partitions(const std::vector<std::uint32_t>& partitions, bool restarts_processes) {
   std::set<std::uint32_t> ready_partitions;
+  bool has_reader = true;
   const auto print_line = [&](std::uint32_t partition, const std::string& line) {
-    if (line == "ready") {
-      const bool is_last =
-          ready_partitions.insert(partition).second && ready_partitions.size() == partitions.size();
-      return !is_last || write_standard_output("ready\n");
+    if (line != "ready") {
+      has_reader = write_standard_output(label_line(partition, line));
+    } else if (ready_partitions.insert(partition).second &&
+               ready_partitions.size() == partitions.size()) {
+      has_reader = write_standard_output("ready\n");
     }
-    return write_standard_output(label_line(partition, line));
+    // A service, such as a standby, outlives its reader.
+    return has_reader || restarts_processes;
   };
-  return report_failures(run_partitions(
-      partitions, {.on_line = print_line, .restarts_processes = restarts_processes}));
+  const Outcomes outcomes =
+      run_partitions(partitions, {.on_line = print_line, .restarts_processes = restarts_processes});
+  // A reader that has seen enough, such as `head`, is not an error.
+  return has_reader || restarts_processes ? report_failures(outcomes) : ExitCode::kSuccess;
 }
 
 }  // namespace slotlog::cli
