@@ -121,7 +121,7 @@ std::optional<CertifiedChange> MembershipSources::poll_sources(const ClusterConf
     if (source.is_answered ? source.query_time < repeat_time || source.query.number != number
                            : source.query_time < now - kQueryTimeout) {
       source.has_failed |= !source.is_answered && source.query_time != MonotonicTime::min();
-      source.query = {source.query.request_id + 1, number};
+      source.query = {source.query.request_id + 1, number, settings_digest_};
       source.query_time = now;
       source.is_answered = false;
       source.link->send(encode_message<MembershipMessage>(source.query, send_buffer_));

@@ -24,8 +24,9 @@ class MembershipSources {
                          MonotonicTime query_time)>;
 
   // `poller` must outlive this object.
-  MembershipSources(link::Credentials credentials, link::Poller& poller)
-      : credentials_(std::move(credentials)), poller_(&poller) {}
+  MembershipSources(link::Credentials credentials, link::Poller& poller,
+                    const crypto::Digest& settings_digest = {})
+      : credentials_(std::move(credentials)), poller_(&poller), settings_digest_(settings_digest) {}
 
   // Dials the nodes of `config`, and keeps the links that it has to them.
   void update_sources(const ClusterConfig& config);
@@ -57,6 +58,7 @@ class MembershipSources {
 
   link::Credentials credentials_;
   link::Poller* poller_;
+  crypto::Digest settings_digest_;
   std::list<Source> sources_;
   ring::ReadBuffer read_buffer_{kMembershipRings.to_dialer_bytes};
   ByteVector send_buffer_;

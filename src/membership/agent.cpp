@@ -5,6 +5,7 @@
 #include "config/link_setup.h"
 #include "config/membership.h"
 #include "config/membership_store.h"
+#include "config/shared_settings.h"
 #include "link/os/background_thread.h"
 
 namespace slotlog::membership {
@@ -15,15 +16,26 @@ using namespace protocol;
 // Follows each pass that has read a query, so that a flood takes little of a core.
 constexpr Duration kBusyPassDelay = std::chrono::milliseconds(1);
 
+crypto::Digest compute_settings_digest(const config::Settings& settings) {
+  config::ClusterConfig config;
+  config.settings = settings;
+  std::string text;
+  for (const auto& [key, value] : config::list_shared_settings(config, {})) {
+    text += fmt::format("{}={}\n", key, value);
+  }
+  return crypto::compute_digest({std::as_bytes(std::span(text))});
+}
+
 }  // namespace
 
 Agent::Agent(std::shared_ptr<config::LiveConfig> config, const crypto::SecretKey& key,
              std::function<void()> on_retired)
     : live_config_(std::move(config)),
       key_(key.get_public_key()),
+      settings_digest_(compute_settings_digest(live_config_->get_initial_config().settings)),
       on_retired_(std::move(on_retired)),
       sources_(config::make_credentials(live_config_, config::make_host_identity(key_), key),
-               poller_) {
+               poller_, settings_digest_) {
   follow_config(live_config_->get_config());
   thread_ = link::start_background_thread("membership", [this] {
     polling_loop_.run_passes([this]() -> link::PassResult {
@@ -139,6 +151,22 @@ void Agent::follow_config(std::shared_ptr<const config::ClusterConfig> config) {
   config_ = std::move(config);
 }
 
+// A spare with other shared settings could not join, so it must not count as reached.
+void Agent::add_contact(const crypto::PublicKey& key, const MembershipQuery& query,
+                        MonotonicTime now) {
+  const std::vector<config::Spare>& spares = config_->spares;
+  const std::size_t id = std::ranges::find(spares, key, &config::Spare::key) - spares.begin();
+  if (id == spares.size() || query.settings_digest == settings_digest_) {
+    misconfigured_spares_.erase(id);
+    silence_.add_contact(key, now);
+  } else if (misconfigured_spares_.insert(id).second) {
+    spdlog::warn(
+        "spare-{} has other shared settings than this node, so it takes no seat; correct its "
+        "cluster.toml and restart it",
+        id);
+  }
+}
+
 std::size_t Agent::answer_queries(MonotonicTime now) {
   std::erase_if(links_, std::mem_fn(&link::Link::is_closed));
   while (auto link = new_links_.pop_link()) {
@@ -157,7 +185,7 @@ std::size_t Agent::answer_queries(MonotonicTime now) {
       link->close_link();
       continue;
     }
-    if (link->get_peer().role == link::Role::kHost) silence_.add_contact(link->get_peer_key(), now);
+    if (link->get_peer().role == link::Role::kHost) add_contact(link->get_peer_key(), *query, now);
     std::unique_lock lock(mutex_);
     MembershipAnswer answer = own_answer_;
     lock.unlock();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "config/membership_sources.h"
@@ -47,9 +48,14 @@ class Agent {
   void store_change(const protocol::CertifiedChange& certified);
   void follow_config(std::shared_ptr<const config::ClusterConfig> config);
   std::size_t answer_queries(MonotonicTime now);
+  void add_contact(const crypto::PublicKey& key, const protocol::MembershipQuery& query,
+                   MonotonicTime now);
 
   std::shared_ptr<config::LiveConfig> live_config_;
   crypto::PublicKey key_;
+  crypto::Digest settings_digest_;
+  // The spares whose latest query had another digest.
+  std::set<std::size_t> misconfigured_spares_;
   std::function<void()> on_retired_;
   std::atomic<bool> is_retired_ = false;
   link::Poller poller_;

@@ -124,6 +124,8 @@ struct MembershipQuery {
   std::uint64_t request_id = 0;
   // The sender has this many changes.
   std::uint64_t number = 0;
+  // From a node or a spare: of the settings that all nodes must share.
+  crypto::Digest settings_digest{};
 };
 
 struct MembershipAnswer {

@@ -175,3 +175,20 @@ def test_init_refuses_unsafe_spares(cluster: Cluster, arguments: list[object],
                                     message: str) -> None:
     result = cluster.run_command("init", "--firms", 1, *arguments)
     assert result.returncode == 2 and message in result.stderr
+
+
+@on_network
+def test_a_spare_with_other_shared_settings_takes_no_seat(cluster: Cluster) -> None:
+    hosts = Hosts(cluster, spare_count=2, lane_count=2)
+    cluster.stop_nodes("spare-0")
+    path = hosts.get_directory("spare-0") / "cluster.toml"
+    path.write_text(path.read_text().replace("\nlane_count = 2", "\nlane_count = 1"))
+    cluster.start_nodes("spare-0", directory=path.parent)
+    hosts.destroy_host(1)
+    wait_until(lambda: any(spare["seats"] for spare in cluster.get_status()["spares"]),
+               "a spare has a seat")
+    assert cluster.get_status()["spares"][0]["seats"] == []
+    wait_for_promotion(cluster, spare_id=1, host_id=1)
+    wait_for_spare(cluster, 0, reachable=False)
+    wait_until(lambda: "spare-0 has other shared" in cluster.nodes["memnode-0"].read_stderr(),
+               "a node names the cause")
