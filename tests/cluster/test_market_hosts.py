@@ -79,6 +79,8 @@ def test_a_lost_host_affects_only_its_partitions_until_a_spare_replaces_it(
                 if item[key] == value]
 
     market = start_market(cluster, network, "--spare-hosts", format_hosts(EXTRA_HOST))
+    # Nine replicas may share two cores.
+    cluster.stream_rate = 200
     submitters = [cluster.start_submitter(0, "--partition", partition,
                                           directory=cluster.directory / "bundles" / "firm-0")
                   for partition in PARTITIONS]
