@@ -4,8 +4,8 @@
 took 124 us instead of 72 when engines ran.
 
 All runs are `slotlog bench --transport network --size 64` with 600 firms, for 0.4 to 1 s, verified, without link-time optimization, on 28 cores of a 32-vCPU Xeon virtual
-machine whose other four cores were compiling. The host stole up to 0.55 vCPU-seconds per run, and one binary varied by a factor of 1.7 within minutes, so only rows that
-alternated compare. Runs in which other processes took over one of the 28 cores are omitted, except where stated. A thread's time is from its `schedstat` and from `perf`.
+machine whose other four cores were compiling. The host stole up to 0.9 vCPU-seconds per run, and one binary varied by a factor of 1.7 within minutes, so only rows that
+alternated compare. About 25 runs in which other processes took 3 to 7 of the 28 cores are omitted. The runs of 1.05M/s, 130 us and 2,146 us preceded that check. A thread's time is from its `schedstat` and from `perf`.
 
 ## The limit
 
@@ -25,7 +25,7 @@ and the limit is a cycle of 360 us and an answer of about 680 us.
 
 ## The stages
 
-Medians in us from the previous stage. At 0.1M/s there are two workers and two generator threads. At 1.5M/s there are four of each and one lane, which leaves as many spare cores of 28 as two lanes do of 31.
+Differences of medians in us, from the best run with groups at 0.1M/s, and the best with all changes at 1.5M/s. The limits are estimates from the costs above. At 0.1M/s there are two workers and two generator threads. At 1.5M/s there are four of each and one lane, which leaves as many spare cores of 28 as two lanes do of 31.
 
 | Stage | 0.1M/s | Limit | 1.5M/s | Limit with four threads | What it waits for at 1.5M/s |
 |---|---|---|---|---|---|
@@ -78,4 +78,4 @@ The rest of the gap to Aeron Cluster is the commit's.
 ## What stands in the way
 
 - **1.5M/s in 260 us:** five more cores, or firms on other hosts, where a send also does not run the receiver's TCP input. The workers use plain sockets, so a user-space TCP library can be preloaded. Neither is measured.
-- **Three polling threads per engine** (delivery, applying and output) do 0.9 cores of work at 1.5M/s. When cores are short, the kernel puts two on one core, with 15,000 to 25,000 switches per second.
+- **Three polling threads per engine** (delivery, applying and output) do 0.9 cores of work at 1.05M/s. When cores are short, the kernel puts two on one core, with 15,000 to 25,000 switches per second.
