@@ -58,3 +58,53 @@ One session's window is already shorter than the target, so the credit changes l
 
 With `--size 4096 --rate 400000`, the lane committed 40,000 and 50,000 orders/s without credits, and 100,000 (two runs) with them. The slowest and the fastest
 busy firm had 30 and 593 orders/s, against 443 and 773. One order per session is the least credit, so 200 busy sessions still queue for 2 ms.
+
+## Saturated links
+
+A lane is idle when a link is the bottleneck, so its credit does not help. `CongestionWindow` is a second limit, in the client. `record_load` offered 50,000 orders/s
+from 100 firms, through `tc tbf` with a queue of 100 ms, for 8 s or, in the chosen variant, 6 s. Latencies run from `submit()`.
+
+| Bottleneck | Limit | Committed per second | Bytes sent per order | Second half's p50 and max, ms | Longest wait, s | View changes |
+|---|---|---|---|---|---|---|
+| The client's host at 50 Mbit/s, one `Client` | None | 5,600 | 1,132 | 605, 1,059 | 1.4 | 21 |
+| | Renewed by prompt commits | 9,600 | 649 | 28, 56 | 0.5 | 9 |
+| | Renewed only by unsent output (chosen) | 9,400 | 646 | 41, 299 | 0.6 | 9 |
+| The same, a `Client` per firm | None | 4,200 | 1,486 | 1,747, 3,995 | 8.0 | 47 |
+| | Renewed by prompt commits | 3,900 | 1,624 | 352, 3,644 | 8.0 | 7 |
+| | Chosen | 4,500 | 1,337 | 474, 2,917 | 5.8 | 5 |
+| Each replica's host at 20 Mbit/s, one `Client` | None | 2,800 | 1,517 | 452, 3,583 | 7.1 | 2 |
+| | Renewed by prompt commits | 4,200 | 978 | 25, 122 | 3.9 | 1 |
+| | Chosen | 9,900 | 656 | 323, 537 | 0.6 | 0 |
+
+The chosen rows also have the change to resends below. A limit that prompt commits renew keeps a shorter queue. But on a host that stalls, prompt and late commits alternate
+with no saturation, and such a limit would never end.
+
+**Open.** The first burst is not limited, because a slow start would cost every distant client its first round trips. Datagram links show unsent output only after losses have
+shrunk their window of 256 KiB, so separate clients notice late. A replica whose link is behind the other two is still replaced for its delay. The simulator's clients have no
+congestion window, and the expected failures of `SaturatedNetwork` remain.
+
+With 5% random loss and 20,000 orders/s, the p50 was about 2 ms in some runs and over 60 ms in others: in 1 of 8 runs with neither this window nor the deferral of resends below,
+in none of 8 with one of them, and in 3 of 4 with both. I suspect one datagram link's own window, which halves at each loss once a round trip exceeds 2 ms, and which a signed resend used to
+bypass. So one slow link now ends that deferral. Five runs then had 1, 1, 1, 23 and 38 ms, so the cause is not proven. At 2% loss, one run before and one after had 1 ms.
+
+## Resends of orders that only wait
+
+On hosts with a commit latency of 30 to 80 ms, 1.6M orders/s for 3 s took 8.4 s, and 3.1 s with a resend timeout of 1 s. The timeout starts at 10 ms, so every session signed and
+resent its window before the first commit. It then adapted slowly: its sample is the round trip's fastest order, counted from the last resend.
+
+Two changes were measured only together. The fastest open now sets the first timeout. And `QueueProgress` defers a resend while earlier orders of the link commit and no later one has.
+A liar that commits just often enough gains at most 1 s, which it could also reach by raising the timeout, and the replicas' delay reports make a client sign regardless.
+
+This kernel has no netem, so a TCP proxy on loopback delayed the requests. 600 firms sent 100,000 orders/s of 96 B for 1.5 s:
+
+| Delay, ms | Version | p50, ms | p99, ms | Bytes sent per order |
+|---|---|---|---|---|
+| 30 to 60 | Before | 1,703 | 2,936 | 606 |
+| | After | 65, 51, 47 | 99, 70, 65 | 518, 486, 485 |
+| | After, with a timeout of 1 s | 55 | 97 | 508 |
+| 10 to 100 | Before | 92 | 255 | 590 |
+| | After | 81 | 190 | 506 |
+
+At 400,000 orders/s every version, also with a timeout of 1 s, committed at most 130,000 per second. A shared link holds about 7,000 outstanding orders, which bounds its rate on a long path.
+
+Sampling the full latency was rejected: a replica that makes each order wait for its resend would double the timeout with each order. A byte budget for resends would also slow the recovery from a real fault.

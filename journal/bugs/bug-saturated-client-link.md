@@ -18,7 +18,7 @@ Each link took its slow stream for stalled, and sent a full-size probe every few
 the third until that has too. So one liar defers nothing, and neither does the later output of other sessions. First sends and reports are not limited.
 The probes back off on a slow path, so a single firm's link that was congested in the last second bypasses a stalled stream up to 256 ms later.
 
-**Open.** The full windows still queue in the sockets: 100 firms have about 25 MB, which takes 4 s at that rate. If a member's link is behind the
+**Open.** A [congestion window](../flow-control.md#saturated-links) now shortens the queue from the first late commit on. Until then the full windows queue in the sockets: 100 firms have about 25 MB, which takes 4 s at that rate. If a member's link is behind the
 other two, an order waits for up to about three such queues, and the member can be replaced for its missing echoes.
 
 **Failed attempt.** `7f06a6d` limited the outstanding bytes while TCP's acknowledgments were 50 ms late, and skipped liveness reports. The longest wait was

@@ -146,6 +146,7 @@ std::string Client::explain_refusal(SessionHandle session) const {
     return fmt::format("back pressure: the session's window is full with {} outstanding orders",
                        state.get_outstanding_count());
   }
+  if (implementation_->is_congested(state)) return "back pressure: the network is saturated";
   if (!implementation_->has_credit(linked)) {
     return fmt::format(
         "back pressure: the replicas are overloaded, and the session's {} outstanding orders use "

@@ -166,7 +166,7 @@ SubmitStatus Client::Implementation::submit_order(SessionHandle handle, ByteSpan
   const SubmitStatus status = session.check_order(payload.size());
   if (status != SubmitStatus::kAccepted && status != SubmitStatus::kBackPressure) return status;
   if (is_refusing_) return SubmitStatus::kUnavailable;
-  if (status == SubmitStatus::kBackPressure || !has_credit(linked) ||
+  if (status == SubmitStatus::kBackPressure || !has_credit(linked) || is_congested(session) ||
       !linked.get_group().reserve_capacity(payload.size())) {
     return SubmitStatus::kBackPressure;
   }
@@ -201,6 +201,7 @@ std::size_t Client::Implementation::run_pass(MonotonicTime now) {
   for (const SessionHandle handle : context_.colliding_sessions) try_next_number(handle);
   context_.colliding_sessions.clear();
   update_availability(now);
+  if (!context_.uses_shared_memory) update_congestion_window(now);
   return work_count + context_.status_change_count;
 }
 
@@ -250,6 +251,22 @@ std::size_t Client::Implementation::maintain_due_groups(MonotonicTime now) {
     if (group.is_busy()) schedule_polling(group);
   }
   return work_count;
+}
+
+void Client::Implementation::update_congestion_window(MonotonicTime now) {
+  const std::optional<Duration> latency = context_.resend_policy.take_latency_sample();
+  if (!latency) return;
+  congestion_window_.record_latency(
+      *latency, context_.resend_policy.get_lowest_latency(), now, [&] {
+        client::CongestionWindow::Backlog backlog{
+            std::ranges::any_of(polled_groups_, &LinkGroup::has_unsent_output)};
+        for (const auto& linked : sessions_) {
+          if (!linked) continue;
+          backlog.max_used_bytes =
+              std::max(backlog.max_used_bytes, linked->get_session().get_used_credit());
+        }
+        return backlog;
+      });
 }
 
 void Client::Implementation::update_availability(MonotonicTime now) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/client_context.h"
+#include "client/congestion_window.h"
 #include "client/link_group.h"
 #include "client/linked_session.h"
 #include "link/polling_loop.h"
@@ -38,6 +39,9 @@ class Client::Implementation {
         linked.get_session().get_used_credit(),
         context_.resend_policy.get_lowest_latency() + call_interval_);
   }
+  [[nodiscard]] bool is_congested(const client::Session& session) const {
+    return !congestion_window_.permits_order(session.get_used_credit());
+  }
   [[nodiscard]] ClientStatistics get_statistics() const;
 
  private:
@@ -57,11 +61,13 @@ class Client::Implementation {
   void read_backlogs(Duration pause, MonotonicTime now);
   std::size_t poll_busy_groups(MonotonicTime now);
   std::size_t maintain_due_groups(MonotonicTime now);
+  void update_congestion_window(MonotonicTime now);
   void update_availability(MonotonicTime now);
   [[nodiscard]] bool is_connecting(MonotonicTime now) const;
 
   client::ClientContext context_;
   link::PollingLoop polling_loop_;
+  client::CongestionWindow congestion_window_;
   bool shares_links_;
   bool is_available_ = false;
   bool has_been_available_ = false;

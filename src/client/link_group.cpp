@@ -141,6 +141,14 @@ void LinkGroup::release_capacity(std::size_t payload_size) {
   outstanding_ring_bytes_ -= get_order_footprint(payload_size);
 }
 
+bool LinkGroup::has_unsent_output() const {
+  return std::ranges::count_if(connections_, [](const Connection& connection) {
+           const link::Link* link = connection.channel.get_link();
+           const auto progress = link != nullptr ? link->get_send_progress() : link::SendProgress{};
+           return progress.transmitted_end < progress.written_end;
+         }) >= 2;
+}
+
 void LinkGroup::send_request(ReplicaId replica, ByteSpan request) {
   multiplexer_.send_request(replica, request);
 }

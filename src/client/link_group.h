@@ -8,6 +8,7 @@
 #include "client/batch_deferral.h"
 #include "client/client_context.h"
 #include "client/granted_credit.h"
+#include "client/queue_progress.h"
 #include "client/replica_channel.h"
 #include "client/session_multiplexer.h"
 
@@ -49,6 +50,10 @@ class LinkGroup final : private MultiplexerEnvironment {
   void release_capacity(std::size_t payload_size);
 
   [[nodiscard]] const GrantedCredit& get_granted_credit() const { return granted_credit_; }
+
+  [[nodiscard]] QueueProgress& get_queue_progress() { return queue_progress_; }
+  // Whether two links have output that they could not transmit. One may be a faulty replica's.
+  [[nodiscard]] bool has_unsent_output() const;
 
   // The link to `replica` must be connected.
   void send_request(protocol::ReplicaId replica, ByteSpan request);
@@ -142,6 +147,7 @@ class LinkGroup final : private MultiplexerEnvironment {
   LinkSharing sharing_;
   protocol::FirmId link_firm_;
   GrantedCredit granted_credit_;
+  QueueProgress queue_progress_;
   BatchDeferral deferral_;
   SessionMultiplexer multiplexer_;
   std::vector<LinkedSession*> sessions_;

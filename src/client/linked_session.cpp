@@ -99,6 +99,15 @@ link::SendProgress LinkedSession::get_send_progress(protocol::ReplicaId replica)
   return group_->get_channel(replica).get_link()->get_send_progress();
 }
 
+void LinkedSession::report_commit(MonotonicTime now, MonotonicTime send_time) {
+  group_->get_queue_progress().record_commit(now, send_time);
+}
+
+bool LinkedSession::is_order_queued(MonotonicTime send_time, MonotonicTime now) const {
+  return group_->get_queue_progress().is_queued(send_time, context_->resend_policy.get_timeout(),
+                                                now);
+}
+
 void LinkedSession::send_attach(protocol::ReplicaId replica) {
   send_attach_message(replica, /*is_probe=*/false);
 }

@@ -9,12 +9,24 @@ ResendPolicy::ResendPolicy(Duration minimum_timeout, std::uint32_t seed)
       maximum_timeout_(std::max(minimum_timeout, kMaxTimeout)),
       random_(seed) {}
 
+void ResendPolicy::record_open(Duration latency) {
+  open_latency_ = std::min(open_latency_, latency);
+  if (!lowest_latency_) set_first_sample(open_latency_);
+}
+
+void ResendPolicy::set_first_sample(Duration latency) {
+  mean_latency_ = latency;
+  latency_deviation_ = latency / 2;
+}
+
 void ResendPolicy::record_commit(MonotonicTime now, MonotonicTime send_time,
                                  MonotonicTime resend_time) {
+  if (!lowest_latency_) set_first_sample(std::min(mean_latency_, now - send_time));
   lowest_latency_ = std::min(lowest_latency_.value_or(Duration::max()), now - send_time);
   // One sample per round trip, so that the orders which waited through a stall count once.
   if (send_time < sample_time_) return;
   sample_time_ = now;
+  latency_sample_ = now - send_time;
   // The wait for a resend is not part of the sample. Otherwise a replica that makes each order wait
   // for one would double the timeout with each order.
   const Duration latency = now - std::max(send_time, resend_time);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <random>
+#include <utility>
 
 #include "base/rate_limiter.h"
 
@@ -21,10 +22,16 @@ class ResendPolicy {
 
   ResendPolicy(Duration minimum_timeout, std::uint32_t seed);
 
+  // An open has committed. Until an order has, the fastest one sets the timeout.
+  void record_open(Duration latency);
   // An order first sent at `send_time` has committed. `resend_time` is its session's last resend.
   void record_commit(MonotonicTime now, MonotonicTime send_time, MonotonicTime resend_time = {});
   // Zero before the first commit.
   [[nodiscard]] Duration get_lowest_latency() const { return lowest_latency_.value_or(Duration{}); }
+  // The latency of one order per round trip, if one has committed since the previous call.
+  [[nodiscard]] std::optional<Duration> take_latency_sample() {
+    return std::exchange(latency_sample_, {});
+  }
   [[nodiscard]] Duration get_timeout() const;
   // get_timeout() doubled `attempt_count` times.
   [[nodiscard]] Duration get_backoff(unsigned attempt_count) const;
@@ -38,12 +45,16 @@ class ResendPolicy {
   [[nodiscard]] std::uint64_t get_signature_count() const { return signature_count_; }
 
  private:
+  void set_first_sample(Duration latency);
   Duration draw_up_to(Duration limit);
 
   Duration minimum_timeout_;
   Duration maximum_timeout_;
   std::optional<Duration> lowest_latency_;
+  // Also bounds the timeout that follows from an open which waited through an outage.
+  Duration open_latency_ = std::chrono::milliseconds(50);
   MonotonicTime sample_time_{};
+  std::optional<Duration> latency_sample_;
   Duration mean_latency_{};
   Duration latency_deviation_{};
   RateLimiter signing_budget_;

@@ -45,6 +45,12 @@ class SessionEnvironment {
       protocol::ReplicaId /*replica*/) const {
     return {};
   }
+  // See QueueProgress, which the sessions of one link share.
+  virtual void report_commit(MonotonicTime /*now*/, MonotonicTime /*send_time*/) {}
+  [[nodiscard]] virtual bool is_order_queued(MonotonicTime /*send_time*/,
+                                             MonotonicTime /*now*/) const {
+    return false;
+  }
   // Sends an Attach for the session's slot, signed if the link requires it.
   virtual void send_attach(protocol::ReplicaId replica) = 0;
   // Sends an Attach with `is_probe`, if the link requires the signature.

@@ -180,6 +180,9 @@ void Session::commit_oldest_entry(LogIndex index, MonotonicTime now) {
   const EntryType type = order.type;
   if (type == EntryType::kOrder) {
     policy_->record_commit(now, order.send_time, last_resend_time_);
+    environment_->report_commit(now, order.send_time);
+  } else if (is_open(type)) {
+    policy_->record_open(now - order.send_time);
   }
   pop_oldest_entry(index);
 
@@ -240,9 +243,17 @@ void Session::handle_resend_timeout(MonotonicTime now) {
   }
   // A resend would only lengthen the queue that delays the original. One link is no reason to wait,
   // because a faulty replica can stop reading.
+  const bool was_deferred = deferred_sequence_ == window_.get_first_sequence();
   const protocol::PerReplica<bool> is_backlogged = find_backlogged_links();
   if (get_quorum_value(is_backlogged)) {
     resend_deadline_ = now + policy_->get_timeout() / 2;
+    return;
+  }
+  // If the queue is that of one slow link, a resend on the other two bypasses it.
+  const bool has_slow_link = was_deferred && std::ranges::count(is_backlogged.values, true) > 0;
+  if (outstanding_count_ > 0 && !has_slow_link &&
+      environment_->is_order_queued(window_.get_pending(0).send_time, now)) {
+    resend_deadline_ = now + policy_->get_timeout() / 4;
     return;
   }
   if (!window_.is_empty() && !acquire_signature(now)) {

@@ -44,6 +44,22 @@ TEST(ResendPolicyTest, OrdersThatWaitedThroughOneStallCountOnce) {
   EXPECT_LT(policy.get_timeout(), 30ms);
 }
 
+TEST(ResendPolicyTest, FastestOpenSetsTheFirstTimeout) {
+  ResendPolicy policy(10ms, 1);
+  policy.record_open(30ms);
+  policy.record_open(45ms);
+  EXPECT_EQ(policy.get_timeout(), 120ms);
+}
+
+TEST(ResendPolicyTest, SlowOpenCountsOnlyUntilAnOrderCommits) {
+  ResendPolicy policy(10ms, 1);
+  policy.record_open(1h);
+  EXPECT_EQ(policy.get_timeout(), 200ms);
+  policy.record_commit(kStart + 1ms, kStart);
+  policy.record_open(1h);
+  EXPECT_EQ(policy.get_timeout(), 10ms);
+}
+
 TEST(ResendPolicyTest, SigningBudgetServesSimultaneousTimeoutsInTurn) {
   ResendPolicy policy(10ms, 1);
   for (int session = 1; session <= 600; ++session) {

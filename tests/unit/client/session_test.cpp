@@ -62,6 +62,10 @@ struct Process final : SessionEnvironment, MultiplexerEnvironment {
   [[nodiscard]] link::SendProgress get_send_progress(ReplicaId replica) const override {
     return send_progress[replica];
   }
+  [[nodiscard]] bool is_order_queued(MonotonicTime /*send_time*/,
+                                     MonotonicTime /*now*/) const override {
+    return is_queued;
+  }
   void report_result(const OrderResult& result) override { results.push_back(result); }
   void count_false_acknowledgment(ReplicaId replica) override { ++false_counts[replica]; }
 
@@ -82,6 +86,7 @@ struct Process final : SessionEnvironment, MultiplexerEnvironment {
   std::vector<OrderResult> results;
   PerReplica<int> false_counts;
   PerReplica<link::SendProgress> send_progress;
+  bool is_queued = false;
   int attach_count = 0;
   bool is_paused = false;
 };
@@ -487,6 +492,24 @@ TEST_F(SendBacklogTest, ResendWaitsForEarlierOutputButNotForLaterOutput) {
   EXPECT_EQ(resend_counts_.values, (std::array{1, 1, 1}));
   run_for(2s);
   EXPECT_EQ(resend_counts_.values, (std::array{1, 1, 1}));
+}
+
+TEST_F(SendBacklogTest, ResendWaitsWhileTheOrderIsQueued) {
+  process_.is_queued = true;
+  run_for(10 * kResendTimeout);
+  EXPECT_EQ(process_.policy.get_signature_count(), 0U);
+  process_.is_queued = false;
+  run_for(kResendTimeout / 2);
+  EXPECT_EQ(resend_counts_.values, (std::array{1, 1, 1}));
+}
+
+TEST_F(SendBacklogTest, ResendBypassesTheQueueOfOneSlowLink) {
+  process_.is_queued = true;
+  process_.send_progress[kFaultyReplica] = {.transmitted_end = 0, .written_end = 10};
+  run_for(kResendTimeout + 1ms);
+  EXPECT_EQ(process_.policy.get_signature_count(), 0U);
+  run_for(kResendTimeout / 2);
+  EXPECT_EQ(resend_counts_.values, (std::array{1, 1, 0}));
 }
 
 TEST_F(SendBacklogTest, OneStalledLinkLosesOnlyItsOwnResends) {
