@@ -38,6 +38,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Order batches in the lanes](order-batches.md)
 - [Batches in the client](client-batches.md)
 - [How one client thread serves hundreds of sessions](client-polling.md)
+- [Many sessions, clients and subscribers](many-sessions.md)
 - [Speed of the commit path](commit-path-speed.md)
 - [What limits the highest rate over shared memory](lane-capacity.md)
 - [The replica's threads and queues](replica-threads.md)
