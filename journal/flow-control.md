@@ -39,6 +39,21 @@ The target is 200 us plus three base latencies. A lower one gives up to 30% of t
 I rejected a window that the client derives from delays alone. It cannot tell a queue from a slower path, a sleeping replica or its own polling, and
 [such a window was reverted before](bugs/bug-saturated-client-link.md). Only the lane knows whether it is busy.
 
+## Three lanes
+
+With the defaults on 26 cores, before and after. The second build also has other changes to the commit path. The standard p50 was 19 and 18 us.
+
+| Load | Committed, M/s | Quiet firms' p50 and p99 before, us | After | Busy firms' min / max before, k/s | After |
+|---|---|---|---|---|---|
+| `--size 64 --rate 20000000` | 10.59, 9.98 | 2,900, 42,205 | 358, 2,900 | 45 / 456 | 43 / 73 |
+| `--size 64 --rate 10000000` | 9.41, 9.27 | 297, 2,114 | 157, 1,155 | One firm | |
+| | 9.48, 9.61 | 228, 1,532 | 153, 108,528 | | |
+| The same for 0.1 s | 9.52, 9.19 | 185, 2,572 | 276, 2,441 | | |
+| `--size 4096 --rate 700000` | 0.24, 0.29 | 44,302, 212,861 | 1,073, 14,483 | 0.24 / 10.3 | 1.05 / 1.97 |
+| `--runaway-rate 400000 --runaway-size 4096` | 1.61, 1.61 | 76, 799 | 91, 247 | | |
+
+At 10M/s lane 0 is overloaded on this machine. The p99 of 108 ms came with a generator lag of 101 ms. A firm that offered 1 GB/s of 4 KB orders got 0.53 GB/s, and the others' p50 was 56 us.
+
 ## One runaway firm
 
 Beside 500,000 orders/s of the standard mix in the same lane:
