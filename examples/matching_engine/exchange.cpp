@@ -278,6 +278,8 @@ void Exchange::enter_order(const slotlog::Entry& entry, const ouch::EnterOrder& 
       token_result == TokenSet::Result::kFull || firm.open_order_count >= kMaxOpenOrdersPerFirm;
   std::optional<RejectReason> reason = is_over_limit ? RejectReason::kOther : find_defect(request);
   if (!reason && has_current_rules_) reason = find_format_defect(request);
+  if (!reason && !output_->owns_key(ouch::get_routing_key(order.stock)))
+    reason = RejectReason::kStock;
   if (is_halted_ || entry.kind == EntryKind::kHaltedOrder) reason = RejectReason::kHalted;
   if (reason) {
     ++statistics_.rejected_count;

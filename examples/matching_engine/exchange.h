@@ -23,10 +23,10 @@ struct Statistics {
   std::uint64_t filled_shares = 0;
 };
 
-// A continuous auction of limit orders for any number of stocks. Each order of the log is one OUCH
-// message, and so is each message of the output. An OUCH account is one session number of a firm,
-// or the whole firm for an entry that `is_legacy`. The public stream "itch" has each change of the
-// books.
+// A continuous auction of limit orders for the stocks of its partition. Each order of the log is
+// one OUCH message, and so is each message of the output. An OUCH account is one session number of
+// a firm, or the whole firm for an entry that `is_legacy`. The public stream "itch" has each change
+// of the books.
 class Exchange final : public slotlog::StateMachine {
  public:
   static constexpr std::size_t kMaxOpenOrdersPerFirm = 1'000'000;

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <optional>
 #include <span>
+#include <string_view>
 
 // The core messages of Nasdaq OUCH 4.2. Integers are big-endian, text is padded with spaces on the
 // right, prices have four decimal places, and timestamps are nanoseconds since midnight.
@@ -15,6 +16,12 @@ using Integer = boost::endian::big_uint32_t;
 using LongInteger = boost::endian::big_uint64_t;
 using Token = std::array<char, 14>;
 using Stock = std::array<char, 8>;
+
+// The stock without its padding, which selects its partition.
+inline std::string_view get_routing_key(const Stock& stock) {
+  const std::string_view text(stock.data(), stock.size());
+  return text.substr(0, text.find(' '));
+}
 
 inline constexpr std::uint32_t kMaxShares = 999'999;
 inline constexpr std::uint32_t kMaxPrice = 1'999'999'900;

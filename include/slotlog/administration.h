@@ -50,6 +50,9 @@ enum class AdminAction : std::uint8_t {
   // A change of the nodes or spares, which follows the command in the entry. `key` is its digest.
   // The replicas derive some of these entries themselves.
   kChangeMembership,
+  // Routing keys that change their partition at the next kCloseDay. They follow the command in the
+  // entry, and `key` is their digest.
+  kMoveKeys,
 };
 
 // A message of kSendMessage has 1 to kMaxOperatorMessageSize bytes.

@@ -45,6 +45,10 @@ class OutputWriter {
   // StateMachine::list_public_streams() and `payload` has 1 to kMaxOutputSize bytes.
   virtual void publish_message(std::string_view /*stream*/,
                                std::span<const std::byte> /*payload*/) {}
+  // Whether the market's RoutingMap assigns `routing_key` to this engine's partition. Reject an
+  // order for any other key: its sender has an outdated map. The answer changes only at an
+  // AdminAction::kCloseDay, which already gets that of the next day.
+  [[nodiscard]] virtual bool owns_key(std::string_view /*routing_key*/) const { return true; }
 
  protected:
   ~OutputWriter() = default;

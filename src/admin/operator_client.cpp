@@ -116,10 +116,11 @@ RegistryState OperatorClient::execute_command(const AdminCommand& command, ByteS
   return outcome;
 }
 
-RegistryState OperatorClient::log_command(const AdminCommand& command, ByteSpan message) {
+RegistryState OperatorClient::log_command(const AdminCommand& command, ByteSpan message,
+                                          std::optional<std::uint64_t> number) {
   std::optional<SignedCommand> sent;
   try {
-    return send_until_committed(set_nonce(command, generate_nonce()), message, sent);
+    return send_until_committed(set_nonce(command, generate_nonce()), message, number, sent);
   } catch (const std::runtime_error& error) {
     if (!sent) throw;
     throw std::runtime_error(fmt::format(
@@ -132,6 +133,7 @@ RegistryState OperatorClient::log_command(const AdminCommand& command, ByteSpan 
 // Two equal answers may both be stale, so only an entry with this run's bytes proves a success. The
 // command is signed again only when another one is known to have taken its number.
 RegistryState OperatorClient::send_until_committed(const AdminCommand& command, ByteSpan message,
+                                                   std::optional<std::uint64_t> number,
                                                    std::optional<SignedCommand>& sent) {
   const KeyOwner owner =
       find_key_owner(command).value_or(KeyOwner{KeyRole::kFirm, command.subject});
@@ -152,6 +154,10 @@ RegistryState OperatorClient::send_until_committed(const AdminCommand& command, 
         !conflict.empty()) {
       throw InputError(fmt::format("{} does not apply to firm {}: {}",
                                    get_action_name(command.action), command.subject, conflict));
+    }
+    if (number && *number != state.last_command.number + 1) {
+      throw std::runtime_error(fmt::format("{} committed meanwhile",
+                                           get_action_name(state.last_command.command.action)));
     }
     if (!sent) {
       const auto former =

@@ -40,7 +40,9 @@ class OperatorClient {
   // The same, but returns the last command and the trading day as of that index.
   protocol::RegistryState execute_command(const AdminCommand& command, ByteSpan message = {});
   // The same without the wait for the disks, for a step that must not delay the next one.
-  protocol::RegistryState log_command(const AdminCommand& command, ByteSpan message = {});
+  // With `number`, it throws std::runtime_error if another command takes that number.
+  protocol::RegistryState log_command(const AdminCommand& command, ByteSpan message = {},
+                                      std::optional<std::uint64_t> number = {});
   // Waits until two disks have every command that this object has logged or seen in an answer.
   void wait_until_durable() { links_->wait_until_durable(deadline_); }
   // As of the latest entry that this object has logged; nothing if none is known to have committed.
@@ -69,6 +71,7 @@ class OperatorClient {
   [[nodiscard]] Json query_status() const;
   // Each replica's whole answer.
   [[nodiscard]] Json query_replicas() const;
+  [[nodiscard]] Duration get_timeout() const { return timeout_; }
   // For an operation that has made progress.
   void restart_timeout() { deadline_ = std::chrono::steady_clock::now() + timeout_; }
   // Polls the status until `find_problem` returns an empty string, and returns that status.
@@ -82,6 +85,7 @@ class OperatorClient {
       const AdminCommand& command, const protocol::RegistryState& state) const;
   // `sent` receives each signed command before it is sent.
   protocol::RegistryState send_until_committed(const AdminCommand& command, ByteSpan message,
+                                               std::optional<std::uint64_t> number,
                                                std::optional<protocol::SignedCommand>& sent);
 
   config::ClusterConfig config_;

@@ -11,6 +11,7 @@
 #include "bench/trace.h"
 #include "cli/command.h"
 #include "cli/standard_output.h"
+#include "client/route_fetcher.h"
 #include "config/config_file.h"
 #include "config/key_file.h"
 #include "config/market.h"
@@ -182,28 +183,37 @@ class BenchCommand final : public Command {
     }
   }
 
+  [[nodiscard]] RoutingMap fetch_routing_map(
+      const std::vector<config::ClusterConfig>& market) const {
+    if (market.size() == 1) return RoutingMap();
+    const client::FetchedRoutes routes =
+        client::fetch_routes(market, {link::Role::kSubscriber, 0}, {}, options_.generator.timeout);
+    for (const auto& [key, partition] : routes.table) {
+      if (partition < market.size()) continue;
+      throw InputError(
+          fmt::format("the routing map names partition {}, which DIR lacks", partition));
+    }
+    return client::make_routing_map(market.front().settings.hash_partition_count, routes.table);
+  }
+
   bench::Report run_on_existing_cluster(const std::filesystem::path& directory) {
     if (measures_answers()) {
       throw InputError(
           "answers are measured only on a temporary cluster, because the echoing engines would log "
           "their build and certify their state in the log of DIR; omit DIR");
     }
-    const std::vector<config::ClusterConfig> market =
-        partition_ ? std::vector{config::load_cluster_config(
-                         config::select_partition_directory(directory, *partition_))}
-                   : config::load_market(directory);
+    const std::vector<config::ClusterConfig> market = config::load_market(directory, partition_);
     const config::ClusterConfig& config = market.front();
     options_.partition_count = static_cast<std::uint32_t>(market.size());
-    const RoutingMap routes(
-        static_cast<std::uint32_t>(market.size() > 1 ? config.settings.hash_partition_count : 1));
     if (!settings_.empty()) throw InputError("--set applies only to a temporary cluster; omit DIR");
     if (transport_ && get_transport() != config.get_transport(link::Role::kFirm)) {
       throw InputError(fmt::format("--transport {} differs from the firms' transport in {}",
                                    *transport_, directory.string()));
     }
     config::check_identity(config, {link::Role::kFirm, poisson_.first_firm});
-    bench::Workload workload = make_workload(
-        std::min(poisson_.firm_count, config.get_firm_count() - poisson_.first_firm), routes);
+    bench::Workload workload =
+        make_workload(std::min(poisson_.firm_count, config.get_firm_count() - poisson_.first_firm),
+                      fetch_routing_map(market));
     config::check_identity(config, {link::Role::kFirm, workload.firms.back().firm});
     // Without this key, the run would fail only at its verification.
     static_cast<void>(config::load_secret_key(config, {link::Role::kSubscriber, 0}));

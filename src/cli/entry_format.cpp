@@ -2,6 +2,8 @@
 
 #include <fmt/compile.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/hex.h"
 #include "gateway/source_networks.h"
 #include "gateway/user_access.h"
@@ -9,6 +11,7 @@
 #include "protocol/command.h"
 #include "protocol/engine_ledger.h"
 #include "protocol/membership.h"
+#include "protocol/routes.h"
 
 namespace slotlog::cli {
 namespace {
@@ -30,13 +33,25 @@ std::string format_change(const protocol::MembershipChange& change, bool is_json
                      protocol::get_kind_name(change.kind), change.number, change.id);
 }
 
-// Empty unless `entry` changes the membership or a gateway user. The password hash is omitted.
+std::string format_moves(ByteSpan routes, bool is_json) {
+  nlohmann::json moves;
+  protocol::visit_list<protocol::Route>(routes, [&](const protocol::Route& route) {
+    moves[std::string(get_key_text(route.key))] = route.partition;
+  });
+  return (is_json ? R"(, "moves": )" : " moves=") +
+         moves.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
+}
+
+// Empty unless `entry` changes the membership, the routing map or a gateway user. The password hash
+// is omitted.
 std::string format_change_fields(const Entry& entry, bool is_json) {
   const auto request = protocol::decode_command_payload(entry.signed_command).value();
   if (request.signed_command.command.action == AdminAction::kChangeMembership) {
     return format_change(
         protocol::decode_value<protocol::MembershipChange>(request.message).value(), is_json);
   }
+  if (request.signed_command.command.action == AdminAction::kMoveKeys)
+    return format_moves(request.message, is_json);
   if (!protocol::changes_gateway_user(request.signed_command.command.action)) return {};
   const auto change = protocol::decode_value<protocol::GatewayUserChange>(request.message).value();
   std::string text = fmt::format(fmt::runtime(is_json ? R"(, "user": "{}")" : " user={}"),

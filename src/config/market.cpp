@@ -49,6 +49,12 @@ std::vector<ClusterConfig> load_market(const fs::path& directory) {
   return configs;
 }
 
+std::vector<ClusterConfig> load_market(const fs::path& directory,
+                                       std::optional<std::uint32_t> partition) {
+  if (!partition) return load_market(directory);
+  return {load_cluster_config(select_partition_directory(directory, *partition))};
+}
+
 std::vector<fs::path> list_partition_directories(const fs::path& directory) {
   std::vector<fs::path> directories(load_market(directory).size());
   for (std::size_t index = 0; index < directories.size(); ++index) {

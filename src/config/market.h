@@ -17,6 +17,10 @@ namespace slotlog::config {
 // result has only that one. Throws InputError if a partition's directory is missing or invalid.
 [[nodiscard]] std::vector<ClusterConfig> load_market(const std::filesystem::path& directory);
 
+// Only `partition`, if that is set.
+[[nodiscard]] std::vector<ClusterConfig> load_market(const std::filesystem::path& directory,
+                                                     std::optional<std::uint32_t> partition);
+
 // The directories of the same partitions.
 [[nodiscard]] std::vector<std::filesystem::path> list_partition_directories(
     const std::filesystem::path& directory);

@@ -45,7 +45,8 @@ class Engine::Implementation final : private StateListener {
         snapshots_(context_),
         output_(context_, snapshots_.get_output(),
                 std::bind_front(&SnapshotManager::add_peer_link, &snapshots_)),
-        state_(state_machine, *this),
+        state_(state_machine, *this,
+               {context_.config.settings.partition, context_.config.settings.hash_partition_count}),
         recomputer_(context_, state_machine, state_) {
     storage::record_directory_owner(context_.directory, context_.get_directory_owner());
   }

@@ -35,7 +35,7 @@ class OutputRecomputer::Replay final : private StateListener {
         end_mark_(end_mark),
         snapshot_(std::move(request->snapshot)),
         chain_digest_(request->output),
-        state_(state_machine, *this) {
+        state_(state_machine, *this, manifest_.partition_settings) {
     if (snapshot_.empty()) snapshot_.assign(initial_snapshot.begin(), initial_snapshot.end());
     first_index_ = read_snapshot_summary(snapshot_).index + 1;
     writer_.emplace(context.directory, first_index_);

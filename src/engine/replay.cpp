@@ -20,7 +20,8 @@ class ArchiveReplay final : private StateListener {
       : directory_(options.engine_directory.empty() ? options.archive / "engine"
                                                     : options.engine_directory),
         archive_(options.archive),
-        state_(state_machine, *this),
+        state_(state_machine, *this,
+               read_manifest(directory_).value_or(Manifest{}).partition_settings),
         last_legacy_index_(migrate::read_last_legacy_index(directory_)) {
     state_.restore_snapshot(load_snapshot(options.from_index), 0, {});
   }

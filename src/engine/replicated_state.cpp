@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/route_fetcher.h"
 #include "protocol/codec.h"
 #include "storage/format/checksum.h"
 
@@ -143,11 +144,18 @@ void ReplicatedState::apply_command(const Entry& entry) {
     listener_->handle_registry(registry_);
   }
   select_rules();
+  const bool is_close = is_day_close(entry);
+  if (is_close) update_routing_map();
   state_machine_->apply_entry(entry, *this);
-  if (!is_day_close(entry)) return;
+  if (!is_close) return;
   flush_output();
   days_.close_day(index_, message_counts_);
   listener_->handle_command(days_);
+}
+
+void ReplicatedState::update_routing_map() {
+  routing_map_ = client::make_routing_map(partition_settings_.hash_partition_count,
+                                          registry_.get_routes().current);
 }
 
 void ReplicatedState::select_rules() {
@@ -224,6 +232,7 @@ void ReplicatedState::restore_snapshot(ByteSpan snapshot, std::uint64_t restore_
     days_.previous_close_counts[counts.output_id] = counts.previous_close_count;
   });
   registry_ = std::move(*registry);
+  update_routing_map();
   listener_->handle_registry(registry_);
   listener_->handle_command(OutputRestart{index_, restore_number, output, message_counts_, days_});
 }

@@ -40,10 +40,14 @@ class StateListener {
 class ReplicatedState final : private OutputWriter {
  public:
   // The references must outlive this object. Throws InputError for an invalid stream name.
-  ReplicatedState(StateMachine& state_machine, StateListener& listener)
+  ReplicatedState(StateMachine& state_machine, StateListener& listener,
+                  const PartitionSettings& partition_settings)
       : state_machine_(&state_machine),
         listener_(&listener),
-        public_streams_(state_machine.list_public_streams()) {}
+        partition_settings_(partition_settings),
+        public_streams_(state_machine.list_public_streams()) {
+    update_routing_map();
+  }
 
   // Clears Entry::is_legacy above `last_legacy_index`. Throws InputError if the state machine lacks
   // the entry's rules version.
@@ -87,6 +91,10 @@ class ReplicatedState final : private OutputWriter {
   void send_message(std::uint32_t firm, ByteSpan payload) override;
   void send_session_message(const SessionIdentity& session, ByteSpan payload) override;
   void publish_message(std::string_view stream, ByteSpan payload) override;
+  [[nodiscard]] bool owns_key(std::string_view routing_key) const override {
+    return routing_map_.find_partition(routing_key) == partition_settings_.partition;
+  }
+  void update_routing_map();
   void append_message(OutputId output_id, ByteSpan payload);
   void apply_command(const Entry& entry);
   void select_rules();
@@ -94,6 +102,9 @@ class ReplicatedState final : private OutputWriter {
 
   StateMachine* state_machine_;
   StateListener* listener_;
+  PartitionSettings partition_settings_;
+  // Of `registry_`.
+  RoutingMap routing_map_;
   PublicStreams public_streams_;
   std::uint64_t index_ = 0;
   std::uint64_t timestamp_ns_ = 0;

@@ -37,6 +37,7 @@ EngineStore::EngineStore(fs::path directory, const config::ClusterConfig& config
   manifest_ = read_manifest(directory_).value_or(Manifest{config.get_cluster_id()});
   storage::check_cluster(manifest_.cluster, config.get_cluster_id(),
                          storage::get_manifest_path(directory_).string());
+  manifest_.partition_settings = {config.settings.partition, config.settings.hash_partition_count};
   // An output directory without the marker would count as that of release 0.2.0.
   create_directories_durably(get_file_path(directory_, FileKind::kSnapshot, 0).parent_path());
   write_format_marker(directory_);

@@ -27,6 +27,7 @@ struct ManifestFile {
   bool is_migrated = false;
   ByteSpan snapshots;
   ByteSpan segments;
+  PartitionSettings partition_settings;
 };
 
 std::filesystem::path get_subdirectory(const std::filesystem::path& directory, FileKind kind) {
@@ -142,7 +143,8 @@ std::optional<Manifest> read_manifest(const std::filesystem::path& directory) {
                   file->trimmed_index,
                   file->is_migrated,
                   decode_list<StoredSnapshot>(file->snapshots),
-                  decode_list<StoredSegment>(file->segments)};
+                  decode_list<StoredSegment>(file->segments),
+                  file->partition_settings};
 }
 
 void write_manifest(const std::filesystem::path& directory, const Manifest& manifest) {
@@ -151,7 +153,7 @@ void write_manifest(const std::filesystem::path& directory, const Manifest& mani
   ByteVector bytes;
   protocol::append_value(
       bytes, ManifestFile{manifest.cluster, manifest.certified_index, manifest.trimmed_index,
-                          manifest.is_migrated, snapshots, segments});
+                          manifest.is_migrated, snapshots, segments, manifest.partition_settings});
   storage::write_manifest_section(directory, ManifestSection::kEngineFiles, bytes);
 }
 

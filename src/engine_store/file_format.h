@@ -82,6 +82,12 @@ struct StoredSegment {
   bool is_complete = false;
 };
 
+// The settings that, besides the log, determine OutputWriter::owns_key().
+struct PartitionSettings {
+  std::uint64_t partition = 0;
+  std::uint64_t hash_partition_count = 1;
+};
+
 // What a directory holds. A file that it does not list is used only if its digest is certified.
 struct Manifest {
   protocol::ClusterId cluster;
@@ -94,6 +100,8 @@ struct Manifest {
   // Both are in ascending order. Segments do not overlap.
   std::vector<StoredSnapshot> snapshots;
   std::vector<StoredSegment> segments;
+  // For an offline replay, which has no cluster.toml.
+  PartitionSettings partition_settings;
 };
 
 [[nodiscard]] std::string_view get_extension(FileKind kind);

@@ -3,6 +3,7 @@
 #include "protocol/command_history.h"
 #include "protocol/gateway_users.h"
 #include "protocol/membership.h"
+#include "protocol/routes.h"
 
 namespace slotlog {
 
@@ -31,6 +32,7 @@ std::string_view get_action_name(AdminAction action) {
       "set_gateway_user",
       "remove_gateway_user",
       "change_membership",
+      "move_keys",
   };
   static_assert(kNames.size() == protocol::get_value(protocol::kLastAction) + 1);
   return kNames.at(protocol::get_value(action));
@@ -72,6 +74,8 @@ bool is_valid(const CommandRequest& request) {
     if (!decode_value<GatewayUserChange>(request.message)) return false;
   } else if (command.action == AdminAction::kChangeMembership) {
     if (!decode_value<MembershipChange>(request.message)) return false;
+  } else if (command.action == AdminAction::kMoveKeys) {
+    if (!visit_list<Route>(request.message, [](const Route& /*route*/) {})) return false;
   } else if (command.action != AdminAction::kSendMessage) {
     return request.message.empty();
   }

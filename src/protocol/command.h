@@ -20,7 +20,7 @@ struct SignedCommand {
 
 static_assert(get_encoded_size(SignedCommand{}) == kSignedCommandSize);
 
-inline constexpr AdminAction kLastAction = AdminAction::kChangeMembership;
+inline constexpr AdminAction kLastAction = AdminAction::kMoveKeys;
 
 // The `operator_id` of a command that no operator has signed. Each member must derive it.
 inline constexpr std::uint32_t kDerivedCommandSigner = UINT32_MAX;
@@ -65,8 +65,8 @@ std::optional<LogIndex> find_last_legacy_index(const AdminCommand& command);
 // A command on its way to the log.
 struct CommandRequest {
   SignedCommand signed_command;
-  // Empty unless the action is kSendMessage, or changes a gateway user or the membership. The
-  // signature covers its digest.
+  // Empty unless the action is kSendMessage or kMoveKeys, or changes a gateway user or the
+  // membership. The signature covers its digest.
   ByteSpan message{};
 };
 

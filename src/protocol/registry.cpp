@@ -156,6 +156,8 @@ void Registry::visit_sections(Self& registry, const Visitor& visitor) {
   visitor(8, registry.void_output_);
   visitor(20, registry.gateway_users_.disconnections);
   visitor(12, registry.changes_);
+  visitor(21, registry.routes_.current);
+  visitor(22, registry.routes_.pending);
 }
 
 std::optional<Registry> Registry::decode_registry(ByteSpan bytes) {
@@ -221,6 +223,8 @@ void Registry::apply_command(const SignedCommand& signed_command, LogIndex index
   }
   if (command.action == AdminAction::kCorrectTime)
     time_correction_ = decode_correction(command, index);
+  if (command.action == AdminAction::kMoveKeys) routes_.add_moves(message);
+  if (command.action == AdminAction::kCloseDay) routes_.apply_close();
   history_.apply_command(command, index, day_.number);
   update_day(day_, command.action, index);
 }

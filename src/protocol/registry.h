@@ -9,6 +9,7 @@
 #include "protocol/engine_ledger.h"
 #include "protocol/gateway_users.h"
 #include "protocol/membership.h"
+#include "protocol/routes.h"
 #include "protocol/time_correction.h"
 
 namespace slotlog::protocol {
@@ -76,7 +77,7 @@ class Registry {
   [[nodiscard]] ByteVector encode_registry() const;
 
   // `command` is the committed successor of get_last_command().
-  // Without its `message`, a change of the membership has no effect.
+  // Without its `message`, a change of the membership or a move of keys has no effect.
   void apply_command(const SignedCommand& command, LogIndex index, ByteSpan message = {});
   // `entry` is the next committed entry of kCommandSession.
   void apply_entry(const Order& entry, LogIndex index);
@@ -107,6 +108,7 @@ class Registry {
     return changes_.at(number);
   }
   [[nodiscard]] const TimeCorrection& get_time_correction() const { return time_correction_; }
+  [[nodiscard]] const Routes& get_routes() const { return routes_; }
   [[nodiscard]] const CommandHistory& get_history() const { return history_; }
   // Whether an AdminAction::kResume follows the latest close. After a close of an earlier release,
   // any change of the trading state counts instead.
@@ -140,6 +142,7 @@ class Registry {
   CommandHistory history_;
   GatewayUsers gateway_users_;
   TimeCorrection time_correction_;
+  Routes routes_;
   std::map<LogIndex, LogIndex> void_output_;
   // Of one generation, by number.
   std::map<std::uint64_t, MembershipChange> changes_;

@@ -235,7 +235,7 @@ struct GatewayReport {
 // A CommandRequest has no answer. Its sender repeats it until two replicas report it committed.
 using OperatorRequest =
     std::variant<StatusRequest, RegistryQuery, CommandRequest, CommandQuery, RetiredKeyQuery,
-                 GatewayUserQuery, DayQuery, NextGatewayUserQuery, GatewayReport>;
+                 GatewayUserQuery, DayQuery, NextGatewayUserQuery, GatewayReport, RouteQuery>;
 
 // `json` is the node's element of the output of `slotlog status --json`.
 struct StatusResponse {
@@ -280,6 +280,6 @@ struct RegistryAnswer {
   Freshness freshness = Freshness::kCurrent;
 };
 
-using OperatorResponse = std::variant<StatusResponse, RegistryAnswer>;
+using OperatorResponse = std::variant<StatusResponse, RegistryAnswer, RouteAnswer>;
 
 }  // namespace slotlog::protocol

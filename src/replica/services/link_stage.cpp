@@ -160,6 +160,9 @@ void LinkStage::lend_link(std::unique_ptr<link::Link> link) {
 LinkInbox* LinkStage::choose_inbox(const link::Link& link) const {
   const auto& lanes = channels_->lanes;
   const std::size_t index = link.get_link_index();
+  if (index == protocol::kRouteLinkIndex && config::find_key_owner(link.get_peer())) {
+    return &channels_->control.operator_links;
+  }
   switch (link.get_peer().role) {
     case Role::kReplica:
       if (index == kLogLink) return &channels_->log_service.peer_links;

@@ -15,6 +15,13 @@ constexpr std::size_t kMaxGatewayCount = 64;
 // How long the status shows a gateway that has ended without a last report.
 constexpr Duration kGatewayRetention = std::chrono::hours(1);
 
+bool is_allowed(const OperatorRequest& request, const link::Link& link) {
+  if (link.get_link_index() == kRouteLinkIndex) return std::holds_alternative<RouteQuery>(request);
+  return std::holds_alternative<GatewayUserQuery>(request) ||
+         std::holds_alternative<GatewayReport>(request) ==
+             (link.get_peer().role == link::Role::kGateway);
+}
+
 }  // namespace
 
 std::size_t OperatorStage::run_pass(MonotonicTime /*now*/) {
@@ -35,9 +42,7 @@ std::size_t OperatorStage::answer_request(Connection& connection) {
   if (!record) return 0;
   const auto request = decode_message<OperatorRequest>(*record);
   const auto* user_query = request ? std::get_if<GatewayUserQuery>(&*request) : nullptr;
-  const bool is_report = request && std::holds_alternative<GatewayReport>(*request);
-  if (!request ||
-      (user_query == nullptr && is_report != (link.get_peer().role == link::Role::kGateway))) {
+  if (!request || !is_allowed(*request, link)) {
     link.count_malformed_message();
     return 1;
   }
@@ -81,6 +86,17 @@ void OperatorStage::handle_request(Connection& connection, const Query& query) {
   answer->durable_index = status_->get_durable_index();
   answer->freshness = freshness;
   connection.link->send(encode_message<OperatorResponse>(*answer, buffer_));
+}
+
+void OperatorStage::handle_request(Connection& connection, const RouteQuery& query) {
+  const RegistryPointer registry = registry_->get_registry();
+  const std::uint64_t day = registry->get_day().number;
+  if (day < query.min_day || registry->get_command_count() < query.min_command_count) return;
+  const Routes& routes = registry->get_routes();
+  const ByteVector page = encode_routes(query.is_pending ? routes.pending : routes.current,
+                                        query.previous_key, kRoutesPerAnswer);
+  connection.link->send(
+      encode_message<OperatorResponse>(RouteAnswer{query.request_id, day, page}, buffer_));
 }
 
 void OperatorStage::handle_request(Connection& /*connection*/, const CommandRequest& request) {

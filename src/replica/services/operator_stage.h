@@ -39,6 +39,7 @@ class OperatorStage final : public Stage {
   void handle_request(Connection& connection, const protocol::StatusRequest& request);
   void handle_request(Connection& connection, const protocol::CommandRequest& request);
   void handle_request(Connection& connection, const protocol::GatewayReport& report);
+  void handle_request(Connection& connection, const protocol::RouteQuery& query);
   template <class Query>
   void handle_request(Connection& connection, const Query& query);
   std::size_t log_events();

@@ -122,12 +122,20 @@ Json make_summary_json(const StatusReport& report) {
       {"metrics_url", report.metrics_url}};
 }
 
+std::string format_routing_digest(const protocol::Routes& routes) {
+  constexpr std::size_t kShownByteCount = 8;
+  const crypto::Digest digest = crypto::compute_digest(
+      {crypto::compute_digest({encode_routes(routes.current)}), encode_routes(routes.pending)});
+  return encode_hex(ByteSpan(digest).first(kShownByteCount));
+}
+
 Json make_day_json(const StatusReport& report) {
   const storage::RetentionStatus& retention = report.storage.retention;
   const std::optional<storage::ArchivedRange>& archived = retention.archived_range;
   const protocol::TradingDay& day = report.registry->get_day();
   return {{"day", day.number},
           {"trading", get_state_name(day.state)},
+          {"routing_digest", format_routing_digest(report.registry->get_routes())},
           {"certified_index", get_value(report.storage.certified_index)},
           {"sealed_index", get_value(retention.sealed_index)},
           {"archived_first_index", archived ? Json(get_value(archived->first)) : Json()},

@@ -1,0 +1,151 @@
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/trim.hpp>
+#include <fstream>
+#include <regex>
+
+#include "admin/key_moves.h"
+#include "base/errors.h"
+#include "base/text_encoding.h"
+#include "cli/command.h"
+#include "cli/standard_output.h"
+#include "client/route_fetcher.h"
+#include "config/market.h"
+
+namespace slotlog::cli {
+namespace {
+
+using admin::Json;
+
+constexpr std::string_view kMovesHeader = "key,partition";
+
+void add_move(protocol::RouteTable& moves, std::string_view key, std::uint32_t partition) {
+  if (partition >= config::kMaxPartitionCount) {
+    throw InputError(fmt::format("the partition is {}, expected 0 to {}", partition,
+                                 config::kMaxPartitionCount - 1));
+  }
+  if (moves.emplace(protocol::make_routing_key(key), partition).first->second != partition) {
+    throw InputError(fmt::format("the key {:?} has two partitions", key));
+  }
+}
+
+protocol::RouteTable read_moves(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  if (!file) throw InputError(fmt::format("cannot open {}", path.string()));
+  const std::regex row(R"re(\s*("?)([^",]*?)\1\s*,\s*("?)([0-9]{1,9})\3\s*)re");
+  protocol::RouteTable moves;
+  std::size_t line_number = 0;
+  for (std::string line; std::getline(file, line);) try {
+      if (++line_number == 1) line = std::string(skip_byte_order_mark(line, path.string()));
+      boost::trim(line);
+      if (line.empty() || (moves.empty() && line == kMovesHeader)) continue;
+      std::smatch match;
+      if (line.size() > 4 * kMaxRoutingKeySize || !std::regex_match(line, match, row)) {
+        throw InputError("expected KEY,PARTITION");
+      }
+      add_move(moves, match.str(2), std::stoi(match.str(4)));
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("{}, line {}: {}", path.string(), line_number, error.what()));
+    }
+  if (moves.empty()) throw InputError(fmt::format("{} has no line KEY,PARTITION", path.string()));
+  return moves;
+}
+
+ExitCode print_json(const Json& json) {
+  return write_standard_output(json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n")
+             ? ExitCode::kSuccess
+             : ExitCode::kFailure;
+}
+
+class MoveKeysCommand final : public Command {
+ public:
+  void add_options(OptionParser& parser) override {
+    parser.add_cluster_directory(options_.cluster_directory);
+    const Option keys = parser.add_option("KEY", keys_, "A routing key of 1 to 32 bytes");
+    const Option partition = parser.add_option("--to", partition_, "The keys' new partition");
+    parser.add_option("--file", path_, "Lines of KEY,PARTITION")
+        .set_value_name("FILE")
+        .exclude_option(keys)
+        .exclude_option(partition);
+    parser.add_option("--operator", options_.operator_id, "Use the key operator-N");
+    parser.add_option("--timeout", options_.timeout, "Fail after this long without progress")
+        .set_range(0.1, 1e6);
+    parser.set_footer(
+        "Needs every partition. The keys move at the next close, and a repeat completes an "
+        "interrupted run.\n\nExample: slotlog move-keys demo ACME IBM --to 2");
+  }
+
+  ExitCode run() override {
+    if (!path_ && (keys_.empty() || !partition_))
+      throw InputError("expected KEY and --to, or --file");
+    protocol::RouteTable moves = path_ ? read_moves(*path_) : protocol::RouteTable();
+    for (const std::string& key : keys_) add_move(moves, key, partition_.value_or(0));
+    return print_json(
+        {{"key_count", moves.size()}, {"first_day", admin::move_keys(options_, moves)}});
+  }
+
+ private:
+  admin::OperatorOptions options_;
+  std::vector<std::string> keys_;
+  std::optional<std::uint32_t> partition_;
+  std::optional<std::filesystem::path> path_;
+};
+
+class RoutesCommand final : public Command {
+ public:
+  void add_options(OptionParser& parser) override {
+    parser.add_cluster_directory(directory_);
+    parser.add_option("KEY", keys_, "Print only the partitions of these routing keys");
+    parser.add_option("--partition", partition_,
+                      "Ask this partition; by default, the first that answers");
+    const Option firm = parser.add_option("--firm", firm_, "Use this firm's key");
+    parser.add_option("--operator", operator_id_, "Use the key operator-N").exclude_option(firm);
+    parser.add_option("--timeout", timeout_, "Fail after this long").set_range(0.1, 1e6);
+    parser.set_footer(
+        "`routes` applies today, and `moves` from the next close.\n\nExample: slotlog routes demo "
+        "ACME");
+  }
+
+  ExitCode run() override {
+    const std::vector<config::ClusterConfig> market = config::load_market(directory_, partition_);
+    const link::PeerIdentity identity{firm_ ? link::Role::kFirm : link::Role::kOperator,
+                                      firm_.value_or(operator_id_)};
+    client::FetchedRoutes current;
+    client::FetchedRoutes pending;
+    do {
+      current = client::fetch_routes(market, identity, {.min_day = pending.day}, timeout_);
+      pending = client::fetch_routes(market, identity, {.min_day = current.day, .is_pending = true},
+                                     timeout_);
+    } while (current.day != pending.day);
+
+    const std::uint64_t hash_partition_count = market.front().settings.hash_partition_count;
+    const RoutingMap map = client::make_routing_map(hash_partition_count, current.table);
+    RoutingMap::Table routes = keys_.empty() ? map.get_table() : RoutingMap::Table();
+    for (const std::string& key : keys_) routes[key] = map.find_partition(key);
+    RoutingMap::Table moves =
+        client::make_routing_map(hash_partition_count, pending.table).get_table();
+    std::erase_if(moves,
+                  [&](const auto& move) { return !keys_.empty() && !routes.contains(move.first); });
+    return print_json({{"day", current.day},
+                       {"hash_partition_count", hash_partition_count},
+                       {"routes", routes},
+                       {"moves", moves}});
+  }
+
+ private:
+  std::filesystem::path directory_;
+  std::vector<std::string> keys_;
+  std::optional<std::uint32_t> partition_;
+  std::optional<std::uint32_t> firm_;
+  std::uint32_t operator_id_ = 0;
+  Duration timeout_ = std::chrono::seconds(10);
+};
+
+const bool kIsRegistered =
+    register_command("move-keys", "Move routing keys to another partition at the next close",
+                     std::make_unique<MoveKeysCommand>()) &&
+    register_command("routes", "Print the map from routing keys to partitions",
+                     std::make_unique<RoutesCommand>());
+
+}  // namespace
+}  // namespace slotlog::cli
