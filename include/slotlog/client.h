@@ -226,7 +226,11 @@ class Client {
   [[nodiscard]] ClientStatistics get_statistics() const;
 
  private:
+  friend class MarketClient;
   class Implementation;
+
+  explicit Client(std::unique_ptr<Implementation> implementation);
+
   detail::ProcessOwned<Implementation> implementation_;
 };
 

@@ -1,5 +1,5 @@
-/* The C ABI of slotlog::Client, Subscriber and OutputReader, in libslotlog_c.so.1. The C++ headers
- * give each operation's full contract.
+/* The C ABI of slotlog::Client, MarketClient, Subscriber and OutputReader, in libslotlog_c.so.1.
+ * The C++ headers give each operation's full contract.
  *
  * Within one soname, structures keep their layout, functions keep their signatures, and
  * enumerations only gain values. One thread at a time may use an object, except for the wake
@@ -184,6 +184,62 @@ SlotlogResult slotlog_client_get_cluster_generation(const SlotlogClient* client,
 /* Reads cluster.toml again. All fields are 0 unless a recovery followed `from_generation`. */
 SlotlogResult slotlog_client_find_recovery(const SlotlogClient* client, uint64_t from_generation,
                                            SlotlogRecovery* recovery);
+
+/* ---- Submitting orders to a market ----
+ *
+ * A function without a comment is that of SlotlogClient, applied to every partition. */
+
+typedef struct SlotlogMarketClient SlotlogMarketClient;
+
+#define SLOTLOG_UNKNOWN_PARTITION UINT32_MAX
+
+/* As SlotlogOutcome. `sequence` and `index` count within `partition`. */
+typedef struct SlotlogMarketOutcome {
+  uint64_t sequence;
+  uint64_t index;
+  uint64_t user_data;
+  SlotlogSession session;
+  uint32_t partition;
+  bool is_committed;
+} SlotlogMarketOutcome;
+
+SlotlogResult slotlog_market_client_create(const char* cluster_directory, uint32_t flags,
+                                           SlotlogMarketClient** client);
+void slotlog_market_client_destroy(SlotlogMarketClient* client);
+
+SlotlogResult slotlog_market_client_open_session(SlotlogMarketClient* client, uint32_t firm,
+                                                 uint32_t number, uint32_t flags,
+                                                 SlotlogSession* session);
+SlotlogResult slotlog_market_client_close_session(SlotlogMarketClient* client,
+                                                  SlotlogSession session);
+SlotlogResult slotlog_market_client_release_session(SlotlogMarketClient* client,
+                                                    SlotlogSession session);
+
+/* Submits to the partition of the routing key `key`. A refusal concerns only that partition. */
+SlotlogResult slotlog_market_client_submit(SlotlogMarketClient* client, SlotlogSession session,
+                                           const void* key, size_t key_size, const void* payload,
+                                           size_t payload_size, uint64_t user_data);
+SlotlogResult slotlog_market_client_flush(SlotlogMarketClient* client);
+SlotlogResult slotlog_market_client_wait(SlotlogMarketClient* client, uint64_t timeout_ns,
+                                         const SlotlogMarketOutcome** outcomes,
+                                         size_t* outcome_count);
+SlotlogResult slotlog_market_client_wake(SlotlogMarketClient* client);
+SlotlogResult slotlog_market_client_watch_descriptor(SlotlogMarketClient* client, int descriptor);
+
+/* SLOTLOG_UNKNOWN_PARTITION until the first map has arrived, which needs a session. */
+SlotlogResult slotlog_market_client_find_partition(const SlotlogMarketClient* client,
+                                                   const void* key, size_t key_size,
+                                                   uint32_t* partition);
+/* For the partition of `key`. */
+SlotlogResult slotlog_market_client_explain_refusal(SlotlogMarketClient* client,
+                                                    SlotlogSession session, const void* key,
+                                                    size_t key_size, const char** explanation);
+SlotlogResult slotlog_market_client_get_partition_count(const SlotlogMarketClient* client,
+                                                        uint32_t* partition_count);
+/* A view of one partition, which is part of `client`. It answers the queries of SlotlogClient, such
+ * as slotlog_client_get_session_state(). Any other function fails with SLOTLOG_INPUT_ERROR. */
+SlotlogResult slotlog_market_client_get_client(SlotlogMarketClient* client, uint32_t partition,
+                                               SlotlogClient** view);
 
 /* ---- Reading the log ---- */
 

@@ -1,23 +1,19 @@
-#include "slotlog/client.h"
-
-#include "c_api/boundary.h"
-
-struct SlotlogClient {
-  slotlog::Client client;
-  // The results that the caller reads through pointers.
-  std::vector<SlotlogOutcome> outcomes;
-  std::vector<SlotlogCommittedOrder> history;
-  std::string explanation;
-};
+#include "c_api/client.h"
 
 using namespace slotlog;
 using namespace slotlog::c_api;
 
 namespace {
 
-template <class Handle>
-auto& get_client(Handle* handle) {
-  return dereference_argument(handle, "client").client;
+const Client& get_client(const SlotlogClient* handle) {
+  return *dereference_argument(handle, "client").client;
+}
+
+Client& get_owned_client(SlotlogClient* handle) {
+  if (dereference_argument(handle, "client").owned_client) [[likely]] {
+    return *handle->owned_client;
+  }
+  throw InputError("client is a view of a SlotlogMarketClient, so it only answers queries");
 }
 
 SlotlogResult convert_status(SubmitStatus status) {
@@ -85,45 +81,60 @@ SlotlogCommittedOrder convert_order(const CommittedOrder& order) {
 
 }  // namespace
 
+ClientOptions c_api::make_client_options(const char* cluster_directory, std::uint32_t flags) {
+  check_flags(flags, SLOTLOG_CONNECTION_PER_SESSION);
+  return {.cluster_directory = &dereference_argument(cluster_directory, "cluster_directory"),
+          .uses_connection_per_session = (flags & SLOTLOG_CONNECTION_PER_SESSION) != 0};
+}
+
+SessionOptions c_api::make_session_options(std::uint32_t firm, std::uint32_t number,
+                                           std::uint32_t flags) {
+  check_flags(flags, SLOTLOG_FETCH_HISTORY);
+  SessionOptions options{.firm = firm, .fetches_history = (flags & SLOTLOG_FETCH_HISTORY) != 0};
+  if (number != SLOTLOG_ANY_SESSION_NUMBER) options.number = number;
+  return options;
+}
+
+SlotlogResult c_api::report_status(SubmitStatus status) {
+  if (status == SubmitStatus::kAccepted) return SLOTLOG_OK;
+  return report_result(convert_status(status), describe_status(status));
+}
+
 SlotlogResult slotlog_client_create(const char* cluster_directory, uint32_t flags,
                                     SlotlogClient** client) {
   return run_guarded([&] {
     SlotlogClient*& output = dereference_argument(client, "client");
-    check_flags(flags, SLOTLOG_CONNECTION_PER_SESSION);
-    output = new SlotlogClient{
-        Client({.cluster_directory = &dereference_argument(cluster_directory, "cluster_directory"),
-                .uses_connection_per_session = (flags & SLOTLOG_CONNECTION_PER_SESSION) != 0})};
+    output =
+        new SlotlogClient{std::make_unique<Client>(make_client_options(cluster_directory, flags))};
   });
 }
 
-void slotlog_client_destroy(SlotlogClient* client) { delete client; }
+void slotlog_client_destroy(SlotlogClient* client) {
+  if (client != nullptr && client->owned_client) delete client;
+}
 
 SlotlogResult slotlog_client_open_session(SlotlogClient* client, uint32_t firm, uint32_t number,
                                           uint32_t flags, SlotlogSession* session) {
   return run_guarded([&] {
     SlotlogSession& output = dereference_argument(session, "session");
-    check_flags(flags, SLOTLOG_FETCH_HISTORY);
-    SessionOptions options{.firm = firm, .fetches_history = (flags & SLOTLOG_FETCH_HISTORY) != 0};
-    if (number != SLOTLOG_ANY_SESSION_NUMBER) options.number = number;
-    output = static_cast<SlotlogSession>(get_client(client).open_session(options));
+    const SessionOptions options = make_session_options(firm, number, flags);
+    output = static_cast<SlotlogSession>(get_owned_client(client).open_session(options));
   });
 }
 
 SlotlogResult slotlog_client_close_session(SlotlogClient* client, SlotlogSession session) {
-  return run_guarded([&] { get_client(client).close_session(SessionHandle{session}); });
+  return run_guarded([&] { get_owned_client(client).close_session(SessionHandle{session}); });
 }
 
 SlotlogResult slotlog_client_release_session(SlotlogClient* client, SlotlogSession session) {
-  return run_guarded([&] { get_client(client).release_session(SessionHandle{session}); });
+  return run_guarded([&] { get_owned_client(client).release_session(SessionHandle{session}); });
 }
 
 SlotlogResult slotlog_client_submit(SlotlogClient* client, SlotlogSession session,
                                     const void* payload, size_t payload_size, uint64_t user_data) {
   return run_guarded([&] {
     const std::span bytes = convert_payload(payload, payload_size);
-    const SubmitStatus status = get_client(client).submit(SessionHandle{session}, bytes, user_data);
-    if (status == SubmitStatus::kAccepted) return SLOTLOG_OK;
-    return report_result(convert_status(status), describe_status(status));
+    return report_status(get_owned_client(client).submit(SessionHandle{session}, bytes, user_data));
   });
 }
 
@@ -145,7 +156,7 @@ SlotlogResult slotlog_client_submit_batch(SlotlogClient* client, SlotlogSession 
 }
 
 SlotlogResult slotlog_client_flush(SlotlogClient* client) {
-  return run_guarded([&] { get_client(client).flush(); });
+  return run_guarded([&] { get_owned_client(client).flush(); });
 }
 
 SlotlogResult slotlog_client_wait(SlotlogClient* client, uint64_t timeout_ns,
@@ -153,20 +164,20 @@ SlotlogResult slotlog_client_wait(SlotlogClient* client, uint64_t timeout_ns,
   return run_guarded([&] {
     const ArrayOutput output(outcomes, outcome_count);
     if (timeout_ns == 0) {
-      get_client(client).poll();
+      get_owned_client(client).poll();
     } else {
-      get_client(client).wait(convert_timeout(timeout_ns));
+      get_owned_client(client).wait(convert_timeout(timeout_ns));
     }
-    output.store_elements(client->client.get_outcomes(), client->outcomes, convert_outcome);
+    output.store_elements(client->client->get_outcomes(), client->outcomes, convert_outcome);
   });
 }
 
 SlotlogResult slotlog_client_wake(SlotlogClient* client) {
-  return run_guarded([&] { get_client(client).wake(); });
+  return run_guarded([&] { get_owned_client(client).wake(); });
 }
 
 SlotlogResult slotlog_client_watch_descriptor(SlotlogClient* client, int descriptor) {
-  return run_guarded([&] { get_client(client).watch_descriptor(descriptor); });
+  return run_guarded([&] { get_owned_client(client).watch_descriptor(descriptor); });
 }
 
 SlotlogResult slotlog_client_is_available(const SlotlogClient* client, bool* is_available) {

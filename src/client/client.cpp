@@ -46,6 +46,8 @@ std::string_view describe_status(SubmitStatus status) {
 
 Client::Client(const ClientOptions& options)
     : implementation_(std::make_unique<Implementation>(options)) {}
+Client::Client(std::unique_ptr<Implementation> implementation)
+    : implementation_(std::move(implementation)) {}
 Client::Client(Client&&) noexcept = default;
 Client& Client::operator=(Client&&) noexcept = default;
 Client::~Client() = default;

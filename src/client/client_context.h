@@ -19,8 +19,11 @@ inline constexpr std::size_t kMaxResponseSize = 64 * protocol::kSessionWindow;
 
 // What the link groups and sessions of one Client share.
 struct ClientContext {
-  ClientContext(config::ClusterConfig cluster_config, std::uint32_t seed)
+  ClientContext(config::ClusterConfig cluster_config, std::uint32_t seed,
+                std::shared_ptr<link::Poller> shared_poller = nullptr)
       : config(std::move(cluster_config)),
+        shares_poller(shared_poller != nullptr),
+        poller_owner(shares_poller ? std::move(shared_poller) : std::make_shared<link::Poller>()),
         resend_policy(config.settings.client_resend_timeout, seed),
         availability(config.settings.client_grace_period) {}
 
@@ -29,7 +32,10 @@ struct ClientContext {
   std::shared_ptr<config::LiveConfig> live_config = std::make_shared<config::LiveConfig>(config);
   bool uses_shared_memory =
       config.get_transport(link::Role::kFirm) == config::Transport::kSharedMemory;
-  link::Poller poller;
+  // The Clients of a MarketClient share one poller, whose poll_network() that object calls.
+  bool shares_poller;
+  std::shared_ptr<link::Poller> poller_owner;
+  link::Poller& poller = *poller_owner;
   WriteOrder write_order;
   ResendPolicy resend_policy;
   std::shared_ptr<OrderPool> order_pool = std::make_shared<OrderPool>();

@@ -40,8 +40,10 @@ void check_session_number(const SessionOptions& options, client::SessionNumberSe
 
 }  // namespace
 
-Client::Implementation::Implementation(const ClientOptions& options)
-    : context_(config::load_cluster_config(options.cluster_directory), std::random_device()()),
+Client::Implementation::Implementation(const ClientOptions& options,
+                                       std::shared_ptr<link::Poller> shared_poller)
+    : context_(config::load_cluster_config(options.cluster_directory), std::random_device()(),
+               std::move(shared_poller)),
       polling_loop_(context_.poller, {.mode = context_.config.settings.idle_mode}),
       shares_links_(!options.uses_connection_per_session) {}
 
@@ -195,7 +197,7 @@ std::size_t Client::Implementation::run_pass(MonotonicTime now) {
     read_backlogs(pause, now);
     work_count += context_.outcomes.size();
   }
-  context_.poller.poll_network();
+  if (!context_.shares_poller) context_.poller.poll_network();
   work_count += poll_busy_groups(now);
   if (now >= next_maintenance_time_) work_count += maintain_due_groups(now);
   for (const SessionHandle handle : context_.colliding_sessions) try_next_number(handle);

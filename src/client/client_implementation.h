@@ -16,7 +16,8 @@ namespace slotlog {
 // Owns the link groups and sessions, and schedules their polling.
 class Client::Implementation {
  public:
-  explicit Implementation(const ClientOptions& options);
+  explicit Implementation(const ClientOptions& options,
+                          std::shared_ptr<link::Poller> shared_poller = nullptr);
   ~Implementation() { flush_links(); }
 
   SessionHandle open_session(const SessionOptions& options);
@@ -25,6 +26,11 @@ class Client::Implementation {
   SubmitStatus submit_order(SessionHandle handle, ByteSpan payload, std::uint64_t user_data);
   void flush_links();
   std::size_t poll_once();
+  // The pass of a MarketClient, which has just polled the shared poller.
+  std::size_t run_shared_pass(MonotonicTime now, bool may_defer_batches) {
+    context_.may_defer_batches = may_defer_batches;
+    return run_pass(now);
+  }
   std::size_t wait_for_event(Duration timeout);
   void request_wake();
   void watch_descriptor(int descriptor) { context_.poller.watch_descriptor(descriptor); }

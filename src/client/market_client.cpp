@@ -1,0 +1,290 @@
+#include "slotlog/market_client.h"
+
+#include <fmt/format.h>
+
+#include <random>
+
+#include "client/client_implementation.h"
+#include "client/route_fetcher.h"
+#include "config/market.h"
+
+namespace slotlog {
+namespace {
+
+// A pass reads one session's trading days this often, and also drives the Clients' timers.
+constexpr Duration kCheckInterval = std::chrono::milliseconds(4);
+
+std::vector<config::ClusterConfig> load_whole_market(const std::filesystem::path& directory) {
+  std::vector<config::ClusterConfig> market = config::load_market(directory);
+  if (const std::uint64_t partition = market.front().settings.partition; partition != 0) {
+    throw InputError(fmt::format("{} is partition {}, expected the market's directory",
+                                 directory.string(), partition));
+  }
+  return market;
+}
+
+}  // namespace
+
+class MarketClient::Implementation {
+ public:
+  Implementation(const ClientOptions& options, const std::vector<config::ClusterConfig>& market)
+      : polling_loop_(*poller_, {.mode = market.front().settings.idle_mode}),
+        map_(client::make_routing_map(market.front().settings.hash_partition_count, {})) {
+    for (ClientOptions own_options = options; const config::ClusterConfig& config : market) {
+      own_options.cluster_directory = config.directory;
+      clients_.push_back(Client(std::make_unique<Client::Implementation>(own_options, poller_)));
+    }
+  }
+
+  // Every Client gets the same calls, so all return the same handle.
+  SessionHandle open_session(const SessionOptions& options) {
+    SessionHandle handle{};
+    std::size_t opened_count = 0;
+    try {
+      for (; opened_count < clients_.size(); ++opened_count) {
+        handle = clients_[opened_count].open_session(options);
+      }
+    } catch (const std::exception&) {
+      // A session that has not been polled ends at once.
+      for (Client& client : std::span(clients_).first(opened_count)) {
+        client.close_session(handle);
+        client.release_session(handle);
+      }
+      throw;
+    }
+    sessions_.push_back(handle);
+    return handle;
+  }
+
+  void release_session(SessionHandle session) {
+    for (std::size_t partition = 0; partition < clients_.size(); ++partition) {
+      if (get_session(partition, session).has_ended()) continue;
+      throw InputError(
+          fmt::format("cannot release session handle {}: it has not ended in partition {}",
+                      protocol::get_value(session), partition));
+    }
+    for (Client& client : clients_) client.release_session(session);
+    std::erase(sessions_, session);
+  }
+
+  SubmitStatus submit_order(SessionHandle session, std::string_view routing_key, ByteSpan payload,
+                            std::uint64_t user_data) {
+    if (map_day_ == 0) [[unlikely]] {
+      for (std::size_t partition = clients_.size(); partition-- > 0;) {
+        const SubmitStatus status = find_refusal(partition, session, payload.size());
+        if (status == SubmitStatus::kBackPressure || partition == 0) return status;
+      }
+    }
+    const std::uint32_t partition = map_.find_partition(routing_key);
+    if (partition >= clients_.size()) return SubmitStatus::kUnavailable;
+    if (is_map_outdated(partition, session)) [[unlikely]] {
+      blocked_session_ = session;
+      return find_refusal(partition, session, payload.size());
+    }
+    return clients_[partition].submit(session, payload, user_data);
+  }
+
+  std::size_t poll_once() {
+    polling_loop_.get_idle_strategy().cancel_sleep();
+    return run_pass(/*may_defer_batches=*/true).work_count;
+  }
+
+  std::size_t wait_for_event(Duration timeout) {
+    std::size_t work_count = 0;
+    const auto check_events = [&] {
+      link::PassResult result = run_pass(/*may_defer_batches=*/false);
+      result.has_event |= poller_->take_descriptor_event();
+      work_count += result.work_count;
+      return result;
+    };
+    polling_loop_.run_passes(check_events, timeout);
+    return work_count;
+  }
+
+  void request_wake() { polling_loop_.request_return(); }
+  void watch_descriptor(int descriptor) { poller_->watch_descriptor(descriptor); }
+  [[nodiscard]] std::span<Client> get_clients() { return clients_; }
+  [[nodiscard]] std::span<const MarketOutcome> get_outcomes() const { return outcomes_; }
+
+  [[nodiscard]] std::optional<std::uint32_t> find_partition(std::string_view routing_key) const {
+    return map_day_ == 0 ? std::nullopt : std::optional(map_.find_partition(routing_key));
+  }
+
+  [[nodiscard]] std::string explain_refusal(SessionHandle session,
+                                            std::string_view routing_key) const {
+    const std::uint32_t partition = map_.find_partition(routing_key);
+    if (partition >= clients_.size()) {
+      return fmt::format(
+          "unavailable: the key is in partition {}, which the cluster directory lacked at this "
+          "client's start",
+          partition);
+    }
+    if (const std::string reason = clients_[partition].explain_refusal(session); !reason.empty()) {
+      return fmt::format("partition {}: {}", partition, reason);
+    }
+    if (map_day_ != 0 && !is_map_outdated(partition, session)) return {};
+    return "back pressure: the routing map has not arrived" +
+           (fetcher_ ? ": " + fetcher_->explain_failure() : "");
+  }
+
+ private:
+  [[nodiscard]] const client::Session& get_session(std::size_t partition,
+                                                   SessionHandle session) const {
+    return clients_[partition].implementation_->get_linked_session(session).get_session();
+  }
+
+  [[nodiscard]] bool is_map_outdated(std::size_t partition, SessionHandle session) const {
+    return clients_[partition].get_trading_day(session) > map_day_;
+  }
+
+  // The status of an order that must wait for the map.
+  [[nodiscard]] SubmitStatus find_refusal(std::size_t partition, SessionHandle session,
+                                          std::size_t payload_size) const {
+    const SubmitStatus status = get_session(partition, session).check_order(payload_size);
+    if (status != SubmitStatus::kAccepted && status != SubmitStatus::kBackPressure) return status;
+    return clients_[partition].implementation_->is_refusing() ? SubmitStatus::kUnavailable
+                                                              : SubmitStatus::kBackPressure;
+  }
+
+  link::PassResult run_pass(bool may_defer_batches) {
+    poller_->poll_network();
+    const MonotonicTime now = MonotonicTime::clock::now();
+    const std::uint64_t previous_day = map_day_;
+    link::PassResult result{now, 0, now + kCheckInterval};
+    outcomes_.clear();
+    for (std::uint32_t partition = 0; partition < clients_.size(); ++partition) {
+      Client::Implementation& client = *clients_[partition].implementation_;
+      result.work_count += client.run_shared_pass(now, may_defer_batches);
+      const client::ClientContext& context = client.get_context();
+      for (const Outcome& outcome : context.outcomes) outcomes_.push_back({outcome, partition});
+      result.has_event |= context.status_change_count > 0;
+    }
+    if (now >= check_time_) check_map(now);
+    if (fetcher_) result.work_count += poll_fetcher(now);
+    result.has_event |= !outcomes_.empty() || map_day_ != previous_day;
+    return result;
+  }
+
+  // Fetches from the next partition that is up and has a later day than the map.
+  void check_map(MonotonicTime now) {
+    check_time_ = now + kCheckInterval;
+    if (fetcher_ && (!clients_[source_].is_available() || fetcher_->is_refused())) fetcher_.reset();
+    if (fetcher_ || sessions_.empty()) return;
+    const auto blocked = std::ranges::find(sessions_, std::exchange(blocked_session_, {}));
+    const SessionHandle session =
+        blocked != sessions_.end() ? *blocked : sessions_[check_count_++ % sessions_.size()];
+    for (std::size_t count = 0; count < clients_.size(); ++count) {
+      source_ = (source_ + 1) % clients_.size();
+      const Client& source = clients_[source_];
+      if (!is_map_outdated(source_, session) || !source.is_available() ||
+          get_session(source_, session).has_ended()) {
+        continue;
+      }
+      const Client::Implementation& client = *source.implementation_;
+      fetcher_.emplace(client.get_context().config,
+                       client.get_linked_session(session).get_credentials(), *poller_,
+                       protocol::RouteQuery{.min_day = source.get_trading_day(session)});
+      return;
+    }
+  }
+
+  std::size_t poll_fetcher(MonotonicTime now) {
+    client::RouteFetcher& fetcher = fetcher_.value();
+    const std::size_t work_count = fetcher.poll_links(now);
+    if (const client::FetchedRoutes* routes = fetcher.find_result()) {
+      map_ = client::make_routing_map(map_.get_hash_partition_count(), routes->table);
+      map_day_ = routes->day;
+      fetcher_.reset();
+    }
+    return work_count;
+  }
+
+  std::shared_ptr<link::Poller> poller_ = std::make_shared<link::Poller>();
+  link::PollingLoop polling_loop_;
+  // Indexed by partition.
+  std::vector<Client> clients_;
+  std::vector<SessionHandle> sessions_;
+  std::vector<MarketOutcome> outcomes_;
+
+  RoutingMap map_;
+  // The trading day of `map_`; 0 before the first fetch.
+  std::uint64_t map_day_ = 0;
+  std::optional<client::RouteFetcher> fetcher_;
+  // The partition of `fetcher_`. It starts at random, which spreads the clients' fetches.
+  std::size_t source_ = std::random_device()();
+  // The latest one whose order has met an outdated map.
+  std::optional<SessionHandle> blocked_session_;
+  std::size_t check_count_ = 0;
+  MonotonicTime check_time_{};
+};
+
+MarketClient::MarketClient(const ClientOptions& options)
+    : implementation_(std::make_unique<Implementation>(
+          options, load_whole_market(options.cluster_directory))) {}
+MarketClient::MarketClient(MarketClient&&) noexcept = default;
+MarketClient& MarketClient::operator=(MarketClient&&) noexcept = default;
+MarketClient::~MarketClient() = default;
+
+SessionHandle MarketClient::open_session(const SessionOptions& options) {
+  return implementation_->open_session(options);
+}
+
+void MarketClient::close_session(SessionHandle session) {
+  for (Client& client : implementation_->get_clients()) client.close_session(session);
+}
+
+void MarketClient::abort_session(SessionHandle session) {
+  for (Client& client : implementation_->get_clients()) client.abort_session(session);
+}
+
+void MarketClient::release_session(SessionHandle session) {
+  implementation_->release_session(session);
+}
+
+SubmitStatus MarketClient::submit(SessionHandle session, std::string_view routing_key,
+                                  std::span<const std::byte> payload, std::uint64_t user_data) {
+  return implementation_->submit_order(session, routing_key, payload, user_data);
+}
+
+void MarketClient::flush() {
+  for (Client& client : implementation_->get_clients()) client.flush();
+}
+
+std::size_t MarketClient::poll() { return implementation_->poll_once(); }
+
+std::size_t MarketClient::wait(std::chrono::nanoseconds timeout) {
+  return implementation_->wait_for_event(timeout);
+}
+
+void MarketClient::wake() { implementation_->request_wake(); }
+
+void MarketClient::watch_descriptor(int descriptor) {
+  implementation_->watch_descriptor(descriptor);
+}
+
+std::span<const MarketOutcome> MarketClient::get_outcomes() const {
+  return implementation_->get_outcomes();
+}
+
+std::optional<std::uint32_t> MarketClient::find_partition(std::string_view routing_key) const {
+  return implementation_->find_partition(routing_key);
+}
+
+std::string MarketClient::explain_refusal(SessionHandle session,
+                                          std::string_view routing_key) const {
+  return implementation_->explain_refusal(session, routing_key);
+}
+
+std::uint32_t MarketClient::get_partition_count() const {
+  return static_cast<std::uint32_t>(implementation_->get_clients().size());
+}
+
+const Client& MarketClient::get_client(std::uint32_t partition) const {
+  if (partition >= get_partition_count()) {
+    throw InputError(
+        fmt::format("partition is {}, expected 0 to {}", partition, get_partition_count() - 1));
+  }
+  return implementation_->get_clients()[partition];
+}
+
+}  // namespace slotlog
