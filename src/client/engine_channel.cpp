@@ -14,6 +14,10 @@ constexpr std::size_t kMaxReadsPerPoll = 16;
 constexpr std::size_t kBytesPerPoll = 64 * 1024;
 // With more streams than this, the channel changes to a link with large rings.
 constexpr std::size_t kMaxSmallLinkStreamCount = 16;
+static_assert(ring::get_record_footprint(1 + get_encoded_size(protocol::OpenOutput{}) +
+                                         link::kSealBytes) *
+                  protocol::kMaxOutputStreamsPerLink <
+              link::kLargeOutputRings.to_acceptor_bytes);
 // An engine that is replaying may not know a firm's key yet, so a refusal is not final.
 constexpr Duration kRetryInterval = std::chrono::milliseconds(50);
 
@@ -37,11 +41,12 @@ void EngineChannel::send_open(Slot& slot) {
   if (link == nullptr) return;
   const OutputStream& stream = slot.stream;
   const OutputSource& source = stream.get_source();
-  send_request(
-      OpenOutput{stream.get_id(), source.output_id, source.reader, stream.get_next_sequence(),
-                 slot.reader_key.sign_message(
-                     make_output_statement(source.output_id, link->get_channel_binding())),
-                 is_durable_, stream.get_previous_index(), stream.get_output_generation()});
+  send_request(OpenOutput{stream.get_id(), source.output_id, source.reader,
+                          stream.get_next_sequence(),
+                          slot.reader_key.sign_message(
+                              make_output_statement(source.output_id, link->get_channel_binding())),
+                          is_durable_, stream.get_previous_index(), stream.get_output_generation(),
+                          std::as_bytes(std::span(source.stream_name))});
 }
 
 void EngineChannel::close_stream(const OutputStream& stream) {

@@ -18,7 +18,8 @@ OutputSource select_output_source(const OutputStreamOptions& options) {
     }
     source = {make_public_output_id(options.public_stream),
               {KeyRole::kSubscriber, 0},
-              "stream " + options.public_stream};
+              "stream " + options.public_stream,
+              options.public_stream};
   } else {
     if (options.firm >= kMaxFirmCount) {
       throw InputError(

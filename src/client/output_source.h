@@ -14,6 +14,8 @@ struct OutputSource {
   protocol::KeyOwner reader;
   // For example "firm 3" or "stream itch".
   std::string description;
+  // Empty unless it is a public stream.
+  std::string stream_name;
 };
 
 // Throws InputError for an invalid name or number, and for a key that may not read that output.

@@ -159,7 +159,8 @@ void FirmLink::refuse_message() {
   is_broken_ = true;
 }
 
-void FirmLink::handle_request(const OpenOutput& request, MonotonicTime now) {
+void FirmLink::handle_request(const OpenOutput& received, MonotonicTime now) {
+  const OpenOutput request = gate_->copy_request(received);
   if (request.from_sequence == 0) return refuse_message();
   is_durable_ |= request.is_durable;
   const KeyOwner reader = request.reader;

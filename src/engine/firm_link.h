@@ -62,7 +62,7 @@ class FirmLink {
   void open_stream(const protocol::OpenOutput& request, MonotonicTime now);
   void check_lost_requests();
   void refuse_message();
-  void handle_request(const protocol::OpenOutput& request, MonotonicTime now);
+  void handle_request(const protocol::OpenOutput& received, MonotonicTime now);
   void handle_request(const protocol::OutputCredit& credit, MonotonicTime now);
   void handle_request(const protocol::CloseOutput& request, MonotonicTime now);
   void handle_request(const protocol::RingCredit& credit, MonotonicTime now);

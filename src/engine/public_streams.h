@@ -18,7 +18,12 @@ class PublicStreams {
     const auto found = ids_.find(name);
     return found == ids_.end() ? std::nullopt : std::optional(found->second);
   }
-  [[nodiscard]] bool has_id(protocol::OutputId id) const { return names_.contains(id); }
+  // This object's copy of `name`; empty unless that is the name of the stream `id`.
+  [[nodiscard]] ByteSpan find_name(protocol::OutputId id, ByteSpan name) const {
+    const auto found = names_.find(id);
+    const ByteSpan own_name = found == names_.end() ? ByteSpan() : std::as_bytes(std::span(found->second));
+    return std::ranges::equal(own_name, name) ? own_name : ByteSpan();
+  }
 
  private:
   std::map<std::string, protocol::OutputId, std::less<>> ids_;

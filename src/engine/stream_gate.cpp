@@ -27,6 +27,11 @@ bool StreamGate::has_budget(Reader reader, MonotonicTime now) const {
   return is_within_budget(charge_end_times_, reader, now);
 }
 
+protocol::OpenOutput StreamGate::copy_request(protocol::OpenOutput request) const {
+  request.stream_name = context_->public_streams.find_name(request.output_id, request.stream_name);
+  return request;
+}
+
 bool StreamGate::may_send_requests(Reader dialer, const LinkUsage& usage, MonotonicTime now) const {
   return now >= usage.last_failure_time + kGuaranteedOpenInterval ||
          is_within_budget(failure_charge_end_times_, dialer, now);
@@ -48,7 +53,7 @@ StreamGate::Permit StreamGate::admit_stream(const protocol::OpenOutput& request,
   charge_check(charge_end_times_[reader], now);
   if (!may_read_output(reader, request.output_id) ||
       (protocol::is_public_output(request.output_id) &&
-       !context_->public_streams.has_id(request.output_id))) {
+request.stream_name.empty())) {
     return nullptr;
   }
   Permit& permit = permits_[reader];

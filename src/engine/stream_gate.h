@@ -34,8 +34,11 @@ class StreamGate {
   // none lately.
   [[nodiscard]] bool may_send_requests(Reader dialer, const LinkUsage& usage,
                                        MonotonicTime now) const;
-  // Returns null for a refusal. The time is charged to `request.reader` if the signature is valid,
-  // and otherwise to `dialer`, which authenticated the link.
+  // The result refers to no received bytes. Its stream name is empty unless the engine has it.
+  [[nodiscard]] protocol::OpenOutput copy_request(protocol::OpenOutput request) const;
+  // `request` is from copy_request(). Returns null for a refusal. The time is charged to
+  // `request.reader` if the signature is valid, and otherwise to `dialer`, which authenticated the
+  // link.
   [[nodiscard]] Permit admit_stream(const protocol::OpenOutput& request, Reader dialer,
                                     LinkUsage& usage, ByteSpan channel_binding, MonotonicTime now);
   // False once the firm is revoked or has another key.

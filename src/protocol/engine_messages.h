@@ -47,6 +47,8 @@ struct OpenOutput {
   // which the reader received it.
   LogIndex previous_index{};
   std::uint32_t output_generation = 0;
+  // Of a public stream, because another name may have the same id.
+  ByteSpan stream_name;
 };
 
 // The reader has delivered the stream's messages below `next_sequence`, and needs none of them.

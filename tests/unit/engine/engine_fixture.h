@@ -24,7 +24,7 @@ class SumMachine final : public StateMachine {
   [[nodiscard]] std::uint32_t get_state_version() const override { return state_version; }
   [[nodiscard]] std::optional<std::uint64_t> get_timer_ns() const override { return timer_ns; }
   [[nodiscard]] std::vector<std::string> list_public_streams() const override {
-    return {"indexes", "idle"};
+    return {"indexes", "idle", "feed4141"};
   }
   bool upgrade_state(std::uint32_t /*version*/, ByteSpan bytes) override {
     restore_state(bytes);

@@ -82,6 +82,15 @@ TEST_F(PublicStreamTest, AnUnknownNameIsRejectedAndAnIdleStreamOpens) {
   EXPECT_THAT(reader_->explain_status(unknown), HasSubstr("have no stream index"));
 }
 
+TEST_F(PublicStreamTest, AnUnknownNameWithTheIdOfAListedOneIsRejected) {
+  ASSERT_EQ(protocol::make_public_output_id("feed20671"), protocol::make_public_output_id("feed4141"));
+  start_engines();
+  commit_up_to(5);
+  const OutputStreamHandle stream = reader_->open_stream({.public_stream = "feed20671"});
+  run_until([&] { return reader_->get_status(stream) != OutputStreamStatus::kOpening; });
+  EXPECT_EQ(reader_->get_status(stream), OutputStreamStatus::kRejected);
+}
+
 TEST_F(PublicStreamTest, InvalidOptionsAndNamesAreInputErrors) {
   for (const OutputStreamOptions& options :
        std::vector<OutputStreamOptions>{{.public_stream = "two words"},
