@@ -116,6 +116,7 @@ void Exchange::apply_entry(const slotlog::Entry& entry, slotlog::OutputWriter& o
   output_ = &output;
   time_of_day_ns_ = entry.timestamp_ns % kNanosecondsPerDay;
   feed_.start_entry(has_current_rules_ ? output_ : nullptr, time_of_day_ns_);
+  if (!has_current_rules_ && !entry.is_before_0_4) start_current_rules();
   // Timers run first, so an expired order never trades.
   while (Order* order = timers_.find_first(entry.timestamp_ns / kNanosecondsPerMillisecond)) {
     cancel_shares(*order, order->open_shares, CancelReason::kTimeout);
@@ -131,7 +132,6 @@ void Exchange::apply_entry(const slotlog::Entry& entry, slotlog::OutputWriter& o
     case EntryKind::kAdministration:
       return handle_command(entry);
     case EntryKind::kTick:
-      if (!has_current_rules_ && !entry.engine_record.empty()) start_current_rules();
       return;
   }
 }

@@ -102,8 +102,8 @@ class Exchange final : public slotlog::StateMachine {
 
   bool is_halted_ = false;
   // Releases before 0.4 accepted malformed fields, ignored Replace and Modify Order, and wrote only
-  // to firms. A replay must repeat their output. They logged no engine record, so the first one
-  // ends their rules.
+  // to firms. A replay must repeat their output, so their rules last until the first entry of a
+  // later release.
   bool has_current_rules_ = false;
   Statistics statistics_;
   MarketFeed feed_;

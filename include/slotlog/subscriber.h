@@ -68,6 +68,8 @@ struct Entry {
   // A release before 0.3.0 committed it, so an engine answered it by that release's rules. An
   // Engine clears this for the entries that it has since replayed under 0.3.0.
   bool is_legacy = false;
+  // A release before 0.4.0 ordered it.
+  bool is_before_0_4 = false;
   // Empty unless `kind` is kOrder or kHaltedOrder.
   std::span<const std::byte> payload;
   // Empty unless `kind` is kAdministration: the command with its operator's signature.

@@ -35,6 +35,7 @@ Entry make_entry(const protocol::Order& order, std::uint64_t index,
                       (order.type == EntryType::kSessionDisconnect ? 1 : 0),
           .kind = get_kind(order.type, header),
           .is_legacy = header.block_count == 0,
+          .is_before_0_4 = has_order_digests(header),
           .payload = order.type == EntryType::kOrder ? order.payload : ByteSpan(),
           .signed_command = order.type == EntryType::kAdministration ? order.payload : ByteSpan(),
           .engine_record = order.type == EntryType::kTick ? order.payload : ByteSpan()};

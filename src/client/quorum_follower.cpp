@@ -16,7 +16,8 @@ constexpr Duration kRewindInterval = std::chrono::seconds(1);
 bool are_equal(const Entry& left, const Entry& right) {
   return left.timestamp_ns == right.timestamp_ns && left.session == right.session &&
          left.sequence == right.sequence && left.kind == right.kind &&
-         left.is_legacy == right.is_legacy && are_equal_bytes(left.payload, right.payload) &&
+         left.is_legacy == right.is_legacy && left.is_before_0_4 == right.is_before_0_4 &&
+         are_equal_bytes(left.payload, right.payload) &&
          are_equal_bytes(left.signed_command, right.signed_command) &&
          are_equal_bytes(left.engine_record, right.engine_record);
 }

@@ -8,6 +8,7 @@ import pytest
 
 from harness.cluster import NODES, REPLICA_IDS, Cluster
 from harness.exchange import Exchange
+from harness.ouch import format_enter_order
 from harness.released_data import extract_fixture
 from harness.standby import start_standby, wait_until_copied
 from harness.waiting import wait_until
@@ -249,3 +250,15 @@ def test_failover_keeps_delivered_output(cluster: Cluster, tmp_path: Path, versi
         for engine_id in REPLICA_IDS:
             store_legacy_index(exchange, engine_id, LAST_LEGACY_INDEXES[version])
     assert read_firm_output(exchange) == delivered
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+def test_new_cluster_has_the_current_rules_before_an_engines_first_start(cluster: Cluster) -> None:
+    cluster.start()
+    # Release 0.3.0 accepted a stock of two words.
+    order = format_enter_order(1, "AC ME").hex()
+    assert cluster.run_command("submit", "--firm", 0, "--hex", stdin=order).returncode == 0
+    exchange = Exchange(cluster)
+    exchange.start_engines(*REPLICA_IDS)
+    report = exchange.wait_for_equal_states(*REPLICA_IDS)
+    assert (report["accepted"], report["rejected"]) == (0, 1)

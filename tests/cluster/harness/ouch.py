@@ -3,10 +3,10 @@
 import struct
 
 
-def format_enter_order(token: int) -> bytes:
-    """A day order to buy 100 ACME at $100."""
-    return struct.pack(">c14scI8sII4s3sI2s", b"O", b"%014d" % token, b"B", 100, b"ACME    ",
-                       1_000_000, 99999, b"FIRM", b"YAN", 0, b"NR")
+def format_enter_order(token: int, stock: str = "ACME") -> bytes:
+    """A day order to buy 100 shares at $100."""
+    return struct.pack(">c14scI8sII4s3sI2s", b"O", b"%014d" % token, b"B", 100,
+                       stock.ljust(8).encode(), 1_000_000, 99999, b"FIRM", b"YAN", 0, b"NR")
 
 
 def format_cancel_order(token: int) -> bytes:

@@ -175,13 +175,13 @@ TEST(ExchangeTest, RejectsInvalidAndUnsupportedOrders) {
   check_reason('R', [](auto& order) { order.conditions.cross_type = 'C'; });
 }
 
-TEST(ExchangeTest, RejectsMalformedFieldsOnlyAfterTheFirstEngineRecord) {
+TEST(ExchangeTest, RejectsMalformedFieldsOnlyAfterTheUpgrade) {
   const auto check_reason = [](char reason, void (*damage)(ouch::EnterOrder&)) {
     ouch::EnterOrder order = make_enter("A", 'B', 10, 50);
     damage(order);
     EXPECT_THAT(TestExchange().apply_order({}, order), ElementsAre("0 accepted A"));
     TestExchange test;
-    test.apply_engine_record();
+    test.start_current_rules();
     test.exchange.restore_state(test.save_state());
     EXPECT_THAT(test.apply_order({}, order), ElementsAre(fmt::format("0 rejected A {}", reason)));
   };
@@ -206,7 +206,7 @@ TEST(ExchangeTest, AcceptsAnUnknownCapacityAsOther) {
     return ouch::decode_message<ouch::Accepted>(test.messages.at(0)).value().conditions.capacity;
   };
   EXPECT_EQ(get_accepted_capacity("T 1", 'x'), 'x');
-  test.apply_engine_record();
+  test.start_current_rules();
   EXPECT_EQ(get_accepted_capacity("T 2", 'x'), 'O');
   EXPECT_EQ(get_accepted_capacity("T 3", 'P'), 'P');
 }
@@ -217,7 +217,7 @@ TEST(ExchangeTest, AnOperatorCancelsAnOrderWithMalformedPadding) {
   order.terms.stock = {'A', 'C', 'M', 'E'};
   test.apply_order({}, order);
   EXPECT_THAT(test.apply_command(slotlog::AdminAction::kSendMessage, "cancel ACME"), IsEmpty());
-  test.apply_engine_record();
+  test.start_current_rules();
   EXPECT_THAT(test.apply_command(slotlog::AdminAction::kSendMessage, "cancel ACME"),
               ElementsAre("0 canceled A 10 S"));
 }
@@ -233,7 +233,7 @@ TEST(ExchangeTest, ModifyReducesAnOrderAndKeepsItsPriority) {
   test.apply_order({}, make_enter("B", 'S', 100, 50));
   test.apply_order({1}, make_enter("C", 'B', 30, 50));
   EXPECT_THAT(modify_order("A", 'S', 40), IsEmpty());
-  test.apply_engine_record();
+  test.start_current_rules();
   EXPECT_THAT(modify_order("A", 'B', 40), IsEmpty());
   EXPECT_THAT(modify_order("A", 'T', 500), ElementsAre("0 modified A T 70"));
   EXPECT_THAT(modify_order("A", 'S', 40), ElementsAre("0 modified A S 10"));

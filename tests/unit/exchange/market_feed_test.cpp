@@ -95,7 +95,7 @@ TEST(MarketFeedTest, TheBookRebuiltFromTheFeedEqualsTheExchanges) {
     const std::uint32_t kind = draw(1000);
     test.timestamp_ns += draw(10'000'000);
     if (step == 100) {
-      test.apply_engine_record();
+      test.start_current_rules();
     } else if (kind < 450) {
       ouch::EnterOrder order = make_enter(token, "BSTB"[draw(4)], draw(300), 95 + draw(10),
                                           std::array{0U, 1U, 99'999U, 99'999U}.at(draw(4)));
@@ -141,7 +141,7 @@ TEST(MarketFeedTest, TheBookRebuiltFromTheFeedEqualsTheExchanges) {
 
 TEST(MarketFeedTest, ADayHasSystemEventsADirectoryAndTradingActions) {
   TestExchange test;
-  test.apply_engine_record();
+  test.start_current_rules();
   for (int day = 0; day < 2; ++day) {
     test.apply_order({}, make_enter("A", 'B', 10, 50));
     EXPECT_EQ(take_types(test), "S(O)S(S)S(Q)RH(T)A");
@@ -156,7 +156,7 @@ TEST(MarketFeedTest, ADayHasSystemEventsADirectoryAndTradingActions) {
 
 TEST(ReplaceOrderTest, KeepsTheOtherTermsAndCountsExecutedShares) {
   TestExchange test;
-  test.apply_engine_record();
+  test.start_current_rules();
   ouch::EnterOrder order = make_enter("A", 'T', 100, 50);
   order.terms.firm = {'F', 'I', 'R', 'M'};
   order.conditions.capacity = 'P';
@@ -178,7 +178,7 @@ TEST(ReplaceOrderTest, KeepsTheOtherTermsAndCountsExecutedShares) {
 
 TEST(ReplaceOrderTest, LosesThePriorityAndCanTrade) {
   TestExchange test;
-  test.apply_engine_record();
+  test.start_current_rules();
   test.apply_order({}, make_enter("A", 'B', 10, 50));
   test.apply_order({}, make_enter("B", 'B', 10, 50));
   test.apply_order({}, make_replace("A", "C", 10, 50));
@@ -195,7 +195,7 @@ TEST(ReplaceOrderTest, IsIgnoredRejectedOrCancelsAsOuchRequires) {
   test.apply_order({}, make_enter("A", 'B', 10, 50));
   test.apply_order({}, make_enter("B", 'B', 10, 50));
   EXPECT_THAT(test.apply_order({}, make_replace("A", "C", 10, 51)), IsEmpty());
-  test.apply_engine_record();
+  test.start_current_rules();
   EXPECT_THAT(test.apply_order({}, make_replace("unknown", "C", 10, 51)), IsEmpty());
   EXPECT_THAT(test.apply_order({0, 1}, make_replace("A", "C", 10, 51)), IsEmpty());
   EXPECT_THAT(test.apply_order({}, make_replace("A", "B", 10, 0)), IsEmpty());

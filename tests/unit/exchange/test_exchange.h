@@ -44,6 +44,7 @@ class TestExchange final : private slotlog::OutputWriter {
   Lines apply_entry(slotlog::Entry entry) {
     entry.index = ++index;
     entry.timestamp_ns = timestamp_ns;
+    entry.is_before_0_4 = !is_upgraded_;
     messages.clear();
     exchange.apply_entry(entry, *this);
     return std::exchange(lines_, {});
@@ -58,9 +59,10 @@ class TestExchange final : private slotlog::OutputWriter {
     return apply_entry({.kind = slotlog::EntryKind::kAdministration, .signed_command = payload});
   }
 
-  // The first one starts the current rules.
-  void apply_engine_record() {
-    apply_entry({.kind = slotlog::EntryKind::kTick, .engine_record = slotlog::ByteVector(1)});
+  // The entries before this call are those of an earlier release.
+  void start_current_rules() {
+    is_upgraded_ = true;
+    apply_entry({.kind = slotlog::EntryKind::kTick});
   }
 
   [[nodiscard]] slotlog::ByteVector save_state() const {
@@ -120,6 +122,7 @@ class TestExchange final : private slotlog::OutputWriter {
   }
 
   Lines lines_;
+  bool is_upgraded_ = false;
 };
 
 }  // namespace exchange
