@@ -1,5 +1,6 @@
 #include "admin/market_state.h"
 
+#include "admin/key_moves.h"
 #include "admin/trading_day.h"
 
 namespace slotlog::admin {
@@ -22,6 +23,11 @@ void copy_firm(OperatorClient& source, OperatorClient& target, std::uint32_t fir
                       firm});
 }
 
+void copy_moves(OperatorClient& target, const RouteTable& moves) {
+  std::uint64_t command_number = target.query_registry({}).state.last_command.number;
+  log_moves(target, moves, command_number);
+}
+
 }  // namespace
 
 void copy_market_state(OperatorClient& source, OperatorClient& target) {
@@ -38,8 +44,11 @@ void copy_market_state(OperatorClient& source, OperatorClient& target) {
   if (rules_version > 0U) {
     target.log_command({AdminAction::kSetRules, static_cast<std::uint32_t>(*rules_version)});
   }
-  const TradingDay day = source.query_registry({}).state.day;
+  const auto [state, routes] = query_routes(source);
+  const TradingDay& day = state.day;
+  copy_moves(target, routes.current);
   advance_to_day(target, day.number);
+  copy_moves(target, routes.pending);
   if (day.state != TradingState::kOpen) target.log_command({AdminAction::kHalt});
 }
 

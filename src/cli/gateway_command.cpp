@@ -1,17 +1,24 @@
 #include <spdlog/spdlog.h>
 
 #include <iostream>
+#include <set>
 
+#include "admin/local_address.h"
 #include "base/errors.h"
 #include "base/shutdown_signal.h"
-#include "cli/command.h"
+#include "cli/market_command.h"
+#include "cli/market_report.h"
 #include "cli/metrics_option.h"
+#include "cli/standard_output.h"
 #include "config/layout.h"
 #include "gateway/gateway.h"
 #include "gateway/user_import.h"
 
 namespace slotlog::cli {
 namespace {
+
+// Replaces --port in the processes of a market.
+constexpr const char* kFirstPortOption = "--first-port";
 
 // Files remain only after an upgrade from a release before 0.4.
 void import_users(const std::filesystem::path& directory) {
@@ -29,15 +36,17 @@ void import_users(const std::filesystem::path& directory) {
   for (const std::string& error : result.errors) spdlog::error("{}", error);
 }
 
-class GatewayCommand final : public Command {
+class GatewayCommand final : public MarketCommand {
  public:
   void add_options(OptionParser& parser) override {
-    parser.add_cluster_directory(options_.cluster_directory);
+    add_market_directory(parser, options_.cluster_directory);
     parser
         .add_option("--host", options_.endpoint.host,
                     "The address to listen on. Without TLS, passwords cross it in the clear")
         .set_value_name("ADDRESS");
-    parser.add_option("--port", options_.endpoint.port, "The TCP port; 0 selects a free one");
+    parser.add_option("--port", options_.endpoint.port,
+                      "The TCP port, plus each partition's number; 0 selects a free one");
+    parser.add_option(kFirstPortOption, first_port_, "").hide_in_help();
     parser.add_option("--name", options_.name,
                       "The gateway's name in `slotlog status` (default: HOSTNAME/ADDRESS:PORT)");
     parser.add_option("--max-connections", options_.max_connection_count, "Open connections")
@@ -46,11 +55,12 @@ class GatewayCommand final : public Command {
                       "A PEM certificate chain. Every client must then use TLS");
     parser.add_option("--tls-key", options_.tls_key_path, "The certificate's PEM key");
     parser
-        .add_option("--workers", options_.worker_count,
-                    "Threads that serve connections; one per 150,000 orders/s")
+        .add_option("--workers", worker_count_,
+                    "Threads that serve connections; one per 150,000 orders/s (default: by cores)")
         .set_range(1, 64);
     parser
-        .add_option("--login-threads", options_.login_thread_count, "Threads that check passwords")
+        .add_option("--login-threads", login_thread_count_,
+                    "Threads that check passwords (default: by cores)")
         .set_range(1, 64);
     parser.add_flag("--durable", options_.is_durable,
                     "Send a message only once two replicas have its entry on disk");
@@ -69,15 +79,48 @@ class GatewayCommand final : public Command {
         "Prints 'ready HOST:PORT' when it listens. Add users with `slotlog gateway-user`.");
   }
 
-  ExitCode run() override {
+  // A process per partition, so that no failure or stall of one reaches another.
+  ExitCode run_market(const Market& market) override {
+    const auto partition_count = static_cast<std::uint32_t>(market.size());
+    link::NetworkEndpoint endpoint = options_.endpoint;
+    if (endpoint.port == 0) endpoint.port = admin::find_free_port_range(partition_count);
+    // A process that cannot listen would be restarted forever.
+    for (std::uint32_t partition = 0; partition < partition_count; ++partition) {
+      const link::ListeningSocket listener(
+          link::NetworkEndpoint{endpoint.host,
+                                admin::offset_port("--port", endpoint.port, partition)},
+          link::TcpTimers::kSystemDefault);
+    }
+    std::vector arguments{fmt::format("{}={}", kFirstPortOption, endpoint.port)};
+    const std::uint32_t thread_count = gateway::choose_thread_count(partition_count);
+    if (!worker_count_) arguments.push_back(fmt::format("--workers={}", thread_count));
+    if (!login_thread_count_) arguments.push_back(fmt::format("--login-threads={}", thread_count));
+
+    std::set<std::uint32_t> ready_partitions;
+    const auto handle_ready_line = [&](std::uint32_t partition, const std::string& /*line*/) {
+      const bool is_last =
+          ready_partitions.insert(partition).second && ready_partitions.size() == partition_count;
+      return !is_last ||
+             write_standard_output(fmt::format("ready {}\n", link::format_endpoint(endpoint)));
+    };
+    return report_failures(run_partitions(
+        list_partitions(market),
+        {.arguments = arguments, .on_line = handle_ready_line, .restarts_processes = true}));
+  }
+
+  ExitCode run_partition() override {
+    options_.endpoint.port =
+        get_partition_port("--port", first_port_.value_or(options_.endpoint.port));
+    options_.worker_count = worker_count_.value_or(options_.worker_count);
+    options_.login_thread_count = login_thread_count_.value_or(options_.login_thread_count);
     if (options_.tls_certificate_path.has_value() != options_.tls_key_path.has_value()) {
       throw InputError("--tls-certificate and --tls-key require each other");
     }
     import_users(options_.cluster_directory);
     install_shutdown_handler();
     gateway::Gateway gateway(options_);
-    const auto metrics_server =
-        start_metrics_server(metrics_endpoint_, [&] { return gateway.format_metrics(); });
+    const auto metrics_server = start_metrics_server(
+        metrics_endpoint_, [&] { return gateway.format_metrics(); }, get_member_offset());
     std::cout << "ready " << link::format_endpoint(gateway.get_endpoint()) << std::endl;
     gateway.run_until_shutdown();
     return ExitCode::kSuccess;
@@ -86,6 +129,9 @@ class GatewayCommand final : public Command {
  private:
   gateway::GatewayOptions options_;
   std::optional<std::string> metrics_endpoint_;
+  std::optional<std::uint16_t> first_port_;
+  std::optional<std::uint32_t> worker_count_;
+  std::optional<std::uint32_t> login_thread_count_;
 };
 
 const bool kIsRegistered = register_command("gateway", "Serve firms over SoupBinTCP 3.00",

@@ -101,7 +101,8 @@ Option OptionParser::add_option(const std::string& name, Value& value,
                                 const std::string& description) {
   using Element = typename RemoveOptional<Value>::Type;
   if constexpr (std::is_same_v<Value, std::vector<std::string>>) {
-    return Option(*app_->add_option(name, value, description)->allow_extra_args(false));
+    const bool is_positional = !name.starts_with('-');
+    return Option(*app_->add_option(name, value, description)->allow_extra_args(is_positional));
   } else {
     const auto assign_value = [name, &value](const std::string& text) {
       value = parse_value<Element>(name, text);

@@ -27,6 +27,9 @@ void add_move(protocol::RouteTable& moves, std::string_view key, std::uint32_t p
   if (moves.emplace(protocol::make_routing_key(key), partition).first->second != partition) {
     throw InputError(fmt::format("the key {:?} has two partitions", key));
   }
+  if (moves.size() > admin::kMaxRouteCount) {
+    throw InputError(fmt::format("the table holds at most {} keys", admin::kMaxRouteCount));
+  }
 }
 
 protocol::RouteTable read_moves(const std::filesystem::path& path) {

@@ -1,5 +1,10 @@
+#include <fmt/format.h>
+
+#include "base/errors.h"
 #include "cli/market_command.h"
 #include "cli/submit_pipeline.h"
+#include "client/route_fetcher.h"
+#include "config/config_file.h"
 
 namespace slotlog::cli {
 namespace {
@@ -9,6 +14,8 @@ class SubmitCommand final : public MarketCommand {
   void add_options(OptionParser& parser) override {
     add_market_directory(parser, options_.client.cluster_directory);
     parser.add_option("--firm", options_.session.firm, "The firm whose key submits").set_required();
+    parser.add_option("--key", routing_key_, "Send all lines to the partition of this routing key")
+        .set_value_name("KEY");
     parser.add_flag("--hex", options_.is_hex, "Each line is the payload in hexadecimal");
     parser
         .add_option("--timeout", options_.timeout,
@@ -23,11 +30,45 @@ class SubmitCommand final : public MarketCommand {
         "Example: echo 'BUY 100 ACME' | slotlog submit demo --firm 0");
   }
 
-  ExitCode run_market(const Market& market) override { require_partition(market); }
-  ExitCode run_partition() override { return SubmitPipeline(options_).run_to_end(); }
+  ExitCode run_market(const Market& market) override {
+    if (!routing_key_) {
+      throw InputError(
+          fmt::format("DIR is a market: give --key, or --partition 0 to {}", market.size() - 1));
+    }
+    select_partition(market, *routing_key_);
+    return SubmitPipeline(options_).run_to_end();
+  }
+
+  ExitCode run_partition() override {
+    if (routing_key_)
+      return run_market({config::load_cluster_config(options_.client.cluster_directory)});
+    return SubmitPipeline(options_).run_to_end();
+  }
 
  private:
+  // Believes only a partition's own claim, and only for its current day.
+  void select_partition(const Market& market, const std::string& key) {
+    std::uint32_t owner = 0;
+    const auto select_owner = [&](std::size_t index, const client::FetchedRoutes& routes) {
+      const config::ClusterConfig& config = market[index];
+      owner = client::make_routing_map(config.settings.hash_partition_count, routes.table)
+                  .find_partition(key);
+      if (owner != config.settings.partition) return false;
+      options_.client.cluster_directory = config.directory;
+      options_.session.trading_day = static_cast<std::uint32_t>(routes.day);
+      return true;
+    };
+    if (client::fetch_routes(market, {link::Role::kFirm, options_.session.firm}, {},
+                             options_.timeout, select_owner))
+      return;
+    throw std::runtime_error(
+        fmt::format("the key {:?} belongs to partition {}, which is not selected, is missing from "
+                    "DIR, or has not taken the key yet",
+                    key, owner));
+  }
+
   SubmitOptions options_;
+  std::optional<std::string> routing_key_;
 };
 
 const bool kIsRegistered = register_command("submit", "Submit one order per line of stdin",

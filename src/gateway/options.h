@@ -11,9 +11,11 @@
 
 namespace slotlog::gateway {
 
-// A quarter of the cores, since a cluster's nodes may share the host.
-inline std::uint32_t choose_thread_count() {
-  return static_cast<std::uint32_t>(std::clamp<std::size_t>(count_available_cores() / 4, 1, 8));
+// A quarter of the cores, since a cluster's nodes may share the host. The partitions of a market
+// divide that share.
+inline std::uint32_t choose_thread_count(std::uint32_t partition_count = 1) {
+  return static_cast<std::uint32_t>(
+      std::clamp<std::size_t>(count_available_cores() / 4 / partition_count, 1, 8));
 }
 
 struct GatewayOptions {

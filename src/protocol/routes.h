@@ -37,7 +37,8 @@ struct Route {
 constexpr bool is_valid(const Route& route) { return route.key.size > 0; }
 
 // Flat, because the ordering thread copies the registry after each command.
-using RouteTable = boost::container::flat_map<RoutingKey, std::uint8_t>;
+using RouteTable = boost::container::flat_map<RoutingKey, std::uint8_t, std::less<>,
+                                              std::vector<std::pair<RoutingKey, std::uint8_t>>>;
 
 // The tables of a market's RoutingMap, as one partition has logged them.
 struct Routes {

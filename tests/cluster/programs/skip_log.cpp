@@ -49,7 +49,7 @@ struct IgnoringListener final : engine::StateListener {
 void store_snapshot(const config::ClusterConfig& config, ReplicaId id, LogIndex index) {
   exchange::Exchange machine;
   IgnoringListener listener;
-  engine::ReplicatedState state(machine, listener);
+  engine::ReplicatedState state(machine, listener, {});
   state.apply_entry({.index = get_value(index), .kind = EntryKind::kTick}, {});
   ByteVector snapshot;
   state.save_snapshot(snapshot);
