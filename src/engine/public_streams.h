@@ -21,7 +21,8 @@ class PublicStreams {
   // This object's copy of `name`; empty unless that is the name of the stream `id`.
   [[nodiscard]] ByteSpan find_name(protocol::OutputId id, ByteSpan name) const {
     const auto found = names_.find(id);
-    const ByteSpan own_name = found == names_.end() ? ByteSpan() : std::as_bytes(std::span(found->second));
+    const ByteSpan own_name =
+        found == names_.end() ? ByteSpan() : std::as_bytes(std::span(found->second));
     return std::ranges::equal(own_name, name) ? own_name : ByteSpan();
   }
 

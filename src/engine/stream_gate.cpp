@@ -52,8 +52,7 @@ StreamGate::Permit StreamGate::admit_stream(const protocol::OpenOutput& request,
   }
   charge_check(charge_end_times_[reader], now);
   if (!may_read_output(reader, request.output_id) ||
-      (protocol::is_public_output(request.output_id) &&
-request.stream_name.empty())) {
+      (protocol::is_public_output(request.output_id) && request.stream_name.empty())) {
     return nullptr;
   }
   Permit& permit = permits_[reader];

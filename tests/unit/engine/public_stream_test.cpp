@@ -83,7 +83,8 @@ TEST_F(PublicStreamTest, AnUnknownNameIsRejectedAndAnIdleStreamOpens) {
 }
 
 TEST_F(PublicStreamTest, AnUnknownNameWithTheIdOfAListedOneIsRejected) {
-  ASSERT_EQ(protocol::make_public_output_id("feed20671"), protocol::make_public_output_id("feed4141"));
+  ASSERT_EQ(protocol::make_public_output_id("feed20671"),
+            protocol::make_public_output_id("feed4141"));
   start_engines();
   commit_up_to(5);
   const OutputStreamHandle stream = reader_->open_stream({.public_stream = "feed20671"});
