@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
+#include <vector>
 
 #include "protocol/engine_messages.h"
 
@@ -61,7 +61,7 @@ class RecordQueue {
   };
 
   ByteVector bytes_;
-  boost::container::small_vector<Extent, 1> extents_;
+  std::vector<Extent> extents_;
   // What precedes these two has been popped.
   std::size_t offset_ = 0;
   std::size_t extent_index_ = 0;
