@@ -1,10 +1,10 @@
-"""The load of a soak: one order_driver throughout, and consecutive runs of `slotlog bench`."""
+"""The load of a soak: an order_driver per partition, and consecutive runs of `slotlog bench`."""
 
 import json
 import signal
 import statistics
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -35,7 +35,7 @@ class Round:
 class SoakLoad:
     """A replica's gap after an installation ends only one run's verification of that replica."""
 
-    def __init__(self, cluster: Cluster, options: SoakOptions,
+    def __init__(self, cluster: Cluster, partitions: Sequence[Cluster], options: SoakOptions,
                  is_fault_time: Callable[[float], bool]) -> None:
         self.rounds: list[Round] = []
         self._cluster = cluster
@@ -46,11 +46,13 @@ class SoakLoad:
         self._round_seconds = 0.0
         # When the newest run's load ends; None until it has started.
         self._round_end_time: float | None = 0.0
-        self._driver = cluster.start_process("order_driver", [
-            cluster.bin_directory / "order_driver", cluster.directory, "--seed", options.seed,
-            "--rate", options.rate * options.engine_share, "--duration", 2 * options.duration + 600,
-            "--first-firm", options.firms, "--firms", ENGINE_FIRM_COUNT,
-            "--timeout", TIMEOUT_SECONDS])
+        # A partition's engines reject the orders for the other partitions' stocks.
+        self._drivers = [partition.start_process("order_driver", [
+            cluster.bin_directory / "order_driver", partition.directory, "--seed", options.seed,
+            "--rate", options.get_partition_rate() * options.engine_share,
+            "--duration", 2 * options.duration + 600, "--first-firm", options.firms,
+            "--firms", ENGINE_FIRM_COUNT, "--timeout", TIMEOUT_SECONDS])
+            for partition in partitions]
 
     def get_remaining_seconds(self) -> float:
         if self._round_end_time is None:
@@ -62,8 +64,9 @@ class SoakLoad:
 
     def poll_rounds(self) -> None:
         """A run starts when the previous one's load ends, and does not wait for its report."""
-        if self._remaining_seconds > 0 and not self._driver.is_running():
-            raise SoakError(f"order_driver exited: {self._driver.read_stderr()[-500:]}")
+        for driver in self._drivers:
+            if self._remaining_seconds > 0 and not driver.is_running():
+                raise SoakError(f"{driver.name} exited: {driver.read_stderr()[-500:]}")
         if self._round_end_time is None:
             if "started" in self._benches[-1].read_stderr().splitlines():
                 self._round_end_time = time.monotonic() + self._round_seconds
@@ -72,11 +75,14 @@ class SoakLoad:
         while self._benches and not self._benches[0].is_running():
             self._record_round(self._benches.pop(0))
 
-    def stop_driver(self) -> dict[str, Any]:
-        self._driver.send_signal(signal.SIGINT)
-        if self._driver.wait_for_exit(2 * TIMEOUT_SECONDS) != 0:
-            raise SoakError(f"order_driver failed: {self._driver.read_stderr()[-500:]}")
-        return dict(json.loads(self._driver.read_stdout()))
+    def stop_drivers(self) -> list[dict[str, Any]]:
+        """Returns each partition's report."""
+        for driver in self._drivers:
+            driver.send_signal(signal.SIGINT)
+        for driver in self._drivers:
+            if driver.wait_for_exit(2 * TIMEOUT_SECONDS) != 0:
+                raise SoakError(f"{driver.name} failed: {driver.read_stderr()[-500:]}")
+        return [json.loads(driver.read_stdout()) for driver in self._drivers]
 
     def _start_round(self) -> None:
         options = self._options

@@ -96,24 +96,25 @@ def list_failures(run: SoakRun, report: Report) -> list[str]:
 
 def make_report(run: SoakRun) -> Report:
     """Ends the load. Raises SoakError if the market does not settle."""
-    driver = run.load.stop_driver()
+    drivers = run.load.stop_drivers()
     for user in run.users:
         user.stop_orders()
     partitions = [summarize_partition(run, *item) for item in zip(run.partitions, run.users)]
     rounds = run.load.rounds
     memory = {name: summarize_quarters([sample.resident_bytes[name] / MEBIBYTE
                                         for sample in run.samples])
-              for name in run.control_processes}
+              for name in run.control_pids}
     descriptors = {name: summarize_quarters([sample.descriptor_counts[name]
                                              for sample in run.samples])
-                   for name in run.control_processes}
+                   for name in run.control_pids}
     p50_us = summarize_quarters([item.p50_us for item in rounds if item.p50_us is not None])
     latencies = [p50_us, *(item["gateway_p50_us_by_quarter"] for item in partitions)]
     report = {
-        "committed": sum(item.committed_count for item in rounds) + driver["committed"],
+        "committed": (sum(item.committed_count for item in rounds)
+                      + sum(driver["committed"] for driver in drivers)),
         "refused": sum(item.refused_count for item in rounds),
-        "fills": driver["fills"],
-        "engine_lag_us": driver["engine_lag_us"],
+        "fills": sum(driver["fills"] for driver in drivers),
+        "engine_lag_us": [driver["engine_lag_us"] for driver in drivers],
         "partitions": partitions,
         "faults": run.fault_counts,
         "max_recovery_s": {name: round(seconds, 1)

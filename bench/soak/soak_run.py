@@ -15,6 +15,7 @@ from typing import Any
 from harness.cluster import REPLICA_IDS, Cluster
 from harness.engines import start_engine
 from harness.gateway import Gateway
+from harness.hosts import list_children
 from harness.partition_cluster import list_partitions, start_partitions
 from harness.process import Process
 from soak_gateway import GatewayUser
@@ -45,6 +46,10 @@ def sum_file_sizes(directory: Path) -> int:
             with suppress(FileNotFoundError):
                 byte_count += path.stat().st_size
     return byte_count
+
+
+def read_resident_bytes(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
 
 
 def skip_log(cluster: Cluster, entry_count: int) -> None:
@@ -87,10 +92,12 @@ class SoakRun:
         self.users = [GatewayUser(gateway.port + partition.number,
                                   gateway.get_credentials(gateway_firm))
                       for partition in self.partitions]
-        self.control_processes = {"gateway": gateway.process} | {
-            f"{partition.number}/{node}": partition.nodes[node]
-            for partition, node in product(self.partitions, CONTROL_NODES)}
-        self.load = SoakLoad(market, options, self.is_fault_time)
+        # On a market, the gateway runs one child process for each partition.
+        gateway_pids = list_children(gateway.process) or [gateway.process.pid]
+        self.control_pids = {f"gateway-{number}": pid for number, pid in enumerate(gateway_pids)}
+        self.control_pids |= {f"{partition.number}/{node}": partition.nodes[node].pid
+                              for partition, node in product(self.partitions, CONTROL_NODES)}
+        self.load = SoakLoad(market, self.partitions, options, self.is_fault_time)
 
     def start_engine(self, cluster: Cluster, replica_id: int) -> None:
         cluster.nodes[f"engine-{replica_id}"] = start_engine(
@@ -158,8 +165,8 @@ class SoakRun:
         if time.monotonic() < self._next_sample_time:
             return
         self._next_sample_time = time.monotonic() + SAMPLE_SECONDS
-        processes = self.control_processes.items()
+        pids = self.control_pids.items()
         self.samples.append(Sample(
-            {name: process.read_memory_bytes("VmRSS") for name, process in processes},
-            {name: len(os.listdir(f"/proc/{process.pid}/fd")) for name, process in processes},
+            {name: read_resident_bytes(pid) for name, pid in pids},
+            {name: len(os.listdir(f"/proc/{pid}/fd")) for name, pid in pids},
             sum_file_sizes(self.market.directory)))

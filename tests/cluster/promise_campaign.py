@@ -3,13 +3,20 @@
 `make campaign` runs it; the name keeps it out of `make test`. It needs an idle machine.
 """
 
+import json
+import time
+from dataclasses import replace
 from random import Random
 
 import pytest
 
 from harness.cluster import Cluster
-from harness.load_campaign import LoadOptions, get_record_directory, start_with_product_defaults
+from harness.faults import OUTAGE_SECONDS
+from harness.load_campaign import (LoadOptions, get_record_directory, start_gateways,
+                                   start_with_product_defaults)
+from harness.load_record import Action
 from harness.operations_campaign import SPARE_RECORD_NAME, OperationsCampaign
+from harness.partition_cluster import list_partitions, start_partitions
 from load_campaign import FIRM_COUNT, limit_directory_size  # noqa: F401
 
 # One machine runs both ends of every network link.
@@ -93,3 +100,35 @@ def test_loss_of_all_hosts(cluster: Cluster, random: Random, options: LoadOption
     campaign.start_standby()
     getattr(campaign, remedy)()
     check_promises(campaign)
+
+
+def test_market(cluster: Cluster, random: Random, options: LoadOptions) -> None:
+    """Each of two partitions has half of the load. An outage of one excuses no delay in the other."""
+    def run_market_command(subcommand: str, action: Action) -> None:
+        results = json.loads(cluster.read_output(subcommand))["partitions"]
+        for campaign, result in zip(campaigns, results, strict=True):
+            campaign.expect_command(result["index"], action)
+
+    cluster.read_output("init", "--partitions", 2, "--firms", options.count_all_firms(),
+                        "--transport", cluster.transport)
+    partitions = list_partitions(cluster)
+    start_partitions(partitions)
+    campaigns = [OperationsCampaign(partition, random, replace(options, rate=options.rate // 2))
+                 for partition in partitions]
+    gateways = start_gateways(cluster)
+    for number, campaign in enumerate(campaigns):
+        campaign.start_load(gateways, number)
+
+    stopped, other = random.sample(campaigns, 2)
+    with stopped.record_fault("kill_two_replicas", "outage"), other.record_fault("other's outage"):
+        stopped.kill_two_replicas(stopped.choose_replica())
+    with other.record_fault("wipe_replica"):
+        other.wipe_replica(other.choose_replica())
+    run_market_command("close-day", Action.CLOSE_DAY)
+    for campaign in campaigns:
+        campaign.reconnect_users_after_close()
+    with stopped.record_fault("halt", "outage"), other.record_fault("halt", "outage"):
+        run_market_command("halt", Action.HALT)
+        time.sleep(OUTAGE_SECONDS)
+        run_market_command("resume", Action.RESUME)
+    check_promises(*campaigns)

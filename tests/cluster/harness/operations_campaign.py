@@ -17,6 +17,10 @@ SPARE_RECORD_NAME = "engine-spare.received"
 
 
 class OperationsCampaign(LoadCampaign):
+    def expect_command(self, index: int, action: Action) -> None:
+        """`index` is what the command printed for this log."""
+        self._commands[index] = action
+
     def switch_gateways(self) -> None:
         """Each user logs in at the other gateway while its connection sends orders, and returns."""
         for gateways in (self._gateways[::-1], self._gateways):
@@ -130,4 +134,4 @@ class OperationsCampaign(LoadCampaign):
 
     def _run_command(self, subcommand: str, action: Action, *arguments: object) -> None:
         output = self._cluster.read_output(subcommand, *arguments)
-        self._commands[json.loads(output)["index"]] = action
+        self.expect_command(json.loads(output)["index"], action)

@@ -4,6 +4,7 @@ import subprocess
 from pathlib import Path
 
 from harness.cluster import NODES, Cluster
+from harness.market import get_partition_directory
 from harness.process import Process
 
 
@@ -13,22 +14,21 @@ class PartitionCluster(Cluster):
     def __init__(self, market: Cluster, number: int) -> None:
         super().__init__(market.bin_directory, market.directory.parent / f"partition-{number}",
                          market.transport)
-        self.directory = market.directory / f"partition-{number}" if number else market.directory
+        self.directory = get_partition_directory(market.directory, number)
         self.number = number
-        is_selected = number == 0 and (market.directory / "partition-1").exists()
-        self._selection = ("--partition", 0) if is_selected else ()
         self._processes = market._processes
         self.register_cluster_id()
-        market._cluster_ids |= self._cluster_ids
+        market.add_cluster_id(self.read_config()["cluster_id"])
 
     def run_command(self, subcommand: str, *arguments: object, stdin: str = "",
                     directory: Path | None = None) -> subprocess.CompletedProcess[str]:
-        return super().run_command(subcommand, *arguments, *self._selection, stdin=stdin,
+        return super().run_command(subcommand, *arguments, "--partition", self.number, stdin=stdin,
                                    directory=directory)
 
     def start_command(self, subcommand: str, *arguments: object,
                       directory: Path | None = None) -> Process:
-        return super().start_command(subcommand, *arguments, *self._selection, directory=directory)
+        return super().start_command(subcommand, *arguments, "--partition", self.number,
+                                     directory=directory)
 
 
 def list_partitions(market: Cluster) -> list[PartitionCluster]:
