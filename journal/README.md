@@ -132,6 +132,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Model checking the protocol](model.md)
 - [Testing real clusters](cluster-tests.md)
 - [Independent audit](audit.md)
+- [The promises of 0.4, and what checks them](promise-audit.md)
 - [Design and usability review](design-review.md)
 - [Limits that no fix removes](inherent-limits.md)
 - [Statements that are weaker than those of 0.3.0](weakened-statements.md)

@@ -62,7 +62,8 @@ DriverThread::DriverThread(DriverOptions options, std::vector<bench::FirmLoad> l
   wait_until(is_open, "opening");
   for (std::uint32_t position = 0; position < firms_.size(); ++position) {
     open_stream_at_end(firms_[position]);
-    firms_[position].flow.emplace(client_.get_identity(SessionHandle{position}), options_.seed);
+    firms_[position].flow.emplace(client_.get_identity(SessionHandle{position}), options_.seed,
+                                  options_.stocks);
     schedule_order(position);
   }
   wait_until(is_open, "opening");

@@ -15,6 +15,7 @@ namespace slotlog::driver {
 struct DriverOptions {
   std::filesystem::path cluster_directory;
   std::uint64_t seed = 1;
+  std::vector<ouch::Stock> stocks;
   // The run fails if it makes no progress for this long.
   Duration timeout = std::chrono::seconds(30);
 };

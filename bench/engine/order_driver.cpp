@@ -5,6 +5,7 @@
 
 #include "base/shutdown_signal.h"
 #include "cli/command.h"
+#include "config/config_file.h"
 #include "driver_thread.h"
 
 namespace slotlog::driver {
@@ -82,6 +83,14 @@ class DriverCommand final : public cli::Command {
   cli::ExitCode run() override {
     install_shutdown_handler();
     workload_.seed = options_.seed;
+    const config::Settings settings =
+        config::load_cluster_config(options_.cluster_directory).settings;
+    options_.stocks = list_stocks(
+        RoutingMap(static_cast<std::uint32_t>(settings.hash_partition_count)), settings.partition);
+    if (options_.stocks.empty()) {
+      throw InputError("the hash assigns none of the driver's stocks to partition " +
+                       std::to_string(settings.partition));
+    }
     auto groups =
         bench::partition_firms(bench::make_poisson_workload(workload_).firms, count_threads());
     const auto threads = run_in_parallel(groups.size(), [&](std::size_t index) {

@@ -25,8 +25,25 @@ FlowCounts& FlowCounts::operator+=(const FlowCounts& other) {
   return *this;
 }
 
-OrderFlow::OrderFlow(const SessionIdentity& session, std::uint64_t seed)
-    : random_(std::mt19937_64(seed + session.firm)()) {
+std::vector<ouch::Stock> list_stocks(const RoutingMap& map, std::uint64_t partition) {
+  std::vector<ouch::Stock> stocks;
+  for (std::uint32_t number = 0; number < kStockCount; ++number) {
+    const ouch::Stock stock{'X',
+                            static_cast<char>('A' + number / kLetterCount),
+                            static_cast<char>('A' + number % kLetterCount),
+                            ' ',
+                            ' ',
+                            ' ',
+                            ' ',
+                            ' '};
+    if (map.find_partition(ouch::get_routing_key(stock)) == partition) stocks.push_back(stock);
+  }
+  return stocks;
+}
+
+OrderFlow::OrderFlow(const SessionIdentity& session, std::uint64_t seed,
+                     std::vector<ouch::Stock> stocks)
+    : stocks_(std::move(stocks)), random_(std::mt19937_64(seed + session.firm)()) {
   first_token_.fill('0');
   std::uint64_t name = session.generation * 8 + session.number;
   for (std::size_t index = 0; index < kPrefixLength; ++index, name /= kLetterCount) {
@@ -84,12 +101,11 @@ void OrderFlow::prepare_message() {
     cancel_ = {.token = make_token(counts_.entered - age)};
     return;
   }
-  const std::uint32_t stock = draw(kStockCount);
+  const ouch::Stock& stock = stocks_[random_() % stocks_.size()];
   enter_.terms = {.token = make_token(counts_.entered),
                   .side = draw(2) == 0 ? 'B' : 'S',
                   .shares = 100 * (1 + draw(5)),
-                  .stock = {'X', static_cast<char>('A' + stock / kLetterCount),
-                            static_cast<char>('A' + stock % kLetterCount), ' ', ' ', ' ', ' ', ' '},
+                  .stock = stock,
                   .price = kLowestPrice + kTick * draw(10),
                   .time_in_force = draw(4) == 0 ? ouch::kImmediateOrCancel : 1 + draw(2)};
 }

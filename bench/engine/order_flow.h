@@ -4,10 +4,12 @@
 #include <deque>
 #include <optional>
 #include <random>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
 #include "matching_engine/ouch.h"
+#include "slotlog/routing_map.h"
 #include "slotlog/types.h"
 
 namespace slotlog::driver {
@@ -28,6 +30,10 @@ struct FlowCounts {
   FlowCounts& operator+=(const FlowCounts& other);
 };
 
+// Those of 100 fixed stocks that `map` assigns to `partition`.
+[[nodiscard]] std::vector<ouch::Stock> list_stocks(const RoutingMap& map = RoutingMap(),
+                                                   std::uint64_t partition = 0);
+
 // One session's orders, and the check of the engine's answers. A fifth of the messages cancel a
 // recent order. The others are limit orders near one price, of which about half cross; a quarter
 // are immediate-or-cancel and the rest expire after one or two seconds.
@@ -38,7 +44,9 @@ class OrderFlow {
     std::uint64_t time_of_day_ns = 0;
   };
 
-  OrderFlow(const SessionIdentity& session, std::uint64_t seed);
+  // `stocks` is not empty.
+  OrderFlow(const SessionIdentity& session, std::uint64_t seed,
+            std::vector<ouch::Stock> stocks = list_stocks());
 
   // The same message until it is confirmed.
   [[nodiscard]] ByteSpan get_message() const;
@@ -56,6 +64,7 @@ class OrderFlow {
   [[nodiscard]] bool is_own_token(const ouch::Token& token) const;
   void close_shares(std::uint32_t shares);
 
+  std::vector<ouch::Stock> stocks_;
   ouch::Token first_token_{};
   std::minstd_rand random_;
   ouch::EnterOrder enter_;

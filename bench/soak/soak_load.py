@@ -46,7 +46,6 @@ class SoakLoad:
         self._round_seconds = 0.0
         # When the newest run's load ends; None until it has started.
         self._round_end_time: float | None = 0.0
-        # A partition's engines reject the orders for the other partitions' stocks.
         self._drivers = [partition.start_process("order_driver", [
             cluster.bin_directory / "order_driver", partition.directory, "--seed", options.seed,
             "--rate", options.get_partition_rate() * options.engine_share,
