@@ -58,7 +58,11 @@ The host had a load average of 60 to 130 on 32 cores, so most runs used 15,000 o
 
 | Run | Result |
 |---|---|
-RESULTS
+| `promise_campaign.py`, all 14 cases, at the low rates | No violation |
+| `test_trading_day` on shared memory at 1.5M orders/s, on 26 reserved cores, bound 1 s | No violation; the longest commit took 0.21 s |
+| `test_crashes` on the network at 500,000 orders/s, on 26 reserved cores, bound 1 s | No violation in 3.4 million orders; outside of the outage the longest commit took 38 ms |
+| `fault_campaign.py`, 16 cases; `spare_campaign.py`, 41 cases, with only the liars about batches | All pass, at 300 orders/s per firm |
+| The soak for 60 s with two partitions, 10,000 orders/s and each kind of fault, across index and batch 2^32 | No failure. Each control engine's memory still grew by about 0.6 MB/s, so only a long run shows whether it levels off |
 
 Four earlier cases with the bound of 1 s reported delays, two of them with refusals and in the same second in separate clusters, so the host stalled. In one, two of 600
 firms learned of their commits 1.1 s after the full view that ended an outage. That was not repeated or explained.

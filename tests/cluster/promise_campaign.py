@@ -103,7 +103,7 @@ def test_loss_of_all_hosts(cluster: Cluster, random: Random, options: LoadOption
 
 
 def test_market(cluster: Cluster, random: Random, options: LoadOptions) -> None:
-    """Each of two partitions has half of the load. An outage of one excuses no delay in the other."""
+    """Each of two partitions has half of the load. One's outage excuses no delay in the other."""
     def run_market_command(subcommand: str, action: Action) -> None:
         results = json.loads(cluster.read_output(subcommand))["partitions"]
         for campaign, result in zip(campaigns, results, strict=True):
