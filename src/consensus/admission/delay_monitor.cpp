@@ -55,7 +55,8 @@ void DelayMonitor::reset_scores() {
 
 // An open is no sample, because a client may send it before it has reached the third replica.
 void DelayMonitor::sample_order(SessionId session, std::uint64_t sequence) {
-  if (sequence == 0 || !context_.has_slot(get_slot(session))) return;
+  if (!context_.has_slot(get_slot(session))) return;
+  if (sequence == 0) return firm_samples_.note_open(get_firm(session));
   const MonotonicTime now = context_.get_time();
   rotation_end_time_ = std::max(rotation_end_time_, now) + kSampleInterval;
   constexpr int kStepCount = 1024;
@@ -172,9 +173,10 @@ void DelayMonitor::add_delay(Scores& scores, ReplicaId member, Duration delay) {
   const bool defers_to_leader = is_full_view(context_.get_view()) && !context_.is_leader();
   const Duration limit = context_.failure_timeout * (defers_to_leader ? 3 : 2) / 2;
   Duration& value = scores.values[member];
+  if (value == Duration{}) scores.onset_times[member] = context_.get_time();
   value += delay;
   if (value < limit) return;
-  if (scores.is_signed || !firm_samples_.is_late_minority()) {
+  if (scores.is_signed || !firm_samples_.is_late_minority(scores.onset_times[member])) {
     context_.send_to_core(SlowMember{context_.get_view(), member, scores.is_signed, value.count()});
   } else {
     sample_pending_orders();

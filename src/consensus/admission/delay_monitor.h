@@ -54,6 +54,8 @@ class DelayMonitor {
     std::deque<Sample> samples;
     // Under this replica's own id: orders that wait for a vote, which only the core can attribute.
     PerReplica<Duration> values;
+    // When each value was last 0.
+    PerReplica<MonotonicTime> onset_times;
     // Up to when the values are current.
     MonotonicTime update_time;
     // If the latest sample was late: for whom, and the lane's commits until then.

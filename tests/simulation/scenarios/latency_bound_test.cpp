@@ -543,7 +543,7 @@ TEST_P(LatencyBound, FirmThatOmitsAMemberCausesNoViewChangeWhileEveryVerifierIsS
   }
 }
 
-// Expected to fail: a lane counts its prompt firms only while fewer than eight are late.
+// A quiet firm has a sample in only a quarter of the failure timeouts.
 TEST_P(LatencyBound, EightBusyFirmsOfALaneCauseNoViewChange) {
   parameters_.settings.lane_count = 1;
   parameters_.correct_client_count = 24;
@@ -551,8 +551,31 @@ TEST_P(LatencyBound, EightBusyFirmsOfALaneCauseNoViewChange) {
   parameters_.faulty_client_count = 7;
   EXPECT_EQ(run_firms_that_skip(kOtherFollower), 0U);
   parameters_.faulty_client_count = 8;
-  const std::uint64_t view_change_count = run_firms_that_skip(kOtherFollower);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(view_change_count, 0U), "view_change_count");
+  EXPECT_EQ(run_firms_that_skip(kOtherFollower), 0U);
+  parameters_.faulty_client_count = 20;
+  EXPECT_EQ(run_firms_that_skip(kOtherFollower), 0U);
+}
+
+// Three firms send an order to one follower only, and the other four nothing but their opens.
+TEST_P(LatencyBound, MinorityOfNewSessionsCausesNoViewChange) {
+  parameters_.settings.lane_count = 1;
+  parameters_.correct_client_count = 0;
+  parameters_.faulty_client_count = 7;
+  cluster_ = std::make_unique<Cluster>(parameters_);
+  for (FaultyClient& client : cluster_->faulty_clients) client.set_random(false);
+  cluster_->start_processes();
+  wait_for_full_view();
+  std::vector<SessionId> sessions;
+  for (FaultyClient& client : cluster_->faulty_clients) {
+    sessions.push_back(open_faulty_session(client));
+  }
+  const View view = get_status(kLeader).view;
+  for (std::size_t index = 0; index < 3; ++index) {
+    cluster_->faulty_clients[index].send_unsigned_order(
+        list_peers(get_leader(view))[0], {sessions[index], 1, EntryType::kOrder, kPayload});
+  }
+  cluster_->run_for(60ms);
+  EXPECT_EQ(get_status(kLeader).view, view);
 }
 
 // The prompt samples of the six firms that have stopped expire. Before that, the other two are a
