@@ -24,6 +24,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 ## Liveness and overload
 
 - [One liveness policy](liveness-policy.md)
+- [Seven rules, and a failure timeout of 3 ms](seven-rules.md)
 - [Earlier liveness promises that no implementation keeps](liveness-limits.md)
 - [Fairness between firms](fairness.md)
 - [Flow control](flow-control.md)

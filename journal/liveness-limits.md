@@ -4,7 +4,7 @@ A model checked these arguments on paper; none is machine-checked. Each names it
 
 ## The first withheld cycles replace a member
 
-A member that hangs must be replaced after 10 to 12 ms. Take a run in which it hangs, and one in which its host's first stolen slice
+A member that hangs must be replaced within 10 ms. Take a run in which it hangs, and one in which its host's first stolen slice
 lasts 20 ms, before any other replica has lost a cycle. For those 20 ms the other two receive the same inputs in both runs, so they
 replace it in both or in neither. The premise is the timeout: a `minimum_failure_timeout_us` above the longest pause avoids it.
 
@@ -23,6 +23,11 @@ full view for the third replica gives another pair, never a full view. What can 
 Take a run in which a lying follower ignores all unsigned orders, and one in which it is correct and all firms send it none. The other two replicas receive the same inputs in
 both. The requirement F3 demands a view change in the first, because every order would otherwise need a signature for ever. So the second has one too. The premise is that
 unsigned orders prove nothing to a third party. The argument does not cover a minority of firms: see [that fix](bugs/bug-minority-of-firms-changes-view.md).
+
+A minority that is alone in sending is covered too. In one run a member starts to delay every firm, and eight firms happen to send during the next timeout. In the other, those eight
+skip a correct member, and the rest are as quiet. The inputs are the same, and the first run must replace the member. The number eight is a choice.
+
+A liar that delays most sessions of saturated lanes has the same two runs, with a correct member that is the slowest. The 16 timeouts after which those sessions sign are a choice too.
 
 ## A liar can add a small delay, or stall three views (K46, K48)
 

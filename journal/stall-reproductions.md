@@ -23,7 +23,7 @@ Other work took between four and all of the 32 cores. Every failure was one of a
 | Failure | Cases | Observation |
 |---|---|---|
 | The busiest firms wait for over 1 s | The whole log and a wiped memory node, both on disk; `censor-firm`, `false-cuts`, `bad-catch-up-data` | In all but the last, the median before the fault was already 11 to 54 ms, against 12 us with 28 idle cores. A window of 256 orders then cannot carry 215,000 orders/s |
-| The same, for up to 5.7 s | `ignore-unsigned-orders`, twice | **Open.** In the run that was examined, the liar was readmitted and then stayed for 1.3 s, while orders took up to 80 ms. Overload and a replica's own pauses both delay its replacement; which applied is unknown |
+| The same, for up to 5.7 s | `ignore-unsigned-orders`, twice | [Cause and fix](bugs/bug-signed-resends-hide-a-liar.md). In the run that was examined, the liar was readmitted and then stayed for 1.3 s, while orders took up to 80 ms. Overload and a replica's own pauses both delay its replacement; which applied is unknown |
 | Orders are refused for up to 90 ms after the end of an outage | `kill_two_replicas` and `kill_all_nodes` with memory durability, in three of four runs | Some of a process's 100 clients were still reconnecting, and [the check was wrong](bugs/bug-campaign-ends-outage-early.md) |
 
 With a median of about 0.2 ms before the fault, `ignore-unsigned-orders` (longest wait 554 ms), the whole log on disk (808 ms) and

@@ -15,8 +15,10 @@ All 49,833 seeds of that profile up to a million pass.
 **Cost.** A liar that delays the few busy firms of a lane, within 100 ms of the other firms' last orders, now targets a minority: those firms sign,
 and it is replaced later or not at all.
 
-**Not fixed.** Eight busy firms in one lane can still outweigh more quiet ones, at the promised bounded rate. A count of 500 firms takes 125 ms, and a slow
-member must be replaced within 1.5 timeouts.
+**Two later fixes.** Seed 75413 of `f097348b` had two faulty firms in a lane whose two correct firms had only opened their sessions, which was no sample. An open now
+counts as activity. And eight late firms outweighed any number of quiet ones. Each firm that is prompt after the score has left 0 now requires eight more.
+
+**Not fixable.** If a lane's other firms send nothing for one timeout, eight faulty firms [look like a slow member](../liveness-limits.md#firms-together-can-change-the-view-k45).
 
 **Tests.** `LatencyBound.BusyMinorityOfFirmsCausesNoViewChange`, and the profile. `IdleFirmsDoNotProtectASlowMember` and
-`MemberThatDelaysManyFirmsIsReplacedWithinTheTimeout` bound the cost. `EightBusyFirmsOfALaneCauseNoViewChange` is expected to fail.
+`MemberThatDelaysManyFirmsIsReplacedWithinTheTimeout` bound the cost. `EightBusyFirmsOfALaneCauseNoViewChange` and `MinorityOfNewSessionsCausesNoViewChange` test the later fixes.

@@ -15,4 +15,4 @@ them. A liar's claim of a full buffer is not enough for that.
 **Not changed.** An overloaded replica keeps no delay scores, because the slowest correct member holds the backlog. So a liar that keeps the lanes saturated can add up to those 0.36 s.
 
 **Tests.** `Overload.ReplicasWithHalfFullBuffersReplaceAHungMember`, `SaturatedReplicasReplaceACensor` and `SaturatedReplicasTellADelayedFirmToSign`.
-`LiarDelaysNoFirmOfSaturatedReplicas` is expected to fail.
+`LiarDelaysNoFirmOfSaturatedReplicas` passes since [the 80 ms were removed](../seven-rules.md#overload).

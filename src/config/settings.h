@@ -55,7 +55,7 @@ struct Settings {
   std::uint64_t disk_warning_percent = 10;
 
   PairPath pair_path = PairPath::kUnsigned;
-  Duration minimum_failure_timeout = std::chrono::milliseconds(10);
+  Duration minimum_failure_timeout = std::chrono::milliseconds(3);
 
   // A spare takes the seat of a node that the others have not reached for this long.
   Duration spare_timeout = std::chrono::seconds(10);

@@ -62,19 +62,34 @@ void DelayMonitor::sample_order(SessionId session, std::uint64_t sequence) {
   constexpr int kStepCount = 1024;
   sample_times_[get_value(get_firm(session))] =
       now + 2 * (rotation_end_time_ - now) * static_cast<int>(random_() % kStepCount) / kStepCount;
-  unsigned_scores_.samples.push_back({session, sequence, now + context_.delay_threshold,
-                                      context_.table.get_cursor(get_slot(session)).next_sequence});
+  add_sample(session, sequence);
 }
 
-// A firm that awaits an order which was no sample sends no other, and would still count as prompt.
+void DelayMonitor::add_sample(SessionId session, std::uint64_t sequence) {
+  const MonotonicTime now = context_.get_time();
+  unsigned_scores_.samples.push_back({session, sequence, now + context_.delay_threshold,
+                                      context_.table.get_cursor(get_slot(session)).next_sequence,
+                                      now});
+}
+
+// A firm that awaits an order which was no sample may send no other.
 void DelayMonitor::sample_pending_orders() {
   for (auto slot = batches_.find_occupied_slot(0); slot;
        slot = batches_.find_occupied_slot(get_value(*slot) + 1)) {
     const SessionCursor& cursor = context_.table.get_cursor(*slot);
     const SessionId session = make_session_id(*slot, cursor.generation);
-    if (firm_samples_.is_prompt(get_firm(*slot)) &&
-        batches_.is_held(session, cursor.next_sequence)) {
-      sample_order(session, cursor.next_sequence);
+    if (batches_.is_held(session, cursor.next_sequence)) add_sample(session, cursor.next_sequence);
+  }
+}
+
+// Pauses can raise the delay threshold above the clients' resend timeout, and a member that ignores
+// unsigned orders must still have late samples. A client that was told to sign does so at once.
+void DelayMonitor::note_client_resend(SessionId session) {
+  for (Sample& sample : unsigned_scores_.samples) {
+    if (context_.get_time() < sample.start_time + context_.timeout) return;
+    if (sample.session == session && !sample.bypassed_member &&
+        !admission_.is_voted(session, sample.sequence)) {
+      sample.bypassed_member = admission_.find_awaited_member(get_slot(session));
     }
   }
 }
@@ -86,8 +101,9 @@ void DelayMonitor::note_signed_order(SessionId session, std::uint64_t sequence,
   const Duration allowance =
       std::max(context_.delay_threshold / 2, std::min(verification_time, context_.failure_timeout));
   if (sequence == 0) return;
-  signed_scores_.samples.push_back(
-      {session, sequence, context_.get_time() + context_.delay_threshold + allowance});
+  signed_scores_.samples.push_back({session, sequence,
+                                    context_.get_time() + context_.delay_threshold + allowance, 0,
+                                    context_.get_time()});
 }
 
 std::span<const SessionSlot> DelayMonitor::finish_samples(Duration commit_wait) {
@@ -98,9 +114,19 @@ std::span<const SessionSlot> DelayMonitor::finish_samples(Duration commit_wait) 
     reset_view();
     return delayed_slots_;
   }
-  if (context_.is_overloaded) {
+  if (committed_count_ != context_.status.committed_count) {
+    committed_count_ = context_.status.committed_count;
+    commit_time_ = context_.get_time();
+    unsigned_scores_.awaited_member.reset();
+  }
+  // In overload the slowest correct member holds the backlog, but it does not stop the commits.
+  if (context_.is_overloaded && !context_.clock.is_due(commit_time_ + context_.delay_threshold)) {
     reset_scores();
   } else {
+    if (context_.is_overloaded && unsigned_scores_.samples.empty() &&
+        !unsigned_scores_.awaited_member) {
+      sample_pending_orders();
+    }
     advance_scores(unsigned_scores_);
     advance_scores(signed_scores_);
   }
@@ -110,16 +136,15 @@ std::span<const SessionSlot> DelayMonitor::finish_samples(Duration commit_wait) 
 
 // A firm chooses when its order reaches each member, so it can have every order voted just before
 // the sample is due. Without other firms' samples, only a slow block is evidence against a member.
-// A liar can add `max_commit_wait` to each order, so pauses raise that only up to `min_timeout`.
+// A liar can add `max_commit_wait` to each order, so pauses raise that only up to a limit.
 bool DelayMonitor::is_firm_delay(const Scores& scores) const {
   const Duration max_commit_wait =
-      std::min(context_.delay_threshold, context_.settings.min_timeout);
+      std::min(context_.delay_threshold, context_.settings.get_max_floor());
   return !scores.is_signed && commit_wait_ < max_commit_wait && firm_samples_.has_single_firm();
 }
 
 // Clients stop sending when nothing commits, so a late sample covers the time until a commit.
 void DelayMonitor::advance_scores(Scores& scores) {
-  if (scores.committed_count != context_.status.committed_count) scores.awaited_member.reset();
   if (scores.awaited_member) {
     const MonotonicTime now = context_.get_time();
     if (!is_firm_delay(scores)) {
@@ -139,7 +164,8 @@ void DelayMonitor::finish_sample(Scores& scores, const Sample& sample) {
   const Duration weight = std::min(now - std::exchange(scores.update_time, now),
                                    context_.failure_timeout / kMinLateSamples);
   const SessionCursor& cursor = context_.table.get_cursor(slot);
-  const bool is_late = !cursor.is_resolved(sample.session, sample.sequence);
+  const bool is_waiting = !cursor.is_resolved(sample.session, sample.sequence);
+  const bool is_late = is_waiting || sample.bypassed_member;
   const bool is_flowing = cursor.next_sequence >= sample.committed_sequence + kMinFlowingCount;
   if (!scores.is_signed) {
     track_firm(slot, is_late, is_flowing);
@@ -155,23 +181,27 @@ void DelayMonitor::finish_sample(Scores& scores, const Sample& sample) {
   if (context_.phase != Phase::kActive) return;
 
   std::optional<ReplicaId> member = get_leader(context_.get_view());
-  if (!admission_.is_voted(sample.session, sample.sequence)) {
-    member = admission_.find_awaited_member(slot);
+  // Slow blocks are evidence against the voters, whatever a firm does.
+  const bool has_slow_blocks = commit_wait_ >= context_.delay_threshold &&
+                               commit_time_ > sample.start_time && firm_samples_.has_single_firm();
+  if (!is_waiting || (!has_slow_blocks && !admission_.is_voted(sample.session, sample.sequence))) {
+    member = is_waiting ? admission_.find_awaited_member(slot) : sample.bypassed_member;
     if (!member) return;
     // A firm can withhold its own unsigned orders from a member, so one firm proves nothing.
     const FirmId firm = get_firm(slot);
     if (!scores.is_signed && std::exchange(waiting_firm_, firm).value_or(firm) == firm) return;
   }
   // A signed order that does not commit at all has its censorship timer.
-  if (!scores.is_signed) scores.awaited_member = member;
-  scores.committed_count = context_.status.committed_count;
+  if (!scores.is_signed && is_waiting) scores.awaited_member = member;
   if (!is_firm_delay(scores)) add_delay(scores, *member, weight);
 }
 
 // Only the leader knows which follower is late, so in a full view a follower lets it act first.
 void DelayMonitor::add_delay(Scores& scores, ReplicaId member, Duration delay) {
   const bool defers_to_leader = is_full_view(context_.get_view()) && !context_.is_leader();
-  const Duration limit = context_.failure_timeout * (defers_to_leader ? 3 : 2) / 2;
+  const Duration timeout = context_.failure_timeout * (defers_to_leader ? 3 : 2) / 2;
+  const bool is_stopped = context_.get_time() >= commit_time_ + timeout;
+  const Duration limit = is_stopped ? timeout : context_.extend_timeout(timeout);
   Duration& value = scores.values[member];
   if (value == Duration{}) scores.onset_times[member] = context_.get_time();
   value += delay;
@@ -197,7 +227,8 @@ void DelayMonitor::track_firm(SessionSlot slot, bool is_late, bool is_flowing) {
   if (run.score == 0) run.start_time = context_.get_time();
   run.score = std::min(run.score + kLateSampleScore, kMaxFirmScore);
   if (run.score >= kFirmScoreThreshold &&
-      context_.get_time() - run.start_time >= 2 * context_.failure_timeout) {
+      context_.get_time() - run.start_time >=
+          2 * context_.extend_timeout(context_.failure_timeout)) {
     delayed_slots_.push_back(slot);
     run = {};
   }

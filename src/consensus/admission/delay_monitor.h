@@ -32,6 +32,8 @@ class DelayMonitor {
       sample_order(order.session, order.sequence);
     }
   }
+  // The client of `session` has sent a signed resend.
+  void note_client_resend(SessionId session);
   // This replica forwards a signed resend that ends with this order, and took
   // `verification_time` to verify it.
   void note_signed_order(SessionId session, std::uint64_t sequence, Duration verification_time);
@@ -46,6 +48,9 @@ class DelayMonitor {
     MonotonicTime due_time;
     // Of the session's cursor when the sample began.
     std::uint64_t committed_sequence = 0;
+    MonotonicTime start_time;
+    // For whom the order waited when its client signed it.
+    std::optional<ReplicaId> bypassed_member;
   };
 
   struct Scores {
@@ -58,9 +63,8 @@ class DelayMonitor {
     PerReplica<MonotonicTime> onset_times;
     // Up to when the values are current.
     MonotonicTime update_time;
-    // If the latest sample was late: for whom, and the lane's commits until then.
+    // For whom the latest sample waited, if it was late and the lane has not committed since.
     std::optional<ReplicaId> awaited_member;
-    std::uint64_t committed_count = 0;
   };
 
   // A firm's samples since its score was 0.
@@ -71,6 +75,7 @@ class DelayMonitor {
 
   void reset_scores();
   [[gnu::noinline]] void sample_order(SessionId session, std::uint64_t sequence);
+  void add_sample(SessionId session, std::uint64_t sequence);
   void sample_pending_orders();
   [[nodiscard]] bool is_firm_delay(const Scores& scores) const;
   void advance_scores(Scores& scores);
@@ -94,6 +99,9 @@ class DelayMonitor {
   std::optional<FirmId> waiting_firm_;
   FirmSamples firm_samples_{context_};
   Duration commit_wait_{};
+  // LaneStatus::committed_count, and when it last rose.
+  std::uint64_t committed_count_ = 0;
+  MonotonicTime commit_time_;
 
   // By firm. Those that started before `reset_time_` do not count.
   std::vector<LateRun> late_runs_;

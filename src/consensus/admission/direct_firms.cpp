@@ -15,7 +15,8 @@ DirectFirms::DirectFirms(LaneContext& context, EchoSender& echoes)
     : context_(context),
       echoes_(echoes),
       bitmap_((context.table.get_firm_count() + 7) / 8),
-      firms_(context.table.get_firm_count()) {}
+      lane_suspension_{Backoff({}, context.settings.max_probation)},
+      firms_(context.table.get_firm_count(), {lane_suspension_}) {}
 
 void DirectFirms::revoke_all_firms() {
   std::ranges::fill(bitmap_, std::byte{});
@@ -26,7 +27,7 @@ void DirectFirms::revoke_all_firms() {
 void DirectFirms::handle_retraction() {
   revoke_all_firms();
   echoes_.repeat_all_echoes();
-  start_backoff(retraction_backoff_, 1);
+  start_suspension(lane_suspension_, 1);
 }
 
 // A peer's cluster.toml may list another number of firms.
@@ -46,8 +47,7 @@ void DirectFirms::handle_firm_set(ReplicaId source, const DirectFirmSet& message
 void DirectFirms::note_echoed_order(FirmId firm_id) {
   Firm& firm = firms_[get_value(firm_id)];
   if (!is_choosing() ||
-      context_.get_time() <
-          std::max({firm.backoff.end_time, retraction_backoff_.end_time, wait_end_time_}) ||
+      context_.get_time() < std::max(firm.suspension.end_time, lane_suspension_.end_time) ||
       ++firm.echoed_count < context_.settings.direct_order_count) {
     return;
   }
@@ -61,24 +61,23 @@ void DirectFirms::handle_late_orders(const LateOrders& report) {
     penalize_firm(report.firm, report.is_missing ? kRetractionPenalty : 1);
   }
   // A liar's debt is bounded, because nothing is charged while no firm is direct.
-  if (context_.get_time() < wait_end_time_) return;
+  if (context_.get_time() < lane_suspension_.end_time) return;
   const Duration wait(
       std::min<std::uint64_t>(report.wait_ns, context_.settings.min_timeout.count()));
   const MonotonicTime repaid_time = wait_limiter_.force_charge(
       context_.get_time(), wait * kTimePerWait * context_.settings.lane_count, kWaitBurst);
   if (repaid_time <= context_.get_time()) return;
   revoke_all_firms();
-  wait_end_time_ = repaid_time + context_.settings.get_min_direct_backoff();
+  lane_suspension_.end_time = repaid_time + context_.settings.get_min_direct_backoff();
 }
 
 // It doubles, less the time since its end.
-void DirectFirms::start_backoff(Backoff& backoff, int factor) const {
+void DirectFirms::start_suspension(Suspension& suspension, int factor) const {
   const MonotonicTime now = context_.get_time();
-  const Duration decay = std::max(now - backoff.end_time, Duration{});
-  backoff.length =
-      std::max(std::min(2 * backoff.length - decay, factor * context_.settings.max_probation),
-               factor * context_.settings.get_min_direct_backoff());
-  backoff.end_time = now + backoff.length;
+  const Duration decay = std::max(now - suspension.end_time, Duration{});
+  suspension.length.set_delay(std::max(2 * suspension.length.get_delay() - decay,
+                                       factor * context_.settings.get_min_direct_backoff()));
+  suspension.end_time = std::max(suspension.end_time, now + suspension.length.get_delay());
 }
 
 void DirectFirms::penalize_firm(FirmId firm_id, int factor) {
@@ -86,7 +85,7 @@ void DirectFirms::penalize_firm(FirmId firm_id, int factor) {
   Firm& firm = firms_[get_value(firm_id)];
   firm.echoed_count = 0;
   if (!std::exchange(firm.may_be_penalized, false)) return;
-  start_backoff(firm.backoff, factor);
+  start_suspension(firm.suspension, factor);
   bitmap_[get_value(firm_id) / 8] &= ~make_bit(get_value(firm_id));
   has_unsent_revocation_ = true;
 }

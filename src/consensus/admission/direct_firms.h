@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/backoff.h"
 #include "base/rate_limiter.h"
 #include "consensus/admission/echo_sender.h"
 
@@ -8,9 +9,8 @@ namespace slotlog::consensus {
 // The firms whose ordinary orders the leader of a full view proposes without echoes. The leader's
 // lane chooses them and tells the followers. Safety depends on none of it.
 //
-// A firm becomes direct after a series of echoed orders. It stops on a late, different or missing
-// one, for a backoff that doubles. All firms stop after a retraction, and when followers wait for
-// over 1% of the time.
+// A firm becomes direct after a series of echoed orders, and is suspended for a late, different or
+// missing one. All firms are after a retraction, and when followers wait for over 1% of the time.
 class DirectFirms {
  public:
   DirectFirms(LaneContext& context, EchoSender& echoes);
@@ -41,12 +41,12 @@ class DirectFirms {
   // A firm that causes a retraction waits this much longer than the others.
   static constexpr int kRetractionPenalty = 16;
 
-  struct Backoff {
-    Duration length{};
+  struct Suspension {
+    Backoff length;
     MonotonicTime end_time;
   };
   struct Firm {
-    Backoff backoff;
+    Suspension suspension;
     std::uint32_t echoed_count = 0;
     // It has been direct since its last penalty. A report may arrive after its retraction.
     bool may_be_penalized = false;
@@ -55,18 +55,16 @@ class DirectFirms {
   [[nodiscard]] bool is_choosing() const {
     return context_.is_leader() && is_full_view(context_.get_view());
   }
-  // `factor` scales the least and the greatest length.
-  void start_backoff(Backoff& backoff, int factor) const;
+  // `factor` scales the least length.
+  void start_suspension(Suspension& suspension, int factor) const;
   void penalize_firm(FirmId firm, int factor);
 
   LaneContext& context_;
   EchoSender& echoes_;
   ByteVector bitmap_;
+  Suspension lane_suspension_;
   std::vector<Firm> firms_;
-  Backoff retraction_backoff_;
   RateLimiter wait_limiter_;
-  // No firm is direct before this time, because the followers have waited too much.
-  MonotonicTime wait_end_time_;
   bool has_unsent_revocation_ = false;
   MonotonicTime send_time_;
 };

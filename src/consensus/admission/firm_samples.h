@@ -14,9 +14,6 @@ class FirmSamples {
   void add_sample(SessionId session, std::uint64_t sequence, bool is_late);
   // The firm is active, although it may have no sample yet.
   void note_open(FirmId firm) { firms_[get_value(firm)].prompt_time = context_.get_time(); }
-  [[nodiscard]] bool is_prompt(FirmId firm) const {
-    return firms_[get_value(firm)].late_count == 0;
-  }
   // Whether the late firms are at most half of the recently active ones, and too few to stand for
   // those without a sample since `onset_time`.
   [[nodiscard]] bool is_late_minority(MonotonicTime onset_time) const;

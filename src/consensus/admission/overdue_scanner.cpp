@@ -18,20 +18,27 @@ void OverdueScanner::scan_sessions(bool are_most_firms_late,
       !context_.clock.fire_timer(scan_time_, interval))
     return;
   const std::uint64_t previous_number = scan_number_++;
+  int slot_count = 0;
+  int overdue_count = 0;
   for (auto slot = batches_.find_occupied_slot(0); slot;
        slot = batches_.find_occupied_slot(get_value(*slot) + 1)) {
+    ++slot_count;
     SlotState& state = slots_[*slot];
     if (std::exchange(state.scan_number, scan_number_) != previous_number ||
         context_.table.get_cursor(*slot).is_resolved(state.session, state.sequence)) {
       // The order was still overdue for a part of this interval, so the score does not fall in it.
       if (std::exchange(state.is_overdue, false)) state.score_end_time += interval;
       note_newest_order(*slot);
-    } else if (!state.is_reported && add_overdue_time(state, interval, are_most_firms_late)) {
+      continue;
+    }
+    ++overdue_count;
+    if (!state.is_reported && add_overdue_time(state, interval, are_most_firms_late)) {
       state.is_reported = true;
       state.score_end_time = {};
       delayed_slots.push_back(*slot);
     }
   }
+  if (3 * overdue_count > slot_count) context_.backlog_time = context_.get_time();
 }
 
 // A correct client's versions have consecutive sequences. Of other slots, it notes the next order.
@@ -54,7 +61,7 @@ void OverdueScanner::note_newest_order(SessionSlot slot) {
 bool OverdueScanner::add_overdue_time(SlotState& state, Duration interval,
                                       bool are_most_firms_late) const {
   const MonotonicTime now = context_.get_time();
-  const Duration limit = kLimitTimeoutCount * context_.failure_timeout;
+  const Duration limit = kLimitTimeoutCount * context_.extend_timeout(context_.failure_timeout);
   if (are_most_firms_late)
     return now >= context_.get_wait_deadline(state.start_time, kLimitTimeoutCount);
   state.is_overdue = true;

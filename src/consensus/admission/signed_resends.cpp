@@ -200,7 +200,7 @@ void SignedResends::advance_resends() {
   rotate_timed_resends();
   context_.status.has_inherited_resend = false;
   for (TimedResend& timed : timed_resends_) advance_timed_resend(timed);
-  if (context_.clock.fire_timer(last_scan_time_, context_.settings.min_timeout)) {
+  if (context_.clock.fire_timer(last_scan_time_, context_.settings.get_max_floor())) {
     remove_resolved_slots();
     // A rate limit has deferred these.
     for (const auto& [slot, resends] : slots_) {

@@ -54,13 +54,13 @@ bool PairCommit::is_report_unconfirmed() {
 
 void PairCommit::query_memnodes() {
   const std::uint64_t committed = ledger_.get_committed().batch_number;
-  if (committed != queried_number_) query_interval_ = {};
+  if (committed != queried_number_) query_interval_.reset_delay();
   const Duration floor =
       registers_.has_quorum_for_last_request() ? kMinQueryInterval : context_.timeout / 4;
-  const Duration interval = std::max(query_interval_, floor);
+  const Duration interval = std::max(query_interval_.get_delay(), floor);
   if (committable_ || !context_.clock.fire_timer(last_query_time_, interval)) return;
   queried_number_ = committed;
-  query_interval_ = std::min(2 * interval, context_.settings.idle_ping_interval);
+  query_interval_.set_delay(2 * interval);
   // On the unsigned path too, because a liar need not vote for the start position.
   for (const ReplicaId peer : context_.peers) store_certificate(peer);
   if (context_.view_record.certificate.subject.position.batch_number > committed) {

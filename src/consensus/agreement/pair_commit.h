@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/backoff.h"
 #include "consensus/catch_up/catch_up.h"
 #include "consensus/peers/register_client.h"
 
@@ -38,7 +39,7 @@ class PairCommit {
   // Until this time, the non-member asks the nodes without waiting for the second report.
   MonotonicTime assistance_end_time_;
   // Doubles while commits stay at `queried_number_`, so a false report costs little.
-  Duration query_interval_{};
+  Backoff query_interval_{Duration{}, context_.settings.idle_ping_interval};
   std::uint64_t queried_number_ = 0;
   MonotonicTime last_query_time_;
 };

@@ -179,6 +179,7 @@ void Lane::Components::add_client_resend(const SignedOrders& orders) {
   const SessionSlot slot = get_slot(orders.session);
   if (context.phase == Phase::kStarting || !context.has_slot(slot)) return;
   ++context.status.arrival_count;
+  delays.note_client_resend(orders.session);
   resends.add_client_resend(orders);
 }
 

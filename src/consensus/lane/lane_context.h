@@ -28,12 +28,19 @@ struct LaneContext : BasicContext<LaneContext> {
 
   // A stalled member is ProgressMonitor's concern, and back pressure is nobody's fault.
   [[nodiscard]] bool is_stalled() const { return !is_working || is_blocked; }
+  // How long orders may be late while the lane commits, instead of `base_timeout`. A correct member
+  // that has paused works off its backlog meanwhile.
+  [[nodiscard]] Duration extend_timeout(Duration base_timeout) const {
+    return base_timeout + std::min(base_timeout, settings.get_max_floor() - settings.min_timeout);
+  }
   // When an entry that waits since `start_time` has waited for `timeout_count` failure timeouts. A
-  // stall restarts the wait. In overload the entry also waits for the blocks ahead of it.
+  // stall restarts the wait. If an overload has made many sessions wait meanwhile, the entry may be
+  // behind the same backlog.
   [[nodiscard]] MonotonicTime get_wait_deadline(MonotonicTime start_time, int timeout_count) const {
-    constexpr int kOverloadFactor = 4;
+    constexpr int kBacklogFactor = 4;
+    const bool has_backlog = is_overloaded && backlog_time >= start_time;
     return (is_stalled() ? get_time() : std::max(start_time, stall_end_time)) +
-           (is_overloaded ? kOverloadFactor : 1) * timeout_count * failure_timeout;
+           (has_backlog ? kBacklogFactor : 1) * timeout_count * failure_timeout;
   }
 
   template <class Report>
@@ -62,6 +69,8 @@ struct LaneContext : BasicContext<LaneContext> {
   bool is_overloaded = false;
   bool is_blocked = false;
   MonotonicTime stall_end_time;
+  // When OverdueScanner last found over a third of the sessions with orders overdue.
+  MonotonicTime backlog_time;
   // The next one to send.
   LaneStatus status;
   MonotonicTime suspicion_time;

@@ -33,20 +33,21 @@ void PairSelector::enter_view(View view) {
 void PairSelector::record_pair(ReplicaId partner) {
   const Settings& settings = context_.settings;
   const MonotonicTime now = context_.get_time();
-  Duration interval{};
   const bool is_renewal = latest_pair_ && latest_pair_->partner == partner;
   if (is_renewal && now - latest_pair_->seal_time < kRenewalMemoryFactor * settings.max_timeout) {
-    interval = std::min(std::max(2 * latest_pair_->renewal_interval, settings.min_timeout),
-                        settings.max_timeout / 2);
+    renewal_interval_.set_delay(
+        std::max(2 * renewal_interval_.get_delay(), settings.get_max_floor()));
+  } else {
+    renewal_interval_.reset_delay();
   }
-  latest_pair_ = {partner, now, interval, is_renewal};
+  latest_pair_ = {partner, now, is_renewal};
 }
 
 // The view continues meanwhile, and commits if its members let it.
 bool PairSelector::is_renewal_deferred() {
   return latest_pair_ &&
          !detector_.is_intact(get_third_replica(context_.get_id(), latest_pair_->partner)) &&
-         !context_.clock.is_due(latest_pair_->seal_time + latest_pair_->renewal_interval);
+         !context_.clock.is_due(latest_pair_->seal_time + renewal_interval_.get_delay());
 }
 
 void PairSelector::advance_selection() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/backoff.h"
 #include "consensus/peers/failure_detector.h"
 #include "consensus/peers/register_client.h"
 #include "consensus/peers/view_requests.h"
@@ -33,8 +34,6 @@ class PairSelector {
   struct LatestPair {
     ReplicaId partner{};
     MonotonicTime seal_time;
-    // The least time from `seal_time` to a request for another view with `partner`.
-    Duration renewal_interval{};
     // The previous pair had the same partner.
     bool is_renewal = false;
   };
@@ -64,6 +63,8 @@ class PairSelector {
   // When the pair of this replica and the peer last failed.
   PerReplica<MonotonicTime> failure_times_;
   std::optional<LatestPair> latest_pair_;
+  // The least time from that pair's seal to a request for another view with the same partner.
+  Backoff renewal_interval_{Duration{}, context_.settings.max_timeout / 2};
   MonotonicTime seal_time_;
 };
 

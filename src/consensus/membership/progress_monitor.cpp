@@ -64,13 +64,15 @@ void ProgressMonitor::check_member(ReplicaId peer) {
   }
   const Duration idle_time = 2 * context_.settings.idle_ping_interval;
   const ReplicaId third = get_third_replica(context_.get_id(), peer);
+  const Duration full_buffer_timeout =
+      std::max(context_.failure_timeout, context_.settings.get_max_floor()) / 4;
   if (is_unresponsive(peer)) {
     const bool is_closed = detector_.is_disconnected(peer);
     context_.report_stall(peer, is_closed ? "its link has closed" : "it does not answer pings",
                           is_closed ? Duration{} : context_.failure_timeout);
   } else if (state.is_store_full && !context_.is_overloaded() && has_replacement() &&
-             context_.clock.is_due(detector_.get_stall_deadline({}) -
-                                   context_.failure_timeout * 3 / 4)) {
+             context_.clock.is_due(detector_.get_stall_deadline({}) - context_.failure_timeout +
+                                   full_buffer_timeout)) {
     // One firm can fill a correct member's buffer for the duration of a sync.
     context_.raise_suspicion(peer, "its write-ahead buffer is full");
   } else if (context_.wall_clocks.is_skewed(peer) && detector_.is_intact(third) &&

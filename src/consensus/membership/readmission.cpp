@@ -14,7 +14,8 @@ constexpr int kFaultMemoryDivisor = 100;
 }  // namespace
 
 void Readmission::enter_view(View view, Duration failure_cost) {
-  lapse_time_ = context_.get_time();
+  seal_time_ = lapse_time_ = context_.get_time();
+  arrival_count_ = context_.sum_lane_statuses(&LaneStatus::arrival_count);
   samples_.fill(ledger_.get_committed().batch_number);
   if (is_full_view(context_.get_view())) full_view_end_time_ = context_.get_time();
   if (!is_full_view(view) && is_member(context_.get_view(), get_non_member(view))) {
@@ -70,10 +71,16 @@ void Readmission::cancel_debt_after_pauses() {
   }
 }
 
+// A new view would restart the timers of a member that has stalled this one from its start.
+bool Readmission::awaits_first_commit() const {
+  return detector_.has_recent_commit() && detector_.get_commit_time() <= seal_time_ &&
+         context_.sum_lane_statuses(&LaneStatus::arrival_count) > arrival_count_;
+}
+
 bool Readmission::has_passed_probation(ReplicaId candidate) {
   const Settings& settings = context_.settings;
   cancel_debt_after_pauses();
-  if (!is_keeping_up(candidate)) lapse_time_ = context_.get_time();
+  if (!is_keeping_up(candidate) || awaits_first_commit()) lapse_time_ = context_.get_time();
   return context_.clock.is_due(std::max(lapse_time_ + settings.min_probation,
                                         debt_end_time_ - kFreeDebtFactor * settings.max_probation));
 }

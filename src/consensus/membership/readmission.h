@@ -27,6 +27,7 @@ class Readmission {
   void add_debt(Duration failure_cost);
   void cancel_debt_after_pauses();
   bool is_keeping_up(ReplicaId candidate);
+  [[nodiscard]] bool awaits_first_commit() const;
   bool has_passed_probation(ReplicaId candidate);
   void advance_member();
   void advance_non_member();
@@ -40,6 +41,9 @@ class Readmission {
   MonotonicTime debt_end_time_;
   MonotonicTime cancellation_time_;
   MonotonicTime full_view_end_time_;
+  // Of the current view, and the orders that had arrived by then.
+  MonotonicTime seal_time_;
+  std::uint64_t arrival_count_ = 0;
   // When the candidate last did not keep up.
   MonotonicTime lapse_time_;
   // The committed batch number at the last two samples; the candidate must have reached the older.

@@ -56,14 +56,17 @@ void FailureDetector::update_timeouts() {
 
   context_.timeout = std::min(backoff_factor * (retry_floor + network_time + memnode_time / 2),
                               settings.max_timeout / 3);
-  const Duration uncapped_timeout = settings.min_timeout + kRetriesPerFailure * network_time +
+  const Duration timeout_floor =
+      std::clamp(pauses_.get_peer_pause(), settings.min_timeout, settings.get_max_floor());
+  const Duration uncapped_timeout = timeout_floor + kRetriesPerFailure * network_time +
                                     memnode_time + pauses_.get_timeout_allowance();
   silence_timeout_ = std::min(uncapped_timeout, settings.max_timeout);
   // A third of the capped timeout could be less than a view change takes on a slow disk.
   const bool is_trial =
       !is_full_view(context_.get_view()) && pair_count_ > 0 && pair_count_ < kPairShapeCount;
-  context_.failure_timeout = std::min(
-      is_trial ? uncapped_timeout / 3 : backoff_factor * silence_timeout_, settings.max_timeout);
+  const Duration trial_timeout = std::max(uncapped_timeout / 3, context_.timeout);
+  context_.failure_timeout =
+      std::min(is_trial ? trial_timeout : backoff_factor * silence_timeout_, settings.max_timeout);
   context_.are_peer_stores_behind = std::ranges::all_of(context_.peers, [this](ReplicaId peer) {
     return !is_silent(peer) && get_peer_state(peer).is_overloaded;
   });
@@ -90,10 +93,10 @@ bool FailureDetector::has_prompt_peer() const {
   });
 }
 
-Duration FailureDetector::get_answer_delay(ReplicaId id) const {
-  const Peer& peer = peers_[id];
+Duration FailureDetector::get_answer_delay(ReplicaId peer) const {
+  const Peer& measured = peers_[peer];
   const MonotonicTime now = context_.get_time();
-  return std::max(peer.latest_round_trip, now - peer.unanswered_ping_time.value_or(now));
+  return std::max(measured.latest_round_trip, now - measured.unanswered_ping_time.value_or(now));
 }
 
 // With two silent peers, no view can follow, and clients must learn of the outage.
@@ -109,16 +112,22 @@ std::optional<std::uint64_t> FailureDetector::start_ping() {
   if (!is_busy()) interval = std::max(interval, context_.settings.idle_ping_interval);
   if (!context_.clock.fire_timer(last_ping_time_, interval)) return std::nullopt;
   if (context_.get_time() >= pair_time_ + 2 * context_.settings.max_timeout) pair_count_ = 0;
-  const Duration lane_paused_time(context_.sum_lane_statuses(&LaneStatus::paused_time_ns));
-  const Duration core_paused_time = context_.clock.get_paused_time();
-  pauses_.add_sample(context_.clock.get_real_time(),
-                     (core_paused_time + lane_paused_time) / (context_.settings.lane_count + 1),
-                     core_paused_time);
+  sample_pauses();
   for (Peer& peer : peers_.values) {
     if (!peer.unanswered_ping_time) peer.unanswered_ping_time = last_ping_time_;
   }
   ping_times_.push_back(ping_offset_ + last_ping_time_.time_since_epoch().count());
   return ping_times_.back();
+}
+
+void FailureDetector::sample_pauses() {
+  std::array<Duration, kMaxLaneCount + 1> paused_times{context_.clock.get_paused_time()};
+  std::size_t thread_count = 1;
+  for (const LaneStatus& status : context_.lane_statuses) {
+    paused_times[thread_count++] = Duration(status.paused_time_ns);
+  }
+  pauses_.add_sample(context_.clock.get_real_time(), std::span(paused_times).first(thread_count),
+                     has_recent_commit());
 }
 
 // A liar must not shorten its round trip with a guessed time. It gains nothing from a time before

@@ -94,6 +94,7 @@ class FailureDetector {
     bool is_disconnected = false;
   };
 
+  void sample_pauses();
   [[nodiscard]] bool is_own_ping(std::uint64_t ping_time_ns) const;
   [[nodiscard]] bool is_storage_blocked() const;
   [[nodiscard]] bool has_prompt_peer() const;

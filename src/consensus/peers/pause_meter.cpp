@@ -8,6 +8,9 @@ namespace slotlog::consensus {
 namespace {
 
 constexpr Duration kDecayTime = std::chrono::milliseconds(500);
+constexpr Duration kLongestPauseDecayTime = std::chrono::seconds(10);
+// The peers have twice as many threads, and a backlog follows each pause.
+constexpr int kPeerPauseFactor = 3;
 constexpr Duration kBucketDuration = std::chrono::milliseconds(100);
 // Per window. It takes at least three pauses.
 constexpr Duration kFrequentPausedTime = TimerClock::kMaxCountedPause * 5 / 2;
@@ -16,14 +19,24 @@ constexpr int kLongestPauseFactor = 4;
 
 }  // namespace
 
-void PauseMeter::add_sample(MonotonicTime real_time, Duration paused_time,
-                            Duration core_paused_time) {
+void PauseMeter::add_sample(MonotonicTime real_time, std::span<const Duration> paused_times,
+                            bool is_committing) {
   const Duration elapsed = std::min(real_time - std::exchange(sample_time_, real_time), kDecayTime);
-  const Duration added_time = paused_time - std::exchange(paused_time_, paused_time);
+  if (is_committing) {
+    longest_pause_ -= longest_pause_ * elapsed.count() / kLongestPauseDecayTime.count();
+  }
+  paused_times_.resize(paused_times.size());
+  const Duration core_pause = paused_times[0] - paused_times_[0];
+  Duration added_time{};
+  for (std::size_t index = 0; index < paused_times.size(); ++index) {
+    const Duration pause =
+        paused_times[index] - std::exchange(paused_times_[index], paused_times[index]);
+    added_time += pause / std::ssize(paused_times);
+    longest_pause_ = std::max(longest_pause_, std::min(pause, TimerClock::kMaxCountedPause));
+  }
   recent_time_ -= recent_time_ * elapsed.count() / kDecayTime.count();
   recent_time_ = std::min(recent_time_ + added_time, kDecayTime);
-  advance_window({real_time, added_time,
-                  core_paused_time - std::exchange(core_paused_time_, core_paused_time)});
+  advance_window({real_time, added_time, core_pause});
 }
 
 void PauseMeter::advance_window(const PauseTotals& sample) {
@@ -40,6 +53,8 @@ void PauseMeter::advance_window(const PauseTotals& sample) {
     if (bucket.start_time > window_.start_time) add_pauses(window_, bucket);
   }
 }
+
+Duration PauseMeter::get_peer_pause() const { return kPeerPauseFactor * longest_pause_; }
 
 bool PauseMeter::has_frequent_pauses() const { return window_.paused_time > kFrequentPausedTime; }
 

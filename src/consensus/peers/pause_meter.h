@@ -1,6 +1,8 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <span>
+#include <vector>
 
 #include "base/time.h"
 
@@ -10,9 +12,13 @@ namespace slotlog::consensus {
 // of every member, so it waits for several overlapping pauses where the host withholds cycles.
 class PauseMeter {
  public:
-  // `paused_time` is the mean TimerClock::get_paused_time() of this replica's threads, and
-  // `core_paused_time` that of its ordering thread.
-  void add_sample(MonotonicTime real_time, Duration paused_time, Duration core_paused_time);
+  // `paused_times` has TimerClock::get_paused_time() of the ordering thread, and then of each lane.
+  // An idle log says nothing about pauses under load, so the longest is forgotten only if
+  // `is_committing`.
+  void add_sample(MonotonicTime real_time, std::span<const Duration> paused_times,
+                  bool is_committing);
+  // How long a peer's thread may pause, judging by the longest recent pause of this replica's.
+  [[nodiscard]] Duration get_peer_pause() const;
   // The recent paused time beyond that of one pause, which a healthy host also has.
   [[nodiscard]] Duration get_allowance() const;
   // The same, but while pauses are frequent it covers consecutive pauses of both peers.
@@ -32,10 +38,10 @@ class PauseMeter {
   void advance_window(const PauseTotals& sample);
 
   MonotonicTime sample_time_;
-  Duration paused_time_{};
-  Duration core_paused_time_{};
-  // Decays exponentially.
+  std::vector<Duration> paused_times_;
+  // Both decay exponentially. A new replica assumes a pause that is usual on virtual machines.
   Duration recent_time_{};
+  Duration longest_pause_ = std::chrono::milliseconds(2);
   // A sliding window, oldest first, and its totals.
   boost::circular_buffer<PauseTotals> buckets_{kBucketCount};
   PauseTotals window_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/time.h"
@@ -31,8 +32,11 @@ struct Settings {
   std::uint8_t signer_count = 1;
 
   // The floors of the failure timeout and the retry timeout, which both grow with round trips and
-  // repeated failure. Threads of a healthy machine stall for several milliseconds.
-  Duration min_timeout = std::chrono::milliseconds(10);
+  // repeated failure.
+  Duration min_timeout = std::chrono::milliseconds(3);
+  // Threads of many healthy machines pause for milliseconds. That raises the former up to this,
+  // which still replaces a hung member within 10 ms.
+  Duration max_pause_floor = std::chrono::milliseconds(8);
   Duration min_retry_timeout = std::chrono::microseconds(1250);
   Duration max_timeout = std::chrono::seconds(1);
   // The ping interval while no orders arrive.
@@ -60,9 +64,11 @@ struct Settings {
   // twice `depth_limit_bytes`.
   std::size_t max_staged_bytes = std::size_t{256} << 20;
 
+  // The highest floor of the failure timeout.
+  [[nodiscard]] Duration get_max_floor() const { return std::max(min_timeout, max_pause_floor); }
   // After a retraction no firm is direct for at least this long, and a replica defers the next one
   // for half as long.
-  [[nodiscard]] Duration get_min_direct_backoff() const { return 4 * min_timeout; }
+  [[nodiscard]] Duration get_min_direct_backoff() const { return 4 * get_max_floor(); }
 };
 
 }  // namespace slotlog::consensus

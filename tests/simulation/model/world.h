@@ -23,6 +23,7 @@ struct ClusterParameters {
   // Each replica replaces `id` and `start_nonce`.
   consensus::Settings settings{.lane_count = 2,
                                .min_timeout = std::chrono::milliseconds(2),
+                               .max_pause_floor = std::chrono::milliseconds(2),
                                .min_retry_timeout = std::chrono::milliseconds(1),
                                .max_timeout = std::chrono::milliseconds(30),
                                .idle_ping_interval = std::chrono::milliseconds(4),

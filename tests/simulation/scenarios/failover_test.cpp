@@ -5,7 +5,8 @@
 namespace slotlog::simulation {
 namespace {
 
-constexpr Duration kMinTimeout = consensus::Settings{}.min_timeout;
+// The unit of the limits. The failure timeout is below it unless pauses are frequent.
+constexpr Duration kBaseTimeout = 10ms;
 constexpr Duration kRetryTimeout = consensus::Settings{}.min_retry_timeout;
 
 class Failover : public Scenario {
@@ -23,7 +24,7 @@ class Failover : public Scenario {
     cluster_->run_for(2s);
     cluster_->set_remaining_orders(UINT64_MAX);
     wait_until("the timeout is at its floor",
-               [&] { return get_status(kFollower).timeout < kMinTimeout * 13 / 10; });
+               [&] { return get_status(kFollower).timeout < kBaseTimeout * 13 / 10; });
     cluster_->run_for(10ms);
   }
 
@@ -67,7 +68,7 @@ TEST_P(Failover, PausedReplicaReturnsWithin20MillisecondsEveryTime) {
 TEST_P(Failover, OutdatedRequestOfTheLeaderDoesNotBlockReadmission) {
   start_cluster();
   start_load();
-  pause_replica(kOtherFollower, 2 * kMinTimeout);
+  pause_replica(kOtherFollower, 2 * kBaseTimeout);
   // The follower signs a request that the leader has abandoned before it sees the current one.
   const View outdated =
       find_next_full_view(View{get_value(get_status(kLeader).view) + 100}, kLeader);
@@ -191,7 +192,7 @@ TEST_P(Failover, MemberThatDelaysOnlyItsVotesIsExcluded) {
 TEST_P(Failover, ConflictingStartPositionsEndAViewChangeBeforeAnyTimeout) {
   start_cluster(kLeader, {});
   start_load();
-  pause_replica(kOtherFollower, 2 * kMinTimeout);
+  pause_replica(kOtherFollower, 2 * kBaseTimeout);
   std::optional<View> failed_view;
   drop_messages<Certify>([&](const Envelope& envelope, Certify certify) {
     if (failed_view || envelope.source != make_address(kLeader) ||

@@ -8,7 +8,8 @@ namespace slotlog::simulation {
 namespace {
 
 constexpr std::array<std::byte, kSessionNonceSize> kPayload{};
-constexpr Duration kMinTimeout = consensus::Settings{}.min_timeout;
+// The unit of the limits. The failure timeout is below it unless pauses are frequent.
+constexpr Duration kBaseTimeout = 10ms;
 // A commit takes about 130 us on the simulated links, and 330 us with a signed pair.
 constexpr Duration kFastLatency = 450us;
 
@@ -164,6 +165,34 @@ TEST_P(LatencyBound, NoBehaviorKeepsAnyFirmSlow) {
   }
 }
 
+TEST_P(LatencyBound, NoBehaviorStopsCommitsFor10MillisecondsOnAHostWithoutPauses) {
+#ifdef SLOTLOG_SANITIZED
+  GTEST_SKIP() << "takes minutes; the seeded runs cover every behavior under the sanitizers";
+#endif
+  // As after the first seconds of load.
+  parameters_.settings.max_pause_floor = parameters_.settings.min_timeout;
+  // A signed pair is slower, and a liar can stall two.
+  const Duration max_gap = GetParam() == consensus::PairPath::kSigned ? 12ms : 10ms;
+  for (const std::string& behavior : adversary::list_behavior_names()) {
+    start_liar(kLeader, behavior);
+    EXPECT_AT_MOST(measure_load(60ms).longest_gap, max_gap) << ", " << behavior;
+  }
+}
+
+TEST_P(LatencyBound, TimeoutFollowsTheLongestPauseUnderLoad) {
+  parameters_.correct_client_count = 1;
+  parameters_.order_interval = 20ms;
+  start_cluster();
+  cluster_->run_for(8s);
+  start_load();
+  EXPECT_GT(get_status(kFollower).timeout, 6ms);
+  cluster_->run_for(7s);
+  EXPECT_AT_MOST(get_status(kFollower).timeout, 6ms);
+  pause_replica(kFollower, 4ms);
+  cluster_->run_for(100ms);
+  EXPECT_GT(get_status(kFollower).timeout, 8ms);
+}
+
 TEST_P(LatencyBound, LiarsClockDoesNotDisqualifyItsReplacement) {
   start_liar(kLeader, "skew-clock-in-pair");
   cluster_->run_for(250ms);
@@ -181,7 +210,7 @@ TEST_P(LatencyBound, LiarThatSignsNoFullViewKeepsNoFirmSlow) {
   drop_messages<ViewRequest>([](const Envelope& envelope, const ViewRequest& request) {
     return envelope.source == make_address(kLeader) && is_full_view(request.view);
   });
-  pause_replica(kOtherFollower, 2 * kMinTimeout);
+  pause_replica(kOtherFollower, 2 * kBaseTimeout);
   EXPECT_AT_MOST(measure_load(500ms).median, kFastLatency);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster_->is_in_full_view()), "is_in_full_view");
 }
@@ -196,7 +225,7 @@ TEST_P(LatencyBound, PromptOrdersDoNotHideAQuietFirmsDelays) {
     start_liar(kLeader, behavior);
     const Measurement result = measure_load(10s);
     EXPECT_AT_MOST(result.median, 1ms) << behavior;
-    EXPECT_AT_MOST(result.maximum, 4 * kMinTimeout) << behavior;
+    EXPECT_AT_MOST(result.maximum, 4 * kBaseTimeout) << behavior;
   }
 }
 
@@ -238,7 +267,7 @@ TEST_P(LatencyBound, LongDelaysOfFewOrdersMakeAFirmSign) {
     if (is_delayed) deliver_later(envelope, 200ms);
     return !is_delayed;
   });
-  EXPECT_AT_MOST(measure_load(1s).maximum, 4 * kMinTimeout);
+  EXPECT_AT_MOST(measure_load(1s).maximum, 4 * kBaseTimeout);
   EXPECT_GT(cluster_->clients[0].get_signature_count(), initial_signature_count);
 }
 
@@ -268,7 +297,7 @@ TEST_P(LatencyBound, TargetedBusyFirmSignsWithinAFewTimeouts) {
   };
   run_other_firms(100ms);
   get_replica(kLeader).start_misbehaving();
-  run_other_firms(10 * kMinTimeout);
+  run_other_firms(10 * kBaseTimeout);
   static_cast<void>(cluster_->clients[0].take_latencies());
   run_other_firms(100ms);
   EXPECT_AT_MOST(cluster_->clients[0].take_latencies().back(), 3ms);
@@ -313,7 +342,7 @@ TEST_P(LatencyBound, FailuresOfDifferentReplicasShareOneProbation) {
   start_load();
   int readmission_count = 0;
   for (; readmission_count < 20 && cluster_->is_in_full_view(); ++readmission_count) {
-    pause_replica(kReplicaIds[readmission_count % kReplicaCount], 3 * kMinTimeout);
+    pause_replica(kReplicaIds[readmission_count % kReplicaCount], 3 * kBaseTimeout);
     cluster_->run_for(50ms);
   }
   EXPECT_GE(readmission_count, 4);
@@ -441,10 +470,10 @@ TEST_P(LatencyBound, ViewChangeThatTakesSeveralTimeoutsStillFinishes) {
   start_cluster();
   start_load();
   drop_messages<Certify>([this](const Envelope& envelope, const Certify& /*certify*/) {
-    deliver_later(envelope, 2 * kMinTimeout);
+    deliver_later(envelope, 2 * kBaseTimeout);
     return true;
   });
-  pause_replica(kLeader, kMinTimeout * 3 / 2);
+  pause_replica(kLeader, kBaseTimeout * 3 / 2);
   commit_orders(20);
 }
 
@@ -526,7 +555,7 @@ TEST_P(LatencyBound, LeaderThatDelaysTheCutsOfTheOnlyFirmIsReplaced) {
   start_cluster();
   start_load();
   delay_cuts(700us);
-  EXPECT_TRUE(cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 3 * kMinTimeout));
+  EXPECT_TRUE(cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 3 * kBaseTimeout));
 }
 
 // The omitted follower starts to verify each resend only after its peers have done so.
@@ -607,7 +636,7 @@ TEST_P(LatencyBound, MemberThatDelaysManyFirmsIsReplacedWithinTheTimeout) {
   for (const CorrectClient& client : cluster_->clients) {
     get_network().set_extra_delay(client.get_address(), make_address(kOtherFollower), 2ms);
   }
-  EXPECT_TRUE(cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 2 * kMinTimeout));
+  EXPECT_TRUE(cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 2 * kBaseTimeout));
 }
 
 TEST_P(LatencyBound, MajorityOfFirmsChangesTheViewAtABoundedRate) {
@@ -711,6 +740,36 @@ TEST_P(LatencyBound, LiarIsReplacedOnAHostThatWithholdsCycles) {
   EXPECT_AT_MOST(result.longest_gap, 150ms);
 }
 
+// Pauses raise the delay threshold above the resend timeout, so every order commits in time.
+TEST_P(LatencyBound, MemberThatIgnoresUnsignedOrdersIsReplacedOnAHostThatWithholdsCycles) {
+  for (const ReplicaId liar : {kLeader, kOtherFollower}) {
+    start_cluster(liar, {"ignore-unsigned-orders"});
+    start_load();
+    steal_cycles(33);
+    cluster_->run_for(1500ms);
+    wait_for_full_view();
+    get_replica(liar).start_misbehaving();
+    EXPECT_TRUE(
+        cluster_->run_until([&] { return !is_member(get_status(kFollower).view, liar); }, 1s));
+  }
+}
+
+TEST_P(LatencyBound, OnlyFirmOfALaneThatSkipsAMemberChangesNoViewOnAHostThatWithholdsCycles) {
+  parameters_.correct_client_count = 2;
+  parameters_.settings.lane_count = 2;
+  for (const int percent : {10, 33}) {
+    for (const ReplicaId skipped : {kLeader, kOtherFollower}) {
+      start_cluster();
+      start_load();
+      steal_cycles(percent);
+      cluster_->run_for(1500ms);
+      wait_for_full_view();
+      drop_unsigned_orders(1, [skipped] { return skipped; });
+      EXPECT_EQ(measure_load(1500ms).view_change_count, 0U) << percent << "% stolen";
+    }
+  }
+}
+
 // Pauses raise the delay threshold above the commit time of a block, but not that of an order.
 TEST_P(LatencyBound, SlowLeaderOfTheOnlyFirmIsReplacedOnAHostThatWithholdsCycles) {
   parameters_.correct_client_count = 1;
@@ -722,7 +781,7 @@ TEST_P(LatencyBound, SlowLeaderOfTheOnlyFirmIsReplacedOnAHostThatWithholdsCycles
     cluster_->run_for(1s);
     get_replica(kLeader).start_misbehaving();
     cluster_->run_for(2s);
-    EXPECT_AT_MOST(measure_load(1s).median, kMinTimeout) << ", seed " << parameters_.seed;
+    EXPECT_AT_MOST(measure_load(1s).median, kBaseTimeout) << ", seed " << parameters_.seed;
   }
 }
 
@@ -731,14 +790,14 @@ TEST_P(LatencyBound, TimeoutFallsAgainWhenThePausesEnd) {
   start_load();
   pause_replica(kFollower, 300ms);
   cluster_->run_for(5ms);
-  EXPECT_AT_MOST(get_status(kFollower).timeout, kMinTimeout * 13 / 10);
+  EXPECT_AT_MOST(get_status(kFollower).timeout, kBaseTimeout * 13 / 10);
   for (int count = 0; count < 20; ++count) {
     pause_replica(kFollower, 5ms);
     cluster_->run_for(10ms);
   }
-  EXPECT_GT(get_status(kFollower).timeout, 6 * kMinTimeout);
+  EXPECT_GT(get_status(kFollower).timeout, 6 * kBaseTimeout);
   cluster_->run_for(1500ms);
-  EXPECT_AT_MOST(get_status(kFollower).timeout, kMinTimeout * 13 / 10);
+  EXPECT_AT_MOST(get_status(kFollower).timeout, kBaseTimeout * 13 / 10);
 }
 
 TEST_P(LatencyBound, FirmsChangeNoViewWhileTheMemoryNodesAreDown) {
@@ -786,7 +845,9 @@ TEST_P(LatencyBound, PausesBelowTheTimeoutCauseNoViewChange) {
   start_load();
   const std::uint64_t view_change_count = cluster_->count_view_changes();
   for (int count = 0; count < 12; ++count) {
-    pause_replica(kReplicaIds[count % kReplicaCount], kMinTimeout * 9 / 10);
+    Duration timeout = kBaseTimeout;
+    for (const ReplicaId id : kReplicaIds) timeout = std::min(timeout, get_status(id).timeout);
+    pause_replica(kReplicaIds[count % kReplicaCount], timeout * 9 / 10);
     cluster_->run_for(30ms);
   }
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
@@ -801,7 +862,7 @@ TEST_P(LatencyBound, PauseOfAPairsLeaderCostsOnlyItsLength) {
     cluster_->run_for(60ms);
     get_replica(kLeader).resume_process();
     EXPECT_AT_MOST(measure_load(2ms).maximum, 62ms);
-    EXPECT_AT_MOST(get_status(kFollower).timeout, 2 * kMinTimeout);
+    EXPECT_AT_MOST(get_status(kFollower).timeout, 2 * kBaseTimeout);
     EXPECT_AT_MOST(measure_load(50ms).maximum, 5ms);
   }
 }

@@ -5,7 +5,8 @@
 namespace slotlog::simulation {
 namespace {
 
-constexpr Duration kMinTimeout = consensus::Settings{}.min_timeout;
+// The unit of the limits. The failure timeout is below it unless pauses are frequent.
+constexpr Duration kBaseTimeout = 10ms;
 constexpr ReplicaId kThird = kOtherFollower;
 
 class MembershipRules : public Scenario {
@@ -202,7 +203,7 @@ TEST_P(MembershipRules, MemberWithAFullBufferIsReplacedBeforeTheTimeout) {
     const std::size_t entry_count = count_entries();
     cluster_->run_for(1ms);
     gap = count_entries() == entry_count ? gap + 1ms : Duration{};
-    ASSERT_TRUE(gap < kMinTimeout / 2 && time < 1s);
+    ASSERT_TRUE(gap < kBaseTimeout / 2 && time < 1s);
   }
 }
 
@@ -242,7 +243,7 @@ TEST_P(MembershipRules, OnePeersOverloadDoesNotRaiseTheTimeout) {
   get_network().set_filter([](const Envelope& envelope) {
     return envelope.source.role != Role::kClient || envelope.destination != make_address(kFollower);
   });
-  EXPECT_FALSE(keeps_view(2 * kMinTimeout));
+  EXPECT_FALSE(keeps_view(2 * kBaseTimeout));
 }
 
 TEST_P(MembershipRules, ReplicaWithAHalfFullBufferIsNotReadmitted) {
@@ -267,7 +268,7 @@ TEST_P(MembershipRules, StallThatItsMemberEndsCountsTowardsTheProbation) {
   int readmission_count = 0;
   for (; readmission_count < 20 && cluster_->is_in_full_view(); ++readmission_count) {
     get_replica(kThird).pause_process();
-    cluster_->run_for(kMinTimeout * 9 / 10);
+    cluster_->run_for(kBaseTimeout * 9 / 10);
     for (const ReplicaId id : {kLeader, kFollower}) get_replica(id).close_link(kThird);
     exclude_third_replica();
     get_replica(kThird).resume_process();
@@ -294,15 +295,16 @@ TEST_P(MembershipRules, PairThatCommitsNothingIsNotLive) {
       get_network().block_link(make_address(id), make_address(node));
     }
   }
-  EXPECT_TRUE(cluster_->run_until([&] { return !get_status(kLeader).is_live; }, 2 * kMinTimeout));
+  EXPECT_TRUE(cluster_->run_until([&] { return !get_status(kLeader).is_live; }, 2 * kBaseTimeout));
 }
 
 TEST_P(MembershipRules, NewPairOnAnIdleLogRegainsTheFullTimeout) {
+  parameters_.settings.min_timeout = kBaseTimeout;
   start_cluster();
   exclude_third_replica();
-  ASSERT_LT(get_status(kLeader).timeout, kMinTimeout);
+  ASSERT_LT(get_status(kLeader).timeout, kBaseTimeout);
   cluster_->run_for(3s);
-  EXPECT_GE(get_status(kLeader).timeout, kMinTimeout);
+  EXPECT_GE(get_status(kLeader).timeout, kBaseTimeout);
 }
 
 TEST_P(MembershipRules, ReadmissionsOnAnIdleLogDoNotRaiseTheTimeout) {
@@ -313,7 +315,7 @@ TEST_P(MembershipRules, ReadmissionsOnAnIdleLogDoNotRaiseTheTimeout) {
     get_replica(kThird).start_process();
     wait_for_full_view();
     cluster_->run_for(1ms);
-    ASSERT_LT(get_status(kLeader).timeout, 2 * kMinTimeout) << count;
+    ASSERT_LT(get_status(kLeader).timeout, 2 * kBaseTimeout) << count;
   }
 }
 

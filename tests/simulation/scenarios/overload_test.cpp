@@ -1,6 +1,4 @@
 // Overload changes no view, and hides no faulty member. These use the production timeouts.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 
 namespace slotlog::simulation {
@@ -106,8 +104,23 @@ TEST_P(Overload, SaturatedReplicasTellADelayedFirmToSign) {
   EXPECT_TRUE(commits_first_firm_within(600ms));
 }
 
-// Expected to fail: in overload, the failure timeout is 90 ms and only four of them count as a
-// delay.
+// The lanes count as saturated for some time after the last commit.
+TEST_P(Overload, LiarStopsSaturatedReplicasForAtMostThreeTimeouts) {
+#ifdef SLOTLOG_SANITIZED
+  GTEST_SKIP() << "simulating saturated lanes for this long takes minutes under the sanitizers";
+#endif
+  parameters_.resend_timeout = 1s;
+  for (const ReplicaId liar : {kLeader, kOtherFollower}) {
+    start_saturated_cluster(liar, "ignore-unsigned-orders");
+    cluster_->run_for(30ms);
+    const Duration timeout = get_status(kFollower).timeout;
+    get_replica(liar).start_misbehaving();
+    EXPECT_TRUE(cluster_->run_until([&] { return !is_member(get_status(kFollower).view, liar); },
+                                    3 * timeout))
+        << timeout / 1us;
+  }
+}
+
 TEST_P(Overload, LiarDelaysNoFirmOfSaturatedReplicas) {
 #ifdef SLOTLOG_SANITIZED
   GTEST_SKIP() << "simulating saturated lanes for this long takes minutes under the sanitizers";
@@ -131,7 +144,7 @@ TEST_P(Overload, LiarDelaysNoFirmOfSaturatedReplicas) {
   static_cast<void>(client.take_latencies());
   cluster_->run_for(150ms);
   const std::int64_t max_latency_ms = client.take_latencies().back() / 1ms;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 50), "max_latency_ms");
+  EXPECT_LT(max_latency_ms, 50);
 }
 
 // The clients sign meanwhile, and their orders are older than every timeout when the stall ends.

@@ -47,7 +47,9 @@ class RetractionRules : public ScriptedPeers {
 
   // That is also longer than a wait for an order, and than the interval between two repeats.
   void wait_for_deferral() {
-    const MonotonicTime end = now_ + parameters_.settings.get_min_direct_backoff() / 2;
+    constexpr Duration kDeferral = std::chrono::milliseconds(20);
+    ASSERT_LE(parameters_.settings.get_min_direct_backoff() / 2, kDeferral);
+    const MonotonicTime end = now_ + kDeferral;
     while (now_ < end) run_passes();
   }
 

@@ -168,11 +168,11 @@ TEST(ConfigFile, ReportsAnotherVersionBeforeItsUnknownKeys) {
 TEST(ConfigFile, UpgradesTheSettingsOfTheReleasedVersion) {
   const auto parse_timeout = [](const std::string& lines) {
     return parse_cluster_config(
-               replace_first_copy(make_text(), "minimum_failure_timeout_us = 10000", lines))
+               replace_first_copy(make_text(), "minimum_failure_timeout_us = 3000", lines))
         .settings.minimum_failure_timeout.count();
   };
-  EXPECT_EQ(parse_timeout("minimum_failure_timeout_us = 1500\nmax_faulty_firms = 0"), 10'000'000);
-  EXPECT_EQ(parse_timeout("minimum_failure_timeout_us = 3000\nmax_faulty_firms = 9"), 3'000'000);
+  EXPECT_EQ(parse_timeout("minimum_failure_timeout_us = 1500\nmax_faulty_firms = 0"), 3'000'000);
+  EXPECT_EQ(parse_timeout("minimum_failure_timeout_us = 4000\nmax_faulty_firms = 9"), 4'000'000);
   EXPECT_EQ(parse_timeout("minimum_failure_timeout_us = 1500"), 1'500'000);
 }
 
