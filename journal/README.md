@@ -24,14 +24,15 @@ Each entry is one design decision: the problem, every option with its numbers, a
 ## Liveness and overload
 
 - [One liveness policy](liveness-policy.md)
-- [Seven rules, and a failure timeout of 3 ms](seven-rules.md)
 - [Earlier liveness promises that no implementation keeps](liveness-limits.md)
 - [Fairness between firms](fairness.md)
-- [Flow control](flow-control.md)
 - [Limiting a faulty firm or peer](faulty-sender-limits.md)
 - [Refusals and retries on a slow but healthy cluster](stalls-and-retries.md)
 - [Attempts to reproduce earlier stalls](stall-reproductions.md)
 - [A replica exited with 0 after SIGCONT](lead-exit-after-sigcont.md)
+- [Seven rules, and a failure timeout of 3 ms](seven-rules.md)
+- [Flow control](flow-control.md)
+- [Many sessions, clients and subscribers](many-sessions.md)
 
 ## The commit path
 
@@ -39,13 +40,13 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Order batches in the lanes](order-batches.md)
 - [Batches in the client](client-batches.md)
 - [How one client thread serves hundreds of sessions](client-polling.md)
-- [Many sessions, clients and subscribers](many-sessions.md)
 - [Speed of the commit path](commit-path-speed.md)
 - [What limits the highest rate over shared memory](lane-capacity.md)
 - [The replica's threads and queues](replica-threads.md)
 - [The ordering thread's core](core-placement.md)
 - [Link-time optimization](link-time-optimization.md)
 - [The writer, the checkpointer and the fetcher at 10M orders/s](behind-the-commit.md)
+- [Where a network commit's time goes](network-commit-time.md)
 
 ## Rings and links
 
@@ -55,7 +56,6 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [The network link](network-link.md)
 - [The network path with lanes](network-path.md)
 - [One data path per link](datagram-transport.md)
-- [Where a network commit's time goes](network-commit-time.md)
 - [An AF_XDP transport](af-xdp.md)
 - [The RDMA link](rdma-link.md)
 - [Memory per firm link](link-memory.md)
@@ -84,6 +84,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [The membership is in the log, and spares take lost seats](logged-membership.md)
 - [An empty replica votes first and backfills later](vote-first.md)
 - [The engines' files at a second site](failover-with-engine-files.md)
+- [Operating a market](operating-a-market.md)
+- [The routing map](routing-map.md)
 
 ## Engines and market data
 
@@ -104,11 +106,11 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [`submit` and `tail` on large inputs](submit-and-tail.md)
 - [Blocking calls, and the library in other processes](real-hosts.md)
 - [The sharded gateway](sharded-gateway.md)
-- [From the commit to the firm: where the time goes](commit-to-firm.md)
-- [Logging in 10,000 users](gateway-logins.md)
 - [The log decides a login's day and an order's halt](gateway-sessions.md)
 - [Gateway users in the log](gateway-users.md)
 - [Orders that the gateway discards, repeats or commits late](gateway-order-limits.md)
+- [From the commit to the firm: where the time goes](commit-to-firm.md)
+- [Logging in 10,000 users](gateway-logins.md)
 
 ## Operation
 
@@ -126,6 +128,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [The figures of batches and the datagram transport](batches-and-network-figures.md)
 - [Running on separate machines](separate-machines.md)
 - [What the fixes after 0.3.0 cost](cost-of-fixes.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Tests and reviews
 
@@ -133,7 +136,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Model checking the protocol](model.md)
 - [Testing real clusters](cluster-tests.md)
 - [Independent audit](audit.md)
-- [The promises of 0.4, and what checks them](promise-audit.md)
 - [Design and usability review](design-review.md)
 - [Limits that no fix removes](inherent-limits.md)
 - [Statements that are weaker than those of 0.3.0](weakened-statements.md)
+- [The promises of 0.4, and what checks them](promise-audit.md)
