@@ -27,6 +27,15 @@ bool has_output_of_day(const Manifest& manifest, const StoredSnapshot& snapshot,
   return has_newest;
 }
 
+const StoredSnapshot* find_close_snapshot(const Manifest& manifest, LogIndex close_index) {
+  const auto snapshot = std::ranges::find_if(manifest.snapshots, [&](const StoredSnapshot& held) {
+    // The log has no certificate of a snapshot that an earlier release took.
+    return held.certificate_index > held.digest.index && held.is_complete &&
+           held.digest.index >= close_index;
+  });
+  return snapshot == manifest.snapshots.end() ? nullptr : &*snapshot;
+}
+
 [[noreturn]] void throw_damage(const fs::path& path) {
   throw std::runtime_error(path.string() + " is damaged, and the engine has not repaired it yet");
 }
@@ -45,6 +54,25 @@ LogIndex find_build_index(const protocol::EngineLedger& ledger) {
   return indexes[1];
 }
 
+bool ArchiveSource::has_kept_snapshot(LogIndex close_index) const {
+  return kept_snapshot_ && kept_snapshot_->digest.index >= close_index && exists(kept_path_);
+}
+
+void ArchiveSource::keep_snapshot(LogIndex close_index) try {
+  // The verifying thread may be using `kept_path_`.
+  if (files_.valid() || has_kept_snapshot(close_index)) return;
+  kept_snapshot_.reset();
+  const std::optional<Manifest> manifest = read_manifest(directory_);
+  if (!manifest || manifest->cluster != cluster_) return;
+  const StoredSnapshot* snapshot = find_close_snapshot(*manifest, close_index);
+  if (snapshot == nullptr) return;
+  static_cast<void>(link_file(get_file_path(directory_, FileKind::kSnapshot, snapshot->get_index()),
+                              kept_path_.filename()));
+  kept_snapshot_ = *snapshot;
+} catch (const std::runtime_error&) {
+  // poll_files() reports an error that lasts.
+}
+
 std::optional<storage::EngineFiles> ArchiveSource::poll_files(
     const storage::ArchivedEngineState& state, LogIndex day_first_index, LogIndex close_index) {
   if (files_.valid()) {
@@ -54,21 +82,24 @@ std::optional<storage::EngineFiles> ArchiveSource::poll_files(
   const std::optional<Manifest> manifest = read_manifest(directory_);
   // An engine that has not started since a recovery may have void files.
   if (!manifest || manifest->cluster != cluster_) return std::nullopt;
-  const auto snapshot = std::ranges::find_if(manifest->snapshots, [&](const StoredSnapshot& held) {
-    // The log has no certificate of a snapshot that an earlier release took.
-    return held.certificate_index > held.digest.index && held.is_complete &&
-           held.digest.index >= close_index;
-  });
-  if (snapshot == manifest->snapshots.end() ||
-      !has_output_of_day(*manifest, *snapshot, day_first_index)) {
-    return std::nullopt;
-  }
+  const StoredSnapshot* snapshot = find_close_snapshot(*manifest, close_index);
+  if (snapshot == nullptr) return std::nullopt;
+  const bool uses_kept_snapshot = has_kept_snapshot(close_index) &&
+                                  kept_snapshot_->get_index() < snapshot->get_index() &&
+                                  has_output_of_day(*manifest, *kept_snapshot_, day_first_index);
+  if (uses_kept_snapshot) snapshot = &*kept_snapshot_;
+  if (!has_output_of_day(*manifest, *snapshot, day_first_index)) return std::nullopt;
   const auto segment = std::ranges::find_if(manifest->segments, [&](const StoredSegment& held) {
     return held.is_complete && held.name.last_index > get_value(state.output_index) &&
            held.name.last_index <= snapshot->get_index();
   });
   if (segment == manifest->segments.end()) {
-    files_ = std::async(std::launch::async, &ArchiveSource::link_snapshot, this, *snapshot, state);
+    const fs::path path =
+        uses_kept_snapshot ? kept_path_
+                           : get_file_path(directory_, FileKind::kSnapshot, snapshot->get_index());
+    linked_snapshot_index_ = snapshot->digest.index;
+    files_ =
+        std::async(std::launch::async, &ArchiveSource::link_snapshot, this, *snapshot, path, state);
     return std::nullopt;
   }
   const SegmentName& name = segment->name;
@@ -90,7 +121,17 @@ std::optional<storage::EngineFiles> ArchiveSource::poll_files(
   return std::nullopt;
 }
 
-void ArchiveSource::release_files() { fs::remove_all(link_directory_); }
+void ArchiveSource::release_files() {
+  if (!kept_snapshot_ || kept_snapshot_->digest.index <= linked_snapshot_index_ ||
+      !exists(kept_path_)) {
+    kept_snapshot_.reset();
+    fs::remove_all(link_directory_);
+    return;
+  }
+  for (const auto& entry : fs::directory_iterator(link_directory_)) {
+    if (entry.path() != kept_path_) fs::remove_all(entry.path());
+  }
+}
 
 fs::path ArchiveSource::link_file(const fs::path& path, const std::string& name) const {
   create_directory_with_inherited_owner(link_directory_);
@@ -116,12 +157,16 @@ storage::EngineFiles ArchiveSource::link_segment(const SegmentName& name,
 }
 
 storage::EngineFiles ArchiveSource::link_snapshot(const StoredSnapshot& snapshot,
+                                                  const fs::path& path,
                                                   storage::ArchivedEngineState state) const {
   const std::uint64_t index = snapshot.get_index();
   const ObjectDigest& object = snapshot.digest.snapshot;
-  const fs::path path = get_file_path(directory_, FileKind::kSnapshot, index);
   std::vector paths{link_file(path, make_archived_name(FileKind::kSnapshot, index, object.digest))};
-  if (!read_object(paths.front(), 0, object)) throw_damage(path);
+  if (!read_object(paths.front(), 0, object)) {
+    // The engine's repair is a new file.
+    fs::remove(kept_path_);
+    throw_damage(path);
+  }
   // The log names one of them, for the output of earlier releases.
   for (const fs::path& list_path : find_list_files(directory_)) {
     crypto::Digest digest{};

@@ -140,6 +140,35 @@ def test_two_days_under_load_with_the_leader_killed_during_the_close(cluster: Cl
 
 
 @pytest.mark.parametrize("transport", ["shm"])
+def test_slow_archive_gets_the_snapshot_of_the_close(cluster: Cluster, tmp_path: Path) -> None:
+    archive, gate = tmp_path / "archive", tmp_path / "gate"
+    for replica_id in REPLICA_IDS:
+        (archive / str(replica_id)).mkdir(parents=True)
+    exchange, gateway = start_exchange(cluster, archive_command=(
+        f'until test -e {gate}; do sleep 0.1; done; cp "$1" {archive}/$2/'))
+    trade_for_a_day(gateway)
+    command = cluster.start_command("close-day")
+    directories = [exchange.get_directory(engine_id) for engine_id in REPLICA_IDS]
+    wait_until(lambda: all((directory / "archiving/close").exists() for directory in directories),
+               "the replicas have linked the close's snapshot")
+    command.kill()
+    for _ in range(3):
+        cluster.read_output("snapshot")
+    wait_until(lambda: all((directory / "archiving/close").stat().st_nlink == 1
+                           for directory in directories), "the engines have deleted that snapshot")
+    gate.touch()
+    result = close_day(cluster, "--wait")
+    assert result["archived"]
+    wait_until(lambda: [replica["archived_snapshot_index"]
+                        for replica in cluster.get_status()["replicas"]] == [result["index"]] * 3,
+               "each archive has the close's snapshot")
+    wait_until(lambda: not any((directory / "archiving").exists() for directory in directories),
+               "the replicas have removed their links")
+    for replica_id in REPLICA_IDS:
+        cluster.read_output("verify", "--archive", archive / str(replica_id))
+
+
+@pytest.mark.parametrize("transport", ["shm"])
 def test_only_the_previous_session_can_be_replayed(cluster: Cluster) -> None:
     _, gateway = start_exchange(cluster)
     sessions = []

@@ -29,6 +29,9 @@ class EngineFileSource {
  public:
   virtual ~EngineFileSource() = default;
 
+  // Keeps the first certified snapshot at or after `close_index` for poll_files(), also once the
+  // engine has deleted it. Call it repeatedly. A failure only makes poll_files() take a later one.
+  virtual void keep_snapshot(protocol::LogIndex close_index) = 0;
   // The files that follow `state`: each segment of output, and last a snapshot at or after
   // `close_index`. Nothing until they are ready, so call it again. Throws std::runtime_error.
   virtual std::optional<EngineFiles> poll_files(const ArchivedEngineState& state,

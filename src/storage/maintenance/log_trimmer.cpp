@@ -42,6 +42,7 @@ void LogTrimmer::update_limit() {
 }
 
 bool LogTrimmer::poll_retention(MonotonicTime now) {
+  archiver_.keep_engine_snapshot(now);
   if (now < due_time_) return false;
   bool is_checking = false;
   try {

@@ -14,6 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::minutes kArchiveTimeout{10};
+constexpr std::chrono::milliseconds kKeepInterval{100};
 // Bounds the time of one call.
 constexpr std::uint64_t kMaxCheckedBytesPerStep = 4 * kFrameSize;
 
@@ -68,15 +69,23 @@ bool SegmentArchiver::start_listing_recovery() {
   return true;
 }
 
-bool SegmentArchiver::start_archiving_engine_files() {
+bool SegmentArchiver::lacks_engine_files() const {
   const RetentionOptions& retention = options_->retention;
-  const ArchivedEngineState& state = record_->get_engine_state();
-  if (retention.archive_command.empty() || !retention.engine_files ||
-      state.snapshot_index >= record_->get_close_index()) {
-    return false;
-  }
-  std::optional<EngineFiles> files = retention.engine_files->poll_files(
-      state, record_->get_closed_day_first_index(), record_->get_close_index());
+  return !retention.archive_command.empty() && retention.engine_files &&
+         record_->get_engine_state().snapshot_index < record_->get_close_index();
+}
+
+void SegmentArchiver::keep_engine_snapshot(MonotonicTime now) {
+  if (now < next_keep_time_ || !lacks_engine_files()) return;
+  next_keep_time_ = now + kKeepInterval;
+  options_->retention.engine_files->keep_snapshot(record_->get_close_index());
+}
+
+bool SegmentArchiver::start_archiving_engine_files() {
+  if (!lacks_engine_files()) return false;
+  std::optional<EngineFiles> files = options_->retention.engine_files->poll_files(
+      record_->get_engine_state(), record_->get_closed_day_first_index(),
+      record_->get_close_index());
   if (!files) return false;
   job_ = std::make_unique<Job>();
   job_->part = make_manifest_part(*options_);

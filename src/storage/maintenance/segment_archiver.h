@@ -26,6 +26,9 @@ class SegmentArchiver {
   void start_archiving(const ClosedSegment& segment, bool is_damaged);
   // Requires !has_job(). Starts a job without a segment if the manifest lacks a recovery.
   bool start_listing_recovery();
+  // Call it regularly, also during a job. The engine deletes the close's snapshot while the day's
+  // log is being archived, and a later snapshot would add the log up to its certificate.
+  void keep_engine_snapshot(MonotonicTime now);
   // Requires !has_job(). Starts a job if the engine has files of a closed day that the archive
   // lacks.
   bool start_archiving_engine_files();
@@ -60,6 +63,7 @@ class SegmentArchiver {
     }
   };
 
+  [[nodiscard]] bool lacks_engine_files() const;
   State check_segment(MonotonicTime now);
   State start_command(MonotonicTime now);
   State poll_command(MonotonicTime now);
@@ -77,6 +81,7 @@ class SegmentArchiver {
   std::vector<ListedFile> unlisted_files_;
   // The damaged segments that are finished.
   std::set<SegmentId> abandoned_segments_;
+  MonotonicTime next_keep_time_{};
   // Ends the wait for the processes of a killed command.
   MonotonicTime lock_deadline_ = MonotonicTime::max();
 };
