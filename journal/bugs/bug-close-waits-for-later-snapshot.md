@@ -10,6 +10,9 @@ orders, caused more snapshots. The replica then took the oldest remaining one, a
 **Fix.** The replica links the close's snapshot as soon as it is certified, so the work of a close is fixed at the close. Archiving the engine's files first
 would do the same, but a command that fails only for them would then keep the day's log out of the archive.
 
+The log also took so long because a replica noticed the end of each `archive_command` only at its next idle poll, after 50 ms. That allowed ten segments per second,
+and the test writes 17. It now polls every 2 ms while a command runs.
+
 **Limits.** A replica that restarts in between takes the oldest remaining snapshot, as before. Expired segments still precede the engine's files.
 
 **Tests.** `test_slow_archive_gets_the_snapshot_of_the_close`.

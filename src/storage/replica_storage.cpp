@@ -249,6 +249,8 @@ bool ReplicaStorage::poll_maintenance(MonotonicTime now) {
   return components_->fetcher.poll_downloads(now) || has_backlog;
 }
 
+bool ReplicaStorage::is_archiving() const { return components_->trimmer.has_archive_command(); }
+
 void ReplicaStorage::close_day(protocol::LogIndex index, protocol::LogIndex build_index) {
   components_->trimmer.set_build_index(build_index);
   if (index <= get_durable_index()) components_->trimmer.set_close_index(index);

@@ -74,6 +74,9 @@ class ReplicaStorage {
   // checks the others at a low rate, and fetches damaged and older ones. Call it at least every
   // 50 ms, and at once if it returns true.
   bool poll_maintenance(MonotonicTime now);
+  // Maintenance thread. Whether archive_command is running. Only poll_maintenance() notices its
+  // end.
+  [[nodiscard]] bool is_archiving() const;
   // Once the committed entry `index` is durable, closes its segment and archives up to there.
   // `build_index` is that of ArchiveRecord::set_build_index().
   void close_day(protocol::LogIndex index, protocol::LogIndex build_index = {});

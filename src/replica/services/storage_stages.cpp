@@ -104,6 +104,8 @@ std::size_t MaintenanceStage::run_pass(MonotonicTime now) {
                             ? engine::find_build_index(table.get_registry().get_engine_ledger())
                             : protocol::LogIndex{});
     if (storage_->poll_maintenance(now)) next_poll_time_ = now;
+    if (storage_->is_archiving())
+      next_poll_time_ = std::min(next_poll_time_, now + kBusyPollInterval);
   }
   std::size_t request_count = 0;
   for (PeerChannel& channel : channels_->peers) {

@@ -40,6 +40,7 @@ class LogTrimmer {
 
   // Blocks on the disk, but not on archive_command. Returns whether more work is due at once.
   bool poll_retention(MonotonicTime now);
+  [[nodiscard]] bool has_archive_command() const { return archiver_.has_command(); }
   // The last entry of the latest closed trading day.
   void set_close_index(protocol::LogIndex index) { record_.add_close_index(index); }
   void set_build_index(protocol::LogIndex index) { record_.set_build_index(index); }

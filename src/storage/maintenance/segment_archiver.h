@@ -21,6 +21,7 @@ class SegmentArchiver {
   // or there is no archive_command.
   [[nodiscard]] bool is_finished(const ClosedSegment& segment) const;
   [[nodiscard]] bool has_job() const { return job_ != nullptr; }
+  [[nodiscard]] bool has_command() const { return job_ && job_->process; }
   // Requires !has_job(). With `is_damaged`, the command gets the file as it is, and its entries
   // do not count as archived.
   void start_archiving(const ClosedSegment& segment, bool is_damaged);
