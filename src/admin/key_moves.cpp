@@ -121,6 +121,8 @@ std::uint64_t move_keys(const OperatorOptions& options, const RouteTable& moves)
     partition.command_number = state.last_command.number;
     partition.next_table = std::move(routes.current);
   });
+  // An unknown partition would keep its keys.
+  for (const Partition& partition : partitions) partition.client.check_market_directory();
   const auto [earliest, latest] = std::ranges::minmax_element(partitions, {}, &Partition::day);
   if (earliest->day != latest->day) {
     throw std::runtime_error(fmt::format(

@@ -200,6 +200,7 @@ LogIndex rotate_key(MarketClient& market, const link::PeerIdentity& identity,
                                     : change.get_generated_key().value());
     }
     client.query_known_owner(*owner);
+    client.check_market_directory();
     return client.commit_command({.action = kActions.at(get_value(owner->role)),
                                   .subject = identity.id,
                                   .key = change.get_public_key()});

@@ -134,6 +134,13 @@ fs::path get_pending_spare_path(const fs::path& directory) {
   return directory / "keys" / "spare.key.new";
 }
 
+// A pending key may instead be that of a later spare, which cluster.toml may still lack.
+bool is_spare_pending(const ClusterConfig& config, std::uint32_t id) {
+  const fs::path path = get_pending_spare_path(config.directory);
+  const auto key = fs::exists(path) ? config::try_read_key_file(path) : std::nullopt;
+  return key && key->get_public_key() == config.spares[id].key;
+}
+
 }  // namespace
 
 ClusterConfig wait_for_membership(OperatorClient& client) {
@@ -256,7 +263,7 @@ std::uint32_t choose_market_spare_id(std::span<const ClusterConfig> market,
     for (const ClusterConfig& config : market) {
       if (id >= config.spares.size() || config.spares[id] == config::Spare{}) continue;
       ++use_count;
-      saved_count += fs::exists(get_pending_spare_path(config.directory)) ? 0 : 1;
+      saved_count += is_spare_pending(config, id) ? 0 : 1;
       is_on_host &= boost::iequals(make_spare_plan(config.spares[id]).host, host);
     }
     if (use_count == 0 && !unused_id) unused_id = id;

@@ -10,6 +10,7 @@
 #include "config/key_file.h"
 #include "config/key_owner.h"
 #include "config/layout.h"
+#include "config/market.h"
 #include "config/membership_follower.h"
 
 namespace slotlog::admin {
@@ -169,6 +170,18 @@ RegistryState OperatorClient::send_until_committed(const AdminCommand& command, 
     std::this_thread::sleep_for(interval);
   }
   throw std::runtime_error("the command has not committed within the timeout");
+}
+
+void OperatorClient::check_market_directory() const {
+  const std::uint32_t count = links_->get_routed_partition_count();
+  if (count <= config_.settings.hash_partition_count) return;
+  const std::filesystem::path directory = config::get_market_directory(config_);
+  if (config::load_market(directory).size() >= count) return;
+  throw InputError(fmt::format(
+      "{0} is out of date: it lacks partition {1}, which has routing keys and which no command "
+      "from this directory reaches. Copy partition-{1}/cluster.toml into it, and run the command "
+      "again",
+      directory.string(), count - 1));
 }
 
 bool OperatorClient::fetch_changes(config::ClusterConfig& config) const {

@@ -64,6 +64,10 @@ class OperatorClient {
     return links_->is_key_retired(key, deadline_);
   }
 
+  // Throws InputError if a query has shown a routing key of a partition that the market's directory
+  // lacks, as a copy from before `add-partition` does.
+  void check_market_directory() const;
+
   // Adds the signed changes of the membership to `config`, and returns whether there was one.
   bool fetch_changes(config::ClusterConfig& config) const;
   [[nodiscard]] bool has_timed_out() const { return std::chrono::steady_clock::now() >= deadline_; }

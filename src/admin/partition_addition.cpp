@@ -1,8 +1,10 @@
 #include "admin/partition_addition.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "admin/bundles.h"
 #include "admin/local_cluster.h"
@@ -23,6 +25,8 @@ namespace fs = std::filesystem;
 using config::ClusterConfig;
 
 constexpr Duration kStartTimeout = std::chrono::seconds(60);
+constexpr Duration kLockRetryInterval = std::chrono::milliseconds(10);
+constexpr const char* kStagingRuntimeName = "staging";
 constexpr const char* kBundleMarkerName = "needs-bundles";
 
 bool is_on_one_host(const ClusterConfig& config) {
@@ -63,7 +67,7 @@ ClusterConfig make_staging_config(ClusterConfig config) {
   ClusterPlan plan{.settings = config.settings};
   plan.set_transport(config::Transport::kSharedMemory);
   config.settings = plan.settings;
-  config.settings.socket_directory = config.settings.shared_memory_directory = "staging";
+  config.settings.socket_directory = config.settings.shared_memory_directory = kStagingRuntimeName;
   config.settings.archive_command.clear();
   config.settings.retention_bytes = config.settings.retention_seconds = 0;
   config.settings.metrics_base_port = 0;
@@ -71,6 +75,29 @@ ClusterConfig make_staging_config(ClusterConfig config) {
   config.replica_addresses = config.memnode_addresses = {};
   config.spares.clear();
   return config;
+}
+
+// The nodes of a killed run stop by themselves, and write to their directory until then.
+void wait_for_staging_nodes(const fs::path& staging_directory) {
+  const MonotonicTime deadline = MonotonicTime::clock::now() + kStartTimeout;
+  ClusterConfig config;
+  config.directory = staging_directory;
+  config.settings.socket_directory = kStagingRuntimeName;
+  for (const link::PeerIdentity& node : config::list_nodes()) {
+    const fs::path path = config::get_lock_path(config, node);
+    if (!fs::exists(path)) continue;
+    const File lock(path, O_RDONLY);
+    if (lock.try_lock()) continue;
+    spdlog::info("waiting for {} of an interrupted run to stop", link::format_identity(node));
+    while (!lock.try_lock()) {
+      if (MonotonicTime::clock::now() >= deadline) {
+        throw std::runtime_error(fmt::format(
+            "nothing was added: a node of an interrupted run still holds the lock on {}",
+            path.string()));
+      }
+      std::this_thread::sleep_for(kLockRetryInterval);
+    }
+  }
 }
 
 // It also finds a command that ran during the copy, and a cluster.toml that is out of date.
@@ -155,6 +182,7 @@ void add_partition(const OperatorOptions& options, const ClusterPlan& plan,
   check_directory_is_empty(directory);
   // An interrupted run leaves it, and no client has known its keys.
   const fs::path staging_directory = directory.string() + ".new";
+  wait_for_staging_nodes(staging_directory);
   fs::remove_all(staging_directory);
   try {
     const ClusterConfig config = create_cluster(staging_directory, plan);

@@ -80,8 +80,10 @@ class AddPartitionCommand final : public Command {
           "{0} {0}` first",
           first.directory.string()));
     }
-    // A cluster of an earlier release has none, and all partitions must get the same.
     admin::OperatorClient client(options_);
+    client.query_registry({});
+    client.check_market_directory();
+    // A cluster of an earlier release has none, and all partitions must get the same.
     gateway::provide_gateway_key(client);
   }
 

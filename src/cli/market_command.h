@@ -24,6 +24,8 @@ class MarketCommand : public Command {
   // For several partitions. By default it runs all at once, and combines their output.
   virtual ExitCode run_market(const Market& market);
 
+  // Whether the user gave no --partition.
+  [[nodiscard]] bool covers_whole_market() const { return is_market_member_ || !partition_; }
   // Whether this process is one of those that run_market() has started.
   [[nodiscard]] bool is_market_member() const { return is_market_member_; }
   // In such a process, the partition's part of a path that the user gave for the market: `path`

@@ -20,6 +20,10 @@ ExitCode OperatorCommand::run_partition() {
     const admin::Json result = run_operation(client);
     // The result may rest on a query, as when an operation finds its effect already logged.
     client.wait_until_durable();
+    // After the operation, so that a halt or suspension takes effect in the known partitions.
+    if (covers_whole_market() && client.get_config().settings.partition == 0) {
+      client.check_market_directory();
+    }
     fmt::print("{}", format_result(result));
   } catch (const std::exception& error) {
     const auto& outcome = client.get_last_outcome();

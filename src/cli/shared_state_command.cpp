@@ -23,6 +23,7 @@ ExitCode SharedStateCommand::run_market(const Market& /*market*/) {
   try {
     result = change_state(market);
     market.run_step(&admin::OperatorClient::wait_until_durable);
+    clients.front()->check_market_directory();
   } catch (const std::exception& error) {
     if (!market.has_logged_entry()) throw;
     // Never an InputError, whose exit status means that no log has changed.

@@ -36,6 +36,14 @@ void Routes::apply_close() {
   current = std::exchange(pending, {});
 }
 
+std::uint32_t Routes::count_partitions() const {
+  std::uint32_t count = 0;
+  for (const RouteTable* table : {&current, &pending}) {
+    for (const auto& route : *table) count = std::max(count, route.second + 1U);
+  }
+  return count;
+}
+
 ByteVector encode_routes(const RouteTable& table, const RoutingKey& previous_key,
                          std::size_t max_count) {
   ByteVector bytes;

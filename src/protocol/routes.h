@@ -49,6 +49,8 @@ struct Routes {
   // Requires a valid list of Routes.
   void add_moves(ByteSpan routes);
   void apply_close();
+  // One more than the highest partition of both tables; 0 if they are empty.
+  [[nodiscard]] std::uint32_t count_partitions() const;
 
   bool operator==(const Routes&) const = default;
 };

@@ -267,6 +267,8 @@ struct RegistryState {
   GatewayUserName gateway_user_name{};
   // This generation's changes of the membership.
   std::uint64_t change_count = 0;
+  // See Routes::count_partitions().
+  std::uint32_t routed_partition_count = 0;
 
   bool operator==(const RegistryState&) const = default;
 };

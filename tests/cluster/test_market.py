@@ -1,5 +1,6 @@
 """The operator's commands on a market, also while one of its partitions is down."""
 
+import fcntl
 import json
 import shutil
 from pathlib import Path
@@ -158,6 +159,16 @@ def test_a_spare_has_one_id(market: Market) -> None:
                "both partitions hear spare-0")
 
 
+def test_an_interrupted_addition_of_a_spare_does_not_select_an_earlier_one(market: Market) -> None:
+    market.start(2)
+    assert market.read_json("add-spare")["spare"] == 0
+    # What a run leaves that is killed before it has logged anything.
+    key_path = market.cluster.directory / "partition-1" / "keys" / "spare.key.new"
+    result = market.cluster.run_command("generate-key", directory=key_path)
+    assert result.returncode == 0, result
+    assert market.read_json("add-spare")["spare"] == 1
+
+
 def test_audits_cover_every_partition(market: Market, tmp_path: Path) -> None:
     cluster, extract_path = market.cluster, tmp_path / "extract"
     market.start(2)
@@ -252,3 +263,48 @@ def test_a_cluster_becomes_partition_0_of_a_market(market: Market) -> None:
     result = cluster.run_command("add-partition", "--partition", 2)
     assert result.returncode == 1 and "disagree on firms" in result.stderr
     assert not list(cluster.directory.glob("partition-2*"))
+
+
+def test_add_partition_waits_for_the_nodes_of_a_killed_run(market: Market) -> None:
+    market.start(1)
+    lock_path = market.cluster.directory / "partition-1.new" / "staging" / "replica-2.lock"
+    lock_path.parent.mkdir(parents=True)
+    with lock_path.open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        command = market.cluster.start_command("add-partition", "--partition", 1)
+        wait_until(lambda: "for replica-2" in command.read_stderr() or command.read_stdout() != "",
+                   "the command waits or has ended")
+        assert lock_path.exists() and not command.read_stdout()
+    assert command.wait_for_exit() == 0, command.read_stderr()
+
+
+def test_a_directory_without_an_added_partition_is_out_of_date(market: Market,
+                                                               tmp_path: Path) -> None:
+    cluster = market.cluster
+    market.start(2)
+    market.read_json("add-partition", "--partition", 2)
+    market.start_partitions(2)
+    market.read_json("move-keys", "ACME", "--to", 2)
+    cluster.read_output("gateway-user", "ACME", "--firm", 1)
+
+    def check_error(exit_code: int, *command: object) -> None:
+        result = cluster.run_command(str(command[0]), *command[1:])
+        assert result.returncode == exit_code and "lacks partition 2" in result.stderr, result
+        assert '"complete":true' not in result.stdout
+
+    config_path = cluster.directory / "partition-2" / "cluster.toml"
+    config_path.rename(tmp_path / "cluster.toml")
+    check_error(2, "move-keys", "ACME", "--to", 0)
+    check_error(2, "add-partition", "--partition", 2)
+    check_error(2, "add-firm")
+    check_error(2, "rotate-key", "operator-0")
+    check_error(1, "suspend-firm", "--firm", 3)
+    check_error(1, "gateway-user", "ACME", "--allow", "127.0.0.1")
+    for partition in (0, 1):
+        firm = market.read_json("show-firm", "--firm", 3, "--partition", partition)
+        assert firm["status"] == "suspended"
+
+    (tmp_path / "cluster.toml").rename(config_path)
+    assert market.read_json("suspend-firm", "--firm", 3)["complete"]
+    cluster.read_output("gateway-user", "ACME", "--allow", "127.0.0.1")
+    market.wait_for_disagreements()

@@ -88,6 +88,7 @@ RegistryAnswer KeyStore::answer_query(const RegistryQuery& query) const {
   const RegistryPointer registry = shared_registry_->get_registry();
   RegistryAnswer answer = make_answer(query, *registry);
   answer.state.change_count = registry->count_changes(config_->get_initial_config().generation);
+  answer.state.routed_partition_count = registry->get_routes().count_partitions();
   return answer;
 }
 
