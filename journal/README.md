@@ -86,6 +86,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [The engines' files at a second site](failover-with-engine-files.md)
 - [Operating a market](operating-a-market.md)
 - [The routing map](routing-map.md)
+- [Promoting a second site](site-promotion.md)
 
 ## Engines and market data
 

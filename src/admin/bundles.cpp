@@ -1,5 +1,6 @@
 #include "admin/bundles.h"
 
+#include "base/file_link.h"
 #include "base/file_owner.h"
 #include "base/whole_file.h"
 #include "config/layout.h"
@@ -31,6 +32,16 @@ fs::path prepare_target(const config::ClusterConfig& config, const fs::path& sou
 void copy_into_bundle(const config::ClusterConfig& config, const fs::path& source,
                       const fs::path& bundle) {
   copy_missing_files(source, prepare_target(config, source, bundle));
+}
+
+// The segments and output that `promote` has linked are linked again, instead of copied.
+void link_shared_files(const config::ClusterConfig& config, const fs::path& directory,
+                       const fs::path& bundle) {
+  for (const fs::directory_entry& entry :
+       fs::recursive_directory_iterator(directory, fs::directory_options::skip_permission_denied)) {
+    if (!entry.is_regular_file() || entry.hard_link_count() == 1) continue;
+    static_cast<void>(try_link_file(entry.path(), prepare_target(config, entry.path(), bundle)));
+  }
 }
 
 // The file grows with the firms, so their bundles share it in the partitions above 0.
@@ -72,6 +83,7 @@ void copy_secrets(const config::ClusterConfig& config, std::set<fs::path>& bundl
                                              config, static_cast<protocol::ReplicaId>(identity.id));
     // Only the successor of a cluster has an engine's files.
     if (!is_node && !fs::exists(directory)) continue;
+    link_shared_files(config, directory, bundle);
     for (const auto& entry : fs::directory_iterator(directory)) {
       if (entry.path().filename() != "lost+found") copy_into_bundle(config, entry.path(), bundle);
     }

@@ -160,7 +160,24 @@ ClusterConfig make_initial_config(const ClusterPlan& plan) {
   return config;
 }
 
+struct NewCluster {
+  ClusterConfig config;
+  SecretKeys secret_keys;
+  std::vector<crypto::SecretKey> spare_keys;
+};
+
+NewCluster generate_cluster(const ClusterPlan& plan) {
+  NewCluster cluster{make_initial_config(plan)};
+  if (config::uses_network(plan.settings)) assign_addresses(cluster.config, plan);
+  cluster.secret_keys = generate_keys(cluster.config, plan);
+  cluster.spare_keys = generate_spares(cluster.config, plan);
+  config::check_cluster_config(cluster.config);
+  return cluster;
+}
+
 }  // namespace
+
+void check_plan(const ClusterPlan& plan) { generate_cluster(plan); }
 
 void check_directory_is_empty(const fs::path& directory) {
   if (!fs::exists(directory)) return;
@@ -221,11 +238,9 @@ void ClusterPlan::set_buffer_size(std::uint64_t byte_count) {
 ClusterConfig create_cluster(const fs::path& directory, const ClusterPlan& plan,
                              const StateWriter& write_state) {
   check_directory_is_empty(directory);
-  ClusterConfig config = make_initial_config(plan);
-  if (config::uses_network(plan.settings)) assign_addresses(config, plan);
-  const SecretKeys secret_keys = generate_keys(config, plan);
-  const std::vector<crypto::SecretKey> spare_keys = generate_spares(config, plan);
-  config::check_cluster_config(config);
+  NewCluster cluster = generate_cluster(plan);
+  ClusterConfig& config = cluster.config;
+  const std::vector<crypto::SecretKey>& spare_keys = cluster.spare_keys;
 
   create_directories_durably(directory);
   config.directory = fs::canonical(directory);
@@ -239,7 +254,7 @@ ClusterConfig create_cluster(const fs::path& directory, const ClusterPlan& plan,
       config::write_key_file(config::get_spare_key_path(config.directory, id), spare_keys[id]);
       sync_path(config::get_spare_key_path(config.directory, id));
     }
-    write_key_files(config, secret_keys);
+    write_key_files(config, cluster.secret_keys);
     write_state(config);
   } catch (const std::exception&) {
     remove_directory_contents(directory);

@@ -50,6 +50,9 @@ void check_directory_is_empty(const std::filesystem::path& directory);
 // Throws InputError unless `host` is a name or an IP address.
 void check_host_name(const std::string& host);
 
+// Throws the InputError that create_cluster() would throw for `plan`.
+void check_plan(const ClusterPlan& plan);
+
 // Writes the nodes' data directories, and then cluster.toml.
 using StateWriter = std::function<void(const config::ClusterConfig&)>;
 void write_genesis_state(const config::ClusterConfig& config);

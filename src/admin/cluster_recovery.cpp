@@ -172,7 +172,7 @@ void restore_retention_limits(const config::ClusterConfig& config, const Recover
 }  // namespace
 
 ClusterRecovery::ClusterRecovery(config::ClusterConfig config, std::optional<ReplicaId> source,
-                                 bool truncates_at_damage)
+                                 bool truncates_at_damage, bool is_log_verified)
     : config_(std::move(config)),
       is_source_chosen_(source.has_value()),
       memnode_locks_(lock_memnodes(config_)),
@@ -180,7 +180,7 @@ ClusterRecovery::ClusterRecovery(config::ClusterConfig config, std::optional<Rep
       keyring_(crypto::SecretKey::generate_key(), std::make_shared<config::LiveConfig>(config_)),
       authenticator_(config_.get_cluster_id(), keyring_),
       options_{&authenticator_, read_registers(config_), has_several_hosts(config_),
-               truncates_at_damage},
+               truncates_at_damage, is_log_verified},
       logs_(storage::call_with_firm_capacity(
           make_reporting_storage_options(config_),
           [&](const auto& replicas) { return storage::LogRecovery(replicas, source, options_); })),

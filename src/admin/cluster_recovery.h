@@ -11,7 +11,7 @@ class ClusterRecovery {
  public:
   // Locks all six nodes and changes nothing. Throws if one is running.
   ClusterRecovery(config::ClusterConfig config, std::optional<protocol::ReplicaId> source,
-                  bool truncates_at_damage = false);
+                  bool truncates_at_damage = false, bool is_log_verified = false);
 
   // What is kept and what may be lost, as lines of text.
   [[nodiscard]] std::string format_report() const;

@@ -149,6 +149,13 @@ RegistryState OperatorClient::send_until_committed(const AdminCommand& command, 
       if (outcome.last_command == sent) return last_outcome_.emplace(outcome);
       sent.reset();
     }
+    if (config_.generation < get_successor_generation(state.last_command.command)) {
+      sent.reset();
+      throw InputError(fmt::format(
+          "`promote --planned` ended this site's log at index {}, so it accepts no {}; use the "
+          "cluster.toml of the promoted site",
+          get_value(state.last_index), get_action_name(command.action)));
+    }
     if (const auto index = find_permanent_entry(command, state))
       return {.last_index = *index, .day = state.day};
     if (const std::string_view conflict = find_firm_conflict(command, state.firm);

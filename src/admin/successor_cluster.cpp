@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -9,6 +10,7 @@
 #include "admin/key_change.h"
 #include "base/directory_contents.h"
 #include "base/errors.h"
+#include "base/file_link.h"
 #include "base/whole_file.h"
 #include "config/config_file.h"
 #include "config/key_file.h"
@@ -28,19 +30,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using config::ClusterConfig;
-
-// Files, signatures and resumption points identify a generation by its number. Recoveries and other
-// successors of `predecessor` may exist, so this number must differ from theirs without a message.
-// The time in microseconds also orders them. The random part covers a clock that is behind.
-std::uint64_t choose_unique_generation(std::uint64_t predecessor) {
-  const std::int64_t time_us =
-      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
-  std::uint32_t random_value = 0;
-  crypto::fill_random(std::as_writable_bytes(std::span(&random_value, 1)));
-  const std::uint64_t base =
-      std::cmp_greater(time_us, predecessor) ? static_cast<std::uint64_t>(time_us) : predecessor;
-  return base + 1 + (base == predecessor ? random_value : 0);
-}
 
 // The nodes' files exist already, with their new keys.
 void copy_client_keys(const ClusterConfig& predecessor, const ClusterConfig& config) {
@@ -63,10 +52,56 @@ void add_certificates(std::span<const protocol::EngineCertificate> added,
   }
 }
 
-// Gives replica 0 the archive's log. Returns the registry at the end of that log, whose ledger has
-// only the newest of `certificates`.
+// Whether the segments are one log under the names that a replica gives them. Archived files that
+// an operator has added are not.
+bool can_link_segments(const storage::Archive& archive) {
+  const std::vector<storage::SegmentFile>& files = archive.get_segments();
+  return std::ranges::all_of(files, [&](const storage::SegmentFile& file) {
+    return file.is_selected && !file.has_unique_name() && !file.has_other_history() &&
+           (&file == &files.back() || (file.is_linked && !file.damage_offset));
+  });
+}
+
+// Whoever continues a linked segment copies it first.
+void link_segments(const fs::path& source_directory, const fs::path& data_directory) {
+  const fs::path directory = storage::get_segment_directory(data_directory);
+  create_directories_durably(directory);
+  for (const storage::ArchivedSegment& segment :
+       storage::list_archived_segments(source_directory)) {
+    const fs::path target = directory / segment.path.filename();
+    if (!try_link_file(segment.path, target)) copy_file_durably(segment.path, target);
+  }
+  sync_path(directory);
+}
+
+// Gives all replicas the archive's segments, and the tables that replica 0 has with `options`.
+protocol::Registry link_replicas(const ClusterConfig& config, const storage::Options& options,
+                                 storage::Archive& archive) {
+  // Visits no batch, but throws if the archive lacks its end.
+  archive.visit_batches(archive.get_tip().next_index, {});
+  link_segments(archive.get_directory(), options.data_directory);
+  // Verifies the last segment, and applies the batches after the newest table.
+  const storage::LogCopy copy(options, config.settings.checkpoint_interval_bytes);
+  if (!copy.is_restorable() || copy.get_tip() != archive.get_tip()) {
+    throw InputError(fmt::format(
+        "the last segment in {} is damaged, or a recovery made void the copy's session tables; see "
+        "`slotlog verify --archive`",
+        archive.get_directory().string()));
+  }
+  for (const storage::Options& replica : config::make_storage_options(config).values) {
+    if (replica.data_directory != options.data_directory) {
+      link_segments(storage::get_segment_directory(options.data_directory), replica.data_directory);
+      storage::copy_checkpoints(options.data_directory, replica.data_directory);
+    }
+    storage::write_log_start(replica.data_directory, archive.get_start());
+  }
+  return copy.get_registry();
+}
+
+// Gives replica 0, or with `links_segments` all replicas, the archive's log. Returns the registry
+// at the end of that log, whose ledger has only the newest of `certificates`.
 protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive& archive,
-                                   Certificates& certificates) {
+                                   bool links_segments, Certificates& certificates) {
   storage::Options options = config::make_storage_options(config, protocol::ReplicaId{0});
   options.firm_count = protocol::kMaxFirmCount;
   const fs::path archive_root = archive.get_directory().parent_path();
@@ -82,6 +117,11 @@ protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive
         "segments in between",
         archive.get_directory().string(), get_value(start.next_index),
         get_value(get_last_index(archive.get_tip())), get_value(table_end) - 1));
+  }
+  if (links_segments) {
+    protocol::Registry registry = link_replicas(config, options, archive);
+    add_certificates(registry.get_engine_ledger().certificates, certificates);
+    return registry;
   }
   storage::LogCopy copy(options, config.settings.checkpoint_interval_bytes);
   copy.start_after(start);
@@ -102,9 +142,9 @@ protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive
 }
 
 // `config` is of the new generation.
-EngineStart restore_engines(const ClusterConfig& config, const storage::Archive& archive,
-                            const engine::CopiedFiles& files, const Certificates& certificates,
-                            const protocol::EngineLedger& ledger) {
+SuccessorStart restore_engines(const ClusterConfig& config, const storage::Archive& archive,
+                               const engine::CopiedFiles& files, const Certificates& certificates,
+                               const protocol::EngineLedger& ledger) {
   std::vector<protocol::EngineCertificate> usable;
   for (const auto& [index, certificate] : certificates) {
     if (index >= get_last_index(archive.get_start()) &&
@@ -158,48 +198,58 @@ void adopt_pending_keys(const ClusterConfig& predecessor, const ClusterConfig& c
   }
 }
 
-// Leaves replica 0 with what it has after a power loss: a committed log and no votes.
-void skip_generations(ClusterConfig& config) {
+// Leaves each replica that has the log as after a power loss: with a committed log and no votes.
+void skip_generations(ClusterConfig& config, std::uint64_t min_generation) {
   config.predecessor_generations = config::list_predecessor_generations(config);
   config.predecessor_generations.push_back(config.generation);
   // The recovery that follows adds 1.
-  config.generation = choose_unique_generation(config.generation) - 1;
-  const storage::Options options = config::make_storage_options(config, protocol::ReplicaId{0});
-  storage::write_disk_state(options.data_directory,
-                            {.owner = options.owner, .is_recovering = true});
+  config.generation = choose_unique_generation(std::max(config.generation, min_generation)) - 1;
+  for (const storage::Options& options : config::make_storage_options(config).values) {
+    if (!has_files(options.data_directory)) continue;
+    storage::write_disk_state(options.data_directory,
+                              {.owner = options.owner, .is_recovering = true});
+  }
 }
 
 // `create_other_partitions` runs before cluster.toml is written.
-EngineStart create_successor_cluster(const fs::path& directory, const ClusterPlan& plan,
-                                     const fs::path& archive_path,
-                                     const std::function<void()>& create_other_partitions) {
+SuccessorStart create_successor_cluster(const fs::path& directory, const SuccessorPlan& successor,
+                                        const std::function<void()>& create_other_partitions) {
+  const ClusterPlan& plan = successor.plan;
+  const fs::path& archive_path = successor.archive_path.value();
   const ClusterConfig& predecessor = plan.predecessor.value();
   storage::Archive archive(archive_path);
   config::check_archive(predecessor, archive.get_cluster(), archive.get_tip(), archive_path);
-  const engine::CopiedFiles files(archive.may_grow() ? archive.get_directory().parent_path()
-                                                     : archive_path);
+  const engine::CopiedFiles files(
+      archive.may_grow() ? archive.get_directory().parent_path() : archive_path,
+      successor.links_files);
+  const bool links_segments = successor.links_files && can_link_segments(archive);
   Certificates certificates;
   add_certificates(files.list_certificates(predecessor), certificates);
-  EngineStart engine_start;
+  SuccessorStart start;
   create_cluster(directory, plan, [&](ClusterConfig config) {
     copy_client_keys(predecessor, config);
     create_other_partitions();
     for (const storage::Options& options : config::make_storage_options(config).values) {
       create_directories_durably(options.data_directory);
     }
-    const protocol::Registry registry = restore_replica(config, archive, certificates);
+    const protocol::Registry registry =
+        restore_replica(config, archive, links_segments, certificates);
+    const std::uint64_t min_generation =
+        protocol::get_successor_generation(registry.get_last_command().command);
     apply_logged_keys(registry, config);
     adopt_pending_keys(predecessor, config);
-    skip_generations(config);
-    ClusterRecovery recovery(config, protocol::ReplicaId{0});
+    skip_generations(config, min_generation);
+    ClusterRecovery recovery(config, protocol::ReplicaId{0}, /*truncates_at_damage=*/false,
+                             /*is_log_verified=*/links_segments);
     if (const std::string problem = recovery.find_problem(); !problem.empty()) {
       throw std::runtime_error(problem);
     }
     recovery.start_next_generation();
-    engine_start = restore_engines(config::load_cluster_config(config.directory), archive, files,
-                                   certificates, registry.get_engine_ledger());
+    start = restore_engines(config::load_cluster_config(config.directory), archive, files,
+                            certificates, registry.get_engine_ledger());
+    start.has_terminal_halt = predecessor.generation < min_generation;
   });
-  return engine_start;
+  return start;
 }
 
 // For a partition that keeps its nodes.
@@ -221,23 +271,35 @@ void copy_partition(const fs::path& directory, const ClusterConfig& predecessor,
 
 }  // namespace
 
-std::vector<EngineStart> create_successor_market(const fs::path& directory,
-                                                 std::span<const SuccessorPlan> plans) {
-  std::vector<EngineStart> engine_starts(plans.size());
+// Files, signatures and resumption points identify a generation by its number. Recoveries and other
+// successors of `predecessor` may exist, so this number must differ from theirs without a message.
+// The time in microseconds also orders them. The random part covers a clock that is behind.
+std::uint64_t choose_unique_generation(std::uint64_t predecessor) {
+  const std::int64_t time_us =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  std::uint32_t random_value = 0;
+  crypto::fill_random(std::as_writable_bytes(std::span(&random_value, 1)));
+  const std::uint64_t base =
+      std::cmp_greater(time_us, predecessor) ? static_cast<std::uint64_t>(time_us) : predecessor;
+  return base + 1 + (base == predecessor ? random_value : 0);
+}
+
+std::vector<SuccessorStart> create_successor_market(const fs::path& directory,
+                                                    std::span<const SuccessorPlan> plans) {
+  std::vector<SuccessorStart> starts(plans.size());
   const auto create_partition = [&](std::size_t index, const std::function<void()>& create_others) {
     const fs::path path = config::get_partition_directory(directory, index);
     const SuccessorPlan& successor = plans[index];
     if (!successor.archive_path) {
       return copy_partition(path, successor.plan.predecessor.value(), create_others);
     }
-    engine_starts[index] =
-        create_successor_cluster(path, successor.plan, *successor.archive_path, create_others);
+    starts[index] = create_successor_cluster(path, successor, create_others);
   };
   // The cluster.toml of partition 0 comes last, so an interrupted creation is no market.
   create_partition(0, [&] {
     for (std::size_t index = 1; index < plans.size(); ++index) create_partition(index, [] {});
   });
-  return engine_starts;
+  return starts;
 }
 
 }  // namespace slotlog::admin

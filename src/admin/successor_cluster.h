@@ -4,12 +4,14 @@
 
 namespace slotlog::admin {
 
-// What the new cluster's engines start from.
-struct EngineStart {
-  // 0 if they must replay the log.
+// What the new cluster starts from.
+struct SuccessorStart {
+  // 0 if the engines must replay the log.
   std::uint64_t snapshot_index = 0;
   // The last entry whose output the copy lacks; 0 if there is none.
   std::uint64_t last_missing_index = 0;
+  // The log has the predecessor's terminal halt, and so all of its orders.
+  bool has_terminal_halt = false;
 };
 
 struct SuccessorPlan {
@@ -17,12 +19,17 @@ struct SuccessorPlan {
   ClusterPlan plan;
   // Without it, the partition keeps its nodes and its generation.
   std::optional<std::filesystem::path> archive_path;
+  // The archive is the copy of a stopped standby. What that has verified is linked, and not read.
+  bool links_files = false;
 };
+
+// A generation above `predecessor` that no recovery or other successor has.
+[[nodiscard]] std::uint64_t choose_unique_generation(std::uint64_t predecessor);
 
 // Creates the next generation of each partition's predecessor, on new nodes, with the log and the
 // engines' files of its archive. Changes neither the predecessors nor the archives. Otherwise as
 // create_cluster().
-std::vector<EngineStart> create_successor_market(const std::filesystem::path& directory,
-                                                 std::span<const SuccessorPlan> plans);
+std::vector<SuccessorStart> create_successor_market(const std::filesystem::path& directory,
+                                                    std::span<const SuccessorPlan> plans);
 
 }  // namespace slotlog::admin

@@ -47,10 +47,7 @@ File lock_output_directory(const config::ClusterConfig& config,
                                  directory.string()));
   }
   create_directories_durably(directory);
-  File lock(directory / "standby.lock", O_RDONLY | O_CREAT, 0644);
-  if (!lock.try_lock()) {
-    throw std::runtime_error("another standby is already running on " + directory.string());
-  }
+  File lock = lock_copy(directory);
   // The first segment is empty after a crash during its creation.
   const auto list = segments ? storage::list_archived_segments(*segments)
                              : std::vector<storage::ArchivedSegment>();
@@ -97,7 +94,7 @@ class Standby {
   }
 
   void follow_log() {
-    while (!is_shutdown_requested()) {
+    while (!is_shutdown_requested() && !(options_->should_stop && options_->should_stop())) {
       const MonotonicTime now = Clock::now();
       poller_.poll_network();
       const bool has_room = pending_records_.size() < kMaxPendingBytes;
@@ -170,6 +167,7 @@ class Standby {
     if (is_log_restorable_) {
       const EngineLedger& ledger = copy_.get_registry().get_engine_ledger();
       engine_copy_.set_ledger(ledger);
+      status_.has_engines = engine::find_build_index(ledger) != LogIndex{};
       min_snapshot_index_ = find_min_snapshot_index(ledger, copy_.get_first_index());
     } else if (copy_.has_gap() && !std::exchange(has_warned_, true)) {
       spdlog::warn("the copy is not restorable while {} has a gap; add the archived segments",
@@ -244,6 +242,20 @@ class Standby {
 };
 
 }  // namespace
+
+File lock_copy(const std::filesystem::path& directory) {
+  File lock(directory / "standby.lock", O_RDONLY | O_CREAT, 0644);
+  if (!lock.try_lock()) {
+    throw std::runtime_error(
+        fmt::format("a standby is already running on {}; stop it first", directory.string()));
+  }
+  return lock;
+}
+
+bool is_standby_copy(const std::filesystem::path& directory) {
+  return storage::find_segment_directory(directory) == storage::get_segment_directory(directory) &&
+         !std::filesystem::exists(storage::get_disk_state_path(directory));
+}
 
 void run_standby(const config::ClusterConfig& config, const StandbyOptions& options) {
   Standby(config, options).follow_log();

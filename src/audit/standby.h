@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/file_io.h"
 #include "base/time.h"
 #include "config/cluster_config.h"
 
@@ -20,6 +21,8 @@ struct StandbyStatus {
   std::uint64_t snapshot_index = 0;
   // Whether a new cluster and its engines can start from the copy.
   bool is_restorable = false;
+  // Whether the copy's log names a build of the engines.
+  bool has_engines = false;
 };
 
 struct StandbyOptions {
@@ -27,7 +30,14 @@ struct StandbyOptions {
   std::uint32_t subscriber_id = 0;
   // Called about ten times per second, and once at the end. It must not block.
   std::function<void(const StandbyStatus&)> report_status;
+  // Unless empty, a true result ends the run like a shutdown request.
+  std::function<bool()> should_stop;
 };
+
+// Whether `directory` has segments, and is neither an archive nor a node's directory.
+[[nodiscard]] bool is_standby_copy(const std::filesystem::path& directory);
+// Excludes a standby while the result exists. Throws if one is running on `directory`.
+[[nodiscard]] File lock_copy(const std::filesystem::path& directory);
 
 // Extends the copy until a shutdown is requested. Throws if it cannot be continued.
 void run_standby(const config::ClusterConfig& config, const StandbyOptions& options);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/command.h"
+
 namespace slotlog::engine {
 namespace {
 
@@ -35,9 +37,10 @@ void SnapshotSchedule::restart_schedule(std::uint64_t index, const EngineLedger&
 
 bool SnapshotSchedule::requests_snapshot(const Entry& entry) {
   const std::optional<AdminCommand> command = decode_command(entry);
-  return command && (command->action == AdminAction::kCloseDay ||
-                     command->action == AdminAction::kTakeSnapshot ||
-                     command->action == AdminAction::kAcceptBuild);
+  return command &&
+         (command->action == AdminAction::kCloseDay ||
+          command->action == AdminAction::kTakeSnapshot ||
+          command->action == AdminAction::kAcceptBuild || get_successor_generation(*command) != 0);
 }
 
 bool SnapshotSchedule::update_intervals(std::uint64_t index, const EngineLedger& ledger) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/file_link.h"
 #include "base/hex.h"
 #include "base/whole_file.h"
 #include "storage/segments/segment_format.h"
@@ -24,8 +25,10 @@ std::optional<crypto::Digest> parse_digest(const fs::path& path) {
 
 fs::path get_copied_engine_directory(const fs::path& path) { return path / "engine"; }
 
-CopiedFiles::CopiedFiles(const fs::path& path) {
+CopiedFiles::CopiedFiles(const fs::path& path, bool shares_output) {
   const fs::path directory = get_copied_engine_directory(path);
+  if (shares_output)
+    shared_directory_ = get_file_path(directory, FileKind::kOutput, 1).parent_path();
   manifest_ = read_manifest(directory).value_or(Manifest{});
   for (const StoredSnapshot& snapshot : manifest_.snapshots) {
     if (!snapshot.is_complete) continue;
@@ -88,12 +91,18 @@ std::optional<SegmentIndex> CopiedFiles::read_index(const crypto::Digest& digest
   return bytes ? decode_segment_index(*bytes) : std::nullopt;
 }
 
+bool CopiedFiles::has_output(const SegmentIndex& index) const {
+  const fs::path path = find_path(FileKind::kOutput, index.name.index.digest);
+  if (!is_shared(path)) return is_output_intact(path, index);
+  return exists(path) && file_size(path) >= index.name.output_size;
+}
+
 void CopiedFiles::add_chain(ObjectDigest digest, std::uint64_t last_index,
                             CopiedState& state) const {
   while (digest != ObjectDigest{}) {
     const std::optional<SegmentIndex> index = read_index(digest.digest);
     if (index && state.segments.contains(index->name.first_index)) return;
-    if (index && is_output_intact(find_path(FileKind::kOutput, digest.digest), *index)) {
+    if (index && has_output(*index)) {
       state.segments[index->name.first_index] = *index;
     } else {
       state.last_missing_index =
@@ -142,8 +151,13 @@ void CopiedFiles::install_state(const CopiedState& state, EngineStore& store) co
                           read_file(FileKind::kSnapshot, digest.snapshot.digest).value());
   for (const auto& [first_index, index] : state.segments) {
     store.add_index(index);
-    copy_file_durably(find_path(FileKind::kOutput, index.name.index.digest),
-                      get_file_path(directory, FileKind::kOutput, first_index), ZeroedPages::kNone);
+    const fs::path source = find_path(FileKind::kOutput, index.name.index.digest);
+    const fs::path target = get_file_path(directory, FileKind::kOutput, first_index);
+    if (is_shared(source) && try_link_file(source, target)) {
+      sync_path(target.parent_path());
+    } else {
+      copy_file_durably(source, target, ZeroedPages::kNone);
+    }
     store.set_segment_complete(first_index, true);
   }
   copy_file_durably(find_path(FileKind::kList, state.imported_output.digest),

@@ -24,7 +24,8 @@ struct CopiedState {
 // if it has the digest that the log has certified. It changes none.
 class CopiedFiles {
  public:
-  explicit CopiedFiles(const std::filesystem::path& path);
+  // With `shares_output`, output that a standby has verified is linked instead of read and copied.
+  explicit CopiedFiles(const std::filesystem::path& path, bool shares_output = false);
 
   // Those that a standby has read in its own copy of the log, and that `config` has not made void.
   [[nodiscard]] std::vector<protocol::EngineCertificate> list_certificates(
@@ -48,12 +49,17 @@ class CopiedFiles {
   [[nodiscard]] std::optional<ByteVector> read_file(FileKind kind,
                                                     const crypto::Digest& digest) const;
   [[nodiscard]] std::optional<SegmentIndex> read_index(const crypto::Digest& digest) const;
+  [[nodiscard]] bool is_shared(const std::filesystem::path& path) const {
+    return path.parent_path() == shared_directory_;
+  }
+  [[nodiscard]] bool has_output(const SegmentIndex& index) const;
   // Follows the chain from the index `digest`, whose segment ends by `last_index`, until it reaches
   // a segment that `state` has, or a missing index.
   void add_chain(ObjectDigest digest, std::uint64_t last_index, CopiedState& state) const;
 
   // Of a standby's copy.
   Manifest manifest_;
+  std::optional<std::filesystem::path> shared_directory_;
   std::map<Key, std::filesystem::path> paths_;
 };
 

@@ -73,6 +73,8 @@ class Authenticator {
   Authenticator(const ClusterId& cluster, const Keyring& keyring)
       : cluster_(cluster), keyring_(&keyring) {}
 
+  [[nodiscard]] std::uint64_t get_generation() const { return cluster_.generation; }
+
   [[nodiscard]] Signature sign_view_request(View view) const;
   [[nodiscard]] bool verify_view_request(ReplicaId signer, View view,
                                          const Signature& signature) const;

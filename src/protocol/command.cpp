@@ -68,6 +68,17 @@ std::optional<LogIndex> find_last_legacy_index(const AdminCommand& command) {
   return fields.last_legacy_index;
 }
 
+AdminCommand make_terminal_halt(std::uint64_t successor_generation) {
+  AdminCommand command{AdminAction::kHalt};
+  write_value(command.key.data(), successor_generation);
+  return command;
+}
+
+std::uint64_t get_successor_generation(const AdminCommand& command) {
+  if (command.action != AdminAction::kHalt) return 0;
+  return decode_value<std::uint64_t>(ByteSpan(command.key).first(sizeof(std::uint64_t))).value();
+}
+
 bool is_valid(const CommandRequest& request) {
   const AdminCommand& command = request.signed_command.command;
   if (changes_gateway_user(command.action)) {

@@ -62,6 +62,12 @@ AdminCommand set_nonce(AdminCommand command, std::uint32_t nonce);
 // The last legacy index that an earlier release stored in the `key` of AdminAction::kCloseDay.
 std::optional<LogIndex> find_last_legacy_index(const AdminCommand& command);
 
+// A terminal halt is an AdminAction::kHalt whose `key` starts with a cluster generation. No order
+// follows it until another command does, and no lower generation commits another command.
+AdminCommand make_terminal_halt(std::uint64_t successor_generation);
+// That generation; 0 for any other command.
+std::uint64_t get_successor_generation(const AdminCommand& command);
+
 // A command on its way to the log.
 struct CommandRequest {
   SignedCommand signed_command;

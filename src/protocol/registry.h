@@ -91,7 +91,9 @@ class Registry {
   [[nodiscard]] bool refuses_orders() const { return is_halted() && refuses_new_orders(); }
   // Whether clients do, which begins earlier.
   [[nodiscard]] bool refuses_new_orders() const {
-    return day_.state != TradingState::kOpen && !engine_ledger_.answers_halted_orders();
+    return day_.state != TradingState::kOpen &&
+           (!engine_ledger_.answers_halted_orders() ||
+            get_successor_generation(last_command_.command) != 0);
   }
   [[nodiscard]] const EngineLedger& get_engine_ledger() const { return engine_ledger_; }
   // By the index of each AdminAction::kAcceptBuild, the first index whose output it made void.

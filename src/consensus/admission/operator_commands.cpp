@@ -32,6 +32,8 @@ bool OperatorCommands::verify_command(const SignedCommand& signed_command) const
     if (other.is_valid && is_current(other) && other.command == signed_command) return true;
   }
   const SessionTable& table = context_.table;
+  const AdminCommand& previous = table.get_registry().get_last_command().command;
+  if (context_.authenticator.get_generation() < get_successor_generation(previous)) return false;
   const AdminCommand& command = signed_command.command;
   return (command.action != AdminAction::kAddFirm || command.subject < table.get_firm_count()) &&
          find_firm_conflict(command, table.get_registry().get_firm(FirmId{command.subject}))

@@ -39,7 +39,7 @@ LogRecovery::LogRecovery(const PerReplica<Options>& replicas, std::optional<Repl
   if (std::ranges::all_of(replicas_.values, &StoppedReplica::is_converted)) source.reset();
   plan_ = make_recovery_plan(replicas_, damage, evidence_, source);
 
-  const auto readable_tip = find_missing_batch();
+  const auto readable_tip = options.is_log_verified ? std::nullopt : find_missing_batch();
   if (!readable_tip) return;
   const std::uint64_t last_batch_number = readable_tip->position.batch_number;
   plan_.missing_batch_number = last_batch_number + 1;

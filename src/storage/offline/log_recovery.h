@@ -13,6 +13,8 @@ struct RecoveryOptions {
   bool are_directories_copied = false;
   // Ends the kept log before a batch that is damaged on every replica.
   bool truncates_at_damage = false;
+  // A standby has verified the segments, so only those after the newest checkpoint are read.
+  bool is_log_verified = false;
 };
 
 // Gives three stopped replicas one common log in the next generation.

@@ -11,6 +11,11 @@ namespace {
 // Large enough that fdatasync takes a small share of a flush.
 constexpr std::uint64_t kMaxFlushSize = 8 * kFrameSize;
 
+// After `promote`, other replicas and the standby's copy may have hard links to a segment.
+bool is_shared(const std::filesystem::path& path) {
+  return exists(path) && hard_link_count(path) > 1;
+}
+
 }  // namespace
 
 SealedBlocks::SealedBlocks() : memory(kMaxFlushSize + 2 * kFrameSize) {}
@@ -20,6 +25,7 @@ SegmentAppender::SegmentAppender(const protocol::ClusterId& cluster) : block_{.c
 void SegmentAppender::create_segment(const std::filesystem::path& path,
                                      const protocol::LogTip& parent) {
   create_directories_durably(path.parent_path());
+  if (is_shared(path)) std::filesystem::remove(path);
   file_.emplace(path, O_WRONLY | O_CREAT | O_TRUNC | O_DIRECT);
   crypto::fill_random(std::as_writable_bytes(std::span(&salt_, 1)));
   reset_staging(0, parent);
@@ -30,6 +36,7 @@ void SegmentAppender::create_segment(const std::filesystem::path& path,
 
 void SegmentAppender::continue_segment(const std::filesystem::path& path, std::uint64_t size,
                                        const protocol::LogTip& tip) {
+  if (is_shared(path)) copy_file_durably(path, path, ZeroedPages::kAll);
   file_.emplace(path, O_WRONLY | O_DIRECT);
   file_->set_size(size);
   // The previous process may have died between a write and its sync.

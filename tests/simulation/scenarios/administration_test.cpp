@@ -260,6 +260,17 @@ TEST_P(Administration, HaltRefusesOrdersAndSignedResendsWithoutAViewChange) {
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
 }
 
+TEST_P(Administration, NoCommandFollowsATerminalHalt) {
+  start_cluster();
+  const std::uint64_t view_change_count = cluster_->count_view_changes();
+  commit_command(make_terminal_halt(UINT32_MAX));
+  cluster_->administrator.queue_command({kResume});
+  cluster_->run_for(500ms);
+  EXPECT_EQ(count_type(EntryType::kAdministration), 1U);
+  EXPECT_EQ(get_client().get_session().check_order(1), SubmitStatus::kHalted);
+  EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
+}
+
 TEST_P(Administration, OneEngineGetsATickOnlyAtTheEndOfTheLog) {
   start_cluster();
   commit_command({kBeginHalt});

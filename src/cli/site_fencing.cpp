@@ -1,0 +1,103 @@
+#include "cli/site_fencing.h"
+
+#include <fmt/format.h>
+
+#include "admin/trading_day.h"
+#include "audit/standby.h"
+#include "base/parallel.h"
+
+namespace slotlog::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+class PartitionFencing {
+ public:
+  PartitionFencing(const admin::SuccessorPlan& plan, admin::OperatorOptions options,
+                   std::uint32_t subscriber_id)
+      : config_(plan.plan.predecessor.value()),
+        copy_path_(plan.archive_path.value()),
+        options_(std::move(options)),
+        subscriber_id_(subscriber_id) {
+    options_.cluster_directory = config_.directory;
+  }
+
+  void catch_up() {
+    terminal_index_ = find_terminal_index();
+    if (terminal_index_) return;
+    extend_copy(std::nullopt);
+  }
+
+  void log_terminal_halt() {
+    if (terminal_index_) return;
+    admin::OperatorClient client(options_);
+    admin::halt_trading(client);
+    terminal_index_ = get_value(client.commit_command(
+        protocol::make_terminal_halt(admin::choose_unique_generation(config_.generation))));
+  }
+
+  void copy_terminal_halt() { extend_copy(terminal_index_.value()); }
+
+ private:
+  [[nodiscard]] std::optional<std::uint64_t> find_terminal_index() const {
+    const protocol::RegistryState state = admin::OperatorClient(options_).query_registry({}).state;
+    return config_.generation < protocol::get_successor_generation(state.last_command.command)
+               ? std::optional(get_value(state.last_index))
+               : std::nullopt;
+  }
+
+  // Without `terminal_index`, through the first committed index that two replicas report.
+  void extend_copy(std::optional<std::uint64_t> terminal_index) const {
+    std::optional<std::uint64_t> index = terminal_index;
+    audit::StandbyStatus status;
+    MonotonicTime deadline = Clock::now() + options_.timeout;
+    const auto is_complete = [&] {
+      return index && status.durable_index >= *index &&
+             (status.is_restorable || status.durable_index == 0) &&
+             (!status.has_engines || status.snapshot_index >= terminal_index.value_or(0));
+    };
+    const auto update_status = [&](const audit::StandbyStatus& next) {
+      if (!index && next.connected_replica_count >= 2) index = next.committed_index;
+      if (status.durable_index < std::min(next.durable_index, index.value_or(0)) ||
+          status.snapshot_index < next.snapshot_index) {
+        deadline = Clock::now() + options_.timeout;
+      }
+      status = next;
+    };
+    audit::run_standby(config_, {copy_path_, subscriber_id_, update_status,
+                                 [&] { return is_complete() || Clock::now() >= deadline; }});
+    if (is_complete()) return;
+    throw std::runtime_error(fmt::format(
+        "{} is incomplete: it has index {} and snapshot {}, with {} replicas connected. {}",
+        copy_path_.string(), status.durable_index, status.snapshot_index,
+        status.connected_replica_count,
+        terminal_index
+            ? fmt::format("The old site's log ended at index {}. Repeat the command, with two "
+                          "engines running. Without --planned it loses no order once the copy has "
+                          "that index",
+                          *terminal_index)
+            : "This run has not halted the old site"));
+  }
+
+  config::ClusterConfig config_;
+  std::filesystem::path copy_path_;
+  admin::OperatorOptions options_;
+  std::uint32_t subscriber_id_;
+  std::optional<std::uint64_t> terminal_index_;
+};
+
+}  // namespace
+
+void fence_and_copy(std::span<const admin::SuccessorPlan> plans,
+                    const admin::OperatorOptions& options, std::uint32_t subscriber_id) {
+  std::vector<PartitionFencing> partitions;
+  for (const admin::SuccessorPlan& plan : plans)
+    partitions.emplace_back(plan, options, subscriber_id);
+  for (const auto step : {&PartitionFencing::catch_up, &PartitionFencing::log_terminal_halt,
+                          &PartitionFencing::copy_terminal_halt}) {
+    run_in_parallel(partitions.size(), partitions.size(),
+                    [&](std::size_t index) { std::invoke(step, partitions[index]); });
+  }
+}
+
+}  // namespace slotlog::cli

@@ -1,0 +1,264 @@
+"""`promote`, unplanned and planned."""
+
+import itertools
+import json
+import shutil
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness.audit import SMALL_SEGMENTS, assert_failure, commit_mixed_orders, read_entries
+from harness.cluster import NODES, REPLICA_IDS, Cluster
+from harness.exchange import Exchange, read_driver_results
+from harness.load import Load
+from harness.market import Market, get_partition_directory
+from harness.standby import read_report, start_standby, wait_until_copied
+from harness.storage import flip_bit
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+
+ONLY_SHM = pytest.mark.parametrize("transport", ["shm"])
+ONLY_NETWORK = pytest.mark.parametrize("transport", ["network"])
+PLANNED = ("--planned", "--timeout", TIMEOUT_SECONDS)
+
+
+def copy_client_files(source: Path, target: Path, partition_count: int = 1) -> Path:
+    """Gives `target` each partition's cluster.toml, and the keys."""
+    shutil.copytree(source / "keys", target / "keys", dirs_exist_ok=True)
+    for partition in range(partition_count):
+        directory = get_partition_directory(target, partition)
+        directory.mkdir(exist_ok=True)
+        shutil.copy(get_partition_directory(source, partition) / "cluster.toml", directory)
+    return target
+
+
+def create_copy(cluster: Cluster, copy: Path) -> Path:
+    standby = start_standby(cluster, copy)
+    wait_until_copied(cluster, standby)
+    assert standby.terminate() == 0
+    return copy
+
+
+def read_files(directory: Path) -> dict[Path, bytes]:
+    return {path.relative_to(directory): path.read_bytes()
+            for path in directory.rglob("*") if path.is_file()}
+
+
+def promote_site(cluster: Cluster, directory: Path, copy: Path, *arguments: object) -> str:
+    """Returns the command's stderr."""
+    result = cluster.run_command("promote", "--standby", copy, *arguments, directory=directory)
+    assert result.returncode == 0, result.stderr
+    return result.stderr
+
+
+def assert_site_is_fenced(cluster: Cluster) -> None:
+    assert_failure(cluster.run_command("resume"), 2, "ended this site's log")
+    result = cluster.run_command("submit", "--firm", 4, stdin="order\n")
+    assert json.loads(result.stdout)["reason"].startswith("halted"), result
+
+
+def commit_fills(exchange: Exchange) -> None:
+    driver = exchange.start_driver("--firms", 2, "--rate", 2000, "--duration", 0.2)
+    assert read_driver_results(driver)["fills"] > 0
+
+
+@ONLY_SHM
+def test_a_promoted_directory_continues_the_copy_and_keeps_the_old_files(cluster: Cluster,
+                                                                         tmp_path: Path) -> None:
+    cluster.start(**SMALL_SEGMENTS)
+    copy = tmp_path / "copy"
+    standby = start_standby(cluster, copy)
+    commit_mixed_orders(cluster, 5)
+    wait_until_copied(cluster, standby)
+    assert_failure(cluster.run_command("promote", "--standby", copy), 2, "is running")
+    cluster.kill_nodes(*NODES)
+    assert_failure(cluster.run_command("promote", "--standby", copy), 1, "stop it first")
+    assert_failure(
+        cluster.run_command("promote", "--standby", cluster.get_data_directory("replica-0")), 2,
+        "not a standby's copy")
+    standby.kill()
+    copied_files, old_files = read_files(copy), read_files(cluster.directory / "replica-1")
+
+    assert "with a higher index is lost" in promote_site(cluster, cluster.directory, copy)
+    generation = cluster.read_config()["generation"]
+    assert read_files(cluster.directory / f"before-generation-{generation}/replica-1") == old_files
+    *sealed_segments, last_segment = sorted((copy / "segments").iterdir())
+    assert {path.stat().st_nlink for path in sealed_segments[:-1]} == {4}
+    assert last_segment.stat().st_nlink == 1
+    cluster.start_nodes(*NODES)
+    commit_mixed_orders(cluster, 2)
+    cluster.check_promises()
+    cluster.read_output("verify")
+    assert read_files(copy) == copied_files
+
+    cluster.stop_nodes(*NODES)
+    assert "already promoted" in promote_site(cluster, cluster.directory, copy)
+    assert cluster.read_config()["generation"] == generation
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    assert read_entries(cluster, "--archive", create_copy(cluster, copy)) == cluster.read_log(1)
+
+
+@ONLY_SHM
+def test_a_replica_that_continues_a_linked_segment_changes_no_other_copy(cluster: Cluster,
+                                                                         tmp_path: Path) -> None:
+    cluster.start(**SMALL_SEGMENTS)
+    commit_mixed_orders(cluster, 5)
+    copy = create_copy(cluster, tmp_path / "copy")
+    cluster.cut_power(*NODES)
+    copied_files = read_files(copy)
+    promote_site(cluster, cluster.directory, copy)
+    directory = cluster.get_data_directory("replica-2")
+    shutil.rmtree(directory / "checkpoints")
+    for path in sorted((directory / "segments").glob("*.segment"))[1:]:
+        path.unlink()
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    commit_mixed_orders(cluster, 1)
+    cluster.check_promises()
+    assert read_files(copy) == copied_files
+
+
+@ONLY_SHM
+def test_a_damaged_last_segment_is_refused(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.start()
+    commit_mixed_orders(cluster, 2)
+    copy = create_copy(cluster, tmp_path / "copy")
+    flip_bit(max((copy / "segments").iterdir()), 4096 + 200)
+    site = copy_client_files(cluster.directory, tmp_path / "second-site")
+    files = read_files(site)
+    assert_failure(cluster.run_command("promote", "--standby", copy, directory=site), 2, "damaged")
+    assert read_files(site) == files | {Path("promotion.lock"): b""}
+
+
+@ONLY_SHM
+def test_a_killed_promote_can_be_repeated(cluster: Cluster, tmp_path: Path) -> None:
+    """Each run is killed a few operations later than the last, and continues from its files."""
+    def list_fatal_operations() -> Iterator[int]:
+        for operation in itertools.count(1, 40):
+            yield operation
+            # Without cluster.toml, a run has only the remaining renames to do.
+            yield from itertools.takewhile(
+                lambda _: not (cluster.directory / "cluster.toml").exists(), itertools.count(1))
+
+    cluster.start(**SMALL_SEGMENTS)
+    commit_mixed_orders(cluster, 2)
+    copy = create_copy(cluster, tmp_path / "copy")
+    cluster.cut_power(*NODES)
+    old_files = read_files(cluster.directory / "replica-0")
+    old_keys = read_files(cluster.directory / "keys")
+    for fatal_operation in list_fatal_operations():
+        cluster.command_prefix = ["env", f"LD_PRELOAD={cluster.bin_directory}/kill_at_operation.so",
+                                  f"SLOTLOG_FATAL_OPERATION={fatal_operation}"]
+        process = cluster.start_command("promote", "--standby", copy)
+        cluster.command_prefix = []
+        if process.wait_for_exit() == 0:
+            break
+        assert process.wait_for_exit() == -signal.SIGKILL, process.read_stderr()
+    assert "already promoted" in process.read_stderr()
+    old_directory = cluster.directory / f"before-generation-{cluster.read_config()['generation']}"
+    assert read_files(old_directory / "replica-0") == old_files
+    assert read_files(old_directory / "keys") == old_keys
+    cluster.start_nodes(*NODES)
+    commit_mixed_orders(cluster, 1)
+    cluster.check_promises()
+
+
+@ONLY_NETWORK
+def test_a_planned_promotion_and_its_fail_back_lose_no_order(cluster: Cluster,
+                                                             tmp_path: Path) -> None:
+    cluster.start()
+    first_site = cluster.directory
+    second_site = copy_client_files(first_site, tmp_path / "second-site")
+    load = Load(cluster, (5,))
+    load.wait_for_commits()
+    copy = create_copy(cluster, tmp_path / "copy")
+    assert_failure(cluster.run_command("promote", "--standby", copy, *PLANNED, "--hosts", "a,b",
+                                       directory=second_site), 2, "hosts")
+    load.wait_for_commits()
+    assert "No order is lost" in promote_site(cluster, second_site, copy, *PLANNED)
+    for submitter in load.submitters:
+        submitter.abort()
+    assert_site_is_fenced(cluster)
+    cluster.stop_nodes(*NODES)
+    cluster.start_nodes(*NODES)
+    assert_site_is_fenced(cluster)
+    cluster.cut_power(*NODES)
+    cluster.read_output("recover", "--confirm")
+    cluster.start_nodes(*NODES)
+    assert_site_is_fenced(cluster)
+    cluster.stop_nodes(*NODES)
+
+    cluster.directory = second_site
+    cluster.start_nodes(*NODES)
+    cluster.read_output("resume")
+    commit_mixed_orders(cluster, 1)
+    cluster.check_promises()
+
+    shutil.copy(second_site / "cluster.toml", first_site)
+    assert "No order is lost" in promote_site(cluster, first_site, copy, *PLANNED)
+    assert_site_is_fenced(cluster)
+    cluster.stop_nodes(*NODES)
+    cluster.directory = first_site
+    cluster.start_nodes(*NODES)
+    cluster.read_output("resume")
+    commit_mixed_orders(cluster, 1)
+    cluster.check_promises()
+
+
+@ONLY_NETWORK
+def test_a_planned_promotion_keeps_the_output_and_ends_halted_orders(cluster: Cluster,
+                                                                     tmp_path: Path) -> None:
+    cluster.start(disconnect_timeout_us=0)
+    exchange = Exchange(cluster)
+    exchange.start_engines(*REPLICA_IDS)
+    exchange.wait_for_equal_states(*REPLICA_IDS)
+    copy = tmp_path / "copy"
+    standby = start_standby(cluster, copy)
+    wait_until(lambda: read_report(standby).get("restorable"), "the copy is restorable")
+    assert standby.terminate() == 0
+    commit_fills(exchange)
+    delivered = exchange.read_output(0)
+    site = copy_client_files(cluster.directory, tmp_path / "second-site")
+    stderr = promote_site(cluster, site, copy, *PLANNED, "--hosts",
+                          "127.0.0.1,127.0.0.2,127.0.0.3", "--colocate-memnodes")
+    assert "The engines start from snapshot" in stderr and "warning" not in stderr
+    # The copy, and three engines and their bundles.
+    assert {path.stat().st_nlink for path in (copy / "engine").rglob("*.output")} == {7}
+    assert_site_is_fenced(cluster)
+    exchange.stop_engines(*REPLICA_IDS)
+    cluster.stop_nodes(*NODES)
+
+    cluster.directory = site
+    cluster.start_nodes(*NODES)
+    exchange.start_engines(*REPLICA_IDS)
+    exchange.wait_for_equal_states(*REPLICA_IDS)
+    assert exchange.read_output(0).startswith(delivered)
+    cluster.read_output("resume")
+    commit_fills(exchange)
+
+
+@ONLY_NETWORK
+def test_a_planned_promotion_covers_a_market(cluster: Cluster, tmp_path: Path) -> None:
+    market, copy = Market(cluster), tmp_path / "copy"
+    market.start(2)
+    site = copy_client_files(cluster.directory, tmp_path / "second-site", 2)
+    assert market.submit_order(0, 0) and market.submit_order(1, 0)
+    standby = start_standby(cluster, copy)
+    wait_until(lambda: {json.loads(line)["partition"]
+                        for line in standby.read_stdout().split("\n")[:-1]
+                        if json.loads(line)["durable_index"]} == {0, 1}, "both copies have entries")
+    assert standby.terminate() == 0
+    assert market.submit_order(1, 0)
+    assert promote_site(cluster, site, copy, *PLANNED).count("No order is lost") == 2
+    assert not market.submit_order(0, 0) and not market.submit_order(1, 0)
+    market.stop_partitions(0, 1)
+
+    cluster.directory = site
+    market.start_partitions(0, 1)
+    cluster.read_output("resume")
+    for partition in (0, 1):
+        assert market.submit_order(partition, 0)
+        entry_types = [entry["type"] for entry in market.read_log(partition)]
+        assert entry_types.count("order") == 2 + partition
