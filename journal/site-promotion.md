@@ -46,6 +46,12 @@ certify their snapshot in ticks. So the output of a timer or a disconnection aft
 
 `--planned` runs the standby's code in its own process. Signalling a running standby would race with its supervisor's restart.
 
+## Old session names
+
+A table of each firm's first void sequence would have to come from the engines. The gateway instead reads the message before the requested one. If its index
+precedes the first void index, both sites computed it, and all earlier ones, from the same entries. Two sites can each have run `accept-build` with
+different effects under the same letter, so only a name without that letter qualifies.
+
 ## Not built
 
 - The standby still takes the log from all three replicas, and its lag over a round trip of 30 ms is not measured.
@@ -53,4 +59,4 @@ certify their snapshot in ticks. So the output of a timer or a disconnection aft
 - With `--hosts` the bundles hold the history, and their transfer grows with it. `promote` starts no process.
 - No promotion of more than 1 GB is timed.
 - No test promotes beside a lying replica. The fence is a rule of command validation, which the simulator tests without one.
-- A gateway rejects the old session name.
+- A gateway rejects the old session name once `accept-build` has changed it.

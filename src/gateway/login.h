@@ -21,6 +21,9 @@ struct Login {
   MonotonicTime deadline;
   // The replicas have reported the close of `account.day_number`, so the login only reads.
   bool is_day_closed = false;
+  // Set if the client has read messages at a site before a promotion. Their entries must precede
+  // it.
+  std::optional<std::uint64_t> first_void_index;
 };
 
 }  // namespace slotlog::gateway

@@ -22,6 +22,12 @@ std::string OrderSession::explain_refusal() const {
 
 void OrderSession::check_session_name() {
   const std::string& name = login_.session_name;
+  // Sequence 0 does not show what the client has read.
+  if (const auto session = context_->session_names->find_continued_session(name);
+      session && login_.sequence > 0) {
+    login_.session_name = session->name;
+    if (login_.sequence > 1) login_.first_void_index = session->first_void_index;
+  }
   if (!name.empty() && !context_->session_names->is_of_generation(name)) {
     close_connection({Cause::kSessionUnavailable,
                       "the session is not one of this cluster and generation: leave it blank for "

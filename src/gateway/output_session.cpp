@@ -55,9 +55,13 @@ OutputStreamHandle OutputSession::open_paused_stream(std::uint64_t from_sequence
 
 void OutputSession::reopen_stream(std::uint64_t from_sequence) {
   reader_->close_stream(std::exchange(stream_, open_paused_stream(from_sequence)));
+  is_paused_ = true;
+  update_pause();
 }
 
 void OutputSession::advance_login(MonotonicTime now) try {
+  if (is_closed()) return;
+  if (state_ == State::kPreviousMessageConfirmed) open_requested_stream();
   const OutputStreamStatus status = reader_->get_status(stream_);
   if (status == OutputStreamStatus::kNotRetained && std::exchange(is_at_latest_message_, false)) {
     return reopen_stream(++login_.sequence + sequence_offset_);
@@ -80,6 +84,7 @@ void OutputSession::advance_login(MonotonicTime now) try {
     if (const auto day = reader_->get_day(stream_)) select_day(*day, last_sequence);
     return;
   }
+  if (state_ == State::kReadingPreviousMessage) return;
   // After a close, `last_sequence` also counts the next day's messages.
   if (const auto day = reader_->get_day(stream_); day && !confirm_sequence(*day)) return;
   // The engines may be replaying the log. Starting earlier than requested would repeat messages,
@@ -115,8 +120,25 @@ void OutputSession::select_day(const OutputDay& current_day, std::uint64_t last_
     login_.sequence = std::max(newest_sequence, sequence_offset_ + 1) - sequence_offset_;
   }
   if (!confirm_sequence(current_day)) return;
-  reopen_stream(std::min(login_.sequence, kMaxRequestedSequence) + sequence_offset_);
-  state_ = State::kOpeningStream;
+  open_requested_stream();
+}
+
+void OutputSession::open_requested_stream() {
+  const bool reads_previous = state_ == State::kFindingDay && login_.first_void_index;
+  state_ = reads_previous ? State::kReadingPreviousMessage : State::kOpeningStream;
+  reopen_stream(std::min(login_.sequence, kMaxRequestedSequence) + sequence_offset_ -
+                (reads_previous ? 1 : 0));
+}
+
+// If both sites' logs have its entry, both have the same output up to this message.
+void OutputSession::confirm_previous_message(const OutputMessage& message) {
+  if (message.index >= login_.first_void_index.value() || message.day != get_day_number()) {
+    return close_connection(
+        {Cause::kSessionUnavailable,
+         fmt::format("a promotion has made message {} void, and the session is {}",
+                     login_.sequence - 1, login_.session_name)});
+  }
+  state_ = State::kPreviousMessageConfirmed;
 }
 
 bool OutputSession::confirm_output_generation() {
@@ -158,6 +180,7 @@ std::string OutputSession::explain_login_delay() const {
 }
 
 void OutputSession::forward_message(const OutputMessage& message) {
+  if (state_ == State::kReadingPreviousMessage) return confirm_previous_message(message);
   if (state_ != State::kActive) return;
   if (message.day != get_day_number()) return end_session();
   *sent_sequence_ = std::max(*sent_sequence_, {output_generation_, message.sequence});
@@ -174,7 +197,8 @@ void OutputSession::add_credit(std::size_t byte_count) {
 
 // A worker therefore holds at most one window and the messages of one poll.
 void OutputSession::update_pause() {
-  const bool is_paused = state_ != State::kActive || uncredited_bytes_ >= kOutputWindowBytes;
+  const bool is_paused = (state_ != State::kActive && state_ != State::kReadingPreviousMessage) ||
+                         uncredited_bytes_ >= kOutputWindowBytes;
   if (std::exchange(is_paused_, is_paused) == is_paused) return;
   reader_->set_stream_paused(stream_, is_paused);
 }

@@ -44,6 +44,9 @@ class OutputSession {
  private:
   enum class State : std::uint8_t {
     kFindingDay,
+    // The stream starts one message early, whose index shows whether the client has void output.
+    kReadingPreviousMessage,
+    kPreviousMessageConfirmed,
     kOpeningStream,
     kActive,
     kClosed,
@@ -54,6 +57,8 @@ class OutputSession {
   [[nodiscard]] OutputStreamHandle open_paused_stream(std::uint64_t from_sequence);
   void reopen_stream(std::uint64_t from_sequence);
   void select_day(const OutputDay& current_day, std::uint64_t last_sequence);
+  void open_requested_stream();
+  void confirm_previous_message(const OutputMessage& message);
   // Rejects the login and returns false if its sequence may count void output.
   bool confirm_output_generation();
   // Rejects the login and returns false if its day has closed before the requested sequence.

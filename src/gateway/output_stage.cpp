@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "base/assertion.h"
 #include "client/output_source.h"
 #include "gateway/worker.h"
 
@@ -31,7 +34,7 @@ OutputStage::OutputStage(const GatewayOptions& options, const SessionNames& sess
 
 void OutputStage::run_pass() {
   for (const OutputMessage& message : wait_for_messages(reader_, kTimerInterval)) {
-    sessions_by_stream_.at(message.stream)->forward_message(message);
+    find_session(message.stream).forward_message(message);
   }
   flush_tasks();
   for (WorkerQueues& worker : workers_) {
@@ -42,6 +45,15 @@ void OutputStage::run_pass() {
   advance_logins(now);
   if (now >= timer_time_) handle_timers(now);
   flush_tasks();
+}
+
+OutputSession& OutputStage::find_session(OutputStreamHandle stream) {
+  const auto found = sessions_by_stream_.find(stream);
+  if (found != sessions_by_stream_.end()) [[likely]]
+    return *found->second;
+  const auto login = std::ranges::find(logins_, stream, &OutputSession::get_stream);
+  SLOTLOG_ASSERT(login != logins_.end());
+  return **login;
 }
 
 void OutputStage::flush_tasks() {

@@ -31,6 +31,8 @@ class OutputStage {
  private:
   void advance_logins(MonotonicTime now);
   void handle_timers(MonotonicTime now);
+  // The stream is of an active session or of a login.
+  OutputSession& find_session(OutputStreamHandle stream);
   void flush_tasks();
 
   const SessionNames* session_names_;

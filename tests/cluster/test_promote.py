@@ -11,7 +11,9 @@ import pytest
 
 from harness.audit import SMALL_SEGMENTS, assert_failure, commit_mixed_orders, read_entries
 from harness.cluster import NODES, REPLICA_IDS, Cluster
+from harness.engines import start_engines, wait_for_states
 from harness.exchange import Exchange, read_driver_results
+from harness.gateway import Gateway
 from harness.load import Load
 from harness.market import Market, get_partition_directory
 from harness.standby import read_report, start_standby, wait_until_copied
@@ -262,3 +264,45 @@ def test_a_planned_promotion_covers_a_market(cluster: Cluster, tmp_path: Path) -
         assert market.submit_order(partition, 0)
         entry_types = [entry["type"] for entry in market.read_log(partition)]
         assert entry_types.count("order") == 2 + partition
+
+
+@ONLY_SHM
+def test_an_old_session_name_is_accepted_up_to_its_first_void_sequence(cluster: Cluster,
+                                                                       tmp_path: Path) -> None:
+    cluster.start()
+    engines = start_engines(cluster, "scripted_engine")
+    wait_for_states(cluster, *["running"] * 3)
+    gateway = Gateway(cluster, "--idle-timeout", TIMEOUT_SECONDS)
+    connection = gateway.request_login(0)
+    old_name, _ = connection.read_acceptance()
+    connection.send_orders(b"first", b"second")
+    assert connection.read_messages(2) == [b"first", b"second"]
+    copy = create_copy(cluster, tmp_path / "copy")
+    connection.send_orders(b"void")
+    assert connection.read_messages(1) == [b"void"]
+    connection.close()
+    for engine in engines:
+        engine.kill()
+    cluster.kill_nodes(*cluster.nodes)
+
+    promote_site(cluster, cluster.directory, copy)
+    cluster.start_nodes(*NODES)
+    start_engines(cluster, "scripted_engine")
+    wait_for_states(cluster, *["running"] * 3)
+    gateway.port = 0
+    gateway.start()
+    connection = gateway.request_login(0, 3, old_name)
+    new_name, sequence = connection.read_acceptance()
+    assert new_name != old_name and sequence == 3
+    connection.send_orders(b"third")
+    assert connection.read_messages(1) == [b"third"]
+    connection.close()
+    assert gateway.request_login(0, 4, old_name).read_disconnection() == (
+        "S", f"a promotion has made message 3 void, and the session is {new_name}")
+    assert gateway.request_login(0, 0, old_name).read_disconnection()[0] == "S"
+    for sequence in (1, 2):
+        connection = gateway.request_login(0, sequence, old_name)
+        assert connection.read_acceptance() == (new_name, sequence)
+        expected = [b"first", b"second", b"third"][sequence - 1:]
+        assert connection.read_messages(len(expected)) == expected
+        connection.close()
