@@ -158,8 +158,10 @@ void ReplicaProcess::run_pass(std::deque<Envelope>& inbox) {
     core.handle_link_event(peer, consensus::LinkEvent::kClosed);
   }
   for (; !inbox.empty(); inbox.pop_front()) handle_message(inbox.front());
-  for (const auto& [lane, report] : std::exchange(memory_->lane_reports, {}))
+  for (const auto& [lane, report] : std::exchange(memory_->lane_reports, {})) {
+    if (lane_report_observer_) lane_report_observer_(report);
     core.handle_lane_report(lane, report);
+  }
   for (const auto& job : std::exchange(memory_->finished_jobs, {})) core.handle_signature_job(job);
   if (const auto index = std::exchange(memory_->due_timer, {})) core.handle_due_timer(*index);
   const bool was_started = memory_->store->has_started();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "adversary/behaviors/byzantine_replica.h"
@@ -56,6 +57,10 @@ class ReplicaProcess final : public Process,
   [[nodiscard]] std::optional<consensus::Status> get_status() const;
   // Called at each start, so that clients can reconnect.
   void set_start_listener(std::function<void()> listener) { on_start_ = std::move(listener); }
+  // `observer` gets each encoded consensus::LaneReport before the core does.
+  void set_lane_report_observer(std::function<void(ByteSpan)> observer) {
+    lane_report_observer_ = std::move(observer);
+  }
 
  private:
   class LaneThread;
@@ -125,6 +130,7 @@ class ReplicaProcess final : public Process,
   std::uint64_t installation_count_ = 0;
   std::function<void()> on_start_;
   std::unique_ptr<Memory> memory_;
+  std::function<void(ByteSpan)> lane_report_observer_;
 };
 
 }  // namespace slotlog::simulation

@@ -222,6 +222,22 @@ TEST_P(MembershipRules, BufferThatIsFullForAFractionOfTheTimeoutIsBackPressure) 
   EXPECT_GT(count_entries(), entry_count);
 }
 
+// A full buffer replaces a member after 50 ms, but only if the third replica can take over.
+TEST_P(MembershipRules, FullBufferOfAPairWithoutAReplacementIsBackPressure) {
+  parameters_.buffer_bytes = 32 << 10;
+  parameters_.settings.min_timeout = 200ms;
+  start_cluster();
+  start_load();
+  exclude_third_replica();
+  cluster_->run_for(300ms);
+  get_replica(kFollower).set_disk_stalled(true);
+  std::size_t entry_count = 0;
+  while (std::exchange(entry_count, count_entries()) != count_entries()) {
+    ASSERT_TRUE(keeps_view(20ms));
+  }
+  EXPECT_TRUE(keeps_view(350ms));
+}
+
 // Each pair has one of them.
 TEST_P(MembershipRules, TwoFullBuffersAreBackPressureForTheThirdReplica) {
   parameters_.buffer_bytes = 32 << 10;
@@ -246,6 +262,19 @@ TEST_P(MembershipRules, OnePeersOverloadDoesNotRaiseTheTimeout) {
   EXPECT_FALSE(keeps_view(2 * kBaseTimeout));
 }
 
+// In an overload, each commit would clear the delay score.
+TEST_P(MembershipRules, OnePeersOverloadDoesNotHideItsDelay) {
+  parameters_.buffer_bytes = 64 << 10;
+  start_cluster();
+  start_load();
+  get_replica(kThird).set_disk_stalled(true);
+  ASSERT_TRUE(keeps_view(60ms));
+  for (const CorrectClient& client : cluster_->clients) {
+    get_network().set_extra_delay(client.get_address(), make_address(kThird), 2ms);
+  }
+  EXPECT_FALSE(keeps_view(2 * kBaseTimeout));
+}
+
 TEST_P(MembershipRules, ReplicaWithAHalfFullBufferIsNotReadmitted) {
   parameters_.buffer_bytes = 64 << 10;
   start_cluster();
@@ -262,6 +291,8 @@ TEST_P(MembershipRules, ReplicaWithAHalfFullBufferIsNotReadmitted) {
 
 // No timeout expires, because the member's link closes first.
 TEST_P(MembershipRules, StallThatItsMemberEndsCountsTowardsTheProbation) {
+  // Each stall must end before the failure timeout.
+  parameters_.settings.min_timeout = kBaseTimeout;
   parameters_.order_interval = 200us;
   start_cluster();
   start_load();

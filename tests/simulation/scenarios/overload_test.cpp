@@ -1,4 +1,5 @@
 // Overload changes no view, and hides no faulty member. These use the production timeouts.
+#include "consensus/shared/lane_messages.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace slotlog::simulation {
@@ -72,10 +73,13 @@ TEST_P(Overload, BurstsAtALowRateAreNoOverload) {
   Order order{open_faulty_session(client), 1, EntryType::kOrder, payload};
   const std::size_t initial_count = count_entries();
   bool has_overload = false;
-  drop_messages<Pong>([&](const Envelope& /*envelope*/, const Pong& pong) {
-    has_overload |= pong.state.is_overloaded;
-    return false;
-  });
+  for (ReplicaProcess& replica : cluster_->replicas) {
+    replica.set_lane_report_observer([&](ByteSpan bytes) {
+      const auto report = decode_message<consensus::LaneReport>(bytes).value();
+      const auto* status = std::get_if<consensus::LaneStatus>(&report);
+      has_overload |= status != nullptr && status->is_saturated;
+    });
+  }
   for (; order.sequence <= 6400; ++order.sequence) {
     for (const ReplicaId id : kReplicaIds) client.send_unsigned_order(id, order);
     if (order.sequence % 64 == 0) cluster_->run_for(400us);

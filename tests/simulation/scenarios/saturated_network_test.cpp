@@ -86,7 +86,12 @@ TEST_P(SaturatedNetwork, LightLoadCommitsOnVerySlowLinks) {
   }
 }
 
-TEST_P(SaturatedNetwork, SaturationKeepsTheView) { EXPECT_FALSE(does_burst_change_view(700ns)); }
+TEST_P(SaturatedNetwork, SaturationKeepsTheView) {
+  EXPECT_FALSE(does_burst_change_view(700ns));
+  for (parameters_.seed = 1; parameters_.seed <= 3; ++parameters_.seed) {
+    EXPECT_FALSE(does_burst_change_view(2200ns)) << "seed " << parameters_.seed;
+  }
+}
 
 // Expected to fail: a delay in the network counts against a member.
 TEST_P(SaturatedNetwork, SaturationOfVerySlowLinksKeepsTheView) {
