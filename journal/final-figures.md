@@ -1,0 +1,134 @@
+# The final figures of 0.4
+
+**Problem.** The manual's figures came from three commits, all older than flow control and the gateway's groups. These runs replace them. Commits after `c0491046` were not timed.
+
+## Method
+
+An otherwise idle 32-vCPU AMD EPYC virtual machine with Linux 6.18, release builds, default settings and logs on tmpfs. Three rounds of `c0491046` alternated with three of
+`6403a968`, the baseline first, without a warm-up. Each build used its own generator, and `slotlog bench` verified each run. A round ran the scripts of `c0491046`:
+
+1. `bench/cluster/measure_targets.py` with 19 rows, in the order of the first table below. All exited with 0. The baseline lacks the options of seven.
+2. `measure_commit_path.py --rows replica-down burst --repeat 1 --duration 2`.
+3. `measure_targets.py` with `gateway-users`, `net-clients`, `sessions` and `net-sessions`, in that order, under one timeout of 60 s.
+
+| Steal time in vCPU-seconds, of step 1; of the round | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| `6403a968` | 174; 221 | 3.0; 7.2 | 8.7; 12.6 |
+| `c0491046` | 3.0; 3.2 | 5.1; 5.3 | 7.7; 8.0 |
+
+The baseline's first round was disturbed. It is kept, and where it is the worst, the median is the worse of the other two.
+
+## What failed
+
+- **Step 2 failed in all six rounds,** because the `python3` on the path had no `numpy`. Use `/usr/bin/python3`. `replica-down` and `burst` have no new figures.
+- **`gateway-users` had no result after 60 s** in all three rounds of `c0491046`. The cause is not established. [Adding a user](gateway-logins.md#the-result) takes longer with each firm, which
+  extrapolates to about a minute for 10,000, so the runs may not have reached their logins.
+- The shared timeout was my mistake: the three rows behind that one never ran on `c0491046`. The baseline finished `net-clients`, and reached the timeout in `sessions`.
+
+## Every run
+
+A cell is millions of commits or answers per second / p50 / p99 / the generator's p50 lag, with times in us. In an overload, the quiet firms' p50 / p99 follow. Zeros there mean
+that the report had no latency for quiet firms.
+
+### `c0491046`
+
+| Row | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `standard` | 1.501 / 11.8 / 122 / 0.1 | 1.501 / 11.2 / 94.7 / 0.1 | 1.501 / 14.0 / 109 / 0.2 |
+| `clients` | 1.502 / 13.5 / 2966 / 0.1 | 1.502 / 18.0 / 938 / 0.3 | 1.502 / 18.8 / 1597 / 0.4 |
+| `5M` | 5.001 / 17.0 / 1532 / 0.2 | 5.001 / 18.6 / 2736 / 0.2 | 5.001 / 24.7 / 5276 / 0.2 |
+| `10M` | 10.000 / 57.6 / 6259 / 0.2 | 10.000 / 53.0 / 6128 / 0.2 | 10.000 / 48.4 / 3129 / 0.2 |
+| `net-0.1M` | 0.100 / 66.0 / 194 / 1.1 | 0.100 / 61.2 / 157 / 1.3 | 0.100 / 62.7 / 157 / 1.0 |
+| `net` | 1.499 / 127 / 3228 / 1.8 | 1.499 / 99.8 / 239 / 1.5 | 1.499 / 114 / 379 / 1.8 |
+| `answer-0.1M` | 0.100 / 138 / 2146 / 1.7 | 0.100 / 92.7 / 684 / 1.1 | 0.100 / 98.8 / 635 / 1.3 |
+| `answer` | 1.499 / 253 / 10289 / 6.8 | 1.498 / 506 / 38011 / 7.3 | 1.499 / 232 / 14352 / 4.5 |
+| `xdp-0.1M` | 0.100 / 90.6 / 831 / 0.2 | 0.100 / 191 / 4817 / 0.2 | 0.100 / 80.4 / 1270 / 0.1 |
+| `xdp` | 1.499 / 224 / 20840 / 4.2 | 1.499 / 326 / 31064 / 13.5 | 1.298 / 19005 / 467665 / 309 / 3949 / 170918 |
+| `gateway-0.1M` | 0.100 / 173 / 1712 / 0.4 | 0.100 / 175 / 3654 / 0.5 | 0.100 / 226 / 3359 / 0.5 |
+| `gateway` | 1.497 / 1466 / 12124 / 569 | 1.495 / 1483 / 13042 / 477 | 1.496 / 1729 / 17170 / 528 |
+| `net-mix` | 1.502 / 110 / 247 / 1.5 | 1.502 / 129 / 545 / 2.3 | 1.502 / 118 / 289 / 1.9 |
+| `net-4KB` | 0.020 / 93.7 / 301 / 1.9 | 0.020 / 82.4 / 226 / 1.7 | 0.020 / 83.5 / 194 / 2.6 |
+| `overload` | 10.590 / 133693 / 557842 / 2245 / 330 / 8847 | 10.818 / 135266 / 557842 / 4948 / 326 / 18481 | 11.349 / 111673 / 549454 / 1597 / 276 / 5407 |
+| `clients-overload` | 6.347 / 517997 / 843055 / 19792 / 0.0 / 0.0 | 7.705 / 367002 / 683672 / 16318 / 1352 / 5538 | 8.220 / 375390 / 633340 / 20840 / 0.0 / 0.0 |
+| `4KB` | 0.261 / 287310 / 1035993 / 383 / 930 / 50594 | 0.292 / 291504 / 884998 / 2179 / 930 / 17957 | 0.326 / 154141 / 784335 / 309 / 395 / 22675 |
+| `runaway` | 0.456 / 136 / 2197815 / 0.6 / 78.3 / 3064 | 0.479 / 91.6 / 2055209 / 0.4 / 52.5 / 2179 | 0.493 / 120 / 1988100 / 0.3 / 75.3 / 2638 |
+| `net-overload` | 4.354 / 175112 / 526385 / 436 / 457 / 5603 | 4.069 / 204472 / 583008 / 3654 / 553 / 19530 | 4.226 / 189792 / 549454 / 1090 / 469 / 7176 |
+
+### `6403a968`
+
+| Row | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `standard` | 1.465 / 1810 / 446693 / 4.7 | 1.501 / 21.1 / 5210 / 0.4 | 1.501 / 21.9 / 3391 / 0.4 |
+| `clients` | 1.501 / 28.8 / 123208 / 2.0 | 1.502 / 22.7 / 3981 / 0.9 | 1.502 / 21.1 / 3654 / 0.6 |
+| `5M` | 1.140 / 1149239 / 3731976 / 16908 | 3.735 / 2900 / 658506 / 420 | 3.830 / 9765 / 608174 / 2179 |
+| `10M` | 5.094 / 492831 / 2264924 / 96993 | 5.033 / 608174 / 2432696 / 114819 | 4.746 / 591397 / 2533360 / 122159 |
+| `net-0.1M` | 0.099 / 14090 / 68682 / 11.6 | 0.100 / 72.2 / 498 / 1.5 | 0.100 / 78.3 / 586 / 1.4 |
+| `net` | 1.499 / 161 / 4424 / 3.5 | 1.499 / 153 / 6193 / 5.2 | 1.499 / 187 / 9503 / 8.9 |
+| `net-mix` | 1.502 / 163 / 2867 / 4.4 | 1.502 / 148 / 10027 / 7.6 | 1.502 / 185 / 23200 / 9.0 |
+| `net-4KB` | 0.020 / 111 / 457 / 4.7 | 0.020 / 98.8 / 424 / 2.7 | 0.020 / 105 / 473 / 3.0 |
+| `overload` | 4.821 / 658506 / 1568670 / 127402 | 4.923 / 574620 / 1518338 / 83362 | 5.096 / 541065 / 1451229 / 131596 |
+| `clients-overload` | 4.442 / 534774 / 1300234 / 74973 | 5.342 / 450888 / 1044382 / 177209 | 5.013 / 417333 / 1115685 / 173015 |
+| `4KB` | 0.214 / 901775 / 1400898 / 2966 | 0.267 / 152044 / 1019216 / 58.6 | 0.311 / 56885 / 843055 / 6.8 |
+| `net-overload` | 0.491 / 2088763 / 7012876 / 120062 | 3.194 / 362807 / 817889 / 100139 | 3.271 / 341836 / 784335 / 69730 |
+| `net-clients` | 0.565 / 7635 / 884998 / 105 | 0.708 / 517997 / 876610 / 799 | 0.671 / 492831 / 884998 / 602 |
+
+## Reading them
+
+- The baseline's standard p50 was 21 to 22 us in its calm rounds, and 13.5 us on [an earlier host](batches-and-network-figures.md). The new code had 11 to 12 us on both. So the
+  three p50 targets that are now met over shared memory reflect a slower baseline on this host, not faster new code.
+- One gateway now answers 1.5M/s, where it answered 0.8 to 1.0M/s. The generator's lag is a third of that latency.
+- The network's throughput in overload is that of two lanes. Four had 6.4M/s on `6ce6e4a9`.
+- The throughput of `runaway` counts up to the last commit of the runaway firm's backlog, so it is not the other firms' rate.
+- The row `10M` lasts 2 s, and `4KB` 0.5 s, where the targets name 5 s.
+
+## Figures that left the manual
+
+They were not measured again. Names are rows of `measure_commit_path.py` or scenarios of `measure_cluster.py`. [The earlier entry](batches-and-network-figures.md) has all runs of `6ce6e4a9`.
+
+| Measure | `6403a968` | `6ce6e4a9` | Target |
+|---|---|---|---|
+| p99 of the worst 10 ms in a burst of 10M/s for 100 ms (`burst`), ms | 160 (132-173) | 35 (7.9-66) | 1: missed |
+| p50 with one replica down (`replica-down`), us | 14.0 (12.6-15.9) | 12.0 (11.8-13.1) | 1.2 times the full view's: met |
+| p50 of 600 separate network clients with four lanes, ms | 10 (2.9-173) | 2.8 (2.6-2.9) | Half: met only in the two runs that overloaded the baseline |
+
+### Two lanes
+
+Commit `9ca49dac` with default settings, on a host that stole 6 to 19 vCPU-seconds from each round. Two lanes answer sooner where the engines and a gateway
+share the machine. Four commit more orders per second, also for hundreds of separate clients.
+
+| Measure | Baseline | `9ca49dac` |
+|---|---|---|
+| Commit p50 at 0.1M/s, µs | 91 (86-208) | 86 (83-91) |
+| Commit p50 at 1.5M/s, µs | 253 (214-2,736) | 138 (138-165) |
+| Throughput in overload, M/s | 2.7 (2.6-3.1) | 4.5 (4.3-4.6) |
+| Throughput of 600 separate clients that offer 1.5M/s, M/s | 0.84 (0.62-0.97) | 0.71 (0.70-0.86) |
+| Answer p50 at 0.1M/s, µs | | 130 (112-132) |
+| Answer p50 at 1.5M/s, µs | | 289 (281-453) |
+| Answer p50 through a gateway at 0.1M/s, µs | | 330 (330-403) |
+| Answered through a gateway of 1.5M/s, M/s | | 0.98 (0.81-1.02) |
+
+### Before batches
+
+These commits have no batches, and the figures were not measured again. The runs of the two tables lasted 0.2 to 1 s and alternated with release 0.2.0 (`587a8ef`).
+
+| Measure | Command | `587a8ef` | `349353f` | Target |
+|---|---|---|---|---|
+| p50 at 0.1M/s, µs | `--rate 100000` | 8.9 (8.5-9.0) | 9.4 (9.3-9.7) | |
+| p50 of small orders beside 0.4 GB/s of 4 KB orders, µs | `large-orders` | 25 (21-30) | 18 (17-19) | 20 beside 1.5 GB/s: missed |
+| p99 when 2,000 sessions send at once after silence, ms | `wake-up --firms 2000` | 8.5 (8.0-12) | 8.0 (1.4-8.4) | 1: missed |
+| Commit gap when the leader is killed, ms | `leader-kill` | 3.6 (0.8-6.0) | 3.7 (1.2-5.1) | 1, and 5 at worst: missed |
+
+| Cores for the cluster and the generator | Measure | `587a8ef` | `349353f` |
+|---|---|---|---|
+| 2 | p50 at 20,000/s, ms; highest rate, M/s | 4.7; 0.17 | 4.3; 0.15 |
+| 8 | p50 at 0.5M/s, µs; highest rate, M/s | 25; 1.4 | 24; 1.5 |
+| 16 | p50 at 1.5M/s, µs | 19 | 22 |
+
+On another host, commit `1bba4ec` held 2.5M orders/s of 64 B for 60 s with a p50 of 18 µs (`stability`), with no refusal but 11 to 27 view changes.
+In a single run of `6e91f92`, a subscriber replayed 12.8M orders/s (`commands`).
+
+**On a host that withholds cycles,** lanes do worse than `587a8ef`, because a stall of any lane or ordering thread holds
+up every commit. [failover.md](../docs/failover.md#no-fault) has the figures.
+
+Measured only on `587a8ef`: a p50 of 167 µs on the signed path (`pair-signed`), and an hour's
+[soak](../docs/internals/testing.md#soak) of 5.4 billion orders and 139 faults with none refused.
