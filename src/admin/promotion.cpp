@@ -27,6 +27,12 @@ std::uint64_t read_promoted_generation(const fs::path& directory) {
   return generation;
 }
 
+// The generation that the latest promotion or `init` created. Each recovery since has added 1.
+std::uint64_t get_initial_generation(const config::ClusterConfig& config) {
+  return config.generation -
+         (config.generation_first_indexes.size() - config.predecessor_generations.size());
+}
+
 // cluster.toml is the first.
 std::vector<fs::path> list_names(const fs::path& directory) {
   std::vector<fs::path> names;
@@ -60,10 +66,12 @@ Promotion::Promotion(const fs::path& directory)
   if (fs::exists(ready_directory_)) move_successor_files();
 }
 
-// A copy that has followed the successor is of that generation or a later one.
+// A copy that has followed the successor is of that generation or a later one. For a fail-back,
+// cluster.toml is replaced by that of another site.
 bool Promotion::has_successor(const fs::path& copy_path) const {
   const std::uint64_t generation = read_promoted_generation(directory_);
-  return generation != 0 && generation <= config::load_market(directory_).front().generation &&
+  return generation != 0 &&
+         generation == get_initial_generation(config::load_market(directory_).front()) &&
          storage::Archive(copy_path).get_cluster().generation < generation;
 }
 

@@ -210,6 +210,30 @@ def test_a_planned_promotion_and_its_fail_back_lose_no_order(cluster: Cluster,
 
 
 @ONLY_NETWORK
+def test_a_site_is_promoted_again_from_the_copy_of_its_first_promotion(cluster: Cluster,
+                                                                       tmp_path: Path) -> None:
+    cluster.start()
+    commit_mixed_orders(cluster, 1)
+    first_site = cluster.directory
+    second_site = copy_client_files(first_site, tmp_path / "second-site")
+    copies = {site: create_copy(cluster, tmp_path / f"{site.name}-copy")
+              for site in (first_site, second_site)}
+    for site in (second_site, first_site, second_site):
+        shutil.copy(cluster.directory / "cluster.toml", site)
+        assert "No order is lost" in promote_site(cluster, site, copies[site], *PLANNED)
+        cluster.stop_nodes(*NODES)
+        cluster.directory = site
+        cluster.start_nodes(*NODES)
+        cluster.read_output("resume")
+        commit_mixed_orders(cluster, 1)
+    cluster.check_promises()
+
+    cluster.cut_power(*NODES)
+    cluster.read_output("recover", "--confirm")
+    assert "already promoted" in promote_site(cluster, second_site, copies[second_site])
+
+
+@ONLY_NETWORK
 def test_a_planned_promotion_keeps_the_output_and_ends_halted_orders(cluster: Cluster,
                                                                      tmp_path: Path) -> None:
     cluster.start(disconnect_timeout_us=0)
