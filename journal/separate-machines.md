@@ -131,3 +131,56 @@ At 200,000 orders/s from one client, the default had 2, 2 and 3 view changes and
   250 ms and caused a view change.
 - Nothing limits what a client queues but its sessions' windows, so overload shows as seconds of latency.
   Signed resends and repeated echoes then add traffic to a full link.
+
+## One log before batches
+
+These figures are from AMD EPYC virtual machines, set up as in [deployment.md](../docs/deployment.md) with
+default settings: three replicas (8 vCPUs each), three memory nodes (2) and up to eight clients (4). The
+log is on each replica's virtual disk. The network is a tunnel with an MTU of 1500 that uses the
+machines' own cores, so packets are costly, and speeds vary by up to a factor of two between machines and runs.
+Runs of commit `0db5b69`, which lacks [direct firms](../docs/internals/protocol.md#direct-firms) and prepared acknowledgments, alternated with
+`587a8ef`, each on a new cluster. A cell is the median of three runs, with the worst in
+parentheses. Every acknowledged order was verified.
+
+### Latency
+
+`slotlog bench DIR --firms 100 --size 64 --duration 3 --rate R` from one client, in ms:
+
+| Orders/s | p50 | p99 | p50 of `587a8ef` | p99 of `587a8ef` |
+|---|---|---|---|---|
+| 1,000 | 7.6 (8.1) | 15 (15) | 7.0 (7.8) | 13 (15) |
+| 10,000 | 9.6 (9.9) | 17 (17) | 8.0 (8.1) | 15 (16) |
+| 50,000 | 13.0 (15.3) | 61 (65) | 9.8 (12.1) | 19 (27) |
+
+A commit needs one round trip from the client and two between replicas. Measured with a TCP echo during the runs at
+1,000 orders/s, these add up to 4.8 to 6.9 ms, and the p50 is 1.14 to 1.20 times that. Under load, four lanes send
+up to twice as many packets as `587a8ef`, which this network turns into latency.
+
+A session has at most 256 orders and 64 KiB outstanding. At 15 ms per commit, one session therefore
+carries 17,000 small orders or 1,000 4 KB orders per second; a busier firm needs more sessions.
+
+### Throughput
+
+Each client offers 64-byte orders for 3 s, evenly over 120 firms (`slotlog bench DIR --trace FILE`): 300,000 per second
+from one client, or 600,000 from all together. The rate is the highest over 2 s on the median replica. The last column is
+one run of plain TCP from the same clients to one replica.
+
+| Clients | Commits/s | View changes | Commits/s of `587a8ef` | Busiest replica receives | Plain TCP |
+|---|---|---|---|---|---|
+| 1 | 278,000 (219,000) | 7 (10) | 303,000 (303,000) | 62 MB/s | 64 MB/s |
+| 2 | 399,000 (312,000) | 12 (16) | 502,000 (490,000) | 92 MB/s | 220 MB/s |
+| 4 | 388,000 (387,000) | 17 (18) | 468,000 (468,000) | 93 MB/s | 216 MB/s |
+| 8, two runs | 282,000 and 265,000 | 30 and 22 | 343,000 and 312,000 | 103 and 79 MB/s | 181 MB/s |
+
+**Near the network's limit, the cluster changes views without a fault,** because most firms' orders then exceed the
+[delay threshold](../docs/internals/liveness.md). Nothing was refused. `587a8ef` had at most two view changes per run, and refused up to
+165,000 orders of a client when there were eight.
+With `minimum_failure_timeout_us = 1000000`, single runs with two and four clients had no view change, and committed 513,000
+and 484,000 orders per second.
+
+In a later series of three alternating runs, commit `d585b4f` with direct firms and prepared acknowledgments gave these medians:
+
+| Measure | `587a8ef` | `0db5b69` | `d585b4f` |
+|---|---|---|---|
+| p50 at 1,000, 10,000 and 50,000 orders/s, ms | 8.4, 7.3, 12.3 | 8.5, 12.1, 19.0 | 7.1, 11.5, 18.7 |
+| Commits/s from two clients; view changes | 545,000; 0 | 411,000; 13 | 428,000; 6 |

@@ -67,3 +67,52 @@ paces itself in the same way would then have kept the cost. The price is a weake
 With both changes, 0.7M/s had a p50 of 8.4 ms and a p99 of 243 ms, 1.5M/s had 33 to 40 ms, and an offer of 3M/s committed 1.68M/s.
 
 With Zipf firms, the busiest firm was the whole tail of an overload: its window of 256 orders carries 3,600 orders/s per partition at 70 ms. The later runs therefore have even firms and uneven symbols.
+
+## The second table: after credits and the resend fix
+
+The code is `747bf377`, with [credits and deferred resends](flow-control.md) and [one commit thread](network-commit-time.md), on new machines. A TCP echo took 2.1 and 2.3 ms, and
+plain TCP from a client carried 260 and 424 MB/s. At 340 MB/s a client, the limit for 16 clients is 16M orders/s. The machines lost less steal time than in the first table, which flatters the comparison.
+
+| Offered | Half, 90% and all of the clients done | Limit | p50; p99 on the median client | Limit | Before |
+|---|---|---|---|---|---|
+| 1.6M/s for 3 s | 3.04, 3.04, 3.05 s | 3.01 s | 32 ms; 331 ms | 6.3 ms | 9.00 s; 104 ms; 5.3 s |
+| 5.6M/s for 3 s | 4.06, 4.53, 4.58 s | 3.01 s | 76 ms; 2.3 s | 6.3 ms | 7.61 s; 822 ms; 5.3 s |
+| 12M/s for 2 s | 3.54, 3.59, 3.60 s | 2.01 s | 417 ms; 2.4 s | 6.3 ms | |
+
+One client's report of the last run was too large to fetch. The other 15 committed 22.5 million orders, so the market's rate to the last commit was at least 6.2M/s.
+
+| Of 8 cores, at 5.6M/s | A host | A client |
+|---|---|---|
+| Computing in user space, with polling | 1.6, of which 0.1 verify signatures | 1.2 |
+| Sending and receiving: the kernel, with the tunnel's 0.7 to 0.8 | 2.4 | 1.8 |
+| On disk (I/O wait) | 0.4, for 61 MB/s | 0 |
+| Waiting for the virtual machine's host (steal) | 0.9 | 0.7 |
+| Idle: waiting for the network and the slowest replica | 2.7 | 3.9 |
+| Bytes in and out, MB/s | 119 and 50 | 19 and 126 |
+| Packets in and out, per second | 30,000 and 29,000 | 22,000 and 24,000 |
+
+**Why the last were last.** The clients again wait for the slowest partitions. At 5.6M/s, two of the eight groups of hosts kept medians of 35 to 45 ms, and the two slowest had 283 ms to 1.3 s. The
+hosts' steal time ranged from 0 to 3.7 cores. The verifiers' time and the 50 MB/s sent show that some signed resends remain.
+
+**What stands in the way.** The run is within twice its limit, but an order's median is 5 times its limit at 1.6M/s, and 12 times at 5.6M/s.
+
+- The latency follows the number of links, not the rate. 32 logs had 27 ms at 0.2M/s, where 4 logs had 8 to 38 ms at 0.7M/s. At 0.2M/s a client of 96 links already sends 29,000 packets/s, more than twice its
+  orders, and its tunnel takes 0.7 of a core. A link per host instead of per replica would divide that by four; it was not built.
+- A host's 168 `link` threads use 0.7 cores and wait 2 core-seconds per second in the run queue. I did not find out whether an order waits for them.
+- A commit waits for the slowest of three machines, and some lose half of their cycles.
+
+| Scaling | 4 logs on 3 hosts | 32 logs on 24 hosts | Share of linear |
+|---|---|---|---|
+| First machines: the highest rate to the last commit | 1.68M/s | 2.21M/s | 16% |
+| Second machines | 0.75M/s | At least 6.2M/s | Over 100% |
+
+The second row does not show that the target of 85% is met. Its two clients lost 2.9 of 8 cores each in the small run, and one took 12 s where the other took 7. Against the best small run, 6.2M/s is 46% of linear.
+
+## The loss of a machine
+
+The market of the second table, with 46 million orders in its logs, took 0.2M/s for 65 s. One host was destroyed 23 s into the load.
+
+- All 13.0 million orders committed and were verified on the three current replicas of each partition. None was refused or unknown. Afterwards the three chain digests of each of the 32 logs were equal.
+- Spares took the seats of that host's four logs within 14 s. All four tolerated a fault and had three copies within 22 s.
+- The slowest order of those four logs took 0.54 to 1.1 s, and that of the others 0.3 to 1.4 s, so the pause does not stand out from the machines' own stalls.
+- Without any fault, `status` showed up to a dozen partitions outside a full view at a time, and at times a few as unavailable, although no order was refused. It ran on a busy client machine.

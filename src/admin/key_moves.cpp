@@ -73,7 +73,50 @@ RouteTable select_new_moves(const std::deque<Partition>& partitions, const Route
   return moves;
 }
 
+std::uint64_t get_day(const LoggedRoutes& logged) { return logged.state.day.number; }
+
+bool has_moves(const LoggedRoutes& logged) { return !logged.routes.pending.empty(); }
+
+void require_all_partitions(const MarketClient& market) {
+  for (std::size_t number = 0; number < market.get_partition_count(); ++number) {
+    if (const std::string failure = market.describe_failure(number); !failure.empty()) {
+      throw InputError(fmt::format(
+          "keys move at the next close, so this needs every partition, but partition {} does not "
+          "answer: {}",
+          number, failure));
+    }
+  }
+}
+
 }  // namespace
+
+void check_moves_before_close(MarketClient& market, std::uint64_t closing_day) {
+  const std::vector<LoggedRoutes> partitions = market.collect_results(query_routes);
+  // If one has closed that day, an earlier run has passed this check.
+  if (std::ranges::none_of(partitions, has_moves) ||
+      get_day(std::ranges::max(partitions, {}, get_day)) > closing_day) {
+    return;
+  }
+  require_all_partitions(market);
+  for (std::size_t number = 0; number < partitions.size(); ++number) {
+    if (partitions[number].state.day.state == TradingState::kHalted) continue;
+    throw InputError(fmt::format(
+        "keys move at this close, but partition {} is not halted: run `slotlog halt` first",
+        number));
+  }
+}
+
+void check_moves_before_resume(MarketClient& market) {
+  const std::vector<LoggedRoutes> partitions = market.collect_results(query_routes);
+  if (std::ranges::none_of(partitions, has_moves)) return;
+  require_all_partitions(market);
+  const auto [earliest, latest] = std::ranges::minmax_element(partitions, {}, get_day);
+  if (get_day(*earliest) == get_day(*latest)) return;
+  throw InputError(
+      fmt::format("partition {} has missed a close at which keys move: complete `slotlog "
+                  "close-day` first",
+                  earliest - partitions.begin()));
+}
 
 LoggedRoutes query_routes(OperatorClient& client) {
   for (;;) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admin/operator_client.h"
+#include "admin/market_client.h"
 #include "protocol/routes.h"
 
 namespace slotlog::admin {
@@ -25,5 +25,10 @@ void log_moves(OperatorClient& client, const protocol::RouteTable& moves,
 // Returns the first day of the moves. Whatever interrupts it, no key has two owners on one day, and
 // a repeat completes it. Throws InputError for an unknown partition or a full table.
 std::uint64_t move_keys(const OperatorOptions& options, const protocol::RouteTable& moves);
+
+// A partition that misses a close keeps the keys that the others then take, so it must not trade
+// until it has closed too. Both throw InputError if the operation could let it.
+void check_moves_before_close(MarketClient& market, std::uint64_t closing_day);
+void check_moves_before_resume(MarketClient& market);
 
 }  // namespace slotlog::admin

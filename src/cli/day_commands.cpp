@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/day_close.h"
+#include "admin/key_moves.h"
 #include "admin/market_client.h"
 #include "admin/trading_day.h"
 #include "base/errors.h"
@@ -12,6 +13,13 @@ namespace slotlog::cli {
 namespace {
 
 using admin::Json;
+
+auto connect_for_queries(admin::OperatorOptions options) {
+  // The other partitions wait this long for one that is down.
+  constexpr Duration kQueryTimeout = std::chrono::seconds(10);
+  options.timeout = std::min(options.timeout, kQueryTimeout);
+  return admin::connect_partitions(options);
+}
 
 class HaltCommand final : public OperatorCommand {
   void add_own_options(OptionParser& parser) override {
@@ -27,6 +35,15 @@ class HaltCommand final : public OperatorCommand {
 class ResumeCommand final : public OperatorCommand {
   void add_own_options(OptionParser& parser) override {
     parser.set_footer("Changes nothing unless trading is halted.\n\nExample: slotlog resume demo");
+  }
+  ExitCode run_market(const Market& market) override {
+    check_moves();
+    return OperatorCommand::run_market(market);
+  }
+  void check_moves() const {
+    const auto clients = connect_for_queries(get_options());
+    admin::MarketClient market(clients);
+    admin::check_moves_before_resume(market);
   }
   Json run_operation(admin::OperatorClient& client) override {
     return {{"state", "open"}, {"index", get_value(admin::resume_trading(client))}};
@@ -66,17 +83,16 @@ class CloseDayCommand final : public OperatorCommand {
 
   // Gives an error to the outcome of each partition that does not answer.
   std::uint32_t select_market_day(std::vector<PartitionOutcome>& outcomes) const {
-    // The close of the others waits this long for a partition that is down.
-    constexpr Duration kQueryTimeout = std::chrono::seconds(10);
-    admin::OperatorOptions options = get_options();
-    options.timeout = std::min(options.timeout, kQueryTimeout);
-    const auto clients = admin::connect_partitions(options);
+    const auto clients = connect_for_queries(get_options());
     admin::MarketClient market(clients);
     const auto states = market.query_partitions(&admin::OperatorClient::query_day_use);
+    const std::uint32_t day_number = admin::select_closing_day(states, day_number_);
+    market.run_step(&admin::OperatorClient::restart_timeout);
+    admin::check_moves_before_close(market, day_number);
     for (std::uint32_t number = 0; number < outcomes.size(); ++number) {
       outcomes[number] = {.partition = number, .error = market.describe_failure(number)};
     }
-    return admin::select_closing_day(states, day_number_);
+    return day_number;
   }
 
   Json run_operation(admin::OperatorClient& client) override {

@@ -32,6 +32,12 @@ def read_json(cluster: Cluster, subcommand: str, *arguments: object) -> Any:
     return json.loads(cluster.read_output(subcommand, *arguments))
 
 
+def close_day_in_halt(cluster: Cluster, *arguments: object) -> None:
+    cluster.read_output("halt")
+    cluster.read_output("close-day", *arguments)
+    cluster.read_output("resume")
+
+
 def start_engines(cluster: Cluster) -> list[Process]:
     return [cluster.start_process("engine", [
         cluster.bin_directory / "matching_engine",
@@ -79,7 +85,7 @@ def test_client_follows_a_move_and_outlives_a_partition(cluster: Cluster, slotlo
             assert entry["payload_hex"] == stock.encode().hex() and '"AAPL":1' in log
             assert client.get_client(partition).get_session_state(session).firm == 3
 
-        cluster.read_output("close-day")
+        close_day_in_halt(cluster)
 
         def has_new_map() -> bool:
             client.wait(0.01)
@@ -151,7 +157,7 @@ def test_exchange_rejects_an_order_for_another_partition(cluster: Cluster,
     cluster.read_output("move-keys", "AAPL", "--to", 1)
     assert read_json(cluster, "routes")["moves"] == {"AAPL": 1}
     assert [read_answer(0, 1), read_answer(1, 1)] == [b"A", b"JS"]
-    cluster.read_output("close-day")
+    close_day_in_halt(cluster)
     assert [read_answer(0, 2), read_answer(1, 2)] == [b"JS", b"A"]
 
     # The engines restore the snapshot of the close.
@@ -227,6 +233,29 @@ def test_move_needs_every_partition_on_one_day(cluster: Cluster) -> None:
 
 
 @on_shared_memory
+def test_partition_that_misses_the_close_of_a_move_stays_halted(cluster: Cluster) -> None:
+    def check_refusal(error: str, *command: object) -> None:
+        result = cluster.run_command(str(command[0]), *command[1:])
+        assert result.returncode == 2 and error in result.stderr, result
+
+    start_market(cluster)
+    cluster.read_output("move-keys", "AAPL", "--to", 1)
+    check_refusal("partition 0 is not halted", "close-day")
+    cluster.read_output("halt")
+    cluster.stop_nodes(*(f"{node}@0" for node in REPLICAS))
+    check_refusal("partition 0 does not answer", "close-day")
+    start_partition(cluster, 0, REPLICAS)
+
+    # As after a close that was interrupted.
+    cluster.read_output("close-day", "--partition", 1)
+    check_refusal("complete `slotlog close-day`", "resume")
+    cluster.read_output("close-day")
+    cluster.read_output("resume")
+    for partition in (0, 1):
+        assert read_json(cluster, "routes", "--partition", partition)["routes"] == {"AAPL": 1}
+
+
+@on_shared_memory
 def test_added_partition_gets_the_map_and_then_a_key(cluster: Cluster,
                                                      monkeypatch: pytest.MonkeyPatch) -> None:
     start_market(cluster, 1, disconnect_timeout_us=60_000_000)
@@ -241,7 +270,7 @@ def test_added_partition_gets_the_map_and_then_a_key(cluster: Cluster,
             "day": 2, "hash_partition_count": 1, "routes": {"AAPL": 0},
             "moves": {"IBM": 0, "MSFT": 0}}
         cluster.read_output("move-keys", "IBM", "--to", 1)
-        cluster.read_output("close-day", "--day", 2)
+        close_day_in_halt(cluster, "--day", 2)
 
         session = client.open_session(0)
         assert commit_order(slotlog, client, session, "MSFT", b"order").partition == 0
