@@ -70,13 +70,18 @@ std::optional<LogIndex> find_last_legacy_index(const AdminCommand& command) {
 
 AdminCommand make_terminal_halt(std::uint64_t successor_generation) {
   AdminCommand command{AdminAction::kHalt};
-  write_value(command.key.data(), successor_generation);
+  constexpr std::string_view kTag = "terminal halt";
+  std::ranges::copy(std::as_bytes(std::span(kTag)),
+                    write_value(command.key.data(), successor_generation));
   return command;
 }
 
 std::uint64_t get_successor_generation(const AdminCommand& command) {
   if (command.action != AdminAction::kHalt) return 0;
-  return decode_value<std::uint64_t>(ByteSpan(command.key).first(sizeof(std::uint64_t))).value();
+  const auto generation =
+      decode_value<std::uint64_t>(ByteSpan(command.key).first(sizeof(std::uint64_t))).value();
+  // The halt cannot be undone, so no other content of `key` may select it.
+  return command.key == make_terminal_halt(generation).key ? generation : 0;
 }
 
 bool is_valid(const CommandRequest& request) {
