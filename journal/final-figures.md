@@ -1,6 +1,6 @@
 # The final figures of 0.4
 
-**Problem.** The manual's figures came from three commits, all older than flow control and the gateway's groups. These runs replace them. Commits after `c0491046` were not timed.
+**Problem.** The manual's figures came from three commits, all older than flow control and the gateway's groups. These runs replace them. Five rows that failed on `c0491046` were [measured on `68e5ecac`](#five-rows-on-68e5ecac).
 
 ## Method
 
@@ -20,7 +20,7 @@ The baseline's first round was disturbed. It is kept, and where it is the worst,
 
 ## What failed
 
-- **Step 2 failed in all six rounds,** because the `python3` on the path had no `numpy`. Use `/usr/bin/python3`. `replica-down` and `burst` have no new figures.
+- **Step 2 failed in all six rounds,** because the `python3` on the path had no `numpy`. Use `/usr/bin/python3`. `replica-down` and `burst` have no figures of `c0491046`.
 - **`gateway-users` had no result after 60 s** in all three rounds of `c0491046`. The cause is not established. [Adding a user](gateway-logins.md#the-result) takes longer with each firm, which
   extrapolates to about a minute for 10,000, so the runs may not have reached their logins.
 - The shared timeout was my mistake: the three rows behind that one never ran on `c0491046`. The baseline finished `net-clients`, and reached the timeout in `sessions`.
@@ -81,9 +81,40 @@ that the report had no latency for quiet firms.
 - The throughput of `runaway` counts up to the last commit of the runaway firm's backlog, so it is not the other firms' rate.
 - The row `10M` lasts 2 s, and `4KB` 0.5 s, where the targets name 5 s.
 
+## Five rows on `68e5ecac`
+
+Three rounds on another otherwise idle 32-vCPU AMD EPYC virtual machine, with a release build and without a warm-up. The baseline did not run, so `standard` and `net` are
+the references within each round. No row failed or timed out. The vCPUs waited for the host for 0.36, 0.24 and 0.16 s. A round was:
+
+```sh
+export TMPDIR=/dev/shm
+for row in standard sessions net net-sessions net-clients; do
+  timeout 25 /usr/bin/python3 bench/cluster/measure_targets.py build/release/bin/slotlog --row $row
+done
+timeout 50 /usr/bin/python3 bench/cluster/measure_commit_path.py build/release/bin/slotlog --rows replica-down burst --repeat 1 --duration 2
+```
+
+Cells are as in [Every run](#every-run), unless the row names its values.
+
+| Row | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `standard` | 1.501 / 15.2 / 106 / 0.1 | 1.501 / 12.6 / 87.6 / 0.1 | 1.501 / 13.5 / 85.5 / 0.1 |
+| `sessions` | 1.502 / 15.3 / 228 / 0.1 | 1.502 / 12.9 / 1729 / 0.1 | 1.502 / 17.3 / 281 / 0.2 |
+| `net` | 1.499 / 112 / 3883 / 1.5 | 1.499 / 116 / 301 / 2.6 | 1.499 / 104 / 305 / 1.3 |
+| `net-sessions` | 1.499 / 187 / 3654 / 3.3 | 1.499 / 144 / 4178 / 2.5 | 1.499 / 163 / 4620 / 2.0 |
+| `net-clients` | 0.913 / 256901 / 616563 / 26.5 / 6128 / 14221 | 1.075 / 100139 / 517997 / 47.4 / 7373 / 28967 | 1.130 / 105382 / 522191 / 69.1 / 7176 / 34865 |
+| `replica-down`: p50 / p99 / lag | 18.56 / 103.9 / 0.095 | 14.66 / 156.7 / 0.069 | 12.22 / 536.6 / 0.061 |
+| `burst`: p99 of the median / worst 10 ms | 62390 / 74973 | 41943 / 58458 | 42992 / 54788 |
+
+- `net-sessions` has 1.46 times the p50 of `net` as a ratio of medians, but 1.57 as the median of the rounds' ratios. The manual compares within a round, so it says missed.
+- `replica-down` starts its cluster through the test harness, and its reference `standard` through `slotlog bench`. The workload and duration are equal.
+- `net-clients` is an overload, as it was for the baseline on the other machine. Its p50 measures the backlog, so the two are not compared.
+- The worst 10 ms of `burst` had a p99 of 58 ms (55-75), against 35 ms (7.9-66) on `6ce6e4a9`. The hosts differ and the ranges overlap, so a regression is neither shown nor excluded.
+- `gateway-users` was not run again.
+
 ## Figures that left the manual
 
-They were not measured again. Names are rows of `measure_commit_path.py` or scenarios of `measure_cluster.py`. [The earlier entry](batches-and-network-figures.md) has all runs of `6ce6e4a9`.
+Only `burst`, `replica-down` and the separate clients with two lanes were [measured again](#five-rows-on-68e5ecac). Names are rows of `measure_commit_path.py` or scenarios of `measure_cluster.py`. [The earlier entry](batches-and-network-figures.md) has all runs of `6ce6e4a9`.
 
 | Measure | `6403a968` | `6ce6e4a9` | Target |
 |---|---|---|---|
