@@ -135,8 +135,6 @@ def test_tail_reads_a_stream_and_output_with_only_a_subscribers_key(exchange: Ex
         assert cluster.run_command("tail", *arguments).returncode == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the example applies the rules of 0.3.0 before the first engine record")
 def test_order_before_the_engines_first_start_has_session_output(cluster: Cluster) -> None:
     cluster.start()
     submitter = cluster.start_submitter(firm=1)
