@@ -11,3 +11,7 @@ A model compared each statement with the documents and the journal. These except
 | A repeated `halt` or `resume` does nothing | It logs entries, and leaves the state unchanged | [Two answers can be stale](bugs/bug-halt-trusts-stale-answers.md) | See that entry |
 | An order leaves at the next `flush()`, `poll()` or `wait()` | What a full TCP socket buffer refuses waits for a later poll, and so does a datagram that is lost or exceeds the window. `poll()` may defer a partial batch on a busy link | The alternative is to block, and [larger batches](client-batches.md) raise the rate | `batch_deferral_test.cpp` requires the deferral |
 | A link whose datagrams stop passing continues over TLS | It closes and reconnects, which can change the view | [A link has one data path](datagram-transport.md) | `PathChoiceTest.LinkWhoseDatagramsStopPassingReconnectsWithTls` requires the exception |
+| An order leaves at the next `wait()` | On the network, a `wait()` of at most 4 ms may defer a partial batch | [One packet per order](where-the-time-goes.md#packets-per-order) | `OnlyAShortWaitOnTheNetworkDefers` requires the exception |
+| A late order is resent after the resend timeout | The resend waits up to 1 s while earlier orders of its link commit | [Resends caused a collapse](flow-control.md) | See that entry |
+| A member is not replaced for a pause below 10 ms | With the new default, a pause of 3.5 to 10 ms can replace it | [A shorter failover](seven-rules.md) | `PausesBelowTheTimeout*` now follows the current timeout |
+| A faulty direct firm's backoff grows to 160 s | It ends at 10 s | [One backoff](seven-rules.md) | See that entry |

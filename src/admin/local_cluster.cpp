@@ -31,7 +31,8 @@ constexpr Duration kMinRestartInterval = 1s;
 
 // Status 2 is an invalid configuration or a replaced node, and 127 a missing program.
 bool can_restart_help(const ExitStatus& status) {
-  return status.exit_code != 0 && status.exit_code != 2 && status.exit_code != 127;
+  const int exit_code = status.exit_code.value_or(1);
+  return exit_code != 0 && exit_code != 2 && exit_code != 127;
 }
 
 // Changes when the node starts to listen, because it then creates or replaces its socket file.
