@@ -21,15 +21,18 @@ void ResendPolicy::set_first_sample(Duration latency) {
 
 void ResendPolicy::record_commit(MonotonicTime now, MonotonicTime send_time,
                                  MonotonicTime resend_time) {
-  if (!lowest_latency_) set_first_sample(std::min(mean_latency_, now - send_time));
+  // The wait for a resend is not part of the sample. Otherwise a replica that makes each order wait
+  // for one would double the timeout with each order.
+  const Duration latency = now - std::max(send_time, resend_time);
+  // The earlier samples may all have waited through an outage.
+  if (!lowest_latency_ || now - send_time < *lowest_latency_ / 2) {
+    set_first_sample(std::min(mean_latency_, latency));
+  }
   lowest_latency_ = std::min(lowest_latency_.value_or(Duration::max()), now - send_time);
   // One sample per round trip, so that the orders which waited through a stall count once.
   if (send_time < sample_time_) return;
   sample_time_ = now;
   latency_sample_ = now - send_time;
-  // The wait for a resend is not part of the sample. Otherwise a replica that makes each order wait
-  // for one would double the timeout with each order.
-  const Duration latency = now - std::max(send_time, resend_time);
   // TCP's estimator. The clamp keeps one order that waited through an outage from setting it.
   const Duration error = std::min(latency, 2 * get_timeout()) - mean_latency_;
   mean_latency_ += error / 8;

@@ -60,6 +60,21 @@ TEST(ResendPolicyTest, SlowOpenCountsOnlyUntilAnOrderCommits) {
   EXPECT_EQ(policy.get_timeout(), 10ms);
 }
 
+TEST(ResendPolicyTest, CensoredFirstOrderDoesNotKeepTheTimeoutOfASlowOpen) {
+  ResendPolicy policy(10ms, 1);
+  policy.record_open(1h);
+  policy.record_commit(kStart + 201ms, kStart, kStart + 200ms);
+  EXPECT_EQ(policy.get_timeout(), 10ms);
+}
+
+TEST(ResendPolicyTest, FastOrderCorrectsTheTimeoutOfASlowOpenAndFirstOrder) {
+  ResendPolicy policy(10ms, 1);
+  policy.record_open(1h);
+  policy.record_commit(kStart + 100ms, kStart);
+  policy.record_commit(kStart + 101ms, kStart + 100ms);
+  EXPECT_EQ(policy.get_timeout(), 10ms);
+}
+
 TEST(ResendPolicyTest, SigningBudgetServesSimultaneousTimeoutsInTurn) {
   ResendPolicy policy(10ms, 1);
   for (int session = 1; session <= 600; ++session) {

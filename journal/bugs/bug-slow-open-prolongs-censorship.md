@@ -1,0 +1,12 @@
+# A slow open prolonged a liar's censorship
+
+**Symptom.** In simulator seeds 24032 and 55702 an order took 168 and 229 ms beside a liar, where the bounds were 136 and 154 ms.
+
+**Cause.** A session's open sets the first resend timeout, up to 200 ms if it waited through an outage. The first order's latency then corrects that. A censored first order waited for
+that very timeout, so it confirmed it, and the estimate fell only by an eighth per order.
+
+**Fix.** The first sample excludes the wait for a resend, like every later one. And a latency below half of the lowest so far starts the estimate again,
+because the first order may have waited through the outage too. Each change by itself fixed one of the two seeds.
+The first order itself can still wait 200 ms.
+
+**Test.** `CensoredFirstOrderDoesNotKeepTheTimeoutOfASlowOpen`, `FastOrderCorrectsTheTimeoutOfASlowOpenAndFirstOrder`, and both seeds.
