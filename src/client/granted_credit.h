@@ -12,10 +12,7 @@ class GrantedCredit {
   GrantedCredit() { grants_.values.fill(protocol::kMaxCredit); }
 
   // `credit` may be any value.
-  void record_grant(protocol::ReplicaId replica, std::uint32_t credit) {
-    grants_[replica] = std::clamp(credit, 1U, protocol::kMaxCredit);
-    credit_ = get_quorum_value(grants_);
-  }
+  void record_grant(protocol::ReplicaId replica, std::uint32_t credit);
   void forget_grant(protocol::ReplicaId replica) { record_grant(replica, protocol::kMaxCredit); }
 
   // Whether a session with `used_bytes` outstanding may send one more order, of any size. So one

@@ -77,7 +77,14 @@ class FuseFile {
     std::ignore = ::write(device_.get(), &reply, sizeof(reply));
   }
 
-  FileDescriptor device_{::open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC)};
+  // Above the sockets. A copy in a closing thread's descriptor table would keep the connection open
+  // after the server has stopped, and that thread would then wait forever for its flush.
+  static FileDescriptor open_device() {
+    const FileDescriptor device(::open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+    return FileDescriptor(::fcntl(device.get(), F_DUPFD_CLOEXEC, 900));
+  }
+
+  FileDescriptor device_ = open_device();
   FileDescriptor mount_;
   ByteVector buffer_ = ByteVector(FUSE_MIN_READ_BUFFER);
   std::jthread server_;
