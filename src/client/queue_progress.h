@@ -17,10 +17,7 @@ class QueueProgress {
   }
 
   // An order may be overtaken by those of the next half of the resend `timeout`.
-  [[nodiscard]] bool is_queued(MonotonicTime send_time, Duration timeout, MonotonicTime now) const {
-    return now < commit_time_ + timeout && committed_send_time_ < send_time + timeout / 2 &&
-           now < send_time + ResendPolicy::kMaxTimeout;
-  }
+  [[nodiscard]] bool is_queued(MonotonicTime send_time, Duration timeout, MonotonicTime now) const;
 
  private:
   MonotonicTime commit_time_{};

@@ -3,6 +3,8 @@
 #include <linux/fuse.h>
 #include <sys/mount.h>
 
+#include <filesystem>
+#include <fstream>
 #include <future>
 
 #include "link/channel.h"
@@ -12,6 +14,17 @@
 
 namespace slotlog::link {
 namespace {
+
+bool has_closing_thread() {
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread("/proc/self/task", error), end; thread != end;
+       thread.increment(error)) {
+    std::string name;
+    std::ifstream(thread->path() / "comm") >> name;
+    if (name == "link-closer") return true;
+  }
+  return false;
+}
 
 // A FUSE file system of one file, which is attached to no directory.
 class FuseFile {
@@ -31,6 +44,14 @@ class FuseFile {
     server_ = std::jthread([this](const std::stop_token& stop_token) {
       while (!stop_token.stop_requested()) serve_request();
     });
+  }
+
+  // A closing thread has a copy of the descriptor table, so it keeps the connection open while it
+  // flushes the file. Without the server it would wait forever, and the process could not exit.
+  ~FuseFile() {
+    blocks_close = false;
+    blocks_close.notify_all();
+    while (has_closing_thread()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
 
   [[nodiscard]] bool is_mounted() const { return mount_.is_open(); }
@@ -77,14 +98,7 @@ class FuseFile {
     std::ignore = ::write(device_.get(), &reply, sizeof(reply));
   }
 
-  // Above the sockets. A copy in a closing thread's descriptor table would keep the connection open
-  // after the server has stopped, and that thread would then wait forever for its flush.
-  static FileDescriptor open_device() {
-    const FileDescriptor device(::open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
-    return FileDescriptor(::fcntl(device.get(), F_DUPFD_CLOEXEC, 900));
-  }
-
-  FileDescriptor device_ = open_device();
+  FileDescriptor device_{::open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC)};
   FileDescriptor mount_;
   ByteVector buffer_ = ByteVector(FUSE_MIN_READ_BUFFER);
   std::jthread server_;

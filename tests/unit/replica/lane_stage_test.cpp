@@ -149,6 +149,7 @@ class LaneStageTest : public testing::Test {
                       &poller_,
                       &poller_,
                       &poller_,
+                      &poller_,
                       &poller_}};
   SharedStatus shared_status_{kFirmCount};
   Ed25519Keyring keyring_ = make_keyring(kReplica);

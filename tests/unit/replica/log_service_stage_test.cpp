@@ -68,6 +68,7 @@ class LogServiceStageTest : public testing::TestWithParam<PeerMessage> {
                       &poller_,
                       &poller_,
                       &poller_,
+                      &poller_,
                       &poller_}};
   std::optional<LogServiceStage> stage_;
   ring::ReadBuffer read_buffer_{kMaxPeerMessageSize};
