@@ -35,6 +35,8 @@ def parse_options() -> SoakOptions:
         help="of each log, and its first batch number; 4294000000 is just below 2^32")
     add("--duration", type=float, default=3600, help="seconds of load")
     add("--firms", type=int, default=600, help="of the standard workload")
+    add("--firm-exponent", type=float, default=1, help="of the firms' Zipf shares")
+    add("--size", type=int, help="payload bytes, in place of the standard mix")
     add("--engine-share", type=float, default=0.1,
         help="the part of the rate that is crossing OUCH orders")
     add("--round-seconds", type=float, default=30, help="the length of one `slotlog bench`")

@@ -1,6 +1,7 @@
 """The load of a soak: an order_driver per partition, and consecutive runs of `slotlog bench`."""
 
 import json
+import math
 import signal
 import statistics
 import time
@@ -16,6 +17,10 @@ from soak_options import ENGINE_FIRM_COUNT, SoakOptions
 TIMEOUT_SECONDS = 120
 # Gives the partitions about equal rates.
 SYMBOL_EXPONENT = 0.5
+# One run offers load while another verifies. More would multiply the load on a slow machine.
+MAX_RUNNING_BENCHES = 2
+# Orders per second. It leaves a generator thread time to catch up after a fault.
+RATE_PER_THREAD = 1_000_000
 
 
 class SoakError(Exception):
@@ -69,7 +74,8 @@ class SoakLoad:
         if self._round_end_time is None:
             if "started" in self._benches[-1].read_stderr().splitlines():
                 self._round_end_time = time.monotonic() + self._round_seconds
-        elif time.monotonic() >= self._round_end_time and self._remaining_seconds > 0:
+        elif (time.monotonic() >= self._round_end_time and self._remaining_seconds > 0
+              and len(self._benches) < MAX_RUNNING_BENCHES):
             self._start_round()
         while self._benches and not self._benches[0].is_running():
             self._record_round(self._benches.pop(0))
@@ -92,6 +98,9 @@ class SoakLoad:
             "bench", "--json", "--rate", options.rate * (1 - options.engine_share),
             "--duration", self._round_seconds, "--firms", options.firms,
             "--seed", options.seed + len(self.rounds) + len(self._benches),
+            "--firm-exponent", options.firm_exponent,
+            *(["--size", options.size] if options.size else []),
+            "--threads", math.ceil(options.rate / RATE_PER_THREAD),
             "--symbol-exponent", SYMBOL_EXPONENT, "--timeout", TIMEOUT_SECONDS))
         self._benches[-1].stdin.close()
 

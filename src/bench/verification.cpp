@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/shutdown_signal.h"
 #include "bench/log_checker.h"
 #include "config/config_file.h"
@@ -13,6 +15,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kConnectTimeout = std::chrono::seconds(3);
 constexpr Duration kPollTimeout = std::chrono::milliseconds(100);
+// During the load a verifier sleeps this long when it is up to date, to leave its core to the run.
+constexpr Duration kLoadSleepDuration = std::chrono::microseconds(500);
 
 // An index at or before that of every order that is submitted from now on.
 std::uint64_t find_next_index(const std::filesystem::path& cluster_directory) {
@@ -96,7 +100,10 @@ ReplicaVerdict LogVerifier::replay_log(Subscriber& subscriber) const {
     if (is_cancelled_ || is_shutdown_requested()) {
       return {Verdict::kIncomplete, "the run was interrupted"};
     }
-    const std::span<const Entry> entries = subscriber.wait(kPollTimeout);
+    const bool is_load_running = !has_histories_;
+    const std::span<const Entry> entries =
+        is_load_running ? subscriber.poll() : subscriber.wait(kPollTimeout);
+    if (is_load_running && entries.empty()) std::this_thread::sleep_for(kLoadSleepDuration);
     for (const Entry& entry : entries) {
       if (entry.session.firm >= firms_.first && entry.session.firm <= firms_.last)
         checker.add_entry(entry);
