@@ -128,6 +128,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [A load generator for the gateway that does not measure itself](gateway-load-generator.md)
 - [The figures of batches and the datagram transport](batches-and-network-figures.md)
 - [The final figures of 0.4](final-figures.md)
+- [Figures of earlier commits](earlier-figures.md)
 - [Running on separate machines](separate-machines.md)
 - [What the fixes after 0.3.0 cost](cost-of-fixes.md)
 - [Where the time goes](where-the-time-goes.md)

@@ -82,4 +82,4 @@ test of its own.
 A sparse order took 7 to 11 bare syncs with all replicas on one disk. Each replica syncs three times per order (the vote, the
 prepared position and the commit mark), which makes nine on that one device. The benchmark therefore put one replica
 on the disk and two on tmpfs, and then showed 0.4 to 1.3 syncs, which is impossible: the two had excluded the third as slow.
-It now raises the failure timeout, and prints the members. The current figures are in `docs/performance-machines.md`.
+It now raises the failure timeout, and prints the members. [Its figures](earlier-figures.md#disk-durability) have their own entry.

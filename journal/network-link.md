@@ -118,7 +118,7 @@ the highest rate measured that stays under a millisecond.
 ### Long paths
 
 With a repair timeout of 1 ms plus twice the smoothed round trip, datagrams ran at 2 ms and 20 ms
-(`docs/performance-machines.md`). They were no faster, and at 20 ms with loss slower. The likely reason:
+([figures](earlier-figures.md#datagrams-on-long-paths)). They were no faster, and at 20 ms with loss slower. The likely reason:
 a loss is reported after one round trip either way, and the repair then repeats the whole window over a TCP
 connection whose congestion window has shrunk. The code is in `experiments/long_path_datagrams`.
 

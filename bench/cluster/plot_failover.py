@@ -53,7 +53,7 @@ def main() -> None:
     parser.add_argument("--bin-directory", type=Path, default=REPOSITORY / "build/release/bin")
     parser.add_argument("--rate", type=int, default=1_500_000, help="orders per second")
     parser.add_argument("--repeat", type=int, default=5)
-    parser.add_argument("--output", type=Path, default=REPOSITORY / "docs/failover.svg")
+    parser.add_argument("--output", type=Path, default=Path("failover.svg"))
     arguments = parser.parse_args()
 
     options = Options(bin_directory=arguments.bin_directory.resolve(), rate=arguments.rate)
