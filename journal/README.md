@@ -87,6 +87,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Operating a market](operating-a-market.md)
 - [The routing map](routing-map.md)
 - [Promoting a second site](site-promotion.md)
+- [The standby reads one replica](standby-source.md)
 
 ## Engines and market data
 

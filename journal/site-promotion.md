@@ -52,11 +52,28 @@ A table of each firm's first void sequence would have to come from the engines. 
 precedes the first void index, both sites computed it, and all earlier ones, from the same entries. Two sites can each have run `accept-build` with
 different effects under the same letter, so only a name without that letter qualifies.
 
+## Before the halt
+
+The steps after the terminal halt need two engines and a route from the standby to one of them. `--planned` now runs those same steps once before the halt, with an
+ordinary snapshot. Reading `status` instead would not show a firewall between the sites. `spec/site_promotion.pml` models the halt. Its wrong variants show that the
+argument needs all of these: the copy has only durable entries, the fence outlasts a `recover`, and halted orders are refused.
+
+## Starting the site
+
+`--up` continues as `up`, which has gained `--gateway`. As the default it would make a script that waits for the exit hang. A daemon would have no supervisor, and
+would make a following `up` fail.
+
+## Fail-back
+
+| Option | Result |
+|---|---|
+| Link the old replica's segments | Rejected on paper: the last kept segment has void entries, and one replica's files are not verified |
+| Use the old files without an option | Rejected on paper: a liar's files, or a new site that has trimmed their end, would stop a standby that works without them |
+| **`--from-replica N` stages the verified batches up to the first void index** | A partial copy is a valid prefix, so a crash needs no rule |
+
+The engine's output is copied without its manifest. The mirror reuses each block that has the certified digest, so it needed no change.
+
 ## Not built
 
-- The standby still takes the log from all three replicas, and its lag over a round trip of 30 ms is not measured.
-- Fail-back copies only the difference if the first site has a standby's copy. The old replicas' files cannot seed one.
-- With `--hosts` the bundles hold the history, and their transfer grows with it. `promote` starts no process.
-- No promotion of more than 1 GB is timed.
-- No test promotes beside a lying replica. The fence is a rule of command validation, which the simulator tests without one.
+- With `--hosts` the bundles hold the history, and their transfer grows with it.
 - A gateway rejects the old session name once `accept-build` has changed it.

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Measures how soon a wiped host's replica votes and its engine serves, under the standard load.
 
-The cluster is under TMPDIR, and needs 3 times --log-gb there, and 0.7 GB per second of load.
+It also times the `promote` that gives the replicas hard links to a standby's copy of --log-gb. The
+cluster is under TMPDIR, and needs that, 10 GB to write it, and 2 GB per second of load.
 """
 
 import argparse
@@ -11,23 +12,25 @@ import statistics
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 sys.path.insert(0, str(REPOSITORY / "tests/cluster"))
 
-from harness.cluster import Cluster  # noqa: E402
+from harness.cluster import NODES, Cluster  # noqa: E402
 from harness.engines import start_engine, start_engines  # noqa: E402
 from harness.load_campaign import start_with_product_defaults  # noqa: E402
 from harness.rejoining import WIPED_ID, WIPED_NODE, wipe_replica  # noqa: E402
+from harness.standby import copy_client_files, read_report, start_standby  # noqa: E402
 from harness.storage import list_segments  # noqa: E402
 from harness.waiting import wait_until  # noqa: E402
 
 BASELINE_SECONDS = 2
 FILL_BYTES_PER_SECOND = 600e6
-FILL_ORDER_SIZE = 1024
+FILL_ORDER_SIZE = 4000
+FILL_ROUND_BYTES = 2 << 30
 MILESTONES: dict[str, Callable[[dict[str, Any]], bool]] = {
     "vote_s": lambda status: bool(status["replicas"][WIPED_ID].get("path") == "fast"),
     "tolerates_fault_s": lambda status: bool(status["tolerates_fault"]),
@@ -35,17 +38,45 @@ MILESTONES: dict[str, Callable[[dict[str, Any]], bool]] = {
 }
 
 
-def get_log_bytes(cluster: Cluster) -> int:
-    return sum(path.stat().st_size for path in list_segments(cluster, "replica-0"))
+def count_bytes(paths: Iterable[Path]) -> int:
+    return sum(path.stat().st_size for path in paths)
 
 
-def measure_rejoin(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, object]:
-    start_with_product_defaults(cluster, 600)
+def count_backfilled_bytes(cluster: Cluster) -> int:
+    segment_count = cluster.nodes[WIPED_NODE].read_stderr().count("fetched the older indexes")
+    return count_bytes(list_segments(cluster, WIPED_NODE)[:segment_count])
+
+
+def create_history(cluster: Cluster, history: Path, log_bytes: float) -> None:
+    """Leaves a standby's copy and its directory in `history`. The replicas trim their logs."""
+    start_with_product_defaults(cluster, 600, retention_bytes=FILL_ROUND_BYTES, idle_mode="sleep")
     engines = start_engines(cluster)
-    while (missing_bytes := arguments.log_gb * 1e9 - get_log_bytes(cluster)) > 0:
+    standby = start_standby(cluster, history / "copy")
+    while (missing_bytes := log_bytes - count_bytes(history.glob("copy/segments/*"))) > 0:
         cluster.read_output("bench", "--size", FILL_ORDER_SIZE, "--rate",
-                            FILL_BYTES_PER_SECOND / FILL_ORDER_SIZE, "--duration",
-                            min(5, 0.1 + missing_bytes / FILL_BYTES_PER_SECOND))
+                            FILL_BYTES_PER_SECOND / FILL_ORDER_SIZE, "--timeout", 50, "--duration",
+                            0.1 + min(FILL_ROUND_BYTES / 2, missing_bytes) / FILL_BYTES_PER_SECOND)
+        index = json.loads(cluster.read_output("snapshot"))["index"]
+        wait_until(lambda: read_report(standby)["snapshot_index"] >= index, "the standby follows")
+    assert standby.terminate() == 0
+    cluster.set_setting("idle_mode", "adaptive")
+    copy_client_files(cluster.directory, history / "site")
+    for engine in engines:
+        engine.kill()
+    cluster.cut_power(*NODES)
+    shutil.rmtree(cluster.directory)
+
+
+def measure_rejoin(cluster: Cluster, history: Path,
+                   arguments: argparse.Namespace) -> dict[str, object]:
+    copy_client_files(history / "site", cluster.directory)
+    start_time = time.monotonic()
+    cluster.read_output("promote", "--standby", history / "copy")
+    result: dict[str, object] = {"promote_s": round(time.monotonic() - start_time, 2)}
+    engines = start_engines(cluster)
+    cluster.start_nodes(*NODES)
+    cluster.wait_until_healthy()
+    result["healthy_site_s"] = round(time.monotonic() - start_time, 2)
     bench = cluster.start_command("bench", "--json", "--rate", arguments.rate, "--duration",
                                   arguments.duration, "--timeout", 60)
     wait_until(lambda: "started" in bench.read_stderr(), "the load has started")
@@ -54,17 +85,26 @@ def measure_rejoin(cluster: Cluster, arguments: argparse.Namespace) -> dict[str,
     engines[WIPED_ID].kill()
     wipe_replica(cluster)
     shutil.rmtree(cluster.directory / WIPED_NODE)
-    result: dict[str, object] = {"log_gb": round(get_log_bytes(cluster) / 1e9, 1)}
+    result["log_gb"] = round(count_bytes(list_segments(cluster, "replica-0")) / 1e9, 1)
     start_time = time.monotonic()
     start_engine(cluster, WIPED_ID)
     cluster.start_nodes(WIPED_NODE)
     times: dict[str, float] = {}
-    while len(times) < len(MILESTONES) and bench.is_running():
+    # The time at which the backfilled bytes grew, and their count.
+    samples: list[tuple[float, int]] = []
+    end_time = load_start_time + arguments.duration
+    while len(times) < len(MILESTONES) and time.monotonic() < end_time:
         status = cluster.get_status()
         for name, is_reached in MILESTONES.items():
             if is_reached(status):
                 times.setdefault(name, round(time.monotonic() - start_time, 2))
+        byte_count = count_backfilled_bytes(cluster)
+        if byte_count > (samples[-1][1] if samples else 0):
+            samples.append((time.monotonic(), byte_count))
         time.sleep(0.1)
+    if len(samples) > 1:
+        result["backfill_gb_per_s"] = round(
+            (samples[-1][1] - samples[0][1]) / (samples[-1][0] - samples[0][0]) / 1e9, 2)
     bench.wait_for_exit(arguments.duration + 600)
     report = json.loads(bench.read_stdout())
 
@@ -85,14 +125,20 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bin-directory", type=Path, default=REPOSITORY / "build/release/bin")
     parser.add_argument("--log-gb", type=float, default=1)
+    parser.add_argument("--history", type=Path,
+                        help="keeps the copy for later runs; on the file system of TMPDIR")
     parser.add_argument("--rate", type=int, default=1_500_000)
-    parser.add_argument("--duration", type=float, default=15, help="of the load, in seconds")
+    parser.add_argument("--duration", type=float, default=15, help="of the load; 0 for none")
     parser.add_argument("--print-log", action="store_true", help="of the wiped replica")
     arguments = parser.parse_args()
     cluster = Cluster(arguments.bin_directory.resolve(),
                       Path(tempfile.mkdtemp(prefix="slotlog-rejoin-")), "shm")
     try:
-        print(json.dumps(measure_rejoin(cluster, arguments)))
+        history = arguments.history or cluster.directory.with_name("history")
+        if not (history / "site").exists():
+            create_history(cluster, history, arguments.log_gb * 1e9)
+        if arguments.duration > 0:
+            print(json.dumps(measure_rejoin(cluster, history, arguments)))
         if arguments.print_log:
             print(cluster.nodes[WIPED_NODE].read_stderr())
     finally:

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <fstream>
 
-#include "admin/local_nodes.h"
 #include "admin/status_query.h"
 #include "admin/status_table.h"
 #include "base/errors.h"
@@ -79,6 +78,11 @@ LocalCluster::LocalCluster(const config::ClusterConfig& config, LaunchOptions op
     if (options_.run_on_host || !has_process || has_local_process(partition))
       start_partition(partition);
   }
+  if (options_.gateway_options.empty()) return;
+  Node& gateway = nodes_.emplace_back();
+  gateway.config = &configs_.front();
+  gateway.identity = {link::Role::kGateway, 0};
+  start_node(gateway);
 }
 
 void LocalCluster::start_partition(const config::ClusterConfig& config) {
@@ -106,9 +110,21 @@ void LocalCluster::start_partition(const config::ClusterConfig& config) {
   for (const std::uint32_t id : list_local_spares(config)) add_node({kSpareRole, id});
 }
 
+NodeCommand LocalCluster::make_command(const Node& node) const {
+  if (node.identity.role != link::Role::kGateway) {
+    return make_node_command(*node.config, node.identity, options_.program,
+                             options_.engine_command);
+  }
+  const std::string script = fmt::format(R"(exec "$0" gateway "$@" {})", options_.gateway_options);
+  NodeCommand command{"/bin/sh", {"-c", script, options_.program, node.config->directory}};
+  if (options_.partition) {
+    command.arguments.push_back(fmt::format("--partition={}", *options_.partition));
+  }
+  return command;
+}
+
 void LocalCluster::start_node(Node& node) {
-  const NodeCommand command =
-      make_node_command(*node.config, node.identity, options_.program, options_.engine_command);
+  const NodeCommand command = make_command(node);
   const auto start_process = [&] {
     node.process.emplace(command.program, command.arguments, get_log_path(node));
   };
@@ -170,8 +186,8 @@ std::vector<std::string> LocalCluster::collect_exits() {
 
 bool LocalCluster::stop_nodes() {
   bool is_clean = true;
-  for (const link::Role role :
-       {link::Role::kReplica, link::Role::kEngine, kSpareRole, link::Role::kMemnode}) {
+  for (const link::Role role : {link::Role::kGateway, link::Role::kReplica, link::Role::kEngine,
+                                kSpareRole, link::Role::kMemnode}) {
     is_clean &= stop_role(role);
   }
   nodes_.clear();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "admin/child_process.h"
+#include "admin/local_nodes.h"
 #include "config/cluster_config.h"
 
 namespace slotlog::admin {
@@ -25,6 +26,8 @@ struct LaunchOptions {
   std::optional<std::uint32_t> partition;
   // The shell command of the engine beside each replica; empty for none.
   std::string engine_command;
+  // The options of a gateway for the market, as shell words; empty for none.
+  std::string gateway_options;
   // Whether a process that fails is started again, unless its status shows that this cannot help.
   bool restarts_nodes = false;
 };
@@ -50,8 +53,8 @@ class LocalCluster {
   std::vector<std::string> collect_exits();
   [[nodiscard]] bool has_running_node() const { return !nodes_.empty(); }
 
-  // Shuts down the replicas, the engines, the spares, then the memory nodes. Returns whether all
-  // exited cleanly.
+  // Shuts down the gateway, the replicas, the engines, the spares, then the memory nodes. Returns
+  // whether all exited cleanly.
   bool stop_nodes();
 
  private:
@@ -65,6 +68,7 @@ class LocalCluster {
   };
 
   void start_partition(const config::ClusterConfig& config);
+  [[nodiscard]] NodeCommand make_command(const Node& node) const;
   void start_node(Node& node);
   bool stop_role(link::Role role);
   [[nodiscard]] bool are_nodes_listening() const;

@@ -56,13 +56,16 @@ std::string format_gateways(const Json& gateways) {
 
 // Empty unless two replicas report a halt.
 std::string format_halt(const Json& replicas) {
-  const auto has_state = [&](std::string_view state) {
+  const auto has_value = [&](const char* key, const Json& value) {
     return std::count_if(replicas.begin(), replicas.end(), [&](const Json& replica) {
-             return get_field(replica, "trading") == state;
+             return get_field(replica, key) == value;
            }) >= 2;
   };
-  if (has_state("halted")) return " Trading is halted.";
-  return has_state("halting") ? " A halt has begun, but orders can still commit." : "";
+  if (has_value("terminal_halt", true)) {
+    return " The halt is terminal: `promote --planned` has ended this site's log.";
+  }
+  if (has_value("trading", "halted")) return " Trading is halted.";
+  return has_value("trading", "halting") ? " A halt has begun, but orders can still commit." : "";
 }
 
 // What takes the space of a disk that is low on it.

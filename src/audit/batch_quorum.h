@@ -1,21 +1,27 @@
 #pragma once
 
 #include "audit/copy_lag.h"
+#include "audit/source_deadline.h"
 #include "client/log_source.h"
 
 namespace slotlog::audit {
 
-// Reads all replicas, and yields a batch record once two of them have the same bytes on their
-// disks.
+// Reads the log from one replica, the source. The other two are witnesses: each sends only the
+// newest batch that the source has sent, once per round trip. That batch's digest covers all
+// earlier ones. Each replica sends only what its disk has.
 class BatchQuorum {
  public:
   // The first record is the one that holds `next_index`. `poller` must outlive this object.
   BatchQuorum(const config::ClusterConfig& config, std::uint32_t subscriber_id,
               std::uint64_t next_index, link::Poller& poller);
 
-  // Appends the next records, and returns whether any replica sent something. Throws
-  // SubscriptionError if two replicas cannot send the next batch.
+  // Appends the next records, and returns whether any replica sent something. Two replicas have
+  // sent the last appended record, and the first one since the construction or reject_records().
+  // The caller must verify the chain between them. Throws SubscriptionError if two replicas cannot
+  // send the next batch.
   bool poll_records(MonotonicTime now, ByteVector& records);
+  // Continues at `next_index` with another source, because the chain of the records was invalid.
+  void reject_records(std::uint64_t next_index);
   // See client::check_quorum_start().
   void check_start() const;
   [[nodiscard]] MonotonicTime get_next_deadline(MonotonicTime now) const;
@@ -29,13 +35,34 @@ class BatchQuorum {
   [[nodiscard]] std::string describe_connect_failures() const;
 
  private:
-  void discard_old_batches(std::size_t replica);
-  [[nodiscard]] const protocol::BatchRecord* find_agreed_batch() const;
+  struct Sample {
+    // Of the requested record, on the scale of `confirmed_bytes_`.
+    std::uint64_t offset = 0;
+    // Empty until the witness has sent it.
+    ByteVector record;
+  };
 
-  std::vector<client::LogSource> sources_;
-  // Per replica, the batches of its last poll that are not yet matched.
-  std::array<std::span<const protocol::BatchRecord>, protocol::kReplicaCount> unmatched_;
+  bool read_source(MonotonicTime now);
+  bool read_witness(std::size_t replica, MonotonicTime now);
+  // Appends the records that the witness's sample confirms, and requests its next sample.
+  void compare_sample(std::size_t replica, ByteVector& records);
+  void request_sample(std::size_t replica);
+  void select_next_source();
+  [[nodiscard]] bool can_send(std::size_t replica) const;
+  [[nodiscard]] bool has_buffer_space() const;
+  [[nodiscard]] std::uint64_t get_durable_index() const;
+
+  std::vector<client::LogSource> replicas_;
+  std::size_t source_ = 0;
+  SourceDeadline deadline_;
+  std::array<Sample, protocol::kReplicaCount> samples_;
+  // The source's records from `next_index_` on, and the offset of the last one.
+  ByteVector unconfirmed_records_;
+  std::size_t last_record_offset_ = 0;
+  std::uint64_t confirmed_bytes_ = 0;
   std::uint64_t next_index_;
+  // Of the last confirmed record.
+  std::uint64_t timestamp_ns_ = 0;
 };
 
 }  // namespace slotlog::audit

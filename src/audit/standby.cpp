@@ -5,6 +5,7 @@
 #include <future>
 
 #include "audit/batch_quorum.h"
+#include "audit/copy_seed.h"
 #include "audit/engine_copy.h"
 #include "audit/table_download.h"
 #include "base/errors.h"
@@ -87,8 +88,10 @@ class Standby {
         options_(&options),
         lock_(lock_output_directory(config, options.output_directory)),
         copy_(make_copy_options(config, options.output_directory),
-              config.settings.checkpoint_interval_bytes),
-        engine_copy_(config, options.subscriber_id, options.output_directory) {
+              config.settings.checkpoint_interval_bytes) {
+    if (options.seed_replica)
+      seed_copy(config, *options.seed_replica, options.output_directory, copy_);
+    engine_copy_.emplace(config, options.subscriber_id, options.output_directory);
     read_copy_status();
     subscribe_from(status_.durable_index + 1);
   }
@@ -124,6 +127,7 @@ class Standby {
  private:
   void subscribe_from(std::uint64_t index) {
     quorum_.emplace(*config_, options_->subscriber_id, index, poller_);
+    start_index_ = index;
   }
 
   bool poll_records(MonotonicTime now) {
@@ -148,13 +152,33 @@ class Standby {
     write_time_ = now + kWriteInterval;
     written_records_.swap(pending_records_);
     pending_records_.clear();
-    write_ = std::async(std::launch::async, [this] { copy_.append_records(written_records_); });
+    write_ =
+        std::async(std::launch::async, [this] { return copy_.append_records(written_records_); });
   }
 
   void finish_write() {
     if (!write_.valid()) return;
-    write_.get();
+    if (!write_.get()) return reject_records();
     read_copy_status();
+  }
+
+  // `written_records_` do not continue the chain. That is the source's fault, unless it concerns
+  // the record at `start_index_`, which two replicas have sent.
+  void reject_records() {
+    const std::optional<LogTip> tip = copy_.get_tip();
+    ByteSpan records = written_records_;
+    std::vector<Digest> digests;
+    if (tip && status_.durable_index < start_index_ &&
+        !verify_batch_record(read_batch_record(records).value(), *tip, digests)) {
+      throw std::runtime_error(fmt::format("the batch at index {} does not continue the log in {}",
+                                           start_index_, options_->output_directory.string()));
+    }
+    start_index_ = std::max(start_index_, status_.durable_index + 1);
+    spdlog::warn("a replica sent an invalid batch at or after index {}; reading from another one",
+                 start_index_);
+    pending_records_.clear();
+    has_records_ = tip.has_value();
+    quorum_->reject_records(start_index_);
   }
 
   void read_copy_status() {
@@ -166,7 +190,7 @@ class Standby {
     is_log_restorable_ = copy_.is_restorable();
     if (is_log_restorable_) {
       const EngineLedger& ledger = copy_.get_registry().get_engine_ledger();
-      engine_copy_.set_ledger(ledger);
+      engine_copy_->set_ledger(ledger);
       status_.has_engines = engine::find_build_index(ledger) != LogIndex{};
       min_snapshot_index_ = find_min_snapshot_index(ledger, copy_.get_first_index());
     } else if (copy_.has_gap() && !std::exchange(has_warned_, true)) {
@@ -196,7 +220,7 @@ class Standby {
     status_.lag =
         std::max(Duration::zero(), now - progress_.get_complete_time().value_or(tip_time_));
     status_.committed_index = std::max(status_.committed_index, status_.durable_index);
-    status_.snapshot_index = engine_copy_.get_snapshot_index();
+    status_.snapshot_index = engine_copy_->get_snapshot_index();
     status_.is_restorable = is_log_restorable_ && status_.snapshot_index >= min_snapshot_index_;
     options_->report_status(status_);
     report_connect_failures(now);
@@ -217,6 +241,8 @@ class Standby {
   link::Poller poller_;
   link::IdleStrategy idle_strategy_{poller_, {.mode = link::IdleMode::kSleep}};
   std::optional<BatchQuorum> quorum_;
+  // Where `quorum_` has last started.
+  std::uint64_t start_index_ = 0;
   ByteVector pending_records_;
   // Once true, the copy can no longer start at a later index.
   bool has_records_ = false;
@@ -236,9 +262,9 @@ class Standby {
   // These two belong to the writing thread while `write_` is valid.
   storage::LogCopy copy_;
   ByteVector written_records_;
-  std::future<void> write_;
+  std::future<bool> write_;
 
-  EngineCopy engine_copy_;
+  std::optional<EngineCopy> engine_copy_;
 };
 
 }  // namespace

@@ -32,6 +32,8 @@ struct StandbyOptions {
   std::function<void(const StandbyStatus&)> report_status;
   // Unless empty, a true result ends the run like a shutdown request.
   std::function<bool()> should_stop;
+  // See seed_copy().
+  std::optional<protocol::ReplicaId> seed_replica;
 };
 
 // Whether `directory` has segments, and is neither an archive nor a node's directory.

@@ -5,10 +5,12 @@
 #include "admin/promotion.h"
 #include "audit/standby.h"
 #include "base/errors.h"
-#include "cli/command.h"
+#include "base/shutdown_signal.h"
+#include "cli/foreground_cluster.h"
 #include "cli/placement_options.h"
 #include "cli/site_fencing.h"
 #include "cli/successor_report.h"
+#include "config/config_file.h"
 
 namespace slotlog::cli {
 namespace {
@@ -38,6 +40,9 @@ class PromoteCommand final : public Command {
                     "With --planned: fail after this long without progress")
         .set_range(0.1, 1e6);
     placement_.add_options(parser);
+    parser.add_flag("--up", starts_nodes_,
+                    "Then continue as `slotlog up DIR`, with these options:");
+    add_launch_options(parser, launch_);
     parser.set_footer(
         "DIR is the standby's cluster directory, and becomes that of the new cluster. After a "
         "failure or a crash, repeat the command.");
@@ -45,6 +50,25 @@ class PromoteCommand final : public Command {
 
   ExitCode run() override {
     placement_.check_options();
+    if (!starts_nodes_ && (!launch_.log_directory.empty() || !launch_.engine_command.empty() ||
+                           !launch_.gateway_options.empty() || launch_.restarts_nodes)) {
+      throw InputError("--log-directory, --engine, --gateway and --restart require --up");
+    }
+    promote_directory();
+    if (!plan_.replica_hosts.empty()) {
+      std::cerr << fmt::format(
+          "Copy each directory in {} to its owner, then run `slotlog up` on each host.\n",
+          (directory_ / "bundles").string());
+    } else if (!starts_nodes_) {
+      std::cerr << fmt::format("Start it with: slotlog up {}\n", directory_.string());
+    }
+    if (!starts_nodes_) return ExitCode::kSuccess;
+    install_shutdown_handler();
+    return run_foreground_cluster(config::load_cluster_config(directory_), launch_);
+  }
+
+ private:
+  void promote_directory() {
     admin::Promotion promotion(directory_);
     std::vector<admin::SuccessorPlan> plans = placement_.plan_successors(directory_, copy_path_);
     for (admin::SuccessorPlan& plan : plans) {
@@ -62,15 +86,8 @@ class PromoteCommand final : public Command {
       const std::vector<File> locks = lock_copies(plans);
       report_successors(directory_, plans, promotion.install_successors(plans));
     }
-    std::cerr << (plan_.replica_hosts.empty()
-                      ? fmt::format("Start it with: slotlog up {}\n", directory_.string())
-                      : fmt::format("Copy each directory in {} to its owner, then run `slotlog up` "
-                                    "on each host.\n",
-                                    (directory_ / "bundles").string()));
-    return ExitCode::kSuccess;
   }
 
- private:
   void fence_old_site(std::span<const admin::SuccessorPlan> plans) const {
     // An invalid option or a running standby must not leave both sites without trading.
     for (const admin::SuccessorPlan& plan : plans) admin::check_plan(plan.plan);
@@ -81,6 +98,8 @@ class PromoteCommand final : public Command {
   std::filesystem::path directory_;
   std::filesystem::path copy_path_;
   bool is_planned_ = false;
+  bool starts_nodes_ = false;
+  admin::LaunchOptions launch_;
   admin::OperatorOptions operator_;
   std::uint32_t subscriber_id_ = 0;
   admin::ClusterPlan plan_;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "admin/engine_operations.h"
 #include "admin/trading_day.h"
 #include "audit/standby.h"
 #include "base/parallel.h"
@@ -10,6 +11,8 @@ namespace slotlog::cli {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+
+constexpr const char* kNotHaltedText = "This run has not halted the old site";
 
 class PartitionFencing {
  public:
@@ -24,8 +27,9 @@ class PartitionFencing {
 
   void catch_up() {
     terminal_index_ = find_terminal_index();
-    if (terminal_index_) return;
-    extend_copy(std::nullopt);
+    if (terminal_index_ || !extend_copy(std::nullopt).has_engines) return;
+    // The same steps follow the terminal halt, which cannot be undone if they fail.
+    extend_copy(take_snapshot());
   }
 
   void log_terminal_halt() {
@@ -46,15 +50,23 @@ class PartitionFencing {
                : std::nullopt;
   }
 
-  // Without `terminal_index`, through the first committed index that two replicas report.
-  void extend_copy(std::optional<std::uint64_t> terminal_index) const {
-    std::optional<std::uint64_t> index = terminal_index;
+  [[nodiscard]] std::uint64_t take_snapshot() const try {
+    admin::OperatorClient client(options_);
+    return admin::take_engine_snapshot(client).at("index");
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("{}. {}", error.what(), kNotHaltedText));
+  }
+
+  // Through `snapshot_index` and any engines' snapshot of it. Without it, through the first
+  // committed index that two replicas report.
+  audit::StandbyStatus extend_copy(std::optional<std::uint64_t> snapshot_index) const {
+    std::optional<std::uint64_t> index = snapshot_index;
     audit::StandbyStatus status;
     MonotonicTime deadline = Clock::now() + options_.timeout;
     const auto is_complete = [&] {
       return index && status.durable_index >= *index &&
              (status.is_restorable || status.durable_index == 0) &&
-             (!status.has_engines || status.snapshot_index >= terminal_index.value_or(0));
+             (!status.has_engines || status.snapshot_index >= snapshot_index.value_or(0));
     };
     const auto update_status = [&](const audit::StandbyStatus& next) {
       if (!index && next.connected_replica_count >= 2) index = next.committed_index;
@@ -66,17 +78,17 @@ class PartitionFencing {
     };
     audit::run_standby(config_, {copy_path_, subscriber_id_, update_status,
                                  [&] { return is_complete() || Clock::now() >= deadline; }});
-    if (is_complete()) return;
+    if (is_complete()) return status;
     throw std::runtime_error(fmt::format(
         "{} is incomplete: it has index {} and snapshot {}, with {} replicas connected. {}",
         copy_path_.string(), status.durable_index, status.snapshot_index,
         status.connected_replica_count,
-        terminal_index
+        terminal_index_
             ? fmt::format("The old site's log ended at index {}. Repeat the command, with two "
                           "engines running. Without --planned it loses no order once the copy has "
                           "that index",
-                          *terminal_index)
-            : "This run has not halted the old site"));
+                          *terminal_index_)
+            : kNotHaltedText));
   }
 
   config::ClusterConfig config_;

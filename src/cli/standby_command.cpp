@@ -38,12 +38,17 @@ class StandbyCommand final : public MarketCommand {
         .set_required()
         .set_value_name("PATH");
     parser.add_option("--subscriber", options_.subscriber_id, "Use the key subscriber-N");
+    parser
+        .add_option(
+            "--from-replica", seed_replica_,
+            "For a fail-back: first copy what replica-N in DIR has from before the promotion")
+        .set_range(0, protocol::kReplicaCount - 1);
     parser.add_option("--report-interval", report_interval_, "Seconds between reports on stdout")
         .set_range(0.1, 1e6);
     parser.add_option("--metrics", metrics_endpoint_, "Also serve the report to Prometheus here")
         .set_value_name("HOST:PORT");
     parser.set_footer(
-        "Stores each batch that two replicas sent, and never votes. `tail --archive PATH` reads "
+        "Stores each batch that two replicas confirm, and never votes. `tail --archive PATH` reads "
         "the copy, and `init --from-archive PATH` starts a cluster from it.");
   }
 
@@ -53,6 +58,7 @@ class StandbyCommand final : public MarketCommand {
 
   ExitCode run_partition() override {
     options_.output_directory = get_partition_path(options_.output_directory);
+    if (seed_replica_) options_.seed_replica = static_cast<protocol::ReplicaId>(*seed_replica_);
     install_shutdown_handler();
     const config::ClusterConfig config = config::load_cluster_config(directory_);
     const auto metrics_server = start_metrics_server(
@@ -91,6 +97,7 @@ class StandbyCommand final : public MarketCommand {
 
   std::filesystem::path directory_;
   audit::StandbyOptions options_;
+  std::optional<std::uint32_t> seed_replica_;
   Duration report_interval_ = std::chrono::seconds(1);
   std::optional<std::string> metrics_endpoint_;
   MonotonicTime report_time_;

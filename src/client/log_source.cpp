@@ -19,15 +19,16 @@ constexpr Duration kConnectPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kProgressQueryInterval = std::chrono::milliseconds(50);
 constexpr std::size_t kMaxReadsPerPoll = 64;
 constexpr std::size_t kBytesPerPoll = 64 * 1024;
+constexpr std::uint64_t kInitialBulkWindowBytes = 256 * 1024;
+
+std::uint64_t get_ring_bytes(bool is_large) {
+  return link::choose_default_ring_sizes({link::Role::kReplica, link::Role::kSubscriber, is_large})
+      .to_dialer_bytes;
+}
 
 // With small batches, tags and headers make the ring bytes up to 2.5 times the record bytes. The
 // rest of the ring takes the heartbeats that arrive while the subscriber does not poll.
-std::uint64_t get_window_bytes(bool has_large_ring) {
-  return link::choose_default_ring_sizes(
-             {link::Role::kReplica, link::Role::kSubscriber, has_large_ring})
-             .to_dialer_bytes /
-         3;
-}
+std::uint64_t get_window_bytes(bool has_large_ring) { return get_ring_bytes(has_large_ring) / 3; }
 
 }  // namespace
 
@@ -45,8 +46,8 @@ LogSource::LogSource(const config::ClusterConfig& config, const link::Credential
                      const Options& options)
     : replica_(replica),
       channel_(config, credentials, replica,
-               options.has_large_window ? LinkSharing::kManyFirms : LinkSharing::kNone, poller),
-      stream_(from_index, get_window_bytes(options.has_large_window), options.is_durable),
+               options.has_large_ring ? LinkSharing::kManyFirms : LinkSharing::kNone, poller),
+      stream_(from_index, get_window_bytes(options.has_large_ring), options.is_durable),
       next_demand_time_(options.demands_syncs ? MonotonicTime{} : MonotonicTime::max()),
       messages_(kBytesPerPoll + link::kMaxRecordBytes),
       entries_(messages_.size() / protocol::kOrderHeaderSize) {}
@@ -99,6 +100,18 @@ void LogSource::skip_to_index(std::uint64_t index) {
   stream_.skip_to_index(index);
   first_index_.reset();
   restart_time_ = subscription_time_ + kMinRestartInterval;
+}
+
+void LogSource::request_one_batch(std::uint64_t index) {
+  stream_.set_window(1, 0);
+  skip_to_index(index);
+}
+
+// A backlog has large messages, whose ring bytes are 4/3 of their record bytes. If small ones
+// overrun the ring, the stream restarts.
+void LogSource::request_bulk_stream(std::uint64_t index) {
+  stream_.set_window(kInitialBulkWindowBytes, get_ring_bytes(/*is_large=*/true) * 2 / 3);
+  skip_to_index(index);
 }
 
 bool LogSource::discard_if_disconnected(std::uint64_t index) {

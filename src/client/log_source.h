@@ -27,7 +27,7 @@ class LogSource {
     bool is_durable = false;
     // See protocol::SyncDemand.
     bool demands_syncs = false;
-    bool has_large_window = false;
+    bool has_large_ring = false;
   };
 
   // `poller` must outlive the source.
@@ -41,6 +41,11 @@ class LogSource {
   std::span<const Entry> poll_entries(MonotonicTime now);
   // Continues at `index` with a new stream.
   void skip_to_index(std::uint64_t index);
+  // Like skip_to_index(), but this and later streams end after one batch. Requires `is_durable`.
+  void request_one_batch(std::uint64_t index);
+  // Like skip_to_index(), but the window of this and later streams starts small, so that an
+  // abandoned one wastes little, and grows to fill a large ring. Requires `has_large_ring`.
+  void request_bulk_stream(std::uint64_t index);
   // For a quorum, in which a replica votes only while its link is open and has the pinned key:
   // otherwise a replaced liar would vote beside the next one. Returns true if the caller must
   // discard this source's unmatched entries. The source then continues at `index`.

@@ -11,6 +11,8 @@ namespace {
 using protocol::EntryType;
 using protocol::Freshness;
 
+constexpr std::uint64_t kMaxUncreditedBytes = 512 * 1024;
+
 static_assert(protocol::get_value(EntryKind::kOrder) == get_value(EntryType::kOrder) &&
               protocol::get_value(EntryKind::kSessionOpen) == get_value(EntryType::kSessionOpen) &&
               protocol::get_value(EntryKind::kSessionClose) ==
@@ -61,7 +63,7 @@ bool decode_entries(const protocol::BatchRecord& record, std::uint64_t first_ind
 
 protocol::Subscribe LogStream::restart_stream() {
   stream_offset_ = 0;
-  byte_limit_ = window_bytes_;
+  byte_limit_ = initial_window_bytes_;
   ++stream_id_;
   return get_subscription();
 }
@@ -94,8 +96,13 @@ bool LogStream::read_batch(ByteSpan& records, std::vector<Entry>& entries) {
 }
 
 std::optional<protocol::Credit> LogStream::take_credit() {
-  if (stream_offset_ + window_bytes_ < byte_limit_ + window_bytes_ / 4) return std::nullopt;
-  byte_limit_ = stream_offset_ + window_bytes_;
+  const std::uint64_t window_bytes =
+      std::min(max_window_bytes_, initial_window_bytes_ + stream_offset_);
+  const std::uint64_t min_credit_bytes = std::min(window_bytes / 4, kMaxUncreditedBytes);
+  if (window_bytes == 0 || stream_offset_ + window_bytes < byte_limit_ + min_credit_bytes) {
+    return std::nullopt;
+  }
+  byte_limit_ = stream_offset_ + window_bytes;
   return protocol::Credit{stream_id_, byte_limit_};
 }
 

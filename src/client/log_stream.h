@@ -19,7 +19,17 @@ class LogStream {
  public:
   // The replica may be `window_bytes` of records, plus one message, ahead of the subscriber.
   LogStream(std::uint64_t from_index, std::uint64_t window_bytes, bool is_durable = false)
-      : next_index_(from_index), window_bytes_(window_bytes), is_durable_(is_durable) {}
+      : next_index_(from_index),
+        initial_window_bytes_(window_bytes),
+        max_window_bytes_(window_bytes),
+        is_durable_(is_durable) {}
+
+  // For later streams. The window grows by each consumed byte, up to `max_bytes`. If that is 0,
+  // a stream gets no credit after its first `initial_bytes`.
+  void set_window(std::uint64_t initial_bytes, std::uint64_t max_bytes) {
+    initial_window_bytes_ = initial_bytes;
+    max_window_bytes_ = max_bytes;
+  }
 
   enum class Result {
     kAccepted,
@@ -45,7 +55,7 @@ class LogStream {
   void clear_committed_index() {
     committed_index_ = first_report_ = recovering_report_ = confirmed_index_ = std::nullopt;
   }
-  // Returns a request once a quarter of the window has been consumed.
+  // Returns a request once a quarter of the window, or 512 KiB, has been consumed.
   std::optional<protocol::Credit> take_credit();
 
   // The batches of the entries that handle_data() has appended since clear_batches().
@@ -76,7 +86,8 @@ class LogStream {
   bool read_batch(ByteSpan& records, std::vector<Entry>& entries);
 
   std::uint64_t next_index_;
-  std::uint64_t window_bytes_;
+  std::uint64_t initial_window_bytes_;
+  std::uint64_t max_window_bytes_;
   bool is_durable_;
   std::uint64_t stream_id_ = 0;
   std::uint64_t stream_offset_ = 0;

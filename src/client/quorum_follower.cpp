@@ -22,6 +22,35 @@ bool are_equal(const Entry& left, const Entry& right) {
          are_equal_bytes(left.engine_record, right.engine_record);
 }
 
+// Asks a source that has failed before `next_index`, or is far behind it, to continue there.
+void skip_if_behind(LogSource& source, std::uint64_t next_index) {
+  const std::uint64_t source_index = source.get_stream().get_next_index();
+  if (source_index < next_index &&
+      (next_index - source_index > kMaxLagEntries || source.get_failure())) {
+    source.skip_to_index(next_index);
+  }
+}
+
+// A source that is ahead is not read, so it cannot report that its replica has trimmed the index.
+// If the second replica has, and the third is disconnected, this asks `replica` for it again once
+// per second. Returns true if the caller must discard that source's unmatched entries.
+bool rewind_if_unmatchable(std::span<LogSource> sources, std::size_t replica,
+                           std::uint64_t next_index, MonotonicTime now) {
+  LogSource& source = sources[replica];
+  const auto has_trimmed = [&](const LogSource& other) {
+    return other.is_connected() && other.get_stream().get_next_index() == next_index &&
+           other.get_failure();
+  };
+  if (source.get_stream().get_next_index() <= next_index ||
+      now < source.get_data_time() + kRewindInterval ||
+      std::ranges::all_of(sources, &LogSource::is_connected) ||
+      std::ranges::none_of(sources, has_trimmed)) {
+    return false;
+  }
+  source.skip_to_index(next_index);
+  return true;
+}
+
 }  // namespace
 
 std::span<const Entry> QuorumFollower::poll_entries(MonotonicTime now) {
@@ -109,31 +138,6 @@ std::array<std::optional<std::uint64_t>, kReplicaCount> list_committed_indexes(
     return source.get_stream().get_committed_index();
   });
   return reports;
-}
-
-void skip_if_behind(LogSource& source, std::uint64_t next_index) {
-  const std::uint64_t source_index = source.get_stream().get_next_index();
-  if (source_index < next_index &&
-      (next_index - source_index > kMaxLagEntries || source.get_failure())) {
-    source.skip_to_index(next_index);
-  }
-}
-
-bool rewind_if_unmatchable(std::span<LogSource> sources, std::size_t replica,
-                           std::uint64_t next_index, MonotonicTime now) {
-  LogSource& source = sources[replica];
-  const auto has_trimmed = [&](const LogSource& other) {
-    return other.is_connected() && other.get_stream().get_next_index() == next_index &&
-           other.get_failure();
-  };
-  if (source.get_stream().get_next_index() <= next_index ||
-      now < source.get_data_time() + kRewindInterval ||
-      std::ranges::all_of(sources, &LogSource::is_connected) ||
-      std::ranges::none_of(sources, has_trimmed)) {
-    return false;
-  }
-  source.skip_to_index(next_index);
-  return true;
 }
 
 void check_quorum_failures(std::span<const LogSource> sources, std::uint64_t next_index) {

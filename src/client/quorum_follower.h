@@ -6,13 +6,6 @@ namespace slotlog::client {
 
 // For a reader of all replicas that needs `next_index` from two of them.
 
-// Asks a source that has failed before that index, or is far behind it, to continue there.
-void skip_if_behind(LogSource& source, std::uint64_t next_index);
-// A source that is ahead is not read, so it cannot report that its replica has trimmed the index.
-// If the second replica has, and the third is disconnected, this asks `replica` for it again once
-// per second. Returns true if the caller must discard that source's unmatched entries.
-[[nodiscard]] bool rewind_if_unmatchable(std::span<LogSource> sources, std::size_t replica,
-                                         std::uint64_t next_index, MonotonicTime now);
 // Throws SubscriptionError if two replicas cannot deliver it.
 void check_quorum_failures(std::span<const LogSource> sources, std::uint64_t next_index);
 // For a reader that has delivered nothing. Throws IndexNotRetainedError if one replica has trimmed

@@ -4,6 +4,7 @@
 """
 
 import json
+import shutil
 import time
 from dataclasses import replace
 from random import Random
@@ -17,6 +18,8 @@ from harness.load_campaign import (LoadOptions, get_record_directory, start_gate
 from harness.load_record import Action
 from harness.operations_campaign import SPARE_RECORD_NAME, OperationsCampaign
 from harness.partition_cluster import list_partitions, start_partitions
+from harness.promotion_campaign import PromotionCampaign
+from harness.standby import copy_client_files
 from load_campaign import FIRM_COUNT, limit_directory_size  # noqa: F401
 
 # One machine runs both ends of every network link.
@@ -38,9 +41,9 @@ def random(request: pytest.FixtureRequest) -> Random:
 
 
 def start_campaign(cluster: Cluster, random: Random, options: LoadOptions, *arguments: object,
-                   **settings: object) -> OperationsCampaign:
+                   **settings: object) -> PromotionCampaign:
     start_with_product_defaults(cluster, options.count_all_firms(), *arguments, **settings)
-    campaign = OperationsCampaign(cluster, random, options)
+    campaign = PromotionCampaign(cluster, random, options)
     campaign.start_load()
     return campaign
 
@@ -99,6 +102,31 @@ def test_loss_of_all_hosts(cluster: Cluster, random: Random, options: LoadOption
         campaign.close_day()
     campaign.start_standby()
     getattr(campaign, remedy)()
+    check_promises(campaign)
+
+
+@pytest.mark.parametrize("transport", ["network"])
+def test_planned_promotion_and_fail_back(cluster: Cluster, random: Random,
+                                         options: LoadOptions) -> None:
+    """The standby's first source lies in the promotion, and the fail-back crashes at each step."""
+    campaign = start_campaign(cluster, random, options)
+    first_site = cluster.directory
+    campaign.start_standby(copy_client_files(first_site, first_site.with_name("second-site")))
+    campaign.start_lying("replica-0", random.choice(BATCH_BEHAVIORS))
+    campaign.promote_planned()
+    shutil.copy(cluster.directory / "cluster.toml", first_site)
+    campaign.start_standby(first_site, "--from-replica", 1)
+    campaign.promote_planned(has_crashes=True)
+    check_promises(campaign)
+
+
+@pytest.mark.parametrize("transport", ["network"])
+def test_unplanned_promotion(cluster: Cluster, random: Random, options: LoadOptions) -> None:
+    campaign = start_campaign(cluster, random, options)
+    campaign.start_standby(
+        copy_client_files(cluster.directory, cluster.directory.with_name("second-site")))
+    campaign.start_lying("replica-0", random.choice(BATCH_BEHAVIORS))
+    campaign.promote_beside_partitioned_site()
     check_promises(campaign)
 
 

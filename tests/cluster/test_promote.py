@@ -2,9 +2,11 @@
 
 import itertools
 import json
+import re
 import shutil
 import signal
 from collections.abc import Iterator
+from datetime import datetime
 from pathlib import Path
 
 import pytest
@@ -13,26 +15,17 @@ from harness.audit import SMALL_SEGMENTS, assert_failure, commit_mixed_orders, r
 from harness.cluster import NODES, REPLICA_IDS, Cluster
 from harness.engines import start_engines, wait_for_states
 from harness.exchange import Exchange, read_driver_results
-from harness.gateway import Gateway
+from harness.gateway import Connection, Gateway, format_login
 from harness.load import Load
-from harness.market import Market, get_partition_directory
-from harness.standby import read_report, start_standby, wait_until_copied
+from harness.market import Market
+from harness.process import Process
+from harness.standby import copy_client_files, read_report, start_standby, wait_until_copied
 from harness.storage import flip_bit
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 ONLY_SHM = pytest.mark.parametrize("transport", ["shm"])
 ONLY_NETWORK = pytest.mark.parametrize("transport", ["network"])
 PLANNED = ("--planned", "--timeout", TIMEOUT_SECONDS)
-
-
-def copy_client_files(source: Path, target: Path, partition_count: int = 1) -> Path:
-    """Gives `target` each partition's cluster.toml, and the keys."""
-    shutil.copytree(source / "keys", target / "keys", dirs_exist_ok=True)
-    for partition in range(partition_count):
-        directory = get_partition_directory(target, partition)
-        directory.mkdir(exist_ok=True)
-        shutil.copy(get_partition_directory(source, partition) / "cluster.toml", directory)
-    return target
 
 
 def create_copy(cluster: Cluster, copy: Path) -> Path:
@@ -58,6 +51,8 @@ def assert_site_is_fenced(cluster: Cluster) -> None:
     assert_failure(cluster.run_command("resume"), 2, "ended this site's log")
     result = cluster.run_command("submit", "--firm", 4, stdin="order\n")
     assert json.loads(result.stdout)["reason"].startswith("halted"), result
+    wait_until(lambda: "The halt is terminal" in cluster.run_command("status").stdout,
+               "`status` shows the terminal halt")
 
 
 def commit_fills(exchange: Exchange) -> None:
@@ -194,6 +189,8 @@ def test_a_planned_promotion_and_its_fail_back_lose_no_order(cluster: Cluster,
 
     cluster.directory = second_site
     cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    assert cluster.get_replica_status(0)["terminal_halt"] is False
     cluster.read_output("resume")
     commit_mixed_orders(cluster, 1)
     cluster.check_promises()
@@ -330,3 +327,86 @@ def test_an_old_session_name_is_accepted_up_to_its_first_void_sequence(cluster: 
         expected = [b"first", b"second", b"third"][sequence - 1:]
         assert connection.read_messages(len(expected)) == expected
         connection.close()
+
+
+@ONLY_NETWORK
+def test_a_planned_promotion_halts_nothing_without_two_engines(cluster: Cluster,
+                                                               tmp_path: Path) -> None:
+    cluster.start()
+    engines = start_engines(cluster, "scripted_engine")
+    wait_for_states(cluster, *["running"] * 3)
+    cluster.read_output("snapshot")
+    copy = tmp_path / "copy"
+    standby = start_standby(cluster, copy)
+    wait_until(lambda: read_report(standby).get("snapshot_index"), "the copy has a snapshot")
+    assert standby.terminate() == 0
+    for engine in engines[1:]:
+        engine.kill()
+    site = copy_client_files(cluster.directory, tmp_path / "second-site")
+    result = cluster.run_command("promote", "--standby", copy, "--planned", "--timeout", 2,
+                                 directory=site)
+    assert result.returncode == 1, result
+    cluster.commit_orders(1)
+    assert cluster.get_replica_status(0)["trading"] == "open"
+
+
+@ONLY_NETWORK
+def test_one_command_starts_a_site_and_a_fail_back_reuses_the_old_files(cluster: Cluster,
+                                                                        tmp_path: Path) -> None:
+    cluster.start(**SMALL_SEGMENTS)
+    engines = start_engines(cluster, "scripted_engine")
+    wait_for_states(cluster, *["running"] * 3)
+    gateway = Gateway(cluster, "--idle-timeout", TIMEOUT_SECONDS)
+    connection = gateway.request_login(0)
+    session, _ = connection.read_acceptance()
+    messages = [b"first site"]
+    connection.send_orders(*messages)
+    assert connection.read_messages(1) == messages
+    connection.close()
+
+    def start_site(directory: Path, copy: Path) -> Process:
+        """The firm resumes its session there with the first site's name, and sends an order."""
+        process = cluster.start_command(
+            "promote", "--standby", copy, *PLANNED, "--up", "--log-directory", directory / "logs",
+            "--engine", cluster.bin_directory / "scripted_engine",
+            f"--gateway=--port 0 --workers 1 --idle-timeout {TIMEOUT_SECONDS}", directory=directory)
+        wait_until(lambda: process.read_stdout() or not process.is_running(), "the site is ready")
+        assert process.read_stdout() == "ready\n", process.read_stderr()
+        assert_site_is_fenced(cluster)
+        cluster.directory = directory
+        cluster.read_output("resume")
+        log = directory / "logs" / "gateway-0.log"
+        wait_until(lambda: re.search(r"ready \S+\n", log.read_text()), "the gateway listens")
+        connection = Connection(int(re.findall(r"ready \S+:(\d+)", log.read_text())[0]))
+        connection.socket.sendall(format_login(*gateway.get_credentials(0), len(messages), session))
+        assert connection.read_acceptance()[1] == len(messages)
+        messages.append(directory.name.encode())
+        connection.send_orders(messages[-1])
+        assert connection.read_messages(2) == messages[-2:]
+        connection.close()
+        return process
+
+    first_site = cluster.directory
+    second_site = copy_client_files(first_site, tmp_path / "second-site")
+    second_process = start_site(second_site, create_copy(cluster, tmp_path / "copy"))
+    for engine in engines:
+        engine.kill()
+    cluster.kill_nodes(*cluster.nodes)
+
+    copy = tmp_path / "first-copy"
+    assert_failure(cluster.run_command("standby", "--output", copy, "--from-replica", 0,
+                                       directory=first_site), 2, "of the promoted site")
+    shutil.copy(second_site / "cluster.toml", first_site)
+    standby = start_standby(cluster, copy, "--from-replica", 0, directory=first_site)
+    last_kept_index = cluster.read_config()["generation_first_indexes"][-1] - 1
+    wait_until(lambda: read_report(standby).get("snapshot_index"), "the copy has the output")
+    assert standby.terminate() == 0
+    [seed_time] = re.findall(rf"(\S+) info .*copied the log through index {last_kept_index} ",
+                             standby.read_stderr())
+    output_path = min((copy / "engine").rglob("*.output"))
+    assert output_path.stat().st_mtime <= datetime.fromisoformat(seed_time).timestamp()
+
+    first_process = start_site(first_site, copy)
+    assert second_process.terminate() == 0
+    cluster.read_output("verify")
+    assert first_process.terminate() == 0

@@ -14,9 +14,10 @@ from harness.audit import (SMALL_SEGMENTS, assert_failure, commit_mixed_orders,
 from harness.cluster import NODES, REPLICA_IDS, Cluster
 from harness.exchange import Exchange, read_driver_results
 from harness.load import run_checked_load
+from harness.proxy import delay_replicas
 from harness.standby import (continue_at_second_site, read_report, start_standby,
                              wait_until_copied)
-from harness.storage import list_segments
+from harness.storage import list_segments, wait_until_durable
 from harness.waiting import wait_until
 
 ONLY_SHM = pytest.mark.parametrize("transport", ["shm"])
@@ -79,6 +80,21 @@ def test_one_replica_cannot_put_another_log_in_the_copy(cluster: Cluster, fork: 
     standby = start_standby(fork, tmp_path / "copy")
     assert standby.wait_for_exit() == 1 and "does not continue" in standby.read_stderr()
     assert read_entries(cluster, "--archive", tmp_path / "copy") == cluster.read_log(1)
+
+
+@pytest.mark.parametrize("transport", ["network"])
+def test_the_log_crosses_the_network_once(cluster: Cluster, tmp_path: Path) -> None:
+    """A link has 4/3 of the records' bytes, so three whole streams would have 4 times the log."""
+    order_count, order_size = 4000, 4000
+    cluster.start()
+    cluster.commit_orders(order_count, payload_size=order_size)
+    wait_until_durable(cluster)
+    with delay_replicas(cluster, tmp_path / "site", 0.03) as proxies:
+        standby = start_standby(cluster, tmp_path / "copy", directory=tmp_path / "site")
+        wait_until_copied(cluster, standby)
+        assert standby.terminate() == 0
+    byte_count = sum(proxy.response_byte_count for proxy in proxies)
+    assert 1 < byte_count / (order_count * order_size) < 3.9
 
 
 @ONLY_SHM

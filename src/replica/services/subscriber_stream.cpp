@@ -18,11 +18,11 @@ constexpr Duration kDiskPollInterval = std::chrono::microseconds(100);
 constexpr Duration kDelayPerEntry = std::chrono::microseconds(2);
 constexpr Duration kMaxDelay = std::chrono::microseconds(25);
 
-// The leading batches of `records` that end at or below `last_index`.
-ByteSpan take_records_through(ByteSpan records, LogIndex last_index) {
+// The leading batches of `records` that end at or below `last_index`, and start below `byte_limit`.
+ByteSpan take_records_through(ByteSpan records, LogIndex last_index, std::uint64_t byte_limit) {
   std::size_t size = 0;
   for (ByteSpan remaining = records; const auto record = read_batch_record(remaining);) {
-    if (get_last_index(get_tip(record->header)) > last_index) break;
+    if (get_last_index(get_tip(record->header)) > last_index || size >= byte_limit) break;
     size += record->bytes.size();
   }
   return records.first(size);
@@ -118,7 +118,9 @@ ByteSpan SubscriberStream::read_records(Cursor& cursor, MonotonicTime now) {
   } else if (records->empty()) {
     cursor.resume_time = cursor.heartbeat_time;
   } else if (cursor.is_durable) {
-    return take_records_through(*records, last_index);
+    // A standby's witness asks for one batch. Within a stream, a cut would repeat a disk read.
+    return take_records_through(*records, last_index,
+                                cursor.sent_bytes == 0 ? cursor.byte_limit : UINT64_MAX);
   }
   return records.value_or(ByteSpan());
 }

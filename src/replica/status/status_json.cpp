@@ -133,8 +133,13 @@ Json make_day_json(const StatusReport& report) {
   const storage::RetentionStatus& retention = report.storage.retention;
   const std::optional<storage::ArchivedRange>& archived = retention.archived_range;
   const protocol::TradingDay& day = report.registry->get_day();
+  const config::ClusterConfig* config = report.health.initial_config;
   return {{"day", day.number},
           {"trading", get_state_name(day.state)},
+          {"terminal_halt",
+           config != nullptr &&
+               config->generation <
+                   protocol::get_successor_generation(report.registry->get_last_command().command)},
           {"routing_digest", format_routing_digest(report.registry->get_routes())},
           {"certified_index", get_value(report.storage.certified_index)},
           {"sealed_index", get_value(retention.sealed_index)},

@@ -41,6 +41,15 @@ std::vector<HashTask> split_records(ByteSpan records) {
   return tasks;
 }
 
+bool verify_chain(std::span<const HashTask> tasks, LogTip parent) {
+  const auto verify_batch = [&](const DigestedBatch& batch) {
+    return verify_digested_batch(batch, std::exchange(parent, get_tip(batch.record.header)));
+  };
+  return std::ranges::all_of(tasks, [&](const HashTask& task) {
+    return task.is_decoded && visit_batches(task.records, task.digests, verify_batch);
+  });
+}
+
 void check_successor(const DigestedBatch& batch, const LogTip& parent, const Options& options) {
   if (verify_digested_batch(batch, parent)) return;
   throw std::runtime_error(fmt::format("the batch at index {} does not continue the log in {}",
@@ -239,19 +248,6 @@ void LogCopy::stage_batch(const DigestedBatch& batch) {
   if (table_->get_tip() != appender_.get_tip()) replace_contradicted_table();
 }
 
-// A record does not name its parent, so the copy of a trimmed log starts after the first one.
-ByteSpan LogCopy::start_with_records(ByteSpan records) {
-  ByteSpan remaining = records;
-  const BatchRecord first = read_batch_record(remaining).value();
-  if (first.header.first_index == LogIndex{1}) {
-    start_after({});
-    return records;
-  }
-  skipped_record_.assign(first.bytes.begin(), first.bytes.end());
-  start_after(protocol::get_tip(first.header));
-  return remaining;
-}
-
 std::uint64_t LogCopy::get_lowest_table_batch_number() const {
   return linked_start_.first_batch_number - (skipped_record_.empty() ? 1 : 2);
 }
@@ -275,14 +271,21 @@ void LogCopy::install_table(const Checkpoint& checkpoint, ByteSpan encoded_table
   restore_table();
 }
 
-void LogCopy::append_records(ByteSpan records) {
-  if (!has_segment_) records = start_with_records(records);
-  std::vector<HashTask> tasks = split_records(records);
+bool LogCopy::append_records(ByteSpan records) {
+  LogTip parent = get_tip().value_or(LogTip{});
+  // A record does not name its parent, so the copy of a trimmed log starts after the first one.
+  ByteSpan remaining = records;
+  const BatchRecord first = read_batch_record(remaining).value();
+  const bool skips_first = !has_segment_ && first.header.first_index != LogIndex{1};
+  if (skips_first) parent = protocol::get_tip(first.header);
+  std::vector<HashTask> tasks = split_records(skips_first ? remaining : records);
   run_in_parallel(tasks.size(), kHashThreadCount, [&](std::size_t index) {
     tasks[index].is_decoded = compute_batch_digests(tasks[index].records, tasks[index].digests);
   });
+  if (!verify_chain(tasks, parent)) return false;
+  if (skips_first) skipped_record_.assign(first.bytes.begin(), first.bytes.end());
+  if (!has_segment_) start_after(parent);
   for (const HashTask& task : tasks) {
-    if (!task.is_decoded) throw std::runtime_error("a batch record is malformed");
     visit_batches(task.records, task.digests, [this](const DigestedBatch& batch) {
       stage_batch(batch);
       return true;
@@ -291,6 +294,7 @@ void LogCopy::append_records(ByteSpan records) {
   flush_batches();
   exclude_replaced_segments();
   if (std::exchange(has_unlisted_segment_, false)) update_manifest();
+  return true;
 }
 
 void LogCopy::apply_to_table(const DigestedBatch& batch) {

@@ -41,18 +41,17 @@ class LogCopy {
   // Durable. `encoded_table` has the digest of `checkpoint`, which two replicas have signed.
   void install_table(const protocol::Checkpoint& checkpoint, ByteSpan encoded_table);
 
-  // These throw std::runtime_error for a batch that does not continue the chain.
+  // Throws std::runtime_error for a batch that does not continue the chain.
   void stage_batch(const protocol::DigestedBatch& batch);
-  // Hashes on several threads, and is durable. The first call may start the copy.
-  void append_records(ByteSpan records);
+  // Hashes on several threads, and is durable. The first call may start the copy. Unless all
+  // records continue the chain, it stores none and returns false.
+  [[nodiscard]] bool append_records(ByteSpan records);
 
   void flush_batches() { appender_.flush_records(); }
   // Call it when nothing is staged.
   void update_manifest() const;
 
  private:
-  // Returns the records that the copy can store.
-  ByteSpan start_with_records(ByteSpan records);
   void continue_last_segment();
   void exclude_replaced_segments();
   void create_segment(const protocol::LogTip& parent);

@@ -119,11 +119,19 @@ class GatewayRecorder:
         """Call after `finish`."""
         self.connection = self._log_in(gateway, self._earlier_days_answer_count + 1)
 
-    def _log_in(self, gateway: Gateway, first_sequence: int) -> RecordedConnection:
+    def resume_session(self, gateway: Gateway) -> None:
+        """Call after `finish` and a promotion. The login has the old name, and gets a new one."""
+        old_session = self._session
+        self.connection = self._log_in(gateway, self.connection.next_sequence, old_session)
+        assert self._session != old_session
+
+    def _log_in(self, gateway: Gateway, first_sequence: int,
+                session: str = "") -> RecordedConnection:
         day_sequence = first_sequence - self._earlier_days_answer_count
         connection = Connection(gateway.port + self._partition)
-        connection.socket.sendall(format_login(*self._credentials, day_sequence))
+        connection.socket.sendall(format_login(*self._credentials, day_sequence, session))
         session, sequence = connection.read_acceptance()
+        self._session = session
         # The name has the number of closed days.
         assert (int(session[4:8]) + 1, sequence) == (self._day, day_sequence), (session, sequence)
         return RecordedConnection(connection, self._firm, self._day, first_sequence)

@@ -3,9 +3,12 @@
 import json
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from harness.cluster import NODES, REPLICA_IDS, REPLICAS
 from harness.faults import OUTAGE_SECONDS
+from harness.gateway import Gateway
+from harness.gateway_recorder import GatewayRecorder
 from harness.hosts import wait_for_promotion
 from harness.load_campaign import ATTACK_SECONDS, LoadCampaign
 from harness.load_record import (CRASHED_SUFFIX, Action, Fault, cut_record, read_load_record,
@@ -67,9 +70,11 @@ class OperationsCampaign(LoadCampaign):
         self._commit_for(ATTACK_SECONDS)
         self._start_hosts(peer)
 
-    def start_standby(self) -> None:
-        self._copy = self._directory.parent / "standby"
-        self._standby = start_standby(self._cluster, self._copy)
+    def start_standby(self, site: Path | None = None, *arguments: object) -> None:
+        """`site` is the directory that a promotion replaces."""
+        self._site = site or self._cluster.directory
+        self._copy = self._site.with_name(f"{self._site.name}-standby")
+        self._standby = start_standby(self._cluster, self._copy, *arguments, directory=self._site)
         index = self._find_last_index()
         wait_until(lambda: read_report(self._standby).get("snapshot_index", 0) > index,
                    f"the standby has a snapshot after index {index}")
@@ -100,17 +105,23 @@ class OperationsCampaign(LoadCampaign):
         self._kill_clients()
         self._faults.append(Fault("power loss", start_ns, time.time_ns(), "outage"))
         create_generation()
+        self._start_site(durable_index, GatewayRecorder.read_day_again)
+        self._start_clients()
+
+    def _start_site(self, durable_index: int,
+                    log_in: Callable[[GatewayRecorder, Gateway], None]) -> None:
         last_index = self._cluster.read_config()["generation_first_indexes"][-1] - 1
-        print(f"kept index {last_index}; the standby had reported {durable_index}")
+        print(f"kept index {last_index}, expected at least {durable_index}")
         assert last_index >= durable_index
         self._cut_record_files(last_index)
 
         self._start_hosts(*NODES)
         self._cluster.wait_until_healthy()
+        if self._cluster.get_replica_status(0)["trading"] == "halted":
+            self._run_command("resume", Action.RESUME)
         for user, gateway in zip(self._users, self._gateways):
             gateway.start()
-            user.read_day_again(gateway)
-        self._start_clients()
+            log_in(user, gateway)
 
     def _kill_clients(self) -> None:
         """Also the gateways, the readers and the engines."""

@@ -1,13 +1,15 @@
 """A TCP proxy on loopback that limits the rate of responses, and can stall them."""
 
 import contextlib
+import queue
 import shutil
 import socket
 import socketserver
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 from harness.cluster import Cluster
 
@@ -46,19 +48,24 @@ def run_proxy(target_port: int, bytes_per_second: int, stall_offset: int,
             server.shutdown()
 
 
+def write_proxied_directory(cluster: Cluster, directory: Path,
+                            start_proxy: Callable[[int], int]) -> None:
+    """`start_proxy` gets a replica's port, and returns its own."""
+    shutil.copytree(cluster.directory / "keys", directory / "keys")
+    text = (cluster.directory / "cluster.toml").read_text()
+    for address in cluster.read_config()["replica_addresses"]:
+        port = int(address.rpartition(":")[2])
+        text = text.replace(f':{port}"', f':{start_proxy(port)}"')
+    (directory / "cluster.toml").write_text(text)
+
+
 @contextlib.contextmanager
 def proxy_replicas(cluster: Cluster, directory: Path, bytes_per_second: int, stall_offset: int = 0,
                    stall_seconds: float = 0) -> Iterator[Path]:
     """Creates and yields `directory`, whose cluster.toml names a proxy for each replica."""
-    shutil.copytree(cluster.directory / "keys", directory / "keys")
-    text = (cluster.directory / "cluster.toml").read_text()
     with contextlib.ExitStack() as proxies:
-        for address in cluster.read_config()["replica_addresses"]:
-            port = int(address.rpartition(":")[2])
-            proxy_port = proxies.enter_context(
-                run_proxy(port, bytes_per_second, stall_offset, stall_seconds))
-            text = text.replace(f':{port}"', f':{proxy_port}"')
-        (directory / "cluster.toml").write_text(text)
+        write_proxied_directory(cluster, directory, lambda port: proxies.enter_context(
+            run_proxy(port, bytes_per_second, stall_offset, stall_seconds)))
         yield directory
 
 
@@ -91,3 +98,61 @@ def run_gated_proxy(host: str, port: int, is_forwarding: threading.Event) -> Ite
             yield
         finally:
             server.shutdown()
+
+
+class DelayingProxy(socketserver.ThreadingTCPServer):
+    """Adds `round_trip_seconds` to each connection, and counts the bytes of the responses."""
+
+    daemon_threads = True
+
+    def __init__(self, target_port: int, round_trip_seconds: float) -> None:
+        super().__init__(("127.0.0.1", 0), socketserver.BaseRequestHandler)
+        self.response_byte_count = 0
+        self._target_port = target_port
+        self._delay_seconds = round_trip_seconds / 2
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        with (contextlib.suppress(OSError),
+              socket.create_connection(("127.0.0.1", self._target_port)) as target):
+            threading.Thread(target=self._forward_bytes, args=(request, target, False),
+                             daemon=True).start()
+            self._forward_bytes(target, request, True)
+
+    def _forward_bytes(self, source: socket.socket, target: socket.socket,
+                       is_response: bool) -> None:
+        chunks: queue.SimpleQueue[tuple[float, bytes]] = queue.SimpleQueue()
+
+        def send_chunks() -> None:
+            with contextlib.suppress(OSError):
+                target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                while (item := chunks.get())[1]:
+                    if (delay_seconds := item[0] - time.monotonic()) > 0:
+                        time.sleep(delay_seconds)
+                    target.sendall(item[1])
+                target.shutdown(socket.SHUT_RDWR)
+
+        sender = threading.Thread(target=send_chunks, daemon=True)
+        sender.start()
+        with contextlib.suppress(OSError):
+            while chunk := source.recv(1 << 20):
+                self.response_byte_count += len(chunk) if is_response else 0
+                chunks.put((time.monotonic() + self._delay_seconds, chunk))
+        chunks.put((0, b""))
+        sender.join()
+
+
+@contextlib.contextmanager
+def delay_replicas(cluster: Cluster, directory: Path,
+                   round_trip_seconds: float) -> Iterator[list[DelayingProxy]]:
+    """Creates `directory`, whose cluster.toml names one of the yielded proxies for each replica."""
+    with contextlib.ExitStack() as stack:
+        proxies: list[DelayingProxy] = []
+
+        def start_proxy(port: int) -> int:
+            proxies.append(stack.enter_context(DelayingProxy(port, round_trip_seconds)))
+            threading.Thread(target=proxies[-1].serve_forever, args=(0.05,), daemon=True).start()
+            stack.callback(proxies[-1].shutdown)
+            return proxies[-1].server_address[1]
+
+        write_proxied_directory(cluster, directory, start_proxy)
+        yield proxies

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.cluster import NODES, Cluster
+from harness.market import get_partition_directory
 from harness.process import Process
 from harness.waiting import wait_until
 
@@ -48,3 +49,13 @@ def continue_at_second_site(cluster: Cluster, copy: Path, *arguments: object) ->
                                  *arguments)
     assert result.returncode == 0, result.stderr
     return result.stderr
+
+
+def copy_client_files(source: Path, target: Path, partition_count: int = 1) -> Path:
+    """Gives `target` each partition's cluster.toml, and the keys."""
+    shutil.copytree(source / "keys", target / "keys", dirs_exist_ok=True)
+    for partition in range(partition_count):
+        directory = get_partition_directory(target, partition)
+        directory.mkdir(exist_ok=True)
+        shutil.copy(get_partition_directory(source, partition) / "cluster.toml", directory)
+    return target
