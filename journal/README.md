@@ -42,6 +42,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [How one client thread serves hundreds of sessions](client-polling.md)
 - [Speed of the commit path](commit-path-speed.md)
 - [What limits the highest rate over shared memory](lane-capacity.md)
+- [The ordering thread hashes for the lanes](hashing-on-the-core.md)
 - [The replica's threads and queues](replica-threads.md)
 - [The ordering thread's core](core-placement.md)
 - [Link-time optimization](link-time-optimization.md)

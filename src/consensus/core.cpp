@@ -68,6 +68,8 @@ void Core::finish_pass() {
   if (SyncQueue* queue = components_->context.sync_queue) queue->submit_group();
 }
 
+std::size_t Core::hash_blocks() { return components_->lanes.hash_blocks(); }
+
 MonotonicTime Core::get_next_deadline() const {
   return components_->context.clock.get_real_deadline();
 }

@@ -57,6 +57,11 @@ class Core {
   // Runs due timers, and sends proposals and votes. Cheap when there is nothing to do.
   virtual void finish_pass();
 
+  // Call after a pass's messages have left. Hashes part of the blocks whose digests the lanes have
+  // left to the core. Returns how many of their bytes it has hashed or dropped since the last call.
+  // Unless that is 0, the next pass is due at once.
+  std::size_t hash_blocks();
+
   // Without input, the next pass is due at this time. A much later one counts as an own pause.
   [[nodiscard]] virtual MonotonicTime get_next_deadline() const;
   // Status::is_live, cheap enough for every pass.

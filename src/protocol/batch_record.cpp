@@ -82,8 +82,16 @@ std::optional<BatchRecord> read_batch_record(ByteSpan& input) {
 }
 
 Digest compute_block_digest(ByteSpan orders) {
+  crypto::DigestBuilder builder = start_block_digest();
+  builder.add_bytes(orders);
+  return builder.finish_digest();
+}
+
+crypto::DigestBuilder start_block_digest() {
   constexpr std::array kPrefix{static_cast<std::byte>(Domain::kBlock)};
-  return crypto::compute_digest({kPrefix, orders});
+  crypto::DigestBuilder builder;
+  builder.add_bytes(kPrefix);
+  return builder;
 }
 
 Position compute_position(const Position& parent, std::uint64_t timestamp_ns,

@@ -106,6 +106,8 @@ std::optional<BatchRecord> read_batch_record(ByteSpan& input);
 
 // `orders` are the block's encoded orders, as a record stores them.
 Digest compute_block_digest(ByteSpan orders);
+// The same in steps: the caller adds the orders.
+crypto::DigestBuilder start_block_digest();
 
 // The position of the batch with these blocks that follows `parent`.
 Position compute_position(const Position& parent, std::uint64_t timestamp_ns,

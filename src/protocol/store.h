@@ -63,6 +63,12 @@ struct StoredBlock {
   LaneId lane{};
 };
 
+// The memory of a block that no batch refers to yet.
+struct BlockSpace {
+  ByteSpan orders;
+  Digest* digest = nullptr;
+};
+
 // One lane's region of the write-ahead buffer. Only that lane's thread calls it, and no call
 // blocks. A block outlives the process once a batch refers to it.
 class BlockStore {
@@ -70,7 +76,8 @@ class BlockStore {
   virtual ~BlockStore() = default;
 
   // Returns the space for the encoded orders, or nothing while the region is full. Otherwise
-  // publish_block() is the next call, with their compute_block_digest().
+  // publish_block() is the next call, with their compute_block_digest(). The core may store that
+  // instead, through Store::get_block_space().
   virtual std::optional<MutableByteSpan> reserve_block(std::size_t byte_count) = 0;
   virtual BlockHandle publish_block(const Digest& digest) = 0;
   // Frees the blocks that this process published after `handle`. No batch refers to them.
@@ -100,6 +107,8 @@ class Store {
   // Returns nothing while the buffer is full. Otherwise publish_batch() is the next call.
   virtual std::optional<BatchSpace> reserve_batch(const BatchHeader& header) = 0;
   virtual BatchHandle publish_batch() = 0;
+  // The result is valid until the block is in a cut or discarded.
+  [[nodiscard]] virtual BlockSpace get_block_space(const StoredBlock& block) = 0;
   // Publishes the batch that consists of `blocks`, which follow every block of their lanes that an
   // earlier call named. Returns nothing while the buffer is full.
   virtual std::optional<BatchHandle> publish_cut(const BatchHeader& header,

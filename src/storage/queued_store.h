@@ -31,6 +31,9 @@ class QueuedStore final : public protocol::Store, public protocol::SyncQueue {
   void save_vote_record(const protocol::VoteRecord& record) override;
   std::optional<protocol::BatchSpace> reserve_batch(const protocol::BatchHeader& header) override;
   protocol::BatchHandle publish_batch() override;
+  [[nodiscard]] protocol::BlockSpace get_block_space(const protocol::StoredBlock& block) override {
+    return target_->get_block_space(block);
+  }
   std::optional<protocol::BatchHandle> publish_cut(
       const protocol::BatchHeader& header, std::span<const protocol::StoredBlock> blocks) override;
   [[nodiscard]] protocol::DigestedBatch get_batch(protocol::BatchHandle handle) override;

@@ -32,6 +32,8 @@ class LaneEnvironment {
   virtual void release_messages() {}
   // `report` is an encoded LaneReport.
   virtual void send_to_core(ByteSpan report) = 0;
+  // If true, the lane leaves the digest of its next block, of `byte_count` bytes, to the core.
+  [[nodiscard]] virtual bool reserve_core_hashing(std::size_t /*byte_count*/) { return false; }
 
   // Goes only to the connection that carried the batch. Returns false if that has ended.
   virtual bool send_batch_acknowledgment(const BatchSource& source,

@@ -52,12 +52,13 @@ std::optional<MutableByteSpan> LaneLog::reserve_block(const BlockDraft& draft) {
       has_command |= item.order->descriptor.session == kCommandSession;
     }
   }
-  const Digest block_digest = compute_block_digest(space);
+  const bool needs_digest = context_.environment.reserve_core_hashing(space.size());
+  const Digest block_digest = needs_digest ? Digest{} : compute_block_digest(space);
   const StoredBlock block{store_.publish_block(block_digest),
                           static_cast<std::uint32_t>(space.size()),
                           static_cast<std::uint16_t>(draft.order_count), context_.lane};
-  context_.send_to_core(
-      BlockReport{run_number_, block, has_command, draft.is_ended, block_digest, is_direct});
+  context_.send_to_core(BlockReport{run_number_, block, has_command, draft.is_ended, block_digest,
+                                    is_direct, needs_digest});
   if (entries_.reserve() < draft.items.size()) entries_.set_capacity(2 * entries_.capacity());
   for (const auto& [order, batch, is_echoed] : draft.items) {
     entries_.push_back(batch != nullptr

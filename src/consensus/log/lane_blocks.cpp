@@ -5,6 +5,9 @@
 namespace slotlog::consensus {
 namespace {
 
+// About 3 us, by which a step can delay a vote.
+constexpr std::size_t kHashedBytesPerStep = 4096;
+
 constexpr std::size_t kRangeSize = get_encoded_size(BlockRange{});
 constexpr std::size_t kEntrySize = get_encoded_size(LaneEntry{});
 constexpr std::size_t kMaxEntryListSize = kMaxLaneInputSize - 1 - get_encoded_size(CommitEntries{});
@@ -38,10 +41,21 @@ void clear_cut(LaneBlocks::Cut& cut) {
 }  // namespace
 
 void LaneBlocks::add_report(LaneId lane, const BlockReport& report) {
-  if (report.run_number != run_number_) return;
+  if (report.run_number != run_number_) return hasher_.drop_report(report);
   SLOTLOG_ASSERT(tip_ && report.block.lane == lane);
-  lanes_[get_value(lane)].reports.push_back(report);
+  if (!hasher_.must_queue(report)) return add_hashed_block(report);
+  hasher_.add_report(report, context_.store.get_block_space(report.block));
+}
+
+void LaneBlocks::add_hashed_block(const BlockReport& report) {
+  lanes_[get_value(report.block.lane)].reports.push_back(report);
   ++uncut_count_;
+}
+
+std::size_t LaneBlocks::hash_blocks() {
+  std::size_t byte_budget = kHashedBytesPerStep;
+  while (const auto report = hasher_.take_report(byte_budget)) add_hashed_block(*report);
+  return hasher_.take_released_size();
 }
 
 void LaneBlocks::suspend_lanes() {
@@ -49,6 +63,7 @@ void LaneBlocks::suspend_lanes() {
   if (!tip_) return;
   tip_.reset();
   ++run_number_;
+  hasher_.clear_reports();
   uncut_count_ = 0;
   taken_cuts_.clear();
   prepared_count_ = 0;

@@ -3,6 +3,7 @@
 #include <boost/container/static_vector.hpp>
 #include <deque>
 
+#include "consensus/log/block_hasher.h"
 #include "consensus/state/context.h"
 
 namespace slotlog::consensus {
@@ -32,6 +33,8 @@ class LaneBlocks {
   // The committed state. No cut follows an uncommitted command, so it is that of the next cut.
   void set_halted(bool is_halted) { is_halted_ = is_halted; }
   void add_report(LaneId lane, const BlockReport& report);
+  // See Core::hash_blocks().
+  std::size_t hash_blocks();
 
   [[nodiscard]] bool is_current_run(std::uint64_t run_number) const {
     return run_number == run_number_;
@@ -91,12 +94,14 @@ class LaneBlocks {
   // Sends an Input to each lane that has blocks in `cut`.
   template <class Input>
   void send_blocks(const TakenCut& cut);
+  void add_hashed_block(const BlockReport& report);
   LaneState& get_lane_state(const Order& entry);
   void add_run(LaneState& lane, const LaneRun& run);
   template <class Input>
   void send_entries();
 
   Context& context_;
+  BlockHasher hasher_;
   std::vector<LaneState> lanes_;
   std::uint64_t run_number_ = 0;
   bool is_halted_ = false;

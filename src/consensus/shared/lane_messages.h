@@ -124,6 +124,8 @@ struct BlockReport {
   protocol::Digest digest{};
   // ProposeBlock::is_direct.
   bool is_direct = false;
+  // The lane has left it to the core to compute `digest`, and to store it with the block.
+  bool needs_digest = false;
 };
 
 // The lane has waited in vain for an order of a direct block. Repeated while that lasts.

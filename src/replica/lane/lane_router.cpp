@@ -8,6 +8,7 @@ LaneRouter::LaneRouter(LaneId lane, Channels& channels, NodeLinks& peer_links,
                        ConnectionTable& connections, CreditController& credits,
                        LatencySampler& latency_sampler)
     : channel_(channels.lanes[get_value(lane)].get()),
+      unhashed_size_(&channels.ordering.unhashed_size),
       verifier_poller_(channels.verifier_poller),
       slots_(&channels.slots),
       peer_links_(&peer_links),
@@ -28,6 +29,17 @@ bool LaneRouter::has_send_backlog(ReplicaId replica) const {
 void LaneRouter::release_messages() {
   const auto is_costly = [](const LinkLease& link) { return link && link->has_costly_flush(); };
   if (std::ranges::none_of(peer_links_->replicas.values, is_costly)) flush_messages();
+}
+
+// Blocks grow with a lane's load. Because a block waits behind no more than its own size, the
+// busiest lane gets most of the core's time. journal/hashing-on-the-core.md has the measurements.
+bool LaneRouter::reserve_core_hashing(std::size_t byte_count) {
+  constexpr std::size_t kMinByteCount = 2048;
+  if (byte_count < kMinByteCount || unhashed_size_->load(std::memory_order_relaxed) > byte_count) {
+    return false;
+  }
+  unhashed_size_->fetch_add(byte_count, std::memory_order_relaxed);
+  return true;
 }
 
 bool LaneRouter::send_batch_acknowledgment(const consensus::BatchSource& source,

@@ -25,6 +25,7 @@ class LaneRouter final : public consensus::LaneEnvironment {
   bool send_batch_acknowledgment(const consensus::BatchSource& source,
                                  const protocol::BatchAcknowledgment& acknowledgment) override;
   void send_to_core(ByteSpan report) override { reports_.send_message(report); }
+  [[nodiscard]] bool reserve_core_hashing(std::size_t byte_count) override;
   void send_acknowledgment(const protocol::Acknowledgment& acknowledgment) override;
   void send_prepared_acknowledgment(
       const protocol::PreparedAcknowledgment& acknowledgment) override;
@@ -54,6 +55,7 @@ class LaneRouter final : public consensus::LaneEnvironment {
   }
 
   LaneChannel* channel_;
+  std::atomic<std::size_t>* unhashed_size_;
   link::Poller* verifier_poller_;
   const SlotDirectory* slots_;
   NodeLinks* peer_links_;

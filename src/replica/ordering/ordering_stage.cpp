@@ -31,7 +31,9 @@ OrderingStage::OrderingStage(Options options, Channels& channels, SharedStatus& 
       shared_status_(&shared_status),
       links_{.before_flush = std::move(options.before_flush)},
       router_(channels, links_),
-      core_(options.create_core(router_)) {}
+      core_(options.create_core(router_)) {
+  channels.ordering.unhashed_size = 0;
+}
 
 std::size_t OrderingStage::run_pass(MonotonicTime now) {
   prefetch_inputs();
@@ -57,6 +59,10 @@ std::size_t OrderingStage::run_pass(MonotonicTime now) {
   link_monitor_.report_closed_links(links_, *core_);
   core_->finish_pass();
   router_.finish_pass();
+  if (const std::size_t hashed_size = core_->hash_blocks()) {
+    channels_->ordering.unhashed_size.fetch_sub(hashed_size, std::memory_order_relaxed);
+    ++work_count;
+  }
   if (work_count > 0) work_time_ = now;
   if (is_full_pass &&
       (core_->is_live() != is_published_live_ || now >= publish_time_ + kMinPublishInterval)) {

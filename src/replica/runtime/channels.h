@@ -75,6 +75,8 @@ struct OrderingChannel {
   link::Poller* poller;
   LinkInbox node_links;
   MessageQueue due_timers;  // From the delivery stage.
+  // The bytes that the lanes have left to the core to hash, and that it has not hashed yet.
+  alignas(kCacheLineSize) std::atomic<std::size_t> unhashed_size = 0;
 };
 
 struct SignerChannel {

@@ -51,6 +51,14 @@ class LaneRegions {
     return memory_ + get_value(lane) * layout_.get_region_size() + offset % layout_.capacity;
   }
 
+  // For a block that this process has stored.
+  [[nodiscard]] protocol::BlockSpace get_block_space(const protocol::StoredBlock& block) const {
+    std::byte* address =
+        get_address(block.lane, get_value(block.handle) - get_block_size(block.byte_count));
+    return {{address + sizeof(protocol::Digest), block.byte_count},
+            reinterpret_cast<protocol::Digest*>(address)};
+  }
+
   // Whether `blocks` lie within the regions and have the totals of `header`.
   [[nodiscard]] bool can_merge(const protocol::BatchHeader& header,
                                std::span<const protocol::StoredBlock> blocks) const;

@@ -63,6 +63,7 @@ void draw_catch_up(Random& random, RunPlan& plan) {
 void draw_links(Random& random, RunPlan& plan) {
   plan.healthy_links.max_delay = draw_choice<Duration>(random, {10us, 40us, 150us});
   plan.parameters.max_pass_delay = draw_choice<Duration>(random, {3us, 20us, 60us});
+  plan.parameters.hashes_between_passes = plan.parameters.max_pass_delay == 60us;
   LinkConditions& links = plan.faulty_links = plan.healthy_links;
   if (plan.profile == Profile::kFaultyClients) return;
   links.loss_percent = draw_choice(random, {0, 0, 0, 1, 5, 15});

@@ -52,6 +52,10 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
   [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const override;
   void send_to_core(ByteSpan report) override;
+  // Some small blocks and all large ones. It draws no random number, so seeds keep their schedules.
+  bool reserve_core_hashing(std::size_t byte_count) override {
+    return byte_count > 2048 || byte_count % 3 == 0;
+  }
   bool send_batch_acknowledgment(const consensus::BatchSource& source,
                                  const protocol::BatchAcknowledgment& acknowledgment) override;
   void send_acknowledgment(const protocol::Acknowledgment& acknowledgment) override;

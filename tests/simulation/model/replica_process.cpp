@@ -164,8 +164,11 @@ void ReplicaProcess::run_pass(std::deque<Envelope>& inbox) {
   }
   for (const auto& job : std::exchange(memory_->finished_jobs, {})) core.handle_signature_job(job);
   if (const auto index = std::exchange(memory_->due_timer, {})) core.handle_due_timer(*index);
+  while (!world_.parameters.hashes_between_passes && core.hash_blocks() != 0) {
+  }
   const bool was_started = memory_->store->has_started();
   core.finish_pass();
+  if (core.hash_blocks() != 0) request_pass();
   if (is_correct_ && !was_started && memory_->store->has_started()) {
     world_.starts.check_start(
         id_, image_.disk.epoch,

@@ -38,12 +38,16 @@ class SimulatedBlockStore final : public protocol::BlockStore {
     blocks_.clear();
   }
 
+  protocol::BlockSpace get_block_space(const protocol::StoredBlock& block) {
+    StoredBatch& stored = get_block(block)->second;
+    return {stored.bytes, stored.digests.data()};
+  }
+
   // Appends the block's orders and digest to `batch`.
   void move_block(const protocol::StoredBlock& block, StoredBatch& batch) {
-    const auto found = blocks_.find(get_value(block.handle));
-    if (found == blocks_.end() || found->second.bytes.size() != block.byte_count) {
-      throw Violation("store: a cut names block {}, which its lane does not hold",
-                      get_value(block.handle));
+    const auto found = get_block(block);
+    if (found->second.digests.front() != protocol::compute_block_digest(found->second.bytes)) {
+      throw Violation("store: block {} has a wrong digest", get_value(block.handle));
     }
     std::ranges::copy(found->second.bytes, std::back_inserter(batch.bytes));
     std::ranges::copy(found->second.digests, std::back_inserter(batch.digests));
@@ -52,6 +56,15 @@ class SimulatedBlockStore final : public protocol::BlockStore {
   }
 
  private:
+  std::map<std::uint64_t, StoredBatch>::iterator get_block(const protocol::StoredBlock& block) {
+    const auto found = blocks_.find(get_value(block.handle));
+    if (found == blocks_.end() || found->second.bytes.size() != block.byte_count) {
+      throw Violation("store: the core names block {}, which its lane does not hold",
+                      get_value(block.handle));
+    }
+    return found;
+  }
+
   std::size_t capacity_;
   std::function<void()> prepare_write_;
   // By handle.

@@ -64,6 +64,8 @@ struct ClusterParameters {
   std::size_t inbox_capacity = 512;
   // The longest time from an input to the pass that handles it.
   Duration max_pass_delay = std::chrono::microseconds(10);
+  // The core hashes one step after each pass, as in a replica. Otherwise hashing takes no time.
+  bool hashes_between_passes = false;
 
   [[nodiscard]] std::uint32_t get_firm_count() const {
     return correct_client_count + faulty_client_count;

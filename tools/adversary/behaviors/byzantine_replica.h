@@ -102,6 +102,9 @@ class InterceptedLaneEnvironment : public consensus::LaneEnvironment, private Ou
   void send_to_core(ByteSpan report) override {
     if (interceptor_.filter_lane_report(report)) target_.send_to_core(report);
   }
+  [[nodiscard]] bool reserve_core_hashing(std::size_t byte_count) override {
+    return target_.reserve_core_hashing(byte_count);
+  }
   void send_acknowledgment(const protocol::Acknowledgment& acknowledgment) override {
     interceptor_.send_acknowledgment(acknowledgment);
   }
