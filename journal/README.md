@@ -144,4 +144,5 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Design and usability review](design-review.md)
 - [Limits that no fix removes](inherent-limits.md)
 - [Statements that are weaker than those of 0.3.0](weakened-statements.md)
+- [The tests that 0.4 removed or changed](removed-tests.md)
 - [The promises of 0.4, and what checks them](promise-audit.md)

@@ -8,7 +8,7 @@
 - **Fix:** Memory nodes send their replica keys within each join answer, and a node ignores the answers of one that has
   a key unknown to it. Every node reports its replica keys as a shared setting.
   [Replicas](bug-replica-returns-to-former-keys.md) have another rule.
-- **Test:** `test_memory_node_does_not_rejoin_with_outdated_replica_keys` in `tests/cluster/test_health.py`.
+- **Test:** `test_memory_node_does_not_rejoin_without_a_replica_key` in `tests/cluster/test_health.py`.
 - **Later:** The keys first had a message of their own, whose loss skipped the check. A model found that by reading. It was not
   reproduced, because the harness cannot drop one record of a link, and that message no longer exists.
   `Server.RecordWithAJoinAnswerHasTheReplicaKeys` fails with the separate message.

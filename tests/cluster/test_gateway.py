@@ -338,11 +338,12 @@ def test_login_of_a_new_firm_waits_for_lagging_engines(cluster: Cluster) -> None
 def test_repeated_logins_release_their_resources(cluster: Cluster) -> None:
     gateway = start_gateway(cluster)
     gateway.log_in(firm=0).close()
-    descriptor_count = gateway.count_descriptors()
+    descriptor_count = gateway.process.count_descriptors()
     for _ in range(30):
         gateway.log_in(firm=0).close()
     # A leak of one descriptor per login would exceed this. Links may still have been connecting.
-    wait_until(lambda: gateway.count_descriptors() < descriptor_count + 20, "descriptors close")
+    wait_until(lambda: gateway.process.count_descriptors() < descriptor_count + 20,
+               "descriptors close")
     wait_until(lambda: list_entry_types(cluster) == ["session_open", "session_close"] * 31,
                "each session has closed before the next one opened")
 

@@ -12,7 +12,7 @@ import pytest
 from harness.administration import copy_credentials
 from harness.cluster import FIRM_COUNT, REPLICAS, Cluster
 from harness.engines import start_engines
-from harness.gateway import Connection, Gateway, format_packet
+from harness.gateway import Connection, Gateway, format_login, format_packet
 from harness.gateway_steps import (add_user, count_entries, create_gateway, enter_order, log_in,
                                    wait_for_delivery, wait_for_packet)
 from harness.ouch import format_enter_order
@@ -67,17 +67,23 @@ def test_closed_socket_drops_its_backlog(cluster: Cluster, is_reset: bool) -> No
 
 def test_reset_behind_a_logout_drops_no_order(cluster: Cluster) -> None:
     gateway = start_gateway(cluster)
-    connection = gateway.log_in(firm=0)
-    gateway.process.pause()
-    # This exceeds the gateway's input buffer, so the Logout Request stays in its socket.
-    connection.send_orders(*map(format_enter_order, range(1500)))
-    connection.socket.sendall(format_packet(b"O"))
-    wait_for_delivery(connection)
-    connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-    connection.close()
-    gateway.process.resume()
-    wait_until(lambda: count_entries(cluster, "session_close"), "the session closes")
-    assert count_entries(cluster, "order") == 1500
+    # These count as a Logout Request too: an unknown type, an invalid length, a second login and
+    # an empty order.
+    final_packets = [format_packet(b"O"), format_packet(b"?"), b"\xff\xffU",
+                     format_login(*gateway.get_credentials(0)), format_packet(b"U")]
+    for connection_count, final_packet in enumerate(final_packets, 1):
+        connection = gateway.log_in(firm=0)
+        gateway.process.pause()
+        # This exceeds the gateway's input buffer, so `final_packet` stays in its socket.
+        connection.send_orders(*map(format_enter_order, range(1500)))
+        connection.socket.sendall(final_packet)
+        wait_for_delivery(connection)
+        connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        connection.close()
+        gateway.process.resume()
+        wait_until(lambda: count_entries(cluster, "session_close") == connection_count,
+                   "the session closes")
+        assert count_entries(cluster, "order") == 1500 * connection_count, final_packet
 
 
 def test_login_behind_a_logout_drops_no_order(cluster: Cluster) -> None:

@@ -62,7 +62,7 @@ def test_different_setting_is_named(cluster: Cluster, node: str, key: str, value
 
 
 @pytest.mark.parametrize("transport", ["network"])
-def test_memory_node_does_not_rejoin_with_outdated_replica_keys(cluster: Cluster) -> None:
+def test_memory_node_with_outdated_replica_keys_fetches_the_change(cluster: Cluster) -> None:
     cluster.initialize()
     directory = shutil.copytree(cluster.directory, cluster.directory.with_name("outdated"))
     shutil.rmtree(directory / "memnode-2")

@@ -123,6 +123,3 @@ class Gateway:
         connection = self.request_login(firm, sequence)
         assert connection.read_acceptance()[1] == sequence
         return connection
-
-    def count_descriptors(self) -> int:
-        return len(list(Path(f"/proc/{self.process.pid}/fd").iterdir()))

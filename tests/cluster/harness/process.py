@@ -58,6 +58,9 @@ class Process:
     def wait_for_exit(self, timeout_seconds: float = TIMEOUT_SECONDS) -> int:
         return self._process.wait(timeout_seconds)
 
+    def count_descriptors(self) -> int:
+        return len(list(Path(f"/proc/{self.pid}/fd").iterdir()))
+
     def read_memory_bytes(self, field: str) -> int:
         """`field` is a key of /proc/PID/status, such as VmRSS."""
         match = re.search(rf"{field}:\s+(\d+) kB", Path(f"/proc/{self.pid}/status").read_text())

@@ -261,6 +261,8 @@ TEST_P(OverlappingStarts, InvalidSealOfALyingPredecessorIsNoDamage) {
   prepare_cluster();
   for (const std::size_t node : {0U, 1U}) raise_epoch(node, 0, SealCertificate{View{900}});
   EXPECT_TRUE(starts_intact(get_original()));
+  cluster_->run_for(100ms);
+  EXPECT_LT(get_status(kFollower).view, View{900});
 }
 
 // Both processes have copies of one disk, or none, and claim the same counter.
