@@ -55,7 +55,7 @@ def test_an_order_reaches_the_feed(cluster: Cluster, shells: Shells, tmp_path: P
     for host in NODE_HOSTS:
         # `sync` would wait for the files of all other tests.
         shells.start_script(host, tmp_path / get_address(host),
-                            start_host.replace("sync\n", "") + "wait\n")
+                            re.sub("^sync .*\n", "", start_host, flags=re.M) + "wait\n")
     firm = shells.start_script(CLIENT_HOST, tmp_path, start_gateway + trade)
     assert firm.wait(2 * TIMEOUT_SECONDS) == 0
     for line in ("accepted: buy 100 ACME at $100", "add order: buy 100 ACME at $100"):

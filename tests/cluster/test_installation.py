@@ -94,6 +94,14 @@ def test_installed_pages_have_no_dead_links(prefix: Path) -> None:
     assert list_dead_links(directory.rglob("*.md")) == []
 
 
+def test_installed_examples_have_their_headers(prefix: Path) -> None:
+    directory = prefix / "share" / "doc" / "slotlog" / "examples"
+    headers = {header for pattern in ("*.h", "*.cpp") for path in directory.rglob(pattern)
+               for header in re.findall(r'#include "(.*)"', path.read_text())}
+    assert "matching_engine/exchange.h" in headers
+    assert [header for header in headers if not (directory / header).is_file()] == []
+
+
 def test_c_library_exports_exactly_its_header(prefix: Path) -> None:
     library = prefix / "lib" / "libslotlog_c.so"
     assert re.search(r"SONAME +libslotlog_c\.so\.1\n", run_tool("objdump", "-p", library))
