@@ -15,10 +15,26 @@ Storage, certificates, fetching and the readers were keyed by a 32-bit firm id. 
 | 31 bits of the name's hash, with a declared list | Chosen. The list detects collisions at the start, and lets engines reject an unknown name |
 
 A session number's message is stored twice, because filtering the firm's output cannot find a sequence without a scan. The cost to the example's throughput was not measured.
-The read-only key is the subscriber's, which could already fetch every engine file. A key for public streams alone needs a new role, and was left out.
-A publisher's host faces outsiders, so `market-data --firm` takes the key of a suspended firm, which has the same rights without a new role. The gateway key also decrypts password hashes.
 
 The example starts ITCH and Replace Order with its other rules of 0.4, at the log's first engine record. With `set-rules`, a new cluster would have had no feed until an operator's command.
+
+## A read-only key
+
+The hosts of a publisher and of a drop-copy gateway face outsiders, and needed a key that reads all orders or can trade.
+
+| Option | Result |
+|---|---|
+| A suspended firm's key | Built first, and deleted. One `resume-firm` lets it trade, and it does nothing for drop copies |
+| A flag on a subscriber | Every place that admits a subscriber (log, tables, engine files, extracts) needs a check, and a forgotten one leaks. A replica that lacks the entry would too |
+| **The role `reader`** | Every listener refuses a role that it does not name. Replicas give it only the membership and the routing map |
+
+| Option for a drop copy | Result |
+|---|---|
+| `gateway-0` reads each firm that has a drop-copy user | All gateways share that key, so each would read firms that it does not serve |
+| Commands that grant and revoke a firm | `add-partition` must copy them, and a grant can outlive its user |
+| **The drop-copy user names its reader** | No new command, and the engines end a stream with its user |
+
+**Wrong guess:** that engines know the gateway users. Their registry omits them, and adding them would change the certified digest of a replayed snapshot. So the grants are a section of their own, which is absent without a reader.
 
 ## The publisher
 

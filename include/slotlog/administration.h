@@ -53,6 +53,8 @@ enum class AdminAction : std::uint8_t {
   // Routing keys that change their partition at the next kCloseDay. They follow the command in the
   // entry, and `key` is their digest.
   kMoveKeys,
+  // `subject` is a reader, and `key` its first or new public key.
+  kSetReaderKey,
 };
 
 // A message of kSendMessage has 1 to kMaxOperatorMessageSize bytes.

@@ -41,9 +41,10 @@ struct OutputStreamOptions {
   std::optional<std::uint32_t> session_number;
   // Selects the public stream with this name, in place of a firm's output.
   std::string public_stream;
-  // The key that opens the stream, such as "subscriber-1". By default the firm's, and
-  // "subscriber-0" for a public stream. A subscriber's key reads all output, and cannot trade. The
-  // key of any firm, and "gateway-0", read public streams.
+  // The key that opens the stream, such as "reader-1". By default the firm's. For a public stream
+  // it is "subscriber-0", or else the first reader whose key file the directory has. A subscriber's
+  // key reads all output, and cannot trade. The key of any reader or firm, and "gateway-0", read
+  // public streams.
   std::string key_name;
 };
 

@@ -94,8 +94,9 @@ class OutputReader(NativeObject[OutputMessage]):
                     key_name: str | None = None) -> Stream:
         """Reads `firm`'s output, that of its `session_number`, or `public_stream`.
 
-        `key_name` is by default the firm's key, and "subscriber-0" for a public stream. The other
-        keyword arguments describe the message before `from_sequence`.
+        `key_name` is by default the firm's key. For a public stream it is "subscriber-0", or else
+        the first reader whose key file the directory has. The other keyword arguments describe the
+        message before `from_sequence`.
 
         After a recovery, raises RecoveryError unless they prove that it is still valid. After
         `slotlog accept-build`, wait() does.

@@ -75,7 +75,6 @@ class TemporaryCluster {
 
   // Of partition 0.
   [[nodiscard]] const config::ClusterConfig& get_config() const { return configs_.front(); }
-  [[nodiscard]] const std::vector<config::ClusterConfig>& get_configs() const { return configs_; }
 
  private:
   std::vector<config::ClusterConfig> configs_;

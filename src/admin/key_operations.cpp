@@ -17,6 +17,11 @@ using namespace protocol;
 
 namespace {
 
+// Indexed by KeyRole.
+constexpr std::array kKeyActions{AdminAction::kRotateFirmKey, AdminAction::kRotateSubscriberKey,
+                                 AdminAction::kRotateOperatorKey, AdminAction::kSetGatewayKey,
+                                 AdminAction::kSetReaderKey};
+
 LogIndex rotate_engine_key(OperatorClient& client, const link::PeerIdentity& engine,
                            const std::optional<crypto::PublicKey>& public_key) {
   config::check_identity(client.get_config(), engine);
@@ -98,20 +103,23 @@ void check_key_not_retired(OperatorClient& client,
   }
 }
 
-Addition add_subscriber(MarketClient& market, const std::optional<crypto::PublicKey>& public_key) {
-  const AdditionPlan plan = plan_addition(market, KeyRole::kSubscriber, public_key);
-  const link::PeerIdentity identity{link::Role::kSubscriber, plan.id};
+Addition add_read_only_key(MarketClient& market, KeyRole role,
+                           const std::optional<crypto::PublicKey>& public_key) {
+  SLOTLOG_ASSERT(role == KeyRole::kSubscriber || role == KeyRole::kReader);
+  const AdditionPlan plan = plan_addition(market, role, public_key);
+  const link::PeerIdentity identity = config::make_identity({role, plan.id});
   check_addition_complete(market, {identity.role, identity.id - 1});
   const KeyChange change(market.get_config().directory, identity, plan.public_key);
   for (const crypto::PublicKey& key : market.query_partitions([&](OperatorClient& client) {
-         return client.query_registry({KeyRole::kSubscriber, plan.id}).state.key;
+         return client.query_registry({role, plan.id}).state.key;
        })) {
     if (key == crypto::PublicKey{} || key == change.get_public_key()) continue;
-    throw InputError(fmt::format(
-        "the cluster has subscriber {} already, so this cluster.toml is out of date", plan.id));
+    throw InputError(
+        fmt::format("the cluster has {} {} already, so this cluster.toml is out of date",
+                    link::get_role_name(identity.role), plan.id));
   }
   const std::vector<LogIndex> indexes = market.collect_results([&](OperatorClient& client) {
-    return client.commit_command({.action = AdminAction::kRotateSubscriberKey,
+    return client.commit_command({.action = kKeyActions.at(get_value(role)),
                                   .subject = plan.id,
                                   .key = change.get_public_key()});
   });
@@ -190,10 +198,6 @@ LogIndex rotate_key(MarketClient& market, const link::PeerIdentity& identity,
   const KeyChange change(config.directory, identity,
                          is_repeat ? config.find_public_key(identity) : public_key);
 
-  // Indexed by KeyRole.
-  static constexpr std::array kActions{
-      AdminAction::kRotateFirmKey, AdminAction::kRotateSubscriberKey,
-      AdminAction::kRotateOperatorKey, AdminAction::kSetGatewayKey};
   const std::vector<LogIndex> indexes = market.collect_results([&](OperatorClient& client) {
     if (is_own_key) {
       client.add_next_key(is_repeat ? config::load_secret_key(config, identity)
@@ -201,7 +205,7 @@ LogIndex rotate_key(MarketClient& market, const link::PeerIdentity& identity,
     }
     client.query_known_owner(*owner);
     client.check_market_directory();
-    return client.commit_command({.action = kActions.at(get_value(owner->role)),
+    return client.commit_command({.action = kKeyActions.at(get_value(owner->role)),
                                   .subject = identity.id,
                                   .key = change.get_public_key()});
   });

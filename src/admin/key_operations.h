@@ -16,7 +16,9 @@ struct Addition {
 // a recovery made void.
 Addition add_firm(MarketClient& market, std::uint32_t rate_limit,
                   const std::optional<crypto::PublicKey>& public_key);
-Addition add_subscriber(MarketClient& market, const std::optional<crypto::PublicKey>& public_key);
+// `role` is that of a subscriber or a reader.
+Addition add_read_only_key(MarketClient& market, protocol::KeyRole role,
+                           const std::optional<crypto::PublicKey>& public_key);
 
 // If the previous rotation missed a partition, it generates no key, and completes that rotation.
 protocol::LogIndex rotate_key(MarketClient& market, const link::PeerIdentity& identity,

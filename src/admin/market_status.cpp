@@ -22,7 +22,7 @@ constexpr std::array kTopics{
     Topic{"trading", "trading", "halt or resume"},
     Topic{"rules_version", "rules_version", "set-rules"},
     Topic{"firms", "firms_digest", "the command for the firm that differs in `slotlog firms`"},
-    Topic{"keys", "keys_digest", "add-firm, add-subscriber, rotate-key or revoke-firm"},
+    Topic{"keys", "keys_digest", "add-firm, add-subscriber, add-reader, rotate-key or revoke-firm"},
     Topic{"gateway_users", "gateway_users_digest", "gateway-user or import-gateway-users"},
     Topic{"routing", "routing_digest", "the change of the routing table"},
     Topic{"maintenance", nullptr, "begin-maintenance or end-maintenance"}};

@@ -41,7 +41,7 @@ void check_replacement(const ClusterConfig& config, const NodeReplacement& repla
   const link::PeerIdentity& node = replacement.node;
   if (!config::is_node(node.role)) {
     throw InputError(
-        "`slotlog rotate-key` changes the key of a firm, subscriber, operator or engine");
+        "`slotlog rotate-key` changes the key of a firm, subscriber, reader, operator or engine");
   }
   config::check_identity(config, node);
   if (replacement.address && !config.get_address(node)) {

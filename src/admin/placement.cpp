@@ -41,10 +41,4 @@ void Placement::add_seats(const std::vector<std::string>& hosts) {
   ++loads_[boost::to_lower_copy(hosts.front())].leader_count;
 }
 
-std::size_t Placement::get_max_seat_count() const {
-  std::size_t count = 0;
-  for (const auto& [host, load] : loads_) count = std::max(count, load.seat_count);
-  return count;
-}
-
 }  // namespace slotlog::admin

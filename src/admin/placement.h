@@ -19,7 +19,6 @@ class Placement {
   [[nodiscard]] std::vector<std::string> choose_hosts() const;
   // Counts a partition's seats.
   void add_seats(const std::vector<std::string>& hosts);
-  [[nodiscard]] std::size_t get_max_seat_count() const;
 
  private:
   struct Load {

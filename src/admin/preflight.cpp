@@ -14,6 +14,7 @@
 #include "config/rdma_checks.h"
 #include "config/storage_options.h"
 #include "link/xdp/xdp_packet_io.h"
+#include "protocol/session_table.h"
 #include "storage/buffer/buffer_file.h"
 #include "storage/segments/segment_format.h"
 
@@ -27,6 +28,10 @@ constexpr double kWriteRateMargin = 1.5;
 constexpr double kTradingDaySeconds = 6.5 * 3600;
 // An engine keeps the log from its second newest certified snapshot on, while it takes the next.
 constexpr double kHeldSnapshotIntervals = 3;
+// Retention keeps the log from the second newest certified checkpoint on, while the next is due.
+constexpr std::uint64_t kHeldCheckpointIntervals = 3;
+// The two newest session tables, the one offered to peers, and its successor.
+constexpr std::uint64_t kMaxTableCount = 4;
 // Those of the current and the previous day.
 constexpr double kOutputDayCount = 2;
 // Three uncertified ones, and four certified ones while the replica's disk lags.
@@ -220,7 +225,15 @@ class Preflight {
     add_check("xdp", false, CheckResult::kFailure, error.what());
   }
 
-  // What one replica's log grows to in a trading day.
+  // The size of a session table, which its histories dominate.
+  [[nodiscard]] std::uint64_t estimate_history_bytes() const {
+    const std::uint64_t session_count = options_.session_count.value_or(
+        std::uint64_t{config_.get_firm_count()} * protocol::kSessionsPerFirm);
+    return session_count * protocol::kSessionWindow *
+           protocol::get_encoded_size(protocol::Acknowledgment{});
+  }
+
+  // What one replica's log and its session tables grow to in a trading day.
   [[nodiscard]] double estimate_log_bytes() const {
     const auto limit_value = [](double value, std::uint64_t limit) {
       return limit == 0 ? value : std::min(value, static_cast<double>(limit));
@@ -233,9 +246,14 @@ class Preflight {
                                                         ? options_.snapshot_interval_bytes
                                                         : settings_.get_snapshot_interval_bytes());
     const double held_bytes = options_.has_engines ? kHeldSnapshotIntervals * interval_bytes : 0;
-    const auto untrimmable_bytes =
-        static_cast<double>(2 * (settings_.segment_bytes + settings_.checkpoint_interval_bytes));
-    return std::min(day_bytes, std::max(retained_bytes, held_bytes) + untrimmable_bytes);
+    const std::uint64_t history_bytes = estimate_history_bytes();
+    const std::uint64_t checkpoint_interval_bytes =
+        settings_.checkpoint_interval_bytes *
+        protocol::SessionTable::get_interval_factor(history_bytes);
+    const auto untrimmable_bytes = static_cast<double>(
+        2 * settings_.segment_bytes + kHeldCheckpointIntervals * checkpoint_interval_bytes);
+    return std::min(day_bytes, std::max(retained_bytes, held_bytes) + untrimmable_bytes) +
+           static_cast<double>(kMaxTableCount * history_bytes);
   }
 
   [[nodiscard]] double estimate_log_growth(const std::filesystem::path& directory) const {

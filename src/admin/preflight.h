@@ -25,6 +25,8 @@ struct PreflightCheck {
 // The planned load: orders of the standard workload, and by default the example's output.
 struct PreflightOptions {
   double rate = 1'500'000;
+  // The session numbers that will have been used; by default all of every firm.
+  std::optional<std::uint64_t> session_count;
   bool has_engines = true;
   std::uint64_t output_bytes_per_order = 140;
   std::uint64_t snapshot_bytes = 64 * kMebibyte;

@@ -42,6 +42,9 @@ class GatewayUserCommand final : public SharedStateCommand {
             "its session "
             "number. drop-copy: only reads the firm's output (default: the present one, or firm)")
         .set_choices({gateway::kAccessNames.begin(), gateway::kAccessNames.end() - 1});
+    parser.add_option("--reader", reader_id_,
+                      "With --access drop-copy: the gateways use the key reader-N, which may read "
+                      "the firm's output while this user exists");
     const Option stream =
         parser
             .add_option("--stream", stream_name_,
@@ -73,6 +76,8 @@ class GatewayUserCommand final : public SharedStateCommand {
     }
     if (session_number_ && !firm_) throw InputError("--session requires --firm");
     if (access_ && !firm_) throw InputError("--access requires --firm");
+    if (reader_id_ && access_ != "drop-copy")
+      throw InputError("--reader requires --access drop-copy");
     protocol::GatewayUserChange change{
         .name = name, .sets_networks = networks_.has_value(), .disconnects = disconnects_user_};
     if (networks_) change.networks = gateway::parse_networks(*networks_);
@@ -113,6 +118,12 @@ class GatewayUserCommand final : public SharedStateCommand {
   protocol::GatewayAccess select_access(admin::MarketClient& market,
                                         const protocol::GatewayUserName& name) const {
     if (stream_name_) return gateway::make_stream_access(*stream_name_);
+    if (reader_id_) {
+      market.query_partitions([&](admin::OperatorClient& client) {
+        return client.query_known_owner({protocol::KeyRole::kReader, *reader_id_});
+      });
+      return protocol::make_drop_copy_access(*reader_id_);
+    }
     if (access_) return gateway::parse_access(*access_);
     const auto users = market.query_partitions([&](admin::OperatorClient& client) {
       return client.query_gateway_user(name, {}).gateway_user;
@@ -135,6 +146,7 @@ class GatewayUserCommand final : public SharedStateCommand {
   std::optional<std::uint32_t> firm_;
   std::optional<std::uint32_t> session_number_;
   std::optional<std::string> access_;
+  std::optional<std::uint32_t> reader_id_;
   std::optional<std::string> stream_name_;
   std::optional<std::string> networks_;
   bool disconnects_user_ = false;

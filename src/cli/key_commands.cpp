@@ -33,7 +33,9 @@ class GenerateKeyCommand final : public Command {
 
 class RotateKeyCommand final : public SharedStateCommand {
   void add_own_options(OptionParser& parser) override {
-    parser.add_option("NAME", name_, "firm-N, subscriber-N, operator-N, engine-N or gateway-0")
+    parser
+        .add_option("NAME", name_,
+                    "firm-N, subscriber-N, reader-N, operator-N, engine-N or gateway-0")
         .set_required();
     add_public_key_option(parser);
     parser.set_footer(
@@ -59,30 +61,42 @@ class RotateKeyCommand final : public SharedStateCommand {
   std::string name_;
 };
 
-class AddSubscriberCommand final : public SharedStateCommand {
+class AddReadOnlyKeyCommand final : public SharedStateCommand {
+ public:
+  explicit AddReadOnlyKeyCommand(protocol::KeyRole role)
+      : role_(role), role_name_(link::get_role_name(config::make_identity({role, 0}).role)) {}
+
+ private:
   void add_own_options(OptionParser& parser) override {
     add_public_key_option(parser);
-    parser.set_footer(
-        "The subscriber gets the next id and can read at once. Give it the new DIR/cluster.toml, "
-        "and DIR/keys/subscriber-N.key if the key was generated.\n\nExample: slotlog "
-        "add-subscriber demo");
+    parser.set_footer(fmt::format(
+        "The {0} gets the next id and can read at once. Give it the new DIR/cluster.toml, "
+        "and DIR/keys/{0}-N.key if the key was generated.\n\nExample: slotlog add-{0} demo",
+        role_name_));
   }
 
   admin::Json change_state(admin::MarketClient& market) override {
-    require_whole_market(market, "a subscriber's id and key");
-    const auto [subscriber, index] = admin::add_subscriber(market, get_public_key());
-    return {{"subscriber", subscriber}, {"index", get_value(index)}};
+    require_whole_market(market, fmt::format("a {}'s id and key", role_name_));
+    const auto [id, index] = admin::add_read_only_key(market, role_, get_public_key());
+    return {{role_name_, id}, {"index", get_value(index)}};
   }
+
+  protocol::KeyRole role_;
+  std::string role_name_;
 };
 
 const bool kIsRegistered =
     register_command("generate-key", "Create a secret key file and print its public key",
                      std::make_unique<GenerateKeyCommand>()) &&
-    register_command("rotate-key",
-                     "Replace the key of a firm, subscriber, operator, engine or the gateways",
-                     std::make_unique<RotateKeyCommand>()) &&
+    register_command(
+        "rotate-key",
+        "Replace the key of a firm, subscriber, reader, operator, engine or the gateways",
+        std::make_unique<RotateKeyCommand>()) &&
     register_command("add-subscriber", "Add a subscriber key to a running cluster",
-                     std::make_unique<AddSubscriberCommand>());
+                     std::make_unique<AddReadOnlyKeyCommand>(protocol::KeyRole::kSubscriber)) &&
+    register_command("add-reader",
+                     "Add a key that reads public streams, but no orders, and cannot trade",
+                     std::make_unique<AddReadOnlyKeyCommand>(protocol::KeyRole::kReader));
 
 }  // namespace
 }  // namespace slotlog::cli

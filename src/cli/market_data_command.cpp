@@ -69,9 +69,9 @@ class MarketDataCommand final : public MarketCommand {
     const Option subscriber = parser.add_option("--subscriber", subscriber_id_,
                                                 "Use the key subscriber-N, which reads all orders");
     parser
-        .add_option("--firm", firm_,
-                    "Use the key firm-N. That of a suspended firm cannot trade, and reads no other "
-                    "firm's orders or output")
+        .add_option("--reader", reader_id_,
+                    "Use the key reader-N (default: subscriber-0 if DIR has it, or else DIR's "
+                    "first reader)")
         .exclude_option(subscriber);
     parser.set_footer(
         "Prints 'ready' once it has caught up with two engines.\n"
@@ -91,8 +91,8 @@ class MarketDataCommand final : public MarketCommand {
       destination.port = get_partition_port("the port of --to", destination.port);
     }
     options_.request_port = get_partition_port("--request-port", options_.request_port);
-    options_.key_name =
-        firm_ ? fmt::format("firm-{}", *firm_) : fmt::format("subscriber-{}", subscriber_id_);
+    if (subscriber_id_) options_.key_name = fmt::format("subscriber-{}", *subscriber_id_);
+    if (reader_id_) options_.key_name = fmt::format("reader-{}", *reader_id_);
     install_shutdown_handler();
     market_data::Publisher publisher(options_);
     spdlog::info("serving requests on {}", link::format_endpoint(publisher.get_request_endpoint()));
@@ -107,8 +107,8 @@ class MarketDataCommand final : public MarketCommand {
  private:
   market_data::PublisherOptions options_;
   std::vector<std::string> destinations_;
-  std::uint32_t subscriber_id_ = 0;
-  std::optional<std::uint32_t> firm_;
+  std::optional<std::uint32_t> subscriber_id_;
+  std::optional<std::uint32_t> reader_id_;
 };
 
 const bool kIsRegistered = register_command("market-data", "Publish a public stream over MoldUDP64",

@@ -18,6 +18,11 @@ class PreflightCommand final : public MarketCommand {
     add_market_directory(parser, directory_);
     parser.add_option("--rate", options_.rate, "The planned orders per second of one log")
         .set_range(1, 1e9);
+    parser
+        .add_option("--sessions", options_.session_count,
+                    "The session numbers that firms use, which determine the size and interval of "
+                    "checkpoints (default: all 8 of every firm)")
+        .set_range(1, protocol::kMaxFirmCount * protocol::kSessionsPerFirm);
     parser.add_flag("--no-engines", lacks_engines_, "No engine will run beside the replicas");
     parser
         .add_option("--output-per-order", options_.output_bytes_per_order,

@@ -79,7 +79,10 @@ class TailCommand final : public MarketCommand {
         .exclude_option(follow)
         .exclude_option(generation);
     parser.add_flag("--json", prints_json_, "Print one JSON object per entry");
-    parser.add_option("--subscriber", subscriber_id_, "Use the key subscriber-N");
+    const Option subscriber =
+        parser.add_option("--subscriber", subscriber_id_, "Use the key subscriber-N");
+    parser.add_option("--reader", reader_id_, "With --stream or --output, use the key reader-N")
+        .exclude_option(subscriber);
     parser
         .add_option("--timeout", timeout_,
                     "Without --follow, fail if the replica sends nothing for this long")
@@ -102,6 +105,10 @@ class TailCommand final : public MarketCommand {
     range_.parse_times();
     options_.subscriber_id = subscriber_id_.value_or(0);
     if (session_number_ && !prints_output_) throw InputError("--session requires --output");
+    if (reader_id_ && !prints_output_ && !stream_name_) {
+      throw InputError(
+          "--reader requires --stream or --output, because a reader's key cannot read the log");
+    }
     check_archive_options();
     if (prints_output_ || stream_name_) {
       print_output();
@@ -187,14 +194,14 @@ class TailCommand final : public MarketCommand {
     return replica_ && exists(replica_path) ? replica_path : *archive_path_;
   }
 
-  // A firm's directory has no subscriber's key.
-  [[nodiscard]] link::PeerIdentity select_output_key() const {
+  // Empty for the stream's default key, which for a firm's output is the firm's.
+  [[nodiscard]] std::string select_key_name() const {
+    if (reader_id_) return link::format_identity({link::Role::kReader, *reader_id_});
     const link::PeerIdentity subscriber{link::Role::kSubscriber, options_.subscriber_id};
     const bool has_key = !options_.cluster_directory.empty() &&
                          exists(config::get_key_path(
                              config::load_cluster_config(options_.cluster_directory), subscriber));
-    return firm_ && !subscriber_id_ && !has_key ? link::PeerIdentity{link::Role::kFirm, *firm_}
-                                                : subscriber;
+    return subscriber_id_ || has_key ? link::format_identity(subscriber) : "";
   }
 
   void print_output() const {
@@ -205,17 +212,16 @@ class TailCommand final : public MarketCommand {
           "--output and --stream exclude --since, --until, --include-void and, without --archive, "
           "--replica");
     }
-    const OutputTailOptions options{
-        .reader = {options_.cluster_directory, options_.is_durable},
-        .stream = {.firm = firm_.value_or(0),
-                   .from_sequence = from_index_.value_or(1),
-                   .session_number = session_number_,
-                   .public_stream = stream_name_.value_or(""),
-                   .key_name = link::format_identity(select_output_key())},
-        .has_first_sequence = from_index_.has_value(),
-        .follows = follows_,
-        .prints_json = prints_json_,
-        .timeout = timeout_};
+    const OutputTailOptions options{.reader = {options_.cluster_directory, options_.is_durable},
+                                    .stream = {.firm = firm_.value_or(0),
+                                               .from_sequence = from_index_.value_or(1),
+                                               .session_number = session_number_,
+                                               .public_stream = stream_name_.value_or(""),
+                                               .key_name = select_key_name()},
+                                    .has_first_sequence = from_index_.has_value(),
+                                    .follows = follows_,
+                                    .prints_json = prints_json_,
+                                    .timeout = timeout_};
     if (archive_path_) {
       return print_stored_output(options, find_archive_path() / "engine", load_optional_config());
     }
@@ -312,6 +318,7 @@ class TailCommand final : public MarketCommand {
   std::optional<std::uint64_t> from_index_;
   std::optional<std::uint32_t> firm_;
   std::optional<std::uint32_t> subscriber_id_;
+  std::optional<std::uint32_t> reader_id_;
   bool prints_output_ = false;
   std::optional<std::uint32_t> session_number_;
   std::optional<std::string> stream_name_;

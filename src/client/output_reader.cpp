@@ -50,7 +50,7 @@ class OutputReader::Implementation {
     }
   }
 
-  OutputStreamHandle open_stream(const OutputStreamOptions& options) {
+  OutputStreamHandle open_stream(OutputStreamOptions options) {
     if (options.from_sequence == 0 || options.from_sequence > protocol::kMaxOutputSequence) {
       throw InputError(fmt::format("from_sequence is {}, expected 1 to {}", options.from_sequence,
                                    protocol::kMaxOutputSequence));
@@ -58,6 +58,10 @@ class OutputReader::Implementation {
     if (streams_.get_stream_count() >= protocol::kMaxOutputStreamsPerLink) {
       throw InputError(fmt::format("the OutputReader already has its maximum of {} streams",
                                    protocol::kMaxOutputStreamsPerLink));
+    }
+    if (!options.public_stream.empty() && options.key_name.empty()) {
+      options.key_name =
+          link::format_identity(client::select_public_stream_key(*config_->reload_config()));
     }
     const client::OutputSource source = client::select_output_source(options);
     client::check_resumption(
@@ -279,6 +283,10 @@ std::string OutputReader::explain_status(OutputStreamHandle stream) const {
         protocol::is_public_output(source.output_id) ? "have no " + source.description + ", or "
                                                      : "",
         link::get_role_name(config::make_identity(source.reader).role), source.reader.id);
+    if (source.reader.role == protocol::KeyRole::kReader &&
+        !protocol::is_public_output(source.output_id)) {
+      text += "; a reader reads a firm's output only while a drop-copy user of that firm names it";
+    }
   }
   for (const EngineStatistics& engine : get_statistics()) {
     if (!engine.connect_error.empty()) text += "; " + engine.connect_error;

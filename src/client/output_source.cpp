@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "config/key_owner.h"
+#include "config/layout.h"
 
 namespace slotlog::client {
 
@@ -37,12 +38,24 @@ OutputSource select_output_source(const OutputStreamOptions& options) {
   if (options.key_name.empty()) return source;
   const std::optional<KeyOwner> reader =
       config::find_key_owner(link::parse_identity(options.key_name));
-  if (!reader || !may_read_output(*reader, source.output_id)) {
+  // Only the log has a reader's grants, so the engines decide.
+  if (!reader ||
+      (reader->role != KeyRole::kReader && !may_read_output(*reader, source.output_id, {}))) {
     throw InputError(fmt::format("the key {} may not read the output of {}", options.key_name,
                                  source.description));
   }
   source.reader = *reader;
   return source;
+}
+
+link::PeerIdentity select_public_stream_key(const config::ClusterConfig& config) {
+  const link::PeerIdentity subscriber{link::Role::kSubscriber, 0};
+  if (exists(config::get_key_path(config, subscriber))) return subscriber;
+  for (link::PeerIdentity reader{link::Role::kReader, 0};
+       reader.id < config.get_public_keys(reader.role).size(); ++reader.id) {
+    if (exists(config::get_key_path(config, reader))) return reader;
+  }
+  return subscriber;
 }
 
 }  // namespace slotlog::client

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "link/identity.h"
+#include "config/cluster_config.h"
 #include "protocol/output_id.h"
 #include "slotlog/output_reader.h"
 
@@ -20,5 +20,9 @@ struct OutputSource {
 
 // Throws InputError for an invalid name or number, and for a key that may not read that output.
 [[nodiscard]] OutputSource select_output_source(const OutputStreamOptions& options);
+
+// The default key of a public stream: subscriber-0, unless the directory of `config` lacks that key
+// file and has a reader's. It is then the reader with the lowest id.
+[[nodiscard]] link::PeerIdentity select_public_stream_key(const config::ClusterConfig& config);
 
 }  // namespace slotlog::client

@@ -181,6 +181,7 @@ Transport ClusterConfig::get_transport(Role role) const {
     case Role::kGateway:
       return settings.firm_transport;
     case Role::kSubscriber:
+    case Role::kReader:
     case Role::kEngine:
       return settings.subscriber_transport;
     case Role::kOperator:
@@ -289,7 +290,10 @@ void check_cluster_config(const ClusterConfig& config) {
       continue;
     }
     const bool is_per_node = is_node(role) || role == Role::kEngine;
-    check_key_count(config, role, is_per_node ? kNodeCount : 1,
+    check_key_count(config, role,
+                    is_per_node             ? kNodeCount
+                    : role == Role::kReader ? 0
+                                            : 1,
                     is_per_node ? kNodeCount : protocol::kMaxFirmCount);
   }
   if (const Duration timeout = config.settings.disconnect_timeout;

@@ -22,8 +22,8 @@ static_assert(kNodeCount == protocol::kMemnodeCount);
 
 // Those with an array of keys in cluster.toml.
 inline constexpr std::array kRoles{
-    link::Role::kReplica,  link::Role::kMemnode, link::Role::kFirm,   link::Role::kSubscriber,
-    link::Role::kOperator, link::Role::kEngine,  link::Role::kGateway};
+    link::Role::kReplica,  link::Role::kMemnode, link::Role::kFirm,    link::Role::kSubscriber,
+    link::Role::kOperator, link::Role::kEngine,  link::Role::kGateway, link::Role::kReader};
 
 using NodeAddresses = std::array<std::optional<link::NetworkEndpoint>, kNodeCount>;
 

@@ -276,6 +276,7 @@ ClusterConfig parse_cluster_config(std::string_view text) {
   config.memnode_addresses = read_addresses(reader, "memnode_addresses");
   for (const link::Role role : kRoles) {
     if (role == link::Role::kGateway && reader.find_value("gateway_keys") == nullptr) continue;
+    if (role == link::Role::kReader && reader.find_value("reader_keys") == nullptr) continue;
     const bool is_shared =
         role == link::Role::kEngine && reader.find_value("engine_keys") == nullptr;
     config.public_keys[static_cast<std::size_t>(role)] =

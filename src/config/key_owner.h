@@ -8,7 +8,8 @@ namespace slotlog::config {
 
 // Indexed by protocol::KeyRole.
 inline constexpr std::array kKeyRoles{link::Role::kFirm, link::Role::kSubscriber,
-                                      link::Role::kOperator, link::Role::kGateway};
+                                      link::Role::kOperator, link::Role::kGateway,
+                                      link::Role::kReader};
 
 constexpr link::PeerIdentity make_identity(const protocol::KeyOwner& owner) {
   return {kKeyRoles.at(get_value(owner.role)), owner.id};

@@ -17,7 +17,7 @@ namespace slotlog::config {
                                                  const link::PeerIdentity& identity);
 
 // The same for the cluster of `config`. All partitions of a market share the keys of firms,
-// subscribers, operators and the gateway, which are in the directory of partition 0.
+// subscribers, readers, operators and the gateway, which are in the directory of partition 0.
 [[nodiscard]] std::filesystem::path get_key_path(const ClusterConfig& config,
                                                  const link::PeerIdentity& identity);
 

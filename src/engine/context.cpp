@@ -89,6 +89,7 @@ void Context::set_declaration(const protocol::EngineDeclaration& declaration) {
 void Context::publish_registry(const protocol::Registry& registry) {
   const std::lock_guard lock(mutex_);
   registry_ = registry;
+  reader_grants_ = registry.list_reader_grants();
   ++registry_version_;
 }
 
@@ -121,6 +122,11 @@ std::map<link::PeerIdentity, ring::RefusalCounts> Context::list_refusals() const
     }
   }
   return refusals;
+}
+
+bool Context::may_read_output(const protocol::KeyOwner& reader, protocol::OutputId id) const {
+  const std::lock_guard lock(mutex_);
+  return protocol::may_read_output(reader, id, reader_grants_);
 }
 
 std::optional<crypto::PublicKey> Context::find_public_key(

@@ -51,6 +51,7 @@ class Context {
   [[nodiscard]] std::uint64_t get_registry_version() const { return registry_version_.load(); }
   // See Registry::get_void_output().
   [[nodiscard]] std::map<protocol::LogIndex, protocol::LogIndex> get_void_output() const;
+  [[nodiscard]] bool may_read_output(const protocol::KeyOwner& reader, protocol::OutputId id) const;
   // The current key of a firm or an engine. Nothing for a revoked firm or a retired key.
   [[nodiscard]] std::optional<crypto::PublicKey> find_public_key(
       const link::PeerIdentity& identity) const;
@@ -132,6 +133,7 @@ class Context {
   link::Credentials credentials_;
   mutable std::mutex mutex_;
   protocol::Registry registry_;
+  protocol::ReaderGrants reader_grants_;
   std::optional<protocol::EngineLedger> ledger_;
   std::optional<protocol::EngineDeclaration> declaration_;
   std::optional<protocol::EngineDeclaration> durable_declaration_;

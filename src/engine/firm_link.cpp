@@ -89,7 +89,8 @@ void FirmLink::check_keys() {
   for (auto& [id, stream] : streams_) {
     if (stream.deferred_request) {
       admit_deferred_request(stream, MonotonicTime::clock::now());
-    } else if (stream.permit && !gate_->is_key_valid(stream.reader, *stream.permit)) {
+    } else if (stream.permit && !(gate_->is_key_valid(stream.reader, *stream.permit) &&
+                                  gate_->may_read_output(stream.reader, stream.cursor.output_id))) {
       stream.permit = nullptr;
       make_pending(stream);
     }

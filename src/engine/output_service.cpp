@@ -27,7 +27,7 @@ link::ListenerOptions make_listener_options(const Context& context, link::Poller
   }
   return {.endpoints = endpoints,
           .allowed_roles = {link::Role::kFirm, link::Role::kEngine, link::Role::kSubscriber,
-                            link::Role::kGateway},
+                            link::Role::kGateway, link::Role::kReader},
           .on_link_ready = [&poller] { poller.wake(); },
           .get_key_time =
               [&context](const link::PeerIdentity& peer) {

@@ -41,12 +41,16 @@ class StreamGate {
   // link.
   [[nodiscard]] Permit admit_stream(const protocol::OpenOutput& request, Reader dialer,
                                     LinkUsage& usage, ByteSpan channel_binding, MonotonicTime now);
-  // False once the firm is revoked or has another key.
   // The number of builds that the operator has accepted.
   [[nodiscard]] std::uint32_t get_output_generation() const;
   // Where the output became void that the reader may have received; 0 if none did.
   [[nodiscard]] protocol::LogIndex find_first_void_index(const protocol::OpenOutput& request) const;
+  // False once the firm is revoked or has another key.
   [[nodiscard]] bool is_key_valid(Reader reader, const crypto::PublicKey& key) const;
+  // A reader loses a firm's output with the last drop-copy user that names both.
+  [[nodiscard]] bool may_read_output(Reader reader, protocol::OutputId id) const {
+    return context_->may_read_output(reader, id);
+  }
 
  private:
   const Context* context_;

@@ -38,6 +38,9 @@ GatewayAccess make_stream_access(std::string_view stream_name) {
 
 std::string format_access(const GatewayAccess& access) {
   const std::string name(kAccessNames.at(get_value(access.kind)));
+  if (const auto reader_id = find_reader_id(access)) {
+    return name + ":" + link::format_identity({link::Role::kReader, *reader_id});
+  }
   return access.kind == Kind::kStream ? name + ":" + get_stream_name(access) : name;
 }
 
@@ -49,9 +52,10 @@ OutputStreamOptions select_user_output(const GatewayUser& user,
   }
   OutputStreamOptions output{.firm = get_value(user.firm)};
   if (user.access.kind == Kind::kSession) output.session_number = user.session_number;
-  // A gateway that serves only drop copies needs no key that can trade.
-  if (user.access.kind == Kind::kDropCopy &&
-      !exists(config::get_key_path(directory, {link::Role::kFirm, output.firm}))) {
+  if (const auto reader_id = find_reader_id(user.access)) {
+    output.key_name = link::format_identity({link::Role::kReader, *reader_id});
+  } else if (user.access.kind == Kind::kDropCopy &&
+             !exists(config::get_key_path(directory, {link::Role::kFirm, output.firm}))) {
     output.key_name = link::format_identity({link::Role::kSubscriber, 0});
   }
   return output;

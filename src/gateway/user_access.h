@@ -17,7 +17,7 @@ inline constexpr auto kAccessNames =
 [[nodiscard]] protocol::GatewayAccess parse_access(std::string_view name);
 // Throws InputError for an invalid name.
 [[nodiscard]] protocol::GatewayAccess make_stream_access(std::string_view stream_name);
-// One of kAccessNames, and for a stream ":" and its name.
+// One of kAccessNames, and then ":" and the name of its stream or reader, if it has one.
 [[nodiscard]] std::string format_access(const protocol::GatewayAccess& access);
 
 // What `user` reads, with a key of the gateway's `directory`.

@@ -9,8 +9,9 @@
 namespace slotlog::link {
 
 std::string_view get_role_name(Role role) {
-  constexpr std::array<std::string_view, kRoleCount> kNames = {
-      "replica", "memnode", "firm", "subscriber", "operator", "engine", "gateway", "host"};
+  constexpr std::array<std::string_view, kRoleCount> kNames = {"replica",    "memnode",  "firm",
+                                                               "subscriber", "operator", "engine",
+                                                               "gateway",    "reader",   "host"};
   return kNames.at(static_cast<std::size_t>(role));
 }
 

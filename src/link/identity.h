@@ -22,10 +22,12 @@ enum class Role : std::uint8_t {
   kOperator,
   kEngine,
   kGateway,
+  // Reads public streams and the drop copies that name it, but neither the log nor engine files.
+  kReader,
   // A spare, or a present or former node, that follows the membership. Its key determines its id.
   kHost
 };
-inline constexpr std::size_t kRoleCount = 8;
+inline constexpr std::size_t kRoleCount = 9;
 
 // The owner of one key. A link authenticates exactly one identity at each end.
 struct PeerIdentity {
@@ -36,7 +38,7 @@ struct PeerIdentity {
   auto operator<=>(const PeerIdentity&) const = default;
 };
 
-// "replica", "memnode", "firm", "subscriber", "operator", "engine", "gateway" or "host".
+// "replica", "memnode", "firm", "subscriber", "operator", "engine", "gateway", "reader" or "host".
 [[nodiscard]] std::string_view get_role_name(Role role);
 // For example "firm-17".
 [[nodiscard]] std::string format_identity(const PeerIdentity& identity);

@@ -30,6 +30,7 @@ RingSizes choose_default_ring_sizes(const LinkRequest& request) {
     case Role::kMemnode:
     case Role::kOperator:
     case Role::kGateway:
+    case Role::kReader:
     case Role::kHost:
       break;
   }

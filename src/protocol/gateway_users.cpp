@@ -3,7 +3,32 @@
 #include <algorithm>
 #include <string_view>
 
+#include "protocol/codec.h"
+
 namespace slotlog::protocol {
+namespace {
+
+// The first bytes of the `stream_name` of GatewayAccess::Kind::kDropCopy.
+struct DropCopyFields {
+  bool has_reader = false;
+  std::uint32_t reader_id = 0;
+};
+
+}  // namespace
+
+GatewayAccess make_drop_copy_access(std::uint32_t reader_id) {
+  GatewayAccess access{GatewayAccess::Kind::kDropCopy};
+  write_value(access.stream_name.data(), DropCopyFields{true, reader_id});
+  return access;
+}
+
+std::optional<std::uint32_t> find_reader_id(const GatewayAccess& access) {
+  ByteSpan bytes = access.stream_name;
+  DropCopyFields fields;
+  const bool has_reader = access.kind == GatewayAccess::Kind::kDropCopy &&
+                          read_value(bytes, fields) && fields.has_reader;
+  return has_reader ? std::optional(fields.reader_id) : std::nullopt;
+}
 
 bool is_valid(const GatewayUserChange& change) {
   const std::string_view name(reinterpret_cast<const char*>(change.name.data()),

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "crypto/password_hash.h"
 #include "protocol/ids.h"
@@ -42,7 +43,7 @@ struct GatewayAccess {
   };
 
   Kind kind = Kind::kFirm;
-  // Of Kind::kStream, padded with zeros.
+  // Of Kind::kStream, padded with zeros. Kind::kDropCopy stores its reader here.
   std::array<std::byte, 32> stream_name{};
 
   [[nodiscard]] bool can_trade() const { return kind <= Kind::kSession; }
@@ -52,6 +53,22 @@ struct GatewayAccess {
 constexpr bool is_valid(const GatewayAccess& access) {
   return access.kind <= GatewayAccess::Kind::kStream;
 }
+
+// A drop copy that the gateways read with the key of the reader `reader_id`.
+[[nodiscard]] GatewayAccess make_drop_copy_access(std::uint32_t reader_id);
+// That id; nothing for any other access.
+[[nodiscard]] std::optional<std::uint32_t> find_reader_id(const GatewayAccess& access);
+
+// Lets a reader read a firm's output.
+struct ReaderGrant {
+  std::uint32_t reader_id = 0;
+  FirmId firm{};
+
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
+  auto operator<=>(const ReaderGrant&) const = default;
+};
+
+using ReaderGrants = std::set<ReaderGrant>;
 
 // The default value is that of a name that no command has named.
 struct GatewayUser {

@@ -33,10 +33,12 @@ constexpr std::optional<std::uint32_t> find_output_session_number(OutputId id) {
 }
 
 // A subscriber reads every order and every engine file anyway.
-constexpr bool may_read_output(const KeyOwner& reader, OutputId id) {
+inline bool may_read_output(const KeyOwner& reader, OutputId id, const ReaderGrants& grants) {
   if (reader.role == KeyRole::kOperator) return false;
   return is_public_output(id) || reader.role == KeyRole::kSubscriber ||
-         reader == KeyOwner{KeyRole::kFirm, get_output_firm(id)};
+         reader == KeyOwner{KeyRole::kFirm, get_output_firm(id)} ||
+         (reader.role == KeyRole::kReader &&
+          grants.contains({reader.id, FirmId{get_output_firm(id)}}));
 }
 
 // "firm 3", "session number 7 of firm 3" or "a public stream".

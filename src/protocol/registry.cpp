@@ -132,6 +132,8 @@ std::optional<KeyOwner> find_key_owner(const AdminCommand& command) {
       return KeyOwner{KeyRole::kOperator, command.subject};
     case AdminAction::kSetGatewayKey:
       return KeyOwner{KeyRole::kGateway, 0};
+    case AdminAction::kSetReaderKey:
+      return KeyOwner{KeyRole::kReader, command.subject};
     default:
       return std::nullopt;
   }
@@ -158,6 +160,7 @@ void Registry::visit_sections(Self& registry, const Visitor& visitor) {
   visitor(12, registry.changes_);
   visitor(21, registry.routes_.current);
   visitor(22, registry.routes_.pending);
+  visitor(30, registry.reader_grants_);
 }
 
 std::optional<Registry> Registry::decode_registry(ByteSpan bytes) {
@@ -215,6 +218,10 @@ void Registry::apply_command(const SignedCommand& signed_command, LogIndex index
   if (command.action == AdminAction::kChangeMembership) {
     if (const auto change = decode_value<MembershipChange>(message)) apply_change(*change);
   }
+  if (changes_gateway_user(command.action)) {
+    if (const auto change = decode_value<GatewayUserChange>(message))
+      update_reader_grant(command.action, *change);
+  }
   if (command.action == AdminAction::kSetRules) engine_ledger_.rules_version = command.subject;
   if (command.action == AdminAction::kAcceptBuild) {
     engine_ledger_.accepted_build_hash = command.key;
@@ -242,6 +249,23 @@ void Registry::apply_change(const MembershipChange& change) {
   if (change.kind == ChangeKind::kBeginReplica || change.kind == ChangeKind::kSetEngineKey) {
     engine_ledger_.retire_engine(static_cast<ReplicaId>(change.id));
   }
+}
+
+// A change to an account that trades ends the grant even if its session number is taken.
+void Registry::update_reader_grant(AdminAction action, const GatewayUserChange& change) {
+  const bool sets_user = action == AdminAction::kSetGatewayUser;
+  if (change.is_import || (sets_user && !change.sets_account)) return;
+  if (const auto reader_id = find_reader_id(change.access); sets_user && reader_id) {
+    reader_grants_[change.name] = {*reader_id, change.firm};
+  } else {
+    reader_grants_.erase(change.name);
+  }
+}
+
+ReaderGrants Registry::list_reader_grants() const {
+  ReaderGrants grants;
+  for (const auto& [name, grant] : reader_grants_) grants.insert(grant);
+  return grants;
 }
 
 bool Registry::is_day_resumed() const {

@@ -51,9 +51,9 @@ struct TradingDay {
   bool operator==(const TradingDay&) const = default;
 };
 
-enum class KeyRole : std::uint8_t { kFirm, kSubscriber, kOperator, kGateway };
+enum class KeyRole : std::uint8_t { kFirm, kSubscriber, kOperator, kGateway, kReader };
 
-constexpr bool is_valid(KeyRole role) { return role <= KeyRole::kGateway; }
+constexpr bool is_valid(KeyRole role) { return role <= KeyRole::kReader; }
 
 struct KeyOwner {
   KeyRole role = KeyRole::kFirm;
@@ -77,7 +77,8 @@ class Registry {
   [[nodiscard]] ByteVector encode_registry() const;
 
   // `command` is the committed successor of get_last_command().
-  // Without its `message`, a change of the membership or a move of keys has no effect.
+  // Without its `message`, a change of the membership or of a reader's grant, or a move of keys,
+  // has no effect.
   void apply_command(const SignedCommand& command, LogIndex index, ByteSpan message = {});
   // `entry` is the next committed entry of kCommandSession.
   void apply_entry(const Order& entry, LogIndex index);
@@ -100,6 +101,8 @@ class Registry {
   [[nodiscard]] const std::map<LogIndex, LogIndex>& get_void_output() const { return void_output_; }
   // Only apply_entry() changes them.
   [[nodiscard]] const GatewayUsers& get_gateway_users() const { return gateway_users_; }
+  // Those of the drop-copy users that name a reader.
+  [[nodiscard]] ReaderGrants list_reader_grants() const;
   // Of the membership. The log keeps only those of the latest generation that has any.
   [[nodiscard]] std::uint64_t count_changes(std::uint64_t generation) const {
     return !changes_.empty() && changes_.begin()->second.generation == generation ? changes_.size()
@@ -132,6 +135,7 @@ class Registry {
   static void visit_sections(Self& registry, const Visitor& visitor);
 
   void apply_change(const MembershipChange& change);
+  void update_reader_grant(AdminAction action, const GatewayUserChange& change);
 
   SignedCommand last_command_;
   LogIndex last_index_{};
@@ -143,6 +147,8 @@ class Registry {
   EngineLedger engine_ledger_;
   CommandHistory history_;
   GatewayUsers gateway_users_;
+  // Apart from `gateway_users_`, which an engine's registry lacks.
+  std::map<GatewayUserName, ReaderGrant> reader_grants_;
   TimeCorrection time_correction_;
   Routes routes_;
   std::map<LogIndex, LogIndex> void_output_;

@@ -207,6 +207,10 @@ ByteVector SessionTable::encode_table() const {
   log_size_ += header.record_size;
 }
 
+std::uint64_t SessionTable::get_interval_factor(std::uint64_t history_bytes) {
+  return std::bit_ceil(history_bytes / kHistoryBytesPerInterval + 1);
+}
+
 bool SessionTable::is_checkpoint_due(std::uint64_t previous_log_size,
                                      std::uint64_t min_interval_bytes) const {
   const std::uint64_t previous_count = previous_log_size / min_interval_bytes;
@@ -218,8 +222,8 @@ bool SessionTable::is_checkpoint_due(std::uint64_t previous_log_size,
   for (std::uint32_t index = 0; index < get_slot_count(); ++index) {
     history_bytes += histories_[SessionSlot{index}].get_encoded_size();
   }
-  const std::uint64_t factor = std::min(std::bit_ceil(history_bytes / kHistoryBytesPerInterval + 1),
-                                        std::bit_floor(interval_count));
+  const std::uint64_t factor =
+      std::min(get_interval_factor(history_bytes), std::bit_floor(interval_count));
   return interval_count / factor != previous_count / factor;
 }
 

@@ -24,6 +24,9 @@ class SessionTable {
   // About 4,600 full histories.
   static constexpr std::uint64_t kHistoryBytesPerInterval = 64 * kMebibyte;
 
+  // By how much `history_bytes` of encoded histories lengthen the checkpoint interval.
+  static std::uint64_t get_interval_factor(std::uint64_t history_bytes);
+
   explicit SessionTable(std::uint32_t firm_count);
 
   // Returns nothing if `bytes` is not the result of encode_table() for at most `firm_count` firms.

@@ -40,6 +40,18 @@ def test_malformed_message_is_counted_for_every_role(cluster: Cluster) -> None:
     wait_until(are_all_counted, "each sender has a count of malformed messages")
 
 
+def test_replica_serves_a_subscribers_requests_to_no_reader(cluster: Cluster) -> None:
+    cluster.start()
+    cluster.read_output("add-reader")
+    cluster.commit_orders(1)
+    subscribe = struct.pack("<BQQQ?", 0, 1, 1, 4096, False)
+    reader = start_sender(cluster, "reader-0", "replica-0", subscribe)
+    subscriber = start_sender(cluster, "subscriber-0", "replica-0", subscribe)
+    wait_until(subscriber.read_stdout, "the subscriber has a response")
+    # The sender exits when the replica closes the link.
+    assert (reader.wait_for_exit(), reader.read_stdout()) == (0, "")
+
+
 def test_engine_counts_a_malformed_message(cluster: Cluster) -> None:
     cluster.start()
     start_engines(cluster)

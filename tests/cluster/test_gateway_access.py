@@ -1,7 +1,6 @@
 """Gateway users that read one session number's output, a drop copy or a public stream."""
 
 import json
-import shutil
 from pathlib import Path
 
 import pytest
@@ -11,7 +10,7 @@ from harness.engines import start_engines
 from harness.gateway import Connection, Gateway, format_login
 from harness.ouch import format_enter_order, get_token
 from harness.waiting import wait_until
-from test_market_data import Consumer, start_publisher
+from test_market_data import Consumer, create_key_directory, start_publisher
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
@@ -52,11 +51,7 @@ def test_users_read_their_own_session_and_a_drop_copy_reads_all(cluster: Cluster
         json.loads, cluster.read_output("list-gateway-users").splitlines())] == [
             ("session", 7), ("drop-copy", None), ("session", 6)]
 
-    directory = tmp_path / "drop-copy"
-    (directory / "keys").mkdir(parents=True)
-    (directory / "run").symlink_to(cluster.directory / "run")
-    for name in ("cluster.toml", "keys/gateway-0.key", "keys/subscriber-0.key"):
-        shutil.copy(cluster.directory / name, directory / name)
+    directory = create_key_directory(cluster, tmp_path / "drop-copy", "gateway-0", "subscriber-0")
     for server in (gateway, Gateway(cluster, name="drop-copy", directory=directory)):
         connection = log_in(server, risk)
         assert read_tokens(connection, 4) == [0, 1, 2, 3]
@@ -65,6 +60,34 @@ def test_users_read_their_own_session_and_a_drop_copy_reads_all(cluster: Cluster
     assert [entry["type"] for entry in cluster.read_log(0) if entry["firm"] == 1] == [
         *["session_open"] * 2, *["order"] * 4]
     assert read_tokens(log_in(gateway, users[1], 2), 1) == [3]
+
+
+def test_a_reader_reads_a_firms_output_only_while_a_drop_copy_user_names_it(
+        cluster: Cluster, gateway: Gateway, tmp_path: Path) -> None:
+    for _ in range(2):
+        cluster.read_output("add-reader")
+    for arguments, text in ((["--reader", "0"], "requires --access drop-copy"),
+                            (["--reader", "2", "--access", "drop-copy"], "has no reader-2")):
+        result = cluster.run_command("gateway-user", "RISK", "--firm", 1, *arguments)
+        assert result.returncode == 2 and text in result.stderr
+    add_user(cluster, "RISK", "--firm", 1, "--access", "drop-copy", "--reader", 0)
+    risk = add_user(cluster, "RISK", "--firm", 1)
+    assert '"drop-copy:reader-0"' in cluster.read_output("list-gateway-users")
+    directory = create_key_directory(cluster, tmp_path / "drop-copy", "gateway-0", "reader-0")
+    connection = log_in(Gateway(cluster, name="drop-copy", directory=directory), risk)
+    trader = gateway.log_in(1)
+    trader.send_orders(format_enter_order(1))
+    assert read_tokens(connection, 1) == [1]
+
+    for firm, reader in ((0, 0), (1, 1)):
+        result = cluster.run_command("tail", "--output", "--firm", firm, "--reader", reader)
+        assert (result.returncode, result.stdout) == (1, "") and "drop-copy user" in result.stderr
+    follower = cluster.start_command("tail", "--output", "--firm", 1, "--reader", 0, "--follow")
+    wait_until(follower.read_stdout, "the reader has the first message")
+    cluster.read_output("gateway-user", "RISK", "--remove")
+    trader.send_orders(format_enter_order(2))
+    assert follower.wait_for_exit() == 1
+    assert len(follower.read_stdout().splitlines()) == 1
 
 
 def test_login_to_an_unknown_stream_is_rejected_with_the_cause(cluster: Cluster) -> None:

@@ -90,6 +90,19 @@ def test_brief_jump_of_all_clocks_does_not_reach_the_log(cluster: Cluster) -> No
     check_timestamp_is_current(cluster)
 
 
+@pytest.mark.xfail(reason="until `correct-time`, the replicas treat a step like a brief jump",
+                   raises=pytest.fail.Exception, strict=True)
+@pytest.mark.parametrize("error_seconds", [-DAY_SECONDS, DAY_SECONDS])
+def test_timestamps_follow_corrected_clocks_without_a_command(cluster: Cluster,
+                                                              error_seconds: int) -> None:
+    start_cluster(cluster, error_seconds)
+    cluster.commit_orders(1)
+    set_clock_offset(cluster, 0, *REPLICA_IDS)
+    timestamp_error_seconds = commit_timed_order(cluster) - time.time()
+    if abs(timestamp_error_seconds) > DAY_SECONDS / 2:
+        pytest.fail(f"the timestamp is wrong by {timestamp_error_seconds:.0f} s")
+
+
 def test_timestamps_follow_a_suspend_of_all_hosts(cluster: Cluster) -> None:
     start_cluster(cluster, SLOTLOG_SHIFTS_BOOT_TIME=1)
     check_timestamp_is_current(cluster)

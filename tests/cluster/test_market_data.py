@@ -92,6 +92,15 @@ def get_payloads(messages: list[dict[str, Any]]) -> list[bytes]:
     return [bytes.fromhex(message["payload_hex"]) for message in messages]
 
 
+def create_key_directory(cluster: Cluster, directory: Path, *key_names: str) -> Path:
+    """Creates the directory of a host that has cluster.toml and only these keys."""
+    (directory / "keys").mkdir(parents=True)
+    (directory / "run").symlink_to(cluster.directory / "run")
+    for name in ("cluster.toml", *(f"keys/{key_name}.key" for key_name in key_names)):
+        shutil.copy(cluster.directory / name, directory / name)
+    return directory
+
+
 @pytest.fixture
 def exchange(cluster: Cluster) -> Exchange:
     cluster.start()
@@ -196,27 +205,28 @@ def test_two_publishers_agree_on_sessions_and_sequences(exchange: Exchange) -> N
     assert requester.request_messages(late_port, session, len(first_day) + 1) == first_day
 
 
-def test_publisher_runs_with_only_a_suspended_firms_key(exchange: Exchange, tmp_path: Path) -> None:
+def test_a_readers_key_reads_only_public_streams(exchange: Exchange, tmp_path: Path) -> None:
     cluster = exchange.cluster
-    firm = json.loads(cluster.read_output("add-firm"))["firm"]
-    cluster.read_output("suspend-firm", "--firm", firm)
-    directory = tmp_path / "publisher"
-    (directory / "keys").mkdir(parents=True)
-    (directory / "run").symlink_to(cluster.directory / "run")
-    for name in ("cluster.toml", f"keys/firm-{firm}.key"):
-        shutil.copy(cluster.directory / name, directory / name)
+    assert [json.loads(cluster.read_output("add-reader"))["reader"] for _ in range(2)] == [0, 1]
+    directory = create_key_directory(cluster, tmp_path / "publisher", "reader-1")
     run_trading(exchange)
     consumer = Consumer()
     publisher, port = start_publisher(cluster, "itch", "--to", f"127.0.0.1:{consumer.port}",
-                                      "--firm", firm, directory=directory)
+                                      directory=directory)
     heartbeat = consumer.receive_packet()
     assert Consumer().request_messages(port, heartbeat.session, heartbeat.sequence) == get_payloads(
         read_messages(cluster, "--stream", "itch"))
+    result = cluster.run_command("tail", "--stream", "itch", directory=directory)
+    assert result.stdout == cluster.read_output("tail", "--stream", "itch") != ""
 
-    result = cluster.run_command("submit", "--firm", firm, stdin="order\n", directory=directory)
-    assert result.returncode == 1 and "suspended" in result.stdout + result.stderr
-    cluster.read_output("revoke-firm", "--firm", firm)
+    for arguments in (["--output", "--firm", "0"], ["--output", "--firm", "1", "--session", "0"]):
+        result = cluster.run_command("tail", *arguments, "--reader", 1, directory=directory)
+        assert (result.returncode, result.stdout) == (1, "") and "drop-copy user" in result.stderr
+    result = cluster.run_command("tail", "--replica", 0, "--reader", 1, directory=directory)
+    assert result.returncode == 2 and "cannot read the log" in result.stderr
+    cluster.read_output("rotate-key", "reader-1")
     assert publisher.wait_for_exit() == 1
+    assert read_messages(cluster, "--stream", "itch", "--reader", 1)
 
 
 def test_trading_and_a_new_session_follow_accept_build(exchange: Exchange) -> None:
@@ -321,7 +331,7 @@ def test_publisher_refuses_bad_options(exchange: Exchange) -> None:
     for arguments, status, text in (
             (["itch", "--to", "127.0.0.1:0"], 2, "a port above 0"),
             (["itch", "--to", "127.0.0.1:9", "--interface", "missing0"], 2, "no interface"),
-            (["itch", "--to", "127.0.0.1:9", "--firm", "0", "--subscriber", "0"], 2, "excludes"),
+            (["itch", "--to", "127.0.0.1:9", "--reader", "0", "--subscriber", "0"], 2, "excludes"),
             (["a b", "--to", "127.0.0.1:9"], 2, "the stream name"),
             (["unknown", "--to", "127.0.0.1:9"], 1, "have no stream unknown")):
         result = exchange.cluster.run_command("market-data", "--stream", *arguments)

@@ -100,6 +100,20 @@ def test_preflight_counts_what_the_engines_hold(cluster: Cluster) -> None:
     assert list_warnings(*long_interval, "--no-engines") == []
 
 
+def test_preflight_counts_the_tables_and_checkpoint_intervals_of_many_sessions(
+        cluster: Cluster) -> None:
+    def read_growth_gibibytes(*arguments: object) -> int:
+        report = cluster.read_output("preflight", "--no-engines", *arguments)
+        match = re.search(r"logs grow by (\d+) GiB", report)
+        assert match, report
+        return int(match[1])
+
+    cluster.initialize(retention_bytes=1 << 20, disk_reserve_bytes=1 << 20,
+                       write_ahead_buffer_bytes=512 << 20, checkpoint_interval_bytes=128 << 20)
+    # Each of three replicas keeps three intervals of 2 GiB and four tables of 0.67 GiB.
+    assert read_growth_gibibytes("--sessions", 50_000) == 26
+
+
 @pytest.mark.parametrize("key, name", [("write_ahead_buffer_bytes", "shared memory"),
                                        ("disk_reserve_bytes", "disk space")])
 def test_preflight_fails_without_space(cluster: Cluster, key: str, name: str) -> None:

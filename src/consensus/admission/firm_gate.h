@@ -25,8 +25,6 @@ class FirmGate {
     }
     return !is_refused(entry) && check_restriction(entry);
   }
-  // If false, admit_entry() accepts every ordinary order.
-  [[nodiscard]] bool has_restrictions() const { return has_restrictions_; }
   // Whether a halt refuses orders. It refuses no open or close.
   [[nodiscard]] bool is_halted() const { return is_halted_; }
   // Whether a halt refuses the entry, or it belongs to another day than the current one. It then

@@ -29,8 +29,8 @@ constexpr std::size_t kLargeRingBytes = std::size_t{1} << 20;
 constexpr std::size_t kMinNodeRingBytes = std::size_t{256} << 10;
 
 bool benefits_from_datagrams(const LinkParameters& parameters) {
-  return parameters.peer.role != Role::kSubscriber && parameters.peer.role != Role::kOperator &&
-         parameters.link_index != kBulkLinkIndex;
+  return parameters.peer.role != Role::kSubscriber && parameters.peer.role != Role::kReader &&
+         parameters.peer.role != Role::kOperator && parameters.link_index != kBulkLinkIndex;
 }
 
 TrafficClass get_traffic_class(Role peer_role) {

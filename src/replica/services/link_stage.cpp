@@ -50,7 +50,7 @@ link::ListenerOptions make_listener_options(const config::ClusterConfig& config,
                                             const CatchUpMonitor& catch_up, link::Poller& poller) {
   return {.endpoints = config::prepare_listen_endpoints(config, identity),
           .allowed_roles = {Role::kReplica, Role::kFirm, Role::kSubscriber, Role::kOperator,
-                            Role::kEngine, Role::kGateway, Role::kHost},
+                            Role::kEngine, Role::kGateway, Role::kReader, Role::kHost},
           .on_link_ready = [&poller] { poller.wake(); },
           .choose_ring_sizes = choose_ring_sizes,
           .get_key_time =
@@ -183,6 +183,8 @@ LinkInbox* LinkStage::choose_inbox(const link::Link& link) const {
     case Role::kOperator:
     case Role::kGateway:
       return &channels_->control.operator_links;
+    // A reader only follows the membership and the routing map.
+    case Role::kReader:
     case Role::kHost:
       return nullptr;
     case Role::kFirm:

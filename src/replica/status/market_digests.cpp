@@ -31,8 +31,8 @@ ByteVector encode_firms(const Registry& registry) {
 
 ByteVector encode_keys(const config::ClusterConfig& config, const Registry& registry) {
   ByteVector bytes;
-  for (const KeyRole role :
-       {KeyRole::kFirm, KeyRole::kSubscriber, KeyRole::kOperator, KeyRole::kGateway}) {
+  for (const KeyRole role : {KeyRole::kFirm, KeyRole::kSubscriber, KeyRole::kOperator,
+                             KeyRole::kGateway, KeyRole::kReader}) {
     const std::size_t count = config.get_public_keys(config::make_identity({role, 0}).role).size();
     for (KeyOwner owner{role, 0}; owner.id < count || registry.find_key(owner) != nullptr;
          ++owner.id) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/whole_file.h"
 #include "engine_store/engine_store.h"
 #include "engine_store/indexed_files.h"
@@ -254,6 +256,20 @@ TEST_F(ImportTest, OneEnginesOutputIsKeptButNotCopied) {
   stop_and_trim(200);
   EXPECT_TRUE(MessageReader(get_engine_directory(0)).find_message(0, 1));
   EXPECT_FALSE(MessageReader(get_engine_directory(1)).find_message(0, 1));
+}
+
+// Expected to fail: the log is trimmed, so nothing confirms the only copy, which may be a liar's.
+TEST_F(ImportTest, AFirmReadsOutputThatOnlyOneEngineHeld) {
+  write_old_directory(0, whole_output_);
+  for (const std::uint32_t replica : {1, 2}) write_old_directory(replica, {{201, 300}});
+  start_engines();
+  wait_until_all_healthy();
+  const OutputStreamHandle stream = reader_->open_stream({.firm = 0});
+  run_until([&] {
+    return message_counts_[stream] > 0 ||
+           reader_->get_status(stream) == OutputStreamStatus::kNotRetained;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(message_counts_[stream], 0U), "message_counts_");
 }
 
 TEST_F(ImportTest, AnEngineThatUpgradesLaterAddsItsOutput) {

@@ -122,6 +122,22 @@ TEST_F(GatewayUsersTest, InvalidChangeIsNoCommand) {
   EXPECT_EQ(registry, Registry());
 }
 
+TEST_F(GatewayUsersTest, AReadersGrantLastsAsLongAsOneOfItsUsers) {
+  const ReaderGrants granted{{5, kFirm}};
+  for (const char name : {'A', 'B'}) {
+    GatewayUserChange change = make_change(name);
+    change.access = make_drop_copy_access(5);
+    commit_change(change);
+  }
+  EXPECT_EQ(Registry::decode_registry(registry.encode_registry()), registry);
+  commit_change(make_change('A'), AdminAction::kRemoveGatewayUser);
+  commit_change({.name = make_change('B').name, .sets_account = false, .disconnects = true});
+  commit_change(make_change('B', 0, /*is_import=*/true), AdminAction::kRemoveGatewayUser);
+  EXPECT_EQ(registry.list_reader_grants(), granted);
+  commit_change(make_change('B'));
+  EXPECT_EQ(registry.list_reader_grants(), ReaderGrants{});
+}
+
 TEST_F(GatewayUsersTest, FirstKeyReplacesNoLoggedKey) {
   const auto set_key = [&](std::uint32_t subject, int value) {
     commit_command({AdminAction::kSetGatewayKey, subject, 0, {static_cast<std::byte>(value)}});
