@@ -397,3 +397,37 @@ These are one session's limits, which its window sets; performance has the clust
 - The latencies hold while orders arrive often enough to keep the threads
   spinning. After a pause, each sleeping thread on the path adds a wake-up, and an answer
   through the gateway takes 0.3 to 0.7 ms on this machine.
+
+## Administration
+
+From commit `587a8ef`, which has no lanes, and not measured again. At 1.5 million orders per second from 600 firms, over shared memory, with the log on a tmpfs. The cluster
+and the load had 22 cores of a 32-vCPU AMD EPYC virtual machine, and other work ran on the rest. No order
+was refused.
+
+```sh
+TMPDIR=/dev/shm bench/cluster/measure_cluster.py hand-over add-firm --repeat 2
+TMPDIR=/dev/shm bench/cluster/measure_cluster.py rolling-restart --duration 14
+```
+
+| Operation | Takes | Effect on orders |
+|---|---|---|
+| `add-firm`, 2 runs of 6 commands | 46 and 47 ms | Highest latency during a command: 0.6 and 0.7 ms in the median, 1.2 ms at worst |
+| `hand-over`, 2 runs of 6 commands | 62 and 72 ms | The same: 1.0 and 3.3 ms in the median, 78 ms at worst |
+| Restart of all three replicas, 1 run | 9.9 s | Longest time without a commit: 4.4 ms |
+
+## Faults on separate machines
+
+### Faults
+
+These runs are of one log before 0.4.0, with an MTU of 1500. One client machine offers 50,000 orders per second from 30 firms, each with its own `Client`, which nearly saturates its tunnel.
+Eight users of a gateway on that machine each send 100 orders per second and check every answer. Most of these
+clusters had three machines of 4 vCPUs, each with a replica, a memory node and an engine.
+
+| Single fault | Runs | Orders | Refused | Users disconnected | Longest commit gap |
+|---|---|---|---|---|---|
+| Each adversary behavior, as the leader and as a follower | 138 | 69 million | 0 | 0 | 0.44 s |
+| A replica is killed; its machine is paused, loses power, or is cut off from its peers, the client or both; its packets are delayed by 40 to 80 ms, 15% lost, or limited to 20 Mbit/s | 27 | 24 million | 0 | 0 | 0.17 s |
+
+With `durability = "disk"`, all six machines lost power four times under about 100,000 orders per second, twice with one
+replica already down. The cluster resumed without an operator, and each replica's log held all 5.3 million acknowledged
+orders at their indexes.
