@@ -11,6 +11,9 @@ namespace {
 
 constexpr Duration kMinPeriod = 200us;
 constexpr Duration kMinInterval = 4ms;
+// A shorter queue is the backlog of a stall or a burst. It drains fastest without a limit, which
+// would also leave all of it to the busiest firm.
+constexpr Duration kMinOverloadDuration = 3ms;
 // A link that never drains says no more than this about the wait.
 constexpr Duration kMaxLinkWait = 1ms;
 
@@ -62,6 +65,8 @@ void CreditController::finish_period() {
     base_latency_ = std::max(std::min(period.min_latency, max_base_latency), Duration(1us));
     if (is_busy_) credit = compute_credit(period);
   }
+  if (credit >= kMaxCredit) unlimited_time_ = now_;
+  if (now_ - unlimited_time_ < kMinOverloadDuration) credit = kMaxCredit;
   credit_ = static_cast<std::uint32_t>(std::clamp<double>(credit, kOrderCreditBytes, kMaxCredit));
 }
 

@@ -74,6 +74,8 @@ class CreditController {
   Duration link_wait_{};
   Period period_;
   double busy_fraction_ = 0;
+  // The end of the latest period that gave no reason for a limit.
+  MonotonicTime unlimited_time_{};
   // The latency without queues. It starts low, because the first orders may be an overload.
   Duration base_latency_ = std::chrono::microseconds(10);
 

@@ -80,6 +80,14 @@ TEST_F(CreditControllerTest, BusyLaneWithoutAQueueHasNoLimit) {
   EXPECT_EQ(controller_.get_credit(), kMaxCredit);
 }
 
+TEST_F(CreditControllerTest, BacklogOfAStallDrainsWithoutALimit) {
+  for (int count = 0; count < 5; ++count) {
+    run_busy_passes(5ms, 100us);
+    run_busy_passes(2ms, 1ms);
+    EXPECT_EQ(controller_.get_credit(), kMaxCredit);
+  }
+}
+
 TEST_F(CreditControllerTest, LinkThatNeverDrainsCountsAsAQueue) {
   leaves_unread_input_ = true;
   run_busy_passes(20ms, 100us);
