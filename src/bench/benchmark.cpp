@@ -24,7 +24,7 @@ constexpr double kTargetSessionsPerThread = 200;
 // With shared links, each thread beyond one per lane makes the batches smaller.
 constexpr double kTargetRatePerBatchingThread = 1'500'000;
 // Over the network each thread has connections of its own, which cost every replica system calls.
-constexpr double kTargetRatePerNetworkThread = 700'000;
+constexpr double kTargetRatePerNetworkThread = 800'000;
 // A thread that serves several lanes makes three sends for nearly every order.
 constexpr double kTargetRatePerMultiLaneThread = 25'000;
 // With a connection per session, nearly every order costs three sends and three receives.

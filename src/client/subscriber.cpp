@@ -74,7 +74,7 @@ std::span<const Entry> Subscription::poll_entries(MonotonicTime now) {
   return follower_->poll_entries(now);
 }
 
-std::span<const Entry> Subscription::wait_for_entries(Duration timeout) {
+std::span<const Entry> Subscription::wait_for_entries(Duration timeout, const IdleTask& idle_task) {
   const std::optional<std::uint64_t> committed_index = follower_->get_committed_index();
   const LogStream& first_stream = follower_->get_sources().front().get_stream();
   const auto durable_index = first_stream.get_durable_index();
@@ -87,7 +87,7 @@ std::span<const Entry> Subscription::wait_for_entries(Duration timeout) {
       return {.time = now, .has_event = true};
     }
     const MonotonicTime timer = follower_->get_next_deadline(now);
-    return {now, timer <= now ? 1U : 0U, timer};
+    return {now, (idle_task ? idle_task() : 0) + (timer <= now ? 1U : 0U), timer};
   };
   polling_loop_.run_passes(run_pass, timeout);
   return entries;

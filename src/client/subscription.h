@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "client/log_follower.h"
 #include "link/polling_loop.h"
 
@@ -8,12 +10,15 @@ namespace slotlog::client {
 // A Subscriber that may use any key with which the log can be read.
 class Subscription {
  public:
+  // Runs after each poll that finds nothing, and returns a work count.
+  using IdleTask = std::function<std::size_t()>;
+
   // `identity` replaces `options.subscriber_id`. Throws what Subscriber's constructor throws.
   Subscription(const SubscriberOptions& options, const link::PeerIdentity& identity);
 
   std::span<const Entry> poll_entries(MonotonicTime now);
   // For an engine, it also returns when the replica reports another durable index.
-  std::span<const Entry> wait_for_entries(Duration timeout);
+  std::span<const Entry> wait_for_entries(Duration timeout, const IdleTask& idle_task = {});
 
   [[nodiscard]] const LogFollower& get_follower() const { return *follower_; }
   [[nodiscard]] std::uint64_t get_cluster_generation() const { return cluster_generation_; }

@@ -186,9 +186,14 @@ class Engine::Implementation final : private StateListener {
     if (recomputer_.has_work() && is_up_to_date()) [[unlikely]] {
       recomputer_.poll_replay(check_.get_last_legacy_index());
     }
-    if (entries_.empty())
-      entries_ = feed_.wait_for_entries(std::min(timeout, timer_.check_timer()));
+    if (entries_.empty()) {
+      entries_ = feed_.wait_for_entries(std::min(timeout, timer_.check_timer()),
+                                        [this] { return output_.run_leased_pass(); });
+    }
+    const bool has_entries = !entries_.empty();
+    const MonotonicTime start_time = Clock::now();
     apply_entries();
+    if (has_entries) output_.finish_step(start_time);
     return entries_.empty();
   }
 

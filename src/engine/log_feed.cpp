@@ -18,14 +18,15 @@ void LogFeed::seek_past_index(std::uint64_t index) {
   context_->is_stalled.store(false);
 }
 
-std::span<const Entry> LogFeed::wait_for_entries(Duration timeout) {
+std::span<const Entry> LogFeed::wait_for_entries(Duration timeout,
+                                                 const client::Subscription::IdleTask& idle_task) {
   if (reads_peers_ && next_index_ >= first_local_index_) end_subscription();
   if (!subscription_ && !try_subscribe()) {
     std::this_thread::sleep_for(timeout);
     return {};
   }
   try {
-    const std::span<const Entry> entries = subscription_->wait_for_entries(timeout);
+    const std::span<const Entry> entries = subscription_->wait_for_entries(timeout, idle_task);
     next_index_ += entries.size();
     if (!entries.empty()) context_->is_stalled.store(false, std::memory_order_relaxed);
     if (entries.empty()) report_connect_failure();

@@ -18,7 +18,8 @@ class LogFeed {
   // Continues after the entry `index`.
   void seek_past_index(std::uint64_t index);
   // The result is valid until the next call. Throws SubscriptionError after operator recovery.
-  [[nodiscard]] std::span<const Entry> wait_for_entries(Duration timeout);
+  [[nodiscard]] std::span<const Entry> wait_for_entries(
+      Duration timeout, const client::Subscription::IdleTask& idle_task = {});
   [[nodiscard]] std::uint64_t get_next_index() const { return next_index_; }
   // Of the present subscription; nothing while it is unknown.
   [[nodiscard]] std::optional<std::uint64_t> get_committed_index() const;

@@ -60,6 +60,14 @@ void OutputService::push_command(OutputCommand command) {
 
 bool OutputService::has_room() const { return commands_.get_size() < kMaxQueuedCommands; }
 
+void OutputService::finish_step(MonotonicTime start_time) {
+  if (!lease_policy_.record_step(start_time, MonotonicTime::clock::now())) {
+    return thread_.end_lease();
+  }
+  thread_.request_lease();
+  thread_.run_leased_pass();
+}
+
 std::size_t OutputService::run_pass(MonotonicTime now) {
   std::size_t work_count = run_commands();
   // A stream cannot rewind. Its reader redials and reopens it at the next undelivered message.

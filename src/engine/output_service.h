@@ -8,6 +8,7 @@
 #include "engine/extract_signer.h"
 #include "engine/firm_link.h"
 #include "engine/mailbox.h"
+#include "engine/output_lease_policy.h"
 #include "engine/polling_thread.h"
 #include "link/handshake/listener.h"
 
@@ -56,6 +57,12 @@ class OutputService {
   [[nodiscard]] bool has_room() const;
   void rethrow_failure() const { thread_.rethrow_failure(); }
 
+  // Call after the commands of each step that applied entries, with that step's start. While such
+  // steps are short and frequent, the caller's thread runs the service.
+  void finish_step(MonotonicTime start_time);
+  // Call while waiting for entries. Returns a work count.
+  std::size_t run_leased_pass() { return thread_.run_leased_pass(); }
+
  private:
   std::size_t run_pass(MonotonicTime now);
   std::size_t run_commands();
@@ -70,6 +77,7 @@ class OutputService {
 
   Context* context_;
   PeerLinkHandler on_peer_link_;
+  OutputLeasePolicy lease_policy_;
   Mailbox<OutputCommand> commands_;
   link::Poller poller_;
   OutputHistory history_;

@@ -194,7 +194,7 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
   threads_.verifier->add_stage(verifier_);
   threads_.log_service->add_stage(log_service_);
   threads_.log_service->add_stage(tables_);
-  threads_.engine_delivery->add_stage(engine_delivery_);
+  threads_.engine_delivery->add_trailing_stage(engine_delivery_);
   threads_.subscriber_delivery->add_stage(subscriber_delivery_);
   threads_.maintenance->add_stage(maintenance_);
   threads_.writer->add_stage(writer_);

@@ -173,7 +173,8 @@ std::shared_ptr<SenderThread> NetworkLink::choose_sender_thread() const {
   SenderThreadSet& threads = has_small_rings_
                                  ? get_poller()->get_datagram_poller().get_sender_threads()
                                  : get_process_service<SenderThreadSet>();
-  return threads.get_thread(get_peer().id, max_count);
+  // One thread for both peers of a replica gains three quarters of what two do.
+  return threads.get_thread(max_count == 1 && !is_client_ ? 0 : get_peer().id, max_count);
 }
 
 void NetworkLink::offer_bundling() {

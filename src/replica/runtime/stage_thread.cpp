@@ -59,6 +59,7 @@ link::PassResult StageThread::run_pass() {
     if (stage->has_queued_input()) run_stage(*stage);
   }
   poller_.send_held_datagrams();
+  for (Stage* stage : trailing_stages_) run_stage(*stage);
   if (pass_hook_) pass_hook_(result.time);
   if (spin_group_ != nullptr) {
     report_clients();
@@ -68,9 +69,11 @@ link::PassResult StageThread::run_pass() {
   if (std::ranges::any_of(stages_, &Stage::has_distant_peers)) {
     polling_loop_.get_idle_strategy().discard_spin_budget();
   }
-  for (const Stage* stage : stages_) {
+  const auto note_deadline = [&result](const Stage* stage) {
     result.next_pass_time = std::min(result.next_pass_time, stage->get_next_deadline());
-  }
+  };
+  std::ranges::for_each(stages_, note_deadline);
+  std::ranges::for_each(trailing_stages_, note_deadline);
   return result;
 }
 

@@ -47,6 +47,9 @@ class StageThread {
 
   // Precedes start_thread(). `stage` must exist until stop_thread() has returned.
   void add_stage(Stage& stage) { stages_.push_back(&stage); }
+  // The same for a stage that runs after the pass's datagrams have left, and so delays none of
+  // them.
+  void add_trailing_stage(Stage& stage) { trailing_stages_.push_back(&stage); }
   // Precedes start_thread(). The thread calls `hook` after each pass, with that pass's time.
   void set_pass_hook(std::function<void(MonotonicTime)> hook) { pass_hook_ = std::move(hook); }
   // Both precede start_thread(). `group` must exist until stop_thread() has returned.
@@ -66,6 +69,7 @@ class StageThread {
   std::string name_;
   link::Poller poller_;
   std::vector<Stage*> stages_;
+  std::vector<Stage*> trailing_stages_;
   std::function<void(MonotonicTime)> pass_hook_;
   std::optional<int> pinned_core_;
   SpinGroup* spin_group_ = nullptr;

@@ -29,6 +29,12 @@ std::size_t choose_signer_count(const config::Settings& settings, std::size_t co
   return std::clamp<std::size_t>(core_share * 2 / 5, 1, consensus::kMaxSignerCount);
 }
 
+// Such an ordering thread spends several times as long on its sockets as it would on the engine.
+bool uses_kernel_network(const config::Settings& settings) {
+  return settings.node_transport == config::Transport::kNetwork ||
+         settings.node_transport == config::Transport::kXdp;
+}
+
 }  // namespace
 
 ThreadPlan plan_threads(const config::ClusterConfig& config, protocol::ReplicaId id,
@@ -49,6 +55,7 @@ ThreadPlan plan_threads(const config::ClusterConfig& config, protocol::ReplicaId
   }
   return {
       .lane_thread_count = lane_thread_count,
+      .has_delivery_thread = lane_thread_count != 0 && !uses_kernel_network(settings),
       .signer_count = choose_signer_count(settings, core_share),
       .has_dedicated_cores = !pinned_cores.empty() ||
                              lane_core_count >= std::max(lane_thread_count, kMinDedicatedLaneCores),

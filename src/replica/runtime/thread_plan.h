@@ -8,8 +8,10 @@
 namespace slotlog::replica {
 
 struct ThreadPlan {
-  // With 0, the ordering thread also runs the lanes and serves the engine.
+  // With 0, the ordering thread also runs the lanes.
   std::size_t lane_thread_count = 0;
+  // Otherwise the ordering thread serves the engine.
+  bool has_delivery_thread = false;
   // 1 unless the signed pair path has cores to spare.
   std::size_t signer_count = 1;
   // Whether the ordering thread and each lane thread have a core of their own.

@@ -17,9 +17,8 @@ ThreadSet::ThreadSet(std::size_t lane_count, const ThreadPlan& plan, link::IdleM
       ordering(add_thread("ordering", {.mode = idle_mode})),
       verifier(add_thread("verifier", kSleep)),
       log_service(add_thread("log-service", limit_spinning(idle_mode))),
-      engine_delivery(plan.lane_thread_count == 0
-                          ? ordering
-                          : add_thread("delivery", limit_spinning(idle_mode))),
+      engine_delivery(plan.has_delivery_thread ? add_thread("delivery", limit_spinning(idle_mode))
+                                               : ordering),
       subscriber_delivery(add_thread("subscribers", limit_spinning(idle_mode))),
       maintenance(add_thread("maintenance", kSleep)),
       writer(add_thread("writer", kSleep)),

@@ -132,7 +132,8 @@ TEST(ThreadSetTest, WithoutLaneThreadsOneThreadRunsTheWholeCommitPath) {
   EXPECT_EQ(single.lanes, std::vector(2, single.ordering));
   EXPECT_EQ(single.engine_delivery, single.ordering);
   EXPECT_NE(single.subscriber_delivery, single.ordering);
-  const ThreadSet several(2, {.lane_thread_count = 1}, link::IdleMode::kAdaptive);
+  const ThreadSet several(2, {.lane_thread_count = 1, .has_delivery_thread = true},
+                          link::IdleMode::kAdaptive);
   EXPECT_NE(several.engine_delivery, several.ordering);
 }
 

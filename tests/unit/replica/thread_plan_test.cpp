@@ -29,6 +29,15 @@ TEST(ThreadPlanTest, SmallHostHasNoDedicatedCoresAtAnyThreadCount) {
   EXPECT_FALSE(plan_threads(config, kId, 18).has_dedicated_cores);
 }
 
+TEST(ThreadPlanTest, OrderingThreadServesTheEngineOnTheNetworkAndOnASmallHost) {
+  config::ClusterConfig config;
+  config.settings.node_transport = config::Transport::kSharedMemory;
+  EXPECT_TRUE(plan_threads(config, kId, 32).has_delivery_thread);
+  EXPECT_FALSE(plan_threads(config, kId, 2).has_delivery_thread);
+  config.settings.node_transport = config::Transport::kNetwork;
+  EXPECT_FALSE(plan_threads(config, kId, 32).has_delivery_thread);
+}
+
 TEST(ThreadPlanTest, PinnedCoresDecideTheLaneThreadCount) {
   config::ClusterConfig config;
   const ThreadPlan plan = plan_threads(config, kId, 1, std::array{5, 2, 3});
