@@ -36,6 +36,19 @@ The obvious way starts an empty log and then copies the state. Between the two a
 `add-partition` instead runs the six new nodes in `partition-K.new` on shared memory, logs the state with the ordinary commands, compares the digests, stops
 the nodes, and renames the directory. Writing those entries into segments offline would have been a second writer of the log's format.
 
+## A directory without the added partition
+
+The count of partitions was inferred from the directory, so a suspension from an older copy missed the new partition and succeeded. It is now in the logs.
+
+| When `add_partition` is logged | Result |
+|---|---|
+| After the rename | Rejected: a suspension from another directory between the copy and that entry is missed without an error |
+| Before the copy | Rejected: a failed addition would leave a partition that never exists |
+| **After the copy, in partition 0, as the command that directly follows the copied ones** | Chosen. Any other command either fails the addition or sees it |
+
+The entry has the digest of the new cluster id, and the staging directory has the entry's number. A repeat so tells its own interrupted run from another operator's partition of the
+same number. The other partitions log the entry afterwards, so that they can answer while partition 0 is down.
+
 ## The close
 
 Without `--day`, each partition used to decide by itself whether its day had an order. An idle partition would then stay a day behind. The market now picks

@@ -5,7 +5,7 @@
 A market's partitions are independent logs, and a symbol must be able to move between them. If two partitions match one symbol on the same day,
 its book is split, and no later repair makes those trades right. The logs have no common order, so no single entry can move a key.
 
-These options were compared on paper. Nothing here was timed, and the argument for the move is not machine-checked.
+These options were compared on paper. Nothing here was timed. `spec/routing.pml` checks the move and the close.
 
 ## How a move is logged
 
@@ -19,7 +19,22 @@ These options were compared on paper. Nothing here was timed, and the argument f
 An interruption leaves a key with no owner, never with two. The first version of the argument skipped a partition that had already given the key up.
 That allows write skew: two operators each see that the other's target has given up the key, and both take it. So a move that is not in all logs is written to all.
 
-The cost is that an operator who closes the day after an incomplete move has a symbol without a partition until the next close.
+## The close after an incomplete move
+
+At first, such a close left the symbol without a partition for a day.
+
+| Option | Result |
+|---|---|
+| The close completes the move | Rejected: the tables do not show which of two moves is the later one |
+| The close names the digest of the moves that it applies | Rejected: a move that reaches one partition between the check and the close makes the partitions apply different sets, and then a key has two owners |
+| Every close needs every partition | Rejected: one partition that is down would stop all closes |
+| **The close compares the tables first. A partition that was down is given the table of those that have closed** | Chosen |
+
+The model found two faults in my first withdrawal, both with two owners. It skipped the late partitions that already agreed, which is the write skew above. And it took the
+latest day's table as the reference, although a partition in between may have been closed by itself with another one. The model also has the fault of `resume` that a tester found:
+it ran in a partition that had not answered its check.
+
+A `move-keys` that starts between the check and the close can still leave a key without an owner. Excluding that needs a lock in every partition, including one that is down. Both commands then fail.
 
 ## How a client gets the map
 

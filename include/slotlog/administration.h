@@ -55,6 +55,8 @@ enum class AdminAction : std::uint8_t {
   kMoveKeys,
   // `subject` is a reader, and `key` its first or new public key.
   kSetReaderKey,
+  // The market has the partition `subject`. `key` is the digest of its cluster id.
+  kAddPartition,
 };
 
 // A message of kSendMessage has 1 to kMaxOperatorMessageSize bytes.

@@ -1,6 +1,7 @@
 #include "admin/key_moves.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/errors.h"
 #include "base/parallel.h"
@@ -88,26 +89,135 @@ void require_all_partitions(const MarketClient& market) {
   }
 }
 
-}  // namespace
-
-void check_moves_before_close(MarketClient& market, std::uint64_t closing_day) {
-  const std::vector<LoggedRoutes> partitions = market.collect_results(query_routes);
-  // If one has closed that day, an earlier run has passed this check.
-  if (std::ranges::none_of(partitions, has_moves) ||
-      get_day(std::ranges::max(partitions, {}, get_day)) > closing_day) {
-    return;
-  }
-  require_all_partitions(market);
+void require_halt(std::span<const LoggedRoutes> partitions, std::uint64_t closing_day) {
   for (std::size_t number = 0; number < partitions.size(); ++number) {
-    if (partitions[number].state.day.state == TradingState::kHalted) continue;
+    const TradingDay& day = partitions[number].state.day;
+    if (day.state == TradingState::kHalted || day.number > closing_day) continue;
     throw InputError(fmt::format(
         "keys move at this close, but partition {} is not halted: run `slotlog halt` first",
         number));
   }
 }
 
-void check_moves_before_resume(MarketClient& market) {
+// The table of `logged` once that has reached `day`.
+RouteTable get_table(const LoggedRoutes& logged, std::uint64_t day) {
+  Routes routes = logged.routes;
+  if (get_day(logged) < day) routes.apply_close();
+  return std::move(routes.current);
+}
+
+// The moves that give each key of `table` the partition that it has in `reference`.
+RouteTable find_differences(const MarketClient& market, const RouteTable& table,
+                            const RouteTable& reference) {
+  const std::uint64_t hash_partition_count = market.get_config().settings.hash_partition_count;
+  const RoutingMap map = client::make_routing_map(hash_partition_count, table);
+  const RoutingMap reference_map = client::make_routing_map(hash_partition_count, reference);
+  RouteTable keys = table;
+  keys.insert(boost::container::ordered_unique_range, reference.begin(), reference.end());
+  RouteTable moves;
+  for (const auto& [key, unused] : keys) {
+    const std::uint32_t partition = reference_map.find_partition(get_key_text(key));
+    if (map.find_partition(get_key_text(key)) != partition)
+      moves.emplace_hint(moves.end(), key, partition);
+  }
+  return moves;
+}
+
+// Empty if `partitions` agree on each key's owner on `day`.
+std::string describe_differences(const MarketClient& market,
+                                 std::span<const LoggedRoutes> partitions, std::uint64_t day) {
+  constexpr std::size_t kMaxShownKeyCount = 5;
+  const RouteTable reference = get_table(partitions.front(), day);
+  RouteTable differences;
+  for (const LoggedRoutes& logged : partitions) {
+    differences.merge(find_differences(market, get_table(logged, day), reference));
+  }
+  std::vector<std::string_view> keys;
+  for (const auto& [key, unused] : differences) keys.push_back(get_key_text(key));
+  if (keys.empty()) return {};
+  keys.resize(std::min(keys.size(), kMaxShownKeyCount));
+  return fmt::format("the partitions disagree on the owner of {:?}{} on day {}",
+                     fmt::join(keys, ", "),
+                     differences.size() > keys.size()
+                         ? fmt::format(" and {} more keys", differences.size() - keys.size())
+                         : "",
+                     day);
+}
+
+std::vector<LoggedRoutes> select_partitions(std::vector<LoggedRoutes> partitions,
+                                            std::uint64_t min_day) {
+  std::erase_if(partitions, [&](const LoggedRoutes& logged) { return get_day(logged) < min_day; });
+  return partitions;
+}
+
+// Gives the partitions that have missed a close the table of those that have not, in the order of
+// move_keys(). They differ if only the former have logged an incomplete move.
+void align_late_partitions(MarketClient& market, std::vector<LoggedRoutes>& partitions) {
+  // Only the partitions of the earliest day can have moves, because move_keys() needs all on one
+  // day.
+  const std::uint64_t day = get_day(std::ranges::min(partitions, {}, get_day)) + 1;
+  const std::vector<LoggedRoutes> closed = select_partitions(partitions, day);
+  if (closed.empty() || describe_differences(market, partitions, day).empty() ||
+      !describe_differences(market, closed, day).empty()) {
+    return;
+  }
+  require_all_partitions(market);
+  require_halt(partitions, day - 1);
+  spdlog::warn("withdrawing an incomplete move, without which day {} has begun: {}", day,
+               describe_differences(market, partitions, day));
+  RouteTable moves;
+  for (const LoggedRoutes& logged : partitions) {
+    moves.merge(find_differences(market, get_table(logged, day), closed.front().routes.current));
+  }
+  // A partition that agrees logs them too, which fails an overlapping move_keys().
+  for (const bool is_taken : {false, true}) {
+    market.run_step([&](OperatorClient& client) {
+      const std::uint64_t number = client.get_config().settings.partition;
+      if (get_day(partitions[number]) >= day) return;
+      const auto is_selected = [&](const auto& move) {
+        return (move.second == number) == is_taken;
+      };
+      log_moves(client, filter_moves(moves, is_selected),
+                partitions[number].state.last_command.number);
+    });
+    require_all_partitions(market);
+  }
+  partitions = market.collect_results(query_routes);
+}
+
+}  // namespace
+
+void prepare_moves_for_close(MarketClient& market, std::uint64_t closing_day) {
+  std::vector<LoggedRoutes> partitions = market.query_partitions(query_routes);
+  align_late_partitions(market, partitions);
+  // If one has closed that day, an earlier run has passed these checks.
+  if (std::ranges::none_of(partitions, has_moves) ||
+      get_day(std::ranges::max(partitions, {}, get_day)) > closing_day) {
+    return;
+  }
+  require_all_partitions(market);
+  if (const std::string text = describe_differences(market, partitions, closing_day + 1);
+      !text.empty()) {
+    throw InputError(
+        fmt::format("a move is incomplete: {}. Repeat `slotlog move-keys` before the close", text));
+  }
+  require_halt(partitions, closing_day);
+}
+
+void check_tables_after_close(MarketClient& market) {
   const std::vector<LoggedRoutes> partitions = market.collect_results(query_routes);
+  const std::uint64_t day = get_day(std::ranges::max(partitions, {}, get_day));
+  const std::string text = describe_differences(market, select_partitions(partitions, day), day);
+  if (text.empty()) return;
+  throw std::runtime_error(
+      fmt::format("the day is closed, but {}, so the engines may reject those orders. Repeat "
+                  "`slotlog move-keys`, and close "
+                  "another day with --day",
+                  text));
+}
+
+void check_moves_before_resume(MarketClient& market) {
+  const std::vector<LoggedRoutes> partitions = market.query_partitions(query_routes);
   if (std::ranges::none_of(partitions, has_moves)) return;
   require_all_partitions(market);
   const auto [earliest, latest] = std::ranges::minmax_element(partitions, {}, get_day);
@@ -183,9 +293,8 @@ std::uint64_t move_keys(const OperatorOptions& options, const RouteTable& moves)
     }
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
-        fmt::format("{}. The move is incomplete: repeat it before the close, or its keys may have "
-                    "no partition on day {}",
-                    error.what(), latest->day + 1));
+        fmt::format("{}. The move is incomplete: repeat it before the close of day {}",
+                    error.what(), latest->day));
   }
   return latest->day + 1;
 }

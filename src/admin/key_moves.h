@@ -28,7 +28,11 @@ std::uint64_t move_keys(const OperatorOptions& options, const protocol::RouteTab
 
 // A partition that misses a close keeps the keys that the others then take, so it must not trade
 // until it has closed too. Both throw InputError if the operation could let it.
-void check_moves_before_close(MarketClient& market, std::uint64_t closing_day);
+// The first also does if a move is incomplete. If the others have closed without such a move, it
+// withdraws the move from the partitions that have missed that close.
+void prepare_moves_for_close(MarketClient& market, std::uint64_t closing_day);
 void check_moves_before_resume(MarketClient& market);
+// Throws std::runtime_error if the partitions of the latest day disagree on a key's owner.
+void check_tables_after_close(MarketClient& market);
 
 }  // namespace slotlog::admin

@@ -198,13 +198,15 @@ LogIndex rotate_key(MarketClient& market, const link::PeerIdentity& identity,
   const KeyChange change(config.directory, identity,
                          is_repeat ? config.find_public_key(identity) : public_key);
 
-  const std::vector<LogIndex> indexes = market.collect_results([&](OperatorClient& client) {
+  market.run_step([&](OperatorClient& client) {
     if (is_own_key) {
       client.add_next_key(is_repeat ? config::load_secret_key(config, identity)
                                     : change.get_generated_key().value());
     }
     client.query_known_owner(*owner);
-    client.check_market_directory();
+  });
+  market.check_market_directory();
+  const std::vector<LogIndex> indexes = market.collect_results([&](OperatorClient& client) {
     return client.commit_command({.action = kKeyActions.at(get_value(owner->role)),
                                   .subject = identity.id,
                                   .key = change.get_public_key()});

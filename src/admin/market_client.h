@@ -40,13 +40,17 @@ class MarketClient {
     return results;
   }
   // For a step that precedes any change: it also throws the InputError of a single partition, and
-  // that of OperatorClient::check_market_directory().
+  // that of check_market_directory().
   template <class Step>
   auto query_partitions(const Step& step) {
     auto results = collect_results(step);
     rethrow_input_error();
-    for (const Partition& partition : partitions_) partition.client->check_market_directory();
+    check_market_directory();
     return results;
+  }
+  // See OperatorClient::check_market_directory().
+  void check_market_directory() const {
+    for (const Partition& partition : partitions_) partition.client->check_market_directory();
   }
 
   // Why a step failed in `partition`; empty if none has.

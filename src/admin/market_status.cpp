@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "admin/operator_client.h"
 #include "admin/status_table.h"
 
 namespace slotlog::admin {
@@ -26,6 +27,10 @@ constexpr std::array kTopics{
     Topic{"gateway_users", "gateway_users_digest", "gateway-user or import-gateway-users"},
     Topic{"routing", "routing_digest", "the change of the routing table"},
     Topic{"maintenance", nullptr, "begin-maintenance or end-maintenance"}};
+
+// Each is true for the market if it is for every partition.
+constexpr std::array kConjunctionKeys{"available", "healthy", "tolerates_fault",
+                                      "has_three_copies"};
 
 // Null unless two replicas report the same value.
 Json find_agreed_value(const Json& partition, const char* key) {
@@ -76,9 +81,10 @@ std::vector<std::string> make_partition_row(const Json& partition) {
   };
   const std::optional<std::uint64_t> index = find_committed_index(partition);
   return {format_value(partition.at("partition")),
-          partition.at("available") != true ? "unavailable"
-          : partition.at("healthy") == true ? "healthy"
-                                            : "degraded",
+          partition.contains("missing")       ? "missing"
+          : partition.at("available") != true ? "unavailable"
+          : partition.at("healthy") == true   ? "healthy"
+                                              : "degraded",
           format_value(find_agreed_value(partition, "day")),
           format_value(find_agreed_value(partition, "trading")),
           format_value(find_agreed_value(partition, "leader")),
@@ -89,11 +95,31 @@ std::vector<std::string> make_partition_row(const Json& partition) {
           count_reachable("spares")};
 }
 
+Json make_missing_partition(std::size_t number) {
+  Json partition{{"missing", true}};
+  for (const char* key : kConjunctionKeys) partition[key] = false;
+  for (const char* key : {"replicas", "memnodes", "engines", "spares"})
+    partition[key] = Json::array();
+  partition["problems"].push_back(
+      {{"condition", "directory"}, {"message", describe_missing_partition(number)}});
+  return partition;
+}
+
 }  // namespace
 
+std::uint32_t count_logged_partitions(const Json& partition) {
+  return static_cast<std::uint32_t>(std::min<std::uint64_t>(
+      find_reached_index(partition.at("replicas"), "partition_count").value_or(0),
+      config::kMaxPartitionCount));
+}
+
 Json make_market_status(Json partitions) {
+  std::uint32_t count = 0;
+  for (const Json& partition : partitions)
+    count = std::max(count, count_logged_partitions(partition));
+  while (partitions.size() < count) partitions.push_back(make_missing_partition(partitions.size()));
   Json status;
-  for (const char* key : {"available", "healthy", "tolerates_fault", "has_three_copies"}) {
+  for (const char* key : kConjunctionKeys) {
     status[key] = std::all_of(partitions.begin(), partitions.end(),
                               [&](const Json& partition) { return partition.at(key) == true; });
   }

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "admin/key_change.h"
+#include "admin/market_status.h"
 #include "base/errors.h"
 #include "config/config_file.h"
 #include "config/key_file.h"
@@ -40,6 +41,13 @@ std::uint32_t generate_nonce() {
 }
 
 }  // namespace
+
+std::string describe_missing_partition(std::size_t partition) {
+  return fmt::format(
+      "this directory lacks partition {0} of the market. Copy partition-{0} from a current bundle "
+      "into it, or repeat `slotlog add-partition --partition {0}` where that was interrupted",
+      partition);
+}
 
 OperatorClient::OperatorClient(const OperatorOptions& options)
     : config_(config::load_cluster_config(options.cluster_directory)),
@@ -180,15 +188,9 @@ RegistryState OperatorClient::send_until_committed(const AdminCommand& command, 
 }
 
 void OperatorClient::check_market_directory() const {
-  const std::uint32_t count = links_->get_routed_partition_count();
-  if (count <= config_.settings.hash_partition_count) return;
-  const std::filesystem::path directory = config::get_market_directory(config_);
-  if (config::load_market(directory).size() >= count) return;
-  throw InputError(fmt::format(
-      "{0} is out of date: it lacks partition {1}, which has routing keys and which no command "
-      "from this directory reaches. Copy partition-{1}/cluster.toml into it, and run the command "
-      "again",
-      directory.string(), count - 1));
+  if (get_partition_count() <= config_.settings.hash_partition_count) return;
+  const std::size_t count = config::load_market(config::get_market_directory(config_)).size();
+  if (count < get_partition_count()) throw InputError(describe_missing_partition(count));
 }
 
 bool OperatorClient::fetch_changes(config::ClusterConfig& config) const {
@@ -196,7 +198,9 @@ bool OperatorClient::fetch_changes(config::ClusterConfig& config) const {
 }
 
 Json OperatorClient::query_status() const {
-  return query_cluster_status(config_, kStatusTimeout, operator_id_);
+  Json status = query_cluster_status(config_, kStatusTimeout, operator_id_);
+  reported_partition_count_ = std::max(reported_partition_count_, count_logged_partitions(status));
+  return status;
 }
 
 Json OperatorClient::query_replicas() const {

@@ -14,6 +14,9 @@ struct OperatorOptions {
   Duration timeout = std::chrono::seconds(30);
 };
 
+// The error for a partition that is in the log and not in the market's directory.
+[[nodiscard]] std::string describe_missing_partition(std::size_t partition);
+
 // Carries out an operator's commands on a running cluster. Each method throws InputError for a
 // command that cannot apply, and std::runtime_error at the timeout.
 class OperatorClient {
@@ -64,8 +67,11 @@ class OperatorClient {
     return links_->is_key_retired(key, deadline_);
   }
 
-  // Throws InputError if a query has shown a routing key of a partition that the market's directory
-  // lacks, as a copy from before `add-partition` does.
+  // The market has at least this many partitions, as the queries so far have shown.
+  [[nodiscard]] std::uint32_t get_partition_count() const {
+    return std::max(links_->get_partition_count(), reported_partition_count_);
+  }
+  // Throws InputError if the market's directory has fewer, as a copy from before `add-partition`.
   void check_market_directory() const;
 
   // Adds the signed changes of the membership to `config`, and returns whether there was one.
@@ -101,6 +107,8 @@ class OperatorClient {
   std::vector<crypto::SecretKey> former_keys_;
   std::optional<OperatorLinks> links_;
   std::optional<protocol::RegistryState> last_outcome_;
+  // The highest that two replicas have reported to query_status().
+  mutable std::uint32_t reported_partition_count_ = 0;
 };
 
 }  // namespace slotlog::admin

@@ -129,8 +129,8 @@ RegistryAnswer OperatorLinks::run_query(const OperatorRequest& query, MonotonicT
         describe_failures());
   }
   observed_index_ = std::max(observed_index_, agreed.value().state.last_index);
-  routed_partition_count_ =
-      std::max(routed_partition_count_, agreed.value().state.routed_partition_count);
+  partition_count_ = std::max({partition_count_, agreed.value().state.partition_count,
+                               agreed.value().state.added_partition.number + 1});
   return agreed.value();
 }
 

@@ -34,8 +34,8 @@ class OperatorLinks {
   void wait_until_durable(MonotonicTime deadline);
   // Whether two replicas refuse the key.
   [[nodiscard]] bool is_refused() const;
-  // The highest RegistryState::routed_partition_count that the queries so far have shown.
-  [[nodiscard]] std::uint32_t get_routed_partition_count() const { return routed_partition_count_; }
+  // The highest partition count that the queries so far have shown.
+  [[nodiscard]] std::uint32_t get_partition_count() const { return partition_count_; }
 
  private:
   struct Channel {
@@ -61,7 +61,7 @@ class OperatorLinks {
   // Of the latest command in an agreed answer, and the highest that two disks are known to have.
   protocol::LogIndex observed_index_{};
   protocol::LogIndex durable_index_{};
-  std::uint32_t routed_partition_count_ = 0;
+  std::uint32_t partition_count_ = 0;
 };
 
 }  // namespace slotlog::admin

@@ -28,6 +28,8 @@ constexpr Duration kStartTimeout = std::chrono::seconds(60);
 constexpr Duration kLockRetryInterval = std::chrono::milliseconds(10);
 constexpr const char* kStagingRuntimeName = "staging";
 constexpr const char* kBundleMarkerName = "needs-bundles";
+// Written last in a staging directory: the number of the command that adds its partition.
+constexpr const char* kCommandNumberName = "command-number";
 
 bool is_on_one_host(const ClusterConfig& config) {
   const auto& address = config.get_address({link::Role::kReplica, 0});
@@ -122,6 +124,16 @@ void check_agreement(std::span<const std::unique_ptr<OperatorClient>> clients) {
   }
 }
 
+fs::path get_staging_directory(const OperatorOptions& options, std::uint64_t partition) {
+  return config::get_partition_directory(options.cluster_directory, partition).string() + ".new";
+}
+
+AdminCommand make_addition(const ClusterConfig& config) {
+  return {.action = AdminAction::kAddPartition,
+          .subject = static_cast<std::uint32_t>(config.settings.partition),
+          .key = crypto::compute_digest({config.cluster_id})};
+}
+
 void seed_log(OperatorOptions options, const ClusterConfig& staging,
               const StateCopier& copy_state) {
   const fs::path runtime_directory = staging.directory / staging.settings.socket_directory;
@@ -177,11 +189,14 @@ ClusterPlan plan_added_partition(std::span<const ClusterConfig> market,
 
 void add_partition(const OperatorOptions& options, const ClusterPlan& plan,
                    const StateCopier& copy_state) {
+  OperatorClient first(options);
+  const std::uint64_t command_number = first.query_registry({}).state.last_command.number + 1;
+  first.check_market_directory();
   const fs::path directory =
       config::get_partition_directory(options.cluster_directory, plan.settings.partition);
   check_directory_is_empty(directory);
   // An interrupted run leaves it, and no client has known its keys.
-  const fs::path staging_directory = directory.string() + ".new";
+  const fs::path staging_directory = get_staging_directory(options, plan.settings.partition);
   wait_for_staging_nodes(staging_directory);
   fs::remove_all(staging_directory);
   try {
@@ -192,13 +207,52 @@ void add_partition(const OperatorOptions& options, const ClusterPlan& plan,
     config::save_cluster_config(config);
     if (!plan.replica_hosts.empty())
       replace_file_durably(staging_directory / kBundleMarkerName, {});
-    fs::rename(staging_directory, directory);
+    ByteVector bytes;
+    protocol::append_value(bytes, command_number);
+    replace_file_durably(staging_directory / kCommandNumberName, bytes);
   } catch (const std::exception&) {
     std::error_code ignored;
     fs::remove_all(staging_directory, ignored);
     throw;
   }
   sync_path(options.cluster_directory);
+  if (resume_addition(options, plan.settings.partition)) return;
+  fs::remove_all(staging_directory);
+  throw std::runtime_error("nothing was added: another command committed meanwhile. Run it again");
+}
+
+bool resume_addition(const OperatorOptions& options, std::uint64_t partition) {
+  const fs::path staging_directory = get_staging_directory(options, partition);
+  const std::optional<ByteVector> bytes = read_whole_file(staging_directory / kCommandNumberName);
+  const auto number = bytes ? protocol::decode_value<std::uint64_t>(*bytes) : std::nullopt;
+  if (!number) return false;
+  const AdminCommand command = make_addition(config::load_cluster_config(staging_directory));
+  OperatorClient first(options);
+  protocol::RegistryState state = first.query_registry({}).state;
+  if (state.last_command.number + 1 == *number) first.log_command(command, {}, number);
+  state = first.query_registry({}).state;
+  if (state.added_partition != protocol::AddedPartition{command.subject, command.key}) return false;
+  first.wait_until_durable();
+  const fs::path directory = config::get_partition_directory(options.cluster_directory, partition);
+  fs::rename(staging_directory, directory);
+  sync_path(options.cluster_directory);
+  fs::remove(directory / kCommandNumberName);
+  return true;
+}
+
+void announce_partition(OperatorOptions options, std::span<const ClusterConfig> market,
+                        std::uint32_t partition) {
+  if (partition < market.front().settings.hash_partition_count) return;
+  for (const ClusterConfig& config : market.first(partition)) try {
+      options.cluster_directory = config.directory;
+      OperatorClient client(options);
+      if (client.query_registry({}).state.added_partition.number >= partition) continue;
+      client.commit_command(make_addition(market[partition]));
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(
+          fmt::format("incomplete: partition {}: {}. Repair the cause, and run the command again",
+                      config.settings.partition, error.what()));
+    }
 }
 
 std::optional<fs::path> finish_partition(std::span<const ClusterConfig> market,

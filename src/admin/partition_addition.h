@@ -16,9 +16,19 @@ using StateCopier = std::function<void(OperatorClient& source, OperatorClient& t
 
 // Creates the partition of `plan` in the running market of `options`. Its nodes first run in a
 // staging directory on this host, where no client reaches them, until `copy_state` has made it
-// agree with the market. So a suspended firm can never trade in it, and a failure changes nothing.
+// agree with the market. So a suspended firm can never trade in it. It exists once partition 0 has
+// logged it, directly after the commands that were copied; an earlier failure changes nothing.
 void add_partition(const OperatorOptions& options, const ClusterPlan& plan,
                    const StateCopier& copy_state);
+
+// Completes an add_partition() that was interrupted after its copy. Returns false if the market has
+// no such partition and that run can no longer add one.
+[[nodiscard]] bool resume_addition(const OperatorOptions& options, std::uint64_t partition);
+
+// Logs `partition` in each earlier one whose log lacks it, so that any of them can tell an operator
+// with an older directory.
+void announce_partition(OperatorOptions options, std::span<const config::ClusterConfig> market,
+                        std::uint32_t partition);
 
 // Writes the bundles that add_partition() has left to write. Returns their directory, or nothing if
 // none were left.

@@ -53,7 +53,7 @@ class AddPartitionCommand final : public Command {
     const bool is_new = partition_ == market.size();
     if (is_new) prepare_market(market.front());
     const File lock = admin::lock_key_directory(directory);
-    if (is_new) {
+    if (is_new && !admin::resume_addition(options_, partition_)) {
       const admin::ClusterPlan plan =
           admin::plan_added_partition(config::load_market(directory), placement_, assignments_);
       admin::add_partition(options_, plan, [](auto& source, auto& target) {
@@ -61,8 +61,10 @@ class AddPartitionCommand final : public Command {
         admin::copy_market_state(source, target);
       });
     }
+    const std::vector<config::ClusterConfig> extended_market = config::load_market(directory);
+    admin::announce_partition(options_, extended_market, partition_);
     admin::Json result{{"partition", partition_}, {"added", is_new}};
-    if (const auto bundles = admin::finish_partition(config::load_market(directory), partition_)) {
+    if (const auto bundles = admin::finish_partition(extended_market, partition_)) {
       result["bundles"] = *bundles;
     }
     fmt::print("{}\n", result.dump());
@@ -81,8 +83,6 @@ class AddPartitionCommand final : public Command {
           first.directory.string()));
     }
     admin::OperatorClient client(options_);
-    client.query_registry({});
-    client.check_market_directory();
     // A cluster of an earlier release has none, and all partitions must get the same.
     gateway::provide_gateway_key(client);
   }

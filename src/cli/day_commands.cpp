@@ -14,11 +14,33 @@ namespace {
 
 using admin::Json;
 
-auto connect_for_queries(admin::OperatorOptions options) {
+// Returns an outcome for each partition, with an error if that has not answered `check`.
+std::vector<PartitionOutcome> check_market(admin::OperatorOptions options,
+                                           const std::function<void(admin::MarketClient&)>& check) {
   // The other partitions wait this long for one that is down.
   constexpr Duration kQueryTimeout = std::chrono::seconds(10);
   options.timeout = std::min(options.timeout, kQueryTimeout);
-  return admin::connect_partitions(options);
+  const auto clients = admin::connect_partitions(options);
+  admin::MarketClient market(clients);
+  check(market);
+  std::vector<PartitionOutcome> outcomes;
+  for (std::uint32_t number = 0; number < clients.size(); ++number) {
+    outcomes.push_back({.partition = number, .error = market.describe_failure(number)});
+  }
+  return outcomes;
+}
+
+// A partition that has missed the check must not take part, even if it has returned since.
+ExitCode run_checked_partitions(std::vector<PartitionOutcome> outcomes,
+                                const PartitionRunOptions& options = {}) {
+  std::vector<std::uint32_t> partitions;
+  for (const PartitionOutcome& outcome : outcomes) {
+    if (outcome.error.empty()) partitions.push_back(outcome.partition);
+  }
+  for (const PartitionOutcome& outcome : run_partitions(partitions, options)) {
+    outcomes[outcome.partition] = outcome;
+  }
+  return report_outcomes(outcomes);
 }
 
 class HaltCommand final : public OperatorCommand {
@@ -36,16 +58,11 @@ class ResumeCommand final : public OperatorCommand {
   void add_own_options(OptionParser& parser) override {
     parser.set_footer("Changes nothing unless trading is halted.\n\nExample: slotlog resume demo");
   }
-  ExitCode run_market(const Market& market) override {
-    check_moves();
-    return OperatorCommand::run_market(market);
-  }
-  void check_moves() const {
-    const auto clients = connect_for_queries(get_options());
-    admin::MarketClient market(clients);
-    admin::check_moves_before_resume(market);
+  ExitCode run_market(const Market& /*market*/) override {
+    return run_checked_partitions(check_market(get_options(), admin::check_moves_before_resume));
   }
   Json run_operation(admin::OperatorClient& client) override {
+    check_only_partition(client);
     return {{"state", "open"}, {"index", get_value(admin::resume_trading(client))}};
   }
 };
@@ -66,36 +83,23 @@ class CloseDayCommand final : public OperatorCommand {
 
   ExitCode run_market(const Market& market) override {
     if (only_waits_) return OperatorCommand::run_market(market);
-    std::vector<PartitionOutcome> outcomes(market.size());
-    const std::uint32_t day_number = select_market_day(outcomes);
-    std::vector<std::uint32_t> partitions = list_partitions(market);
-    std::erase_if(partitions,
-                  [&](std::uint32_t number) { return !outcomes[number].error.empty(); });
+    std::uint32_t day_number = 0;
+    const auto outcomes = check_market(get_options(), [&](admin::MarketClient& client) {
+      const auto states = client.query_partitions(&admin::OperatorClient::query_day_use);
+      day_number = admin::select_closing_day(states, day_number_);
+      admin::prepare_moves_for_close(client, day_number);
+    });
     PartitionRunOptions options;
     if (!day_number_) options.arguments.push_back(fmt::format("--day={}", day_number));
-    for (const PartitionOutcome& outcome : run_partitions(partitions, options)) {
-      outcomes[outcome.partition] = outcome;
-    }
-    const ExitCode exit_code = report_outcomes(outcomes);
+    const ExitCode exit_code = run_checked_partitions(outcomes, options);
     if (exit_code == ExitCode::kFailure) spdlog::warn("repeat it with --day {}", day_number);
+    if (exit_code == ExitCode::kSuccess)
+      check_market(get_options(), admin::check_tables_after_close);
     return exit_code;
   }
 
-  // Gives an error to the outcome of each partition that does not answer.
-  std::uint32_t select_market_day(std::vector<PartitionOutcome>& outcomes) const {
-    const auto clients = connect_for_queries(get_options());
-    admin::MarketClient market(clients);
-    const auto states = market.query_partitions(&admin::OperatorClient::query_day_use);
-    const std::uint32_t day_number = admin::select_closing_day(states, day_number_);
-    market.run_step(&admin::OperatorClient::restart_timeout);
-    admin::check_moves_before_close(market, day_number);
-    for (std::uint32_t number = 0; number < outcomes.size(); ++number) {
-      outcomes[number] = {.partition = number, .error = market.describe_failure(number)};
-    }
-    return day_number;
-  }
-
   Json run_operation(admin::OperatorClient& client) override {
+    if (!only_waits_) check_only_partition(client);
     // The market has reached that day, so this partition has missed a close.
     if (is_market_member() && day_number_) admin::advance_to_day(client, *day_number_);
     const admin::ClosedDay day =

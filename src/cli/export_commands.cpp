@@ -5,6 +5,7 @@
 #include "audit/export.h"
 #include "base/errors.h"
 #include "cli/market_command.h"
+#include "cli/partition_monitor.h"
 #include "cli/time_range.h"
 #include "config/config_file.h"
 #include "config/timestamp.h"
@@ -14,7 +15,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-void print_summary(const audit::ExtractProof& proof) {
+std::string format_summary(const audit::ExtractProof& proof) {
   const protocol::ExtractQuery& query = proof.claim.query;
   Json signers = Json::array();
   for (const auto& [replica, signature] : proof.signatures) signers.push_back(get_value(replica));
@@ -27,7 +28,7 @@ void print_summary(const audit::ExtractProof& proof) {
                {"ends_with_log", query.until_ns == proof.claim.last_timestamp_ns},
                {"signers", signers}};
   if (proof.output) summary["output_count"] = proof.output->claim.message_count;
-  fmt::print("{}\n", summary.dump());
+  return summary.dump() + "\n";
 }
 
 class ExportCommand final : public MarketCommand {
@@ -76,8 +77,10 @@ class ExportCommand final : public MarketCommand {
             ? audit::export_from_archive(config, options_, get_partition_path(*archive_path_))
             : audit::export_from_replicas(config, options_);
     report_limits(proof);
-    print_summary(proof);
-    return ExitCode::kSuccess;
+    const bool asks_log = !archive_path_ && covers_whole_market() && config.settings.partition == 0;
+    return report_result(
+        config, format_summary(proof),
+        asks_log ? query_partition_count(config, options_.subscriber_id, options_.timeout) : 0);
   }
 
  private:
@@ -119,7 +122,7 @@ class VerifyExportCommand final : public MarketCommand {
     if (!exists(path_) || is_directory(path_)) throw InputError(path_.string() + ": no such file");
     const audit::ExtractProof proof = audit::read_extract_file(path_);
     audit::check_extract_proof(config, proof);
-    print_summary(proof);
+    fmt::print("{}", format_summary(proof));
     return ExitCode::kSuccess;
   }
 

@@ -5,6 +5,7 @@
 #include "admin/market_creation.h"
 #include "base/errors.h"
 #include "cli/market_report.h"
+#include "cli/standard_error.h"
 #include "config/layout.h"
 #include "config/market.h"
 
@@ -61,6 +62,19 @@ std::filesystem::path MarketCommand::get_partition_file(const std::filesystem::p
 
 std::uint16_t MarketCommand::get_partition_port(std::string_view name, std::uint16_t port) const {
   return port == 0 ? port : admin::offset_port(name, port, get_member_offset());
+}
+
+ExitCode MarketCommand::report_result(const config::ClusterConfig& config,
+                                      const std::string& output,
+                                      std::uint32_t partition_count) const {
+  if (is_only_partition(config) && partition_count > 1) {
+    return report_outcomes(
+        {{.exit_code = ExitCode::kSuccess, .output = output, .partition_count = partition_count}});
+  }
+  if (is_market_member_)
+    write_standard_error(fmt::format("{}{}\n", kPartitionCountPrefix, partition_count));
+  fmt::print("{}", output);
+  return ExitCode::kSuccess;
 }
 
 void MarketCommand::require_partition(const Market& market) {

@@ -40,6 +40,16 @@ class MarketCommand : public Command {
     return is_market_member_ ? partition_.value_or(0) : 0;
   }
 
+  // Whether the command is for the whole market, and `config` is the only partition in DIR.
+  [[nodiscard]] bool is_only_partition(const config::ClusterConfig& config) const {
+    return !partition_ && config.settings.partition == 0;
+  }
+  // Ends a run_partition() that has succeeded with `output`. A command for the whole market is
+  // incomplete if `partition_count`, which is from the log, exceeds that of DIR.
+  [[nodiscard]] ExitCode report_result(const config::ClusterConfig& config,
+                                       const std::string& output,
+                                       std::uint32_t partition_count) const;
+
   // For a run_market() of a command that applies to one partition. Throws InputError.
   [[noreturn]] static void require_partition(const Market& market);
 

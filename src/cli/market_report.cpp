@@ -8,6 +8,7 @@
 #include <set>
 #include <sstream>
 
+#include "admin/operator_client.h"
 #include "cli/standard_error.h"
 #include "cli/standard_output.h"
 
@@ -85,6 +86,15 @@ std::string label_line(std::uint32_t partition, const std::string& line) {
 
 }  // namespace
 
+Outcomes add_missing_partitions(Outcomes outcomes) {
+  std::uint32_t count = 0;
+  for (const PartitionOutcome& outcome : outcomes) count = std::max(count, outcome.partition_count);
+  for (auto number = static_cast<std::uint32_t>(outcomes.size()); number < count; ++number) {
+    outcomes.push_back({.partition = number, .error = admin::describe_missing_partition(number)});
+  }
+  return outcomes;
+}
+
 ExitCode report_failures(const Outcomes& outcomes) {
   if (have_exit_code(outcomes, ExitCode::kSuccess)) return ExitCode::kSuccess;
   std::map<std::string, std::vector<std::uint32_t>> partitions_by_error;
@@ -105,14 +115,16 @@ ExitCode report_failures(const Outcomes& outcomes) {
   return ExitCode::kFailure;
 }
 
-ExitCode report_outcomes(const Outcomes& outcomes) {
+ExitCode report_outcomes(const Outcomes& known_outcomes) {
+  const Outcomes outcomes = add_missing_partitions(known_outcomes);
   const std::optional<Json> report = merge_objects(outcomes);
   fmt::print("{}", report ? report->dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"
                           : merge_texts(outcomes));
   return report_failures(outcomes);
 }
 
-ExitCode report_lines(const Outcomes& outcomes) {
+ExitCode report_lines(const Outcomes& known_outcomes) {
+  const Outcomes outcomes = add_missing_partitions(known_outcomes);
   if (const std::optional<std::string> output = find_common_output(outcomes)) {
     fmt::print("{}", *output);
     return report_failures(outcomes);

@@ -21,10 +21,7 @@ ExitCode OperatorCommand::run_partition() {
     // The result may rest on a query, as when an operation finds its effect already logged.
     client.wait_until_durable();
     // After the operation, so that a halt or suspension takes effect in the known partitions.
-    if (covers_whole_market() && client.get_config().settings.partition == 0) {
-      client.check_market_directory();
-    }
-    fmt::print("{}", format_result(result));
+    return report_result(client.get_config(), format_result(result), client.get_partition_count());
   } catch (const std::exception& error) {
     const auto& outcome = client.get_last_outcome();
     // A refusal, such as that of a repeated removal, also confirms the commands that it rests on.
@@ -35,7 +32,12 @@ ExitCode OperatorCommand::run_partition() {
         "{}. Before this error, {} committed at index {}", error.what(),
         get_action_name(outcome->last_command.command.action), get_value(outcome->last_index)));
   }
-  return ExitCode::kSuccess;
+}
+
+void OperatorCommand::check_only_partition(admin::OperatorClient& client) const {
+  if (!is_only_partition(client.get_config())) return;
+  client.query_registry({});
+  client.check_market_directory();
 }
 
 void OperatorCommand::add_public_key_option(OptionParser& parser) {

@@ -13,6 +13,9 @@ class OperatorCommand : public MarketCommand {
  protected:
   ExitCode run_partition() final;
   [[nodiscard]] const admin::OperatorOptions& get_options() const { return options_; }
+  // For a command that must change nothing if a cluster has become a market without DIR. Throws
+  // InputError.
+  void check_only_partition(admin::OperatorClient& client) const;
   // For a command that may generate a key.
   void add_public_key_option(OptionParser& parser);
   // Throws InputError for an invalid value.

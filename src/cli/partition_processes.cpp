@@ -103,6 +103,8 @@ class PartitionProcess {
     return log_.read_lines([this](const std::string& line) {
       if (!outcome_->error.empty()) {
         outcome_->error += "\n" + line;
+      } else if (line.starts_with(kPartitionCountPrefix)) {
+        outcome_->partition_count = std::stoi(line.substr(kPartitionCountPrefix.size()));
       } else if (line.starts_with(kErrorPrefix)) {
         outcome_->error = line.substr(kErrorPrefix.size());
       } else {

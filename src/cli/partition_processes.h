@@ -10,6 +10,8 @@ namespace slotlog::cli {
 
 // Marks a process that does one partition's part of a command for the market.
 inline constexpr const char* kMemberFlag = "--for-market";
+// Such a process prints this and PartitionOutcome::partition_count on stderr.
+inline constexpr std::string_view kPartitionCountPrefix = "partition count: ";
 
 struct PartitionOutcome {
   std::uint32_t partition = 0;
@@ -18,6 +20,8 @@ struct PartitionOutcome {
   std::string output;
   // Why it failed; may be empty if `output` says so.
   std::string error;
+  // The market has at least this many partitions, as this one's log has shown.
+  std::uint32_t partition_count = 0;
 };
 
 struct PartitionRunOptions {

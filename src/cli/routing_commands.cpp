@@ -1,11 +1,15 @@
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <fstream>
 #include <regex>
+#include <sstream>
 
 #include "admin/key_moves.h"
 #include "base/errors.h"
+#include "base/hex.h"
 #include "base/text_encoding.h"
 #include "cli/command.h"
 #include "cli/standard_output.h"
@@ -17,7 +21,28 @@ namespace {
 
 using admin::Json;
 
-constexpr std::string_view kMovesHeader = "key,partition";
+// fmt escapes invalid UTF-8, control and format characters, and every space but that of ASCII.
+bool has_invisible_character(std::string key) {
+  // Letters and marks without a glyph: fillers, the grapheme joiner and variation selectors.
+  static const std::regex kBlankCharacters(
+      "\u034F|\u115F|\u1160|\u2800|\u3164|\uFFA0|\xEF\xB8[\x80-\x8F]");
+  std::erase_if(key, [](char value) { return value == '"' || value == '\\'; });
+  return fmt::format("{:?}", key) != '"' + key + '"' || std::regex_search(key, kBlankCharacters);
+}
+
+std::string parse_key(const std::string& text, bool is_hex) {
+  if (!is_hex && !has_invisible_character(text)) return text;
+  if (!is_hex) {
+    throw InputError(fmt::format(
+        "the key {:?} has an invisible character, such as a no-break space, or is not UTF-8. Its "
+        "bytes are {}. Retype it, or give --hex if they are intended",
+        text, encode_hex(std::as_bytes(std::span(text)))));
+  }
+  std::string key(text.size() / 2, '\0');
+  if (decode_hex(text, std::as_writable_bytes(std::span(key)))) return key;
+  throw InputError(
+      fmt::format("the key {:?} is not hexadecimal: expected an even number of digits", text));
+}
 
 void add_move(protocol::RouteTable& moves, std::string_view key, std::uint32_t partition) {
   if (partition >= config::kMaxPartitionCount) {
@@ -32,21 +57,35 @@ void add_move(protocol::RouteTable& moves, std::string_view key, std::uint32_t p
   }
 }
 
-protocol::RouteTable read_moves(const std::filesystem::path& path) {
+// Accepts what spreadsheets save: a header, quotes, any line ending, and empty rows and columns.
+protocol::RouteTable read_moves(const std::filesystem::path& path, bool is_hex) {
+  constexpr std::size_t kMaxLineSize = 8 * kMaxRoutingKeySize;
   std::ifstream file(path);
-  if (!file) throw InputError(fmt::format("cannot open {}", path.string()));
-  const std::regex row(R"re(\s*("?)([^",]*?)\1\s*,\s*("?)([0-9]{1,9})\3\s*)re");
+  if (!file || is_directory(path)) throw InputError(fmt::format("cannot open {}", path.string()));
+  std::string text(
+      skip_byte_order_mark(std::string(std::istreambuf_iterator(file), {}), path.string()));
+  boost::replace_all(text, "\r\n", "\n");
+  std::ranges::replace(text, '\r', '\n');
+  const std::regex row(
+      R"re((?:"((?:[^"]|"")*)"|([^",]*?))\s*[,;\t]\s*("?)([0-9]{1,9}|partition)\3[\s,;]*)re",
+      std::regex::icase);
   protocol::RouteTable moves;
+  std::istringstream lines(text);
   std::size_t line_number = 0;
-  for (std::string line; std::getline(file, line);) try {
-      if (++line_number == 1) line = std::string(skip_byte_order_mark(line, path.string()));
+  for (std::string line; std::getline(lines, line);) try {
+      ++line_number;
       boost::trim(line);
-      if (line.empty() || (moves.empty() && line == kMovesHeader)) continue;
+      if (line.find_first_not_of(",;\"") == std::string::npos) continue;
       std::smatch match;
-      if (line.size() > 4 * kMaxRoutingKeySize || !std::regex_match(line, match, row)) {
-        throw InputError("expected KEY,PARTITION");
+      const bool is_row = line.size() <= kMaxLineSize && std::regex_match(line, match, row);
+      const bool is_header = is_row && boost::iequals(match.str(4), "partition");
+      if (!is_row || (is_header && !moves.empty())) {
+        throw InputError(
+            fmt::format("found {:?}, expected KEY,PARTITION", line.substr(0, kMaxLineSize)));
       }
-      add_move(moves, match.str(2), std::stoi(match.str(4)));
+      if (is_header) continue;
+      const std::string key = boost::replace_all_copy(match.str(1), "\"\"", "\"") + match.str(2);
+      add_move(moves, parse_key(key, is_hex), std::stoi(match.str(4)));
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}, line {}: {}", path.string(), line_number, error.what()));
     }
@@ -70,6 +109,7 @@ class MoveKeysCommand final : public Command {
         .set_value_name("FILE")
         .exclude_option(keys)
         .exclude_option(partition);
+    parser.add_flag("--hex", is_hex_, "The keys are hexadecimal");
     parser.add_option("--operator", options_.operator_id, "Use the key operator-N");
     parser.add_option("--timeout", options_.timeout, "Fail after this long without progress")
         .set_range(0.1, 1e6);
@@ -81,8 +121,9 @@ class MoveKeysCommand final : public Command {
   ExitCode run() override {
     if (!path_ && (keys_.empty() || !partition_))
       throw InputError("expected KEY and --to, or --file");
-    protocol::RouteTable moves = path_ ? read_moves(*path_) : protocol::RouteTable();
-    for (const std::string& key : keys_) add_move(moves, key, partition_.value_or(0));
+    protocol::RouteTable moves = path_ ? read_moves(*path_, is_hex_) : protocol::RouteTable();
+    for (const std::string& key : keys_)
+      add_move(moves, parse_key(key, is_hex_), partition_.value_or(0));
     return print_json(
         {{"key_count", moves.size()}, {"first_day", admin::move_keys(options_, moves)}});
   }
@@ -92,6 +133,7 @@ class MoveKeysCommand final : public Command {
   std::vector<std::string> keys_;
   std::optional<std::uint32_t> partition_;
   std::optional<std::filesystem::path> path_;
+  bool is_hex_ = false;
 };
 
 class RoutesCommand final : public Command {

@@ -23,7 +23,6 @@ ExitCode SharedStateCommand::run_market(const Market& /*market*/) {
   try {
     result = change_state(market);
     market.run_step(&admin::OperatorClient::wait_until_durable);
-    clients.front()->check_market_directory();
   } catch (const std::exception& error) {
     if (!market.has_logged_entry()) throw;
     // Never an InputError, whose exit status means that no log has changed.
@@ -36,16 +35,22 @@ ExitCode SharedStateCommand::run_market(const Market& /*market*/) {
     const std::string error = market.describe_failure(number);
     outcomes.push_back({.partition = number,
                         .exit_code = error.empty() ? ExitCode::kSuccess : ExitCode::kFailure,
-                        .error = error});
+                        .error = error,
+                        .partition_count = clients[number]->get_partition_count()});
     Json& entry = partitions.emplace_back(Json{{"partition", number}});
     if (!error.empty()) entry["error"] = error;
     if (const auto& outcome = clients[number]->get_last_outcome()) {
       entry["index"] = get_value(outcome->last_index);
     }
   }
+  outcomes = add_missing_partitions(std::move(outcomes));
+  for (const PartitionOutcome& missing : std::span(outcomes).subspan(clients.size())) {
+    partitions.push_back({{"partition", missing.partition}, {"error", missing.error}});
+  }
   if (result.is_object()) {
     result.erase("index");
-    result.update({{"complete", market.is_complete()}, {"partitions", std::move(partitions)}});
+    result.update({{"complete", market.is_complete() && outcomes.size() == clients.size()},
+                   {"partitions", std::move(partitions)}});
   }
   fmt::print("{}", format_result(result));
   return report_failures(outcomes);

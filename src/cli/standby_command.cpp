@@ -11,6 +11,7 @@
 #include "cli/market_command.h"
 #include "cli/market_report.h"
 #include "cli/metrics_option.h"
+#include "cli/partition_monitor.h"
 #include "cli/standard_output.h"
 #include "config/config_file.h"
 
@@ -64,6 +65,9 @@ class StandbyCommand final : public MarketCommand {
     const auto metrics_server = start_metrics_server(
         metrics_endpoint_, [this] { return format_metrics(); }, get_member_offset());
     options_.report_status = std::bind_front(&StandbyCommand::report_status, this);
+    std::optional<PartitionMonitor> monitor;
+    if (covers_whole_market() && config.settings.partition == 0)
+      monitor.emplace(config, options_.subscriber_id);
     audit::run_standby(config, options_);
     return ExitCode::kSuccess;
   }

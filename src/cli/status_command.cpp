@@ -87,13 +87,18 @@ class StatusCommand final : public MarketCommand {
   }
 
   [[nodiscard]] admin::Json query_status() const {
-    return covers_market_ ? query_market(config::load_market(directory_))
-                          : query_partition(config::load_cluster_config(directory_));
+    if (covers_market_) return query_market(config::load_market(directory_));
+    const config::ClusterConfig config = config::load_cluster_config(directory_);
+    admin::Json status = query_partition(config);
+    const bool has_become_market = covers_whole_market() && config.settings.partition == 0 &&
+                                   admin::count_logged_partitions(status) > 1;
+    return has_become_market ? query_market(config::load_market(directory_)) : status;
   }
 
   [[nodiscard]] std::string format_status(const admin::Json& status) const {
     if (is_json_) return status.dump(-1, ' ', false, admin::Json::error_handler_t::replace) + "\n";
-    return covers_market_ ? admin::format_market_table(status) : admin::format_status_table(status);
+    return status.contains("partitions") ? admin::format_market_table(status)
+                                         : admin::format_status_table(status);
   }
 
   void watch_status() {

@@ -115,8 +115,8 @@ class MarketClient::Implementation {
     const std::uint32_t partition = map_.find_partition(routing_key);
     if (partition >= clients_.size()) {
       return fmt::format(
-          "unavailable: the key is in partition {}, which the cluster directory lacked at this "
-          "client's start",
+          "unavailable: the key is in partition {0}, which the cluster directory lacked at this "
+          "client's start. Copy partition-{0} into it, and create a new client",
           partition);
     }
     if (const std::string reason = clients_[partition].explain_refusal(session); !reason.empty()) {

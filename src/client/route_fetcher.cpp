@@ -76,6 +76,7 @@ void RouteFetcher::accept_answer(const RouteAnswer& answer) {
     is_complete_ = route_count < kRoutesPerAnswer;
   }
   query_.min_day = result_.day = answer.day;
+  result_.partition_count = answer.partition_count;
   ++query_.request_id;
   repeat_time_ = {};
 }

@@ -15,6 +15,8 @@ struct FetchedRoutes {
   // The partition's trading day.
   std::uint64_t day = 0;
   protocol::RouteTable table;
+  // See protocol::Registry::count_partitions().
+  std::uint32_t partition_count = 0;
 };
 
 // Fetches one table from a partition, page by page. It believes only what two replicas answer. They

@@ -37,14 +37,17 @@ fs::path get_partition_directory(const fs::path& directory, std::uint64_t partit
   return partition == 0 ? directory : directory / fmt::format("partition-{}", partition);
 }
 
+std::size_t count_partitions(const fs::path& directory) {
+  std::size_t count = kMaxPartitionCount;
+  while (count > 1 && !has_partition(directory, count - 1)) --count;
+  return count;
+}
+
 std::vector<ClusterConfig> load_market(const fs::path& directory) {
   std::vector configs{load_cluster_config(directory)};
   if (configs.front().settings.partition != 0) return configs;
-  std::uint64_t count = kMaxPartitionCount;
-  while (count > configs.front().settings.hash_partition_count &&
-         !has_partition(directory, count - 1)) {
-    --count;
-  }
+  const std::size_t count =
+      std::max(count_partitions(directory), configs.front().settings.hash_partition_count);
   while (configs.size() < count) configs.push_back(load_partition(directory, configs.size()));
   return configs;
 }

@@ -21,6 +21,9 @@ namespace slotlog::config {
 [[nodiscard]] std::vector<ClusterConfig> load_market(const std::filesystem::path& directory,
                                                      std::optional<std::uint32_t> partition);
 
+// One more than the highest partition that has a cluster.toml in the market's `directory`.
+[[nodiscard]] std::size_t count_partitions(const std::filesystem::path& directory);
+
 // The directories of the same partitions.
 [[nodiscard]] std::vector<std::filesystem::path> list_partition_directories(
     const std::filesystem::path& directory);

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "config/key_file.h"
 #include "config/layout.h"
+#include "config/market.h"
 #include "gateway/gateway_key.h"
 #include "gateway/source_networks.h"
 #include "gateway/user_access.h"
@@ -74,10 +75,22 @@ std::optional<protocol::RegistryState> UserDirectory::run_query(protocol::Gatewa
   }
 }
 
+UserDirectory::UserDirectory(config::ClusterConfig config)
+    : config_(std::move(config)), partition_count_(config::count_partitions(config_.directory)) {}
+
 std::optional<protocol::GatewayDisconnection> UserDirectory::find_disconnection(
     protocol::LogIndex index, Duration timeout) {
   const auto state = run_query({.disconnection_index = index}, MonotonicTime::min(), timeout);
-  return state ? std::optional(state->gateway_disconnection) : std::nullopt;
+  if (!state) return std::nullopt;
+  if (const std::uint32_t added = state->added_partition.number; added >= partition_count_) {
+    partition_count_ = added + 1;
+    spdlog::error(
+        "the market has partition {0}, which this gateway's directory lacked at its start, so it "
+        "has no port for that partition's keys. Copy partition-{0} into it, and restart the "
+        "gateway",
+        added);
+  }
+  return state->gateway_disconnection;
 }
 
 void UserDirectory::send_report(const protocol::GatewayReport& report) {

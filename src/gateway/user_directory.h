@@ -45,7 +45,7 @@ using Authentication = std::variant<Account, Disconnection>;
 // next login. Thread-safe: lookups take turns on one set of links, and hashing is concurrent.
 class UserDirectory {
  public:
-  explicit UserDirectory(config::ClusterConfig config) : config_(std::move(config)) {}
+  explicit UserDirectory(config::ClusterConfig config);
 
   // The result reflects every command that had committed at the attempt's arrival. It hashes the
   // password whether or not the user exists. Returns nothing if two replicas have not answered
@@ -65,6 +65,8 @@ class UserDirectory {
                                                    MonotonicTime arrival_time, Duration timeout);
 
   const config::ClusterConfig config_;
+  // Those of the directory at the start, and those that find_disconnection() has reported since.
+  std::size_t partition_count_;
   std::mutex mutex_;
   crypto::PublicKey link_key_{};
   std::optional<admin::OperatorLinks> links_;

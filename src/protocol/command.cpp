@@ -34,6 +34,7 @@ std::string_view get_action_name(AdminAction action) {
       "change_membership",
       "move_keys",
       "set_reader_key",
+      "add_partition",
   };
   static_assert(kNames.size() == protocol::get_value(protocol::kLastAction) + 1);
   return kNames.at(protocol::get_value(action));

@@ -20,7 +20,7 @@ struct SignedCommand {
 
 static_assert(get_encoded_size(SignedCommand{}) == kSignedCommandSize);
 
-inline constexpr AdminAction kLastAction = AdminAction::kSetReaderKey;
+inline constexpr AdminAction kLastAction = AdminAction::kAddPartition;
 
 // The `operator_id` of a command that no operator has signed. Each member must derive it.
 inline constexpr std::uint32_t kDerivedCommandSigner = UINT32_MAX;
@@ -43,6 +43,7 @@ constexpr bool is_valid(const SignedCommand& signed_command) {
   const AdminCommand& command = signed_command.command;
   if (command.action == AdminAction::kSetGatewayKey) return command.subject <= kFirstGatewayKey;
   if (command.action == AdminAction::kSetReaderKey) return command.subject < kMaxFirmCount;
+  if (command.action == AdminAction::kAddPartition) return command.subject <= UINT8_MAX;
   if (command.action == AdminAction::kCloseDay || command.action == AdminAction::kSendMessage) {
     return true;
   }

@@ -161,6 +161,7 @@ void Registry::visit_sections(Self& registry, const Visitor& visitor) {
   visitor(21, registry.routes_.current);
   visitor(22, registry.routes_.pending);
   visitor(30, registry.reader_grants_);
+  visitor(23, registry.added_partition_);
 }
 
 std::optional<Registry> Registry::decode_registry(ByteSpan bytes) {
@@ -232,6 +233,8 @@ void Registry::apply_command(const SignedCommand& signed_command, LogIndex index
     time_correction_ = decode_correction(command, index);
   if (command.action == AdminAction::kMoveKeys) routes_.add_moves(message);
   if (command.action == AdminAction::kCloseDay) routes_.apply_close();
+  if (command.action == AdminAction::kAddPartition && command.subject > added_partition_.number)
+    added_partition_ = {command.subject, command.key};
   history_.apply_command(command, index, day_.number);
   update_day(day_, command.action, index);
 }

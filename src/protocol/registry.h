@@ -114,6 +114,11 @@ class Registry {
   }
   [[nodiscard]] const TimeCorrection& get_time_correction() const { return time_correction_; }
   [[nodiscard]] const Routes& get_routes() const { return routes_; }
+  [[nodiscard]] const AddedPartition& get_added_partition() const { return added_partition_; }
+  // The market has at least this many partitions, and at least those of `init`.
+  [[nodiscard]] std::uint32_t count_partitions() const {
+    return std::max(added_partition_.number + 1, routes_.count_partitions());
+  }
   [[nodiscard]] const CommandHistory& get_history() const { return history_; }
   // Whether an AdminAction::kResume follows the latest close. After a close of an earlier release,
   // any change of the trading state counts instead.
@@ -151,6 +156,7 @@ class Registry {
   std::map<GatewayUserName, ReaderGrant> reader_grants_;
   TimeCorrection time_correction_;
   Routes routes_;
+  AddedPartition added_partition_;
   std::map<LogIndex, LogIndex> void_output_;
   // Of one generation, by number.
   std::map<std::uint64_t, MembershipChange> changes_;

@@ -55,6 +55,14 @@ struct Routes {
   bool operator==(const Routes&) const = default;
 };
 
+// The AdminAction::kAddPartition with the highest partition; the default value if there is none.
+struct AddedPartition {
+  std::uint32_t number = 0;
+  std::array<std::byte, 32> cluster_id_digest{};
+
+  bool operator==(const AddedPartition&) const = default;
+};
+
 // The list of the first `max_count` Routes whose keys follow `previous_key`.
 [[nodiscard]] ByteVector encode_routes(const RouteTable& table, const RoutingKey& previous_key = {},
                                        std::size_t max_count = SIZE_MAX);
@@ -78,6 +86,8 @@ struct RouteQuery {
 struct RouteAnswer {
   std::uint64_t request_id = 0;
   std::uint64_t day = 0;
+  // See Registry::count_partitions().
+  std::uint32_t partition_count = 0;
   // Of encode_routes().
   ByteSpan routes;
 };

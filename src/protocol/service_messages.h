@@ -267,8 +267,10 @@ struct RegistryState {
   GatewayUserName gateway_user_name{};
   // This generation's changes of the membership.
   std::uint64_t change_count = 0;
-  // See Routes::count_partitions().
-  std::uint32_t routed_partition_count = 0;
+  // In the answer to a RegistryQuery. See Registry::count_partitions().
+  std::uint32_t partition_count = 0;
+  // Also in the answer to a GatewayUserQuery.
+  AddedPartition added_partition;
 
   bool operator==(const RegistryState&) const = default;
 };

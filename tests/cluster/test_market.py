@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import FIRM_COUNT, Cluster
-from harness.market import Market, read_config
+from harness.market import Market, list_failed_partitions, read_config
 from harness.metrics import scrape_url
 from harness.waiting import wait_until
 
@@ -284,13 +284,13 @@ def test_a_directory_without_an_added_partition_is_out_of_date(market: Market,
     market.start(2)
     market.read_json("add-partition", "--partition", 2)
     market.start_partitions(2)
-    market.read_json("move-keys", "ACME", "--to", 2)
     cluster.read_output("gateway-user", "ACME", "--firm", 1)
 
     def check_error(exit_code: int, *command: object) -> None:
         result = cluster.run_command(str(command[0]), *command[1:])
         assert result.returncode == exit_code and "lacks partition 2" in result.stderr, result
         assert '"complete":true' not in result.stdout
+        assert list_failed_partitions(result) == ([2] if exit_code == 1 else [])
 
     config_path = cluster.directory / "partition-2" / "cluster.toml"
     config_path.rename(tmp_path / "cluster.toml")
@@ -298,13 +298,69 @@ def test_a_directory_without_an_added_partition_is_out_of_date(market: Market,
     check_error(2, "add-partition", "--partition", 2)
     check_error(2, "add-firm")
     check_error(2, "rotate-key", "operator-0")
+    check_error(2, "close-day")
+    check_error(2, "resume")
     check_error(1, "suspend-firm", "--firm", 3)
+    check_error(1, "revoke-firm", "--firm", 4)
+    check_error(1, "halt")
+    check_error(1, "wait-healthy")
     check_error(1, "gateway-user", "ACME", "--allow", "127.0.0.1")
     for partition in (0, 1):
         firm = market.read_json("show-firm", "--firm", 3, "--partition", partition)
         assert firm["status"] == "suspended"
 
+    wait_until(lambda: len(cluster.get_status()["partitions"]) == 3, "status has the partition")
+    result = cluster.run_command("status", "--check")
+    assert result.returncode == 1 and "lacks partition 2" in result.stdout
+
     (tmp_path / "cluster.toml").rename(config_path)
+    assert market.read_json("revoke-firm", "--firm", 4)["complete"]
+    assert market.read_json("halt")["complete"]
     assert market.read_json("suspend-firm", "--firm", 3)["complete"]
     cluster.read_output("gateway-user", "ACME", "--allow", "127.0.0.1")
     market.wait_for_disagreements()
+
+
+def test_a_directory_of_a_cluster_that_became_a_market_is_out_of_date(market: Market,
+                                                                      tmp_path: Path) -> None:
+    cluster = market.cluster
+    market.start(1)
+    assert market.submit_order(0, firm=1)
+    gateway = cluster.start_command("gateway", "--port", 0)
+    wait_until(lambda: "ready" in gateway.read_stdout(), "the gateway listens")
+    market.read_json("add-partition", "--partition", 1)
+    wait_until(lambda: "the market has partition 1" in gateway.read_stderr(), "it reports that")
+    (cluster.directory / "partition-1").rename(tmp_path / "partition-1")
+
+    for command in (["halt"], ["export", "--firm", "1", "--output", str(tmp_path / "extract")]):
+        result = cluster.run_command(*command)
+        assert list_failed_partitions(result) == [1] and not json.loads(result.stdout)["complete"]
+    for command in (["resume"], ["close-day"], ["add-partition", "--partition", "1"]):
+        result = cluster.run_command(*command)
+        assert result.returncode == 2 and "lacks partition 1" in result.stderr, result
+    wait_until(lambda: "partitions" in cluster.get_status(), "status shows a market")
+    assert market.read_json("status", "--json", "--partition", 0)["replicas"]
+
+
+@pytest.mark.parametrize("is_logged", [False, True])
+def test_a_repeat_completes_an_addition_that_was_interrupted_at_its_entry(
+        market: Market, tmp_path: Path, is_logged: bool) -> None:
+    cluster = market.cluster
+    cluster.initialize()
+    shutil.copytree(cluster.directory, tmp_path / "before")
+    market.start_partitions(0)
+    market.read_json("add-partition", "--partition", 1)
+    config = read_config(cluster.directory, 1)
+    staging_directory = (cluster.directory / "partition-1").rename(tmp_path / "partition-1.new")
+    (staging_directory / "command-number").write_bytes(
+        market.read_log(0)[-1]["sequence"].to_bytes(8, "little"))
+    if not is_logged:
+        market.stop_partitions(0)
+        shutil.rmtree(cluster.directory)
+        (tmp_path / "before").rename(cluster.directory)
+        market.start_partitions(0)
+    staging_directory.rename(cluster.directory / staging_directory.name)
+
+    assert market.read_json("add-partition", "--partition", 1)["added"]
+    assert read_config(cluster.directory, 1) == config
+    assert [entry["action"] for entry in market.read_log(0)] == ["add_partition"]

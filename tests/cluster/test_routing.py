@@ -1,6 +1,9 @@
 """The routing map, and the clients, gateway and engines that follow it."""
 
 import json
+import re
+import shutil
+import subprocess
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -249,10 +252,76 @@ def test_partition_that_misses_the_close_of_a_move_stays_halted(cluster: Cluster
     # As after a close that was interrupted.
     cluster.read_output("close-day", "--partition", 1)
     check_refusal("complete `slotlog close-day`", "resume")
+    cluster.stop_nodes(*(f"{node}@0" for node in REPLICAS))
+    resume = cluster.start_command("resume", "--timeout", 40)
+    wait_until(lambda: "resume" in cluster.read_output("tail", "--partition", 1, "--quorum"),
+               "partition 1 has resumed")
+    start_partition(cluster, 0, REPLICAS)
+    assert resume.wait_for_exit() == 1 and "failed in partition 0" in resume.read_stderr()
     cluster.read_output("close-day")
     cluster.read_output("resume")
     for partition in (0, 1):
         assert read_json(cluster, "routes", "--partition", partition)["routes"] == {"AAPL": 1}
+
+
+def give_up_key(cluster: Cluster, work_directory: Path, key: str) -> None:
+    """Only partition 1 logs a move to partition 0, as when `move-keys` is interrupted."""
+    directory = work_directory / "only-partition-1"
+    shutil.copytree(cluster.directory / "keys", directory / "keys", dirs_exist_ok=True)
+    text = (cluster.directory / "partition-1" / "cluster.toml").read_text()
+    text = re.sub(r"(?m)^(partition|hash_partition_count|socket_directory) = .*$", "", text)
+    sockets = next((cluster.directory / "partition-1").rglob("replica-0.sock")).parent
+    (directory / "cluster.toml").write_text(f'socket_directory = "{sockets}"\n{text}')
+    subprocess.run([cluster.program, "move-keys", directory, key, "--to", "0"], check=True)
+
+
+@on_shared_memory
+def test_incomplete_move_leaves_no_key_without_a_partition(cluster: Cluster,
+                                                           tmp_path: Path) -> None:
+    def list_owners(key: str) -> list[int]:
+        return [read_json(cluster, "routes", key, "--partition", partition)["routes"][key]
+                for partition in (0, 1)]
+
+    start_market(cluster)
+    routes = read_json(cluster, "routes", *"ABCDEFGH")["routes"]
+    first_key, second_key, *_ = (key for key, partition in routes.items() if partition == 1)
+    give_up_key(cluster, tmp_path, first_key)
+    cluster.read_output("halt")
+    result = cluster.run_command("close-day")
+    assert result.returncode == 2 and f'owner of "{first_key}" on day 2' in result.stderr, result
+    cluster.read_output("move-keys", first_key, "--to", 0)
+    cluster.read_output("close-day")
+    assert list_owners(first_key) == [0, 0]
+
+    give_up_key(cluster, tmp_path, second_key)
+    # As when partition 1 is down at the close.
+    cluster.read_output("close-day", "--partition", 0, "--day", 2)
+    result = cluster.run_command("close-day")
+    assert result.returncode == 0 and "withdrawing an incomplete move" in result.stderr, result
+    assert list_owners(second_key) == [1, 1]
+
+
+@on_shared_memory
+def test_move_keys_reads_files_of_spreadsheets(cluster: Cluster, tmp_path: Path) -> None:
+    def move_keys(contents: bytes, *arguments: str) -> subprocess.CompletedProcess[str]:
+        (tmp_path / "moves.csv").write_bytes(contents)
+        return cluster.run_command("move-keys", "--file", tmp_path / "moves.csv", *arguments)
+
+    start_market(cluster, 1)
+    for text in ('\ufeffKEY,PARTITION\r\nA,0\r\n,\r\n', '"Key","Partition"\r"B,""1""","0"\r',
+                 "Symbol;Partition;\nBRK B ; 0;\n", "Nestl\u00e9\t0"):
+        result = move_keys(text.encode())
+        assert result.returncode == 0, result
+    for character in "\u00a0\u200b\u202f\u00ad\ufeff\u3164\ufe0f\x7f":
+        result = move_keys(f"C,0\nD{character},0\n".encode())
+        assert result.returncode == 2 and "line 2" in result.stderr, result
+        assert "invisible character" in result.stderr and character.encode().hex() in result.stderr
+    assert "not UTF-8" in move_keys(b"D\xa0,0").stderr
+    assert r"\xa0" in move_keys("D,0\u00a0".encode()).stderr
+    assert "invisible" in cluster.run_command("move-keys", "D\u00a0", "--to", 0).stderr
+    assert move_keys(b"45c2a0,0", "--hex").returncode == 0
+    assert list(read_json(cluster, "routes")["moves"]) == [
+        "A", 'B,"1"', "BRK B", "E\u00a0", "Nestl\u00e9"]
 
 
 @on_shared_memory

@@ -88,7 +88,8 @@ RegistryAnswer KeyStore::answer_query(const RegistryQuery& query) const {
   const RegistryPointer registry = shared_registry_->get_registry();
   RegistryAnswer answer = make_answer(query, *registry);
   answer.state.change_count = registry->count_changes(config_->get_initial_config().generation);
-  answer.state.routed_partition_count = registry->get_routes().count_partitions();
+  answer.state.partition_count = registry->count_partitions();
+  answer.state.added_partition = registry->get_added_partition();
   return answer;
 }
 
@@ -108,6 +109,7 @@ RegistryAnswer KeyStore::answer_query(const DayQuery& query) const {
 RegistryAnswer KeyStore::answer_query(const GatewayUserQuery& query) const {
   const RegistryPointer registry = shared_registry_->get_registry();
   RegistryAnswer answer = make_answer({query.request_id, {KeyRole::kGateway, 0}}, *registry);
+  answer.state.added_partition = registry->get_added_partition();
   answer.state.gateway_user = registry->get_gateway_users().get_user(query.name);
   answer.state.gateway_sessions = registry->get_gateway_users().get_sessions(query.firm);
   answer.state.gateway_disconnection =

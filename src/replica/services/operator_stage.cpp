@@ -95,8 +95,8 @@ void OperatorStage::handle_request(Connection& connection, const RouteQuery& que
   const Routes& routes = registry->get_routes();
   const ByteVector page = encode_routes(query.is_pending ? routes.pending : routes.current,
                                         query.previous_key, kRoutesPerAnswer);
-  connection.link->send(
-      encode_message<OperatorResponse>(RouteAnswer{query.request_id, day, page}, buffer_));
+  connection.link->send(encode_message<OperatorResponse>(
+      RouteAnswer{query.request_id, day, registry->count_partitions(), page}, buffer_));
 }
 
 void OperatorStage::handle_request(Connection& /*connection*/, const CommandRequest& request) {

@@ -141,6 +141,7 @@ Json make_day_json(const StatusReport& report) {
                config->generation <
                    protocol::get_successor_generation(report.registry->get_last_command().command)},
           {"routing_digest", format_routing_digest(report.registry->get_routes())},
+          {"partition_count", report.registry->count_partitions()},
           {"certified_index", get_value(report.storage.certified_index)},
           {"sealed_index", get_value(retention.sealed_index)},
           {"archived_first_index", archived ? Json(get_value(archived->first)) : Json()},
