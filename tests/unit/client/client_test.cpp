@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/file_descriptor.h"
+#include "client/session_number_lock.h"
 #include "config/layout.h"
 #include "unit/client/mock_cluster.h"
 
@@ -325,6 +326,19 @@ TEST_P(ClientTest, ChoosesFreeSessionNumbersAndReusesClosedOnes) {
   client_.close_session(SessionHandle{5});
   wait_for_status(SessionHandle{5}, SessionStatus::kClosed);
   EXPECT_EQ(client_.get_identity(open_session(1)), (SessionIdentity{1, 5, 2}));
+}
+
+TEST_P(ClientTest, SessionNumberLockHoldsNoDescriptor) {
+  const link::PeerIdentity firm{link::Role::kFirm, 1};
+  SessionNumberLock first(cluster_.get_config(), firm, {});
+  const std::filesystem::path key_path = config::get_key_path(cluster_.get_config(), firm);
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code error;
+    EXPECT_FALSE(std::filesystem::equivalent(entry.path(), key_path, error));
+  }
+  EXPECT_EQ(SessionNumberLock(cluster_.get_config(), firm, {}).get_number(), 1U);
+  first.release_lock();
+  EXPECT_EQ(SessionNumberLock(cluster_.get_config(), firm, {}).get_number(), 0U);
 }
 
 TEST_P(ClientTest, NamesTheCauseOfBadInput) {
