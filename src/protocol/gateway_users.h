@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 #include <optional>
 #include <set>
@@ -136,8 +137,9 @@ std::optional<std::uint8_t> choose_session_number(const GatewaySessions& session
 
 // No two active users that can trade have the same firm and session number.
 struct GatewayUsers {
-  std::map<GatewayUserName, GatewayUser> users;
-  std::map<FirmId, GatewaySessions> sessions;
+  // Contiguous, because the ordering thread copies the registry at each command.
+  boost::container::flat_map<GatewayUserName, GatewayUser> users;
+  boost::container::flat_map<FirmId, GatewaySessions> sessions;
   // Each user's latest one.
   std::map<LogIndex, GatewayUserName> disconnections;
 

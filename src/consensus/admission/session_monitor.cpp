@@ -22,8 +22,11 @@ Order make_disconnect(SessionSlot slot, const SessionCursor& cursor) {
 
 void SessionMonitor::apply_registry() {
   may_have_void_sessions_ = true;
-  expired_sessions_.clear();
   const SessionTable& table = context_.table;
+  // Only a day's close makes sessions expire, and a scan of 80,000 slots takes milliseconds.
+  const LogIndex close_index = table.get_registry().get_day().previous_close_index;
+  if (std::exchange(scanned_close_index_, close_index) == close_index) return;
+  expired_sessions_.clear();
   for (std::uint32_t index = 0; index < table.get_slot_count(); ++index) {
     const SessionSlot slot{index};
     if (table.get_cursor(slot).is_open && table.is_expired(slot)) {

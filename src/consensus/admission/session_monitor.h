@@ -71,6 +71,8 @@ class SessionMonitor {
   bool may_have_void_sessions_ = false;
   MonotonicTime last_close_time_;
   std::vector<SessionId> expired_sessions_;
+  // The close of a day that `expired_sessions_` reflects. None expire before the first.
+  LogIndex scanned_close_index_{};
   MonotonicTime last_expiry_time_;
 };
 
