@@ -1,5 +1,7 @@
 #include "consensus/admission/direct_firms.h"
 
+#include <bit>
+
 namespace slotlog::consensus {
 namespace {
 
@@ -36,12 +38,15 @@ void DirectFirms::handle_firm_set(ReplicaId source, const DirectFirmSet& message
       !is_full_view(message.view) || message.attempt != context_.attempt || !echoes_.is_echoing()) {
     return;
   }
-  bool has_revocation = false;
-  for (std::size_t index = 0; index < bitmap_.size(); ++index) {
+  // In an overload hundreds of firms are revoked in turn. Repeating all echoes for each would keep
+  // the leader from reading orders (journal/many-sessions.md).
+  for (std::uint32_t index = 0; index < bitmap_.size(); ++index) {
     const std::byte bits = index < message.bitmap.size() ? message.bitmap[index] : std::byte{};
-    has_revocation |= (std::exchange(bitmap_[index], bits) & ~bits) != std::byte{};
+    auto revoked = std::to_integer<unsigned>(std::exchange(bitmap_[index], bits) & ~bits);
+    for (; revoked != 0; revoked &= revoked - 1) {
+      echoes_.repeat_firm_echoes(FirmId{8 * index + std::countr_zero(revoked)});
+    }
   }
-  if (has_revocation) echoes_.repeat_all_echoes();
 }
 
 void DirectFirms::note_echoed_order(FirmId firm_id) {

@@ -16,12 +16,26 @@ void EchoSender::restart_echoes() {
 }
 
 void EchoSender::repeat_all_echoes() {
+  is_unechoed_.assign(is_unechoed_.size(), true);
   first_echo_index_ = 0;
   has_unechoed_batches_ = true;
   for (const std::uint32_t link_index : batches_.list_links()) {
     HeldBatches::Link& link = batches_.get_link(link_index);
     link.echo_cursor = link.first;
   }
+}
+
+void EchoSender::repeat_firm_echoes(FirmId firm) {
+  if (get_value(firm) >= context_.table.get_firm_count()) return;
+  for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
+    const SessionSlot slot = make_session_slot(firm, number);
+    is_unechoed_[get_value(slot)] = true;
+    if (!batches_.has_orders(slot)) continue;
+    HeldBatches::Link& link = batches_.get_link(batches_.get_link_index(slot));
+    link.echo_cursor = link.first;
+    has_unechoed_batches_ = true;
+  }
+  first_echo_index_ = 0;
 }
 
 void EchoSender::add_echo(const PendingOrder& version) {
@@ -93,8 +107,12 @@ std::size_t EchoSender::echo_slot(SessionSlot slot, std::size_t limit) {
 void EchoSender::continue_first_echoes() {
   for (std::size_t count = 0; count < kMaxFirstEchoesPerPass;) {
     const std::optional<SessionSlot> slot = pending_.find_occupied_slot(*first_echo_index_);
-    if (!slot) return first_echo_index_.reset();
-    count += echo_slot(*slot, SIZE_MAX);
+    if (!slot) {
+      is_unechoed_.assign(is_unechoed_.size(), false);
+      return first_echo_index_.reset();
+    }
+    if (is_unechoed_[get_value(*slot)]) count += echo_slot(*slot, SIZE_MAX);
+    is_unechoed_[get_value(*slot)] = false;
     first_echo_index_ = get_value(*slot) + 1;
   }
   context_.clock.request_pass();

@@ -10,7 +10,10 @@ namespace slotlog::consensus {
 class EchoSender {
  public:
   EchoSender(LaneContext& context, PendingOrders& pending, HeldBatches& batches)
-      : context_(context), pending_(pending), batches_(batches) {}
+      : context_(context),
+        pending_(pending),
+        batches_(batches),
+        is_unechoed_(context.table.get_slot_count()) {}
 
   [[nodiscard]] bool is_echoing() const {
     return context_.is_sealed_member() && !context_.is_leader();
@@ -19,6 +22,8 @@ class EchoSender {
   // Starts again with every held version, as a new view or command count requires.
   void restart_echoes();
   void repeat_all_echoes();
+  // Also repeats those of the batches on the firm's links. `firm` may be any value.
+  void repeat_firm_echoes(FirmId firm);
   // Requires a sealed member and a held version. The leader's echoes go to its followers.
   void add_echo(const PendingOrder& version);
   // Requires is_echoing().
@@ -49,7 +54,8 @@ class EchoSender {
   HeldBatches& batches_;
   // A link may have an echo cursor.
   bool has_unechoed_batches_ = false;
-  // The next slot whose orders from before this view are still to be echoed.
+  // The slots whose held versions are still to be echoed, and the next one to check.
+  std::vector<bool> is_unechoed_;
   std::optional<std::size_t> first_echo_index_;
   std::size_t repeat_index_ = 0;
   MonotonicTime last_send_time_;
