@@ -256,6 +256,7 @@ void LinkGroup::route_response(ReplicaId replica, const protocol::Liveness& live
   // grace period.
   context_->availability.record_report(replica, liveness, MonotonicTime::clock::now());
   granted_credit_.record_grant(replica, liveness.credit);
+  deferral_.record_cost(replica, std::chrono::microseconds(liveness.batch_cost_us));
   durable_indexes_[replica] = liveness.durable_index;
   context_->durable_index = std::max(context_->durable_index, get_quorum_value(durable_indexes_));
   context_->write_order.record_leader(replica, liveness.leader);
@@ -266,6 +267,7 @@ template <class Response>
 void LinkGroup::route_response(ReplicaId replica, const Response& response, MonotonicTime now) {
   if constexpr (std::is_same_v<Response, protocol::BatchAcknowledgment>) {
     granted_credit_.record_grant(replica, response.credit);
+    deferral_.record_cost(replica, std::chrono::microseconds(response.batch_cost_us));
   }
   if (multiplexer_.handle_response(replica, response, now)) {
     context_->availability.record_live_report(replica, now);
@@ -306,7 +308,7 @@ std::size_t LinkGroup::maintain_group(MonotonicTime now) {
   work_count += attach_sessions(now);
   detect_rejection(now);
   maintain_sessions(now);
-  flush_links();
+  flush_due_output(now);
   // A session whose number is in use continues with the next one, on these links.
   if (!is_shared() && sessions_.front()->get_session().has_ended() &&
       context_->colliding_sessions.empty()) {
@@ -342,6 +344,7 @@ void LinkGroup::drop_link(ReplicaId replica) {
   multiplexer_.handle_disconnect(replica, MonotonicTime::clock::now());
   durable_indexes_[replica] = {};
   granted_credit_.forget_grant(replica);
+  deferral_.record_cost(replica, {});
   get_connection(replica).channel.drop_link();
 }
 

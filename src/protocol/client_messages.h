@@ -105,8 +105,9 @@ struct Liveness {
   LogIndex durable_index{};
   // Of the sender's view.
   ReplicaId leader{};
-  // Of the link's lane.
+  // Both of the link's lane. See credit.h.
   std::uint32_t credit = kMaxCredit;
+  std::uint16_t batch_cost_us = 0;
 
   bool operator==(const Liveness&) const = default;
 };
@@ -137,8 +138,9 @@ struct BatchAcknowledgment {
   // Has a value only if `is_only_prepared`.
   CommittedThrough committed;
   bool is_only_prepared = false;
-  // Of the link's lane.
+  // Both of the link's lane. See credit.h.
   std::uint32_t credit = kMaxCredit;
+  std::uint16_t batch_cost_us = 0;
 };
 
 using ClientResponse = std::variant<Acknowledgment, Liveness, AttachResult, SessionState,

@@ -24,4 +24,9 @@ inline constexpr auto kMaxCredit =
 // scales the credit up in proportion, and so gets the same rate as a client nearby.
 inline constexpr std::chrono::microseconds kCreditLatency{200};
 
+// A lane that cannot answer its links as fast as they send batches announces a batch cost. A client
+// then keeps a batch until the waiting times of its orders add up to that cost, which minimizes the
+// mean latency for a given rate of batches (journal/many-sessions.md).
+inline constexpr std::chrono::microseconds kMaxBatchCost{32'000};
+
 }  // namespace slotlog::protocol

@@ -8,6 +8,7 @@ namespace slotlog::link {
 namespace {
 
 // Bound the time for which a flood holds the thread.
+constexpr Duration kMaxBacklogTime = std::chrono::microseconds(500);
 constexpr std::size_t kMaxForwardedPacketsPerCall = 1024;
 constexpr std::size_t kMaxPacketsPerDatagram = 4 * PacketSocket::kMaxSendCount;
 
@@ -19,10 +20,17 @@ std::optional<Route> DatagramSocket::add_receiver(PacketReceiver& receiver) {
   return Route{.port_index = properties_.port_index, .receiver_index = *index};
 }
 
+// A backlog gets as much time as the thread has spent elsewhere since the previous call. So long
+// passes do not starve the socket, and a flood at most doubles a pass.
 bool DatagramSocket::receive_datagrams(MonotonicTime now) {
-  const std::span<const MutableByteSpan> datagrams = socket_->receive_datagrams(now);
-  has_backlog_ = datagrams.size() == PacketSocket::kMaxReceiveCount;
-  for (const MutableByteSpan datagram : datagrams) dispatch_packets(datagram, now);
+  const MonotonicTime deadline = now + std::min(now - return_time_, kMaxBacklogTime);
+  const bool had_backlog = has_backlog_;
+  do {
+    const std::span<const MutableByteSpan> datagrams = socket_->receive_datagrams(now);
+    has_backlog_ = datagrams.size() == PacketSocket::kMaxReceiveCount;
+    for (const MutableByteSpan datagram : datagrams) dispatch_packets(datagram, now);
+    if (has_backlog_) return_time_ = MonotonicTime::clock::now();
+  } while (had_backlog && has_backlog_ && return_time_ < deadline);
   const bool has_own_input = dispatcher_.finish_input(now);
   return std::exchange(forwarded_count_, 0) > 0 || has_own_input;
 }

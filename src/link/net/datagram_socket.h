@@ -48,6 +48,8 @@ class DatagramSocket {
   // In the current call.
   std::size_t forwarded_count_ = 0;
   bool has_backlog_ = false;
+  // Of the latest call that left a backlog.
+  MonotonicTime return_time_{};
 };
 
 }  // namespace slotlog::link

@@ -84,6 +84,7 @@ class ConnectionTable {
   // May leave some links for later calls.
   void flush_responses();
   [[nodiscard]] bool has_unflushed_responses() const { return !unflushed_.empty(); }
+  [[nodiscard]] std::size_t get_unflushed_link_count() const { return unflushed_.size(); }
 
   // The connection whose query the lane is answering, if any.
   Connection* requester = nullptr;

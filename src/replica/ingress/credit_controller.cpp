@@ -80,7 +80,9 @@ void CreditController::finish_interval() {
 // theirs. It also keeps a short stall from cutting the credit far below what the sessions use.
 double CreditController::compute_credit(const Period& period) const {
   const Seconds latency = std::max(period.latency_sum / period.acknowledged_count, base_latency_);
-  const Seconds target_latency = kCreditLatency + kTargetBaseFactor * base_latency_;
+  // A lower credit would make the batches smaller, so the batch cost acts first.
+  const Seconds target_latency = kCreditLatency + kTargetBaseFactor * base_latency_ +
+                                 std::chrono::microseconds(batch_cost_.get_cost_us()) / 4;
   const double factor =
       std::clamp(std::sqrt(target_latency / latency), kMinChangeFactor, kMaxChangeFactor);
   const double max_bytes_in_flight =

@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "protocol/credit.h"
 #include "protocol/slot_map.h"
+#include "replica/ingress/batch_cost_controller.h"
 
 namespace slotlog::replica {
 
@@ -18,6 +19,7 @@ class CreditController {
   explicit CreditController(std::uint32_t firm_count) : usages_(firm_count) {}
 
   [[nodiscard]] std::uint32_t get_credit() const { return credit_; }
+  [[nodiscard]] BatchCostController& get_batch_cost() { return batch_cost_; }
 
   // The other calls belong to the pass that this one begins.
   void begin_pass(MonotonicTime now);
@@ -85,6 +87,7 @@ class CreditController {
   // Of the busiest session in the previous interval, in credit bytes per second.
   double max_session_rate_ = 0;
   protocol::SlotMap<Usage> usages_;
+  BatchCostController batch_cost_;
 };
 
 }  // namespace slotlog::replica

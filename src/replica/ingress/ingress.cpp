@@ -11,6 +11,8 @@ namespace {
 
 // After this many requests, the lane's other inputs and its outputs have their turn.
 constexpr std::size_t kRequestsPerPass = 32;
+// On the network a pass also makes system calls, so it reads this many times as many orders.
+constexpr std::size_t kNetworkPassFactor = 8;
 // The links whose cache misses overlap.
 constexpr std::size_t kPrefetchedLinkCount = 8;
 // The lines after the head line of an order of up to 152 bytes.
@@ -52,7 +54,10 @@ std::size_t Ingress::read_requests(MonotonicTime now) {
     const std::size_t position = ready_positions_[read_count_];
     // read_connections() may have emptied it, and a failed read counts against its firm.
     if (!connections_->get_watches()[position].has_data()) continue;
-    request_count += read_connection(*connections_->get_connections()[position]);
+    Connection& connection = *connections_->get_connections()[position];
+    const std::size_t count = read_connection(connection);
+    request_count +=
+        connection.has_costly_flush ? (count + kNetworkPassFactor - 1) / kNetworkPassFactor : count;
   }
   return request_count + continues_sweep;
 }
@@ -205,6 +210,7 @@ void Ingress::visit_connection(std::size_t position) {
   }
   handler_.review_slots(connection);
   reported_liveness_.credit = credits_->get_credit();
+  reported_liveness_.batch_cost_us = credits_->get_batch_cost().get_cost_us();
   connections_->send_response(connection, reported_liveness_);
 }
 

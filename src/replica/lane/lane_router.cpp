@@ -48,7 +48,10 @@ bool LaneRouter::send_batch_acknowledgment(const consensus::BatchSource& source,
   if (connection == nullptr) return false;
   BatchAcknowledgment response = acknowledgment;
   response.credit = credits_->get_credit();
+  response.batch_cost_us = credits_->get_batch_cost().get_cost_us();
   connections_->send_response(*connection, response);
+  // A link is flushed out of turn for the number of its orders, not of their batches.
+  connection->unflushed_count += source.order_count - 1;
   credits_->record_acknowledgment(source.order_count, now_ - source.arrival_time);
   if (acknowledgment.is_only_prepared) connection->committed_through = acknowledgment.committed;
   latency_sampler_->record_batch(source.order_count, now_ - source.arrival_time);

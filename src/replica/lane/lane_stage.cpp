@@ -32,6 +32,7 @@ std::size_t LaneStage::run_pass(MonotonicTime now) {
   router_.set_time(now);
   reader_.begin_pass(now);
   credits_.begin_pass(now);
+  credits_.get_batch_cost().record_pass(connections_.get_unflushed_link_count(), now);
 
   std::size_t work_count = read_core_inputs();
   std::size_t message_count = read_peers();

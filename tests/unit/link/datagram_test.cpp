@@ -83,6 +83,28 @@ TEST(DatagramSocketTest, IgnoresShortUnroutedAndForgedDatagrams) {
   EXPECT_FALSE(socket.has_receivers());
 }
 
+TEST(DatagramSocketTest, BacklogGetsOnlyTheTimeThatTheThreadSpentElsewhere) {
+  struct FloodedSocket final : PacketSocket {
+    [[nodiscard]] Properties get_properties() const override { return {}; }
+    void send_datagrams(const SocketAddress& /*destination*/, ByteSpan /*bytes*/,
+                        std::size_t /*datagram_bytes*/) override {}
+    std::span<const MutableByteSpan> receive_datagrams(MonotonicTime /*now*/) override {
+      return std::span(datagrams).first(++call_count < 10 ? datagrams.size() : 0);
+    }
+
+    std::array<MutableByteSpan, kMaxReceiveCount> datagrams{};
+    int call_count = 0;
+  };
+  const auto flooded = std::make_shared<FloodedSocket>();
+  DatagramSocket socket(flooded);
+  const MonotonicTime start_time = MonotonicTime::clock::now();
+  socket.receive_datagrams(start_time);
+  socket.receive_datagrams(start_time);
+  EXPECT_EQ(flooded->call_count, 2);
+  socket.receive_datagrams(start_time + std::chrono::hours(1));
+  EXPECT_EQ(flooded->call_count, 10);
+}
+
 TEST(DatagramWriterTest, SplitsARequestAtTheMtuAndAtTheEndOfTheRing) {
   constexpr std::size_t kMtuPayloadBytes = 1452;
   constexpr std::size_t kSlotCount = 1024;
