@@ -23,8 +23,11 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 sys.path.insert(0, str(REPOSITORY / "tests" / "cluster"))
 
 from harness.cluster import NODES, REPLICAS  # noqa: E402
+from harness.engines import start_engine  # noqa: E402
+from harness.waiting import wait_until  # noqa: E402
 from load_scenarios import MAX_SUSTAINED_P50_US  # noqa: E402
-from measurement import Measurement, MeasurementError, Options, create_cluster  # noqa: E402
+from measurement import (Measurement, MeasurementError, Options, create_cluster,  # noqa: E402
+                         time_command)
 from trace_scenarios import (OVERLOAD_RATE, OVERLOAD_SECONDS, WARM_UP_SECONDS,  # noqa: E402
                              create_steady_trace, replay_trace)
 from traces import TraceBuilder  # noqa: E402
@@ -41,6 +44,9 @@ SHORT_SECONDS = 2
 SILENCE_SECONDS = 1
 SAMPLE_COUNT = 5
 SPINNING_SHARE = 0.9
+# A replica that lacks more than 512 MiB installs a checkpoint instead of replaying them.
+REPLAYED_ORDER_COUNT = 5_000_000
+SHORT_ORDER_COUNT = 1000
 
 
 @contextmanager
@@ -169,6 +175,41 @@ def measure_after_silence(options: Options, firm_count: int, key: str) -> float:
     return float(statistics.median(window[key] for window in windows if window["committed"]))
 
 
+def time_readers(options: Options, order_count: int) -> Figures:
+    """The seconds that each reader takes to start and to read `order_count` orders of 64 B."""
+    options = replace(options, rate=order_count, payload_size=64, duration=1)
+    with start_load(options, is_replica_down=True) as measurement:
+        measurement.wait_for_report()
+        cluster = measurement.cluster
+        last_index = cluster.get_replica_status(0)["committed_index"]
+
+        def time_process(start_process: Callable[[], object], kind: str, key: str) -> float:
+            start_time = time.monotonic()
+            start_process()
+            wait_until(lambda: any(status.get(key, 0) >= last_index
+                                   for status in cluster.get_status()[kind][-1:]),
+                       f"the last of the {kind} has a {key} of {last_index}")
+            return time.monotonic() - start_time
+
+        return {
+            "catch-up": time_process(lambda: cluster.start_nodes(REPLICAS[-1]), "replicas",
+                                     "committed_index"),
+            "subscriber": time_command([options.bin_directory / "replay_benchmark",
+                                        cluster.directory]),
+            "echoing engine": time_process(
+                lambda: start_engine(cluster, len(REPLICAS) - 1, program="echo_engine"), "engines",
+                "applied_index"),
+            "verify": time_command([cluster.program, "verify", cluster.directory])}
+
+
+def measure_behind_commit(options: Options) -> Figures:
+    """The times of a short log are those of the readers' starts, and are subtracted."""
+    start_seconds = time_readers(options, SHORT_ORDER_COUNT)
+    order_count = REPLAYED_ORDER_COUNT - SHORT_ORDER_COUNT
+    return {f"{name}, M/s": order_count / (seconds - start_seconds[name]) / 1e6
+            for name, seconds in time_readers(options, REPLAYED_ORDER_COUNT).items()}
+
+
 def measure_disk(options: Options) -> Figures:
     """One replica has the disk of /var/tmp to itself, and the others use tmpfs."""
     lines = subprocess.check_output(
@@ -198,6 +239,7 @@ ROWS: dict[str, Callable[[Options], Figures]] = {
         "p99, us": measure_after_silence(replace(options, firm_count=2000), 2000, "p99_us")},
     "replica-down": lambda options: get_latencies(run_load(options, is_replica_down=True)),
     "highest-replica-down": lambda options: measure_highest_rate(options, is_replica_down=True),
+    "behind-commit": measure_behind_commit,
     "disk": measure_disk,
 }
 
