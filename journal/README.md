@@ -43,6 +43,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Speed of the commit path](commit-path-speed.md)
 - [What limits the highest rate over shared memory](lane-capacity.md)
 - [The ordering thread hashes for the lanes](hashing-on-the-core.md)
+- [The targets over shared memory: limits and attempts](shared-memory-targets.md)
 - [The replica's threads and queues](replica-threads.md)
 - [The ordering thread's core](core-placement.md)
 - [Link-time optimization](link-time-optimization.md)

@@ -36,6 +36,8 @@ one burst of a slow poller for a session that ignores its credit, and kept the c
 
 The target is 200 us plus three base latencies. A lower one gives up to 30% of the capacity away, and throttles loads that the lane could carry.
 
+A limit [begins only after 3 ms](shared-memory-targets.md#the-burst), which the runs in this entry predate.
+
 I rejected a window that the client derives from delays alone. It cannot tell a queue from a slower path, a sleeping replica or its own polling, and
 [such a window was reverted before](bugs/bug-saturated-client-link.md). Only the lane knows whether it is busy.
 

@@ -43,4 +43,6 @@ With a share of 42%, SHA-256 at 1.2 GB/s alone caps the cluster at 33M/s of 64 B
 | Two streams with the SHA instructions | 1.39 | 1.28 | 1.37 | 1.49 |
 | Sixteen streams with AVX-512 | 0.64 | 1.12 | 1.98 | 1.98 |
 
+The ordering thread [now takes part of the hashing](hashing-on-the-core.md), and [a later entry](shared-memory-targets.md) has the attempts at each target.
+
 An operator who needs a higher rate can set `lane_count`, or use partitions.
