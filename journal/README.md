@@ -32,6 +32,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [A replica exited with 0 after SIGCONT](lead-exit-after-sigcont.md)
 - [Seven rules, and a failure timeout of 3 ms](seven-rules.md)
 - [Flow control](flow-control.md)
+- [Saturated links](saturated-links.md)
 - [Many sessions, clients and subscribers](many-sessions.md)
 
 ## The commit path

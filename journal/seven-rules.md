@@ -70,3 +70,18 @@ The seven rules are the structure of the policy, but not all of its conditions. 
 | One `Backoff` for direct firms, pair renewals and queries of the memory nodes | Done. A direct firm's longest suspension is 10 s, not 160 s, and the lane has one suspension instead of two |
 | One score per firm instead of samples and scans | On paper only. Scans miss short delays of a quiet firm, and samples miss the one order that blocks a session |
 | One token bucket for the debt and for replacements | On paper only. A liar that gets a correct replica excluded would empty it, and could then stay slow |
+
+## The timeout in overload
+
+With 15M orders/s offered on 28 shared cores, a hung leader still stopped commits for 21, 45 and 11 ms, because the replicas' own paused time had raised their timeouts to up to 52 ms.
+A build that read the thread's CPU time and context switches at each pause attributed them, over 1.5 s and all three replicas:
+
+| Pause | The thread's own pass | Preempted or asleep | Steal time |
+|---|---|---|---|
+| Under 1.5 ms | 573 ms | 334 ms | 84 ms |
+| Longer | 22 ms | 425 ms | 271 ms |
+
+So overload itself produced a third of the paused time. In overload, a pause below half of the highest floor now adds nothing to it; the floor already covers such a pause. Reading the CPU time
+in each pass would be exact, but costs a system call. The round trips also no longer add to a floor that pauses have raised to 8 ms. The longer pauses are withheld cycles, and still raise the timeout.
+
+Afterwards the gap was 8.9 and 9.7 ms in two such runs, and 7.0 ms at 1.5M/s.

@@ -148,11 +148,16 @@ std::string Client::explain_refusal(SessionHandle session) const {
     return fmt::format("back pressure: the session's window is full with {} outstanding orders",
                        state.get_outstanding_count());
   }
-  if (implementation_->is_congested(state)) return "back pressure: the network is saturated";
   if (!implementation_->has_credit(linked)) {
     return fmt::format(
         "back pressure: the replicas are overloaded, and the session's {} outstanding orders use "
         "up its credit",
+        state.get_outstanding_count());
+  }
+  if (implementation_->is_congested(state)) {
+    return fmt::format(
+        "back pressure: the session's {} outstanding orders fill the congestion window, which "
+        "grows with prompt commits",
         state.get_outstanding_count());
   }
   return linked.get_group().has_capacity(1) ? "" : "back pressure: the link's ring is full";

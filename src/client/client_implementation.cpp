@@ -62,6 +62,7 @@ SessionHandle Client::Implementation::open_session(const SessionOptions& options
   start_session(handle, choose_group(credentials, shares_links_), credentials,
                 std::move(number_lock), options);
   polled_groups_.reserve(groups_.capacity());
+  congestion_window_.record_open(sessions_.size());
   submitting_sessions_.reserve(sessions_.capacity());
   return handle;
 }
@@ -174,6 +175,7 @@ SubmitStatus Client::Implementation::submit_order(SessionHandle handle, ByteSpan
   }
   if (!session.has_new_orders()) submitting_sessions_.push_back(&linked);
   session.submit_order(payload, user_data);
+  congestion_window_.record_usage(session.get_used_credit());
   schedule_polling(linked.get_group());
   return SubmitStatus::kAccepted;
 }
@@ -259,16 +261,8 @@ void Client::Implementation::update_congestion_window(MonotonicTime now) {
   const std::optional<Duration> latency = context_.resend_policy.take_latency_sample();
   if (!latency) return;
   congestion_window_.record_latency(
-      *latency, context_.resend_policy.get_lowest_latency(), now, [&] {
-        client::CongestionWindow::Backlog backlog{
-            std::ranges::any_of(polled_groups_, &LinkGroup::has_unsent_output)};
-        for (const auto& linked : sessions_) {
-          if (!linked) continue;
-          backlog.max_used_bytes =
-              std::max(backlog.max_used_bytes, linked->get_session().get_used_credit());
-        }
-        return backlog;
-      });
+      *latency, context_.resend_policy.get_base_latency() + call_interval_, now,
+      [this] { return std::ranges::any_of(polled_groups_, &LinkGroup::has_unsent_output); });
 }
 
 void Client::Implementation::update_availability(MonotonicTime now) {

@@ -46,7 +46,8 @@ class Client::Implementation {
         context_.resend_policy.get_lowest_latency() + call_interval_);
   }
   [[nodiscard]] bool is_congested(const client::Session& session) const {
-    return !congestion_window_.permits_order(session.get_used_credit());
+    return !context_.uses_shared_memory &&
+           !congestion_window_.permits_order(session.get_used_credit());
   }
   [[nodiscard]] ClientStatistics get_statistics() const;
 

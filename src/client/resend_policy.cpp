@@ -11,7 +11,7 @@ ResendPolicy::ResendPolicy(Duration minimum_timeout, std::uint32_t seed)
 
 void ResendPolicy::record_open(Duration latency) {
   open_latency_ = std::min(open_latency_, latency);
-  if (!lowest_latency_) set_first_sample(open_latency_);
+  if (!lowest_latency_) set_first_sample(std::min(open_latency_, kMaxFirstSample));
 }
 
 void ResendPolicy::set_first_sample(Duration latency) {

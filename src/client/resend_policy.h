@@ -28,6 +28,10 @@ class ResendPolicy {
   void record_commit(MonotonicTime now, MonotonicTime send_time, MonotonicTime resend_time = {});
   // Zero before the first commit.
   [[nodiscard]] Duration get_lowest_latency() const { return lowest_latency_.value_or(Duration{}); }
+  // The same including opens, which precede any queue of this client's orders.
+  [[nodiscard]] Duration get_base_latency() const {
+    return std::min(get_lowest_latency(), open_latency_);
+  }
   // The latency of one order per round trip, if one has committed since the previous call.
   [[nodiscard]] std::optional<Duration> take_latency_sample() {
     return std::exchange(latency_sample_, {});
@@ -45,14 +49,16 @@ class ResendPolicy {
   [[nodiscard]] std::uint64_t get_signature_count() const { return signature_count_; }
 
  private:
+  // Bounds the timeout that follows from an open which waited through an outage.
+  static constexpr Duration kMaxFirstSample = std::chrono::milliseconds(50);
+
   void set_first_sample(Duration latency);
   Duration draw_up_to(Duration limit);
 
   Duration minimum_timeout_;
   Duration maximum_timeout_;
   std::optional<Duration> lowest_latency_;
-  // Also bounds the timeout that follows from an open which waited through an outage.
-  Duration open_latency_ = std::chrono::milliseconds(50);
+  Duration open_latency_ = Duration::max();
   MonotonicTime sample_time_{};
   std::optional<Duration> latency_sample_;
   Duration mean_latency_{};

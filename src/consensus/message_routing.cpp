@@ -83,7 +83,11 @@ class Core::Components::PeerRouter {
         source_ == get_leader(context_.get_view())) {
       context_.send_to_lanes(RepeatEchoes{context_.get_view()});
     }
-    context_.wall_clocks.handle_heartbeat(source_, pong.state);
+    // A pong that has queued in the network looks like a lagging clock.
+    if (core_.detector.get_pong_time(source_) - core_.detector.get_ping_time(source_) <
+        context_.settings.max_clock_skew / 2) {
+      context_.wall_clocks.handle_heartbeat(source_, pong.state);
+    }
     add_commit_report(pong.state);
   }
 

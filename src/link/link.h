@@ -79,6 +79,10 @@ class alignas(ring::kLineSize) Link {
     return progress.transmitted_end < progress.written_end;
   }
 
+  // The latest round trip of a link with datagrams. Its path is short, so that time is spent in
+  // queues, those of the two processes included. 0 on other links.
+  [[nodiscard]] virtual Duration get_queue_delay() const { return {}; }
+
   // One load from the ring. If false, receive() would return nothing.
   [[nodiscard]] bool has_input() const { return reader_.has_data(); }
   // Answers has_input() until the next receive().

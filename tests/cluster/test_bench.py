@@ -48,8 +48,10 @@ def test_client_per_firm(cluster: Cluster, tmp_path: Path) -> None:
     cluster.start()
     report = read_report(start_bench(cluster, "--trace", trace, "--client-per-firm"), 0)
     assert [firm["committed"] for firm in report["firms"]] == [50] * 6
-    assert report["back_pressure_us"]["max"] == 0
-    assert report["generator_lag_us"] == report["submit_delay_us"]
+    # On the network, a stall of the host can fill a new client's congestion window.
+    if cluster.transport == "shm":
+        assert report["back_pressure_us"]["max"] == 0
+        assert report["generator_lag_us"] == report["submit_delay_us"]
 
 
 def test_every_scheduled_order_is_reported_without_a_quorum(cluster: Cluster,

@@ -75,10 +75,17 @@ def count_entries(cluster: Cluster, entry_type: str, expected_count: int) -> int
 
 
 def test_flush_sends_a_whole_burst(cluster: Cluster, client: Any, session: Any) -> None:
-    poll_client(client, 0.5)
-    count = client.submit_batch(session, [b"x" * 256] * 200)
+    total_count = count = 0
+    # Each burst doubles the congestion window.
+    for _ in range(30):
+        poll_client(client, 0.5 if count >= 100 else 0.1)
+        count = client.submit_batch(session, [b"x" * 256] * 200)
+        total_count += count
+        if count == 200:
+            break
     client.flush()
-    assert count_entries(cluster, "order", count) == count == 200
+    assert count == 200
+    assert count_entries(cluster, "order", total_count) == total_count
 
 
 def test_session_ends_after_a_key_rotation(cluster: Cluster, slotlog: ModuleType,

@@ -3,7 +3,7 @@ add_library(slotlog_simulation STATIC ${sources})
 target_include_directories(slotlog_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(
   slotlog_simulation PUBLIC slotlog_adversary_behaviors slotlog_client slotlog_consensus
-                            slotlog_memnode slotlog_storage PkgConfig::xxhash)
+                            slotlog_memnode slotlog_replica slotlog_storage PkgConfig::xxhash)
 slotlog_set_warnings(slotlog_simulation)
 
 add_executable(slotlog-simulator main.cpp)

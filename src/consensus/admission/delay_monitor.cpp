@@ -67,9 +67,13 @@ void DelayMonitor::sample_order(SessionId session, std::uint64_t sequence) {
 
 void DelayMonitor::add_sample(SessionId session, std::uint64_t sequence) {
   const MonotonicTime now = context_.get_time();
-  unsigned_scores_.samples.push_back({session, sequence, now + context_.delay_threshold,
-                                      context_.table.get_cursor(get_slot(session)).next_sequence,
-                                      now});
+  queue_sample({session, sequence, now + context_.delay_threshold,
+                context_.table.get_cursor(get_slot(session)).next_sequence, now});
+}
+
+void DelayMonitor::queue_sample(const Sample& sample) {
+  std::deque<Sample>& samples = unsigned_scores_.samples;
+  samples.insert(std::ranges::upper_bound(samples, sample.due_time, {}, &Sample::due_time), sample);
 }
 
 // A firm that awaits an order which was no sample may send no other.
@@ -86,8 +90,8 @@ void DelayMonitor::sample_pending_orders() {
 // unsigned orders must still have late samples. A client that was told to sign does so at once.
 void DelayMonitor::note_client_resend(SessionId session) {
   for (Sample& sample : unsigned_scores_.samples) {
-    if (context_.get_time() < sample.start_time + context_.timeout) return;
     if (sample.session == session && !sample.bypassed_member &&
+        context_.get_time() >= sample.start_time + context_.timeout &&
         !admission_.is_voted(session, sample.sequence)) {
       sample.bypassed_member = admission_.find_awaited_member(get_slot(session));
     }
@@ -153,9 +157,20 @@ void DelayMonitor::advance_scores(Scores& scores) {
     context_.clock.request_pass_at(now + context_.timeout / 4);
   }
   while (!scores.samples.empty() && context_.clock.is_due(scores.samples.front().due_time)) {
-    finish_sample(scores, scores.samples.front());
+    const Sample sample = scores.samples.front();
     scores.samples.pop_front();
+    if (scores.is_signed || !defer_sample(sample)) finish_sample(scores, sample);
   }
+}
+
+// A firm that delays its link only defers its own samples.
+bool DelayMonitor::defer_sample(Sample sample) {
+  const SessionSlot slot = get_slot(sample.session);
+  if (context_.table.get_cursor(slot).is_resolved(sample.session, sample.sequence)) return false;
+  sample.due_time = context_.get_transit_deadline(slot, sample.start_time);
+  if (sample.due_time <= context_.get_time()) return false;
+  queue_sample(sample);
+  return true;
 }
 
 void DelayMonitor::finish_sample(Scores& scores, const Sample& sample) {

@@ -55,7 +55,7 @@ class DelayMonitor {
 
   struct Scores {
     const bool is_signed;
-    // Oldest first.
+    // The first to be due is in front.
     std::deque<Sample> samples;
     // Under this replica's own id: orders that wait for a vote, which only the core can attribute.
     PerReplica<Duration> values;
@@ -76,6 +76,9 @@ class DelayMonitor {
   void reset_scores();
   [[gnu::noinline]] void sample_order(SessionId session, std::uint64_t sequence);
   void add_sample(SessionId session, std::uint64_t sequence);
+  void queue_sample(const Sample& sample);
+  // Returns false if the due, unsigned `sample` cannot still be on its way to a member.
+  bool defer_sample(Sample sample);
   void sample_pending_orders();
   [[nodiscard]] bool is_firm_delay(const Scores& scores) const;
   void advance_scores(Scores& scores);

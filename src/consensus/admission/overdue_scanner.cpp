@@ -31,6 +31,7 @@ void OverdueScanner::scan_sessions(bool are_most_firms_late,
       note_newest_order(*slot);
       continue;
     }
+    if (context_.get_time() < context_.get_transit_deadline(*slot, state.start_time)) continue;
     ++overdue_count;
     if (!state.is_reported && add_overdue_time(state, interval, are_most_firms_late)) {
       state.is_reported = true;

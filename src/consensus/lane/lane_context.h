@@ -42,6 +42,14 @@ struct LaneContext : BasicContext<LaneContext> {
     return (is_stalled() ? get_time() : std::max(start_time, stall_end_time)) +
            (has_backlog ? kBacklogFactor : 1) * timeout_count * failure_timeout;
   }
+  // Until when an order of `slot` that arrived at `arrival_time` may still be on its way to another
+  // member, if that member's link to the client queues like this replica's.
+  [[nodiscard]] MonotonicTime get_transit_deadline(SessionSlot slot,
+                                                   MonotonicTime arrival_time) const {
+    constexpr int kQueueDelayFactor = 4;
+    return arrival_time +
+           std::min(kQueueDelayFactor * environment.get_queue_delay(slot), settings.max_timeout);
+  }
 
   template <class Report>
   void send_to_core(const Report& report) {

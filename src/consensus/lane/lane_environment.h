@@ -50,6 +50,10 @@ class LaneEnvironment {
 
   // Whether `slot` is attached to a link.
   [[nodiscard]] virtual bool has_link(protocol::SessionSlot /*slot*/) const { return true; }
+  // How long messages have lately queued on that link. Only the network and the client affect it.
+  [[nodiscard]] virtual Duration get_queue_delay(protocol::SessionSlot /*slot*/) const {
+    return {};
+  }
   // False while a CommittedThrough for each link would cost more than prepared acknowledgments
   // save.
   [[nodiscard]] virtual bool has_few_links() const { return true; }

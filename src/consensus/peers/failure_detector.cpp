@@ -1,6 +1,7 @@
 #include "consensus/peers/failure_detector.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace slotlog::consensus {
 namespace {
@@ -56,10 +57,11 @@ void FailureDetector::update_timeouts() {
 
   context_.timeout = std::min(backoff_factor * (retry_floor + network_time + memnode_time / 2),
                               settings.max_timeout / 3);
-  const Duration timeout_floor =
-      std::clamp(pauses_.get_peer_pause(), settings.min_timeout, settings.get_max_floor());
-  const Duration uncapped_timeout = timeout_floor + kRetriesPerFailure * network_time +
-                                    memnode_time + pauses_.get_timeout_allowance();
+  const Duration path_time = kRetriesPerFailure * network_time + memnode_time;
+  const Duration base_timeout =
+      std::max(settings.min_timeout + path_time,
+               std::min(pauses_.get_peer_pause() + path_time, settings.get_max_floor()));
+  const Duration uncapped_timeout = base_timeout + pauses_.get_timeout_allowance();
   silence_timeout_ = std::min(uncapped_timeout, settings.max_timeout);
   // A third of the capped timeout could be less than a view change takes on a slow disk.
   const bool is_trial =
@@ -113,6 +115,9 @@ std::optional<std::uint64_t> FailureDetector::start_ping() {
   if (!context_.clock.fire_timer(last_ping_time_, interval)) return std::nullopt;
   if (context_.get_time() >= pair_time_ + 2 * context_.settings.max_timeout) pair_count_ = 0;
   sample_pauses();
+  const auto has_backlog = std::bind_front(&Environment::has_send_backlog, &context_.environment);
+  if (std::ranges::all_of(context_.peers, has_backlog)) link_backlog_time_ = last_ping_time_;
+  context_.are_links_behind = last_ping_time_ < link_backlog_time_ + kBusyPeriod;
   for (Peer& peer : peers_.values) {
     if (!peer.unanswered_ping_time) peer.unanswered_ping_time = last_ping_time_;
   }
@@ -126,8 +131,10 @@ void FailureDetector::sample_pauses() {
   for (const LaneStatus& status : context_.lane_statuses) {
     paused_times[thread_count++] = Duration(status.paused_time_ns);
   }
+  // The passes of an overloaded thread look like pauses. Those that the floor covers add nothing.
   pauses_.add_sample(context_.clock.get_real_time(), std::span(paused_times).first(thread_count),
-                     has_recent_commit());
+                     has_recent_commit(),
+                     context_.is_overloaded() ? context_.settings.get_max_floor() / 2 : Duration{});
 }
 
 // A liar must not shorten its round trip with a guessed time. It gains nothing from a time before
@@ -164,8 +171,18 @@ void FailureDetector::handle_pong(ReplicaId source, const Heartbeat& state) {
     return std::max(measured.smoothed_round_trip, measured.latest_round_trip / 4);
   };
   const Peer& other = peers_[get_third_replica(context_.get_id(), source)];
-  round_trip_ = estimate_round_trip(peer);
-  if (!other.is_silent) round_trip_ = std::min(round_trip_, estimate_round_trip(other));
+  const Duration estimate = estimate_round_trip(peer);
+  update_round_trip(other.is_silent ? estimate : std::min(estimate, estimate_round_trip(other)));
+}
+
+// A wait that began behind a queue must not be judged by the timeout of the drained network.
+void FailureDetector::update_round_trip(Duration estimate) {
+  const MonotonicTime now = context_.get_time();
+  if (estimate < round_trip_ && now < hold_end_time_) return;
+  round_trip_ = estimate;
+  const Duration hold_time =
+      std::min(4 * kRetriesPerFailure * estimate, context_.settings.max_timeout);
+  hold_end_time_ = context_.are_links_behind ? now + hold_time : now;
 }
 
 void FailureDetector::handle_disconnect(ReplicaId peer) {

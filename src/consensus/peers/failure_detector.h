@@ -95,6 +95,7 @@ class FailureDetector {
   };
 
   void sample_pauses();
+  void update_round_trip(Duration estimate);
   [[nodiscard]] bool is_own_ping(std::uint64_t ping_time_ns) const;
   [[nodiscard]] bool is_storage_blocked() const;
   [[nodiscard]] bool has_prompt_peer() const;
@@ -114,6 +115,9 @@ class FailureDetector {
   MonotonicTime first_pong_time_;
   // Until the first pong, that of a slow network.
   Duration round_trip_ = std::chrono::milliseconds(4);
+  // `round_trip_` does not fall before then.
+  MonotonicTime hold_end_time_;
+  MonotonicTime link_backlog_time_;
   Duration memnode_round_trip_{};
   bool is_store_full_ = false;
   // The failure timeout without backoff.

@@ -20,7 +20,7 @@ constexpr int kLongestPauseFactor = 4;
 }  // namespace
 
 void PauseMeter::add_sample(MonotonicTime real_time, std::span<const Duration> paused_times,
-                            bool is_committing) {
+                            bool is_committing, Duration min_added_pause) {
   const Duration elapsed = std::min(real_time - std::exchange(sample_time_, real_time), kDecayTime);
   if (is_committing) {
     longest_pause_ -= longest_pause_ * elapsed.count() / kLongestPauseDecayTime.count();
@@ -31,7 +31,7 @@ void PauseMeter::add_sample(MonotonicTime real_time, std::span<const Duration> p
   for (std::size_t index = 0; index < paused_times.size(); ++index) {
     const Duration pause =
         paused_times[index] - std::exchange(paused_times_[index], paused_times[index]);
-    added_time += pause / std::ssize(paused_times);
+    if (pause >= min_added_pause) added_time += pause / std::ssize(paused_times);
     longest_pause_ = std::max(longest_pause_, std::min(pause, TimerClock::kMaxCountedPause));
   }
   recent_time_ -= recent_time_ * elapsed.count() / kDecayTime.count();

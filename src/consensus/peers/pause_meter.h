@@ -14,9 +14,9 @@ class PauseMeter {
  public:
   // `paused_times` has TimerClock::get_paused_time() of the ordering thread, and then of each lane.
   // An idle log says nothing about pauses under load, so the longest is forgotten only if
-  // `is_committing`.
+  // `is_committing`. A pause below `min_added_pause` counts only towards the longest.
   void add_sample(MonotonicTime real_time, std::span<const Duration> paused_times,
-                  bool is_committing);
+                  bool is_committing, Duration min_added_pause = {});
   // How long a peer's thread may pause, judging by the longest recent pause of this replica's.
   [[nodiscard]] Duration get_peer_pause() const;
   // The recent paused time beyond that of one pause, which a healthy host also has.

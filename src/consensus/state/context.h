@@ -45,9 +45,9 @@ struct Context : BasicContext<Context> {
   }
   [[nodiscard]] bool has_slow_sync() const { return get_sync_wait() > timeout / 4; }
   [[nodiscard]] bool is_store_behind() const { return !store.has_headroom() || has_slow_sync(); }
-  // A correct replica's lanes or disk limit the commit rate, so orders queue at any member.
+  // A correct replica's lanes, disk or links limit the commit rate, so orders queue at any member.
   [[nodiscard]] bool is_overloaded() const {
-    return are_peer_stores_behind || is_store_behind() ||
+    return are_peer_stores_behind || is_store_behind() || are_links_behind ||
            std::ranges::any_of(lane_statuses, &LaneStatus::is_saturated);
   }
   // When a wait for a member times out. Back pressure restarts it, within Settings::max_timeout.
@@ -114,6 +114,8 @@ struct Context : BasicContext<Context> {
   std::optional<Suspicion> suspicion;
   // Both report it, so a correct one does. Replacing either would not help.
   bool are_peer_stores_behind = false;
+  // The links to both peers, and so that to a correct one, have recently held output.
+  bool are_links_behind = false;
   // Back pressure: a correct replica's disk or link holds up the commits, so a stall says nothing
   // about any member. `blocked_time` is when that last held.
   bool is_blocked = false;

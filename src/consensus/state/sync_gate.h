@@ -30,6 +30,9 @@ class SyncGate final : public Environment {
   void send_to_lane(protocol::LaneId lane, ByteSpan message) override {
     target_.send_to_lane(lane, message);
   }
+  [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const override {
+    return target_.has_send_backlog(replica);
+  }
   [[nodiscard]] bool has_lane_backlog() const override { return target_.has_lane_backlog(); }
   void request_signature_job(const SignatureJob& job) override {
     target_.request_signature_job(job);

@@ -84,7 +84,7 @@ SendProgress NetworkLink::get_send_progress() const {
   const ring::Position end = get_writer().get_position();
   if (uses_datagrams()) {
     const SendWindow& window = datagrams_->get_send_window();
-    const ring::Position sent_end = window.get_unacknowledged().end;
+    const ring::Position sent_end = window.get_transmitted_end();
     return {sent_end == window.get_written_end() ? end : sent_end, end};
   }
   const std::size_t unsent_bytes =

@@ -27,6 +27,9 @@ class NetworkLink final : public Link, private PacketReceiver {
   ~NetworkLink() override { leave_poller(); }
 
   [[nodiscard]] SendProgress get_send_progress() const override;
+  [[nodiscard]] Duration get_queue_delay() const override {
+    return datagrams_ ? datagrams_->get_send_window().get_round_trip() : Duration{};
+  }
   [[nodiscard]] bool uses_datagrams() const override {
     return datagrams_ && datagrams_->is_sending();
   }

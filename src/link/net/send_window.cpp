@@ -100,6 +100,10 @@ bool SendWindow::release_slots(MonotonicTime now) {
   return true;
 }
 
+ring::Position SendWindow::get_transmitted_end() const {
+  return round_trip_ > kCongestedRoundTrip || failed_probe_count_ > 1 ? begin_ : sent_end_;
+}
+
 bool SendWindow::take_acknowledgment_request() {
   const std::uint64_t slot_count = sent_end_ - std::max(request_position_, begin_);
   if (slot_count <= std::min(congestion_window_, receive_window_) / 4) return false;

@@ -43,6 +43,10 @@ class SendWindow {
   // Whether the writer has overwritten slots that the receiver may still await.
   [[nodiscard]] bool has_skipped() const { return has_skipped_; }
   [[nodiscard]] std::uint64_t get_congestion_window() const { return congestion_window_; }
+  // The slots before it wait in no queue, as far as is known. While the path is congested or does
+  // not answer, only acknowledged slots count.
+  [[nodiscard]] ring::Position get_transmitted_end() const;
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
 
   // MonotonicTime::max() if everything is acknowledged.
   [[nodiscard]] MonotonicTime get_probe_time() const;

@@ -93,6 +93,11 @@ void LaneRouter::send_session_state(const SessionState& state) {
   if (connection != nullptr) connections_->send_response(*connection, state);
 }
 
+Duration LaneRouter::get_queue_delay(SessionSlot slot) const {
+  const Connection* connection = find_owner(slot);
+  return connection != nullptr ? connection->link->get_queue_delay() : Duration{};
+}
+
 // With many links, most are quiet, and nearly every order would take a second packet.
 bool LaneRouter::has_few_links() const {
   constexpr std::size_t kMaxLinkCount = 16;

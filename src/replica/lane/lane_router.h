@@ -33,6 +33,7 @@ class LaneRouter final : public consensus::LaneEnvironment {
                               const protocol::CommittedThrough& committed,
                               protocol::LogIndex required_index) override;
   void send_session_state(const protocol::SessionState& state) override;
+  [[nodiscard]] Duration get_queue_delay(protocol::SessionSlot slot) const override;
   [[nodiscard]] bool has_few_links() const override;
   [[nodiscard]] bool has_link(protocol::SessionSlot slot) const override {
     return find_owner(slot) != nullptr;

@@ -143,6 +143,7 @@ RunPlan draw_run_plan(std::uint64_t seed) {
   draw_catch_up(random, plan);
   parameters.settings.lane_count = draw_choice(random, {1U, 2U, 2U, 3U});
   parameters.settings.direct_order_count = draw_choice(random, {1U, 1U, 4U, 16U});
+  parameters.has_flow_control = parameters.seed % 2 == 0;
   parameters.settings.acknowledges_early = random.draw_chance(70);
   return plan;
 }

@@ -87,6 +87,7 @@ void CorrectClient::run_pass(std::deque<Envelope>& inbox) {
         inbox.front().bytes, [&](const auto& response) { handle_response(replica, response); }));
   }
   memory_->multiplexer.apply_commit_reports(get_time());
+  update_congestion_window();
   if (memory_->session->has_ended()) open_session();
   for (const ReplicaId replica : std::exchange(memory_->new_links, {})) {
     memory_->multiplexer.handle_disconnect(replica, get_time());
@@ -98,11 +99,9 @@ void CorrectClient::run_pass(std::deque<Envelope>& inbox) {
 }
 
 MonotonicTime CorrectClient::get_next_deadline() const {
-  const bool can_submit = remaining_order_count_ > 0 && is_available() &&
-                          memory_->session->get_status() == SessionStatus::kOpen &&
-                          memory_->payloads.size() < world_.parameters.max_outstanding_orders;
+  const bool is_ready = memory_->session->get_status() == SessionStatus::kOpen && can_submit();
   return std::min(memory_->session->get_deadline(),
-                  can_submit ? memory_->next_order_time : MonotonicTime::max());
+                  is_ready ? memory_->next_order_time : MonotonicTime::max());
 }
 
 void CorrectClient::handle_response(ReplicaId replica, const Liveness& liveness) {
@@ -113,7 +112,30 @@ void CorrectClient::handle_response(ReplicaId replica, const Liveness& liveness)
 
 template <class Response>
 void CorrectClient::handle_response(ReplicaId replica, const Response& response) {
+  if constexpr (std::is_same_v<Response, BatchAcknowledgment>) {
+    memory_->credit.record_grant(replica, response.credit);
+  }
   memory_->multiplexer.handle_response(replica, response, get_time());
+}
+
+void CorrectClient::update_congestion_window() {
+  const std::optional<Duration> latency = memory_->policy.take_latency_sample();
+  if (!latency) return;
+  const auto has_queue = [this](ReplicaId replica) {
+    return world_.network.has_send_backlog(address_, make_address(replica));
+  };
+  memory_->congestion_window.record_latency(
+      *latency, memory_->policy.get_base_latency(), get_time(),
+      [&] { return std::ranges::count_if(kReplicaIds, has_queue) >= 2; });
+}
+
+bool CorrectClient::can_submit() const {
+  const std::size_t used_bytes = memory_->session->get_used_credit();
+  return remaining_order_count_ > 0 && is_available() &&
+         memory_->payloads.size() < world_.parameters.max_outstanding_orders &&
+         (!world_.parameters.has_flow_control ||
+          (memory_->congestion_window.permits_order(used_bytes) &&
+           memory_->credit.permits_order(used_bytes, memory_->policy.get_lowest_latency())));
 }
 
 void CorrectClient::submit_orders() {
@@ -123,12 +145,11 @@ void CorrectClient::submit_orders() {
   std::uint64_t burst_size = random.draw_chance(parameters.burst_percent)
                                  ? random.draw_between(1, parameters.max_outstanding_orders)
                                  : 1;
-  for (; burst_size > 0 && remaining_order_count_ > 0 && is_available() &&
-         memory_->payloads.size() < parameters.max_outstanding_orders;
-       --burst_size) {
+  for (; burst_size > 0 && can_submit(); --burst_size) {
     ByteVector payload(random.draw_between(1, parameters.max_payload_size));
     random.fill_bytes(payload);
     if (memory_->session->submit_order(payload, 0) != SubmitStatus::kAccepted) return;
+    memory_->congestion_window.record_usage(memory_->session->get_used_credit());
     memory_->payloads.push_back(std::move(payload));
     memory_->submit_times.push_back(get_time());
     --remaining_order_count_;

@@ -1,6 +1,9 @@
 #pragma once
 
 #include "client/availability.h"
+#include "client/congestion_window.h"
+#include "client/granted_credit.h"
+#include "client/queue_progress.h"
 #include "client/session_multiplexer.h"
 #include "simulation/model/process.h"
 
@@ -40,6 +43,9 @@ class CorrectClient final : public Process,
     client::ResendPolicy policy;
     client::Availability availability;
     client::SessionMultiplexer multiplexer;
+    client::GrantedCredit credit;
+    client::CongestionWindow congestion_window;
+    client::QueueProgress queue_progress;
     std::unique_ptr<client::Session> session;
     // The payloads of the session's unresolved orders, oldest first.
     std::deque<ByteVector> payloads;
@@ -58,6 +64,8 @@ class CorrectClient final : public Process,
   void handle_response(protocol::ReplicaId replica, const protocol::Liveness& liveness);
   template <class Response>
   void handle_response(protocol::ReplicaId replica, const Response& response);
+  void update_congestion_window();
+  [[nodiscard]] bool can_submit() const;
   void submit_orders();
 
   void send_request(protocol::ReplicaId replica, ByteSpan request) override;
@@ -65,6 +73,13 @@ class CorrectClient final : public Process,
   void send_record(client::ReplicaSet recipients, ByteSpan request,
                    std::size_t order_count) override;
   [[nodiscard]] link::SendProgress get_send_progress(protocol::ReplicaId replica) const override;
+  void report_commit(MonotonicTime now, MonotonicTime send_time) override {
+    memory_->queue_progress.record_commit(now, send_time);
+  }
+  [[nodiscard]] bool is_order_queued(MonotonicTime send_time, MonotonicTime now) const override {
+    return world_.parameters.has_flow_control &&
+           memory_->queue_progress.is_queued(send_time, memory_->policy.get_timeout(), now);
+  }
   void send_attach(protocol::ReplicaId replica) override;
   void report_result(const client::OrderResult& result) override;
   void count_false_acknowledgment(protocol::ReplicaId /*replica*/) override {}

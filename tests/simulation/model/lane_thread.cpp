@@ -54,6 +54,8 @@ void ReplicaProcess::LaneThread::schedule_pass(MonotonicTime time) {
 void ReplicaProcess::LaneThread::run_pass() {
   pass_time_ = MonotonicTime::max();
   lane_.set_time(process_.get_time());
+  credits_.begin_pass(process_.get_time());
+  credits_.begin_sweep();
   for (; !core_inputs_.empty() && !world_.random.draw_chance(5); core_inputs_.pop_front()) {
     lane_.handle_core_message(core_inputs_.front());
   }
@@ -86,13 +88,17 @@ void ReplicaProcess::LaneThread::handle_request(Address client, const Order& ord
 }
 
 void ReplicaProcess::LaneThread::handle_request(Address client, const OrderBatch& batch) {
-  consensus::ReceivedBatch received{{batches_.size() + 1, client.index}, batch};
+  consensus::ReceivedBatch received{{batches_.size() + 1, client.index, 0, process_.get_time()},
+                                    batch};
   Order order;
   for (ByteSpan orders = batch.orders; !orders.empty(); ++received.source.order_count) {
     if (!read_unchecked_order(orders, order)) return;
     received.refused_orders[received.source.order_count] =
         order.type != EntryType::kOrder || !is_valid(order) ||
         !is_attached(client, get_slot(order.session));
+    if (!received.refused_orders[received.source.order_count]) {
+      credits_.record_order(get_slot(order.session), order.payload.size());
+    }
   }
   batches_.push_back({FirmId{client.index}, {batch.orders.begin(), batch.orders.end()}});
   lane_.handle_batch(received);
@@ -130,6 +136,10 @@ bool ReplicaProcess::LaneThread::has_send_backlog(ReplicaId replica) const {
   return process_.has_send_backlog(replica);
 }
 
+Duration ReplicaProcess::LaneThread::get_queue_delay(SessionSlot slot) const {
+  return world_.network.get_queue_delay(make_address(get_firm(slot)), make_address(process_.id_));
+}
+
 void ReplicaProcess::LaneThread::send_to_core(ByteSpan report) {
   process_.memory_->lane_reports.emplace_back(id_, ByteVector(report.begin(), report.end()));
   process_.request_pass();
@@ -157,7 +167,10 @@ bool ReplicaProcess::LaneThread::send_batch_acknowledgment(
         }
       });
   if (acknowledgment.is_only_prepared) committed_through_[batch.firm] = acknowledgment.committed;
-  process_.send_message<ClientResponse>(make_address(batch.firm), acknowledgment);
+  BatchAcknowledgment response = acknowledgment;
+  response.credit = credits_.get_credit();
+  credits_.record_acknowledgment(source.order_count, process_.get_time() - source.arrival_time);
+  process_.send_message<ClientResponse>(make_address(batch.firm), response);
   return true;
 }
 

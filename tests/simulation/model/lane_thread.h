@@ -3,6 +3,7 @@
 #include <set>
 
 #include "adversary/behaviors/byzantine_replica.h"
+#include "replica/ingress/credit_controller.h"
 #include "simulation/model/replica_process.h"
 
 namespace slotlog::simulation {
@@ -51,6 +52,7 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
 
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
   [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const override;
+  [[nodiscard]] Duration get_queue_delay(protocol::SessionSlot slot) const override;
   void send_to_core(ByteSpan report) override;
   // Some small blocks and all large ones. It draws no random number, so seeds keep their schedules.
   bool reserve_core_hashing(std::size_t byte_count) override {
@@ -74,6 +76,7 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
   World& world_;
   protocol::LaneId id_;
   adversary::ByzantineLane lane_;
+  replica::CreditController credits_{world_.parameters.get_firm_count()};
   MonotonicTime pass_time_ = MonotonicTime::max();
   std::deque<Envelope> inbox_;
   std::deque<ByteVector> core_inputs_;

@@ -32,7 +32,7 @@ void MemnodeProcess::create_state() {
 
 void MemnodeProcess::run_pass(std::deque<Envelope>& inbox) {
   for (; !inbox.empty(); inbox.pop_front()) {
-    const auto& [source, destination, bytes, lane] = inbox.front();
+    const auto& [source, destination, bytes, lane, queue_delay] = inbox.front();
     if (!source.is_replica()) {
       node_->handle_node_message(source.get_memnode_id(), bytes);
     } else if (node_->can_accept_message(source.get_replica_id())) {

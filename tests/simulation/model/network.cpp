@@ -35,7 +35,8 @@ void Network::transmit_message(Envelope envelope) {
     return;
   }
   const MonotonicTime now = scheduler_->get_time();
-  const Duration delay = queue_message(envelope, link) + link.extra_delay +
+  envelope.queue_delay = queue_message(envelope, link);
+  const Duration delay = envelope.queue_delay + link.extra_delay +
                          random_->draw_duration(conditions_.min_delay, conditions_.max_delay);
   const auto draw_reorder_delay = [&] {
     const Duration total_delay = delay + random_->draw_duration({}, conditions_.max_reorder_delay);
@@ -77,6 +78,7 @@ void Network::schedule_delivery(Duration delay, Envelope envelope) {
 
 void Network::deliver_message(Envelope envelope) {
   trace_message(envelope, "->");
+  get_link(envelope.source, envelope.destination).queue_delay = envelope.queue_delay;
   const Receiver& receiver = receivers_.at(envelope.destination);
   receiver(std::move(envelope));
 }

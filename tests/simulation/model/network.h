@@ -18,6 +18,7 @@ struct Envelope {
   ByteVector bytes;
   // Set on the link between two lanes.
   std::optional<protocol::LaneId> lane;
+  Duration queue_delay{};
 };
 
 struct LinkConditions {
@@ -66,6 +67,10 @@ class Network {
   [[nodiscard]] bool has_send_backlog(Address source, Address destination) {
     return get_last_departure_time(source, destination) > scheduler_->get_time();
   }
+  // How long the latest delivered message waited for the bandwidth of its link.
+  [[nodiscard]] Duration get_queue_delay(Address source, Address destination) {
+    return get_link(source, destination).queue_delay;
+  }
   // The latest arrival of a duplicated or reordered Detach, which can detach a later session.
   [[nodiscard]] MonotonicTime get_late_detach_time() const { return late_detach_time_; }
   void set_filter(Filter filter) { filter_ = std::move(filter); }
@@ -77,6 +82,7 @@ class Network {
     int blocks = 0;
     Duration extra_delay{};
     Duration byte_time{};
+    Duration queue_delay{};
     MonotonicTime last_departure_time;
     MonotonicTime last_arrival_time;
   };

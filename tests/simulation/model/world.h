@@ -59,6 +59,8 @@ struct ClusterParameters {
   std::uint64_t burst_percent = 20;
   Duration resend_timeout = std::chrono::milliseconds(3);
   Duration grace_period = std::chrono::milliseconds(20);
+  // Whether the clients obey credits and a congestion window, as on the network.
+  bool has_flow_control = false;
 
   // Beyond this many unread messages the oldest are lost, as in a ring that its reader let overrun.
   std::size_t inbox_capacity = 512;

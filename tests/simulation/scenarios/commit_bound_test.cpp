@@ -107,7 +107,11 @@ class CommitBounds : public Scenario {
     get_replica(kFollower).start_process();
     // On the signed path, the commit survives this power loss.
     if (GetParam() == consensus::PairPath::kSigned) return;
-    ASSERT_EQ(get_status(kFollower).committed, previous_tip);
+    // It also survives if a sync happens to include it.
+    if (get_status(kFollower).committed == previous_tip) return;
+    ASSERT_LT(++setup_count_, 5) << "the commit survived every power loss";
+    ++parameters_.seed;
+    erase_commit_of_follower(starts_view);
   }
 
   // Whether kOtherFollower counts as current within 300 ms although it lacks a commit of the
@@ -120,6 +124,8 @@ class CommitBounds : public Scenario {
     };
     return cluster_->run_until(is_outdated_and_current, 300ms);
   }
+
+  int setup_count_ = 0;
 };
 
 SLOTLOG_INSTANTIATE_SCENARIOS(CommitBounds);

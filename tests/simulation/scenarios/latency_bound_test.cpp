@@ -190,7 +190,7 @@ TEST_P(LatencyBound, TimeoutFollowsTheLongestPauseUnderLoad) {
   EXPECT_AT_MOST(get_status(kFollower).timeout, 6ms);
   pause_replica(kFollower, 4ms);
   cluster_->run_for(100ms);
-  EXPECT_GT(get_status(kFollower).timeout, 8ms);
+  EXPECT_EQ(get_status(kFollower).timeout, 8ms);
 }
 
 TEST_P(LatencyBound, LiarsClockDoesNotDisqualifyItsReplacement) {
@@ -639,6 +639,22 @@ TEST_P(LatencyBound, MemberThatDelaysManyFirmsIsReplacedWithinTheTimeout) {
   EXPECT_TRUE(cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 2 * kBaseTimeout));
 }
 
+// As when a member that has paused works off its backlog.
+TEST_P(LatencyBound, DelaysThatLastOneTimeoutCauseNoViewChangeWhileTheLaneCommits) {
+  parameters_.settings.direct_order_count = UINT32_MAX;
+  parameters_.settings.lane_count = 1;
+  start_cluster();
+  start_load();
+  for (const CorrectClient& client : cluster_->clients) {
+    get_network().set_extra_delay(client.get_address(), make_address(kOtherFollower), 2ms);
+  }
+  const std::uint64_t view_change_count = cluster_->count_view_changes();
+  cluster_->run_for(get_status(kLeader).timeout + 2ms);
+  get_network().heal_links();
+  cluster_->run_for(20ms);
+  EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
+}
+
 TEST_P(LatencyBound, MajorityOfFirmsChangesTheViewAtABoundedRate) {
   start_cluster();
   start_load();
@@ -848,6 +864,19 @@ TEST_P(LatencyBound, PausesBelowTheTimeoutCauseNoViewChange) {
     Duration timeout = kBaseTimeout;
     for (const ReplicaId id : kReplicaIds) timeout = std::min(timeout, get_status(id).timeout);
     pause_replica(kReplicaIds[count % kReplicaCount], timeout * 9 / 10);
+    cluster_->run_for(30ms);
+  }
+  EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
+}
+
+TEST_P(LatencyBound, PausesBelowAConfiguredTimeoutCauseNoViewChange) {
+  parameters_.order_interval = 200us;
+  parameters_.settings.min_timeout = kBaseTimeout;
+  start_cluster();
+  start_load();
+  const std::uint64_t view_change_count = cluster_->count_view_changes();
+  for (int count = 0; count < 12; ++count) {
+    pause_replica(kReplicaIds[count % kReplicaCount], kBaseTimeout * 9 / 10);
     cluster_->run_for(30ms);
   }
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count);

@@ -55,10 +55,30 @@ TEST_P(Overload, ReplicasWithHalfFullBuffersReplaceAHungMember) {
     return false;
   });
   wait_until("both report overload", [&] { return overloaded_replicas.size() == 2; });
+  const Duration timeout = std::min(get_status(kLeader).timeout, get_status(kFollower).timeout);
   get_replica(kOtherFollower).pause_process();
   const auto is_replaced = [&] { return !is_member(get_status(kLeader).view, kOtherFollower); };
-  EXPECT_FALSE(cluster_->run_until(is_replaced, consensus::Settings{}.min_timeout));
-  EXPECT_TRUE(cluster_->run_until(is_replaced, 5ms));
+  EXPECT_FALSE(cluster_->run_until(is_replaced, timeout * 9 / 10));
+  EXPECT_TRUE(cluster_->run_until(is_replaced, 8ms - timeout * 9 / 10));
+}
+
+// A thread's clock takes a long pass for a pause.
+TEST_P(Overload, LongPassesDoNotDelayTheReplacementOfAHungLeader) {
+#ifdef SLOTLOG_SANITIZED
+  GTEST_SKIP() << "simulating saturated lanes for this long takes minutes under the sanitizers";
+#endif
+  start_saturated_cluster(kLeader, "censor-firm");
+  for (int count = 0; count < 25; ++count) {
+    for (const ReplicaId id : {kFollower, kOtherFollower}) get_replica(id).pause_process();
+    cluster_->run_for(1ms);
+    for (const ReplicaId id : {kFollower, kOtherFollower}) get_replica(id).resume_process();
+    cluster_->run_for(2ms);
+  }
+  ASSERT_TRUE(cluster_->is_in_full_view());
+  // The simulated passes of 0.2 ms lengthen the round trips, which alone give about 10 ms.
+  get_replica(kLeader).pause_process();
+  EXPECT_TRUE(
+      cluster_->run_until([&] { return !is_member(get_status(kFollower).view, kLeader); }, 15ms));
 }
 
 // Each burst takes a few short passes, and the lanes sleep until the next.

@@ -18,6 +18,7 @@ class SaturatedNetwork : public Scenario {
     parameters_.inbox_capacity = 8192;
     parameters_.resend_timeout = 10ms;
     parameters_.grace_period = 80ms;
+    parameters_.has_flow_control = true;
   }
 
   // Each client keeps 64 KiB outstanding, which its link to a replica transmits in `window_times`.
@@ -55,21 +56,28 @@ TEST_P(SaturatedNetwork, RepeatsDoNotStopCommits) {
   EXPECT_LT((cluster_->world.scheduler.get_time() - start_time) / 1ms, 1000);
 }
 
-// The last check is expected to fail: nothing but the session's window limits the link's queue.
 TEST_P(SaturatedNetwork, ResendsDoNotAccumulateOnAClientsLinks) {
   start_saturated_clients({2s, 2s, 2s});
   cluster_->run_for(10s);
   const std::int64_t max_latency_ms = cluster_->clients[0].take_latencies().back() / 1ms;
-  EXPECT_LT(max_latency_ms, 2500);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 1000), "max_latency_ms");
+  EXPECT_LT(max_latency_ms, 1000);
 }
 
-// Expected to fail: a member that gets most firms' orders late looks like one that ignores them.
 TEST_P(SaturatedNetwork, UnequalSharesOfAClientsLinkKeepTheView) {
   start_saturated_clients({200ms, 200ms, 300ms});
-  const bool has_view_changed =
-      cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_view_changed), "has_view_changed");
+  EXPECT_FALSE(cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 2s));
+}
+
+// A queue defers the samples, but does not cancel them.
+TEST_P(SaturatedNetwork, MemberThatIgnoresSaturatedClientsIsReplaced) {
+  start_saturated_clients({200ms, 200ms, 200ms});
+  cluster_->run_for(500ms);
+  ASSERT_TRUE(cluster_->is_in_full_view());
+  for (const CorrectClient& client : cluster_->clients) {
+    get_network().block_link(client.get_address(), make_address(kOtherFollower));
+  }
+  EXPECT_TRUE(cluster_->run_until(
+      [&] { return !is_member(get_status(kLeader).view, kOtherFollower); }, 500ms));
 }
 
 // The pings of the fast network alone exceed these 2 Mbit/s.
@@ -87,26 +95,37 @@ TEST_P(SaturatedNetwork, LightLoadCommitsOnVerySlowLinks) {
 }
 
 TEST_P(SaturatedNetwork, SaturationKeepsTheView) {
-  EXPECT_FALSE(does_burst_change_view(700ns));
-  for (parameters_.seed = 1; parameters_.seed <= 3; ++parameters_.seed) {
-    EXPECT_FALSE(does_burst_change_view(2200ns)) << "seed " << parameters_.seed;
+  for (const Duration byte_time : {200ns, 400ns, 700ns, 2200ns}) {
+    for (parameters_.seed = 1; parameters_.seed <= 3; ++parameters_.seed) {
+      EXPECT_FALSE(does_burst_change_view(byte_time))
+          << byte_time.count() << " ns per byte, seed " << parameters_.seed;
+    }
   }
 }
 
-// Expected to fail: a delay in the network counts against a member.
 TEST_P(SaturatedNetwork, SaturationOfVerySlowLinksKeepsTheView) {
-  const bool has_view_changed = does_burst_change_view(4us);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_view_changed), "has_view_changed");
+  EXPECT_FALSE(does_burst_change_view(4us));
 }
 
-// Expected to fail: a burst and its forwarded resends queue for longer than the timeouts.
 TEST_P(SaturatedNetwork, VerySlowLinksKeepCommitting) {
   start_cluster();
   get_network().limit_replica_bandwidth(4us);
   const std::size_t expected_count = count_entries() + 1600;
   cluster_->set_remaining_orders(200);
   cluster_->run_for(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(count_entries(), expected_count), "expected_count");
+  EXPECT_GE(count_entries(), expected_count);
+}
+
+// These pongs are older than the greatest difference between two correct clocks.
+TEST_P(SaturatedNetwork, QueuedPongsShowNoClockSkew) {
+  start_cluster();
+  drop_messages<Pong>([this](const Envelope& envelope, const Pong& /*pong*/) {
+    if (envelope.source != make_address(kOtherFollower)) return false;
+    deliver_later(envelope, 1200ms);
+    return true;
+  });
+  cluster_->run_for(2s);
+  EXPECT_FALSE(get_status(kLeader).clock.is_peer_skewed[kOtherFollower]);
 }
 
 // Expected to fail: a client takes 1 s without a report for an outage.

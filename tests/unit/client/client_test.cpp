@@ -28,6 +28,14 @@ class ClientTest : public testing::TestWithParam<Transport> {
     poll_client();
   }
 
+  // Waits for the outstanding orders, and returns how many the session then accepts at once.
+  std::size_t fill_window(SessionHandle session) {
+    wait_until([&] { return client_.get_outstanding_count(session) == 0; });
+    while (client_.submit(session, kPayload) == SubmitStatus::kAccepted) {
+    }
+    return client_.get_outstanding_count(session);
+  }
+
   void poll_client() {
     client_.wait(100us);
     outcomes_.insert(outcomes_.end(), client_.get_outcomes().begin(), client_.get_outcomes().end());
@@ -83,18 +91,13 @@ TEST_P(ClientTest, SmallOrdersDoNotOvertakeALargeOneOnAFullLink) {
 TEST_P(ClientTest, CreditLimitsABusySessionButNotAQuietOne) {
   const SessionHandle busy_session = open_session(0);
   const SessionHandle quiet_session = open_session(0);
-  const auto fill_window = [&] {
-    wait_until([&] { return client_.get_outstanding_count(busy_session) == 0; });
-    while (client_.submit(busy_session, kPayload) == SubmitStatus::kAccepted) {
-    }
-    return client_.get_outstanding_count(busy_session);
-  };
+  wait_until([&] { return fill_window(busy_session) == protocol::kSessionWindow; });
   cluster_.liveness.credit = 1;
-  wait_until([&] { return fill_window() < protocol::kSessionWindow; });
+  wait_until([&] { return fill_window(busy_session) < protocol::kSessionWindow; });
   EXPECT_THAT(client_.explain_refusal(busy_session), HasSubstr("credit"));
   EXPECT_EQ(client_.submit(quiet_session, kPayload), SubmitStatus::kAccepted);
   cluster_.liveness.credit = protocol::kMaxCredit;
-  wait_until([&] { return fill_window() == protocol::kSessionWindow; });
+  wait_until([&] { return fill_window(busy_session) == protocol::kSessionWindow; });
 }
 
 TEST_P(ClientTest, ReusesTheHandleOfAReleasedSession) {
@@ -219,7 +222,9 @@ TEST_P(ClientTest, DeferredOrdersLeaveWithTheLastCall) {
   for (std::uint32_t number = 0; const auto& make_last_call : last_calls) {
     client_ = Client(options);
     const SessionHandle session = client_.open_session({.firm = 0, .number = number++});
-    commit_order(session);
+    // The congestion window grows.
+    wait_until([&] { return fill_window(session) >= kOrderCount; });
+    wait_until([&] { return client_.get_outstanding_count(session) == 0; });
     const auto& log = cluster_.get_replicas().get_log();
     const std::size_t expected_size = log.size() + kOrderCount;
     for (std::size_t count = 0; count < kOrderCount; ++count) {

@@ -75,6 +75,13 @@ TEST_F(CreditControllerTest, LimitEndsAfterTheOverload) {
   EXPECT_EQ(controller_.get_credit(), kMaxCredit);
 }
 
+TEST_F(CreditControllerTest, LimitEndsWhenCommitsStop) {
+  run_overload(100ms, 10us);
+  ASSERT_LT(controller_.get_credit(), kMaxCredit);
+  for (int count = 0; count < 100; ++count) controller_.begin_pass(now_ += 200us);
+  EXPECT_EQ(controller_.get_credit(), kMaxCredit);
+}
+
 TEST_F(CreditControllerTest, BusyLaneWithoutAQueueHasNoLimit) {
   run_busy_passes(20ms, 100us);
   EXPECT_EQ(controller_.get_credit(), kMaxCredit);

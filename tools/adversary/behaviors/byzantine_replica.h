@@ -134,6 +134,9 @@ class InterceptedLaneEnvironment : public consensus::LaneEnvironment, private Ou
   [[nodiscard]] bool has_link(protocol::SessionSlot slot) const override {
     return target_.has_link(slot);
   }
+  [[nodiscard]] Duration get_queue_delay(protocol::SessionSlot slot) const override {
+    return target_.get_queue_delay(slot);
+  }
   bool request_orders(protocol::SessionSlot slot) override { return target_.request_orders(slot); }
   void request_verification(consensus::VerificationId id,
                             const protocol::SignedOrders& orders) override {
