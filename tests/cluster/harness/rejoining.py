@@ -81,15 +81,27 @@ def rejoin_replica(cluster: Cluster, network: Network | None) -> Rejoin:
     def count_link_bytes() -> int:
         return network.count_received_bytes(WIPED_ID) if network else 0
 
-    def count_link_bytes_at(event: str) -> int:
-        wait_until(lambda: event in cluster.nodes[WIPED_NODE].read_stderr(), f"'{event}' is logged")
-        return count_link_bytes()
+    def count_link_bytes_before(event: str) -> int:
+        """The last sample before `event`: a later one, after a stall, has the next transfer too."""
+        byte_counts = [count_link_bytes()]
+
+        def is_logged() -> bool:
+            byte_count = count_link_bytes()
+            if event in cluster.nodes[WIPED_NODE].read_stderr():
+                return True
+            byte_counts.append(byte_count)
+            return False
+
+        wait_until(is_logged, f"'{event}' is logged")
+        return byte_counts[-1]
 
     initial_byte_count = count_link_bytes()
     start_nodes(cluster, network, WIPED_NODE)
-    table_link_byte_count = count_link_bytes_at("fetched a session table") - initial_byte_count
+    table_link_byte_count = count_link_bytes_before("fetched a session table") - initial_byte_count
     # The catch-up and the first range share the link.
-    initial_byte_count = count_link_bytes_at("fetched the older")
+    wait_until(lambda: "fetched the older" in cluster.nodes[WIPED_NODE].read_stderr(),
+               "the first range is fetched")
+    initial_byte_count = count_link_bytes()
     wait_until(lambda: not cluster.get_replica_status(WIPED_ID)["backfilling"],
                "the backfill has ended")
     backfill_link_byte_count = count_link_bytes() - initial_byte_count
