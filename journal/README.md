@@ -148,3 +148,4 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Statements that are weaker than those of 0.3.0](weakened-statements.md)
 - [The tests that 0.4 removed or changed](removed-tests.md)
 - [The promises of 0.4, and what checks them](promise-audit.md)
+- [The losses and wrong answers of 0.3, and the tests that show them gone](known-cases-and-their-tests.md)

@@ -75,7 +75,28 @@ The limit was thus 4M/s, and a backlog shrank by only 1M/s. The runs below offer
 - The thread has no queue. It sends slices of the history, and what arrives meanwhile forms the next batch, so packets fill up under load.
 - Segmentation offload needs datagrams of equal size, and MoldUDP64 has no padding.
 
+### Page faults of the history
+
+The added median varied from 14 to 78 us. These runs offer 3M/s for 1 s, alternate within a row, and carried 3.0M/s each. Other work ran on the remaining of 32 cores, at a load average of 40 to 50.
+
+| Variant | Cores | Added p50 without it, us | With it |
+|---|---|---|---|
+| None, for 1.5 s | 24 | 27, 25, 23 | |
+| `--history 4MiB`, which reuses its pages, as any full history does | 24 | 59, 14 | 16, 12 |
+| The same | 22 | 34, 78, 33, 23 | 23, 25, 20 |
+| Chunks of one huge page | 22 | 15, 53, 36 | 45, 164, 152 |
+| A third thread maps the next 4 MiB (`experiments/history_prefault`) | 22 | 43, 23, 28 | 76, 74, 22 |
+| The same | 28 | 21, 21, 18 | 14, 15, 16 |
+
+So the target of 30 us holds with 28 cores, and on fewer in every run with a full history. While the history grows, which takes 8 s at this rate, it was missed in 7 of 15 runs on 22 or 24 cores.
+The third thread gains 5 us with an idle core and loses 50 without one, so it was not kept. Mapping the whole history at the start was not built: a market of 32 partitions would take 32 GiB at once.
+
+- **Wrong guess:** that huge pages would remove the faults' cost. They were three times as slow.
+
+### Another client
+
 Nassau's `MoldUDP64Client`, built from its repository, joined in mid-session, filled the gap with 66 requests, and read 5,550 messages that equal `tail --stream`, and then End of Session.
+At its commit `a60d6c5`, and with a publisher that had only a reader's key, it did the same with 116 requests and 10,757 messages.
 Wireshark's dissector comments on End of Session as if it were a request.
 
 ## Output in an extract
