@@ -163,7 +163,7 @@ void align_late_partitions(MarketClient& market, std::vector<LoggedRoutes>& part
   }
   require_all_partitions(market);
   require_halt(partitions, day - 1);
-  spdlog::warn("withdrawing an incomplete move, without which day {} has begun: {}", day,
+  spdlog::warn("giving the late partitions the table with which day {} has begun, because {}", day,
                describe_differences(market, partitions, day));
   RouteTable moves;
   for (const LoggedRoutes& logged : partitions) {

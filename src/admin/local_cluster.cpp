@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "admin/key_change.h"
 #include "admin/status_query.h"
 #include "admin/status_table.h"
 #include "base/errors.h"
@@ -45,6 +46,14 @@ std::filesystem::file_time_type get_socket_time(const config::ClusterConfig& con
 class AvailabilityCheck {
  public:
   bool is_ready(const config::ClusterConfig& config) {
+    // The replicas may accept only the former key, until the operator repeats the rotation.
+    if (is_rotation_incomplete(config, {link::Role::kOperator, 0})) {
+      spdlog::warn(
+          "the rotation of operator-0 is incomplete, so the availability of partition {} is not "
+          "checked. Repeat `slotlog rotate-key DIR operator-0`",
+          config.settings.partition);
+      return true;
+    }
     const Json status = query_cluster_status(config, kStatusTimeout);
     const MonotonicTime now = std::chrono::steady_clock::now();
     if (status["available"] == true) {

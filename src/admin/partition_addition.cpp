@@ -128,6 +128,13 @@ fs::path get_staging_directory(const OperatorOptions& options, std::uint64_t par
   return config::get_partition_directory(options.cluster_directory, partition).string() + ".new";
 }
 
+void install_partition(const OperatorOptions& options, std::uint64_t partition) {
+  const fs::path directory = config::get_partition_directory(options.cluster_directory, partition);
+  fs::rename(get_staging_directory(options, partition), directory);
+  sync_path(options.cluster_directory);
+  fs::remove(directory / kCommandNumberName);
+}
+
 AdminCommand make_addition(const ClusterConfig& config) {
   return {.action = AdminAction::kAddPartition,
           .subject = static_cast<std::uint32_t>(config.settings.partition),
@@ -187,11 +194,16 @@ ClusterPlan plan_added_partition(std::span<const ClusterConfig> market,
   return plan;
 }
 
-void add_partition(const OperatorOptions& options, const ClusterPlan& plan,
+void add_partition(const OperatorOptions& options, const ClusterPlan& plan, bool replaces_lost,
                    const StateCopier& copy_state) {
   OperatorClient first(options);
   const std::uint64_t command_number = first.query_registry({}).state.last_command.number + 1;
-  first.check_market_directory();
+  if (!replaces_lost) {
+    first.check_market_directory();
+  } else if (first.get_partition_count() <= plan.settings.partition) {
+    throw InputError(
+        fmt::format("--replace-lost: the market has had no partition {}", plan.settings.partition));
+  }
   const fs::path directory =
       config::get_partition_directory(options.cluster_directory, plan.settings.partition);
   check_directory_is_empty(directory);
@@ -207,6 +219,7 @@ void add_partition(const OperatorOptions& options, const ClusterPlan& plan,
     config::save_cluster_config(config);
     if (!plan.replica_hosts.empty())
       replace_file_durably(staging_directory / kBundleMarkerName, {});
+    if (replaces_lost) return install_partition(options, plan.settings.partition);
     ByteVector bytes;
     protocol::append_value(bytes, command_number);
     replace_file_durably(staging_directory / kCommandNumberName, bytes);
@@ -233,10 +246,7 @@ bool resume_addition(const OperatorOptions& options, std::uint64_t partition) {
   state = first.query_registry({}).state;
   if (state.added_partition != protocol::AddedPartition{command.subject, command.key}) return false;
   first.wait_until_durable();
-  const fs::path directory = config::get_partition_directory(options.cluster_directory, partition);
-  fs::rename(staging_directory, directory);
-  sync_path(options.cluster_directory);
-  fs::remove(directory / kCommandNumberName);
+  install_partition(options, partition);
   return true;
 }
 

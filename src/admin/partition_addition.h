@@ -18,7 +18,8 @@ using StateCopier = std::function<void(OperatorClient& source, OperatorClient& t
 // staging directory on this host, where no client reaches them, until `copy_state` has made it
 // agree with the market. So a suspended firm can never trade in it. It exists once partition 0 has
 // logged it, directly after the commands that were copied; an earlier failure changes nothing.
-void add_partition(const OperatorOptions& options, const ClusterPlan& plan,
+// With `replaces_lost`, the logs must have the partition already, and it exists after the copy.
+void add_partition(const OperatorOptions& options, const ClusterPlan& plan, bool replaces_lost,
                    const StateCopier& copy_state);
 
 // Completes an add_partition() that was interrupted after its copy. Returns false if the market has

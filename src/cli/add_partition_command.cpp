@@ -32,6 +32,9 @@ class AddPartitionCommand final : public Command {
                       "Its first port (default: the one after the market's highest)");
     parser.add_option("--set", assignments_, "A setting that differs from that of partition 0")
         .set_value_name("KEY=VALUE");
+    parser.add_flag(
+        "--replace-lost", replaces_lost_,
+        "The logs name this partition, but it is lost without a copy: create it with no orders");
     parser.add_option("--operator", options_.operator_id, "Use the key operator-N");
     parser.add_option("--timeout", options_.timeout, "Fail after this long without progress")
         .set_range(0.1, 1e6);
@@ -56,7 +59,7 @@ class AddPartitionCommand final : public Command {
     if (is_new && !admin::resume_addition(options_, partition_)) {
       const admin::ClusterPlan plan =
           admin::plan_added_partition(config::load_market(directory), placement_, assignments_);
-      admin::add_partition(options_, plan, [](auto& source, auto& target) {
+      admin::add_partition(options_, plan, replaces_lost_, [](auto& source, auto& target) {
         gateway::copy_users(source, target);
         admin::copy_market_state(source, target);
       });
@@ -89,6 +92,7 @@ class AddPartitionCommand final : public Command {
 
   admin::OperatorOptions options_;
   std::uint32_t partition_ = 0;
+  bool replaces_lost_ = false;
   admin::ClusterPlan placement_;
   std::vector<std::string> assignments_;
 };

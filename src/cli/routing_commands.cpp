@@ -67,7 +67,7 @@ protocol::RouteTable read_moves(const std::filesystem::path& path, bool is_hex) 
   boost::replace_all(text, "\r\n", "\n");
   std::ranges::replace(text, '\r', '\n');
   const std::regex row(
-      R"re((?:"((?:[^"]|"")*)"|([^",]*?))\s*[,;\t]\s*("?)([0-9]{1,9}|partition)\3[\s,;]*)re",
+      R"re((?:"((?:[^"]|"")*)"|([^",;\t]*?))\s*[,;\t]\s*("?)([0-9]{1,9}|partition)\3[\s,;]*)re",
       std::regex::icase);
   protocol::RouteTable moves;
   std::istringstream lines(text);

@@ -113,8 +113,7 @@ def test_an_operator_completes_the_rotation_of_its_own_key(market: Market) -> No
     market.stop_partitions(1)
     market.run_incomplete(1, "rotate-key", "operator-0")
     market.read_json("halt", "--partition", 0)
-    # `up` could not query this partition with the new key.
-    market.cluster.nodes["partition-1"] = market.cluster.start_command("up", "--partition", 1)
+    market.start_partitions(1)
     wait_until(lambda: market.cluster.run_command("rotate-key", "operator-0").returncode == 0,
                "the rotation is complete")
     market.read_json("halt")
@@ -340,6 +339,12 @@ def test_a_directory_of_a_cluster_that_became_a_market_is_out_of_date(market: Ma
         assert result.returncode == 2 and "lacks partition 1" in result.stderr, result
     wait_until(lambda: "partitions" in cluster.get_status(), "status shows a market")
     assert market.read_json("status", "--json", "--partition", 0)["replicas"]
+
+    assert market.read_json("add-partition", "--partition", 1, "--replace-lost")["added"]
+    market.start_partitions(1)
+    assert market.read_json("resume")["complete"]
+    result = cluster.run_command("add-partition", "--partition", 2, "--replace-lost")
+    assert result.returncode == 2 and "no partition 2" in result.stderr, result
 
 
 @pytest.mark.parametrize("is_logged", [False, True])

@@ -297,7 +297,7 @@ def test_incomplete_move_leaves_no_key_without_a_partition(cluster: Cluster,
     # As when partition 1 is down at the close.
     cluster.read_output("close-day", "--partition", 0, "--day", 2)
     result = cluster.run_command("close-day")
-    assert result.returncode == 0 and "withdrawing an incomplete move" in result.stderr, result
+    assert result.returncode == 0 and "giving the late partitions" in result.stderr, result
     assert list_owners(second_key) == [1, 1]
 
 
@@ -316,6 +316,8 @@ def test_move_keys_reads_files_of_spreadsheets(cluster: Cluster, tmp_path: Path)
         result = move_keys(f"C,0\nD{character},0\n".encode())
         assert result.returncode == 2 and "line 2" in result.stderr, result
         assert "invisible character" in result.stderr and character.encode().hex() in result.stderr
+    for row in (b"D;100;0", b"D;1,0", b"D\t1\t0"):
+        assert "expected KEY,PARTITION" in move_keys(row).stderr
     assert "not UTF-8" in move_keys(b"D\xa0,0").stderr
     assert r"\xa0" in move_keys("D,0\u00a0".encode()).stderr
     assert "invisible" in cluster.run_command("move-keys", "D\u00a0", "--to", 0).stderr
