@@ -98,7 +98,7 @@ hosts' steal time ranged from 0 to 3.7 cores. The verifiers' time and the 50 MB/
 
 - The latency follows the number of links, not the rate. 32 logs had 27 ms at 0.2M/s, where 4 logs had 8 to 38 ms at 0.7M/s. At 0.2M/s a client of 96 links already sends 29,000 packets/s, more than twice its
   orders, and its tunnel takes 0.7 of a core. A link per host instead of per replica would divide that by four; it was not built.
-- A host's 168 `link` threads use 0.7 cores and wait 2 core-seconds per second in the run queue. I did not find out whether an order waits for them.
+- A host's 168 `link` threads use 0.7 cores and wait 2 core-seconds per second in the run queue. They turned out [not to be slotlog's](long-path-packets.md).
 - A commit waits for the slowest of three machines, and some lose half of their cycles.
 
 | Scaling | 4 logs on 3 hosts | 32 logs on 24 hosts | Share of linear |

@@ -135,7 +135,9 @@ std::optional<crypto::PublicKey> Context::find_public_key(
     const std::lock_guard lock(mutex_);
     return config::find_valid_key(config, registry_, *owner);
   }
-  const auto key = live_config_->reload_config()->find_public_key(identity);
+  // The snapshot thread checks all of its links' keys at once.
+  constexpr Duration kMaxKeyAge = std::chrono::milliseconds(1);
+  const auto key = live_config_->reload_config(kMaxKeyAge)->find_public_key(identity);
   const std::lock_guard lock(mutex_);
   return key && config::is_key_void(registry_, identity, *key) ? std::nullopt : key;
 }

@@ -58,6 +58,11 @@ void PeerLinks::maintain_links(MonotonicTime now) {
   }
 }
 
+bool PeerLinks::has_pending_work() const {
+  return new_links_.get_size() > 0 || !client_.is_idle() ||
+         std::ranges::any_of(servers_, &ObjectServer::has_requests);
+}
+
 bool PeerLinks::compare_marks(const ObjectClient::Source& peer) {
   for (const OutputMark& own : context_->progress.get_marks()) {
     const auto mark = std::ranges::find(peer.marks, own.index, &OutputMark::index);

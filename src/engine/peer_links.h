@@ -21,6 +21,8 @@ class PeerLinks {
   // Sends this engine's marks, and drops the links of replaced keys. Throws std::runtime_error if
   // this engine's key is replaced.
   void maintain_links(MonotonicTime now);
+  // Whether a new link waits, or a transfer in either direction runs.
+  [[nodiscard]] bool has_pending_work() const;
   [[nodiscard]] ObjectClient& get_client() { return client_; }
   // Whether the output of `peer` differed at the latest index for which both have had a mark.
   [[nodiscard]] bool compare_marks(const ObjectClient::Source& peer);

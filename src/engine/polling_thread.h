@@ -27,6 +27,9 @@ class PollingThread {
                 Duration max_sleep, Pass pass);
   ~PollingThread();
 
+  // Only a pass may call it. It applies to the sleep after that pass.
+  void set_max_sleep(Duration max_sleep) { max_sleep_ = max_sleep; }
+
   // The borrower calls these three. The lease starts after the thread's present pass.
   void request_lease();
   // Returns the pass's work count, or 0 without a lease. Does not throw the pass's exception.

@@ -15,6 +15,10 @@ namespace {
 using namespace protocol;
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(10);
+// After kIdleDelay without an entry or other work. Whatever must not wait this long wakes the
+// thread.
+constexpr Duration kIdleTickInterval = std::chrono::milliseconds(250);
+constexpr Duration kIdleDelay = std::chrono::milliseconds(500);
 constexpr Duration kDiskRetryDelay = std::chrono::seconds(1);
 constexpr Duration kSubmissionTimeout = std::chrono::milliseconds(200);
 // How long both peers may lack the certified state that a diverged engine needs.
@@ -47,6 +51,16 @@ EngineStatus SnapshotManager::get_status() const {
   return status_;
 }
 
+void SnapshotManager::push_state(SavedState state) {
+  saved_states_.push_value(std::move(state));
+  poller_.wake();
+}
+
+void SnapshotManager::add_peer_link(std::unique_ptr<link::Link> link) {
+  peers_.add_link(std::move(link));
+  poller_.wake();
+}
+
 void SnapshotManager::store_last_segment(SavedState state) {
   if (thread_.has_failed() || !context_->is_state_confirmed.load() ||
       state.restore_number != context_->restore_number.load())
@@ -73,6 +87,11 @@ std::size_t SnapshotManager::run_pass(MonotonicTime now) {
     context_->report_event(fmt::format("cannot maintain snapshots: {}", error.what()));
     retry_time_ = now + kDiskRetryDelay;
   }
+  const std::uint64_t index = context_->applied_index.load();
+  if (std::exchange(observed_index_, index) != index || now < retry_time_ || has_pending_work()) {
+    idle_time_ = now + kIdleDelay;
+  }
+  thread_.set_max_sleep(now < idle_time_ ? kTickInterval : kIdleTickInterval);
   if (!is_tick) return work_count;
   // These need no disk space.
   peers_.maintain_links(now);
@@ -80,6 +99,15 @@ std::size_t SnapshotManager::run_pass(MonotonicTime now) {
   publish_status();
   compare_with_peers();
   return work_count;
+}
+
+bool SnapshotManager::has_pending_work() const {
+  return !ledger_link_.is_current() || !context_->is_state_confirmed.load() ||
+         !context_->has_complete_store.load() || !context_->is_declaration_durable() ||
+         context_->progress.get_caught_up_time() == MonotonicTime{} || is_restoring_.load() ||
+         context_->is_stalled.load() || context_->needs_snapshot.load() ||
+         saved_states_.get_size() > 0 || saved_state_ || !own_digests_.empty() || divergence_ ||
+         scrubber_.is_scanning() || peers_.has_pending_work();
 }
 
 void SnapshotManager::run_tick(MonotonicTime now) {

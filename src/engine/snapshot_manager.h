@@ -43,7 +43,7 @@ class SnapshotManager {
   // The state is that of the latest Restore, and the feed continues after it.
   void finish_restore() { is_restoring_.store(false); }
   [[nodiscard]] bool has_room() const { return saved_states_.get_size() == 0; }
-  void push_state(SavedState state) { saved_states_.push_value(std::move(state)); }
+  void push_state(SavedState state);
   // For a stop, after a SegmentEnd at `state.index`. It waits briefly until that segment is stored.
   // `state` has no bytes.
   void store_last_segment(SavedState state);
@@ -56,7 +56,7 @@ class SnapshotManager {
   void rethrow_failure() const { thread_.rethrow_failure(); }
 
   // For the output service.
-  void add_peer_link(std::unique_ptr<link::Link> link) { peers_.add_link(std::move(link)); }
+  void add_peer_link(std::unique_ptr<link::Link> link);
   [[nodiscard]] const StoredOutput& get_output() const { return store_.get_output(); }
 
  private:
@@ -73,6 +73,7 @@ class SnapshotManager {
 
   std::size_t run_pass(MonotonicTime now);
   void run_tick(MonotonicTime now);
+  [[nodiscard]] bool has_pending_work() const;
   [[nodiscard]] const protocol::EngineLedger& get_ledger() const;
   void restore_at_start_up();
   [[nodiscard]] bool is_disputed(const protocol::EngineDigest& digest,
@@ -144,6 +145,10 @@ class SnapshotManager {
   std::uint64_t published_version_ = 0;
   MonotonicTime connect_deadline_;
   MonotonicTime tick_time_{};
+  // The ticks become rare at this time, unless there is work before it.
+  MonotonicTime idle_time_{};
+  // As of the latest pass.
+  std::uint64_t observed_index_ = 0;
   // After a disk error.
   MonotonicTime retry_time_{};
   ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};

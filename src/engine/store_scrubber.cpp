@@ -15,6 +15,7 @@ void StoreScrubber::poll_scrub(MonotonicTime now) {
     file_check_time_ = now + kMinCycleInterval;
     if (!is_first_poll) check_files();
   }
+  is_scanning_ = true;
   const StoredSegment* listed = store_->find_segment(segment_.first_index);
   const bool is_listed = listed != nullptr && listed->name == segment_ && listed->is_complete;
   if (const auto part = scan_ && is_listed ? scan_->take_part() : std::nullopt) {
@@ -26,7 +27,9 @@ void StoreScrubber::poll_scrub(MonotonicTime now) {
   } else if (const auto later = store_->find_segments(segment_.last_index + 1, UINT64_MAX);
              !later.empty()) {
     start_segment(later.front());
-  } else if (now >= cycle_time_) {
+  } else {
+    is_scanning_ = false;
+    if (now < cycle_time_) return;
     cycle_time_ = now + kMinCycleInterval;
     segment_ = {};
   }

@@ -13,6 +13,8 @@ class StoreScrubber {
 
   // Reads one table or block, and every 10 s the snapshots.
   void poll_scrub(MonotonicTime now);
+  // Whether the latest call found something to read.
+  [[nodiscard]] bool is_scanning() const { return is_scanning_; }
 
  private:
   void check_files();
@@ -23,6 +25,7 @@ class StoreScrubber {
   // The segment that is being read, or was read last.
   SegmentName segment_;
   std::optional<SegmentScan> scan_;
+  bool is_scanning_ = false;
   MonotonicTime cycle_time_{};
   std::optional<MonotonicTime> file_check_time_;
 };

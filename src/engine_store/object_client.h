@@ -35,6 +35,7 @@ class ObjectClient {
   [[nodiscard]] bool is_reachable(const Source& source) const;
   [[nodiscard]] bool has_reachable_source() const { return get_reachable_sources() != 0; }
   [[nodiscard]] bool are_all_reachable() const;
+  [[nodiscard]] bool is_idle() const { return objects_.empty() && fetcher_.is_idle(); }
 
   // The caller polls the result's outcome.
   [[nodiscard]] std::shared_ptr<fetch::DigestDownload> start_download(const fetch::ObjectName& name,

@@ -24,6 +24,7 @@ class ObjectServer final : private fetch::ObjectStore {
   void send_marks(const ByteVector& marks, MonotonicTime now);
   // Returns a work count.
   std::size_t serve_requests(MonotonicTime now, ring::ReadBuffer& read_buffer);
+  [[nodiscard]] bool has_requests() const { return server_.has_requests(); }
   [[nodiscard]] const link::Link& get_link() const { return *link_; }
 
  private:

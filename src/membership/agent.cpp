@@ -13,7 +13,8 @@ namespace {
 
 using namespace protocol;
 
-// Follows each pass that has read a query, so that a flood takes little of a core.
+// Follows each pass that has sent or read a query. A flood so takes little of a core, and one
+// wake-up serves all the messages of a tick.
 constexpr Duration kBusyPassDelay = std::chrono::milliseconds(1);
 
 crypto::Digest compute_settings_digest(const config::Settings& settings) {
@@ -24,6 +25,15 @@ crypto::Digest compute_settings_digest(const config::Settings& settings) {
     text += fmt::format("{}={}\n", key, value);
   }
   return crypto::compute_digest({std::as_bytes(std::span(text))});
+}
+
+// The nodes of a cluster tick at the same wall time, and different clusters at different ones.
+Duration compute_tick_delay(const config::ClusterConfig& config) {
+  const Duration phase = Agent::kQueryInterval * std::to_integer<int>(config.cluster_id[0]) / 256;
+  const Duration time = WallTime::clock::now().time_since_epoch() + phase;
+  // A tick may be slightly early by the wall clock.
+  constexpr Duration kMinDelay = Agent::kQueryInterval / 8;
+  return kMinDelay + Agent::kQueryInterval - (time + kMinDelay) % Agent::kQueryInterval;
 }
 
 }  // namespace
@@ -95,8 +105,10 @@ void Agent::add_change(const CertifiedChange& certified) {
 link::PassResult Agent::run_pass() {
   poller_.poll_network();
   const MonotonicTime now = MonotonicTime::clock::now();
-  if (tick_time_ <= now - kQueryInterval) {
+  const bool is_tick = now >= next_tick_time_;
+  if (is_tick) {
     tick_time_ = now;
+    next_tick_time_ = now + compute_tick_delay(*config_);
     follow_config(live_config_->reload_config());
     const Reachability reachability = silence_.update_reachability(*config_, now);
     const std::lock_guard lock(mutex_);
@@ -117,8 +129,8 @@ link::PassResult Agent::run_pass() {
   }
   if (certified) store_change(*certified);
   const std::size_t query_count = answer_queries(now);
-  if (query_count > 0) std::this_thread::sleep_for(kBusyPassDelay);
-  return {now, query_count + (certified ? 1 : 0), tick_time_ + kQueryInterval};
+  if (is_tick || query_count > 0) std::this_thread::sleep_for(kBusyPassDelay);
+  return {now, query_count + (is_tick || certified ? 1 : 0), next_tick_time_};
 }
 
 void Agent::store_change(const CertifiedChange& certified) {

@@ -67,6 +67,7 @@ class Agent {
   ring::ReadBuffer read_buffer_{config::kMembershipRings.to_acceptor_bytes};
   ByteVector send_buffer_;
   MonotonicTime tick_time_ = MonotonicTime::min();
+  MonotonicTime next_tick_time_ = MonotonicTime::min();
 
   // Guards the members below. Only the agent's thread changes `config_`.
   mutable std::mutex mutex_;
