@@ -10,6 +10,10 @@ namespace {
 
 static_assert(kMaxBlockBytes <= protocol::kMaxOutputChunkBytes);
 constexpr std::uint64_t kCacheBytes = 32 * kMebibyte;
+// The cache, and the open blocks of 512 busy outputs.
+constexpr std::size_t kPooledBufferCount = kCacheBytes / kMaxBlockBytes + 512;
+// A quiet output's block grows with its records up to this size.
+constexpr std::size_t kMaxSmallBlockBytes = 4 * kKibibyte;
 constexpr std::uint64_t kMaxBacklogBytes = 256 * kMebibyte;
 constexpr std::size_t kPrefetchBytes = 3 * kCacheLineSize;
 constexpr Duration kReadRetryDelay = std::chrono::milliseconds(100);
@@ -24,6 +28,10 @@ std::size_t find_record_offset(const OutputBlock& block, std::uint64_t sequence)
 }
 
 }  // namespace
+
+OutputHistory::OutputHistory(Context& context, const StoredOutput& stored,
+                             std::function<void()> wake)
+    : pool_(kPooledBufferCount), files_(context, stored, std::move(wake)) {}
 
 void OutputHistory::restart_history(const OutputRestart& restart) {
   recent_blocks_ = {};
@@ -42,7 +50,10 @@ void OutputHistory::append_record(OutputId output_id, ByteSpan record) {
   const std::shared_ptr<OutputBlock>& block = recent_blocks_[output_id].open_block;
   if (!block->has_room_for(record.size())) {
     seal_block(output_id);
-    block->records.reserve(kMaxBlockBytes);
+    pool_.enlarge_block(*block);
+  } else if (block->records.size() + record.size() >
+             std::max(block->records.capacity(), kMaxSmallBlockBytes)) {
+    pool_.enlarge_block(*block);
   }
   block->records.insert(block->records.end(), record.begin(), record.end());
   // A block's memory is cold, and the output's next record follows after many of other outputs.
@@ -84,8 +95,7 @@ void OutputHistory::seal_block(OutputId output_id) {
   RecentBlocks& output = recent_blocks_[output_id];
   const std::uint64_t end_sequence = output.open_block->end_sequence;
   const std::shared_ptr<const OutputBlock> block =
-      std::exchange(output.open_block,
-                    std::make_shared<OutputBlock>(OutputBlock{end_sequence, end_sequence, {}}));
+      std::exchange(output.open_block, pool_.create_block(end_sequence));
   files_.append_block(output_id, block);
   output.cached_blocks.push_back(block);
   cached_ids_.push_back(output_id);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "engine/block_pool.h"
 #include "engine/day_history.h"
 #include "engine/output_files.h"
 #include "protocol/engine_messages.h"
@@ -46,8 +47,7 @@ struct OutputRestart {
 class OutputHistory {
  public:
   // `wake` is called from other threads when a cursor or the backlog may have advanced.
-  OutputHistory(Context& context, const StoredOutput& stored, std::function<void()> wake)
-      : files_(context, stored, std::move(wake)) {}
+  OutputHistory(Context& context, const StoredOutput& stored, std::function<void()> wake);
 
   // Invalidates all cursors.
   void restart_history(const OutputRestart& restart);
@@ -80,6 +80,7 @@ class OutputHistory {
   bool locate_block(OutputCursor& cursor);
   std::shared_ptr<const OutputBlock> find_block(OutputCursor& cursor);
 
+  BlockPool pool_;
   OutputFiles files_;
   OutputMap<RecentBlocks> recent_blocks_;
   // It is separate because every pass scans it.
