@@ -173,7 +173,7 @@ std::shared_ptr<SenderThread> NetworkLink::choose_sender_thread() const {
   SenderThreadSet& threads = has_small_rings_
                                  ? get_poller()->get_datagram_poller().get_sender_threads()
                                  : get_process_service<SenderThreadSet>();
-  // One thread for both peers of a replica gains three quarters of what two do.
+  // One thread for both peers of a replica gains most of what two do.
   return threads.get_thread(max_count == 1 && !is_client_ ? 0 : get_peer().id, max_count);
 }
 

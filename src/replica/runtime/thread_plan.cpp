@@ -56,6 +56,7 @@ ThreadPlan plan_threads(const config::ClusterConfig& config, protocol::ReplicaId
   return {
       .lane_thread_count = lane_thread_count,
       .has_delivery_thread = lane_thread_count != 0 && !uses_kernel_network(settings),
+      .has_sender_per_peer = core_share >= lane_thread_count + settings.cores_per_sender_thread,
       .signer_count = choose_signer_count(settings, core_share),
       .has_dedicated_cores = !pinned_cores.empty() ||
                              lane_core_count >= std::max(lane_thread_count, kMinDedicatedLaneCores),

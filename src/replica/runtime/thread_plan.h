@@ -12,6 +12,8 @@ struct ThreadPlan {
   std::size_t lane_thread_count = 0;
   // Otherwise the ordering thread serves the engine.
   bool has_delivery_thread = false;
+  // Otherwise at most one sender thread serves both peers.
+  bool has_sender_per_peer = false;
   // 1 unless the signed pair path has cores to spare.
   std::size_t signer_count = 1;
   // Whether the ordering thread and each lane thread have a core of their own.

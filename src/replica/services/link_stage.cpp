@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "config/link_setup.h"
+#include "config/market.h"
+#include "replica/runtime/thread_plan.h"
 
 namespace slotlog::replica {
 
@@ -40,6 +42,10 @@ link::RingSizes choose_ring_sizes(const link::LinkRequest& request) {
 link::NetworkOptions make_network_options(const config::ClusterConfig& config,
                                           const link::PeerIdentity& identity) {
   link::NetworkOptions options = config::make_network_options(config.settings);
+  const ThreadPlan plan = plan_threads(config, static_cast<protocol::ReplicaId>(identity.id),
+                                       config::count_partition_cores(config.settings));
+  if (!plan.has_sender_per_peer)
+    options.max_sender_threads = std::min<std::size_t>(options.max_sender_threads, 1);
   options.accepts_bundles = true;
   options.packet_io = config::get_packet_io(config, Role::kReplica, identity);
   return options;

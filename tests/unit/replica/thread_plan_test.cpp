@@ -38,6 +38,15 @@ TEST(ThreadPlanTest, OrderingThreadServesTheEngineOnTheNetworkAndOnASmallHost) {
   EXPECT_FALSE(plan_threads(config, kId, 32).has_delivery_thread);
 }
 
+TEST(ThreadPlanTest, SecondSenderThreadNeedsCoresBesideTheLanes) {
+  config::ClusterConfig config;
+  config.settings.lane_count = 2;
+  EXPECT_TRUE(plan_threads(config, kId, 30).has_sender_per_peer);
+  EXPECT_FALSE(plan_threads(config, kId, 29).has_sender_per_peer);
+  config.settings.lane_count = 4;
+  EXPECT_FALSE(plan_threads(config, kId, 32).has_sender_per_peer);
+}
+
 TEST(ThreadPlanTest, PinnedCoresDecideTheLaneThreadCount) {
   config::ClusterConfig config;
   const ThreadPlan plan = plan_threads(config, kId, 1, std::array{5, 2, 3});
