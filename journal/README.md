@@ -50,6 +50,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Link-time optimization](link-time-optimization.md)
 - [The writer, the checkpointer and the fetcher at 10M orders/s](behind-the-commit.md)
 - [Where a network commit's time goes](network-commit-time.md)
+- [The answer on the network: fewer spinning threads](answer-path.md)
 
 ## Rings and links
 
