@@ -248,6 +248,7 @@ SuccessorStart create_successor_cluster(const fs::path& directory, const Success
     start = restore_engines(config::load_cluster_config(config.directory), archive, files,
                             certificates, registry.get_engine_ledger());
     start.has_terminal_halt = predecessor.generation < min_generation;
+    start.logged_partition_count = registry.count_partitions();
   });
   return start;
 }

@@ -12,6 +12,8 @@ struct SuccessorStart {
   std::uint64_t last_missing_index = 0;
   // The log has the predecessor's terminal halt, and so all of its orders.
   bool has_terminal_halt = false;
+  // See protocol::Registry::count_partitions().
+  std::uint32_t logged_partition_count = 0;
 };
 
 struct SuccessorPlan {

@@ -33,18 +33,24 @@ class PartitionFencing {
   }
 
   void log_terminal_halt() {
+    terminal_index_ = find_terminal_index();
     if (terminal_index_) return;
     admin::OperatorClient client(options_);
     admin::halt_trading(client);
     terminal_index_ = get_value(client.commit_command(
         protocol::make_terminal_halt(admin::choose_unique_generation(config_.generation))));
+    static_cast<void>(client.query_registry({}));
+    client.check_market_directory();
   }
 
   void copy_terminal_halt() { extend_copy(terminal_index_.value()); }
 
  private:
   [[nodiscard]] std::optional<std::uint64_t> find_terminal_index() const {
-    const protocol::RegistryState state = admin::OperatorClient(options_).query_registry({}).state;
+    admin::OperatorClient client(options_);
+    const protocol::RegistryState state = client.query_registry({}).state;
+    // A partition that the directory lacks would be neither fenced nor copied.
+    client.check_market_directory();
     return config_.generation < protocol::get_successor_generation(state.last_command.command)
                ? std::optional(get_value(state.last_index))
                : std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <iostream>
 
 #include "config/layout.h"
@@ -62,6 +63,15 @@ void report_successors(const std::filesystem::path& directory,
     if (configs.size() > 1) std::cerr << fmt::format("Partition {}:\n", number);
     report_successor(directory, plans[number].plan.predecessor.value(), configs[number],
                      starts[number]);
+  }
+  const std::uint32_t logged_count =
+      std::ranges::max(starts, {}, &admin::SuccessorStart::logged_partition_count)
+          .logged_partition_count;
+  if (logged_count > configs.size()) {
+    std::cerr << fmt::format(
+        "warning: the log names {} partitions, but the directory and the copy have {}. The new "
+        "site lacks the others and all of their orders, and their old nodes are not fenced.\n",
+        logged_count, configs.size());
   }
 }
 

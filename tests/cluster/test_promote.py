@@ -410,3 +410,24 @@ def test_one_command_starts_a_site_and_a_fail_back_reuses_the_old_files(cluster:
     assert second_process.terminate() == 0
     cluster.read_output("verify")
     assert first_process.terminate() == 0
+
+
+@ONLY_NETWORK
+def test_a_partition_that_the_second_site_lacks_is_reported(cluster: Cluster,
+                                                            tmp_path: Path) -> None:
+    cluster.start()
+    site = copy_client_files(cluster.directory, tmp_path / "second-site")
+    cluster.read_output("add-partition", "--partition", 1)
+    submitter = cluster.start_submitter(0, "--partition", 0)
+    submitter.send_orders(1)
+    assert submitter.finish() == 0
+    copy = tmp_path / "copy"
+    standby = start_standby(cluster, copy, directory=site)
+    index = cluster.get_last_acknowledged_index()
+    wait_until(lambda: read_report(standby).get("durable_index", 0) >= index, "the copy has it all")
+    assert standby.terminate() == 0
+    assert_failure(cluster.run_command("promote", "--standby", copy, *PLANNED, directory=site), 2,
+                   "partition 1")
+    assert cluster.run_command("submit", "--partition", 0, "--firm", 0,
+                               stdin="order\n").returncode == 0
+    assert "the log names 2 partitions" in promote_site(cluster, site, copy)
