@@ -28,8 +28,8 @@ from harness.storage import list_segments  # noqa: E402
 from harness.waiting import wait_until  # noqa: E402
 
 BASELINE_SECONDS = 2
-FILL_BYTES_PER_SECOND = 600e6
-FILL_ORDER_SIZE = 4000
+FILL_BYTES_PER_SECOND = 400e6
+STANDARD_ENTRY_BYTES = 147
 FILL_ROUND_BYTES = 2 << 30
 MILESTONES: dict[str, Callable[[dict[str, Any]], bool]] = {
     "vote_s": lambda status: bool(status["replicas"][WIPED_ID].get("path") == "fast"),
@@ -47,14 +47,15 @@ def count_backfilled_bytes(cluster: Cluster) -> int:
     return count_bytes(list_segments(cluster, WIPED_NODE)[:segment_count])
 
 
-def create_history(cluster: Cluster, history: Path, log_bytes: float) -> None:
+def create_history(cluster: Cluster, history: Path, log_bytes: float, order_size: int) -> None:
     """Leaves a standby's copy and its directory in `history`. The replicas trim their logs."""
     start_with_product_defaults(cluster, 600, retention_bytes=FILL_ROUND_BYTES, idle_mode="sleep")
     engines = start_engines(cluster)
     standby = start_standby(cluster, history / "copy")
     while (missing_bytes := log_bytes - count_bytes(history.glob("copy/segments/*"))) > 0:
-        cluster.read_output("bench", "--size", FILL_ORDER_SIZE, "--rate",
-                            FILL_BYTES_PER_SECOND / FILL_ORDER_SIZE, "--timeout", 50, "--duration",
+        workload = ["--size", order_size] if order_size else []
+        rate = FILL_BYTES_PER_SECOND / (order_size or STANDARD_ENTRY_BYTES)
+        cluster.read_output("bench", *workload, "--rate", rate, "--timeout", 50, "--duration",
                             0.1 + min(FILL_ROUND_BYTES / 2, missing_bytes) / FILL_BYTES_PER_SECOND)
         index = json.loads(cluster.read_output("snapshot"))["index"]
         wait_until(lambda: read_report(standby)["snapshot_index"] >= index, "the standby follows")
@@ -77,6 +78,7 @@ def measure_rejoin(cluster: Cluster, history: Path,
     cluster.start_nodes(*NODES)
     cluster.wait_until_healthy()
     result["healthy_site_s"] = round(time.monotonic() - start_time, 2)
+    time.sleep(arguments.settle)
     bench = cluster.start_command("bench", "--json", "--rate", arguments.rate, "--duration",
                                   arguments.duration, "--timeout", 60)
     wait_until(lambda: "started" in bench.read_stderr(), "the load has started")
@@ -125,10 +127,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bin-directory", type=Path, default=REPOSITORY / "build/release/bin")
     parser.add_argument("--log-gb", type=float, default=1)
+    parser.add_argument("--order-size", type=int, default=0,
+                        help="of the history; by default the standard workload's sizes")
     parser.add_argument("--history", type=Path,
                         help="keeps the copy for later runs; on the file system of TMPDIR")
     parser.add_argument("--rate", type=int, default=1_500_000)
     parser.add_argument("--duration", type=float, default=15, help="of the load; 0 for none")
+    parser.add_argument("--settle", type=float, default=20,
+                        help="idle seconds, in which the probation debt of the start ends")
     parser.add_argument("--print-log", action="store_true", help="of the wiped replica")
     arguments = parser.parse_args()
     cluster = Cluster(arguments.bin_directory.resolve(),
@@ -136,7 +142,7 @@ def main() -> None:
     try:
         history = arguments.history or cluster.directory.with_name("history")
         if not (history / "site").exists():
-            create_history(cluster, history, arguments.log_gb * 1e9)
+            create_history(cluster, history, arguments.log_gb * 1e9, arguments.order_size)
         if arguments.duration > 0:
             print(json.dumps(measure_rejoin(cluster, history, arguments)))
         if arguments.print_log:

@@ -235,7 +235,7 @@ Duration ReplicaStorage::poll_writer() {
 void ReplicaStorage::connect_peers(fetch::SendToPeer send) { components_->send = std::move(send); }
 
 // The trimmer comes first, so that the others abandon a range that was just trimmed.
-bool ReplicaStorage::poll_maintenance(MonotonicTime now) {
+bool ReplicaStorage::poll_maintenance(MonotonicTime now, bool defers_backfill) {
   LogTrimmer& trimmer = components_->trimmer;
   const std::uint64_t repaired_count = components_->repairer.get_repaired_count();
   if (std::exchange(components_->repaired_count, repaired_count) != repaired_count) {
@@ -245,7 +245,7 @@ bool ReplicaStorage::poll_maintenance(MonotonicTime now) {
   const bool has_backlog = trimmer.poll_retention(now);
   components_->links.poll_links();
   components_->repairer.poll_repair(now);
-  components_->backfiller.poll_backfill(now);
+  if (!defers_backfill) components_->backfiller.poll_backfill(now);
   return components_->fetcher.poll_downloads(now) || has_backlog;
 }
 

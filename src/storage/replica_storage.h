@@ -72,8 +72,8 @@ class ReplicaStorage {
   void connect_peers(fetch::SendToPeer send);
   // Maintenance thread, such as the checkpointer's; blocks on the disk. Trims expired segments,
   // checks the others at a low rate, and fetches damaged and older ones. Call it at least every
-  // 50 ms, and at once if it returns true.
-  bool poll_maintenance(MonotonicTime now);
+  // 50 ms, and at once if it returns true. With `defers_backfill`, it starts no older range.
+  bool poll_maintenance(MonotonicTime now, bool defers_backfill = false);
   // Maintenance thread. Whether archive_command is running. Only poll_maintenance() notices its
   // end.
   [[nodiscard]] bool is_archiving() const;

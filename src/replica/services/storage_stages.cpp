@@ -13,6 +13,11 @@ constexpr std::size_t kRequestsPerPass = 8;
 // pads the log to 4 KiB, so this bounds the padding to 16 MB/s.
 constexpr int kDemandedSyncSpeedup = 20;
 constexpr std::size_t kObjectResponsesPerPass = 32;
+// A backfill fills the link's queue, which keeps a catch-up on that link too far behind for its
+// readmission. A liar can prolong a catch-up, so the wait is bounded. See journal/vote-first.md.
+constexpr Duration kMaxBackfillDelay = std::chrono::seconds(15);
+// A catch-up counts as running for this long after the start and after its last commit.
+constexpr Duration kCatchUpTimeout = std::chrono::milliseconds(300);
 constexpr Duration kBusyPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kIdlePollInterval = consensus::Checkpointer::kResendInterval;
 
@@ -103,7 +108,7 @@ std::size_t MaintenanceStage::run_pass(MonotonicTime now) {
                         table.get_last_order_index() <= close_index
                             ? engine::find_build_index(table.get_registry().get_engine_ledger())
                             : protocol::LogIndex{});
-    if (storage_->poll_maintenance(now)) next_poll_time_ = now;
+    if (storage_->poll_maintenance(now, should_defer_backfill(status, now))) next_poll_time_ = now;
     if (storage_->is_archiving())
       next_poll_time_ = std::min(next_poll_time_, now + kBusyPollInterval);
   }
@@ -112,6 +117,13 @@ std::size_t MaintenanceStage::run_pass(MonotonicTime now) {
     request_count += handle_requests(channel) + handle_object_responses(channel);
   }
   return request_count;
+}
+
+bool MaintenanceStage::should_defer_backfill(const consensus::Status& status, MonotonicTime now) {
+  const std::uint64_t byte_count = status.fetch.committed_byte_count;
+  if (std::exchange(fetched_byte_count_, byte_count) != byte_count) fetch_time_ = now;
+  return status.membership != consensus::Membership::kMember &&
+         now < std::min(fetch_time_ + kCatchUpTimeout, start_time_ + kMaxBackfillDelay);
 }
 
 std::size_t MaintenanceStage::handle_requests(PeerChannel& channel) {

@@ -57,6 +57,7 @@ class MaintenanceStage final : public Stage {
   [[nodiscard]] MonotonicTime get_next_deadline() const override { return next_poll_time_; }
 
  private:
+  bool should_defer_backfill(const consensus::Status& status, MonotonicTime now);
   std::size_t handle_requests(PeerChannel& channel);
   std::size_t handle_object_responses(PeerChannel& channel);
   // Returns false if further committed batches wait for the checkpointer.
@@ -69,6 +70,10 @@ class MaintenanceStage final : public Stage {
   std::unique_ptr<storage::LogReader> reader_;
   consensus::Checkpointer checkpointer_;
   consensus::CheckpointTransfer transfer_;
+  MonotonicTime start_time_ = MonotonicTime::clock::now();
+  // When the catch-up last committed, and its total then.
+  MonotonicTime fetch_time_ = start_time_;
+  std::uint64_t fetched_byte_count_ = 0;
   MonotonicTime next_poll_time_{};
 };
 

@@ -55,14 +55,22 @@ bool SegmentRewrite::append_record(const protocol::BatchRecord& record) {
     }
     return false;
   }
-  if (!appender_.has_staging_space()) appender_.flush_records();
+  if (!appender_.has_staging_space()) start_write();
   appender_.stage_record(record);
   return true;
+}
+
+void SegmentRewrite::start_write() {
+  if (write_.valid()) write_.get();
+  SealedBlocks& blocks = written_blocks_ ? *written_blocks_ : written_blocks_.emplace();
+  appender_.seal_records(blocks);
+  write_ = std::async(std::launch::async, [this, &blocks] { appender_.write_blocks(blocks); });
 }
 
 void SegmentRewrite::replace_segments() {
   SLOTLOG_ASSERT(is_complete());
   const SegmentId id = make_segment_id(range_.begin);
+  if (write_.valid()) write_.get();
   appender_.flush_records();
   const std::chrono::sys_time<std::chrono::nanoseconds> log_time{
       std::chrono::nanoseconds(range_.end.timestamp_ns)};

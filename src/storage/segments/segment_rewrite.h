@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "storage/segments/segment_appender.h"
 #include "storage/segments/segment_catalog.h"
 
@@ -42,6 +44,8 @@ class SegmentRewrite {
  private:
   // `record` continues the appended ones.
   bool append_record(const protocol::BatchRecord& record);
+  // Writes the staged records on another thread, after the previous write.
+  void start_write();
 
   SegmentCatalog* catalog_;
   RepairRange range_;
@@ -49,6 +53,10 @@ class SegmentRewrite {
   std::optional<protocol::LogTip> corrected_end_;
   SegmentAppender appender_;
   std::vector<protocol::Digest> digests_;
+  // Allocated by the first start_write().
+  std::optional<SealedBlocks> written_blocks_;
+  // Shared, so that every later call throws a write's error. It is destroyed first, which waits.
+  std::shared_future<void> write_;
 };
 
 }  // namespace slotlog::storage
