@@ -70,7 +70,8 @@ void report_successors(const std::filesystem::path& directory,
   if (logged_count > configs.size()) {
     std::cerr << fmt::format(
         "warning: the log names {} partitions, but the directory and the copy have {}. The new "
-        "site lacks the others and all of their orders, and their old nodes are not fenced.\n",
+        "site lacks the others and all of their orders, and their old nodes are not fenced. See "
+        "`slotlog add-partition --replace-lost`.\n",
         logged_count, configs.size());
   }
 }
