@@ -20,7 +20,7 @@ Json compare_with_replicas(storage::Archive& archive, const config::ClusterConfi
                            std::vector<storage::Damage>& damage) {
   Json comparisons = Json::array();
   for (const storage::Options& options : config::make_storage_options(config).values) {
-    const auto comparison = storage::compare_with_replica(archive, options.data_directory);
+    const auto comparison = storage::compare_with_replica(archive, options);
     if (!comparison) continue;
     if (comparison->damage) damage.push_back(*comparison->damage);
     comparisons.push_back({{"replica", get_value(options.owner.replica)},

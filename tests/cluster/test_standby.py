@@ -15,8 +15,8 @@ from harness.cluster import NODES, REPLICA_IDS, Cluster
 from harness.exchange import Exchange, read_driver_results
 from harness.load import run_checked_load
 from harness.proxy import delay_replicas
-from harness.standby import (continue_at_second_site, read_report, start_standby,
-                             wait_until_copied)
+from harness.standby import (continue_at_second_site, copy_client_files, read_report,
+                             start_standby, wait_until_copied)
 from harness.storage import list_segments, wait_until_durable
 from harness.waiting import wait_until
 
@@ -135,6 +135,31 @@ def test_a_copy_with_entries_that_a_recovery_replaced_is_kept(cluster: Cluster,
     assert tail.wait_for_exit() == 1 and "a recovery replaced" in tail.read_stderr()
     tail = cluster.start_process("tail-void", [*command, "--include-void"])
     assert tail.wait_for_exit() == 0 and parse_entries(tail.read_stdout()) == log
+
+
+@pytest.mark.parametrize("transport", ["network"])
+def test_a_fail_back_copy_is_not_compared_with_void_entries(cluster: Cluster,
+                                                            tmp_path: Path) -> None:
+    cluster.start()
+    cluster.commit_orders(1)
+    first_site, second_copy, copy = cluster.directory, tmp_path / "second-copy", tmp_path / "copy"
+    standby = start_standby(cluster, second_copy)
+    wait_until_copied(cluster, standby)
+    assert standby.terminate() == 0
+    cluster.commit_orders(1)
+    cluster.stop_nodes(*NODES)
+
+    cluster.directory = copy_client_files(first_site, tmp_path / "second-site")
+    cluster.read_output("promote", "--standby", second_copy)
+    cluster.start_nodes(*NODES)
+    cluster.commit_orders(1)
+    shutil.copy(cluster.directory / "cluster.toml", first_site)
+    standby = start_standby(cluster, copy, "--from-replica", 0, directory=first_site)
+    wait_until_copied(cluster, standby)
+    assert standby.terminate() == 0
+    assert "equals replica-1" in cluster.read_output("verify", "--archive", copy)
+    result = cluster.run_command("verify", "--archive", copy, directory=first_site)
+    assert result.returncode == 0 and "no replica's log was available" in result.stdout, result
 
 
 @ONLY_SHM

@@ -157,13 +157,19 @@ std::vector<ArchivedRange> find_missing_day_ranges(const Archive& archive,
   return ranges;
 }
 
-std::optional<ArchiveComparison> compare_with_replica(Archive& archive,
-                                                      const std::filesystem::path& data_directory) {
+std::optional<ArchiveComparison> compare_with_replica(Archive& archive, const Options& options) {
   std::optional<Archive> replica;
   try {
-    replica.emplace(data_directory);
+    replica.emplace(options.data_directory);
   } catch (const std::exception&) {
     return std::nullopt;  // The replica's own damage is no finding about the archive.
+  }
+  // Before a fail-back, the first site still has the replicas that the promotion replaced.
+  if (const std::uint64_t generation = replica->get_cluster().generation;
+      generation < archive.get_cluster().generation &&
+      replica->get_tip().next_index >
+          find_first_void_index(options.first_disputed_indexes, generation)) {
+    return std::nullopt;
   }
   const std::uint64_t batch_number =
       std::min(archive.get_tip().position.batch_number, replica->get_tip().position.batch_number);

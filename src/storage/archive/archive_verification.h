@@ -28,8 +28,8 @@ struct ArchiveComparison {
   std::optional<Damage> damage;
 };
 
-// Nothing if the replica's segments are missing, or have no position in common with `archive`.
-std::optional<ArchiveComparison> compare_with_replica(Archive& archive,
-                                                      const std::filesystem::path& data_directory);
+// Nothing if the segments of the replica of `options` are missing, have no position in common with
+// `archive`, or end with entries that the archive's later generation has replaced.
+std::optional<ArchiveComparison> compare_with_replica(Archive& archive, const Options& options);
 
 }  // namespace slotlog::storage
