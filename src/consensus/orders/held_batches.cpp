@@ -128,9 +128,7 @@ void HeldBatches::forget_orders(const HeldBatch& batch) {
 }
 
 std::optional<SessionSlot> HeldBatches::find_occupied_slot(std::size_t first_index) const {
-  const std::optional<SessionSlot> own = occupied_slots_.find_slot(first_index);
-  const std::optional<SessionSlot> other = pending_.find_occupied_slot(first_index);
-  return own && (!other || *own < *other) ? own : other;
+  return occupied_slots_.find_slot_in_union(first_index, pending_.get_occupied_slots());
 }
 
 bool HeldBatches::is_held(SessionId session, std::uint64_t sequence) const {

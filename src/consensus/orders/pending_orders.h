@@ -99,6 +99,7 @@ class PendingOrders {
       std::size_t first_index) const {
     return occupied_slots_.find_slot(first_index);
   }
+  [[nodiscard]] const SlotSet& get_occupied_slots() const { return occupied_slots_; }
   // True if the slot has had versions, and no commit, since the previous call for it.
   bool probe_stall(protocol::SessionSlot slot) {
     return std::exchange(slots_[slot].is_stalled, true);

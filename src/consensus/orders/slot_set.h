@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/assertion.h"
 #include "protocol/ids.h"
 
 // Collections of session slots. Whether an order changes them is unpredictable, so their updates
@@ -21,9 +22,15 @@ class SlotSet {
 
   // The lowest member at or above `first_index`, which is at most the slot count.
   [[nodiscard]] std::optional<protocol::SessionSlot> find_slot(std::size_t first_index) const {
+    return find_slot_in_union(first_index, *this);
+  }
+  // The same for the members of either set. `other` must have the same slot count.
+  [[nodiscard]] std::optional<protocol::SessionSlot> find_slot_in_union(
+      std::size_t first_index, const SlotSet& other) const {
+    SLOTLOG_ASSERT(other.words_.size() == words_.size());
     std::uint64_t mask = ~std::uint64_t{0} << first_index % kWordBits;
     for (std::size_t index = first_index / kWordBits; index < words_.size(); ++index) {
-      if (const std::uint64_t word = words_[index] & mask) {
+      if (const std::uint64_t word = (words_[index] | other.words_[index]) & mask) {
         return static_cast<protocol::SessionSlot>(index * kWordBits + std::countr_zero(word));
       }
       mask = ~std::uint64_t{0};

@@ -18,6 +18,17 @@ TEST(SlotSetTest, FindsMembersInOrderAcrossWords) {
   EXPECT_EQ(set.find_slot(128), std::nullopt);
 }
 
+TEST(SlotSetTest, FindsMembersOfEitherSet) {
+  SlotSet first(128);
+  SlotSet second(128);
+  first.add_slot(SessionSlot{70});
+  for (const std::uint32_t index : {5, 127}) second.add_slot(SessionSlot{index});
+  EXPECT_EQ(first.find_slot_in_union(0, second), SessionSlot{5});
+  EXPECT_EQ(first.find_slot_in_union(6, second), SessionSlot{70});
+  EXPECT_EQ(first.find_slot_in_union(71, second), SessionSlot{127});
+  EXPECT_EQ(first.find_slot_in_union(128, second), std::nullopt);
+}
+
 TEST(SlotQueueTest, HoldsEverySlotOnceThroughManyLaps) {
   constexpr std::uint32_t kSlotCount = 8;
   SlotQueue queue(kSlotCount);
