@@ -61,6 +61,34 @@ The last row has 28 and 30 polling threads on 28 cores, as chosen for a host of 
 - A user's firm can change, and with it its group. So a login is announced to the other groups, and one set under a mutex gives a user at most one session.
 - The reads and sends of a worker were a wrong guess of the first design: "one `recv` each, then all sends" makes each order wait for 250 us of sends.
 
+## The split of the cores
+
+These runs followed the removal of the delivery threads. They lasted 0.6 s, on 26 to 28 cores. At 1.5M/s an engine still has two busy threads, so a replica takes its lanes and three cores.
+
+| 1.5M/s: lanes; workers + generator threads | Busy threads | p50, us |
+|---|---|---|
+| 2; 4 + 4, before that removal | 30 | 2,736 |
+| 2; 4 + 4 | 27 | 1,729, 1,401 |
+| 2; 5 + 5 | 29 | 2,212, 2,507 |
+| **1; 4 + 4** | 24 | 791, 872 |
+| 1; 5 + 5 | 26 | 1,270, 905 |
+| 1; 4 + 6, and 6 + 5 | 26, 27 | 1,122, and 1,139 |
+| 1; 6 + 7 | 29 | 1,843 |
+
+With fewer than four spare cores, the writers displace polling threads, and an engine's two threads share a core. That costs more than another worker gains. So `bench` leaves four, and takes one lane if the TCP ends need the cores.
+
+| Attempt | With it | Without it | Verdict |
+|---|---|---|---|
+| One thread per group for orders and output, whose two cores go to the TCP ends; 1.5M/s | 3,097; with one lane 1,614 | 2,212; 1,270 | The thread's pass holds up both directions |
+| The same at 0.1M/s | 185 | 159 | A hand-over costs less than waiting for the other direction's system calls |
+| Every second send goes to the connection with the most output | 750, 864, 840 | 1,270, 905, 872 | Within the noise, and the 300th firm waited 9 to 38% longer |
+| 16 sends per pass instead of 4 | 1,679 | 1,401 | |
+| One group, at 0.1M/s | 151 | 159 | Within the noise |
+| Sender threads, at 0.1M/s | 428; with one lane 247, 264; with one group 179, 206 | 146; 159 | They shared cores with the other threads: the p99 was 2.4 to 3.7 ms, against 0.6 to 0.9 |
+
+None is kept, and both targets are missed. At 0.1M/s the best run had 45 us to the leader's timestamp, 77 us from there to the second engine, and 24 us back to the firm. So the commit is over half of it.
+At 1.5M/s the [limit](#the-limit) with four threads at each end is 680 us.
+
 ## Why engines slowed the commit
 
 They took the cores of the [sender threads](../docs/internals/links.md#sender-threads), which gain 30 us and need nine. Single runs at 0.1M/s, p50 in us:
@@ -77,5 +105,5 @@ The rest of the gap to Aeron Cluster is the commit's.
 
 ## What stands in the way
 
-- **1.5M/s in 260 us:** five more cores, or firms on other hosts, where a send also does not run the receiver's TCP input. The workers use plain sockets, so a user-space TCP library can be preloaded. Neither is measured.
+- **1.5M/s in 260 us:** about five more cores, or firms on other hosts, where a send also does not run the receiver's TCP input. The workers use plain sockets, so a user-space TCP library can be preloaded. Neither is measured.
 - **Three polling threads per engine** (delivery, applying and output) do 0.9 cores of work at 1.05M/s. When cores are short, the kernel puts two on one core, with 15,000 to 25,000 switches per second.

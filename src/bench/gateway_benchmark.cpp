@@ -136,10 +136,10 @@ class LogMatcher {
 // The number of workers, and of generator threads. A polling thread that shares its core waits for
 // whole time slices, so they get only the cores that the cluster and the engines leave.
 std::size_t choose_tcp_thread_count(std::size_t lane_count, const Workload& workload) {
-  // A replica's ordering and delivery threads, and its engine's applying and output threads.
-  constexpr std::size_t kOtherThreadsPerReplica = 4;
-  // For the writers, checkpoints and snapshots.
-  constexpr std::size_t kBackgroundCoreCount = 2;
+  // A replica's ordering thread, and its engine's applying and output threads.
+  constexpr std::size_t kOtherThreadsPerReplica = 3;
+  // For the writers, checkpoints and snapshots. With fewer, they displace polling threads.
+  constexpr std::size_t kBackgroundCoreCount = 4;
   const std::size_t core_count = count_available_cores();
   const auto count_used_cores = [&](std::size_t thread_count) {
     return protocol::kReplicaCount * (lane_count + kOtherThreadsPerReplica) + kBackgroundCoreCount +
@@ -183,6 +183,17 @@ GatewayLoadResult load_new_gateway(BenchmarkOptions options, std::vector<std::st
 }
 
 }  // namespace
+
+// journal/commit-to-firm.md has the measurements.
+void reserve_cores_for_gateway(config::Settings& settings, const Workload& workload) {
+  constexpr double kMaxRateOfOneLane = 2'000'000;
+  settings.cores_per_sender_thread = 0;
+  const std::size_t needed_count = count_needed_tcp_threads(workload);
+  if (workload.peak_rate <= kMaxRateOfOneLane &&
+      choose_tcp_thread_count(2, workload) < needed_count) {
+    settings.lane_count = 1;
+  }
+}
 
 Report run_gateway_benchmark(const BenchmarkOptions& options,
                              std::vector<std::string> gateway_arguments, Workload workload) {

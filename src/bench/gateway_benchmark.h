@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bench/benchmark.h"
+#include "config/settings.h"
 
 namespace slotlog::bench {
 
@@ -9,5 +10,9 @@ namespace slotlog::bench {
 [[nodiscard]] Report run_gateway_benchmark(const BenchmarkOptions& options,
                                            std::vector<std::string> gateway_arguments,
                                            Workload workload);
+
+// Changes the settings of a cluster on this host, so that the gateway's workers and the generator
+// get the cores of the sender threads and, if they need them, of all lanes but one.
+void reserve_cores_for_gateway(config::Settings& settings, const Workload& workload);
 
 }  // namespace slotlog::bench

@@ -227,8 +227,7 @@ class BenchCommand final : public Command {
                             .partition_count = partition_count_};
     plan.set_transport(get_transport());
     admin::fit_buffers_to_hosts(plan);
-    // The gateway and the generator take the remaining cores (journal/commit-to-firm.md).
-    if (uses_gateway()) plan.settings.cores_per_sender_thread = 0;
+    if (uses_gateway()) bench::reserve_cores_for_gateway(plan.settings, workload);
     admin::apply_settings(plan, settings_);
     admin::LaunchOptions launch;
     std::optional<admin::VirtualHosts> hosts;
