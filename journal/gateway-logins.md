@@ -26,5 +26,14 @@ On 28 cores with seven login threads, 4,000 users logged in within 3.19, 3.07 an
 are the signatures: 0.2 ms per login on each engine's output thread, and 0.3 ms on an output thread of the gateway. With one lane, four workers and four generator threads, these
 users then had 1.49M of 1.5M orders/s answered, with a p50 of 8.5 ms and a p90 of 135 ms. The [model of the TCP ends](commit-to-firm.md#the-limit) predicts a cycle of milliseconds there.
 
-10,000 users were not timed. Adding a user takes 1.2 ms among 600 firms and 2.9 ms among 4,000, because each command makes the lanes visit every session slot. And they need
-over 20,000 descriptors, which was that machine's hard limit.
+## 10,000 users
+
+`bench` gave no result for 10,000 users within 60 s. It had not reached their logins, and could not have completed them.
+
+| Cause | Rejected | Chosen |
+|---|---|---|
+| Each command made every lane scan 80,000 session slots for expired sessions | | Only a day's close does |
+| The ordering thread and the engines copied two map nodes per user at each command | Maps that share their unchanged parts: a container of our own | Flat maps, whose copy is one `memcpy` each |
+| A session kept its firm's key file open, for the lock on its number. With its socket, 10,000 users exceeded the limit of 20,000 descriptors | No lock for a gateway's sessions: a `Client` on its host would then wait 1 s for each used number | The lock belongs to the open file description, so a mapping of one page keeps it |
+
+A command still costs each lane about 0.4 ms with 10,000 firms, because it resets the voted cursors of all slots.

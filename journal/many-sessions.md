@@ -51,6 +51,20 @@ While one order of a batch belongs to a firm that is not direct, the whole batch
 2,000 sessions that send at once after 300 ms of silence had a p99 of 0.71 to 0.90 ms in four bursts. A single order after 200 ms took 64 to 114 us, against 15 us under load.
 My guess was sleeping threads, but `idle_mode = "spin"` gave 67 to 98 us. Cold caches remain as a guess. Nothing else was tried.
 
+### On the network
+
+The target of 1.5 times the p50 of 600 sessions is still missed. Each pair ran within one minute, for 0.7 to 1 s, while the other cores compiled.
+
+| Attempt | 600 firms: p50, us | 10,000: p50; p99 |
+|---|---|---|
+| None | 94, 132 | 161, 831; 87,556, 312,476 |
+| Four generator threads instead of the default, whose lag was 4 to 42 us | 132 | 261; 4,227 |
+| The scans for overdue orders search both sets of occupied slots together. Each step had searched the empty one to its end, for 4% of a lane's time. Kept | 126 | 259; 3,162 |
+| Both | 126 | 420; 27,132 |
+
+The bound is above 1: within a second most of the 10,000 firms have fewer than the 16 orders that make a firm direct, so nearly every batch is echoed, which is one more hop of
+four. And each order misses the cache in the generator, the client and the lane, where the state of 600 sessions fits. A lower count for direct firms was not tried here. The sessions opened within 4 to 5 s.
+
 ## A client per firm
 
 The regression against *R* on an EPYC machine (15 against 13 us) did not appear here, and was not removed. The profile is flat: a lane spends a quarter of its time on the sweep of 200 rings.
@@ -76,6 +90,47 @@ The orders then wait beyond the resend timeout, and signed resends and unpacked 
 | With that, one batch in flight while the latency is high | 0.61M/s | 1.49M/s at a p50 of 3.3 ms | Not kept: within the noise, and the datagrams did not fall |
 | With the first, reading up to 512 datagrams per pass | 0.69M/s, and the socket dropped none instead of 42,000 | 1.08M/s | Not kept: a flood would hold the thread 16 times as long |
 | The first, with [credits](flow-control.md) and the later transport | 1.10M/s. The quieter half of the firms has a p50 of 2.7 ms | | |
+
+### The batch cost
+
+**The limit.** A batch costs a lane about 8 us: a read, a hold, and a send of 5 us for its acknowledgment. Beside 750,000 orders/s that leaves about 70,000 batches/s per lane,
+where the clients sent one for nearly every order. For a fixed rate of batches, the mean wait is lowest if a firm's interval is inversely proportional to the square root of its rate.
+With Zipf(1.0) and two lanes that is 0.3 ms for the busiest firm and 1.4 ms for the 20th, which has the median order. So the p50 cannot be much below 1 ms.
+
+A client gets those intervals without knowing any rate if it sends when its orders' waiting times add up to a constant. The lane announces that constant.
+
+| Option | Verdict |
+|---|---|
+| One batch in flight per client | On paper an order waits 1.5 intervals instead of 0.5, because the interval is then a queue in the lane |
+| The client derives the cost from its latency | It needs a gain of about 30, so one stall of 1 ms would delay orders for 30 |
+| One socket per lane, read by `recvmmsg` | It was so already |
+| **The lane raises a cost while its links wait for their responses** | Chosen |
+
+Single runs of `--client-per-firm` for 0.5 to 1.2 s, with two lanes, on 22 to 28 cores. Most had no sender threads. The rows are cumulative.
+
+| Change | Committed of 1.5M/s | p50, ms | What the next profile showed |
+|---|---|---|---|
+| None | 0.62, 0.68, 0.63 | 346 to 784 | |
+| The cost, and a link is flushed out of turn for 16 orders instead of 16 responses | 1.30, 0.90, 0.90 | 4.5, 173, 600 | The credit fell to ten orders, which made the batches small again |
+| A quarter of the cost is added to the credit's target latency | 1.02, 1.25 | 493, 5.3 | The leader read 32 orders per pass of 40 us, so batches waited 1.5 ms in its rings |
+| A pass reads 256 orders from network links | 1.49 | 1.5 | Seven runs with another rule for flushing collapsed to 0.9M/s: the leader's passes took 0.5 ms, and all batches were unpacked |
+| A revocation repeats only that firm's echoes | 1.49; with that rule 0.90, 1.00 | 1.4; 72, 359 | `echo_slot` left the followers' profiles, and the leader's `handle_echo` halved. The collapse remained |
+| A socket's backlog gets as much time as the rest of the pass | 1.49; with that rule 1.49 | 1.5; 2.2 | |
+| All, with default settings | 1.49 | 1.2 | The quieter half of the firms waits 3 to 4 ms |
+
+**The collapse.** The leader read 32 datagrams per pass. Once its socket held more than a failure timeout of them, it returned the followers' repeated echoes of batches that it had not read yet.
+They unpacked those, and the single echoes lengthened the leader's passes further. I first blamed the clients' resends and the unpacking of stalled links, and lengthened both timeouts. Neither
+ended the collapse, and neither is kept. With the socket drained, an offer of 3M/s commits 2.0 and 2.1M/s, against 1.3.
+
+| From the final code | Committed | p50, ms |
+|---|---|---|
+| Clients ignore the cost | 0.89 | 8.7 |
+| 32 orders per pass | 1.33 | 5.7 |
+| A target of 4, 16 or 32 waiting links | 1.49 | 1.5, 1.6, 1.4 |
+| A delay of up to 8 ms instead of 4 | 1.48 | 1.5 |
+| Two flushes per pass instead of four; out of turn from 8 orders | 1.49 | 1.5; 2.2 |
+
+*R* commits 0.44 to 0.71M/s of this load, so its p50 is a backlog. The 2.3 ms of the target came from four lanes on another host. What remains is the leader's send per batch, with the cost at its maximum.
 
 ## 100 subscribers
 
