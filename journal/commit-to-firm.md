@@ -70,7 +70,7 @@ These runs followed the removal of the delivery threads. They lasted 0.6 s, on 2
 | 2; 4 + 4, before that removal | 30 | 2,736 |
 | 2; 4 + 4 | 27 | 1,729, 1,401 |
 | 2; 5 + 5 | 29 | 2,212, 2,507 |
-| **1; 4 + 4** | 24 | 791, 872 |
+| **1; 4 + 4** | 24 | 791, 872; later, with nothing to compare, 1,532, 1,352 |
 | 1; 5 + 5 | 26 | 1,270, 905 |
 | 1; 4 + 6, and 6 + 5 | 26, 27 | 1,122, and 1,139 |
 | 1; 6 + 7 | 29 | 1,843 |
