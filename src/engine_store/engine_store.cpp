@@ -333,8 +333,12 @@ void EngineStore::add_segments(std::span<const WrittenSegment> segments) {
     if (!segment.index.tables.empty()) stage_segment(segment);
   }
   for (const WrittenSegment& segment : segments) {
-    unlist_segments(segment.index.name.first_index, segment.index.name.last_index);
-    remove_segment_files(segment.index.name.first_index, segment.index.name.last_index);
+    const SegmentName& name = segment.index.name;
+    // Until the manifest is saved, these messages have no index, and readers must not skip them.
+    // EngineMirror::poll_mirror() clears the flag.
+    if (!find_segments(name.first_index, name.last_index).empty()) output_.set_awaits_index(true);
+    unlist_segments(name.first_index, name.last_index);
+    remove_segment_files(name.first_index, name.last_index);
   }
   for (const WrittenSegment& segment : segments) {
     if (segment.index.tables.empty()) continue;

@@ -62,6 +62,19 @@ TEST_F(EngineStoreTest, ADamagedBlockIsNotRead) {
   EXPECT_THAT(list_damaged_files(store_->get_directory()), ElementsAre(get_output_path(0, 1)));
 }
 
+// The failed write of the manifest stops the replacement halfway.
+TEST_F(EngineStoreTest, ReadersAwaitASegmentThatIsBeingReplaced) {
+  const StoredOutput& output = store_->get_output();
+  store_interval(100);
+  EXPECT_FALSE(output.awaits_index());
+  const std::filesystem::path path = storage::get_manifest_path(store_->get_directory());
+  std::filesystem::remove(path);
+  std::filesystem::create_directory(path);
+  EXPECT_THROW(store_interval(100), std::exception);
+  TableCache cache;
+  EXPECT_TRUE(output.read_block(0, 1, UINT64_MAX, cache) || output.awaits_index());
+}
+
 TEST_F(EngineStoreTest, AReplayNeverReplacesCertifiedFiles) {
   store_interval(100);
   certify_snapshot(100, 101);
