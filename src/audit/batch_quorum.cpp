@@ -16,6 +16,8 @@ namespace {
 
 // Beyond this, the source's records wait in its link until a witness confirms earlier ones.
 constexpr std::size_t kMaxUnconfirmedBytes = std::size_t{32} << 20;
+// Long enough for the other replicas' failures to arrive, which check_quorum_failures() needs.
+constexpr Duration kRetryInterval = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -44,6 +46,7 @@ bool BatchQuorum::poll_records(MonotonicTime now, ByteVector& records) {
     if (replica != source_) compare_sample(replica, records);
   }
   if (!has_input) client::check_quorum_failures(replicas_, next_index_);
+  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) retry_if_trimmed(replica, now);
   const bool has_alternative =
       can_send((source_ + 1) % kReplicaCount) || can_send((source_ + 2) % kReplicaCount);
   if ((!can_send(source_) && has_alternative) ||
@@ -114,6 +117,20 @@ void BatchQuorum::request_sample(std::size_t replica) {
   const std::optional<BatchRecord> batch = read_batch_record(remaining);
   replicas_[replica].request_one_batch(batch ? get_value(batch->header.first_index) : next_index_);
   samples_[replica] = {confirmed_bytes_ + offset};
+}
+
+// A replica that has reported a trimmed index may backfill it, and may be the only witness.
+void BatchQuorum::retry_if_trimmed(std::size_t replica, MonotonicTime now) {
+  const std::optional<client::LogSource::Failure> failure = replicas_[replica].get_failure();
+  if (replica == source_ || !failure || !failure->first_index) {
+    retry_times_[replica] = MonotonicTime::max();
+  } else if (now < retry_times_[replica]) {
+    retry_times_[replica] = std::min(retry_times_[replica], now + kRetryInterval);
+  } else {
+    replicas_[replica].request_one_batch(next_index_);
+    samples_[replica] = {confirmed_bytes_};
+    retry_times_[replica] = MonotonicTime::max();
+  }
 }
 
 // Restarts the source's stream if no other replica can send. That also reveals whether it has

@@ -47,6 +47,7 @@ class BatchQuorum {
   // Appends the records that the witness's sample confirms, and requests its next sample.
   void compare_sample(std::size_t replica, ByteVector& records);
   void request_sample(std::size_t replica);
+  void retry_if_trimmed(std::size_t replica, MonotonicTime now);
   void select_next_source();
   [[nodiscard]] bool can_send(std::size_t replica) const;
   [[nodiscard]] bool has_buffer_space() const;
@@ -56,6 +57,9 @@ class BatchQuorum {
   std::size_t source_ = 0;
   SourceDeadline deadline_;
   std::array<Sample, protocol::kReplicaCount> samples_;
+  // When to repeat the request to a witness that lacks its batch; the maximum for any other
+  // replica.
+  std::array<MonotonicTime, protocol::kReplicaCount> retry_times_{};
   // The source's records from `next_index_` on, and the offset of the last one.
   ByteVector unconfirmed_records_;
   std::size_t last_record_offset_ = 0;

@@ -142,6 +142,8 @@ class Standby {
             "{}; copy the archived segments in between to {} and start again", error.what(),
             storage::get_segment_directory(options_->output_directory).string()));
       }
+      spdlog::warn("the copy omits the entries before index {}: {}", error.get_first_index(),
+                   error.what());
       subscribe_from(error.get_first_index());
       return true;
     }

@@ -236,6 +236,7 @@ def test_a_copy_of_a_trimmed_log_is_restorable(cluster: Cluster, tmp_path: Path,
     wait_until_trimmed(cluster, read_entries(cluster, "--archive", copy)[0]["index"])
     wait_until_copied(cluster, standby)
     assert standby.terminate() == 0
+    assert "the copy omits the entries before index" in standby.read_stderr()
     if adds_segments:
         shutil.rmtree(copy / "checkpoints")
         assert_failure(cluster.run_command("init", "--from-cluster", cluster.directory,

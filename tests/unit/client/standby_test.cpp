@@ -35,6 +35,30 @@ std::vector<ByteVector> make_log(std::uint64_t first_timestamp_ns) {
   return records;
 }
 
+ByteVector read_records(std::span<const ByteVector> log, const Subscribe& request) {
+  ByteVector records;
+  for (std::size_t index = get_value(request.from_index);
+       index <= log.size() && records.size() < request.byte_limit; ++index) {
+    records.insert(records.end(), log[index - 1].begin(), log[index - 1].end());
+  }
+  return records;
+}
+
+// Runs a standby until its copy has `last_index`, or for 50 s. Returns the copy's last index.
+std::uint64_t copy_log(client::MockCluster& cluster, std::uint64_t last_index) {
+  const MonotonicTime deadline = MonotonicTime::clock::now() + 50s;
+  std::uint64_t durable_index = 0;
+  const StandbyOptions options{
+      .output_directory = cluster.get_config().directory / "copy",
+      .report_status = [&](const StandbyStatus& status) { durable_index = status.durable_index; },
+      .should_stop =
+          [&] { return durable_index == last_index || MonotonicTime::clock::now() > deadline; }};
+  auto standby = std::async(std::launch::async, run_standby, cluster.get_config(), options);
+  while (standby.wait_for(1ms) != std::future_status::ready) cluster.poll_cluster();
+  standby.get();
+  return durable_index;
+}
+
 // The liar is the first replica that the standby asks for more than one batch.
 class LyingSourceTest : public testing::TestWithParam<Lie> {
  protected:
@@ -68,11 +92,7 @@ class LyingSourceTest : public testing::TestWithParam<Lie> {
     if (request == nullptr) return;
     if (liar_ == nullptr && request->byte_limit > 1) liar_ = &link;
     const std::vector<ByteVector>& log = liar_ == &link ? false_log_ : true_log_;
-    ByteVector records;
-    for (std::size_t index = get_value(request->from_index);
-         index <= log.size() && records.size() < request->byte_limit; ++index) {
-      records.insert(records.end(), log[index - 1].begin(), log[index - 1].end());
-    }
+    const ByteVector records = read_records(log, *request);
     cluster_.send_message<SubscriberResponse>(
         link,
         LogData{request->stream_id, 0, LogIndex{kEntryCount}, records, LogIndex{kEntryCount}});
@@ -86,16 +106,7 @@ class LyingSourceTest : public testing::TestWithParam<Lie> {
 
 TEST_P(LyingSourceTest, NeitherChangesNorStopsTheCopy) {
   const std::filesystem::path directory = cluster_.get_config().directory / "copy";
-  const MonotonicTime deadline = MonotonicTime::clock::now() + 50s;
-  std::uint64_t durable_index = 0;
-  const StandbyOptions options{
-      .output_directory = directory,
-      .report_status = [&](const StandbyStatus& status) { durable_index = status.durable_index; },
-      .should_stop =
-          [&] { return durable_index == kEntryCount || MonotonicTime::clock::now() > deadline; }};
-  auto standby = std::async(std::launch::async, run_standby, cluster_.get_config(), options);
-  while (standby.wait_for(1ms) != std::future_status::ready) cluster_.poll_cluster();
-  standby.get();
+  copy_log(cluster_, kEntryCount);
 
   std::vector<ByteVector> copied_log;
   storage::Archive(directory).visit_batches(LogIndex{1}, [&](const DigestedBatch& batch) {
@@ -108,6 +119,33 @@ TEST_P(LyingSourceTest, NeitherChangesNorStopsTheCopy) {
 INSTANTIATE_TEST_SUITE_P(Lies, LyingSourceTest,
                          testing::Values(Lie::kFirstPayload, Lie::kMiddlePayload, Lie::kLastPayload,
                                          Lie::kBlockCount, Lie::kOtherChain, Lie::kSilence));
+
+// Replica 2 is down, and the witness lacks the first entries at its first request.
+TEST(StandbyTest, ContinuesOnceItsOnlyWitnessHasBackfilled) {
+  client::MockCluster cluster(config::Transport::kSharedMemory);
+  cluster.stop_replica(ReplicaId{2});
+  const std::vector<ByteVector> log = make_log(0);
+  std::uint64_t last_index = kEntryCount / 2;
+  bool is_backfilling = false;
+  cluster.on_subscriber_request = [&](link::Link& link, ByteSpan bytes) {
+    const SubscriberRequest message = decode_message<SubscriberRequest>(bytes).value();
+    const auto* request = std::get_if<Subscribe>(&message);
+    if (request == nullptr) return;
+    if (request->byte_limit == 1 && std::exchange(is_backfilling, false)) {
+      return cluster.send_message<SubscriberResponse>(
+          link, LogError{request->stream_id, LogIndex{kEntryCount}});
+    }
+    cluster.send_message<SubscriberResponse>(
+        link,
+        LogData{request->stream_id, 0, LogIndex{last_index},
+                read_records(std::span(log).first(last_index), *request), LogIndex{last_index}});
+  };
+  ASSERT_EQ(copy_log(cluster, last_index), last_index);
+  last_index = kEntryCount;
+  is_backfilling = true;
+  EXPECT_EQ(copy_log(cluster, last_index), last_index);
+  EXPECT_FALSE(is_backfilling);
+}
 
 // The log has one entry per millisecond. Returns when the source first misses its deadline, within
 // 10 s, if it starts `lag_ms` behind and delivers `percent` of the log's rate.
