@@ -34,8 +34,12 @@ def resume_session(client: "slotlog.Client") -> "slotlog.Session":
 
 def commit_tokens(client: "slotlog.Client", session: "slotlog.Session", tokens: range) -> list[int]:
     """Returns the acknowledged indexes."""
-    assert all(client.submit(session, format_enter_order(token)) for token in tokens)
-    outcomes = poll_until(client, lambda: is_resolved(client, session))
+    outcomes: list[slotlog.Outcome] = []
+    for token in tokens:
+        # A stall of the host shrinks the congestion window.
+        while not client.submit(session, format_enter_order(token)):
+            outcomes += client.wait(0.01)
+    outcomes += poll_until(client, lambda: is_resolved(client, session))
     assert [outcome.is_committed for outcome in outcomes] == [True] * len(tokens)
     return [outcome.log_index for outcome in outcomes]
 
