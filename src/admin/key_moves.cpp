@@ -106,23 +106,6 @@ RouteTable get_table(const LoggedRoutes& logged, std::uint64_t day) {
   return std::move(routes.current);
 }
 
-// The moves that give each key of `table` the partition that it has in `reference`.
-RouteTable find_differences(const MarketClient& market, const RouteTable& table,
-                            const RouteTable& reference) {
-  const std::uint64_t hash_partition_count = market.get_config().settings.hash_partition_count;
-  const RoutingMap map = client::make_routing_map(hash_partition_count, table);
-  const RoutingMap reference_map = client::make_routing_map(hash_partition_count, reference);
-  RouteTable keys = table;
-  keys.insert(boost::container::ordered_unique_range, reference.begin(), reference.end());
-  RouteTable moves;
-  for (const auto& [key, unused] : keys) {
-    const std::uint32_t partition = reference_map.find_partition(get_key_text(key));
-    if (map.find_partition(get_key_text(key)) != partition)
-      moves.emplace_hint(moves.end(), key, partition);
-  }
-  return moves;
-}
-
 // Empty if `partitions` agree on each key's owner on `day`.
 std::string describe_differences(const MarketClient& market,
                                  std::span<const LoggedRoutes> partitions, std::uint64_t day) {
@@ -130,7 +113,7 @@ std::string describe_differences(const MarketClient& market,
   const RouteTable reference = get_table(partitions.front(), day);
   RouteTable differences;
   for (const LoggedRoutes& logged : partitions) {
-    differences.merge(find_differences(market, get_table(logged, day), reference));
+    differences.merge(find_differences(market.get_config(), get_table(logged, day), reference));
   }
   std::vector<std::string_view> keys;
   for (const auto& [key, unused] : differences) keys.push_back(get_key_text(key));
@@ -167,7 +150,8 @@ void align_late_partitions(MarketClient& market, std::vector<LoggedRoutes>& part
                describe_differences(market, partitions, day));
   RouteTable moves;
   for (const LoggedRoutes& logged : partitions) {
-    moves.merge(find_differences(market, get_table(logged, day), closed.front().routes.current));
+    moves.merge(find_differences(market.get_config(), get_table(logged, day),
+                                 closed.front().routes.current));
   }
   // A partition that agrees logs them too, which fails an overlapping move_keys().
   for (const bool is_taken : {false, true}) {
@@ -186,6 +170,22 @@ void align_late_partitions(MarketClient& market, std::vector<LoggedRoutes>& part
 }
 
 }  // namespace
+
+RouteTable find_differences(const config::ClusterConfig& config, const RouteTable& table,
+                            const RouteTable& reference) {
+  const std::uint64_t hash_partition_count = config.settings.hash_partition_count;
+  const RoutingMap map = client::make_routing_map(hash_partition_count, table);
+  const RoutingMap reference_map = client::make_routing_map(hash_partition_count, reference);
+  RouteTable keys = table;
+  keys.insert(boost::container::ordered_unique_range, reference.begin(), reference.end());
+  RouteTable moves;
+  for (const auto& [key, unused] : keys) {
+    const std::uint32_t partition = reference_map.find_partition(get_key_text(key));
+    if (map.find_partition(get_key_text(key)) != partition)
+      moves.emplace_hint(moves.end(), key, partition);
+  }
+  return moves;
+}
 
 void prepare_moves_for_close(MarketClient& market, std::uint64_t closing_day) {
   std::vector<LoggedRoutes> partitions = market.query_partitions(query_routes);

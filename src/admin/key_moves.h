@@ -16,6 +16,11 @@ struct LoggedRoutes {
 
 [[nodiscard]] LoggedRoutes query_routes(OperatorClient& client);
 
+// The moves that give each key of `table` the partition that it has in `reference`.
+[[nodiscard]] protocol::RouteTable find_differences(const config::ClusterConfig& config,
+                                                    const protocol::RouteTable& table,
+                                                    const protocol::RouteTable& reference);
+
 // Logs `moves` after the command `command_number`, and advances that. Throws std::runtime_error if
 // another command intervenes.
 void log_moves(OperatorClient& client, const protocol::RouteTable& moves,

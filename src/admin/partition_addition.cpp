@@ -64,21 +64,6 @@ std::uint64_t count_sharing_partitions(std::span<const ClusterConfig> market,
   return count;
 }
 
-// The nodes of this configuration have no address, and no file outside of its directory.
-ClusterConfig make_staging_config(ClusterConfig config) {
-  ClusterPlan plan{.settings = config.settings};
-  plan.set_transport(config::Transport::kSharedMemory);
-  config.settings = plan.settings;
-  config.settings.socket_directory = config.settings.shared_memory_directory = kStagingRuntimeName;
-  config.settings.archive_command.clear();
-  config.settings.retention_bytes = config.settings.retention_seconds = 0;
-  config.settings.metrics_base_port = 0;
-  config.settings.idle_mode = link::IdleMode::kSleep;
-  config.replica_addresses = config.memnode_addresses = {};
-  config.spares.clear();
-  return config;
-}
-
 // The nodes of a killed run stop by themselves, and write to their directory until then.
 void wait_for_staging_nodes(const fs::path& staging_directory) {
   const MonotonicTime deadline = MonotonicTime::clock::now() + kStartTimeout;
@@ -158,6 +143,20 @@ void seed_log(OperatorOptions options, const ClusterConfig& staging,
 }
 
 }  // namespace
+
+ClusterConfig make_staging_config(ClusterConfig config) {
+  ClusterPlan plan{.settings = config.settings};
+  plan.set_transport(config::Transport::kSharedMemory);
+  config.settings = plan.settings;
+  config.settings.socket_directory = config.settings.shared_memory_directory = kStagingRuntimeName;
+  config.settings.archive_command.clear();
+  config.settings.retention_bytes = config.settings.retention_seconds = 0;
+  config.settings.metrics_base_port = 0;
+  config.settings.idle_mode = link::IdleMode::kSleep;
+  config.replica_addresses = config.memnode_addresses = {};
+  config.spares.clear();
+  return config;
+}
 
 ClusterPlan plan_added_partition(std::span<const ClusterConfig> market,
                                  const ClusterPlan& placement,

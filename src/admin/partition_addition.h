@@ -36,4 +36,7 @@ void announce_partition(OperatorOptions options, std::span<const config::Cluster
 std::optional<std::filesystem::path> finish_partition(std::span<const config::ClusterConfig> market,
                                                       std::uint32_t partition);
 
+// The nodes of this configuration have no address, and no file outside of its directory.
+[[nodiscard]] config::ClusterConfig make_staging_config(config::ClusterConfig config);
+
 }  // namespace slotlog::admin

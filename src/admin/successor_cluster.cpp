@@ -8,6 +8,7 @@
 
 #include "admin/cluster_recovery.h"
 #include "admin/key_change.h"
+#include "admin/late_partitions.h"
 #include "base/directory_contents.h"
 #include "base/errors.h"
 #include "base/file_link.h"
@@ -249,6 +250,8 @@ SuccessorStart create_successor_cluster(const fs::path& directory, const Success
                             certificates, registry.get_engine_ledger());
     start.has_terminal_halt = predecessor.generation < min_generation;
     start.logged_partition_count = registry.count_partitions();
+    start.day = registry.get_day();
+    start.routes = registry.get_routes();
   });
   return start;
 }
@@ -300,6 +303,12 @@ std::vector<SuccessorStart> create_successor_market(const fs::path& directory,
   create_partition(0, [&] {
     for (std::size_t index = 1; index < plans.size(); ++index) create_partition(index, [] {});
   });
+  try {
+    halt_late_partitions(directory, plans, starts);
+  } catch (const std::exception&) {
+    remove_directory_contents(directory);
+    throw;
+  }
   return starts;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/cluster_creation.h"
+#include "protocol/registry.h"
 
 namespace slotlog::admin {
 
@@ -14,6 +15,11 @@ struct SuccessorStart {
   bool has_terminal_halt = false;
   // See protocol::Registry::count_partitions().
   std::uint32_t logged_partition_count = 0;
+  // At the end of the copy.
+  protocol::TradingDay day;
+  protocol::Routes routes;
+  // The copy ends before a close at which keys moved, so the partition starts halted.
+  bool has_missed_moves = false;
 };
 
 struct SuccessorPlan {

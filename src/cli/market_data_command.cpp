@@ -6,6 +6,8 @@
 #include "base/shutdown_signal.h"
 #include "cli/market_command.h"
 #include "cli/market_report.h"
+#include "cli/partition_monitor.h"
+#include "config/config_file.h"
 #include "market_data/publisher.h"
 
 namespace slotlog::cli {
@@ -91,11 +93,18 @@ class MarketDataCommand final : public MarketCommand {
       destination.port = get_partition_port("the port of --to", destination.port);
     }
     options_.request_port = get_partition_port("--request-port", options_.request_port);
-    if (subscriber_id_) options_.key_name = fmt::format("subscriber-{}", *subscriber_id_);
-    if (reader_id_) options_.key_name = fmt::format("reader-{}", *reader_id_);
+    std::optional<link::PeerIdentity> identity;
+    if (subscriber_id_) identity = {link::Role::kSubscriber, *subscriber_id_};
+    if (reader_id_) identity = {link::Role::kReader, *reader_id_};
+    if (identity) options_.key_name = link::format_identity(*identity);
     install_shutdown_handler();
     market_data::Publisher publisher(options_);
     spdlog::info("serving requests on {}", link::format_endpoint(publisher.get_request_endpoint()));
+    const config::ClusterConfig config = config::load_cluster_config(options_.cluster_directory);
+    std::optional<PartitionMonitor> monitor;
+    if (covers_whole_market() && config.settings.partition == 0) {
+      monitor.emplace(config, select_query_identity(config, identity));
+    }
     for (bool has_announced = false; !is_shutdown_requested();) {
       publisher.poll_stream();
       if (publisher.is_ready() && !std::exchange(has_announced, true))

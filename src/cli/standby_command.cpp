@@ -67,7 +67,7 @@ class StandbyCommand final : public MarketCommand {
     options_.report_status = std::bind_front(&StandbyCommand::report_status, this);
     std::optional<PartitionMonitor> monitor;
     if (covers_whole_market() && config.settings.partition == 0)
-      monitor.emplace(config, options_.subscriber_id);
+      monitor.emplace(config, link::PeerIdentity{link::Role::kSubscriber, options_.subscriber_id});
     audit::run_standby(config, options_);
     return ExitCode::kSuccess;
   }

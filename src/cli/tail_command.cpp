@@ -4,16 +4,19 @@
 #include <limits>
 #include <utility>
 
+#include "admin/operator_client.h"
 #include "audit/log_history.h"
 #include "base/time.h"
 #include "cli/entry_format.h"
 #include "cli/market_command.h"
 #include "cli/market_report.h"
+#include "cli/partition_monitor.h"
 #include "cli/standard_output.h"
 #include "cli/tail_output.h"
 #include "cli/time_range.h"
 #include "config/config_file.h"
 #include "config/layout.h"
+#include "config/market.h"
 #include "config/storage_options.h"
 #include "slotlog/subscriber.h"
 
@@ -110,14 +113,37 @@ class TailCommand final : public MarketCommand {
           "--reader requires --stream or --output, because a reader's key cannot read the log");
     }
     check_archive_options();
-    if (prints_output_ || stream_name_) {
-      print_output();
+    const std::optional<config::ClusterConfig> config = load_optional_config();
+    // Partition 0 logs each addition first. --from selects the entries of one log.
+    if (!config || config->settings.partition != 0 || !covers_whole_market() || from_index_ > 1U) {
+      print_partition();
       return ExitCode::kSuccess;
     }
-    if (archive_path_) {
-      print_archive();
-      return ExitCode::kSuccess;
+    const std::size_t known_count = config::count_partitions(config->directory);
+    std::optional<PartitionMonitor> monitor;
+    if (follows_) monitor.emplace(*config, select_identity(*config));
+    print_partition();
+    if (!has_read_whole_log_ && !archive_path_ && !follows_) {
+      logged_partition_count_ = std::max(
+          logged_partition_count_, try_query_partition_count(*config, select_identity(*config)));
     }
+    if (logged_partition_count_ <= known_count) return ExitCode::kSuccess;
+    throw InputError("the output is incomplete: " + admin::describe_missing_partition(known_count));
+  }
+
+ private:
+  [[nodiscard]] link::PeerIdentity select_identity(const config::ClusterConfig& config) const {
+    std::optional<link::PeerIdentity> identity;
+    if (prints_output_ && select_key_name().empty())
+      identity = {link::Role::kFirm, firm_.value_or(0)};
+    if (subscriber_id_) identity = {link::Role::kSubscriber, *subscriber_id_};
+    if (reader_id_) identity = {link::Role::kReader, *reader_id_};
+    return select_query_identity(config, identity);
+  }
+
+  void print_partition() {
+    if (prints_output_ || stream_name_) return print_output();
+    if (archive_path_) return print_archive();
     options_.requires_two_replicas |= options_.is_durable;
     if (!replica_ && !options_.requires_two_replicas) {
       throw InputError("--replica is required, unless --quorum, --durable or --archive is given");
@@ -131,7 +157,8 @@ class TailCommand final : public MarketCommand {
     for (int attempt = 1;; ++attempt) {
       try {
         print_log();
-        return ExitCode::kSuccess;
+        has_read_whole_log_ = options_.from_index == 1 && !range_.until_ns;
+        return;
       } catch (const IndexNotRetainedError& error) {
         if (from_index_ || range_.since_ns || has_printed_ || attempt == kMaxStartAttempts) throw;
         options_.from_index = std::max(options_.from_index, error.get_first_index());
@@ -140,7 +167,6 @@ class TailCommand final : public MarketCommand {
     }
   }
 
- private:
   // --from usually selects entries to inspect, and does not continue an earlier run.
   void assume_current_generation() {
     const config::ClusterConfig config = config::load_cluster_config(options_.cluster_directory);
@@ -283,6 +309,7 @@ class TailCommand final : public MarketCommand {
       if (entry.index > last_index || entry.timestamp_ns > range_.until_ns.value_or(UINT64_MAX)) {
         return false;
       }
+      record_added_partition(entry);
       // An entry of no session has generation 0.
       const bool is_of_firm =
           !firm_ || (entry.session.firm == firm_ && entry.session.generation > 0);
@@ -291,6 +318,12 @@ class TailCommand final : public MarketCommand {
       }
       return true;
     });
+  }
+
+  void record_added_partition(const Entry& entry) {
+    const std::optional<AdminCommand> command = decode_command(entry);
+    if (!command || command->action != AdminAction::kAddPartition) return;
+    logged_partition_count_ = std::max(logged_partition_count_, command->subject + 1);
   }
 
   void report_false_entries(const Subscriber& subscriber) {
@@ -319,6 +352,9 @@ class TailCommand final : public MarketCommand {
   std::optional<std::uint32_t> firm_;
   std::optional<std::uint32_t> subscriber_id_;
   std::optional<std::uint32_t> reader_id_;
+  // The lower bound of the market's partition count that the entries so far have shown.
+  std::uint32_t logged_partition_count_ = 0;
+  bool has_read_whole_log_ = false;
   bool prints_output_ = false;
   std::optional<std::uint32_t> session_number_;
   std::optional<std::string> stream_name_;

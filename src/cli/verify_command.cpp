@@ -3,16 +3,20 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/operator_client.h"
 #include "base/core_count.h"
+#include "base/errors.h"
 #include "base/hex.h"
 #include "cli/market_command.h"
 #include "cli/market_report.h"
 #include "cli/verify_archive.h"
 #include "config/config_file.h"
 #include "config/layout.h"
+#include "config/market.h"
 #include "config/node_keyring.h"
 #include "config/storage_options.h"
 #include "storage/archive/archive.h"
+#include "storage/checkpoints/checkpoint_files.h"
 #include "storage/offline/firm_capacity.h"
 #include "storage/offline/verification.h"
 
@@ -113,6 +117,27 @@ void print_json(const storage::Verification& verification) {
   fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
+// The partition count at the end of the log in `options.data_directory`, which is a replica's or a
+// standby's. It ignores what follows damage, which the verification reports.
+std::uint32_t read_partition_count(storage::Options options) {
+  options.firm_count = protocol::kMaxFirmCount;
+  options.report_event = [](std::string_view) {};
+  std::optional<protocol::SessionTable> table;
+  try {
+    storage::Archive archive(options.data_directory, options.first_void_indexes);
+    if (!archive.may_grow()) return 0;
+    table.emplace(storage::load_newest_table(options));
+    archive.visit_batches(table->get_tip().next_index, [&](const protocol::DigestedBatch& batch) {
+      if (!verify_digested_batch(batch, table->get_tip())) return false;
+      table->apply_batch(batch.record);
+      return true;
+    });
+  } catch (const std::exception& error) {
+    spdlog::debug("cannot read the partition count: {}", error.what());
+  }
+  return table ? table->get_registry().count_partitions() : 0;
+}
+
 class VerifyCommand final : public MarketCommand {
  public:
   void add_options(OptionParser& parser) override {
@@ -153,6 +178,7 @@ class VerifyCommand final : public MarketCommand {
   ExitCode run_partition() override {
     const ArchiveVerificationOptions archive_options{thread_count_, prints_json_,
                                                      allows_partial_days_};
+    if (exists(config::get_config_path(directory_))) check_market_directory();
     if (archive_path_) {
       return run_archive_verification(get_partition_path(*archive_path_),
                                       config::load_cluster_config(directory_), archive_options);
@@ -178,6 +204,25 @@ class VerifyCommand final : public MarketCommand {
   }
 
  private:
+  // Throws InputError if the command is for the whole market, and a log names a partition that DIR
+  // lacks.
+  void check_market_directory() const {
+    const config::ClusterConfig config = config::load_cluster_config(directory_);
+    if (!is_market_member() && !is_only_partition(config)) return;
+    const auto replicas = config::make_storage_options(config);
+    std::vector<storage::Options> logs(replicas.values.begin(), replicas.values.end());
+    if (archive_path_) {
+      logs.push_back(replicas.values.front());
+      logs.back().data_directory = get_partition_path(*archive_path_);
+    }
+    const std::size_t known_count = config::count_partitions(config::get_market_directory(config));
+    for (const storage::Options& log : logs) {
+      if (read_partition_count(log) <= known_count) continue;
+      throw InputError(admin::describe_missing_partition(known_count) +
+                       ". --partition verifies one partition");
+    }
+  }
+
   std::filesystem::path directory_;
   std::optional<std::filesystem::path> archive_path_;
   std::uint32_t thread_count_ = static_cast<std::uint32_t>(count_available_cores());

@@ -3,6 +3,7 @@
 import fcntl
 import json
 import shutil
+import socket
 from pathlib import Path
 
 import pytest
@@ -304,6 +305,9 @@ def test_a_directory_without_an_added_partition_is_out_of_date(market: Market,
     check_error(1, "halt")
     check_error(1, "wait-healthy")
     check_error(1, "gateway-user", "ACME", "--allow", "127.0.0.1")
+    check_error(2, "verify", "--json")
+    result = cluster.run_command("tail", "--quorum")
+    assert result.returncode == 1 and "lacks partition 2" in result.stderr, result
     for partition in (0, 1):
         firm = market.read_json("show-firm", "--firm", 3, "--partition", partition)
         assert firm["status"] == "suspended"
@@ -318,6 +322,38 @@ def test_a_directory_without_an_added_partition_is_out_of_date(market: Market,
     assert market.read_json("suspend-firm", "--firm", 3)["complete"]
     cluster.read_output("gateway-user", "ACME", "--allow", "127.0.0.1")
     market.wait_for_disagreements()
+
+
+def test_readers_report_a_partition_that_their_directory_lacks(market: Market,
+                                                               tmp_path: Path) -> None:
+    cluster = market.cluster
+    market.start(1)
+    market.read_json("add-partition", "--partition", 1)
+    (cluster.directory / "partition-1").rename(tmp_path / "partition-1")
+
+    def reports_error(*command: str) -> bool:
+        result = cluster.run_command(*command)
+        return result.returncode == 2 and "lacks partition 1" in result.stderr
+
+    assert reports_error("tail", "--quorum")
+    # This range has no entry, so only the query, which has a timeout, finds the partition.
+    wait_until(lambda: reports_error("tail", "--quorum", "--until", "2001-01-01T00:00:00Z"),
+               "tail reports partition 1")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("127.0.0.1", 0))
+        for command in (("tail", "--quorum", "--follow"),
+                        ("market-data", "--stream", "itch", "--request-port", "0", "--to",
+                         f"127.0.0.1:{receiver.getsockname()[1]}")):
+            process = cluster.start_command(*command)
+            wait_until(lambda: "does not cover partition 1" in process.read_stderr(),
+                       f"{command[0]} reports partition 1")
+            process.kill()
+    market.stop_partitions(0)
+    assert reports_error("verify")
+    assert reports_error("tail", "--archive", str(cluster.directory / "replica-0"))
+    cluster.read_output("verify", "--partition", 0)
+    (tmp_path / "partition-1").rename(cluster.directory / "partition-1")
+    cluster.read_output("verify")
 
 
 def test_a_directory_of_a_cluster_that_became_a_market_is_out_of_date(market: Market,

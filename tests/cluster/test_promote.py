@@ -288,6 +288,61 @@ def test_a_planned_promotion_covers_a_market(cluster: Cluster, tmp_path: Path) -
 
 
 @ONLY_SHM
+@pytest.mark.parametrize("command", ["promote", "init"])
+def test_a_copy_that_missed_a_key_move_starts_halted(cluster: Cluster, tmp_path: Path,
+                                                     command: str) -> None:
+    market, copy, site = Market(cluster), tmp_path / "copy", tmp_path / "second-site"
+
+    def copy_partition(partition: int) -> None:
+        index = market.read_log(partition)[-1]["index"]
+        standby = start_standby(cluster, copy / str(partition), "--partition", partition)
+        wait_until(lambda: read_report(standby).get("durable_index", 0) >= index,
+                   f"the copy has index {index}")
+        assert standby.terminate() == 0
+
+    market.start(2)
+    assert market.read_json("routes", "ACME")["routes"] == {"ACME": 1}
+    assert market.submit_order(1, 0)
+    copy_partition(1)
+    cluster.read_output("move-keys", "ACME", "--to", 0)
+    for step in ("halt", "close-day", "resume"):
+        cluster.read_output(step)
+    market.stop_partitions(1)
+    if command == "promote":
+        copy_partition(0)
+        market.stop_partitions(0)
+        copy_client_files(cluster.directory, site, 2)
+        key_path = (site / "keys" / "operator-0.key").rename(tmp_path / "operator-0.key")
+        files = read_files(site)
+        assert_failure(cluster.run_command("promote", "--standby", copy / "{partition}",
+                                           directory=site), 2, "partition 1 must start halted")
+        assert read_files(site) == files | {Path("promotion.lock"): b""}
+        key_path.rename(site / "keys" / "operator-0.key")
+        report = promote_site(cluster, site, copy / "{partition}")
+    else:
+        result = cluster.run_command("init", "--from-cluster", cluster.directory, "--partition", 1,
+                                     "--from-archive", copy / "1", "--colocate-memnodes",
+                                     "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", directory=site)
+        assert result.returncode == 0, result
+        report = result.stderr
+        market.stop_partitions(0)
+        for node in NODES:
+            (cluster.directory / node).rename(site / node)
+
+    cluster.directory = site
+    market.start_partitions(0, 1)
+    assert market.submit_order(0, 0) and not market.submit_order(1, 0)
+    assert report.count("starts halted") == 1
+    assert_failure(cluster.run_command("resume"), 2, "partition 1 has missed a close")
+    cluster.read_output("close-day")
+    cluster.read_output("resume")
+    for partition in (0, 1):
+        routes = market.read_json("routes", "ACME", "--partition", partition)
+        assert (routes["day"], routes["routes"]) == (2, {"ACME": 0})
+        assert market.submit_order(partition, 0)
+
+
+@ONLY_SHM
 def test_an_old_session_name_is_accepted_up_to_its_first_void_sequence(cluster: Cluster,
                                                                        tmp_path: Path) -> None:
     cluster.start()
