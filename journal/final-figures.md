@@ -1,8 +1,74 @@
 # The final figures of 0.4
 
-**Problem.** The manual's figures came from three commits, all older than flow control and the gateway's groups. These runs replace them. Five rows that failed on `c0491046` were [measured on `68e5ecac`](#five-rows-on-68e5ecac).
+**Problem.** The manual's figures predated hashing on the core, the batch cost and the shorter answer path. These runs replace them. [The earlier runs](#earlier-runs) remain below.
 
-## Method
+## The targets on `d77a68b1`
+
+An otherwise idle 32-vCPU AMD EPYC virtual machine with Linux 6.18, `make build` with link-time optimization, default settings and logs on tmpfs. Three rounds alternated with three of
+`6403a968`, the baseline first, without a warm-up. A round ran `bench/cluster/measure_targets.py --row ROW` of `d77a68b1` for each row, in the order of the table, with a timeout
+of 20 s, or 14 s for the baseline. Each build used its own generator. That of `d77a68b1` has one thread per 800,000 orders/s, and its gateway rows use one lane.
+
+A cell is millions of commits or answers per second / p50 / p99 / the generator's p50 lag, with times in us. In an overload, the quiet firms' p50 / p99 follow.
+The row's steal time, in vCPU-milliseconds, is in parentheses. No run of `d77a68b1` failed.
+
+| Row | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `standard` | 1.501 / 11.7 / 111 / 0.1 (10) | 1.501 / 10.7 / 70.1 / 0.1 (0) | 1.501 / 11.6 / 81.4 / 0.1 (10) |
+| `clients` | 1.502 / 17.5 / 1368 / 0.3 (30) | 1.502 / 20.9 / 3064 / 0.6 (10) | 1.502 / 16.2 / 692 / 0.2 (10) |
+| `5M` | 5.001 / 24.4 / 317 / 0.4 (10) | 5.001 / 20.9 / 3260 / 0.2 (10) | 5.001 / 22.1 / 12911 / 0.4 (10) |
+| `10M` | 10.000 / 42.8 / 1303 / 0.2 (40) | 10.000 / 41.7 / 766 / 0.2 (10) | 10.000 / 39.7 / 4882 / 0.2 (30) |
+| `net-0.1M` | 0.100 / 80.4 / 200 / 1.3 (30) | 0.100 / 70.1 / 189 / 1.1 (20) | 0.100 / 71.2 / 3195 / 1.3 (0) |
+| `net` | 1.499 / 104 / 692 / 2.9 (0) | 1.499 / 93.7 / 3916 / 2.8 (0) | 1.499 / 98.8 / 569 / 2.4 (10) |
+| `answer-0.1M` | 0.100 / 97.8 / 528 / 1.3 (40) | 0.100 / 81.4 / 881 / 1.0 (20) | 0.100 / 99.8 / 403 / 1.3 (30) |
+| `answer` | 1.499 / 169 / 45875 / 5.2 (100) | 1.499 / 146 / 7635 / 4.3 (20) | 1.499 / 173 / 63177 / 4.0 (60) |
+| `xdp-0.1M` | 0.100 / 87.6 / 338 / 0.1 (40) | 0.100 / 71.2 / 249 / 0.2 (10) | 0.100 / 87.6 / 1434 / 0.1 (100) |
+| `xdp` | 1.499 / 230 / 28443 / 0.7 (160) | 1.499 / 214 / 11207 / 1.1 (20) | 1.499 / 216 / 30540 / 1.4 (90) |
+| `gateway-0.1M` | 0.100 / 220 / 1106 / 0.5 (100) | 0.100 / 179 / 2040 / 0.4 (20) | 0.100 / 216 / 1892 / 0.5 (80) |
+| `gateway` | 1.498 / 971 / 12386 / 210 (50) | 1.498 / 766 / 12911 / 257 (10) | 1.497 / 1221 / 19530 / 264 (440) |
+| `net-mix` | 1.502 / 112 / 4047 / 3.6 (10) | 1.502 / 103 / 305 / 3.2 (0) | 1.502 / 118 / 3752 / 4.4 (10) |
+| `net-4KB` | 0.020 / 94.7 / 228 / 2.5 (10) | 0.020 / 87.6 / 375 / 2.1 (20) | 0.020 / 108 / 309 / 2.8 (30) |
+| `net-clients` | 1.486 / 2474 / 36438 / 14.4 (30) | 1.488 / 1942 / 11862 / 7.9 (20) | 1.480 / 2998 / 21103 / 12.0 (200) |
+| `overload` | 12.787 / 50070 / 450888 / 4555 / 758 / 27656 (20) | 13.336 / 6390 / 400556 / 971 / 954 / 6849 (0) | 11.088 / 68682 / 471623 / 4620 / 391 / 32113 (40) |
+| `clients-overload` | 10.051 / 225444 / 501219 / 48497 / 1810 / 11207 (20) | 10.716 / 191889 / 450888 / 65274 / 1466 / 17695 (20) | 7.935 / 308281 / 616563 / 35914 / 1384 / 13697 (60) |
+| `4KB` | 0.343 / 85459 / 767558 / 913 / 1434 / 21103 (10) | 0.329 / 131596 / 817889 / 1401 / 2671 / 35914 (10) | 0.323 / 109576 / 826278 / 856 / 578 / 35914 (130) |
+| `runaway` | 0.646 / 70.1 / 1400898 / 0.3 / 24.7 / 2310 (10) | 0.656 / 72.2 / 1367343 / 0.3 / 27.5 / 3817 (10) | 0.652 / 95.7 / 1384120 / 0.4 / 34.6 / 3523 (40) |
+| `net-overload` | 4.818 / 96993 / 446693 / 1548 / 578 / 17433 (20) | 5.184 / 81265 / 392167 / 2474 / 774 / 16712 (10) | 4.430 / 129499 / 505414 / 9765 / 766 / 13173 (20) |
+| `sessions` | 1.502 / 13.4 / 477 / 0.1 (10) | 1.502 / 13.1 / 432 / 0.1 (10) | 1.502 / 14.4 / 362 / 0.1 (10) |
+| `net-sessions` | 1.499 / 136 / 375 / 4.1 (20) | 1.499 / 94.7 / 241 / 2.1 (20) | 1.499 / 136 / 4358 / 2.5 (20) |
+
+The baseline, which lacks the options of seven rows:
+
+| Row | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `standard` | 1.501 / 15.2 / 1237 / 0.1 (30) | 1.501 / 13.0 / 1450 / 0.1 (10) | 1.501 / 12.6 / 1286 / 0.1 (10) |
+| `clients` | 1.502 / 15.6 / 2540 / 0.3 (50) | 1.502 / 14.9 / 5145 / 0.4 (40) | 1.502 / 14.4 / 1303 / 0.3 (40) |
+| `5M` | 4.367 / 668 / 383779 / 7.1 (100) | 4.089 / 815 / 480248 / 10.6 (150) | 4.342 / 424 / 329253 / 3.5 (30) |
+| `10M` | 5.386 / 442499 / 2197815 / 96993 (160) | 5.046 / 438305 / 2164261 / 137363 (180) | 5.424 / 549454 / 2298479 / 105382 (20) |
+| `net-0.1M` | 0.100 / 79.4 / 1139 / 1.4 (50) | 0.100 / 88.6 / 330 / 1.4 (120) | 0.100 / 67.1 / 189 / 1.3 (10) |
+| `net` | 1.499 / 171 / 4227 / 5.0 (70) | 1.498 / 142 / 3752 / 4.9 (70) | 1.499 / 124 / 8585 / 4.0 (10) |
+| `net-mix` | 1.500 / 183 / 15139 / 6.8 (50) | 1.502 / 161 / 10813 / 6.5 (100) | 1.502 / 173 / 6914 / 7.1 (10) |
+| `net-4KB` | 0.020 / 113 / 733 / 4.9 (20) | 0.020 / 117 / 709 / 5.3 (30) | 0.020 / 95.7 / 289 / 2.8 (10) |
+| `net-clients` | 0.741 / 497025 / 834666 / 963 (290) | 1.223 / 4489 / 227541 / 101 (100) | 0.800 / 11076 / 683672 / 127 (20) |
+| `overload` | 5.382 / 549454 / 1367343 / 105382 (90) | 5.240 / 505414 / 1400898 / 141558 (50) | 5.555 / 530579 / 1317011 / 125305 (20) |
+| `clients-overload` | 4.619 / 513802 / 1233125 / 189792 (60) | 5.050 / 476054 / 1115685 / 250610 (40) | 5.293 / 463471 / 1052770 / 193987 (20) |
+| `4KB` | 0.299 / 74973 / 892996 / 1.0 (30) | 0.304 / 95945 / 935330 / 67.1 (30) | 0.304 / 68682 / 859832 / 1.1 (10) |
+| `net-overload` | 3.135 / 354419 / 834666 / 39059 (40) | 3.448 / 287310 / 734003 / 41681 (10) | 3.454 / 316670 / 734003 / 77070 (10) |
+| `sessions` | Timeout (270) | Timeout (110) | Timeout (60) |
+| `net-sessions` | 1.499 / 45875 / 246415 / 16450 (150) | 1.498 / 461 / 225444 / 35.6 (40) | 1.499 / 2114 / 235930 / 101 (30) |
+
+The rounds' steal times were 0.77, 0.27 and 1.43 vCPU-seconds, and the baseline's 1.47, 1.08 and 0.31.
+
+- Three p50 targets that `c0491046` met are missed here: `standard`, `clients` and `5M`. The baseline's standard p50 was 13 us on this host and 22 us on that one, while the new code had 12 us on both.
+- With a client per firm, every run is slower at the median than every run of the baseline.
+- `clients-overload` has 1.99 times the baseline's rate as a ratio of medians, and 2.18, 2.12 and 1.50 by round. The manual compares medians, so it says missed.
+- The answer's p99 at 1.5M/s was 7.6 to 63 ms, against 2.0 to 9.8 ms in [the runs of its change](answer-path.md#each-change-by-itself), which lasted 1.5 or 2 s instead of 1. The cause is not established.
+- The row `10M` lasts 2 s, and `4KB` 0.5 s, where the targets name 5 s.
+
+## Earlier runs
+
+These are of `c0491046`. Five rows that failed on it were [measured on `68e5ecac`](#five-rows-on-68e5ecac).
+
+### Method
 
 An otherwise idle 32-vCPU AMD EPYC virtual machine with Linux 6.18, release builds, default settings and logs on tmpfs. Three rounds of `c0491046` alternated with three of
 `6403a968`, the baseline first, without a warm-up. Each build used its own generator, and `slotlog bench` verified each run. A round ran the scripts of `c0491046`:
@@ -18,19 +84,19 @@ An otherwise idle 32-vCPU AMD EPYC virtual machine with Linux 6.18, release buil
 
 The baseline's first round was disturbed. It is kept, and where it is the worst, the median is the worse of the other two.
 
-## What failed
+### What failed
 
 - **Step 2 failed in all six rounds,** because the `python3` on the path had no `numpy`. Use `/usr/bin/python3`. `replica-down` and `burst` have no figures of `c0491046`.
 - **`gateway-users` had no result after 60 s** in all three rounds of `c0491046`. The cause is not established. [Adding a user](gateway-logins.md#the-result) takes longer with each firm, which
   extrapolates to about a minute for 10,000, so the runs may not have reached their logins.
 - The shared timeout was my mistake: the three rows behind that one never ran on `c0491046`. The baseline finished `net-clients`, and reached the timeout in `sessions`.
 
-## Every run
+### Every run
 
 A cell is millions of commits or answers per second / p50 / p99 / the generator's p50 lag, with times in us. In an overload, the quiet firms' p50 / p99 follow. Zeros there mean
 that the report had no latency for quiet firms.
 
-### `c0491046`
+#### `c0491046`
 
 | Row | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
@@ -54,7 +120,7 @@ that the report had no latency for quiet firms.
 | `runaway` | 0.456 / 136 / 2197815 / 0.6 / 78.3 / 3064 | 0.479 / 91.6 / 2055209 / 0.4 / 52.5 / 2179 | 0.493 / 120 / 1988100 / 0.3 / 75.3 / 2638 |
 | `net-overload` | 4.354 / 175112 / 526385 / 436 / 457 / 5603 | 4.069 / 204472 / 583008 / 3654 / 553 / 19530 | 4.226 / 189792 / 549454 / 1090 / 469 / 7176 |
 
-### `6403a968`
+#### `6403a968`
 
 | Row | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
@@ -72,7 +138,7 @@ that the report had no latency for quiet firms.
 | `net-overload` | 0.491 / 2088763 / 7012876 / 120062 | 3.194 / 362807 / 817889 / 100139 | 3.271 / 341836 / 784335 / 69730 |
 | `net-clients` | 0.565 / 7635 / 884998 / 105 | 0.708 / 517997 / 876610 / 799 | 0.671 / 492831 / 884998 / 602 |
 
-## Reading them
+### Reading them
 
 - The baseline's standard p50 was 21 to 22 us in its calm rounds, and 13.5 us on [an earlier host](batches-and-network-figures.md). The new code had 11 to 12 us on both. So the
   three p50 targets that are now met over shared memory reflect a slower baseline on this host, not faster new code.
@@ -81,7 +147,7 @@ that the report had no latency for quiet firms.
 - The throughput of `runaway` counts up to the last commit of the runaway firm's backlog, so it is not the other firms' rate.
 - The row `10M` lasts 2 s, and `4KB` 0.5 s, where the targets name 5 s.
 
-## Five rows on `68e5ecac`
+### Five rows on `68e5ecac`
 
 Three rounds on another otherwise idle 32-vCPU AMD EPYC virtual machine, with a release build and without a warm-up. The baseline did not run, so `standard` and `net` are
 the references within each round. No row failed or timed out. The vCPUs waited for the host for 0.36, 0.24 and 0.16 s. A round was:
@@ -112,7 +178,7 @@ Cells are as in [Every run](#every-run), unless the row names its values.
 - The worst 10 ms of `burst` had a p99 of 58 ms (55-75), against 35 ms (7.9-66) on `6ce6e4a9`. The hosts differ and the ranges overlap, so a regression is neither shown nor excluded.
 - `gateway-users` was not run again.
 
-## Figures that left the manual
+### Figures that left the manual
 
 Only `burst`, `replica-down` and the separate clients with two lanes were [measured again](#five-rows-on-68e5ecac). Names are rows of `measure_commit_path.py` or scenarios of `measure_cluster.py`. [The earlier entry](batches-and-network-figures.md) has all runs of `6ce6e4a9`.
 
@@ -122,7 +188,7 @@ Only `burst`, `replica-down` and the separate clients with two lanes were [measu
 | p50 with one replica down (`replica-down`), us | 14.0 (12.6-15.9) | 12.0 (11.8-13.1) | 1.2 times the full view's: met |
 | p50 of 600 separate network clients with four lanes, ms | 10 (2.9-173) | 2.8 (2.6-2.9) | Half: met only in the two runs that overloaded the baseline |
 
-### Two lanes
+#### Two lanes
 
 Commit `9ca49dac` with default settings, on a host that stole 6 to 19 vCPU-seconds from each round. Two lanes answer sooner where the engines and a gateway
 share the machine. Four commit more orders per second, also for hundreds of separate clients.
@@ -138,7 +204,7 @@ share the machine. Four commit more orders per second, also for hundreds of sepa
 | Answer p50 through a gateway at 0.1M/s, µs | | 330 (330-403) |
 | Answered through a gateway of 1.5M/s, M/s | | 0.98 (0.81-1.02) |
 
-### Before batches
+#### Before batches
 
 These commits have no batches, and the figures were not measured again. The runs of the two tables lasted 0.2 to 1 s and alternated with release 0.2.0 (`587a8ef`).
 

@@ -12,9 +12,9 @@ An attempt is a changed build or setting that was run. Options that were only es
 
 | Target | State | Limit | Attempts |
 |---|---|---|---|
-| Standard p50, 0.75 of *R* | Met in the final figures. Here 0.84, 0.84 and 0.68 | [3.6 us of hops and hashes](commit-path-speed.md#what-is-left) | [Five](order-batches.md#the-latency-of-the-standard-workload) |
-| Standard p99, 0.5 of *R*; a client per firm no worse than *R* | Met in the final figures. The p99 here was 0.22, 0.30 and 0.12 | | |
-| p50 at 5M/s | Met in the final figures. Here 62 and 94 us | [A lane's cost](#the-highest-rate) | Only those for 10M/s |
+| Standard p50, 0.75 of *R* | Missed in the final figures, with 0.89. Here 0.84, 0.84 and 0.68 | [3.6 us of hops and hashes](commit-path-speed.md#what-is-left) | [Five](order-batches.md#the-latency-of-the-standard-workload) |
+| Standard p99, 0.5 of *R*; a client per firm no worse than *R* | The p99s are met in the final figures, and the p50 of a client per firm is missed. The p99 here was 0.22, 0.30 and 0.12 | | |
+| p50 at 5M/s | Missed in the final figures. Here 62 and 94 us | [A lane's cost](#the-highest-rate) | Only those for 10M/s |
 | p50 at 10M/s | Missed | The same | [Seven](#10ms-of-64-b), and [the deferral's variants](client-batches.md#deferring-partial-batches) |
 | Highest rate | Missed | [Memory stalls, and one session's window](#the-highest-rate) | [Hashing on the core, and three against the stalls](hashing-on-the-core.md) |
 | The same with a client per firm | Missed | [A ring and an acknowledgment per few orders](#a-client-per-firm) | Four |
