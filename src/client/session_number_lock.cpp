@@ -5,7 +5,6 @@
 #include <sys/mman.h>
 
 #include "base/errors.h"
-#include "base/file_descriptor.h"
 #include "config/layout.h"
 #include "link/os/close_on_fork.h"
 
@@ -35,19 +34,10 @@ bool acquire_number(const FileDescriptor& file, std::uint32_t number) {
   return false;
 }
 
-// Returns kSessionsPerFirm if no number is free.
-std::uint32_t lock_number(const FileDescriptor& file, std::uint32_t first_offset,
-                          std::optional<std::uint32_t> number, SessionNumberSet own_numbers) {
-  if (number) {
-    apply_lock(file, F_OFD_SETLK, F_RDLCK, first_offset + *number);
-    return *number;
-  }
-  std::uint32_t free_number = 0;
-  while (free_number < protocol::kSessionsPerFirm &&
-         (own_numbers[free_number] || !acquire_number(file, first_offset + free_number))) {
-    ++free_number;
-  }
-  return free_number;
+FileDescriptor open_key_file(const std::filesystem::path& key_path) {
+  FileDescriptor file(::open(key_path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) throw_system_error("open " + key_path.string());
+  return file;
 }
 
 }  // namespace
@@ -55,19 +45,29 @@ std::uint32_t lock_number(const FileDescriptor& file, std::uint32_t first_offset
 SessionNumberLock::SessionNumberLock(const config::ClusterConfig& config,
                                      const link::PeerIdentity& firm,
                                      std::optional<std::uint32_t> number,
-                                     SessionNumberSet own_numbers) {
+                                     SessionNumberSet own_numbers)
+    : first_offset_(
+          static_cast<std::uint32_t>(config.settings.partition * protocol::kSessionsPerFirm)) {
   const std::filesystem::path key_path = config::get_key_path(config, firm);
+  if (number) {
+    number_ = *number;
+    lock_with_mapping(key_path);
+    return;
+  }
+  key_file_ = open_key_file(key_path);
+  link::set_close_on_fork(key_file_.get());
+  for (; number_ < protocol::kSessionsPerFirm; ++number_) {
+    if (!own_numbers[number_] && acquire_number(key_file_, first_offset_ + number_)) return;
+  }
+  throw NoFreeSessionError(fmt::format("running processes use all {} session numbers of {}",
+                                       protocol::kSessionsPerFirm, key_path.stem().string()));
+}
+
+void SessionNumberLock::lock_with_mapping(const std::filesystem::path& key_path) {
   // A child would keep the lock through its copy of the descriptor, or of the mapping.
   const auto fork_lock = link::delay_fork();
-  const FileDescriptor file(::open(key_path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_open()) throw_system_error("open " + key_path.string());
-  number_ = lock_number(
-      file, static_cast<std::uint32_t>(config.settings.partition * protocol::kSessionsPerFirm),
-      number, own_numbers);
-  if (number_ == protocol::kSessionsPerFirm) {
-    throw NoFreeSessionError(fmt::format("running processes use all {} session numbers of {}",
-                                         protocol::kSessionsPerFirm, key_path.stem().string()));
-  }
+  const FileDescriptor file = open_key_file(key_path);
+  apply_lock(file, F_OFD_SETLK, F_RDLCK, first_offset_ + number_);
   // A file system without mappings is like one without locks.
   void* address = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, file.get(), 0);
   if (address == MAP_FAILED) return;
@@ -76,5 +76,14 @@ SessionNumberLock::SessionNumberLock(const config::ClusterConfig& config,
 }
 
 void SessionNumberLock::Unmapper::operator()(void* address) const { ::munmap(address, 1); }
+
+// Closing the file would not release the lock while a new child has a copy of the descriptor.
+void SessionNumberLock::release_lock() {
+  mapping_.reset();
+  if (!key_file_.is_open()) return;
+  apply_lock(key_file_, F_OFD_SETLK, F_UNLCK, first_offset_ + number_);
+  link::clear_close_on_fork(key_file_.get());
+  key_file_ = FileDescriptor();
+}
 
 }  // namespace slotlog::client

@@ -48,6 +48,11 @@ void set_close_on_fork(int descriptor) {
   (*marked_descriptors)[descriptor] = get_file_identity(descriptor);
 }
 
+void clear_close_on_fork(int descriptor) {
+  const std::lock_guard lock(descriptor_mutex);
+  if (marked_descriptors != nullptr) marked_descriptors->erase(descriptor);
+}
+
 std::unique_lock<std::mutex> delay_fork() { return std::unique_lock(descriptor_mutex); }
 
 }  // namespace slotlog::link

@@ -333,9 +333,9 @@ TEST_P(ClientTest, ChoosesFreeSessionNumbersAndReusesClosedOnes) {
   EXPECT_EQ(client_.get_identity(open_session(1)), (SessionIdentity{1, 5, 2}));
 }
 
-TEST_P(ClientTest, SessionNumberLockHoldsNoDescriptor) {
+TEST_P(ClientTest, ExplicitSessionNumberHoldsNoDescriptor) {
   const link::PeerIdentity firm{link::Role::kFirm, 1};
-  SessionNumberLock first(cluster_.get_config(), firm, {});
+  SessionNumberLock first(cluster_.get_config(), firm, 0);
   const std::filesystem::path key_path = config::get_key_path(cluster_.get_config(), firm);
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
     std::error_code error;
