@@ -79,3 +79,16 @@ The rows that wait for a shared datagram, and the row with idle cores, alternate
 - **With `AF_XDP` the engine still sends through the kernel,** in frames of 3.5 KB, and each runs the bridge and the receiver's program under a lock that the clients' host shares. The kernel then has 47% of the
   output thread against 24%. That thread's saturation is the probable cause of the earlier run of 19 ms. No p50 above 0.3 ms occurred in 21 runs on the idle machines.
 - **The highest rate** grows up to four lanes. With the generators and sender threads, a fifth has no core of its own.
+
+## Beside Aeron Cluster
+
+Three alternating rounds of 2 s with 64 B, on 28 vCPUs of an Intel Xeon virtual machine whose other four were compiling. The host stole 2 to 8 vCPU-seconds per round. slotlog is `e9c34fec` without
+link-time optimization, with default settings and verified; its generator's median lag was under 4 us. Aeron Cluster 1.54.4 was pinned, after 3 s of warm-up.
+
+| p50 / p99, us | 0.1M/s | 1.5M/s |
+|---|---|---|
+| Aeron Cluster, kernel UDP | 40 / 189, 42 / 179, 43 / 428 | 100 / 7,801, 96 / 13,474, 67 / 9,679 |
+| slotlog's answer, UDP | 90 / 309, 92 / 281, 95 / 1,122 | 185 / 4,751, 220 / 6,128, 167 / 5,603 |
+| The same with `AF_XDP` | 94 / 473, 91 / 840, 84 / 313 | 3,752 / 258,998, 3,064 / 488,636, 11,338 / 181,404 |
+
+Aeron's median is half of ours. `AF_XDP` collapsed in all three runs at 1.5M/s on these 28 cores, which it does not on 32 idle ones, so it probably lacks cores for its spinning threads.
