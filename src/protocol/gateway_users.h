@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "crypto/password_hash.h"
 #include "protocol/ids.h"
@@ -138,8 +139,12 @@ std::optional<std::uint8_t> choose_session_number(const GatewaySessions& session
 // No two active users that can trade have the same firm and session number.
 struct GatewayUsers {
   // Contiguous, because the ordering thread copies the registry at each command.
-  boost::container::flat_map<GatewayUserName, GatewayUser> users;
-  boost::container::flat_map<FirmId, GatewaySessions> sessions;
+  template <class Key, class Value>
+  using FlatMap =
+      boost::container::flat_map<Key, Value, std::less<>, std::vector<std::pair<Key, Value>>>;
+
+  FlatMap<GatewayUserName, GatewayUser> users;
+  FlatMap<FirmId, GatewaySessions> sessions;
   // Each user's latest one.
   std::map<LogIndex, GatewayUserName> disconnections;
 
