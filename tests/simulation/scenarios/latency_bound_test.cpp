@@ -666,8 +666,8 @@ TEST_P(LatencyBound, MajorityOfFirmsChangesTheViewAtABoundedRate) {
     });
   });
   EXPECT_GT(measure_load(2s).view_change_count, 0U);
-  // A view change takes about a millisecond, so this is 1% of the time.
-  EXPECT_LE(measure_load(4s).view_change_count, 40U);
+  // A view change takes about a millisecond, so this is under 1% of the time.
+  EXPECT_LE(measure_load(4s).view_change_count, 36U);
 }
 
 // Each pair is as slow as the last, so the replicas replace each other in turn.
