@@ -6,7 +6,7 @@
 
 An otherwise idle 32-vCPU AMD EPYC virtual machine with Linux 6.18, `make build` with link-time optimization, default settings and logs on tmpfs. Three rounds alternated with three of
 `6403a968`, the baseline first, without a warm-up. A round ran `bench/cluster/measure_targets.py --row ROW` of `d77a68b1` for each row, in the order of the table, with a timeout
-of 20 s, or 14 s for the baseline. Each build used its own generator. That of `d77a68b1` has one thread per 800,000 orders/s, and its gateway rows use one lane.
+of 20 s, or 14 s for the baseline. Each build used its own generator. On the network that of `d77a68b1` has one thread per 800,000 orders/s, and its gateway rows use one lane.
 
 A cell is millions of commits or answers per second / p50 / p99 / the generator's p50 lag, with times in us. In an overload, the quiet firms' p50 / p99 follow.
 The row's steal time, in vCPU-milliseconds, is in parentheses. No run of `d77a68b1` failed.
@@ -63,6 +63,65 @@ The rounds' steal times were 0.77, 0.27 and 1.43 vCPU-seconds, and the baseline'
 - `clients-overload` has 1.99 times the baseline's rate as a ratio of medians, and 2.18, 2.12 and 1.50 by round. The manual compares medians, so it says missed.
 - The answer's p99 at 1.5M/s was 7.6 to 63 ms, against 2.0 to 9.8 ms in [the runs of its change](answer-path.md#each-change-by-itself), which lasted 1.5 or 2 s instead of 1. The cause is not established.
 - The row `10M` lasts 2 s, and `4KB` 0.5 s, where the targets name 5 s.
+
+## The scenarios on `7bbd4249`
+
+Three rounds on another such machine, without the baseline. `7bbd4249` differs from `d77a68b1` in commands, the standby and the engine's store, and not in the commit path. No command failed or timed out.
+Steal time is in parentheses, in vCPU-seconds per run.
+
+| `measure_commit_path.py --repeat 1 --duration 2` | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `standard`: p50 / p99 / lag, us | 12.6 / 82.4 / 0.15 (0) | 13.5 / 116 / 0.13 (0.01) | 11.3 / 91.7 / 0.12 (0.01) |
+| Its first 10 ms; its median 10 ms: p50 / p99 | 16.2 / 510; 12.6 / 75.3 | 27.0 / 2179; 13.0 / 85.5 | 13.8 / 119; 11.2 / 83.5 |
+| Its spinning threads | 12 | 12 | 12 |
+| `burst`: p99 of the median / worst 10 ms, us | 26214 / 39059 (0.02) | 10158 / 11207 (0.01) | 542 / 1253 (0.01) |
+| `replica-down`: p50 / p99 / lag, us | 17.5 / 179 / 0.06 (0.02) | 13.9 / 115 / 0.07 (0.01) | 13.0 / 109 / 0.06 (0) |
+| `after-silence`, us | 78.0 (0.02) | 79.1 (0.01) | 86.3 (0.02) |
+| `2000-sessions`: p99, us | 1630 (0.03) | 1499 (0.01) | 1573 (0.03) |
+| `beside-large`: p50, us | 42.4 (0.11) | 102 (0.08) | 38.8 (0.05) |
+| `disk`: M/s / p50 in bare syncs | 1.501 / 3.1 (0.01) | 1.501 / 4.2 (0.01) | 1.499 / 8.1 (0.01) |
+| `behind-commit`: catch-up / subscriber / engine / `verify`, M/s | 9.91 / 17.7 / 12.4 / 8.27 (0.04) | 9.09 / 17.4 / 12.7 / 9.07 (0.02) | 8.68 / 15.0 / 12.0 / 8.27 (0.05) |
+
+| Other commands | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `slotlog bench` with the options of `gateway-users`: logins, s / M/s answered | 5.30 / 1.475 (0.53) | 5.19 / 1.228 (0.26) | 6.23 / 1.038 (13.2) |
+| Its p50 / p99; its lag's p50 / p99, ms | 16.1 / 287; 5.0 / 30 | 37.5 / 877; 3.2 / 29 | 194 / 1132; 4.5 / 26 |
+| `leader-kill`, twice: view / gap / peak, ms | 1.05 / 1.26 / 1.45; 0.80 / 0.64 / 0.82 | 0.71 / 1.08 / 1.22; 0.80 / 0.82 / 1.01 | 1.03 / 1.04 / 1.07; 0.95 / 1.32 / 1.42 |
+| `leader-pause`: gap, ms | 5.9 | 6.6 | 6.7 |
+| `two-down`: refusal / resumption, ms. The steal time is of all three scenarios | 20 / 393 (0.07) | 20 / 353 (0.06) | 20 / 343 (0.80) |
+| `measure_standby.py`: median / highest lag, s | 0.157 / 0.404 (0.29) | 0.151 / 0.288 (0.06) | 0.163 / 0.389 (1.26) |
+| Its MB from each replica; in the copy | 3020, 0, 1; 2263 | 1, 3014, 0; 2259 | 2963, 1, 1; 2221 |
+| `measure_market_data.py --duration 1`: M/s / added p50 / p99, us | 3.008 / 28.4 / 11647 (0.06) | 3.010 / 19.6 / 7613 (0.01) | 3.017 / 31.9 / 15556 (0.03) |
+
+`measure_interfaces.py --duration 0.4`, with steal times of 0.18, 0.12 and 0.32:
+
+| Path | 64 B: p50, µs | 64 B: thousand orders/s | 4 KB: p50, µs | 4 KB: thousand orders/s |
+|---|---|---|---|---|
+| C++ | 6.6, 6.4, 7.1 | 5744, 6438, 5267 | 13.5, 13.2, 13.8 | 240, 271, 258 |
+| C | 6.8, 6.2, 6.4 | 5604, 6261, 5075 | 12.7, 12.6, 15.2 | 245, 265, 244 |
+| Python `submit` | 14.0, 8.7, 9.0 | 295, 543, 539 | 17.7, 17.4, 21.5 | 33, 227, 207 |
+| Python `submit_batch` | 15.0, 9.9, 16.2 | 2009, 1933, 1158 | 20.0, 15.9, 16.5 | 50, 128, 226 |
+| `slotlog submit` |  | 3424, 3511, 3196 |  | 171, 165, 147 |
+| `slotlog submit --hex` |  | 2061, 2074, 1966 |  | 80, 87, 106 |
+| C++, to the engines' echo | 9.4, 8.6, 8.9 | 3288, 4004, 3305 | 16.1, 16.8, 17.0 | 90, 58, 240 |
+| The gateway, to the engines' echo | 31.9, 31.4, 28.8 | 2378, 2535, 2268 | 43.3, 41.2, 46.8 | 30, 36, 183 |
+
+### Rejoining
+
+`measure_rejoin.py` observes the wiped replica until the load ends. The last two runs had `--duration 25 --print-log`, on a third machine. All were verified, and refused no order.
+
+| Log, GB | `promote`; healthy site, s | Votes, s | Backfill, GB/s | p99 before; after the wipe, us | Steal time |
+|---|---|---|---|---|---|
+| 1.5 | 2.31; 3.38 | Not within 13 | | 90; 208 | 6.4 |
+| 1.5 | 2.22; 3.33 | 11.3, with three copies after 12.2 | 0.62 | 86; 226 | 0.7 |
+| 1.5 | 2.20; 3.54 | Not within 13 | | 102; 237 | 9.8 |
+| 30.5 | 2.23; 3.37 | Not within 13 | | 125; 281 | 30 |
+| 1.5 | 2.49; 3.58 | 22.1 | 0.21 | 100; 165 | 11 |
+| 1.5 | 2.09; 3.30 | Not within 23 | 0.17 | 5833; 7373 | 175 |
+
+The target is missed in all six, against [2.6 and 2.8 s](vote-first.md) on the Xeon machine. In the fifth run the replica installed a checkpoint after 0.5 s and joined a full view after 5.6 s.
+It was excluded within 10 ms, joined again after 10.7 s, and was excluded within 30 ms. In the sixth it joined only when the load ended. Why it is excluded is not established. Steal time does
+not explain the second run.
 
 ## Earlier runs
 

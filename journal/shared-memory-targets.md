@@ -22,7 +22,7 @@ An attempt is a changed build or setting that was run. Options that were only es
 | Small orders beside 1 GB/s | Missed | [The large orders ahead of them](#4-kb-orders) | Five |
 | Burst p99 | Missed | [The burst exceeds the capacity](#the-burst) | Four |
 | The first order after silence | Missed | [Cold caches](#after-silence) | Three, and [one earlier](fairness.md#waking-after-silence) |
-| 2,000 sessions at once | Missed, narrowly | [Cold session state](#after-silence) | Three, and that one |
+| 2,000 sessions at once | Missed | [Cold session state](#after-silence) | Three, and that one |
 | The first 10 ms | [Within 1.2 times](#the-first-10-ms) | | Two, and three earlier |
 | One replica down | The p50 was met in two of three final runs. The highest rate is met: 8.28 and 7.97 against 9.19M/s | | |
 | Disk durability | All committed on a calm disk; the p50 is missed | [4.8 syncs without load](#disk-durability) | Four, and [the redo log](redo-log.md) |
