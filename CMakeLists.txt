@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(slotlog VERSION 0.4.0 LANGUAGES C CXX
+project(slotlog VERSION 0.5.0 LANGUAGES C CXX
         DESCRIPTION "Byzantine fault tolerant replicated log for exchange orders")
 
 set(CMAKE_CXX_STANDARD 20)

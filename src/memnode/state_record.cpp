@@ -41,7 +41,7 @@ std::optional<StateRecord> read_state_record(ByteSpan bytes, const StateOwner& o
   }
   const auto version = protocol::decode_value<std::uint32_t>(body.first(kVersionSize)).value_or(0);
   storage::check_format_version(version, path.string());
-  const auto record = protocol::decode_value<StateRecord>(body);
+  auto record = protocol::decode_value<StateRecord>(body);
   if (!record) {
     throw InputError(
         fmt::format("{} has a valid checksum and contents that this program does not understand",
@@ -50,6 +50,8 @@ std::optional<StateRecord> read_state_record(ByteSpan bytes, const StateOwner& o
   storage::check_cluster(record->owner.cluster, owner.cluster, path.string());
   storage::check_node_id(storage::OwnerRole::kMemnode, get_value(record->owner.node),
                          get_value(owner.node), path.string());
+  // The next save stores the record with it.
+  record->format_version = storage::kFormatVersion;
   return record->owner == owner ? record : std::nullopt;
 }
 

@@ -36,7 +36,7 @@ bool has_old_archive_record(const fs::path& directory) {
   const ByteVector bytes = read_record_file(directory);
   return storage::get_envelope_body(EnvelopeType::kArchiveCursor, bytes) ||
          (storage::get_envelope_body(EnvelopeType::kArchiveRecord, bytes) &&
-          storage::get_envelope_version(bytes) < 3);
+          storage::get_envelope_version(bytes) < storage::kFileLayoutVersion);
 }
 
 void convert_archive_record(const fs::path& directory) {

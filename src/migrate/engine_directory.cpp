@@ -179,7 +179,7 @@ bool has_old_files(const fs::path& directory) {
   if (!fs::exists(directory / "snapshots")) return false;
   const ByteVector marker = read_header_bytes(get_file_path(directory, FileKind::kSnapshot, 0));
   const bool has_new_marker = storage::get_envelope_body(EnvelopeType::kSnapshotHeader, marker) &&
-                              storage::get_envelope_version(marker) == storage::kFormatVersion;
+                              storage::get_envelope_version(marker) >= storage::kFileLayoutVersion;
   return !has_new_marker && !read_manifest(directory);
 }
 

@@ -41,7 +41,7 @@ std::optional<OldRecord> decode_record(ByteSpan bytes, const memnode::StateOwner
   if (!record) return std::nullopt;
   storage::check_format_version(record->format_version, path.string());
   // That is the version marker of a current live file.
-  if (record->format_version == storage::kFormatVersion) return std::nullopt;
+  if (record->format_version >= storage::kFileLayoutVersion) return std::nullopt;
   storage::check_cluster(record->owner.cluster, owner.cluster, path.string());
   storage::check_node_id(storage::OwnerRole::kMemnode, get_value(record->owner.node),
                          get_value(owner.node), path.string());

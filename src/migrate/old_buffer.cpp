@@ -96,13 +96,13 @@ const OldHeader& get_old_header(const AlignedBuffer& page) {
 std::optional<Owner> find_old_owner(const AlignedBuffer& page, bool is_on_disk) {
   if (is_on_disk) {
     const auto root = decode_leading_envelope<OldRoot>(EnvelopeType::kBufferRoot, page);
-    const bool is_old = root && get_envelope_version(page) < kFormatVersion;
+    const bool is_old = root && get_envelope_version(page) < kFileLayoutVersion;
     return is_old ? std::optional(root->owner) : std::nullopt;
   }
   const OldHeader& header = get_old_header(page);
   const bool is_old = header.magic == kBufferMagic &&
                       header.format_version >= kOldestFormatVersion &&
-                      header.format_version < kFormatVersion;
+                      header.format_version < kFileLayoutVersion;
   return is_old ? std::optional(header.owner) : std::nullopt;
 }
 

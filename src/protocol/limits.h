@@ -6,7 +6,7 @@
 namespace slotlog::protocol {
 
 // Links refuse a peer whose wire version differs.
-inline constexpr std::uint32_t kWireVersion = 4;
+inline constexpr std::uint32_t kWireVersion = 5;
 
 inline constexpr std::size_t kMaxPayloadSize = 4096;
 

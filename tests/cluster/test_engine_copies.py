@@ -207,13 +207,13 @@ def test_engines_continue_from_a_copy_of_a_trimmed_log(cluster: Cluster, tmp_pat
 
 
 @ONLY_SHM
-@pytest.mark.parametrize("version", TWO_DAY_VERSIONS)
+@pytest.mark.parametrize("version", [*TWO_DAY_VERSIONS, "0.4.0"])
 @pytest.mark.parametrize("source", ["standby", "archive/0"])
 def test_copies_of_an_earlier_release_are_continued(cluster: Cluster, version: str,
                                                     source: str) -> None:
     extract_fixture(cluster, f"exchange/{version}-two-days.tar.xz")
     copy = cluster.directory / source
-    assert "unknown" in cluster.read_output("verify", "--archive", copy)
+    assert ("unknown" in cluster.read_output("verify", "--archive", copy)) == (version < "0.4")
     entries = read_entries(cluster, "--archive", copy)
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()

@@ -18,7 +18,7 @@ from harness.waiting import wait_until
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
 
-@pytest.mark.parametrize("version", TWO_DAY_VERSIONS)
+@pytest.mark.parametrize("version", [*TWO_DAY_VERSIONS, "0.4.0"])
 def test_one_upgraded_engine_supplies_two_wiped_ones(cluster: Cluster, version: str) -> None:
     extract_fixture(cluster, f"{version}-stopped.tar.xz")
     delivered = read_record(cluster.directory / "record").outputs[0]

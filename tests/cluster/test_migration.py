@@ -15,7 +15,7 @@ from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 OLD_FILE_PATTERNS = ("owner.*", "original-log", "importing", "recovery-input", "former-key.*",
                      "segments-checked.*", "segment-times")
 

@@ -86,7 +86,7 @@ std::unique_ptr<BufferFile> BufferFile::open_existing(const Options& options) {
   const BufferHeader& header = buffer->get_memory().get_header();
   if (header.magic == kBufferMagic) {
     check_format_version(header.format_version,
-                         "write-ahead buffer " + options.buffer_path.string(), kFormatVersion);
+                         "write-ahead buffer " + options.buffer_path.string(), kFileLayoutVersion);
   }
   if (!buffer->get_memory().has_valid_header()) return nullptr;
   check_owner(header.owner, options.owner, "write-ahead buffer " + options.buffer_path.string());

@@ -12,8 +12,8 @@ from harness.process import Process
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
 SNAPSHOT_INTERVAL = 100
-# The releases whose archives have two closed days, gateway users, `archive/N` and `standby`.
-# Commit 6403a968 also calls itself 0.3.0, and stores more.
+# The releases before 0.4.0 whose archives have two closed days, gateway users, `archive/N` and
+# `standby`. Commit 6403a968 also calls itself 0.3.0, and stores more.
 TWO_DAY_VERSIONS = ("0.3.0", "0.3.0-6403a968")
 # By name, the firm and the session number. The user GONE had number 7 of firm 2, and was removed;
 # only 6403a968 keeps that number reserved.
@@ -38,10 +38,17 @@ def extract_fixture(cluster: Cluster, archive_name: str) -> None:
     cluster.register_cluster_id()
     if (cluster.directory / "archive").exists():
         cluster.set_setting("archive_command", format_archive_command(cluster))
-    cluster.directory_hash = hashlib.sha256(bytes(cluster.directory.resolve())).hexdigest()[:8]
-    prefix = f"/dev/shm/slotlog-{cluster.read_config()['cluster_id']}-{cluster.directory_hash}"
-    for path in cluster.directory.glob("*.shm"):
-        shutil.move(path, f"{prefix}-{path.stem}")
+    cluster.directory_hash = hash_directory(cluster.directory)
+    restore_shared_memory(cluster.directory, cluster.read_config()["cluster_id"])
+
+
+def hash_directory(directory: Path) -> str:
+    return hashlib.sha256(bytes(directory.resolve())).hexdigest()[:8]
+
+
+def restore_shared_memory(directory: Path, cluster_id: str) -> None:
+    for path in directory.glob("*.shm"):
+        shutil.move(path, f"/dev/shm/slotlog-{cluster_id}-{hash_directory(directory)}-{path.stem}")
 
 
 def start_recording_engines(cluster: Cluster) -> list[Process]:

@@ -19,8 +19,9 @@ def kill_replicas(cluster: Cluster, partition: int) -> None:
     cluster.kill_nodes(*(f"{node}@{partition}" for node in REPLICAS))
 
 
-def start_market(cluster: Cluster, partition_count: int = 2, **settings: object) -> None:
-    cluster.initialize("--partitions", partition_count, **settings)
+def start_market(cluster: Cluster, partition_count: int = 2, *arguments: object,
+                 **settings: object) -> None:
+    cluster.initialize("--partitions", partition_count, *arguments, **settings)
     for partition in range(partition_count):
         start_partition(cluster, partition)
     cluster.wait_until_healthy()
