@@ -38,6 +38,7 @@ class Exchange final : public slotlog::StateMachine {
   [[nodiscard]] std::uint32_t get_state_version() const override { return 2; }
   bool upgrade_state(std::uint32_t version, std::span<const std::byte> bytes) override;
   [[nodiscard]] bool answers_halted_orders() const override { return true; }
+  [[nodiscard]] bool checks_routing_keys() const override { return true; }
   [[nodiscard]] std::vector<std::string> list_public_streams() const override {
     return {std::string(MarketFeed::kStreamName)};
   }

@@ -95,6 +95,10 @@ class StateMachine {
   // two engines have declared this. Constant for a program.
   [[nodiscard]] virtual bool answers_halted_orders() const { return false; }
 
+  // Whether apply_entry() rejects each order whose key fails OutputWriter::owns_key(). A market of
+  // several partitions runs no other program. Constant for a program.
+  [[nodiscard]] virtual bool checks_routing_keys() const { return false; }
+
   // The streams that it publishes to, and that the engine serves. A name has 1 to 32 letters,
   // digits, '-', '_' and '.'. Constant for a program.
   [[nodiscard]] virtual std::vector<std::string> list_public_streams() const { return {}; }

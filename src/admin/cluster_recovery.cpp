@@ -11,6 +11,7 @@
 #include "base/whole_file.h"
 #include "config/config_file.h"
 #include "config/layout.h"
+#include "config/market.h"
 #include "config/storage_options.h"
 #include "storage/offline/firm_capacity.h"
 #include "storage/offline/log_excerpt.h"
@@ -246,7 +247,12 @@ std::string ClusterRecovery::find_problem() const {
   return {};
 }
 
-void ClusterRecovery::start_next_generation() {
+bool ClusterRecovery::is_market_partition() const {
+  return config_.settings.partition > 0 || config_.settings.hash_partition_count > 1 ||
+         config_.halted_generation != 0 || config::count_partitions(config_.directory) > 1;
+}
+
+void ClusterRecovery::start_next_generation(bool is_routing_compared) {
   const std::string report = format_report();
   restore_retention_limits(config_, logs_.get_plan());
   if (disputed_index_) {
@@ -256,6 +262,8 @@ void ClusterRecovery::start_next_generation() {
   logs_.start_next_generation();
   replace_file_durably(get_report_path(config_, "txt"), std::as_bytes(std::span(report)));
   ++config_.generation;
+  config_.halted_generation =
+      is_market_partition() && !is_routing_compared ? config_.generation : 0;
   config_.generation_first_indexes.push_back(
       disputed_index_.value_or(get_value(logs_.get_plan().kept.next_index)));
   if (disputed_index_) config_.disputed_generations.push_back(config_.generation);

@@ -20,7 +20,9 @@ class ClusterRecovery {
 
   // Converts the replicas, saves the report, resets the memory nodes and, last, raises the
   // generation in cluster.toml. No node starts in between, and the command can be repeated.
-  void start_next_generation();
+  // A partition of a market starts halted, unless the caller has compared it with all others.
+  void start_next_generation(bool is_routing_compared = false);
+  [[nodiscard]] bool is_market_partition() const;
 
  private:
   config::ClusterConfig config_;

@@ -1,8 +1,8 @@
 #include "admin/key_moves.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
+#include "admin/market_check.h"
 #include "base/errors.h"
 #include "base/parallel.h"
 #include "client/route_fetcher.h"
@@ -18,9 +18,14 @@ constexpr std::size_t kRoutesPerCommand = kMaxOperatorMessageSize / get_encoded_
 struct Partition {
   explicit Partition(const OperatorOptions& options) : client(options) {}
 
+  [[nodiscard]] std::uint64_t get_day() const { return state.day.number; }
+  // Whether a close that has passed its check may be under way.
+  [[nodiscard]] bool may_close() const {
+    return state.is_routing_unsettled && state.day.state == TradingState::kHalted;
+  }
+
   OperatorClient client;
-  std::uint64_t day = 0;
-  std::uint64_t command_number = 0;
+  RegistryState state;
   // After the next close.
   RouteTable next_table;
 };
@@ -74,101 +79,6 @@ RouteTable select_new_moves(const std::deque<Partition>& partitions, const Route
   return moves;
 }
 
-std::uint64_t get_day(const LoggedRoutes& logged) { return logged.state.day.number; }
-
-bool has_moves(const LoggedRoutes& logged) { return !logged.routes.pending.empty(); }
-
-void require_all_partitions(const MarketClient& market) {
-  for (std::size_t number = 0; number < market.get_partition_count(); ++number) {
-    if (const std::string failure = market.describe_failure(number); !failure.empty()) {
-      throw InputError(fmt::format(
-          "keys move at the next close, so this needs every partition, but partition {} does not "
-          "answer: {}",
-          number, failure));
-    }
-  }
-}
-
-void require_halt(std::span<const LoggedRoutes> partitions, std::uint64_t closing_day) {
-  for (std::size_t number = 0; number < partitions.size(); ++number) {
-    const TradingDay& day = partitions[number].state.day;
-    if (day.state == TradingState::kHalted || day.number > closing_day) continue;
-    throw InputError(fmt::format(
-        "keys move at this close, but partition {} is not halted: run `slotlog halt` first",
-        number));
-  }
-}
-
-// The table of `logged` once that has reached `day`.
-RouteTable get_table(const LoggedRoutes& logged, std::uint64_t day) {
-  Routes routes = logged.routes;
-  if (get_day(logged) < day) routes.apply_close();
-  return std::move(routes.current);
-}
-
-// Empty if `partitions` agree on each key's owner on `day`.
-std::string describe_differences(const MarketClient& market,
-                                 std::span<const LoggedRoutes> partitions, std::uint64_t day) {
-  constexpr std::size_t kMaxShownKeyCount = 5;
-  const RouteTable reference = get_table(partitions.front(), day);
-  RouteTable differences;
-  for (const LoggedRoutes& logged : partitions) {
-    differences.merge(find_differences(market.get_config(), get_table(logged, day), reference));
-  }
-  std::vector<std::string_view> keys;
-  for (const auto& [key, unused] : differences) keys.push_back(get_key_text(key));
-  if (keys.empty()) return {};
-  keys.resize(std::min(keys.size(), kMaxShownKeyCount));
-  return fmt::format("the partitions disagree on the owner of {:?}{} on day {}",
-                     fmt::join(keys, ", "),
-                     differences.size() > keys.size()
-                         ? fmt::format(" and {} more keys", differences.size() - keys.size())
-                         : "",
-                     day);
-}
-
-std::vector<LoggedRoutes> select_partitions(std::vector<LoggedRoutes> partitions,
-                                            std::uint64_t min_day) {
-  std::erase_if(partitions, [&](const LoggedRoutes& logged) { return get_day(logged) < min_day; });
-  return partitions;
-}
-
-// Gives the partitions that have missed a close the table of those that have not, in the order of
-// move_keys(). They differ if only the former have logged an incomplete move.
-void align_late_partitions(MarketClient& market, std::vector<LoggedRoutes>& partitions) {
-  // Only the partitions of the earliest day can have moves, because move_keys() needs all on one
-  // day.
-  const std::uint64_t day = get_day(std::ranges::min(partitions, {}, get_day)) + 1;
-  const std::vector<LoggedRoutes> closed = select_partitions(partitions, day);
-  if (closed.empty() || describe_differences(market, partitions, day).empty() ||
-      !describe_differences(market, closed, day).empty()) {
-    return;
-  }
-  require_all_partitions(market);
-  require_halt(partitions, day - 1);
-  spdlog::warn("giving the late partitions the table with which day {} has begun, because {}", day,
-               describe_differences(market, partitions, day));
-  RouteTable moves;
-  for (const LoggedRoutes& logged : partitions) {
-    moves.merge(find_differences(market.get_config(), get_table(logged, day),
-                                 closed.front().routes.current));
-  }
-  // A partition that agrees logs them too, which fails an overlapping move_keys().
-  for (const bool is_taken : {false, true}) {
-    market.run_step([&](OperatorClient& client) {
-      const std::uint64_t number = client.get_config().settings.partition;
-      if (get_day(partitions[number]) >= day) return;
-      const auto is_selected = [&](const auto& move) {
-        return (move.second == number) == is_taken;
-      };
-      log_moves(client, filter_moves(moves, is_selected),
-                partitions[number].state.last_command.number);
-    });
-    require_all_partitions(market);
-  }
-  partitions = market.collect_results(query_routes);
-}
-
 }  // namespace
 
 RouteTable find_differences(const config::ClusterConfig& config, const RouteTable& table,
@@ -187,45 +97,9 @@ RouteTable find_differences(const config::ClusterConfig& config, const RouteTabl
   return moves;
 }
 
-void prepare_moves_for_close(MarketClient& market, std::uint64_t closing_day) {
-  std::vector<LoggedRoutes> partitions = market.query_partitions(query_routes);
-  align_late_partitions(market, partitions);
-  // If one has closed that day, an earlier run has passed these checks.
-  if (std::ranges::none_of(partitions, has_moves) ||
-      get_day(std::ranges::max(partitions, {}, get_day)) > closing_day) {
-    return;
-  }
-  require_all_partitions(market);
-  if (const std::string text = describe_differences(market, partitions, closing_day + 1);
-      !text.empty()) {
-    throw InputError(
-        fmt::format("a move is incomplete: {}. Repeat `slotlog move-keys` before the close", text));
-  }
-  require_halt(partitions, closing_day);
-}
-
-void check_tables_after_close(MarketClient& market) {
-  const std::vector<LoggedRoutes> partitions = market.collect_results(query_routes);
-  const std::uint64_t day = get_day(std::ranges::max(partitions, {}, get_day));
-  const std::string text = describe_differences(market, select_partitions(partitions, day), day);
-  if (text.empty()) return;
-  throw std::runtime_error(
-      fmt::format("the day is closed, but {}, so the engines may reject those orders. Repeat "
-                  "`slotlog move-keys`, and close "
-                  "another day with --day",
-                  text));
-}
-
-void check_moves_before_resume(MarketClient& market) {
-  const std::vector<LoggedRoutes> partitions = market.query_partitions(query_routes);
-  if (std::ranges::none_of(partitions, has_moves)) return;
-  require_all_partitions(market);
-  const auto [earliest, latest] = std::ranges::minmax_element(partitions, {}, get_day);
-  if (get_day(*earliest) == get_day(*latest)) return;
-  throw InputError(
-      fmt::format("partition {} has missed a close at which keys move: complete `slotlog "
-                  "close-day` first",
-                  earliest - partitions.begin()));
+RouteTable select_moves(const RouteTable& moves, std::uint64_t partition, bool is_taken) {
+  return filter_moves(moves,
+                      [&](const auto& move) { return (move.second == partition) == is_taken; });
 }
 
 LoggedRoutes query_routes(OperatorClient& client) {
@@ -270,33 +144,38 @@ std::uint64_t move_keys(const OperatorOptions& options, const RouteTable& moves)
   visit_partitions(partitions, [](std::size_t /*number*/, Partition& partition) {
     auto [state, routes] = query_routes(partition.client);
     routes.apply_close();
-    partition.day = state.day.number;
-    partition.command_number = state.last_command.number;
+    partition.state = state;
     partition.next_table = std::move(routes.current);
   });
   // An unknown partition would keep its keys.
   for (const Partition& partition : partitions) partition.client.check_market_directory();
-  const auto [earliest, latest] = std::ranges::minmax_element(partitions, {}, &Partition::day);
-  if (earliest->day != latest->day) {
+  const auto [earliest, latest] = std::ranges::minmax_element(partitions, {}, &Partition::get_day);
+  if (earliest->get_day() != latest->get_day()) {
     throw std::runtime_error(fmt::format(
         "partition {} is on day {} and partition {} on day {}: complete `slotlog close-day` first",
-        earliest - partitions.begin(), earliest->day, latest - partitions.begin(), latest->day));
+        earliest - partitions.begin(), earliest->get_day(), latest - partitions.begin(),
+        latest->get_day()));
   }
   const RouteTable new_moves = select_new_moves(partitions, moves);
   try {
+    // Such a close must apply in all partitions or in none before a move withdraws one of its own.
+    if (!new_moves.empty() && std::ranges::any_of(partitions, &Partition::may_close)) {
+      visit_partitions(partitions, [](std::size_t /*number*/, Partition& partition) {
+        confirm_state(partition.client, partition.state);
+      });
+    }
     for (const bool is_taken : {false, true}) {
       visit_partitions(partitions, [&](std::size_t number, Partition& partition) {
-        const RouteTable part = filter_moves(
-            new_moves, [&](const auto& move) { return (move.second == number) == is_taken; });
-        log_moves(partition.client, part, partition.command_number);
+        log_moves(partition.client, select_moves(new_moves, number, is_taken),
+                  partition.state.last_command.number);
       });
     }
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
         fmt::format("{}. The move is incomplete: repeat it before the close of day {}",
-                    error.what(), latest->day));
+                    error.what(), latest->get_day()));
   }
-  return latest->day + 1;
+  return latest->get_day() + 1;
 }
 
 }  // namespace slotlog::admin

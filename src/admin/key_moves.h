@@ -21,6 +21,10 @@ struct LoggedRoutes {
                                                     const protocol::RouteTable& table,
                                                     const protocol::RouteTable& reference);
 
+// Those of `moves` that `partition` takes, or else the others.
+[[nodiscard]] protocol::RouteTable select_moves(const protocol::RouteTable& moves,
+                                                std::uint64_t partition, bool is_taken);
+
 // Logs `moves` after the command `command_number`, and advances that. Throws std::runtime_error if
 // another command intervenes.
 void log_moves(OperatorClient& client, const protocol::RouteTable& moves,
@@ -30,14 +34,5 @@ void log_moves(OperatorClient& client, const protocol::RouteTable& moves,
 // Returns the first day of the moves. Whatever interrupts it, no key has two owners on one day, and
 // a repeat completes it. Throws InputError for an unknown partition or a full table.
 std::uint64_t move_keys(const OperatorOptions& options, const protocol::RouteTable& moves);
-
-// A partition that misses a close keeps the keys that the others then take, so it must not trade
-// until it has closed too. Both throw InputError if the operation could let it.
-// The first also does if a move is incomplete. If the others have closed without such a move, it
-// withdraws the move from the partitions that have missed that close.
-void prepare_moves_for_close(MarketClient& market, std::uint64_t closing_day);
-void check_moves_before_resume(MarketClient& market);
-// Throws std::runtime_error if the partitions of the latest day disagree on a key's owner.
-void check_tables_after_close(MarketClient& market);
 
 }  // namespace slotlog::admin

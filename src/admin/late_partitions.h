@@ -4,11 +4,8 @@
 
 namespace slotlog::admin {
 
-// A partition whose copy ends before a close still owns the keys that moved at that close. This
-// logs a halt and the missed moves in each such partition of the new market in `directory`, so that
-// check_moves_before_resume() requires the close first. It sets `has_missed_moves` in `starts`, and
-// throws InputError if it needs an operator's key and `directory` has none.
-void halt_late_partitions(const std::filesystem::path& directory,
-                          std::span<const SuccessorPlan> plans, std::span<SuccessorStart> starts);
+// Compares the copies of a new market with each other, and with the partitions that keep their
+// nodes. Sets `halt_reason` in each of `starts` whose partition may own a key that has moved.
+void find_late_partitions(std::span<const SuccessorPlan> plans, std::span<SuccessorStart> starts);
 
 }  // namespace slotlog::admin

@@ -1,7 +1,8 @@
 #include "admin/market_state.h"
 
 #include "admin/key_moves.h"
-#include "admin/trading_day.h"
+#include "admin/market_check.h"
+#include "base/errors.h"
 
 namespace slotlog::admin {
 namespace {
@@ -23,6 +24,20 @@ void copy_firm(OperatorClient& source, OperatorClient& target, std::uint32_t fir
                       firm});
 }
 
+// They would stop at the first close of the market. One engine may lie.
+void check_engines(const OperatorClient& client) {
+  const auto ignores_keys = [](const Json& engine) {
+    return engine.value("state", "unreachable") != "unreachable" &&
+           !engine.value("checks_routing_keys", true);
+  };
+  const Json status = client.query_status();
+  if (std::ranges::count_if(status.at("engines"), ignores_keys) < 2) return;
+  throw InputError(
+      "checks_routing_keys() of the engines' program is false, so they would accept the orders of "
+      "another partition. First start a program that rejects each order whose key fails "
+      "owns_key()");
+}
+
 void copy_moves(OperatorClient& target, const RouteTable& moves) {
   std::uint64_t command_number = target.query_registry({}).state.last_command.number;
   log_moves(target, moves, command_number);
@@ -31,6 +46,7 @@ void copy_moves(OperatorClient& target, const RouteTable& moves) {
 }  // namespace
 
 void copy_market_state(OperatorClient& source, OperatorClient& target) {
+  check_engines(source);
   for (std::uint32_t firm = 0; firm < target.get_config().get_firm_count(); ++firm) {
     copy_firm(source, target, firm);
     source.restart_timeout();
@@ -47,7 +63,7 @@ void copy_market_state(OperatorClient& source, OperatorClient& target) {
   const auto [state, routes] = query_routes(source);
   const TradingDay& day = state.day;
   copy_moves(target, routes.current);
-  advance_to_day(target, day.number);
+  log_checked_closes(target, target.query_registry({}).state, day.number - 1);
   copy_moves(target, routes.pending);
   if (day.state != TradingState::kOpen) target.log_command({AdminAction::kHalt});
 }

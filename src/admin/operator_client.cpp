@@ -83,6 +83,8 @@ RegistryState OperatorClient::query_known_owner(const KeyOwner& owner) {
 SignedCommand OperatorClient::sign_command(const AdminCommand& command, std::uint64_t number,
                                            const crypto::SecretKey& key) const {
   SignedCommand signed_command{number, operator_id_, command};
+  if (outdates_engine_records(command.action))
+    signed_command.command.subject = kDiscardsEngineRecords;
   const Ed25519Keyring keyring(key, {}, {});
   signed_command.signature =
       Authenticator(config_.get_cluster_id(), keyring).sign_command(signed_command);
@@ -174,6 +176,12 @@ RegistryState OperatorClient::send_until_committed(const AdminCommand& command, 
     if (number && *number != state.last_command.number + 1) {
       throw std::runtime_error(fmt::format("{} committed meanwhile",
                                            get_action_name(state.last_command.command.action)));
+    }
+    if (requires_market_check(command, state.day.state, state.is_routing_unsettled) &&
+        get_checked_generation(command) == 0) {
+      throw std::runtime_error(fmt::format(
+          "keys have begun to move since the partitions were compared for this {}; run it again",
+          get_action_name(command.action)));
     }
     if (!sent) {
       const auto former =

@@ -158,6 +158,7 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
   config.predecessor_generations = recovered.predecessor_generations;
   config.disputed_generations = recovered.disputed_generations;
   config.disputed_log_id = recovered.disputed_log_id;
+  config.halted_generation = recovered.halted_generation;
   config.former_replica_keys = recovered.former_replica_keys;
   config.membership_changes.clear();
   for (const link::PeerIdentity& node : list_local_nodes(config)) {

@@ -143,9 +143,9 @@ protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive
 }
 
 // `config` is of the new generation.
-SuccessorStart restore_engines(const ClusterConfig& config, const storage::Archive& archive,
-                               const engine::CopiedFiles& files, const Certificates& certificates,
-                               const protocol::EngineLedger& ledger) {
+void restore_engines(const ClusterConfig& config, const storage::Archive& archive,
+                     const engine::CopiedFiles& files, const Certificates& certificates,
+                     const protocol::EngineLedger& ledger, SuccessorStart& start) {
   std::vector<protocol::EngineCertificate> usable;
   for (const auto& [index, certificate] : certificates) {
     if (index >= get_last_index(archive.get_start()) &&
@@ -154,13 +154,14 @@ SuccessorStart restore_engines(const ClusterConfig& config, const storage::Archi
     }
   }
   const std::optional<engine::CopiedState> state = files.find_state(usable, ledger);
-  if (!state) return {};
+  if (!state) return;
   for (const protocol::ReplicaId id : protocol::kReplicaIds) {
     engine::EngineStore store(config::get_engine_directory(config, id), config,
                               [](std::string_view) {});
     files.install_state(*state, store);
   }
-  return {get_value(state->certificate.digest.index), state->last_missing_index};
+  start.snapshot_index = get_value(state->certificate.digest.index);
+  start.last_missing_index = state->last_missing_index;
 }
 
 // The predecessor's cluster.toml may be older than the log's `add-firm` and `rotate-key` commands.
@@ -212,9 +213,11 @@ void skip_generations(ClusterConfig& config, std::uint64_t min_generation) {
   }
 }
 
-// `create_other_partitions` runs before cluster.toml is written.
-SuccessorStart create_successor_cluster(const fs::path& directory, const SuccessorPlan& successor,
-                                        const std::function<void()>& create_other_partitions) {
+// `create_other_partitions` runs once `start` has the end of the log, and before cluster.toml is
+// written. It sets the `halt_reason`.
+void create_successor_cluster(const fs::path& directory, const SuccessorPlan& successor,
+                              SuccessorStart& start,
+                              const std::function<void()>& create_other_partitions) {
   const ClusterPlan& plan = successor.plan;
   const fs::path& archive_path = successor.archive_path.value();
   const ClusterConfig& predecessor = plan.predecessor.value();
@@ -226,10 +229,8 @@ SuccessorStart create_successor_cluster(const fs::path& directory, const Success
   const bool links_segments = successor.links_files && can_link_segments(archive);
   Certificates certificates;
   add_certificates(files.list_certificates(predecessor), certificates);
-  SuccessorStart start;
   create_cluster(directory, plan, [&](ClusterConfig config) {
     copy_client_keys(predecessor, config);
-    create_other_partitions();
     for (const storage::Options& options : config::make_storage_options(config).values) {
       create_directories_durably(options.data_directory);
     }
@@ -237,6 +238,11 @@ SuccessorStart create_successor_cluster(const fs::path& directory, const Success
         restore_replica(config, archive, links_segments, certificates);
     const std::uint64_t min_generation =
         protocol::get_successor_generation(registry.get_last_command().command);
+    start.has_terminal_halt = predecessor.generation < min_generation;
+    start.logged_partition_count = registry.count_partitions();
+    start.day = registry.get_day();
+    start.routes = registry.get_routes();
+    create_other_partitions();
     apply_logged_keys(registry, config);
     adopt_pending_keys(predecessor, config);
     skip_generations(config, min_generation);
@@ -245,15 +251,10 @@ SuccessorStart create_successor_cluster(const fs::path& directory, const Success
     if (const std::string problem = recovery.find_problem(); !problem.empty()) {
       throw std::runtime_error(problem);
     }
-    recovery.start_next_generation();
-    start = restore_engines(config::load_cluster_config(config.directory), archive, files,
-                            certificates, registry.get_engine_ledger());
-    start.has_terminal_halt = predecessor.generation < min_generation;
-    start.logged_partition_count = registry.count_partitions();
-    start.day = registry.get_day();
-    start.routes = registry.get_routes();
+    recovery.start_next_generation(/*is_routing_compared=*/start.halt_reason.empty());
+    restore_engines(config::load_cluster_config(config.directory), archive, files, certificates,
+                    registry.get_engine_ledger(), start);
   });
-  return start;
 }
 
 // For a partition that keeps its nodes.
@@ -291,24 +292,19 @@ std::uint64_t choose_unique_generation(std::uint64_t predecessor) {
 std::vector<SuccessorStart> create_successor_market(const fs::path& directory,
                                                     std::span<const SuccessorPlan> plans) {
   std::vector<SuccessorStart> starts(plans.size());
-  const auto create_partition = [&](std::size_t index, const std::function<void()>& create_others) {
+  // Each partition creates the next before it writes its cluster.toml. So all are compared before
+  // any can start, and that of partition 0 comes last: an interrupted creation is no market.
+  const std::function<void(std::size_t)> create_partition = [&](std::size_t index) {
+    if (index == plans.size()) return find_late_partitions(plans, starts);
     const fs::path path = config::get_partition_directory(directory, index);
     const SuccessorPlan& successor = plans[index];
+    const auto create_others = [&] { create_partition(index + 1); };
     if (!successor.archive_path) {
       return copy_partition(path, successor.plan.predecessor.value(), create_others);
     }
-    starts[index] = create_successor_cluster(path, successor, create_others);
+    create_successor_cluster(path, successor, starts[index], create_others);
   };
-  // The cluster.toml of partition 0 comes last, so an interrupted creation is no market.
-  create_partition(0, [&] {
-    for (std::size_t index = 1; index < plans.size(); ++index) create_partition(index, [] {});
-  });
-  try {
-    halt_late_partitions(directory, plans, starts);
-  } catch (const std::exception&) {
-    remove_directory_contents(directory);
-    throw;
-  }
+  create_partition(0);
   return starts;
 }
 

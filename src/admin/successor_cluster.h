@@ -18,8 +18,9 @@ struct SuccessorStart {
   // At the end of the copy.
   protocol::TradingDay day;
   protocol::Routes routes;
-  // The copy ends before a close at which keys moved, so the partition starts halted.
-  bool has_missed_moves = false;
+  // Why the partition refuses orders until `resume` has compared it with the others; empty if it
+  // does not.
+  std::string halt_reason;
 };
 
 struct SuccessorPlan {

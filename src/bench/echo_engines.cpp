@@ -32,6 +32,8 @@ class EchoEngines::Machine final : public StateMachine {
   }
   void save_state(std::vector<std::byte>& /*bytes*/) const override {}
   void restore_state(std::span<const std::byte> /*bytes*/) override {}
+  // Its orders have no key.
+  [[nodiscard]] bool checks_routing_keys() const override { return true; }
 
   [[nodiscard]] ApplyTimes take_apply_times() { return std::move(apply_times_); }
 

@@ -1,13 +1,14 @@
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "admin/day_close.h"
-#include "admin/key_moves.h"
-#include "admin/market_client.h"
+#include "admin/market_check.h"
 #include "admin/trading_day.h"
 #include "base/errors.h"
 #include "base/hex.h"
 #include "cli/market_report.h"
 #include "cli/operator_command.h"
+#include "config/layout.h"
 
 namespace slotlog::cli {
 namespace {
@@ -54,21 +55,75 @@ class HaltCommand final : public OperatorCommand {
   }
 };
 
-class ResumeCommand final : public OperatorCommand {
+// A command that the replicas may admit only after a comparison of all partitions.
+class CheckedCommand : public OperatorCommand {
+ protected:
+  using Check = std::function<admin::CheckedNumbers(admin::MarketClient&)>;
+
+  void add_check_option(OptionParser& parser) {
+    parser.add_option(kNumberOption, number_texts_, "").hide_in_help();
+  }
+
+  // Runs `check`, and adds its result to the arguments of the partitions' processes.
+  std::vector<PartitionOutcome> check_whole_market(const Check& check,
+                                                   PartitionRunOptions& options) const {
+    return check_market(get_options(), [&](admin::MarketClient& market) {
+      for (const std::uint64_t number : check(market)) {
+        options.arguments.push_back(fmt::format("{}={}", kNumberOption, number));
+      }
+    });
+  }
+
+  // The number of the partition's checked `action`; nothing if it needs no check. A process that no
+  // run_market() has started runs `check` itself.
+  std::optional<std::uint64_t> find_checked_number(admin::OperatorClient& client,
+                                                   AdminAction action, const Check& check) {
+    check_only_partition(client);
+    const std::uint64_t partition = client.get_config().settings.partition;
+    if (is_market_member()) {
+      if (number_texts_.empty()) return {};
+      return std::stoull(number_texts_.at(partition));
+    }
+    const protocol::RegistryState state = client.query_registry({}).state;
+    if (!requires_market_check({action}, state.day.state, state.is_routing_unsettled)) return {};
+    admin::OperatorOptions options = get_options();
+    options.cluster_directory = config::get_market_directory(client.get_config());
+    admin::CheckedNumbers numbers;
+    check_market(options, [&](admin::MarketClient& market) { numbers = check(market); });
+    client.restart_timeout();
+    return numbers.empty() ? std::nullopt : std::optional(numbers.at(partition));
+  }
+
+ private:
+  static constexpr const char* kNumberOption = "--checked-number";
+
+  // By partition.
+  std::vector<std::string> number_texts_;
+};
+
+class ResumeCommand final : public CheckedCommand {
   void add_own_options(OptionParser& parser) override {
+    add_check_option(parser);
     parser.set_footer("Changes nothing unless trading is halted.\n\nExample: slotlog resume demo");
   }
   ExitCode run_market(const Market& /*market*/) override {
-    return run_checked_partitions(check_market(get_options(), admin::check_moves_before_resume));
+    PartitionRunOptions options;
+    const auto outcomes = check_whole_market(admin::check_market_before_resume, options);
+    return run_checked_partitions(outcomes, options);
   }
   Json run_operation(admin::OperatorClient& client) override {
-    check_only_partition(client);
-    return {{"state", "open"}, {"index", get_value(admin::resume_trading(client))}};
+    const auto number =
+        find_checked_number(client, AdminAction::kResume, admin::check_market_before_resume);
+    const protocol::LogIndex index =
+        number ? admin::log_checked_command(client, {AdminAction::kResume}, *number).day.state_index
+               : admin::resume_trading(client);
+    return {{"state", "open"}, {"index", get_value(index)}};
   }
 };
 
-class CloseDayCommand final : public OperatorCommand {
+class CloseDayCommand final : public CheckedCommand {
   void add_own_options(OptionParser& parser) override {
+    add_check_option(parser);
     const Option wait =
         parser.add_flag("--wait", only_waits_, "Close no further day: wait for the latest close");
     parser.add_option("--day", day_number_, "Close this day, or report that it is closed")
@@ -81,16 +136,19 @@ class CloseDayCommand final : public OperatorCommand {
         "has followed that.\n\nExample: slotlog halt demo && slotlog close-day demo");
   }
 
-  ExitCode run_market(const Market& market) override {
-    if (only_waits_) return OperatorCommand::run_market(market);
-    std::uint32_t day_number = 0;
-    const auto outcomes = check_market(get_options(), [&](admin::MarketClient& client) {
-      const auto states = client.query_partitions(&admin::OperatorClient::query_day_use);
-      day_number = admin::select_closing_day(states, day_number_);
-      admin::prepare_moves_for_close(client, day_number);
-    });
+  ExitCode run_market(const Market& /*market*/) override {
+    if (only_waits_) return run_checked_partitions(check_latest_close());
+    const bool has_day_option = day_number_.has_value();
     PartitionRunOptions options;
-    if (!day_number_) options.arguments.push_back(fmt::format("--day={}", day_number));
+    const auto outcomes = check_whole_market(
+        [this](admin::MarketClient& market) {
+          const auto states = market.query_partitions(&admin::OperatorClient::query_day_use);
+          day_number_ = admin::select_closing_day(states, day_number_);
+          return admin::check_market_before_close(market, *day_number_);
+        },
+        options);
+    const std::uint32_t day_number = day_number_.value();
+    if (!has_day_option) options.arguments.push_back(fmt::format("--day={}", day_number));
     const ExitCode exit_code = run_checked_partitions(outcomes, options);
     if (exit_code == ExitCode::kFailure) spdlog::warn("repeat it with --day {}", day_number);
     if (exit_code == ExitCode::kSuccess)
@@ -98,8 +156,40 @@ class CloseDayCommand final : public OperatorCommand {
     return exit_code;
   }
 
+  // Returns an outcome for each partition, with an error if that lacks the market's latest close.
+  [[nodiscard]] std::vector<PartitionOutcome> check_latest_close() const {
+    std::vector<std::pair<std::uint64_t, std::uint64_t>> days;
+    std::vector<PartitionOutcome> outcomes =
+        check_market(get_options(), [&](admin::MarketClient& market) {
+          days = market.collect_results([](admin::OperatorClient& client) {
+            return std::pair(client.query_registry({}).state.day.number,
+                             client.get_config().settings.partition);
+          });
+        });
+    const std::uint64_t latest_day = std::ranges::max(days).first;
+    for (const auto& [day, partition] : days) {
+      if (day == latest_day) continue;
+      outcomes.at(partition).error =
+          fmt::format("day {0} is not closed; run `slotlog close-day --day {0}`", latest_day - 1);
+    }
+    return outcomes;
+  }
+
+  void log_checked_close(admin::OperatorClient& client) {
+    const auto number =
+        find_checked_number(client, AdminAction::kCloseDay, [&](admin::MarketClient& market) {
+          const protocol::RegistryState state = client.query_day_use();
+          day_number_ = admin::select_closing_day({&state, 1}, day_number_);
+          return *day_number_ < state.day.number
+                     ? admin::CheckedNumbers()
+                     : admin::check_market_before_close(market, *day_number_);
+        });
+    if (!number) return;
+    admin::log_checked_command(client, {AdminAction::kCloseDay, day_number_.value()}, *number);
+  }
+
   Json run_operation(admin::OperatorClient& client) override {
-    if (!only_waits_) check_only_partition(client);
+    if (!only_waits_) log_checked_close(client);
     // The market has reached that day, so this partition has missed a close.
     if (is_market_member() && day_number_) admin::advance_to_day(client, *day_number_);
     const admin::ClosedDay day =

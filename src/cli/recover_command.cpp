@@ -95,6 +95,11 @@ class RecoverCommand final : public MarketCommand {
     fmt::print(
         "Recovered. Start the nodes, and give the new cluster.toml to every client, subscriber, "
         "engine and gateway.\n");
+    if (recovery.is_market_partition()) {
+      fmt::print(
+          "This partition starts halted, because keys may have moved after the end of its log. Run "
+          "`slotlog resume` once all partitions are up.\n");
+    }
     return ExitCode::kSuccess;
   }
 

@@ -31,6 +31,12 @@ bool has_invisible_character(std::string key) {
 }
 
 std::string parse_key(const std::string& text, bool is_hex) {
+  if (!is_hex && (text.starts_with(' ') || text.ends_with(' '))) {
+    throw InputError(fmt::format(
+        "the key {:?} starts or ends with a space. Remove the padding, or give --hex if it is part "
+        "of the key",
+        text));
+  }
   if (!is_hex && !has_invisible_character(text)) return text;
   if (!is_hex) {
     throw InputError(fmt::format(
@@ -142,7 +148,7 @@ class RoutesCommand final : public Command {
     parser.add_cluster_directory(directory_);
     parser.add_option("KEY", keys_, "Print only the partitions of these routing keys");
     parser.add_option("--partition", partition_,
-                      "Ask this partition; by default, the first that answers");
+                      "Ask this partition; by default, one that has the latest map");
     const Option firm = parser.add_option("--firm", firm_, "Use this firm's key");
     parser.add_option("--operator", operator_id_, "Use the key operator-N").exclude_option(firm);
     parser.add_option("--timeout", timeout_, "Fail after this long").set_range(0.1, 1e6);
@@ -158,9 +164,9 @@ class RoutesCommand final : public Command {
     client::FetchedRoutes current;
     client::FetchedRoutes pending;
     do {
-      current = client::fetch_routes(market, identity, {.min_day = pending.day}, timeout_);
-      pending = client::fetch_routes(market, identity, {.min_day = current.day, .is_pending = true},
-                                     timeout_);
+      std::size_t index = 0;
+      current = client::fetch_latest_routes(market, identity, timeout_, index);
+      pending = client::fetch_routes({&market[index], 1}, identity, {.is_pending = true}, timeout_);
     } while (current.day != pending.day);
 
     const std::uint64_t hash_partition_count = market.front().settings.hash_partition_count;

@@ -46,21 +46,33 @@ class SubmitCommand final : public MarketCommand {
   }
 
  private:
-  // Believes only a partition's own claim, and only for its current day.
+  // Believes only a partition's own claim, and only for its current day. If that partition may have
+  // missed a close, no other may have a later day and another owner.
   void select_partition(const Market& market, const std::string& key) {
+    std::uint64_t latest_day = 0;
     std::uint32_t owner = 0;
+    // By partition, the day on which it claims the key.
+    std::map<std::uint32_t, std::uint64_t> claims;
+    bool is_owner_current = false;
     const auto select_owner = [&](std::size_t index, const client::FetchedRoutes& routes) {
-      const config::ClusterConfig& config = market[index];
-      owner = client::make_routing_map(config.settings.hash_partition_count, routes.table)
-                  .find_partition(key);
-      if (owner != config.settings.partition) return false;
-      options_.client.cluster_directory = config.directory;
-      options_.session.trading_day = static_cast<std::uint32_t>(routes.day);
-      return true;
+      const config::Settings& settings = market[index].settings;
+      const std::uint32_t partition =
+          client::make_routing_map(settings.hash_partition_count, routes.table).find_partition(key);
+      if (partition == settings.partition) claims[partition] = routes.day;
+      if (!is_owner_current && (!routes.may_be_outdated || routes.day > latest_day)) {
+        latest_day = routes.day;
+        owner = partition;
+        is_owner_current = !routes.may_be_outdated;
+      }
+      return is_owner_current && claims.contains(owner);
     };
-    if (client::fetch_routes(market, {link::Role::kFirm, options_.session.firm}, {},
-                             options_.timeout, select_owner))
+    client::fetch_routes(market, {link::Role::kFirm, options_.session.firm}, {}, options_.timeout,
+                         select_owner);
+    if (claims.contains(owner)) {
+      options_.client.cluster_directory = market[market.size() == 1 ? 0 : owner].directory;
+      options_.session.trading_day = static_cast<std::uint32_t>(claims[owner]);
       return;
+    }
     throw std::runtime_error(
         fmt::format("the key {:?} belongs to partition {}, which is not selected, is missing from "
                     "DIR, or has not taken the key yet",

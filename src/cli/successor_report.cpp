@@ -44,11 +44,11 @@ void report_successor(const std::filesystem::path& directory,
                                 "halted until `slotlog resume`."
                               : "Any order acknowledged with a higher index is lost.\nThe old "
                                 "nodes must never run again.");
-  if (start.has_missed_moves) {
+  if (!start.halt_reason.empty()) {
     std::cerr << fmt::format(
-        "warning: this partition starts halted, because its copy ends on day {}, before a close at "
-        "which keys moved. Run `slotlog close-day`, and then `slotlog resume`.\n",
-        start.day.number);
+        "warning: this partition starts halted, because {}. Once all partitions run, use `slotlog "
+        "resume`, which names any close that must come first.\n",
+        start.halt_reason);
   }
   const protocol::LogTip log_start =
       storage::read_log_start(config::get_data_directory(config, {link::Role::kReplica, 0}));

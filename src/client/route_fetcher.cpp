@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "client/fresh_agreement.h"
 #include "config/link_setup.h"
 #include "link/polling_loop.h"
-#include "protocol/service_messages.h"
 
 namespace slotlog::client {
 
@@ -19,7 +19,7 @@ RoutingMap make_routing_map(std::uint64_t hash_partition_count, const RouteTable
 RouteFetcher::RouteFetcher(const config::ClusterConfig& config,
                            const link::Credentials& credentials, link::Poller& poller,
                            const RouteQuery& query)
-    : query_(query) {
+    : query_(query), requires_freshness_(query.min_day == 0 && query.min_command_count == 0) {
   for (const ReplicaId replica : kReplicaIds) {
     const link::PeerIdentity node{link::Role::kReplica, get_value(replica)};
     const link::ConnectorOptions options{
@@ -56,8 +56,16 @@ std::size_t RouteFetcher::poll_source(Source& source) {
   const auto response = decode_message<OperatorResponse>(*record);
   const auto* answer = response ? std::get_if<RouteAnswer>(&*response) : nullptr;
   if (answer == nullptr || answer->request_id != query_.request_id) return 1;
-  source.answer.assign(record->begin(), record->end());
-  if (std::ranges::count(sources_, source.answer, &Source::answer) >= 2) accept_answer(*answer);
+  RouteAnswer contents = *answer;
+  source.freshness = std::exchange(contents.freshness, {});
+  source.answer.clear();
+  append_value(source.answer, contents);
+  std::vector<Freshness> freshness;
+  for (const Source& other : sources_) {
+    if (other.answer == source.answer) freshness.push_back(other.freshness);
+  }
+  if (requires_freshness_ ? are_equal_answers_current(freshness) : freshness.size() >= 2)
+    accept_answer(*answer);
   return 1;
 }
 
@@ -77,6 +85,7 @@ void RouteFetcher::accept_answer(const RouteAnswer& answer) {
   }
   query_.min_day = result_.day = answer.day;
   result_.partition_count = answer.partition_count;
+  result_.may_be_outdated = answer.may_be_outdated;
   ++query_.request_id;
   repeat_time_ = {};
 }
@@ -97,7 +106,7 @@ bool RouteFetcher::is_refused() const {
 }
 
 std::string RouteFetcher::explain_failure() const {
-  std::string text = "no two replicas have sent the same routing map";
+  std::string text = "no two replicas have sent the same, current routing map";
   for (const Source& source : sources_) {
     if (const auto failure = source.channel.get_connect_failure()) {
       text += "; " + describe_failure(*failure);
@@ -135,6 +144,21 @@ bool fetch_routes(std::span<const config::ClusterConfig> partitions,
   const auto& [index, fetcher] = *fetchers.begin();
   throw std::runtime_error(fmt::format("partition {}: {}", partitions[index].settings.partition,
                                        fetcher.explain_failure()));
+}
+
+FetchedRoutes fetch_latest_routes(std::span<const config::ClusterConfig> partitions,
+                                  const link::PeerIdentity& identity, Duration timeout,
+                                  std::size_t& index) {
+  FetchedRoutes latest;
+  fetch_routes(partitions, identity, {}, timeout,
+               [&](std::size_t result_index, const FetchedRoutes& result) {
+                 if (!result.may_be_outdated || result.day > latest.day) {
+                   latest = result;
+                   index = result_index;
+                 }
+                 return !result.may_be_outdated;
+               });
+  return latest;
 }
 
 FetchedRoutes fetch_routes(std::span<const config::ClusterConfig> partitions,

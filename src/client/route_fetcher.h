@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "client/replica_channel.h"
-#include "protocol/routes.h"
+#include "protocol/service_messages.h"
 
 namespace slotlog::client {
 
@@ -17,10 +17,12 @@ struct FetchedRoutes {
   protocol::RouteTable table;
   // See protocol::Registry::count_partitions().
   std::uint32_t partition_count = 0;
+  // See protocol::RouteAnswer.
+  bool may_be_outdated = false;
 };
 
-// Fetches one table from a partition, page by page. It believes only what two replicas answer. They
-// may both lag, but not below the minimums of the query.
+// Fetches one table from a partition, page by page. It believes only what two replicas answer. If
+// the query has a minimum they may both lag, but not below that. Otherwise they must be current.
 class RouteFetcher {
  public:
   // Starts to dial. `poller` must outlive this object.
@@ -43,8 +45,9 @@ class RouteFetcher {
  private:
   struct Source {
     ReplicaChannel channel;
-    // Its latest encoded answer to `query_`.
+    // Its latest encoded answer to `query_`, without the freshness.
     ByteVector answer;
+    protocol::Freshness freshness = protocol::Freshness::kVotePending;
   };
 
   std::size_t poll_source(Source& source);
@@ -53,6 +56,7 @@ class RouteFetcher {
 
   std::deque<Source> sources_;
   protocol::RouteQuery query_;
+  bool requires_freshness_;
   MonotonicTime repeat_time_{};
   FetchedRoutes result_;
   bool is_complete_ = false;
@@ -66,6 +70,12 @@ bool fetch_routes(std::span<const config::ClusterConfig> partitions,
                   const link::PeerIdentity& identity, const protocol::RouteQuery& query,
                   Duration timeout,
                   const std::function<bool(std::size_t, const FetchedRoutes&)>& accept_result);
+
+// The current table of the market: the first result that cannot be outdated, or else that of the
+// latest day among all of `partitions`. Sets `index` to that of its partition.
+[[nodiscard]] FetchedRoutes fetch_latest_routes(std::span<const config::ClusterConfig> partitions,
+                                                const link::PeerIdentity& identity,
+                                                Duration timeout, std::size_t& index);
 
 // The first result.
 [[nodiscard]] FetchedRoutes fetch_routes(std::span<const config::ClusterConfig> partitions,

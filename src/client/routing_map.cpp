@@ -1,7 +1,6 @@
 #include "slotlog/routing_map.h"
 
-#include <xxhash.h>
-
+#include "protocol/hash_partition.h"
 #include "slotlog/errors.h"
 
 namespace slotlog {
@@ -13,8 +12,7 @@ RoutingMap::RoutingMap(std::uint32_t hash_partition_count, Table table)
 
 std::uint32_t RoutingMap::find_partition(std::string_view key) const {
   if (const auto found = table_.find(key); found != table_.end()) return found->second;
-  if (hash_partition_count_ == 1) return 0;
-  return static_cast<std::uint32_t>(XXH64(key.data(), key.size(), 0) % hash_partition_count_);
+  return protocol::find_hash_partition(key, hash_partition_count_);
 }
 
 }  // namespace slotlog

@@ -90,6 +90,9 @@ struct ClusterConfig {
   std::vector<std::uint64_t> disputed_generations;
   // If the current generation is disputed, 63 bits of the kept log's chain digest. Otherwise 0.
   std::uint64_t disputed_log_id = 0;
+  // The current generation, if it is of a market's partition that was not compared with all others
+  // when it began. Otherwise 0. See protocol::Registry::awaits_market_check().
+  std::uint64_t halted_generation = 0;
 
   Settings settings;
   NodeAddresses replica_addresses;

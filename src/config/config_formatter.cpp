@@ -118,6 +118,9 @@ std::string format_cluster_config(const ClusterConfig& config) {
   if (config.disputed_log_id != 0) {
     text += fmt::format("disputed_log_id = {}\n\n", config.disputed_log_id);
   }
+  if (config.halted_generation != 0) {
+    text += fmt::format("halted_generation = {}\n\n", config.halted_generation);
+  }
   visit_settings(config.settings, [&text](const SettingSpec& spec, const auto& value) {
     text += format_setting(spec, value);
   });

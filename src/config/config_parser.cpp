@@ -270,6 +270,9 @@ ClusterConfig parse_cluster_config(std::string_view text) {
   if (const toml::node* node = reader.find_value("disputed_log_id")) {
     config.disputed_log_id = read_integer({.key = "disputed_log_id", .minimum = 1}, *node);
   }
+  if (const toml::node* node = reader.find_value("halted_generation")) {
+    config.halted_generation = read_integer({.key = "halted_generation", .minimum = 1}, *node);
+  }
   read_settings(reader, config.settings);
   upgrade_released_settings(reader, config.settings);
   config.replica_addresses = read_addresses(reader, "replica_addresses");

@@ -154,6 +154,14 @@ void ReplicatedState::apply_command(const Entry& entry) {
 }
 
 void ReplicatedState::update_routing_map() {
+  if ((partition_settings_.partition > 0 || partition_settings_.hash_partition_count > 1 ||
+       registry_.count_partitions() > 1) &&
+      !state_machine_->checks_routing_keys()) {
+    throw InputError(
+        "this log is one of several partitions, but checks_routing_keys() of this program is "
+        "false: "
+        "start a program that rejects each order whose key fails owns_key()");
+  }
   routing_map_ = client::make_routing_map(partition_settings_.hash_partition_count,
                                           registry_.get_routes().current);
 }

@@ -78,6 +78,7 @@ void StatusReporter::send_report(EngineState state, std::uint8_t peer_count,
       .snapshot_bytes = context_->stored_snapshot_bytes.load(),
       .output_bytes = context_->stored_output_bytes.load() + context_->open_segment_bytes.load(),
       .is_backfilling = is_backfilling_,
+      .checks_routing_keys = state_->get_state_machine().checks_routing_keys(),
       .error = std::as_bytes(std::span(error.substr(0, EngineReport::kMaxErrorSize)))});
 }
 

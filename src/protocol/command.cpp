@@ -49,6 +49,9 @@ struct CloseFields {
   LogIndex last_legacy_index{};
 };
 
+constexpr std::size_t kCheckedGenerationOffset = sizeof(AdminCommand::key) - sizeof(std::uint64_t);
+static_assert(get_encoded_size(CloseFields{}) <= kCheckedGenerationOffset);
+
 }  // namespace
 
 AdminCommand set_nonce(AdminCommand command, std::uint32_t nonce) {
@@ -84,6 +87,17 @@ std::uint64_t get_successor_generation(const AdminCommand& command) {
       decode_value<std::uint64_t>(ByteSpan(command.key).first(sizeof(std::uint64_t))).value();
   // The halt cannot be undone, so no other content of `key` may select it.
   return command.key == make_terminal_halt(generation).key ? generation : 0;
+}
+
+AdminCommand make_checked_command(AdminCommand command, std::uint64_t generation) {
+  write_value(&command.key[kCheckedGenerationOffset], generation);
+  return command;
+}
+
+std::uint64_t get_checked_generation(const AdminCommand& command) {
+  if (command.action != AdminAction::kCloseDay && command.action != AdminAction::kResume) return 0;
+  return decode_value<std::uint64_t>(ByteSpan(command.key).subspan(kCheckedGenerationOffset))
+      .value();
 }
 
 bool is_valid(const CommandRequest& request) {

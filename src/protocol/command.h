@@ -34,6 +34,15 @@ constexpr bool has_firm_subject(AdminAction action) {
 // each generate the first key of an upgraded cluster.
 inline constexpr std::uint32_t kFirstGatewayKey = 1;
 
+// The `subject` of a kAcceptBuild or kChangeMembership that also discards the engines' records
+// which it outdates. Certificates cover the registry, so the commands of releases before 0.5.0 must
+// keep their effect.
+inline constexpr std::uint32_t kDiscardsEngineRecords = 1;
+
+constexpr bool outdates_engine_records(AdminAction action) {
+  return action == AdminAction::kAcceptBuild || action == AdminAction::kChangeMembership;
+}
+
 // Whether the message of `action` is a GatewayUserChange.
 constexpr bool changes_gateway_user(AdminAction action) {
   return action == AdminAction::kSetGatewayUser || action == AdminAction::kRemoveGatewayUser;
@@ -42,6 +51,7 @@ constexpr bool changes_gateway_user(AdminAction action) {
 constexpr bool is_valid(const SignedCommand& signed_command) {
   const AdminCommand& command = signed_command.command;
   if (command.action == AdminAction::kSetGatewayKey) return command.subject <= kFirstGatewayKey;
+  if (outdates_engine_records(command.action)) return command.subject <= kDiscardsEngineRecords;
   if (command.action == AdminAction::kSetReaderKey) return command.subject < kMaxFirmCount;
   if (command.action == AdminAction::kAddPartition) return command.subject <= UINT8_MAX;
   if (command.action == AdminAction::kCloseDay || command.action == AdminAction::kSendMessage) {
@@ -69,6 +79,12 @@ std::optional<LogIndex> find_last_legacy_index(const AdminCommand& command);
 AdminCommand make_terminal_halt(std::uint64_t successor_generation);
 // That generation; 0 for any other command.
 std::uint64_t get_successor_generation(const AdminCommand& command);
+
+// A checked kCloseDay or kResume states that its operator has compared the partition, as of the
+// preceding command, with the others of its market. Its `key` ends with the cluster generation.
+AdminCommand make_checked_command(AdminCommand command, std::uint64_t generation);
+// That generation; 0 for any other command.
+std::uint64_t get_checked_generation(const AdminCommand& command);
 
 // A command on its way to the log.
 struct CommandRequest {

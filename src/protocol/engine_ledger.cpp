@@ -51,6 +51,12 @@ bool EngineLedger::is_new(const AttributedRecord& record) const {
          engine.declaration != std::get<EngineDeclaration>(record.record);
 }
 
+bool EngineLedger::is_admissible(const AttributedRecord& record) const {
+  return is_new(record) &&
+         (!std::holds_alternative<EngineDigest>(record.record) ||
+          engines[record.engine].declaration.acceptance_index >= acceptance_index);
+}
+
 void EngineLedger::apply_record(const AttributedRecord& record, LogIndex index) {
   Engine& engine = engines[record.engine];
   engine.record_index = index;

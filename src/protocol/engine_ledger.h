@@ -120,12 +120,19 @@ struct EngineLedger {
   // newest certificate. So a repeated record is logged once, and an index has one certificate.
   // The first import precedes all certificates, and voids the digests below it.
   [[nodiscard]] bool is_new(const AttributedRecord& record) const;
+  // Whether a replica may vote for `record`. It must be new, and a digest must be of an engine that
+  // has started since the latest AdminAction::kAcceptBuild, because any other has void output.
+  [[nodiscard]] bool is_admissible(const AttributedRecord& record) const;
   // `record` is the committed entry at `index`.
   void apply_record(const AttributedRecord& record, LogIndex index);
   // Discards the digests of a replaced host, which must not count beside those of the next liar.
   void retire_engine(ReplicaId engine) {
     engines[engine].digests = {};
     engines[engine].latest_import = {};
+  }
+  // Keeps the certificates. One more engine must not certify the output that a build has replaced.
+  void discard_digests() {
+    for (Engine& engine : engines.values) engine.digests = {};
   }
 
   // Whether two engines have declared that they answer halted orders.

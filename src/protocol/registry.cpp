@@ -162,6 +162,7 @@ void Registry::visit_sections(Self& registry, const Visitor& visitor) {
   visitor(22, registry.routes_.pending);
   visitor(30, registry.reader_grants_);
   visitor(23, registry.added_partition_);
+  visitor(24, registry.checked_generation_);
 }
 
 std::optional<Registry> Registry::decode_registry(ByteSpan bytes) {
@@ -217,7 +218,8 @@ void Registry::apply_command(const SignedCommand& signed_command, LogIndex index
     engine_ledger_.retire_engine(static_cast<ReplicaId>(command.subject));
   }
   if (command.action == AdminAction::kChangeMembership) {
-    if (const auto change = decode_value<MembershipChange>(message)) apply_change(*change);
+    if (const auto change = decode_value<MembershipChange>(message))
+      apply_change(*change, command.subject == kDiscardsEngineRecords);
   }
   if (changes_gateway_user(command.action)) {
     if (const auto change = decode_value<GatewayUserChange>(message))
@@ -228,11 +230,14 @@ void Registry::apply_command(const SignedCommand& signed_command, LogIndex index
     engine_ledger_.accepted_build_hash = command.key;
     engine_ledger_.acceptance_index = index;
     void_output_[index] = LogIndex{get_value(engine_ledger_.certificates[0].digest.index) + 1};
+    if (command.subject == kDiscardsEngineRecords) engine_ledger_.discard_digests();
   }
   if (command.action == AdminAction::kCorrectTime)
     time_correction_ = decode_correction(command, index);
   if (command.action == AdminAction::kMoveKeys) routes_.add_moves(message);
   if (command.action == AdminAction::kCloseDay) routes_.apply_close();
+  if (command.action == AdminAction::kResume)
+    checked_generation_ = std::max(checked_generation_, get_checked_generation(command));
   if (command.action == AdminAction::kAddPartition && command.subject > added_partition_.number)
     added_partition_ = {command.subject, command.key};
   history_.apply_command(command, index, day_.number);
@@ -240,7 +245,7 @@ void Registry::apply_command(const SignedCommand& signed_command, LogIndex index
 }
 
 // Of two changes with one number, the second has no effect.
-void Registry::apply_change(const MembershipChange& change) {
+void Registry::apply_change(const MembershipChange& change, bool discards_declaration) {
   const MembershipChange* previous = changes_.empty() ? nullptr : &changes_.rbegin()->second;
   if (previous != nullptr && previous->generation < change.generation) previous = nullptr;
   if (!can_follow(change, previous)) return;
@@ -250,7 +255,10 @@ void Registry::apply_change(const MembershipChange& change) {
     if (key != crypto::PublicKey{}) retired_keys_.insert(key);
   }
   if (change.kind == ChangeKind::kBeginReplica || change.kind == ChangeKind::kSetEngineKey) {
-    engine_ledger_.retire_engine(static_cast<ReplicaId>(change.id));
+    const auto engine = static_cast<ReplicaId>(change.id);
+    engine_ledger_.retire_engine(engine);
+    if (discards_declaration)
+      engine_ledger_.engines[engine].declaration.answers_halted_orders = false;
   }
 }
 
@@ -269,6 +277,12 @@ ReaderGrants Registry::list_reader_grants() const {
   ReaderGrants grants;
   for (const auto& [name, grant] : reader_grants_) grants.insert(grant);
   return grants;
+}
+
+TradingDay Registry::get_effective_day(std::uint64_t halted_generation) const {
+  TradingDay day = day_;
+  if (awaits_market_check(halted_generation)) day.state = TradingState::kHalted;
+  return day;
 }
 
 bool Registry::is_day_resumed() const {

@@ -69,6 +69,15 @@ std::optional<KeyOwner> find_key_owner(const AdminCommand& command);
 // Why `command` does not apply to a firm in the state `record`; empty if it does, or names no firm.
 std::string_view find_firm_conflict(const AdminCommand& command, const FirmRecord& record);
 
+// Whether only a checked `command` may follow. See make_checked_command() and
+// Registry::is_routing_unsettled().
+constexpr bool requires_market_check(const AdminCommand& command, TradingState state,
+                                     bool is_routing_unsettled) {
+  return is_routing_unsettled &&
+         (command.action == AdminAction::kCloseDay ||
+          (command.action == AdminAction::kResume && state != TradingState::kOpen));
+}
+
 // What the commands of a log prefix have changed. It depends on no configuration: an owner without
 // a key here has the one in cluster.toml.
 class Registry {
@@ -95,6 +104,17 @@ class Registry {
     return day_.state != TradingState::kOpen &&
            (!engine_ledger_.answers_halted_orders() ||
             get_successor_generation(last_command_.command) != 0);
+  }
+  // `halted_generation` is that of cluster.toml. A recovery may have dropped a close at which keys
+  // moved, so that generation of a market's partition refuses orders until a checked kResume.
+  [[nodiscard]] bool awaits_market_check(std::uint64_t halted_generation) const {
+    return halted_generation != 0 && halted_generation != checked_generation_;
+  }
+  // The day as firms and operators see it.
+  [[nodiscard]] TradingDay get_effective_day(std::uint64_t halted_generation) const;
+  // Whether another partition may route a key differently, now or after the next close.
+  [[nodiscard]] bool is_routing_unsettled(std::uint64_t halted_generation) const {
+    return awaits_market_check(halted_generation) || !routes_.pending.empty();
   }
   [[nodiscard]] const EngineLedger& get_engine_ledger() const { return engine_ledger_; }
   // By the index of each AdminAction::kAcceptBuild, the first index whose output it made void.
@@ -139,7 +159,7 @@ class Registry {
   template <class Self, class Visitor>
   static void visit_sections(Self& registry, const Visitor& visitor);
 
-  void apply_change(const MembershipChange& change);
+  void apply_change(const MembershipChange& change, bool discards_declaration);
   void update_reader_grant(AdminAction action, const GatewayUserChange& change);
 
   SignedCommand last_command_;
@@ -157,6 +177,8 @@ class Registry {
   TimeCorrection time_correction_;
   Routes routes_;
   AddedPartition added_partition_;
+  // Of the latest checked AdminAction::kResume.
+  std::uint64_t checked_generation_ = 0;
   std::map<LogIndex, LogIndex> void_output_;
   // Of one generation, by number.
   std::map<std::uint64_t, MembershipChange> changes_;

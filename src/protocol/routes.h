@@ -83,13 +83,4 @@ struct RouteQuery {
   RoutingKey previous_key;
 };
 
-struct RouteAnswer {
-  std::uint64_t request_id = 0;
-  std::uint64_t day = 0;
-  // See Registry::count_partitions().
-  std::uint32_t partition_count = 0;
-  // Of encode_routes().
-  ByteSpan routes;
-};
-
 }  // namespace slotlog::protocol

@@ -63,6 +63,8 @@ struct EngineReport {
   std::uint64_t output_bytes = 0;
   // It serves firms, and is kLagging only because it fetches stored output.
   bool is_backfilling = false;
+  // See StateMachine::checks_routing_keys().
+  bool checks_routing_keys = false;
   // The exception's text if the state is kFailed, or else what the engine waits for.
   ByteSpan error;
 };
@@ -230,6 +232,8 @@ struct GatewayReport {
   std::uint64_t user_count = 0;
   std::uint64_t order_count = 0;
   std::uint64_t message_count = 0;
+  // The gateway has applied every GatewayDisconnection through this index.
+  LogIndex disconnection_index{};
 };
 
 // A CommandRequest has no answer. Its sender repeats it until two replicas report it committed.
@@ -271,6 +275,8 @@ struct RegistryState {
   std::uint32_t partition_count = 0;
   // Also in the answer to a GatewayUserQuery.
   AddedPartition added_partition;
+  // In the answer to a RegistryQuery. See Registry::is_routing_unsettled().
+  bool is_routing_unsettled = false;
 
   bool operator==(const RegistryState&) const = default;
 };
@@ -281,6 +287,18 @@ struct RegistryAnswer {
   std::uint32_t firm_capacity = 0;
   // The last entry on this replica's disk.
   LogIndex durable_index{};
+  Freshness freshness = Freshness::kCurrent;
+};
+
+struct RouteAnswer {
+  std::uint64_t request_id = 0;
+  std::uint64_t day = 0;
+  // See Registry::count_partitions().
+  std::uint32_t partition_count = 0;
+  // The partition may have missed a close at which keys moved.
+  bool may_be_outdated = false;
+  // Of encode_routes().
+  ByteSpan routes;
   Freshness freshness = Freshness::kCurrent;
 };
 

@@ -160,7 +160,7 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
       maintenance_(id, config.settings.checkpoint_interval_bytes, authenticator_, storage_,
                    channels_, shared_status_),
       writer_(storage_, channels_, shared_status_),
-      operator_(channels_, keys_, shared_status_,
+      operator_(channels_, keys_, shared_status_, config.halted_generation,
                 [this] {
                   StatusReport report = collect_status();
                   report.metrics_url = metrics_server_.get_url();

@@ -219,6 +219,7 @@ def test_a_market_continues_from_its_standby_and_recovers(market: Market, tmp_pa
     cluster.read_output("init", *arguments)
     cluster.read_output("recover", "--confirm")
     market.start_partitions(0, 1)
+    cluster.read_output("resume")
     market.wait_for_disagreements()
     for partition, log in enumerate(logs):
         assert market.submit_order(partition, FIRM_COUNT)

@@ -53,7 +53,7 @@ def test_liar_and_lagging_replica_give_no_outdated_answer(
         cluster: Cluster, deceived_directory: Path, tmp_path: Path) -> None:
     commands: dict[str, list[object]] = {
         "tail": ["--quorum", "--json"], "export": ["--firm", 0, "--output", tmp_path / "extract"],
-        "show-firm": ["--firm", 0], "close-day": ["--wait"]}
+        "show-firm": ["--firm", 0], "close-day": ["--wait"], "routes": []}
     results = {name: cluster.run_command(name, *arguments, "--timeout", 1,
                                          directory=deceived_directory)
                for name, arguments in commands.items()}
@@ -67,6 +67,7 @@ def test_liar_and_lagging_replica_give_no_outdated_answer(
     assert json.loads(outputs["export"])["order_count"] == 20
     assert json.loads(outputs["show-firm"])["status"] == "suspended"
     assert json.loads(outputs["close-day"])["day"] == 2
+    assert json.loads(outputs["routes"])["day"] == 3
 
 
 def test_liar_and_lagging_replica_do_not_hide_the_lag_of_a_standby(

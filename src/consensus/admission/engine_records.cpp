@@ -5,7 +5,8 @@ namespace slotlog::consensus {
 bool EngineRecords::add_record(ReplicaId source, const EngineRecord& record) {
   const AttributedRecord attributed{source, record};
   std::optional<PendingRecord>& pending = pending_[source];
-  if (!get_ledger().is_new(attributed) || (pending && pending->record != attributed)) return false;
+  if (!get_ledger().is_admissible(attributed) || (pending && pending->record != attributed))
+    return false;
   const bool is_absent = !pending;
   pending = {attributed, get_ledger().engines[source].record_index,
              source == context_.get_id() ? MonotonicTime::max()
@@ -16,7 +17,8 @@ bool EngineRecords::add_record(ReplicaId source, const EngineRecord& record) {
 void EngineRecords::remove_resolved_records() {
   for (std::optional<PendingRecord>& pending : pending_.values) {
     if (pending &&
-        (!get_ledger().is_new(pending->record) || context_.get_time() > pending->expiry_time ||
+        (!get_ledger().is_admissible(pending->record) ||
+         context_.get_time() > pending->expiry_time ||
          get_ledger().engines[pending->record.engine].record_index != pending->previous_index)) {
       pending.reset();
     }

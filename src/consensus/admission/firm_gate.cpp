@@ -38,7 +38,7 @@ bool charge_unless_overdrawn(RateLimiter& limiter, MonotonicTime now, Duration c
 }  // namespace
 
 void FirmGate::apply_registry(bool has_expired_session) {
-  is_halted_ = context_.table.get_registry().refuses_orders();
+  is_halted_ = context_.refuses_orders();
   has_expired_session_ = has_expired_session;
   has_restrictions_ = is_halted_ || has_expired_session;
   for (const auto& [firm, record] : context_.table.get_registry().get_firms()) {

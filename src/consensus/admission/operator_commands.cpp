@@ -35,6 +35,14 @@ bool OperatorCommands::verify_command(const SignedCommand& signed_command) const
   const AdminCommand& previous = table.get_registry().get_last_command().command;
   if (context_.authenticator.get_generation() < get_successor_generation(previous)) return false;
   const AdminCommand& command = signed_command.command;
+  const std::uint64_t halted_generation = context_.settings.halted_generation;
+  const bool must_be_checked =
+      get_checked_generation(command) != 0 ||
+      requires_market_check(command,
+                            table.get_registry().get_effective_day(halted_generation).state,
+                            table.get_registry().is_routing_unsettled(halted_generation));
+  if (must_be_checked && get_checked_generation(command) != context_.authenticator.get_generation())
+    return false;
   return (command.action != AdminAction::kAddFirm || command.subject < table.get_firm_count()) &&
          find_firm_conflict(command, table.get_registry().get_firm(FirmId{command.subject}))
              .empty() &&

@@ -107,7 +107,7 @@ void Lane::Components::handle_input(const ResumeBlocks& input) {
 void Lane::Components::handle_input(const CommitCommand& input) {
   const Registry& registry = context.table.get_registry();
   const auto get_reported_state = [&] {
-    return std::pair(registry.refuses_new_orders(), registry.get_day().number);
+    return std::pair(context.refuses_new_orders(), registry.get_day().number);
   };
   const auto previous_state = get_reported_state();
   context.table.apply_command(input.entry, input.index);
@@ -119,7 +119,7 @@ void Lane::Components::handle_input(const CommitCommand& input) {
     echoes.restart_echoes();
     const AdminCommand& command = registry.get_last_command().command;
     if (has_firm_subject(command.action)) send_firm_states(FirmId{command.subject});
-  } else if (gate.is_halted() != registry.refuses_orders()) {
+  } else if (gate.is_halted() != context.refuses_orders()) {
     // An engine's declaration suspends no lane, so the orders that are held may still commit.
     gate.apply_registry(sessions.has_expired_session());
   }
@@ -143,7 +143,7 @@ void Lane::Components::apply_registry() {
 void Lane::Components::remove_void_entries() {
   const Registry& registry = context.table.get_registry();
   const AdminAction action = registry.get_last_command().command.action;
-  const bool is_halt = action == AdminAction::kHalt && registry.refuses_orders();
+  const bool is_halt = action == AdminAction::kHalt && context.refuses_orders();
   if (is_halt) resends.discard_resends();
   for (std::uint32_t index = 0; index < context.table.get_firm_count(); ++index) {
     if (is_halt || registry.get_firm(FirmId{index}).revision == registry.get_last_index()) {
@@ -200,9 +200,8 @@ void Lane::Components::send_session_state(const SessionQuery& query, bool is_del
   context.environment.send_session_state(
       {session, cursor.next_sequence, cursor.is_open, history,
        table.get_disconnect_index(query.slot), registry.get_firm(get_firm(query.slot)).status,
-       gate.get_order_interval_ns(query.slot), query.includes_history,
-       registry.refuses_new_orders(), is_delayed,
-       query.is_probe && sessions.is_abandoned(query.slot),
+       gate.get_order_interval_ns(query.slot), query.includes_history, context.refuses_new_orders(),
+       is_delayed, query.is_probe && sessions.is_abandoned(query.slot),
        static_cast<std::uint32_t>(registry.get_day().number)});
 }
 

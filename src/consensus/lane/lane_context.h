@@ -25,6 +25,16 @@ struct LaneContext : BasicContext<LaneContext> {
   [[nodiscard]] bool has_slot(SessionSlot slot) const {
     return table.has_slot(slot) && get_lane(get_firm(slot), settings.lane_count) == lane;
   }
+  // As in protocol::Registry, and also in a generation that has started halted.
+  [[nodiscard]] bool refuses_orders() const {
+    return table.get_registry().refuses_orders() || awaits_market_check();
+  }
+  [[nodiscard]] bool refuses_new_orders() const {
+    return table.get_registry().refuses_new_orders() || awaits_market_check();
+  }
+  [[nodiscard]] bool awaits_market_check() const {
+    return table.get_registry().awaits_market_check(settings.halted_generation);
+  }
 
   // A stalled member is ProgressMonitor's concern, and back pressure is nobody's fault.
   [[nodiscard]] bool is_stalled() const { return !is_working || is_blocked; }

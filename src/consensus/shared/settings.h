@@ -55,6 +55,8 @@ struct Settings {
   Duration max_clock_skew = std::chrono::seconds(1);
   // How long a session must be silent before this replica derives a disconnect; 0 for never.
   Duration disconnect_timeout{};
+  // See protocol::Registry::awaits_market_check(). All replicas use the same value.
+  std::uint64_t halted_generation = 0;
 
   // protocol::get_depth_limit() of the cluster. Safety needs one value on all replicas.
   std::size_t depth_limit_bytes = protocol::kMaxDepthLimit;

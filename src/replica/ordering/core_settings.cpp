@@ -18,6 +18,7 @@ consensus::Settings make_core_settings(const config::ClusterConfig& config, prot
   settings.min_timeout = source.minimum_failure_timeout;
   settings.max_timeout = std::max(settings.max_timeout, settings.min_timeout);
   settings.disconnect_timeout = source.disconnect_timeout;
+  settings.halted_generation = config.halted_generation;
   settings.depth_limit_bytes = protocol::get_depth_limit(config.cluster_id);
   settings.max_uncommitted_bytes = protocol::choose_depth_limit(source.write_ahead_buffer_bytes);
   settings.max_staged_bytes =

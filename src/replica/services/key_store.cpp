@@ -78,8 +78,8 @@ RegistryAnswer KeyStore::make_answer(const RegistryQuery& query, const Registry&
            registry.get_firm(FirmId{query.owner.id}),
            config::find_latest_key(config_->get_initial_config(), registry, query.owner)
                .value_or(crypto::PublicKey{}),
-           registry.get_day(), registry.get_history().find_entry(query.command),
-           registry.get_history().is_full(),
+           registry.get_effective_day(config_->get_initial_config().halted_generation),
+           registry.get_history().find_entry(query.command), registry.get_history().is_full(),
            shared_registry_->get_engine_ledger().answers_halted_orders()},
           config_->get_initial_config().get_firm_capacity()};
 }
@@ -89,6 +89,8 @@ RegistryAnswer KeyStore::answer_query(const RegistryQuery& query) const {
   RegistryAnswer answer = make_answer(query, *registry);
   answer.state.change_count = registry->count_changes(config_->get_initial_config().generation);
   answer.state.partition_count = registry->count_partitions();
+  answer.state.is_routing_unsettled =
+      registry->is_routing_unsettled(config_->get_initial_config().halted_generation);
   answer.state.added_partition = registry->get_added_partition();
   return answer;
 }

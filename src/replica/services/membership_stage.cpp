@@ -19,7 +19,9 @@ std::size_t MembershipStage::run_pass(MonotonicTime now) {
                          {status.is_live && status.membership == consensus::Membership::kMember,
                           status.view, status.committed},
                          now);
-  const AdminCommand command{.action = AdminAction::kChangeMembership, .key = plan.report.proposal};
+  const AdminCommand command{.action = AdminAction::kChangeMembership,
+                             .subject = kDiscardsEngineRecords,
+                             .key = plan.report.proposal};
   keys_->set_derived_command(plan.derived ? std::optional(command) : std::nullopt);
   agent_->set_report(plan.report);
   if (plan.certified) agent_->add_change(*plan.certified);

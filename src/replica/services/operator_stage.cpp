@@ -89,14 +89,21 @@ void OperatorStage::handle_request(Connection& connection, const Query& query) {
 }
 
 void OperatorStage::handle_request(Connection& connection, const RouteQuery& query) {
+  const Freshness freshness =
+      catch_up_->is_catching_up() ? Freshness::kVotePending : connection.freshness.get_freshness();
   const RegistryPointer registry = registry_->get_registry();
-  const std::uint64_t day = registry->get_day().number;
-  if (day < query.min_day || registry->get_command_count() < query.min_command_count) return;
+  const TradingDay day = registry->get_effective_day(halted_generation_);
+  if (day.number < query.min_day || registry->get_command_count() < query.min_command_count) return;
   const Routes& routes = registry->get_routes();
   const ByteVector page = encode_routes(query.is_pending ? routes.pending : routes.current,
                                         query.previous_key, kRoutesPerAnswer);
+  // No key moves unless every partition is halted.
+  const bool may_be_outdated =
+      day.state == TradingState::kHalted && registry->is_routing_unsettled(halted_generation_);
   connection.link->send(encode_message<OperatorResponse>(
-      RouteAnswer{query.request_id, day, registry->count_partitions(), page}, buffer_));
+      RouteAnswer{query.request_id, day.number, registry->count_partitions(), may_be_outdated, page,
+                  freshness},
+      buffer_));
 }
 
 void OperatorStage::handle_request(Connection& /*connection*/, const CommandRequest& request) {

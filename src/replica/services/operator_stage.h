@@ -16,13 +16,14 @@ class OperatorStage final : public Stage {
  public:
   // The references must outlive this object.
   OperatorStage(Channels& channels, const KeyStore& keys, const SharedStatus& status,
-                std::function<StatusReport()> collect_report)
+                std::uint64_t halted_generation, std::function<StatusReport()> collect_report)
       : channel_(&channels.control),
         command_lane_(channels.lanes.front().get()),
         registry_(&channels.registry),
         catch_up_(&channels.catch_up),
         keys_(&keys),
         status_(&status),
+        halted_generation_(halted_generation),
         collect_report_(std::move(collect_report)) {}
 
   std::size_t run_pass(MonotonicTime now) override;
@@ -50,6 +51,7 @@ class OperatorStage final : public Stage {
   const CatchUpMonitor* catch_up_;
   const KeyStore* keys_;
   const SharedStatus* status_;
+  std::uint64_t halted_generation_;
   std::function<StatusReport()> collect_report_;
   std::vector<Connection> connections_;
   // The most recently heard comes last.

@@ -1,7 +1,9 @@
 #include "replica/status/market_digests.h"
 
+#include "base/hex.h"
 #include "config/key_owner.h"
 #include "crypto/digest.h"
+#include "protocol/hash_partition.h"
 
 namespace slotlog::replica {
 namespace {
@@ -62,6 +64,25 @@ std::map<std::string, std::uint64_t> compute_market_digests(const config::Cluste
   return {{"firms", compute_short_digest(encode_firms(registry))},
           {"keys", compute_short_digest(encode_keys(config, registry))},
           {"gateway_users", compute_short_digest(encode_gateway_users(registry))}};
+}
+
+std::string format_routing_digest(const config::ClusterConfig* config, const Routes& routes) {
+  constexpr std::size_t kShownByteCount = 8;
+  // A withdrawn move leaves a row with the key's hash partition in only some logs.
+  const auto compute_table_digest = [&](const RouteTable& table) {
+    const std::uint64_t count = config != nullptr ? config->settings.hash_partition_count : 1;
+    ByteVector bytes;
+    for (const auto& [key, partition] : table) {
+      if (partition != find_hash_partition(get_key_text(key), count))
+        append_value(bytes, Route{key, partition});
+    }
+    return crypto::compute_digest({bytes});
+  };
+  Routes next_routes = routes;
+  next_routes.apply_close();
+  const crypto::Digest digest = crypto::compute_digest(
+      {compute_table_digest(routes.current), compute_table_digest(next_routes.current)});
+  return encode_hex(ByteSpan(digest).first(kShownByteCount));
 }
 
 }  // namespace slotlog::replica

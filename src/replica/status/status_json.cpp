@@ -122,25 +122,18 @@ Json make_summary_json(const StatusReport& report) {
       {"metrics_url", report.metrics_url}};
 }
 
-std::string format_routing_digest(const protocol::Routes& routes) {
-  constexpr std::size_t kShownByteCount = 8;
-  const crypto::Digest digest = crypto::compute_digest(
-      {crypto::compute_digest({encode_routes(routes.current)}), encode_routes(routes.pending)});
-  return encode_hex(ByteSpan(digest).first(kShownByteCount));
-}
-
 Json make_day_json(const StatusReport& report) {
   const storage::RetentionStatus& retention = report.storage.retention;
   const std::optional<storage::ArchivedRange>& archived = retention.archived_range;
-  const protocol::TradingDay& day = report.registry->get_day();
   const config::ClusterConfig* config = report.health.initial_config;
+  const protocol::TradingDay day = get_effective_day(config, *report.registry);
   return {{"day", day.number},
           {"trading", get_state_name(day.state)},
           {"terminal_halt",
            config != nullptr &&
                config->generation <
                    protocol::get_successor_generation(report.registry->get_last_command().command)},
-          {"routing_digest", format_routing_digest(report.registry->get_routes())},
+          {"routing_digest", format_routing_digest(config, report.registry->get_routes())},
           {"partition_count", report.registry->count_partitions()},
           {"certified_index", get_value(report.storage.certified_index)},
           {"sealed_index", get_value(retention.sealed_index)},
@@ -185,7 +178,8 @@ Json make_engine_json(const EngineSummary& engine) {
             {"divergence_count", report.divergence_count},
             {"snapshot_bytes", report.snapshot_bytes},
             {"output_bytes", report.output_bytes},
-            {"backfilling", report.is_backfilling}};
+            {"backfilling", report.is_backfilling},
+            {"checks_routing_keys", report.checks_routing_keys}};
   if (engine.declaration) json.update(make_declaration_json(*engine.declaration));
   return json;
 }

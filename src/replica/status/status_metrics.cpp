@@ -110,7 +110,8 @@ void add_retention_metrics(const storage::RetentionStatus& retention, MetricsTex
 }
 
 void add_day_metrics(const StatusReport& report, MetricsText& metrics) {
-  const protocol::TradingDay& day = report.registry->get_day();
+  const protocol::TradingDay day =
+      get_effective_day(report.health.initial_config, *report.registry);
   metrics.add_metric("rules_version", "The engines' rules version.",
                      report.registry->get_engine_ledger().rules_version);
   metrics.add_metric("day", "The number of the trading day.", day.number);
@@ -171,7 +172,8 @@ void add_market_metrics(const StatusReport& report, MetricsText& metrics) {
   if (report.health.initial_config == nullptr) return;
   auto values = compute_market_digests(*report.health.initial_config, *report.registry);
   values["day"] = report.registry->get_day().number;
-  values["trading"] = get_value(report.registry->get_day().state);
+  values["trading"] =
+      get_value(get_effective_day(report.health.initial_config, *report.registry).state);
   metrics.start_family("market_state", "A value that must be equal in all partitions of a market.");
   for (const auto& [topic, value] : values) {
     metrics.add_sample(fmt::format(R"(topic="{}")", topic), value);

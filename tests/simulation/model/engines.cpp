@@ -36,7 +36,7 @@ bool Engines::is_finished() const {
 void Engines::send_record(ReplicaId engine) {
   const EngineLedger& ledger = world_.events.get_registry().get_engine_ledger();
   std::deque<EngineRecord>& records = records_[engine];
-  while (!records.empty() && !ledger.is_new({engine, records.front()})) records.pop_front();
+  while (!records.empty() && !ledger.is_admissible({engine, records.front()})) records.pop_front();
   if (records.empty()) return;
   replicas_[get_value(engine)].receive_engine_record(records.front());
   world_.scheduler.schedule_event(kRepeatInterval, [this, engine] { send_record(engine); });

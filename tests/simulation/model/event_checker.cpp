@@ -70,7 +70,7 @@ void EventChecker::check_close(SessionId session) {
 void EventChecker::check_tick(const Order& entry, LogIndex index, std::optional<ReplicaId> liar) {
   const std::optional<AttributedRecord> record = decode_record_payload(entry.payload);
   if (!entry.payload.empty() &&
-      (!record || !registry_.get_engine_ledger().is_new(*record) ||
+      (!record || !registry_.get_engine_ledger().is_admissible(*record) ||
        (record->engine != liar && !submitted_records_.contains(encode_record_payload(*record))))) {
     throw Violation("P3: the record at index {} is repeated, or its engine never sent it",
                     get_value(index));

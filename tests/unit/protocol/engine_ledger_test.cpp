@@ -99,6 +99,40 @@ TEST_F(EngineLedgerTest, HaltedOrdersNeedTwoDeclarations) {
   EXPECT_FALSE(registry_.get_engine_ledger().answers_halted_orders());
 }
 
+TEST_F(EngineLedgerTest, AcceptedBuildEndsTheCertificationOfVoidOutput) {
+  const EngineLedger& ledger = registry_.get_engine_ledger();
+  log_record(0, make_digest(10));
+  const LogIndex acceptance_index{++index_};
+  registry_.apply_command(
+      {.number = 1, .command = {AdminAction::kAcceptBuild, kDiscardsEngineRecords}},
+      acceptance_index);
+  EXPECT_FALSE(ledger.is_admissible({ReplicaId{0}, make_digest(20)}));
+  log_record(1, EngineDeclaration{.acceptance_index = acceptance_index});
+  EXPECT_TRUE(ledger.is_admissible({ReplicaId{1}, make_digest(10)}));
+  log_record(1, make_digest(10));
+  EXPECT_EQ(get_newest_certificate(), EngineCertificate{});
+}
+
+TEST_F(EngineLedgerTest, AcceptanceOfAnEarlierReleaseKeepsItsEffect) {
+  log_record(0, make_digest(10));
+  registry_.apply_command({.number = 1, .command = {AdminAction::kAcceptBuild}},
+                          LogIndex{++index_});
+  log_record(1, make_digest(10));
+  EXPECT_EQ(get_newest_certificate().digest, make_digest(10));
+}
+
+TEST_F(EngineLedgerTest, DeclarationOfAReplacedEngineEnablesNoHaltedOrders) {
+  log_record(0, EngineDeclaration{.answers_halted_orders = true});
+  registry_.apply_command(
+      {.number = 1, .command = {AdminAction::kChangeMembership, kDiscardsEngineRecords}},
+      LogIndex{++index_}, encode_change({.generation = 1, .number = 1}));
+  ASSERT_EQ(registry_.count_changes(1), 1U);
+  log_record(1, EngineDeclaration{.answers_halted_orders = true});
+  EXPECT_FALSE(registry_.get_engine_ledger().answers_halted_orders());
+  log_record(0, EngineDeclaration{.answers_halted_orders = true});
+  EXPECT_TRUE(registry_.get_engine_ledger().answers_halted_orders());
+}
+
 TEST_F(EngineLedgerTest, EncodedRegistryCarriesTheLedgerOnlyAfterARecord) {
   registry_.apply_entry({kCommandSession, 0, EntryType::kTick}, LogIndex{++index_});
   const std::size_t size_without_ledger = registry_.encode_registry().size();
