@@ -44,8 +44,8 @@ separate state for End of Session.
 
 ## `--durable`
 
-It passes `is_durable` to the output reader. It is off by default because each answer then waits for two disks, and the default
-output does not. Turn it on if a firm must never see a fill that a power loss on two replicas makes void.
+It passes `is_durable` to the output reader. Through 0.4.0 it was off by default, because each answer then waits for two disks.
+[It is now the default](safe-defaults-of-readers.md).
 
 ## Wrong guesses
 

@@ -27,6 +27,7 @@ def main() -> None:
     parser.add_argument("--fanout", type=int, default=10, help="messages per order")
     parser.add_argument("--duration", type=float, default=2, help="seconds")
     parser.add_argument("--loss", type=float, default=0, help="the consumer's share of loss")
+    parser.add_argument("--no-durable", action="store_true", help="the publisher's option")
     options = parser.parse_args()
     order_rate = options.rate // options.fanout
     feed_port, request_port = find_free_ports()
@@ -54,7 +55,8 @@ def main() -> None:
         for replica in range(3):
             start_program("feed_engine", directory, "--replica", replica)
         read_line(start_program("slotlog", "market-data", directory, "--stream", "feed",
-                                "--to", feed, "--request-port", request_port))
+                                "--to", feed, "--request-port", request_port,
+                                "--no-durable" if options.no_durable else "--durable"))
         print(read_line(start_program(
             "feed_consumers", directory, "--feed", feed, "--server", server, "--measure",
             "--rate", order_rate, "--orders", int(order_rate * options.duration),

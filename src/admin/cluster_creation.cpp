@@ -86,10 +86,10 @@ SecretKeys generate_keys(ClusterConfig& config, const ClusterPlan& plan) {
     throw InputError(
         fmt::format("firm count is {}, expected 1 to {}", firm_count, protocol::kMaxFirmCount));
   }
-  // A predecessor's log may have a gateway key that its cluster.toml lacks.
-  const std::uint32_t gateway_key_count = plan.predecessor || plan.first_partition ? 0 : 1;
+  // A predecessor's log may have a gateway's or reader's key that its cluster.toml lacks.
+  const std::uint32_t service_key_count = plan.predecessor || plan.first_partition ? 0 : 1;
   const std::array<std::uint32_t, config::kRoles.size()> key_counts{
-      kNodeCount, kNodeCount, firm_count, 1, 1, kNodeCount, gateway_key_count, 0};
+      kNodeCount, kNodeCount, firm_count, 1, 1, kNodeCount, service_key_count, service_key_count};
   SecretKeys secret_keys;
   for (std::size_t role = 0; role < key_counts.size(); ++role) {
     if (!config.public_keys[role].empty()) continue;

@@ -6,6 +6,7 @@
 #include "admin/local_address.h"
 #include "base/errors.h"
 #include "base/shutdown_signal.h"
+#include "cli/durable_option.h"
 #include "cli/market_command.h"
 #include "cli/market_report.h"
 #include "cli/metrics_option.h"
@@ -62,8 +63,7 @@ class GatewayCommand final : public MarketCommand {
         .add_option("--login-threads", login_thread_count_,
                     "Threads that check passwords (default: by cores)")
         .set_range(1, 64);
-    parser.add_flag("--durable", options_.is_durable,
-                    "Send a message only once two replicas have its entry on disk");
+    add_durable_option(parser, options_.is_durable);
     const auto add_timeout = [&](const std::string& name, Duration& value,
                                  const std::string& text) {
       parser.add_option(name, value, text).set_range(0.1, 1e6);

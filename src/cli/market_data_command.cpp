@@ -4,9 +4,11 @@
 
 #include "base/errors.h"
 #include "base/shutdown_signal.h"
+#include "cli/durable_option.h"
 #include "cli/market_command.h"
 #include "cli/market_report.h"
 #include "cli/partition_monitor.h"
+#include "client/output_source.h"
 #include "config/config_file.h"
 #include "market_data/publisher.h"
 
@@ -34,8 +36,9 @@ class MarketDataCommand final : public MarketCommand {
                     "A multicast group or a unicast address; may be repeated")
         .set_required()
         .set_value_name("HOST:PORT");
-    parser.add_option("--request-port", options_.request_port,
-                      "The UDP port for retransmission requests; 0 selects a free one");
+    parser.add_option(
+        "--request-port", options_.request_port,
+        "Serve retransmission requests from any address on this UDP port; 0 selects a free one");
     parser
         .add_option("--request-host", options_.request_host,
                     "Its address; by default the one from which the packets are sent")
@@ -66,14 +69,12 @@ class MarketDataCommand final : public MarketCommand {
                     "Send the current session from this sequence on; by default only new messages")
         .set_range(1, 1e18)
         .set_value_name("SEQUENCE");
-    parser.add_flag("--durable", options_.is_durable,
-                    "Send a message only once two replicas have its entry on disk");
+    add_durable_option(parser, options_.is_durable);
     const Option subscriber = parser.add_option("--subscriber", subscriber_id_,
                                                 "Use the key subscriber-N, which reads all orders");
     parser
         .add_option("--reader", reader_id_,
-                    "Use the key reader-N (default: subscriber-0 if DIR has it, or else DIR's "
-                    "first reader)")
+                    "Use the key reader-N (default: DIR's first reader, or else subscriber-0)")
         .exclude_option(subscriber);
     parser.set_footer(
         "Prints 'ready' once it has caught up with two engines.\n"
@@ -92,18 +93,24 @@ class MarketDataCommand final : public MarketCommand {
       auto& destination = options_.destinations.emplace_back(parse_destination(text));
       destination.port = get_partition_port("the port of --to", destination.port);
     }
-    options_.request_port = get_partition_port("--request-port", options_.request_port);
-    std::optional<link::PeerIdentity> identity;
+    if (options_.request_port) {
+      options_.request_port = get_partition_port("--request-port", *options_.request_port);
+    } else if (options_.request_host) {
+      throw InputError("--request-host requires --request-port");
+    }
+    const config::ClusterConfig config = config::load_cluster_config(options_.cluster_directory);
+    link::PeerIdentity identity = client::select_public_stream_key(config);
     if (subscriber_id_) identity = {link::Role::kSubscriber, *subscriber_id_};
     if (reader_id_) identity = {link::Role::kReader, *reader_id_};
-    if (identity) options_.key_name = link::format_identity(*identity);
+    options_.key_name = link::format_identity(identity);
     install_shutdown_handler();
     market_data::Publisher publisher(options_);
-    spdlog::info("serving requests on {}", link::format_endpoint(publisher.get_request_endpoint()));
-    const config::ClusterConfig config = config::load_cluster_config(options_.cluster_directory);
+    if (const auto endpoint = publisher.get_request_endpoint()) {
+      spdlog::info("serving requests on {}", link::format_endpoint(*endpoint));
+    }
     std::optional<PartitionMonitor> monitor;
     if (covers_whole_market() && config.settings.partition == 0) {
-      monitor.emplace(config, select_query_identity(config, identity));
+      monitor.emplace(config, identity);
     }
     for (bool has_announced = false; !is_shutdown_requested();) {
       publisher.poll_stream();

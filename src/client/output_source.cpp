@@ -49,13 +49,11 @@ OutputSource select_output_source(const OutputStreamOptions& options) {
 }
 
 link::PeerIdentity select_public_stream_key(const config::ClusterConfig& config) {
-  const link::PeerIdentity subscriber{link::Role::kSubscriber, 0};
-  if (exists(config::get_key_path(config, subscriber))) return subscriber;
   for (link::PeerIdentity reader{link::Role::kReader, 0};
        reader.id < config.get_public_keys(reader.role).size(); ++reader.id) {
     if (exists(config::get_key_path(config, reader))) return reader;
   }
-  return subscriber;
+  return {link::Role::kSubscriber, 0};
 }
 
 }  // namespace slotlog::client

@@ -21,8 +21,8 @@ struct OutputSource {
 // Throws InputError for an invalid name or number, and for a key that may not read that output.
 [[nodiscard]] OutputSource select_output_source(const OutputStreamOptions& options);
 
-// The default key of a public stream: subscriber-0, unless the directory of `config` lacks that key
-// file and has a reader's. It is then the reader with the lowest id.
+// The default key of a public stream: that of the lowest reader whose key file the directory of
+// `config` has. Without one it is subscriber-0, which also reads every firm's orders.
 [[nodiscard]] link::PeerIdentity select_public_stream_key(const config::ClusterConfig& config);
 
 }  // namespace slotlog::client

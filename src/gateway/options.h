@@ -31,8 +31,8 @@ struct GatewayOptions {
   std::uint32_t worker_count = choose_thread_count();
   std::uint32_t login_thread_count = choose_thread_count();
   // OutputReaderOptions::is_durable. Clients then receive nothing that a power loss can make void.
-  // It is off because each answer waits for a sync of two disks (journal/gateway-sessions.md).
-  bool is_durable = false;
+  // Without it, no answer waits for a sync of two disks (journal/safe-defaults-of-readers.md).
+  bool is_durable = true;
   // From the TCP connection to Login Accepted.
   Duration login_timeout = std::chrono::seconds(10);
   // How long a client may send nothing, or leave its output unread.

@@ -14,7 +14,8 @@ struct PublisherOptions {
   std::string stream;
   // As in OutputStreamOptions.
   std::string key_name;
-  bool is_durable = false;
+  // OutputReaderOptions::is_durable. MoldUDP64 cannot retract a message.
+  bool is_durable = true;
   // The first message of the current session that it sends. By default the next one.
   std::optional<std::uint64_t> from_sequence;
 
@@ -29,7 +30,8 @@ struct PublisherOptions {
 
   // By default the address from which it sends to the first destination.
   std::optional<std::string> request_host;
-  std::uint16_t request_port = 0;
+  // Without it, no request is served. 0 selects a free port.
+  std::optional<std::uint16_t> request_port;
   // Answers per second and source address.
   std::uint32_t request_rate = 20'000;
   std::uint64_t history_bytes = 1024 * kMebibyte;

@@ -28,9 +28,10 @@ Publisher::Publisher(const PublisherOptions& options)
       names_(config_),
       sender_(options),
       history_(options.history_bytes, options.max_packet_bytes),
-      server_(options, sender_.get_source_address(), history_, history_mutex_),
       heartbeat_delay_(std::min(kFirstHeartbeatDelay, options.heartbeat_interval),
                        options.heartbeat_interval) {
+  if (options.request_port)
+    server_.emplace(options, sender_.get_source_address(), history_, history_mutex_);
   open_stream(protocol::kMaxOutputSequence);
 }
 

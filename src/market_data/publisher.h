@@ -23,8 +23,8 @@ class Publisher {
   [[nodiscard]] bool is_ready() const {
     return day_number_ != 0 && next_sequence_ >= first_sent_sequence_;
   }
-  [[nodiscard]] const link::NetworkEndpoint& get_request_endpoint() const {
-    return server_.get_endpoint();
+  [[nodiscard]] std::optional<link::NetworkEndpoint> get_request_endpoint() const {
+    return server_ ? std::optional(server_->get_endpoint()) : std::nullopt;
   }
 
  private:
@@ -51,7 +51,7 @@ class Publisher {
   // Only this thread changes the history, so it reads without the lock.
   std::mutex history_mutex_;
   MessageHistory history_;
-  RequestServer server_;
+  std::optional<RequestServer> server_;
 
   // Until the day is known, a stream beyond the end of the output.
   OutputStreamHandle stream_{};

@@ -41,7 +41,7 @@ RequestServer::RequestServer(const PublisherOptions& options,
     : history_(&history),
       history_mutex_(&history_mutex),
       endpoint_{options.request_host.value_or(make_endpoint(source_address).host),
-                options.request_port},
+                options.request_port.value()},
       limiter_(options.request_rate) {
   link::SocketAddress address = link::resolve_endpoint(endpoint_);
   socket_ = open_udp_socket(address);

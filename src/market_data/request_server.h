@@ -14,8 +14,8 @@ namespace slotlog::market_data {
 // other datagram.
 class RequestServer {
  public:
-  // `source_address` is the default host. `history` changes only under `history_mutex`, and both
-  // must outlive the server. Throws std::system_error.
+  // Requires `options.request_port`. `source_address` is the default host. `history` changes only
+  // under `history_mutex`, and both must outlive the server. Throws std::system_error.
   RequestServer(const PublisherOptions& options, const link::SocketAddress& source_address,
                 const MessageHistory& history, std::mutex& history_mutex);
   RequestServer(const RequestServer&) = delete;

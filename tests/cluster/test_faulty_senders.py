@@ -42,7 +42,6 @@ def test_malformed_message_is_counted_for_every_role(cluster: Cluster) -> None:
 
 def test_replica_serves_a_subscribers_requests_to_no_reader(cluster: Cluster) -> None:
     cluster.start()
-    cluster.read_output("add-reader")
     cluster.commit_orders(1)
     subscribe = struct.pack("<BQQQ?", 0, 1, 1, 4096, False)
     reader = start_sender(cluster, "reader-0", "replica-0", subscribe)

@@ -80,12 +80,12 @@ def test_only_the_current_password_logs_in(cluster: Cluster) -> None:
             "A", "wrong user name or password")
     rejected = gateway.connect(format_login(name, new_password, session="YESTERDAY"))
     assert rejected.read_disconnection()[0] == "S"
-    cluster.read_output("gateway-user", name, "--remove")
-    assert gateway.connect(format_login(name, new_password)).read_disconnection()[0] == "A"
 
     # None of these has disturbed the first connection.
     connection.send_orders(*make_orders(1, 1))
     assert get_token(connection.read_messages(1)[0]) == 1
+    cluster.read_output("gateway-user", name, "--remove")
+    assert gateway.connect(format_login(name, new_password)).read_disconnection()[0] == "A"
     log = gateway.process.read_stderr()
     assert "NOBODY from 127.0.0.1: login rejected" in log and password not in log
 
@@ -293,13 +293,13 @@ def test_power_loss_voids_no_message_of_a_durable_gateway(cluster: Cluster) -> N
     disks = Disks(cluster)
     start_engines(cluster)
     options = ("--login-timeout=600", "--idle-timeout=600")
-    durable = Gateway(cluster, "--durable", *options, name="durable").log_in(firm=0)
-    default = log_in(Gateway(cluster, *options), add_user(cluster, "OTHER", 0))
+    durable = Gateway(cluster, *options, name="durable").log_in(firm=0)
+    volatile = log_in(Gateway(cluster, "--no-durable", *options), add_user(cluster, "OTHER", 0))
     durable.send_orders(*make_orders(1, 1))
     delivered = durable.read_messages(1)
     disks.stall_syncs(*REPLICAS)
     durable.send_orders(*make_orders(2, 1))
-    assert [get_token(message) for message in default.read_messages(2)] == [1, 2]
+    assert [get_token(message) for message in volatile.read_messages(2)] == [1, 2]
     assert "stalled" in durable.read_notice()
     cluster.kill_nodes("durable", "gateway")
     disks.cut_power_and_recover()

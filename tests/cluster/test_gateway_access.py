@@ -64,8 +64,7 @@ def test_users_read_their_own_session_and_a_drop_copy_reads_all(cluster: Cluster
 
 def test_a_reader_reads_a_firms_output_only_while_a_drop_copy_user_names_it(
         cluster: Cluster, gateway: Gateway, tmp_path: Path) -> None:
-    for _ in range(2):
-        cluster.read_output("add-reader")
+    cluster.read_output("add-reader")
     for arguments, text in ((["--reader", "0"], "requires --access drop-copy"),
                             (["--reader", "2", "--access", "drop-copy"], "has no reader-2")):
         result = cluster.run_command("gateway-user", "RISK", "--firm", 1, *arguments)

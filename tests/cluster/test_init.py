@@ -25,7 +25,7 @@ def test_defaults_to_600_firms_on_shared_memory(cluster: Cluster) -> None:
 def test_keys_are_private_and_outside_the_data_directories(cluster: Cluster) -> None:
     cluster.initialize()
     keys = list(cluster.directory.rglob("*.key"))
-    assert len(keys) == FIRM_COUNT + 12
+    assert len(keys) == FIRM_COUNT + 13
     assert {key.parent.name for key in keys} == {"keys"}
     assert {stat.S_IMODE(key.stat().st_mode) for key in keys} == {0o600}
 
@@ -47,7 +47,7 @@ def test_each_bundle_holds_only_its_own_keys(cluster: Cluster) -> None:
         "host-127.0.0.3": {"replica-2", "engine-2"},
         "host-127.0.0.4": {"memnode-1", "memnode-2"},
         **{name: {name} for name in ("firm-0", "firm-1", "subscriber-0", "operator-0",
-                                     "gateway-0")},
+                                     "gateway-0", "reader-0")},
     }
 
 

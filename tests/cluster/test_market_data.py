@@ -14,7 +14,8 @@ from typing import Any, NamedTuple
 
 import pytest
 
-from harness.cluster import REPLICA_IDS, Cluster
+from harness.cluster import REPLICA_IDS, REPLICAS, Cluster
+from harness.disks import Disks
 from harness.engines import start_engine
 from harness.exchange import Exchange, read_driver_results
 from harness.network import CLIENT_HOST, Network, get_address
@@ -72,7 +73,8 @@ def start_publisher(cluster: Cluster, stream: str, *arguments: object,
     """Also returns the request port."""
     publisher = cluster.start_process("publisher", [
         *prefix, cluster.bin_directory / "slotlog", "market-data", directory or cluster.directory,
-        "--stream", stream, *arguments])
+        "--stream", stream, *([] if "--request-port" in arguments else ["--request-port", 0]),
+        *arguments])
     pattern = re.compile(r"serving requests on \S+:(\d+)\n")
     # Another thread writes stderr, so that line can follow `ready`.
     wait_until(lambda: (publisher.read_stdout() == "ready\n"
@@ -207,7 +209,7 @@ def test_two_publishers_agree_on_sessions_and_sequences(exchange: Exchange) -> N
 
 def test_a_readers_key_reads_only_public_streams(exchange: Exchange, tmp_path: Path) -> None:
     cluster = exchange.cluster
-    assert [json.loads(cluster.read_output("add-reader"))["reader"] for _ in range(2)] == [0, 1]
+    assert json.loads(cluster.read_output("add-reader"))["reader"] == 1
     directory = create_key_directory(cluster, tmp_path / "publisher", "reader-1")
     run_trading(exchange)
     consumer = Consumer()
@@ -227,6 +229,39 @@ def test_a_readers_key_reads_only_public_streams(exchange: Exchange, tmp_path: P
     cluster.read_output("rotate-key", "reader-1")
     assert publisher.wait_for_exit() == 1
     assert read_messages(cluster, "--stream", "itch", "--reader", 1)
+
+
+def test_default_publisher_uses_a_readers_key_and_serves_no_requests(exchange: Exchange) -> None:
+    cluster, consumer = exchange.cluster, Consumer()
+    publisher = cluster.start_command("market-data", "--stream", "itch",
+                                      "--to", f"127.0.0.1:{consumer.port}")
+    consumer.receive_packet()
+    cluster.read_output("rotate-key", "reader-0")
+    assert publisher.wait_for_exit() == 1
+    assert "serving requests" not in publisher.read_stderr()
+
+
+def test_default_publisher_waits_for_two_disks(cluster: Cluster) -> None:
+    def receive_messages(consumer: Consumer) -> list[bytes]:
+        while not (messages := consumer.receive_packet().messages):
+            pass
+        return messages
+
+    disks = Disks(cluster)
+    Exchange(cluster).start_engines(*REPLICA_IDS)
+    durable, volatile = Consumer(), Consumer()
+    publisher, _ = start_publisher(cluster, "itch", "--to", f"127.0.0.1:{durable.port}")
+    start_publisher(cluster, "itch", "--to", f"127.0.0.1:{volatile.port}", "--no-durable")
+    cluster.wait_until_healthy()
+    disks.stall_syncs(*REPLICAS)
+    submitter = cluster.start_submitter(0)
+    submitter.send_payloads([format_enter_order(1)])
+    submitter.wait_for_outcomes()
+    first_message = receive_messages(volatile)[0]
+    wait_until(lambda: "two disks have the log only through" in publisher.read_stderr(),
+               "the publisher holds the messages back")
+    disks.resume_syncs(*REPLICAS)
+    assert receive_messages(durable)[0] == first_message
 
 
 def test_trading_and_a_new_session_follow_accept_build(exchange: Exchange) -> None:
@@ -332,6 +367,7 @@ def test_publisher_refuses_bad_options(exchange: Exchange) -> None:
             (["itch", "--to", "127.0.0.1:0"], 2, "a port above 0"),
             (["itch", "--to", "127.0.0.1:9", "--interface", "missing0"], 2, "no interface"),
             (["itch", "--to", "127.0.0.1:9", "--reader", "0", "--subscriber", "0"], 2, "excludes"),
+            (["itch", "--to", "127.0.0.1:9", "--request-host", "::1"], 2, "requires --request-port"),
             (["a b", "--to", "127.0.0.1:9"], 2, "the stream name"),
             (["unknown", "--to", "127.0.0.1:9"], 1, "have no stream unknown")):
         result = exchange.cluster.run_command("market-data", "--stream", *arguments)

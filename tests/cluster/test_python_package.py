@@ -73,7 +73,6 @@ def test_output_reader_selects_a_session_number_or_a_public_stream(cluster: Clus
     submitter.send_payloads([format_enter_order(1)])
     submitter.wait_for_outcomes()
     number = cluster.wait_for_entry(submitter.read_outcomes()[0]["index"])["session"]
-    cluster.read_output("add-reader")
     with slotlog.OutputReader(cluster.directory) as reader:
         expected = {reader.open_stream(2, session_number=number, key_name="subscriber-0"): b"A",
                     reader.open_stream(public_stream="itch", key_name="reader-0"): b"SSSRHA",

@@ -1,0 +1,37 @@
+# Safe defaults of the gateway, the publisher and subscribers
+
+## Problem
+
+A review of the documented limits, by a model, found five defaults that lose or leak data, each with a safe mode that nobody had to choose.
+
+| Default through 0.4.0 | Harm | Now | The old behavior |
+|---|---|---|---|
+| The gateway and the publisher send output before a disk has it | After a power loss on two replicas, firms hold void fills, and neither protocol can retract one | Durable | `--no-durable` |
+| A `Subscriber` reads replica 0 | A liar there delivers false entries | A quorum | `replica = 0` |
+| A changed gateway user keeps its connection | A removed user trades on, and a moved one trades twice | The connection ends | `--keep-connection`, for a password or `--allow` only |
+| The publisher prefers `subscriber-0` | A host that faces outsiders gets a key that reads all orders | A reader's key, which `init` creates | `--subscriber 0` |
+| The publisher answers requests on a free port | Forged sources reflect 29 MB/s | Only with `--request-port` | `--request-port 0` |
+
+A `Client`'s acknowledgment stays in memory, and so does an `OutputReader`: their APIs report what a recovery made void.
+The C API has no default replica, so only its documentation changed.
+
+## Ending a changed user's connection
+
+| Option | Why not |
+|---|---|
+| The log implies a disconnection at every change | Replaying an earlier release's log would give another registry, and so other checkpoint digests |
+| Only changes that restrict the user | It needs a rule for comparing networks and access, and a wrong rule fails open |
+| The replicas close the user's session at the change | It would be exact, but adds a rule to the commit path. Suspending the firm already does that |
+| A gateway submits only while it has a recent answer from the replicas | Orders would wait for a query that is off the commit path |
+| The command sets the existing flag, and waits for the gateways' reports | Chosen |
+
+Without the wait, an order on the old connection could commit for 200 ms after the command had returned. Each gateway now reports the last
+disconnection that its order stages have applied. The command ignores a gateway that has been silent for 3 s, because a crashed one would
+otherwise block every change. Such a gateway, if it was only paused, can submit until its next query is answered.
+A new user's entry has no flag, because a starting gateway reads every disconnection with a query of its own.
+
+## Costs
+
+- A quorum takes three times the log's bandwidth, and needs two replicas. It needs the network addresses of all three.
+- A durable service's output stops while two disks stall, or one beside a failed replica.
+- A change of a known user takes up to 200 ms longer, and 3 s after a gateway's crash.
