@@ -1,4 +1,4 @@
-// A matching engine's input loop: replays replica 0's log, then follows it, and prints each order.
+// A matching engine's input loop: replays the log, then follows it, and prints each order.
 //
 //   follow_log DIR
 
@@ -9,8 +9,7 @@
 int main(int argument_count, char** arguments) try {
   if (argument_count != 2) throw slotlog::InputError("usage: follow_log DIR");
   // An engine with a snapshot passes the snapshot's last index plus 1, and `from_generation`.
-  slotlog::Subscriber subscriber(
-      {.cluster_directory = arguments[1], .replica = 0, .from_index = 1});
+  slotlog::Subscriber subscriber({.cluster_directory = arguments[1], .from_index = 1});
   while (std::cout.flush()) {
     for (const slotlog::Entry& entry : subscriber.wait(std::chrono::seconds(1))) {
       if (entry.kind != slotlog::EntryKind::kOrder) continue;

@@ -7,7 +7,7 @@
 #include "slotlog/subscriber.h"
 
 int main(int argc, char** argv) try {
-  slotlog::SubscriberOptions options;
+  slotlog::SubscriberOptions options{.replica = 0};
   CLI::App app("Replays the log of replica 0 from index 1");
   app.add_option("directory", options.cluster_directory, "The cluster directory")->required();
   CLI11_PARSE(app, argc, argv);

@@ -42,7 +42,7 @@ struct OutputStreamOptions {
   // Selects the public stream with this name, in place of a firm's output.
   std::string public_stream;
   // The key that opens the stream, such as "reader-1". By default the firm's. For a public stream
-  // it is "subscriber-0", or else the first reader whose key file the directory has. A subscriber's
+  // it is the first reader whose key file the directory has, or else "subscriber-0". A subscriber's
   // key reads all output, and cannot trade. The key of any reader or firm, and "gateway-0", read
   // public streams.
   std::string key_name;
@@ -52,7 +52,7 @@ struct OutputStreamOptions {
 enum class OutputStreamHandle : std::uint64_t {};
 
 enum class OutputStreamStatus : std::uint8_t {
-  // Fewer than two engines have sent the first message, or answered that it does not exist yet.
+  // Fewer than two engines have sent the first message, or shown where the output ends before it.
   kOpening,
   kOpen,
   // Two engines no longer have the next message. The stream never skips one.
@@ -118,7 +118,8 @@ class OutputReader {
   // The sequence of the next message that the stream delivers.
   [[nodiscard]] std::uint64_t get_next_sequence(OutputStreamHandle stream) const;
   // The highest sequence that two engines have reported as produced; 0 for a firm without output,
-  // and nothing while the stream is opening. It does not wait for `is_durable`.
+  // and nothing while the stream is opening. It does not wait for `is_durable`. Beside a stale or
+  // lying engine it is only a lower bound, unless the stream was opened beyond the end.
   [[nodiscard]] std::optional<std::uint64_t> get_last_sequence(OutputStreamHandle stream) const;
   // The generation in cluster.toml at construction.
   [[nodiscard]] std::uint64_t get_cluster_generation() const;

@@ -20,19 +20,20 @@ namespace slotlog {
 struct SubscriberOptions {
   // Holds cluster.toml and the subscriber's key file.
   std::filesystem::path cluster_directory;
-  // The replica to read, 0 to 2. The subscriber trusts it.
-  std::uint32_t replica = 0;
+  // The only replica to read, 0 to 2, which the subscriber then trusts. By default it reads all
+  // three, and delivers only entries that two of them sent. "The replica" then means two replicas
+  // in the comments below.
+  std::optional<std::uint32_t> replica;
   // The log's first index is 1.
   std::uint64_t from_index = 1;
   // Selects the key subscriber-N. Several subscribers may share one.
   std::uint32_t subscriber_id = 0;
-  // Ignores `replica`, reads all three, and delivers only entries that two of them sent. "The
-  // replica" then means two replicas in the comments below.
+  // Ignores `replica`.
   bool requires_two_replicas = false;
   // The get_cluster_generation() under which the caller read the entries before `from_index`; by
   // default 1. If `slotlog recover` has since replaced any, the constructor throws RecoveryError.
   std::optional<std::uint64_t> from_generation;
-  // Implies `requires_two_replicas`, and delivers an entry only once two replicas' disks have it. A
+  // Ignores `replica`, and delivers an entry only once two replicas' disks have it. A
   // power loss on all replicas then makes no delivered entry void.
   bool is_durable = false;
 };
@@ -83,7 +84,7 @@ struct Entry {
 // Empty unless `entry` is an AdminAction::kSendMessage. Points into `entry.signed_command`.
 [[nodiscard]] std::span<const std::byte> get_operator_message(const Entry& entry);
 
-// Reads one replica's committed log in order with no gaps: stored entries first, then live ones.
+// Reads the committed log in order with no gaps: stored entries first, then live ones.
 // It reconnects by itself, and never slows a commit. One thread uses it at a time.
 class Subscriber {
  public:
@@ -109,7 +110,7 @@ class Subscriber {
   [[nodiscard]] std::uint64_t get_cluster_generation() const;
   [[nodiscard]] RefusedRecords get_refused_records() const;
   // Per replica, the entries that differed from what the other two sent. A copy that arrives after
-  // its entry was delivered is not compared. Zeros without `requires_two_replicas`.
+  // its entry was delivered is not compared. Zeros if it reads only one replica.
   [[nodiscard]] std::array<std::uint64_t, 3> get_false_entry_counts() const;
 
  private:

@@ -78,10 +78,12 @@ class SubscriberState(NamedTuple):
 class Subscriber(NativeObject[Entry]):
     """Reads the committed log in order with no gaps. Iterating over it follows the log forever."""
 
-    def __init__(self, cluster_directory: PathArgument, *, replica: int = 0, from_index: int = 1,
-                 subscriber_id: int = 0, requires_two_replicas: bool = False,
+    def __init__(self, cluster_directory: PathArgument, *, replica: int | None = None,
+                 from_index: int = 1, subscriber_id: int = 0, requires_two_replicas: bool = False,
                  from_generation: int | None = None, is_durable: bool = False) -> None:
-        """With `requires_two_replicas`, it delivers only entries that two replicas sent.
+        """Delivers only entries that two replicas sent, unless `replica` names one to trust.
+
+        `requires_two_replicas` and `is_durable` override `replica`.
 
         With `is_durable`, it delivers an entry only once two replicas have it on their disks.
 
@@ -89,7 +91,8 @@ class Subscriber(NativeObject[Entry]):
         generation `from_generation`, by default 1.
         """
         super().__init__(_create, _destroy, "QQIIQQPIi", encode_directory(cluster_directory),
-                         _TWO_DISKS if is_durable else _TWO_REPLICAS if requires_two_replicas
+                         _TWO_DISKS if is_durable
+                         else _TWO_REPLICAS if replica is None or requires_two_replicas
                          else check_unsigned("replica", replica, 31),
                          check_unsigned("from_index", from_index, 64),
                          encode_optional("from_generation", from_generation),

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "admin/health.h"
 #include "base/errors.h"
+#include "base/quorum_value.h"
 
 namespace slotlog::admin {
 namespace {
@@ -19,20 +21,45 @@ std::string describe_engines(const Json& engines) {
   return fmt::to_string(fmt::join(parts, ", "));
 }
 
+// Per engine, its lowest and highest rules version, or an empty array if it has logged no build.
+// Nothing unless two replicas report the same.
+std::optional<Json> decide_declared_versions(const Json& status) {
+  Answers<Json> answers;
+  std::ranges::transform(status.at("replicas"), answers.begin(), [](const Json& replica) {
+    const Json versions = get_field(replica, "declared_rules_versions");
+    return versions.is_array() ? std::optional<Json>(std::in_place, versions) : std::nullopt;
+  });
+  return decide_equal_value(answers);
+}
+
 // Empty if the engines can change to `version`.
-std::string find_rules_conflict(const Json& engines, std::uint32_t version) {
+std::string find_rules_conflict(const OperatorClient& client, std::uint32_t version) {
+  const Json status = client.wait_for_status([](const Json& polled) {
+    return decide_declared_versions(polled) ? "" : "no two replicas report the same engine builds";
+  });
+  const Json ranges = decide_declared_versions(status).value();
   int supporter_count = 0;
-  for (const Json& engine : engines) {
-    if (get_field(engine, "build_hash").is_null()) continue;
-    const std::uint64_t lowest = get_number(engine, "lowest_rules_version");
-    const std::uint64_t highest = get_number(engine, "highest_rules_version");
-    if (version < lowest || version > highest) {
-      return fmt::format("engine-{} has declared the rules versions {} to {}",
-                         get_number(engine, "id"), lowest, highest);
+  for (std::size_t engine = 0; engine < ranges.size(); ++engine) {
+    const Json& range = ranges.at(engine);
+    if (range.empty()) continue;
+    if (version < range.at(0) || version > range.at(1)) {
+      return fmt::format("engine-{} has declared the rules versions {} to {}", engine,
+                         format_value(range.at(0)), format_value(range.at(1)));
     }
     ++supporter_count;
   }
   return supporter_count < 2 ? "fewer than two engines have declared their rules versions" : "";
+}
+
+// The first index whose output the acceptance at `index` has made void; nothing while unknown.
+std::optional<std::uint64_t> decide_void_index(const Json& status, std::uint64_t index) {
+  Answers<std::uint64_t> answers;
+  std::ranges::transform(status.at("replicas"), answers.begin(), [index](const Json& replica) {
+    return get_number(replica, "build_acceptance_index") == index
+               ? std::optional(get_number(replica, "first_void_output_index"))
+               : std::nullopt;
+  });
+  return decide_value(answers);
 }
 
 }  // namespace
@@ -59,8 +86,7 @@ Json take_engine_snapshot(OperatorClient& client) {
 }
 
 Json set_rules_version(OperatorClient& client, std::uint32_t version, bool is_forced) {
-  const std::string conflict =
-      is_forced ? "" : find_rules_conflict(client.query_status().at("engines"), version);
+  const std::string conflict = is_forced ? "" : find_rules_conflict(client, version);
   if (!conflict.empty()) {
     throw InputError(fmt::format(
         "an engine without rules version {} would stop, and {}; upgrade it first, or pass --force",
@@ -72,26 +98,17 @@ Json set_rules_version(OperatorClient& client, std::uint32_t version, bool is_fo
 
 Json accept_engine_build(OperatorClient& client, const crypto::Digest& build_hash) {
   const Json engines = client.query_status().at("engines");
-  if (std::count_if(engines.begin(), engines.end(), [](const Json& engine) {
-        return get_field(engine, "state") == "running";
-      }) >= 2) {
+  if (std::count_if(engines.begin(), engines.end(), is_engine_serving) >= 2) {
     throw InputError(
         "two engines are running, so no output needs to become void: run `slotlog snapshot`, from "
         "which any build can start");
   }
   const std::uint64_t index =
       get_value(client.commit_command({.action = AdminAction::kAcceptBuild, .key = build_hash}));
-  const auto find_void_index = [index](const Json& status) {
-    Json replicas = Json::array();
-    for (const Json& replica : status.at("replicas")) {
-      if (get_number(replica, "build_acceptance_index") == index) replicas.push_back(replica);
-    }
-    return find_reached_index(replicas, "first_void_output_index");
-  };
   const Json status = client.wait_for_status([&](const Json& polled) {
-    return find_void_index(polled) ? "" : "no two replicas report the first void index";
+    return decide_void_index(polled, index) ? "" : "no two replicas report the first void index";
   });
-  return {{"index", index}, {"first_void_index", find_void_index(status).value_or(0)}};
+  return {{"index", index}, {"first_void_index", decide_void_index(status, index).value()}};
 }
 
 }  // namespace slotlog::admin

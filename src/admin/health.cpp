@@ -143,9 +143,9 @@ void check_clocks(const Json& status, Messages& messages) {
 void check_engines(const Json& status, Messages& messages) {
   for (const Json& engine : status.at("engines")) {
     const std::uint64_t id = get_number(engine, "id");
-    if (const Json state = get_field(engine, "state");
-        state != "running" && !is_engine_backfilling(engine)) {
-      messages.push_back(fmt::format("the state of engine-{} is {}", id, format_value(state)));
+    if (!is_engine_serving(engine)) {
+      messages.push_back(fmt::format("the state of engine-{} is {}", id,
+                                     format_value(get_field(engine, "state"))));
     } else if (get_number(engine, "peer_count") < 2) {
       messages.push_back(fmt::format("engine-{} does not hear from both other engines", id));
     }
@@ -173,6 +173,10 @@ constexpr auto kConditions = std::to_array<Condition>({
 });
 
 }  // namespace
+
+bool is_engine_serving(const Json& engine) {
+  return get_field(engine, "state") == "running" || is_engine_backfilling(engine);
+}
 
 std::vector<std::string> list_health_conditions() {
   std::vector<std::string> names;

@@ -9,6 +9,10 @@
 // A cluster is healthy if any one node may fail without a refusal. health.cpp lists the conditions.
 namespace slotlog::admin {
 
+// Whether this element of a status's "engines" delivers new output. One that is fetching stored
+// output does, although its state is "lagging".
+[[nodiscard]] bool is_engine_serving(const Json& engine);
+
 [[nodiscard]] std::vector<std::string> list_health_conditions();
 
 // One {"condition", "message"} for each violation. `status` has the nodes' whole answers. A message

@@ -17,27 +17,26 @@ using namespace std::chrono_literals;
 constexpr Duration kQuietDuration = 100ms;
 constexpr Duration kMaxDrainDuration = 2s;
 
-std::vector<std::uint64_t> query_committed_indexes(const OperatorClient& client) {
-  const Json status = client.query_status();
-  std::vector<std::uint64_t> indexes;
-  for (const Json& replica : status.at("replicas")) {
-    indexes.push_back(replica.value("committed_index", std::uint64_t{0}));
-  }
-  return indexes;
-}
-
 void wait_for_drain(const OperatorClient& client) {
   const MonotonicTime deadline = std::chrono::steady_clock::now() + kMaxDrainDuration;
-  std::vector<std::uint64_t> indexes = query_committed_indexes(client);
+  std::vector<std::uint64_t> indexes = list_committed_indexes(client.query_status());
   while (std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(kQuietDuration);
     const std::vector<std::uint64_t> previous =
-        std::exchange(indexes, query_committed_indexes(client));
+        std::exchange(indexes, list_committed_indexes(client.query_status()));
     if (previous == indexes) return;
   }
 }
 
 }  // namespace
+
+std::vector<std::uint64_t> list_committed_indexes(const Json& status) {
+  std::vector<std::uint64_t> indexes;
+  for (const Json& replica : status.at("replicas")) {
+    indexes.push_back(get_number(replica, "committed_index"));
+  }
+  return indexes;
+}
 
 ClosedDay query_closed_day(OperatorClient& client) {
   const TradingDay day = client.query_registry({}).state.day;

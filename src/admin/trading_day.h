@@ -39,4 +39,7 @@ protocol::LogIndex send_operator_message(OperatorClient& client, ByteSpan messag
 // Closes each day before `number` that is not closed.
 void advance_to_day(OperatorClient& client, std::uint64_t number);
 
+// Each replica's claim; 0 if it is missing or malformed.
+[[nodiscard]] std::vector<std::uint64_t> list_committed_indexes(const Json& status);
+
 }  // namespace slotlog::admin

@@ -5,7 +5,9 @@
 #include <numeric>
 
 #include "client/log_stream.h"
+#include "client/quorum_follower.h"
 #include "client/resumption.h"
+#include "client/subscription.h"
 #include "config/config_file.h"
 #include "config/timestamp.h"
 
@@ -15,8 +17,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kWaitInterval = std::chrono::milliseconds(100);
-// The start of a log that is being trimmed may move between two subscriptions.
-constexpr int kMaxStartAttempts = 16;
 
 // Each read that does not continue the last one is a subscription, for which a replica seeks.
 class ReplicaHistory final : public LogHistory {
@@ -63,8 +63,8 @@ class ReplicaHistory final : public LogHistory {
         if (index > 1) start_ = {index, timestamp_ns};
         return;
       } catch (const IndexNotRetainedError& error) {
-        if (attempt == kMaxStartAttempts) throw;
-        index = std::max(index, error.get_first_index());
+        if (attempt == client::kMaxStartAttempts) throw;
+        index = std::max(index, client::select_start_index(error, attempt));
         if (index <= last_index_) continue;
         // The log was trimmed beyond `last_index_` after that was read.
         if (index <= read_committed_index()) throw;
@@ -200,7 +200,8 @@ std::string describe_timeout(const Subscriber& subscriber, const SubscriberOptio
   const std::uint64_t index = subscriber.get_next_index();
   return fmt::format(
       "{} has not sent {} for {} s: {}",
-      options.requires_two_replicas ? "a quorum" : fmt::format("replica-{}", options.replica),
+      client::reads_quorum(options) ? "a quorum"
+                                    : fmt::format("replica-{}", options.replica.value()),
       index == client::kUnreachedPosition ? "its committed index" : fmt::format("index {}", index),
       Seconds(timeout).count(),
       !error.empty()       ? error

@@ -71,13 +71,12 @@ SlotlogResult slotlog_subscriber_resume(const char* cluster_directory, uint32_t 
   return run_guarded([&] {
     SlotlogSubscriber*& output = dereference_argument(subscriber, "subscriber");
     const bool is_durable = replica == SLOTLOG_TWO_DISKS;
-    const bool requires_two_replicas = is_durable || replica == SLOTLOG_TWO_REPLICAS;
+    const bool reads_quorum = is_durable || replica == SLOTLOG_TWO_REPLICAS;
     output = new SlotlogSubscriber{Subscriber(
         {.cluster_directory = &dereference_argument(cluster_directory, "cluster_directory"),
-         .replica = requires_two_replicas ? 0 : replica,
+         .replica = reads_quorum ? std::nullopt : std::optional(replica),
          .from_index = from_index,
          .subscriber_id = subscriber_id,
-         .requires_two_replicas = requires_two_replicas,
          .from_generation = convert_optional(from_generation),
          .is_durable = is_durable})};
   });

@@ -14,6 +14,7 @@
 #include "cli/standard_output.h"
 #include "cli/tail_output.h"
 #include "cli/time_range.h"
+#include "client/quorum_follower.h"
 #include "config/config_file.h"
 #include "config/layout.h"
 #include "config/market.h"
@@ -27,8 +28,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::uint64_t kNoLastIndex = std::numeric_limits<std::uint64_t>::max();
 constexpr std::size_t kWriteSize = 64 * 1024;
-// The start of a log that is being trimmed may move between two subscriptions.
-constexpr int kMaxStartAttempts = 16;
 
 class TailCommand final : public MarketCommand {
  public:
@@ -36,11 +35,13 @@ class TailCommand final : public MarketCommand {
     parser.add_option("DIR", options_.cluster_directory,
                       "The cluster directory; optional with --ignore-later-recoveries");
     add_partition_option(parser, options_.cluster_directory);
-    const Option replica = parser.add_option("--replica", replica_, "The replica to read, 0 to 2");
+    const Option replica =
+        parser.add_option("--replica", replica_, "Read and trust only this replica, 0 to 2");
     const Option quorum =
         parser
-            .add_flag("--quorum", options_.requires_two_replicas,
-                      "Read all replicas, and print only entries that two of them sent")
+            .add_flag(
+                "--quorum", options_.requires_two_replicas,
+                "Read all replicas, and print only entries that two of them sent (the default)")
             .exclude_option(replica);
     const Option durable = parser
                                .add_flag("--durable", options_.is_durable,
@@ -53,16 +54,19 @@ class TailCommand final : public MarketCommand {
         .set_value_name("INDEX");
     const Option generation = parser.add_option(
         "--from-generation", options_.from_generation,
-        "Fail if a recovery after this cluster generation replaced entries before --from");
+        "The cluster generation that --from continues (default: 1). Fails if a later recovery has "
+        "replaced what precedes --from");
+    parser
+        .add_option("--from-output-generation", from_output_generation_,
+                    "The same for `accept-build`, with --output or --stream (default: 0)")
+        .exclude_option(replica);
     const Option follow =
         parser.add_flag("--follow", follows_, "Keep printing new entries, across replica restarts");
     const Option firm = parser.add_option("--firm", firm_, "Print only this firm's entries")
                             .set_range(0, protocol::kMaxFirmCount - 1);
     const Option output =
-        parser
-            .add_flag("--output", prints_output_,
-                      "Print the engines' messages to --firm, once two have sent them")
-            .exclude_option(generation);
+        parser.add_flag("--output", prints_output_,
+                        "Print the engines' messages to --firm, once two have sent them");
     parser
         .add_option("--session", session_number_,
                     "With --output, only those to this session number")
@@ -70,8 +74,7 @@ class TailCommand final : public MarketCommand {
     parser.add_option("--stream", stream_name_, "Print this public stream, in the same way")
         .set_value_name("NAME")
         .exclude_option(output)
-        .exclude_option(firm)
-        .exclude_option(generation);
+        .exclude_option(firm);
     range_.add_options(parser);
     parser
         .add_option("--archive", archive_path_,
@@ -94,7 +97,7 @@ class TailCommand final : public MarketCommand {
                     "With --archive, also print last entries that a recovery replaced");
     parser.add_flag("--ignore-later-recoveries", ignores_later_recoveries_,
                     "Read --archive without DIR, although a recovery may have replaced entries");
-    parser.set_footer("Example: slotlog tail demo --replica 0 --follow");
+    parser.set_footer("Example: slotlog tail demo --follow");
   }
 
   ExitCode run_market(const Market& market) override {
@@ -103,11 +106,14 @@ class TailCommand final : public MarketCommand {
     return stream_partitions(list_partitions(market), /*restarts_processes=*/false);
   }
 
-  ExitCode run_partition() override {
+  ExitCode run_partition() override try {
     if (archive_path_) archive_path_ = get_partition_path(*archive_path_);
     range_.parse_times();
     options_.subscriber_id = subscriber_id_.value_or(0);
     if (session_number_ && !prints_output_) throw InputError("--session requires --output");
+    if (from_output_generation_ && (archive_path_ || (!prints_output_ && !stream_name_))) {
+      throw InputError("--from-output-generation requires --stream or --output, without --archive");
+    }
     if (reader_id_ && !prints_output_ && !stream_name_) {
       throw InputError(
           "--reader requires --stream or --output, because a reader's key cannot read the log");
@@ -129,6 +135,13 @@ class TailCommand final : public MarketCommand {
     }
     if (logged_partition_count_ <= known_count) return ExitCode::kSuccess;
     throw InputError("the output is incomplete: " + admin::describe_missing_partition(known_count));
+  } catch (const RecoveryError& error) {
+    if (!from_index_ || archive_path_) throw;
+    throw RecoveryError(
+        fmt::format("{}. If --from counts in a later generation, name it with --from-generation{}",
+                    error.what(),
+                    prints_output_ || stream_name_ ? " or --from-output-generation" : ""),
+        error.get_recovery());
   }
 
  private:
@@ -144,13 +157,12 @@ class TailCommand final : public MarketCommand {
   void print_partition() {
     if (prints_output_ || stream_name_) return print_output();
     if (archive_path_) return print_archive();
-    options_.requires_two_replicas |= options_.is_durable;
-    if (!replica_ && !options_.requires_two_replicas) {
-      throw InputError("--replica is required, unless --quorum, --durable or --archive is given");
-    }
-    options_.replica = replica_.value_or(0);
+    options_.replica = replica_;
     options_.from_index = from_index_.value_or(1);
-    if (!options_.from_generation) assume_current_generation();
+    // Such a run continues no earlier one.
+    if (options_.from_index == 1 && !options_.from_generation) {
+      options_.from_generation = config::load_cluster_config(options_.cluster_directory).generation;
+    }
     if (range_.since_ns && options_.from_index > 0) {
       options_.from_index = find_first_index(*audit::open_replica_history(options_, timeout_));
     }
@@ -160,23 +172,13 @@ class TailCommand final : public MarketCommand {
         has_read_whole_log_ = options_.from_index == 1 && !range_.until_ns;
         return;
       } catch (const IndexNotRetainedError& error) {
-        if (from_index_ || range_.since_ns || has_printed_ || attempt == kMaxStartAttempts) throw;
-        options_.from_index = std::max(options_.from_index, error.get_first_index());
+        if (from_index_ || range_.since_ns || has_printed_ || attempt == client::kMaxStartAttempts)
+          throw;
+        options_.from_index =
+            std::max(options_.from_index, client::select_start_index(error, attempt));
         spdlog::info("the log is trimmed; starting at index {}", options_.from_index);
       }
     }
-  }
-
-  // --from usually selects entries to inspect, and does not continue an earlier run.
-  void assume_current_generation() {
-    const config::ClusterConfig config = config::load_cluster_config(options_.cluster_directory);
-    options_.from_generation = config.generation;
-    const auto index = config::find_first_reassigned_index(config, 1);
-    if (!index || options_.from_index <= *index) return;
-    spdlog::warn(
-        "`slotlog recover` has assigned the indexes from {} on again; to continue an earlier "
-        "run, pass its --from-generation (the current one is {})",
-        *index, config.generation);
   }
 
   [[nodiscard]] std::uint64_t find_first_index(audit::LogHistory& history) const {
@@ -224,7 +226,7 @@ class TailCommand final : public MarketCommand {
   [[nodiscard]] std::string select_key_name() const {
     if (reader_id_) return link::format_identity({link::Role::kReader, *reader_id_});
     const link::PeerIdentity subscriber{link::Role::kSubscriber, options_.subscriber_id};
-    const bool has_key = !options_.cluster_directory.empty() &&
+    const bool has_key = prints_output_ && !options_.cluster_directory.empty() &&
                          exists(config::get_key_path(
                              config::load_cluster_config(options_.cluster_directory), subscriber));
     return subscriber_id_ || has_key ? link::format_identity(subscriber) : "";
@@ -238,16 +240,19 @@ class TailCommand final : public MarketCommand {
           "--output and --stream exclude --since, --until, --include-void and, without --archive, "
           "--replica");
     }
-    const OutputTailOptions options{.reader = {options_.cluster_directory, options_.is_durable},
-                                    .stream = {.firm = firm_.value_or(0),
-                                               .from_sequence = from_index_.value_or(1),
-                                               .session_number = session_number_,
-                                               .public_stream = stream_name_.value_or(""),
-                                               .key_name = select_key_name()},
-                                    .has_first_sequence = from_index_.has_value(),
-                                    .follows = follows_,
-                                    .prints_json = prints_json_,
-                                    .timeout = timeout_};
+    const OutputTailOptions options{
+        .reader = {options_.cluster_directory, options_.is_durable},
+        .stream = {.firm = firm_.value_or(0),
+                   .from_sequence = from_index_.value_or(1),
+                   .from_generation = options_.from_generation,
+                   .from_output_generation = from_output_generation_.value_or(0),
+                   .session_number = session_number_,
+                   .public_stream = stream_name_.value_or(""),
+                   .key_name = select_key_name()},
+        .has_first_sequence = from_index_.has_value(),
+        .follows = follows_,
+        .prints_json = prints_json_,
+        .timeout = timeout_};
     if (archive_path_) {
       return print_stored_output(options, find_archive_path() / "engine", load_optional_config());
     }
@@ -349,6 +354,7 @@ class TailCommand final : public MarketCommand {
   std::optional<std::uint32_t> replica_;
   std::array<bool, 3> is_reported_faulty_{};
   std::optional<std::uint64_t> from_index_;
+  std::optional<std::uint32_t> from_output_generation_;
   std::optional<std::uint32_t> firm_;
   std::optional<std::uint32_t> subscriber_id_;
   std::optional<std::uint32_t> reader_id_;

@@ -36,6 +36,12 @@ void append_message(fmt::memory_buffer& text, const OutputMessage& message, bool
   text.push_back('\n');
 }
 
+std::string describe_delay(const OutputReader& reader, OutputStreamHandle stream) {
+  const std::string cause =
+      reader.is_stalled() ? reader.explain_stall() : reader.explain_status(stream);
+  return cause.empty() ? "" : ": " + cause;
+}
+
 // The oldest sequence above `missing_sequence` from which two engines serve the stream.
 std::uint64_t find_retained_sequence(const OutputTailOptions& options,
                                      std::uint64_t missing_sequence) {
@@ -67,10 +73,13 @@ std::uint64_t find_retained_sequence(const OutputTailOptions& options,
 
 void print_engine_output(OutputTailOptions options) {
   OutputReader reader(options.reader);
-  // --from selects messages to inspect, and does not continue an earlier run.
-  options.stream.from_generation = reader.get_cluster_generation();
-  options.stream.previous_index = 0;
+  // Only a stream beyond the end of the output shows that end beside a stale or lying engine.
+  OutputStreamOptions end_options = options.stream;
+  end_options.from_sequence = protocol::kMaxOutputSequence;
+  // Without --from, the run continues no earlier one.
+  if (!options.has_first_sequence) options.stream.previous_index = 0;
   OutputStreamHandle stream = reader.open_stream(options.stream);
+  const OutputStreamHandle end_stream = options.follows ? stream : reader.open_stream(end_options);
   std::optional<std::uint64_t> last_sequence;
   fmt::memory_buffer text;
   for (MonotonicTime progress_time = Clock::now();;) {
@@ -89,17 +98,24 @@ void print_engine_output(OutputTailOptions options) {
     } else if (status > OutputStreamStatus::kOpen) {
       throw std::runtime_error(reader.explain_status(stream));
     }
-    if (!last_sequence) last_sequence = reader.get_last_sequence(stream);
-    if (!options.follows && last_sequence && next_sequence > *last_sequence) return;
+    if (!options.follows && !last_sequence) {
+      if (reader.get_status(end_stream) > OutputStreamStatus::kOpen) {
+        throw std::runtime_error(reader.explain_status(end_stream));
+      }
+      last_sequence = reader.get_last_sequence(end_stream);
+    }
+    if (status == OutputStreamStatus::kOpen && last_sequence && next_sequence > *last_sequence) {
+      return;
+    }
     const MonotonicTime now = Clock::now();
     if (!messages.empty() ||
         (options.follows && status == OutputStreamStatus::kOpen && !reader.is_stalled())) {
       progress_time = now;
     } else if (now - progress_time >= options.timeout) {
-      const std::string cause =
-          reader.is_stalled() ? reader.explain_stall() : reader.explain_status(stream);
-      const std::string message = fmt::format("timed out at sequence {}{}{}", next_sequence,
-                                              cause.empty() ? "" : ": ", cause);
+      const bool awaits_end = !options.follows && status == OutputStreamStatus::kOpen;
+      const std::string message =
+          fmt::format("timed out at sequence {}{}", next_sequence,
+                      describe_delay(reader, awaits_end ? end_stream : stream));
       if (!options.follows) throw std::runtime_error(message);
       spdlog::warn("{}", message);
       progress_time = now;

@@ -70,6 +70,7 @@ void LogSource::send_periodic_requests(link::Link& link, MonotonicTime now) {
 }
 
 std::span<const Entry> LogSource::poll_entries(MonotonicTime now) {
+  poll_time_ = now;
   entries_.clear();
   stream_.clear_batches();
   if (is_connected() && channel_.is_link_outdated()) channel_.drop_link();
@@ -80,12 +81,10 @@ std::span<const Entry> LogSource::poll_entries(MonotonicTime now) {
   link::Link* link = channel_.get_link();
   if (link == nullptr) return {};
   const bool is_closed = link->is_closed();
-  has_unread_input_ = !first_index_ && read_messages(*link, now);
+  has_unread_input_ = read_messages(*link, now);
   if (!is_closed) send_periodic_requests(*link, now);
   if (is_closed && !has_unread_input_) {
     channel_.drop_link();
-  } else if (first_index_) {
-    restart_time_ = now + kSilenceTimeout;
   } else if (now >= restart_time_) {
     send_request(*link, stream_.get_subscription());
     subscription_time_ = now;
@@ -129,7 +128,8 @@ std::optional<LogSource::Failure> LogSource::get_failure() const {
   if (first_index_) {
     return Failure{first_index_,
                    fmt::format("replica-{} has trimmed index {}; its log starts at index {}",
-                               get_value(replica_), stream_.get_next_index(), *first_index_)};
+                               get_value(replica_), stream_.get_next_index(), *first_index_),
+                   poll_time_ - trim_report_time_};
   }
   const auto failure = channel_.get_connect_failure();
   if (!failure || !link::is_permanent(failure->reason)) return std::nullopt;
@@ -164,6 +164,8 @@ void LogSource::handle_message(const protocol::LogData& data, MonotonicTime now)
   if (result == LogStream::Result::kMalformed) channel_.count_malformed_message();
   if (result == LogStream::Result::kIgnored) return;
   if (result == LogStream::Result::kAccepted) {
+    first_index_.reset();
+    trimmed_index_ = 0;
     data_time_ = now;
     restart_time_ = now + kSilenceTimeout;
   } else {
@@ -179,8 +181,17 @@ void LogSource::handle_message(const protocol::ProgressAnswer& answer, Monotonic
       std::min<std::uint64_t>(answer.caught_up_time_ns, now.time_since_epoch().count());
 }
 
-void LogSource::handle_message(const protocol::LogError& error, MonotonicTime /*now*/) {
-  if (error.stream_id == stream_.get_stream_id()) first_index_ = get_value(error.first_index);
+void LogSource::handle_message(const protocol::LogError& error, MonotonicTime now) {
+  if (error.stream_id != stream_.get_stream_id()) return;
+  if (get_value(error.first_index) <= stream_.get_next_index()) {
+    return channel_.count_malformed_message();
+  }
+  if (std::exchange(trimmed_index_, stream_.get_next_index()) != stream_.get_next_index()) {
+    trim_report_time_ = now;
+  }
+  first_index_ = get_value(error.first_index);
+  stream_.restart_stream();
+  restart_time_ = now + kSilenceTimeout;
 }
 
 }  // namespace slotlog::client

@@ -20,6 +20,8 @@ class LogSource {
     // The start of the replica's log. Nothing if it rejected the key or the cluster generation.
     std::optional<std::uint64_t> first_index;
     std::string message;
+    // For how long the replica has reported a `first_index`, as of the latest poll.
+    Duration age{};
   };
 
   struct Options {
@@ -85,8 +87,14 @@ class LogSource {
   // When to subscribe again, unless valid data arrives first.
   MonotonicTime restart_time_{};
   bool has_unread_input_ = false;
-  // Set once the replica has reported that it trimmed the next index.
+  // Set while the replica reports that it has trimmed the next index. The source keeps asking,
+  // because the replica may get the entry back from a peer or an archive.
   std::optional<std::uint64_t> first_index_;
+  // The index that it has reported as trimmed since `trim_report_time_`, over any number of
+  // streams.
+  std::uint64_t trimmed_index_ = 0;
+  MonotonicTime trim_report_time_{};
+  MonotonicTime poll_time_{};
   ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
   // The messages of one poll, which entries_ points into.
   ByteVector messages_;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/quorum_value.h"
 #include "base/units.h"
-#include "client/second_highest.h"
 
 namespace slotlog::client {
 namespace {

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/quorum_value.h"
 #include "client/engine_channel.h"
 #include "client/resumption.h"
-#include "client/second_highest.h"
 #include "config/config_file.h"
 #include "config/key_file.h"
 #include "config/key_owner.h"
@@ -152,7 +152,7 @@ class OutputReader::Implementation {
 
   // Returns whether it has advanced.
   bool update_watermark() {
-    const protocol::LogIndex index = client::get_second_highest(
+    const protocol::LogIndex index = get_second_highest(
         std::array{channels_[0].get_durable_index(), channels_[1].get_durable_index(),
                    channels_[2].get_durable_index()});
     if (index <= max_index_) return false;
@@ -270,6 +270,10 @@ std::string OutputReader::explain_status(OutputStreamHandle stream) const {
   if (state.get_first_void_index() != 0) return describe_void_output(state);
   if (state.get_status() == OutputStreamStatus::kNotRetained) {
     return fmt::format("two engines no longer have message {} of {}", state.get_next_sequence(),
+                       state.get_source().description);
+  }
+  if (!state.has_ended() && state.has_conflicting_answers()) {
+    return fmt::format("two engines differ on the end of {}, and the third has not answered",
                        state.get_source().description);
   }
   if (!state.has_ended() && state.has_two_answers()) {

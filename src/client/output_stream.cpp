@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "base/quorum_value.h"
 #include "client/availability.h"
 #include "client/resumption.h"
-#include "client/second_highest.h"
 
 namespace slotlog::client {
 namespace {
@@ -61,6 +61,7 @@ bool OutputStream::handle_chunk(ReplicaId engine, const OutputChunk& chunk) {
   copy.refusal.reset();
   copy.output_generation = chunk.output_generation;
   copy.last_sequence = chunk.last_sequence;
+  if (!copy.initial_last_sequence) copy.initial_last_sequence = chunk.last_sequence;
   copy.current_day = {chunk.current_day, chunk.day_start_index};
   return true;
 }
@@ -147,6 +148,16 @@ bool OutputStream::accept_run(Copy& first, Copy& second, Copy& third,
   return true;
 }
 
+bool OutputStream::is_end_known() const {
+  const auto& [first, second, third] = copies_.values;
+  return decide_value(
+             Answers<std::uint64_t>{first.initial_last_sequence, second.initial_last_sequence,
+                                    third.initial_last_sequence},
+             {first.last_sequence, second.last_sequence, third.last_sequence}) &&
+         decide_value(Answers<std::uint32_t>{first.output_generation, second.output_generation,
+                                             third.output_generation});
+}
+
 void OutputStream::update_status(LogIndex max_index) {
   const auto& [first, second, third] = copies_.values;
   if (const std::optional<std::uint64_t> sequence = get_second_highest(
@@ -159,13 +170,17 @@ void OutputStream::update_status(LogIndex max_index) {
                 ? copy.end_sequence
                 : copy.messages.get_first_run().first_sequence) > next_sequence_;
   };
-  // An engine answers before it has read the message from its disk, which may fail.
+  // An engine answers before it has read the message from its disk, which may fail. A stream at the
+  // end of the output opens only once that end is known, because callers then ask for it.
   const auto serves_next_message = [&](const Copy& copy) {
     return copy.last_sequence && !lacks_next_message(copy) &&
-           (*copy.last_sequence < next_sequence_ || copy.end_sequence > next_sequence_);
+           (copy.end_sequence > next_sequence_ ||
+            (*copy.last_sequence < next_sequence_ && is_end_known()));
   };
-  if (const std::uint32_t generation = get_second_highest(
-          std::array{first.output_generation, second.output_generation, third.output_generation});
+  if (const std::uint32_t generation =
+          get_second_highest(std::array{first.output_generation, second.output_generation,
+                                        third.output_generation})
+              .value_or(0);
       generation > output_generation_) {
     output_generation_ = generation;
     day_.reset();

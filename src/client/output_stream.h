@@ -101,6 +101,7 @@ class alignas(kCacheLineSize) OutputStream {
   [[nodiscard]] std::uint32_t get_output_generation() const { return output_generation_; }
   // Not 0 if the stream has ended because its previous message may be void.
   [[nodiscard]] std::uint64_t get_first_void_index() const { return get_value(first_void_index_); }
+  [[nodiscard]] bool has_conflicting_answers() const { return has_two_answers_ && !is_end_known(); }
   [[nodiscard]] bool has_two_answers() const { return has_two_answers_; }
   [[nodiscard]] const std::optional<OutputDay>& get_day() const { return day_; }
 
@@ -113,6 +114,7 @@ class alignas(kCacheLineSize) OutputStream {
     std::uint64_t buffered_end_sequence = 0;
     // Set once the engine has answered.
     std::optional<std::uint64_t> last_sequence;
+    std::optional<std::uint64_t> initial_last_sequence;
     std::uint32_t credit_number = 0;
     // Of late messages, since the latest accept_messages().
     std::uint64_t false_count = 0;
@@ -122,7 +124,7 @@ class alignas(kCacheLineSize) OutputStream {
     RecordQueue expected_messages;
     // With its OutputChunk::day_start_index.
     std::optional<std::pair<OutputDay, protocol::LogIndex>> current_day;
-    std::uint32_t output_generation = 0;
+    std::optional<std::uint32_t> output_generation;
     // Its OutputRefusal::first_void_index.
     std::optional<protocol::LogIndex> refusal;
 
@@ -134,6 +136,9 @@ class alignas(kCacheLineSize) OutputStream {
   // Returns whether the two copies agreed on a message, and it was delivered.
   bool accept_run(Copy& first, Copy& second, Copy& third, std::vector<OutputMessage>& messages,
                   protocol::LogIndex max_index);
+  // Whether the answers prove that no stale or false one has lowered the last sequence or the
+  // output generation.
+  [[nodiscard]] bool is_end_known() const;
   void update_status(protocol::LogIndex max_index);
 
   // A merged record uses only these, which fill the first cache line.

@@ -1,8 +1,10 @@
 #include "client/quorum_follower.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
-#include "client/second_highest.h"
+#include "base/quorum_value.h"
 
 namespace slotlog::client {
 namespace {
@@ -12,6 +14,8 @@ using protocol::kReplicaCount;
 // A replica that is further behind is asked to skip ahead, so that it can replace a failed one.
 constexpr std::uint64_t kMaxLagEntries = 1'000'000;
 constexpr Duration kRewindInterval = std::chrono::seconds(1);
+// After this, a replica that has not reported its start counts as the faulty one.
+constexpr Duration kThirdAnswerTimeout = std::chrono::seconds(1);
 
 bool are_equal(const Entry& left, const Entry& right) {
   return left.timestamp_ns == right.timestamp_ns && left.session == right.session &&
@@ -140,18 +144,40 @@ std::array<std::optional<std::uint64_t>, kReplicaCount> list_committed_indexes(
   return reports;
 }
 
+// While the correct replicas' starts differ, a liar can raise the median by one entry per attempt.
+std::uint64_t select_start_index(const IndexNotRetainedError& error, int attempt_count) {
+  const auto* quorum_error = dynamic_cast<const QuorumTrimError*>(&error);
+  return quorum_error != nullptr && attempt_count >= kMaxStartAttempts / 2
+             ? quorum_error->get_highest_first_index()
+             : error.get_first_index();
+}
+
 void check_quorum_failures(std::span<const LogSource> sources, std::uint64_t next_index) {
-  std::optional<LogSource::Failure> earlier;
-  for (const LogSource& source : sources) {
-    if (source.get_stream().get_next_index() != next_index) continue;
-    std::optional<LogSource::Failure> failure = source.get_failure();
-    if (!failure) continue;
-    if (earlier) {
-      const auto [lower, higher] = std::minmax(earlier->first_index, failure->first_index);
-      throw_failure({lower ? lower : higher, earlier->message + "; " + failure->message});
+  Answers<std::uint64_t> starts;
+  std::vector<std::string> messages;
+  bool may_get_answer = false;
+  Duration waiting_time = Duration::max();
+  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
+    const LogSource& source = sources[replica];
+    const std::uint64_t source_index = source.get_stream().get_next_index();
+    if (source_index > next_index) {
+      starts[replica] = next_index;
+    } else if (auto failure = source.get_failure(); failure && source_index == next_index) {
+      starts[replica] = failure->first_index;
+      if (failure->first_index) waiting_time = std::min(waiting_time, failure->age);
+      messages.push_back(std::move(failure->message));
+    } else {
+      may_get_answer |= source.is_connected() || !source.get_channel().get_connect_failure();
     }
-    earlier = std::move(failure);
   }
+  if (messages.size() < 2) return;
+  const std::string message = fmt::to_string(fmt::join(messages, "; "));
+  const std::uint64_t highest_start = std::ranges::max(starts).value_or(0);
+  if (highest_start <= next_index) throw SubscriptionError(message);
+  const std::optional<std::uint64_t> start = decide_value(starts);
+  if (!start && may_get_answer && waiting_time < kThirdAnswerTimeout) return;
+  // Without the third replica, an entry needs both of the others.
+  throw QuorumTrimError(message, start.value_or(highest_start), highest_start);
 }
 
 void check_quorum_start(std::span<const LogSource> sources, std::uint64_t next_index) {

@@ -6,7 +6,28 @@ namespace slotlog::client {
 
 // For a reader of all replicas that needs `next_index` from two of them.
 
-// Throws SubscriptionError if two replicas cannot deliver it.
+// Its first index is the oldest that two replicas claim to have.
+class QuorumTrimError : public IndexNotRetainedError {
+ public:
+  QuorumTrimError(const std::string& message, std::uint64_t first_index,
+                  std::uint64_t highest_first_index)
+      : IndexNotRetainedError(message, first_index), highest_first_index_(highest_first_index) {}
+
+  [[nodiscard]] std::uint64_t get_highest_first_index() const { return highest_first_index_; }
+
+ private:
+  std::uint64_t highest_first_index_;
+};
+
+// For a reader of the oldest retained entry. The start of a log that is being trimmed may move
+// between two subscriptions.
+inline constexpr int kMaxStartAttempts = 16;
+// Where to subscribe after `attempt_count` subscriptions have failed, the last one with `error`.
+[[nodiscard]] std::uint64_t select_start_index(const IndexNotRetainedError& error,
+                                               int attempt_count);
+
+// Throws SubscriptionError if two replicas cannot deliver it. If they report different starts, it
+// first waits briefly for the third.
 void check_quorum_failures(std::span<const LogSource> sources, std::uint64_t next_index);
 // For a reader that has delivered nothing. Throws IndexNotRetainedError if one replica has trimmed
 // it and another is unreachable, with the first index that the reachable ones share.

@@ -15,11 +15,8 @@ namespace {
 
 using client::LogFollower;
 using client::LogSource;
+using client::reads_quorum;
 using Clock = std::chrono::steady_clock;
-
-bool reads_quorum(const SubscriberOptions& options) {
-  return options.requires_two_replicas || options.is_durable;
-}
 
 config::ClusterConfig load_config(const SubscriberOptions& options, link::Role role) {
   config::ClusterConfig config = config::load_cluster_config(options.cluster_directory);
@@ -40,7 +37,8 @@ std::unique_ptr<LogFollower> create_follower(const config::ClusterConfig& config
     client::check_resumption(config, options.from_generation, options.from_index - 1,
                              fmt::format("index {}", options.from_index));
   }
-  config::check_identity(config, {link::Role::kReplica, options.replica});
+  const std::uint32_t trusted_replica = options.replica.value_or(0);
+  config::check_identity(config, {link::Role::kReplica, trusted_replica});
   const link::Credentials credentials = config::load_credentials(config, identity);
   const auto create_source = [&](protocol::ReplicaId replica) {
     return LogSource(config, credentials, replica, options.from_index, poller,
@@ -48,7 +46,7 @@ std::unique_ptr<LogFollower> create_follower(const config::ClusterConfig& config
   };
   if (!reads_quorum(options)) {
     return std::make_unique<client::TrustingFollower>(
-        create_source(static_cast<protocol::ReplicaId>(options.replica)));
+        create_source(static_cast<protocol::ReplicaId>(trusted_replica)));
   }
   std::vector<LogSource> sources;
   std::ranges::transform(protocol::kReplicaIds, std::back_inserter(sources), create_source);

@@ -7,6 +7,10 @@
 
 namespace slotlog::client {
 
+[[nodiscard]] inline bool reads_quorum(const SubscriberOptions& options) {
+  return !options.replica || options.requires_two_replicas || options.is_durable;
+}
+
 // A Subscriber that may use any key with which the log can be read.
 class Subscription {
  public:

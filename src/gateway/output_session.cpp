@@ -112,7 +112,7 @@ void OutputSession::select_day(const OutputDay& current_day, std::uint64_t last_
       (is_current ? current_day.first_sequence : current_day.previous_first_sequence) - 1;
   if (login_.sequence == 0) {
     is_at_latest_message_ = true;
-    // One of the first two engines to answer may lag behind what the firm has already seen.
+    // A correct engine may lag behind what the firm has already seen from the other two.
     const std::uint64_t newest_sequence =
         is_current
             ? std::max(SentSequence{output_generation_, last_sequence}, *sent_sequence_).second

@@ -269,6 +269,14 @@ bool ReplicaStorage::is_disk_full() const { return components_->disk.is_full(); 
 
 bool ReplicaStorage::is_backfilling() const { return components_->backfiller.is_pending(); }
 
+// The start is read second, because a backfill lowers it before it ends.
+std::optional<protocol::LogIndex> ReplicaStorage::find_start_after_trim(
+    protocol::LogIndex index) const {
+  if (components_->backfiller.may_lower_start()) return std::nullopt;
+  const protocol::LogIndex first_index = components_->catalog.get_log_start().next_index;
+  return index < first_index ? std::optional(first_index) : std::nullopt;
+}
+
 bool ReplicaStorage::is_installation_requested() const {
   return components_->transfer.find_installation() != nullptr;
 }

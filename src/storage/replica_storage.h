@@ -98,6 +98,9 @@ class ReplicaStorage {
   [[nodiscard]] bool is_installation_requested() const;
   // A peer may have entries before the log's start that this replica must still store or archive.
   [[nodiscard]] bool is_backfilling() const;
+  // The log's start, if `index` precedes it and no backfill may still fetch it. Takes a lock.
+  [[nodiscard]] std::optional<protocol::LogIndex> find_start_after_trim(
+      protocol::LogIndex index) const;
 
   // Any one thread. See BufferFile::restore_file(), whose writers are the ordering and lane
   // threads.

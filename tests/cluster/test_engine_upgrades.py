@@ -497,6 +497,11 @@ def test_runbook_for_accepting_a_build(exchange: Exchange) -> None:
     with exchange.open_reader(3, previous_index=fill_index, from_output_generation=1) as reader:
         assert exchange.read_texts(reader, 1) == ["b"]
 
+    tail_arguments = ("tail", "--output", "--firm", 0, "--from", 3)
+    result = exchange.cluster.run_command(*tail_arguments)
+    assert (result.returncode, result.stdout) == (1, "") and "void" in result.stderr
+    assert exchange.cluster.read_output(*tail_arguments, "--from-output-generation", 1)
+
     assert "void" in connection.read_disconnection()[1]
     for name in (session, ""):
         assert gateway.request_login(0, 3, name).read_disconnection()[0] == "S"

@@ -367,7 +367,7 @@ def test_publisher_refuses_bad_options(exchange: Exchange) -> None:
             (["itch", "--to", "127.0.0.1:0"], 2, "a port above 0"),
             (["itch", "--to", "127.0.0.1:9", "--interface", "missing0"], 2, "no interface"),
             (["itch", "--to", "127.0.0.1:9", "--reader", "0", "--subscriber", "0"], 2, "excludes"),
-            (["itch", "--to", "127.0.0.1:9", "--request-host", "::1"], 2, "requires --request-port"),
+            (["itch", "--to", "127.0.0.1:9", "--request-host", "::1"], 2, "--request-port"),
             (["a b", "--to", "127.0.0.1:9"], 2, "the stream name"),
             (["unknown", "--to", "127.0.0.1:9"], 1, "have no stream unknown")):
         result = exchange.cluster.run_command("market-data", "--stream", *arguments)

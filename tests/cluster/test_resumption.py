@@ -158,7 +158,8 @@ def test_client_and_readers_learn_exactly_what_a_recovery_voided(cluster: Cluste
             assert subscriber.get_cluster_generation() == 2
             assert next(iter(subscriber)).log_index == index
     result = cluster.run_command("tail", "--replica", 0, "--from", void_indexes[1])
-    assert result.returncode == 0 and "--from-generation" in result.stderr
+    assert (result.returncode, result.stdout) == (1, "") and "--from-generation" in result.stderr
+    assert cluster.read_output("tail", "--from", void_indexes[1], "--from-generation", 2)
 
 
 @on_shared_memory

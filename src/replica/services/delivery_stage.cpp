@@ -25,8 +25,7 @@ std::size_t DeliveryStage::update_subscribers() {
         return true;
       });
   while (LinkLease link = channel_->subscriber_links.take_lease()) {
-    subscribers_.emplace_back(std::move(link),
-                              StreamReader(storage_->create_reader(), history_thread_),
+    subscribers_.emplace_back(std::move(link), StreamReader(*storage_, history_thread_),
                               channels_->registry, channels_->catch_up, *status_, channels_->writer,
                               extract_signer_, *engine_);
     ++change_count;

@@ -66,8 +66,9 @@ ExtractAnswer ExtractSigner::scan_log(Scan& scan, const ExtractQuery& query) try
       records = reader->read_batches(*batch_number, UINT64_MAX, kMaxBatchRecordSize);
     }
     if (records.empty()) {
-      const LogIndex first_index = reader->get_first_index();
-      if (scan.next_index < first_index) return {ExtractState::kTrimmed, first_index, {query}};
+      if (const auto first_index = storage_->find_start_after_trim(scan.next_index)) {
+        return {ExtractState::kTrimmed, *first_index, {query}};
+      }
       std::this_thread::sleep_for(kRetryDelay);
     }
     while (const auto record = read_batch_record(records)) {

@@ -23,6 +23,8 @@ ByteSpan read_batches_at(storage::LogReader& reader, LogIndex index,
 ByteVector read_history(storage::LogReader& reader, LogIndex index,
                         std::optional<std::uint64_t> batch_number) {
   ByteVector history;
+  // If a backfill added the entry during a failed read, the reader would report damage.
+  if (index < reader.get_first_index()) return history;
   history.reserve(kHistoryBytesPerRead + kMaxBatchRecordSize);
   do {
     ByteSpan records = read_batches_at(reader, index, batch_number);

@@ -3,7 +3,7 @@
 #include <future>
 #include <memory>
 
-#include "storage/format/log_reader.h"
+#include "storage/replica_storage.h"
 
 namespace boost::asio {
 class thread_pool;
@@ -31,12 +31,12 @@ class HistoryThread {
 // the engine's stream.
 class StreamReader {
  public:
-  // `history_thread` must outlive this object.
-  StreamReader(std::unique_ptr<storage::LogReader> reader, HistoryThread& history_thread)
-      : reader_(std::move(reader)), history_thread_(&history_thread) {}
+  // The arguments must outlive this object.
+  StreamReader(const storage::ReplicaStorage& storage, HistoryThread& history_thread)
+      : storage_(&storage), reader_(storage.create_reader()), history_thread_(&history_thread) {}
 
   // Returns at most kMaxBatchRecordSize bytes of whole records, from the batch that holds the
-  // committed `index`. They are empty if it is damaged or trimmed, and valid until the next call.
+  // committed `index`. They are empty if it is damaged or absent, and valid until the next call.
   // Returns nothing while the disk is being read. `batch_number` saves a search if it is known.
   std::optional<ByteSpan> read_records(protocol::LogIndex index,
                                        std::optional<std::uint64_t> batch_number);
@@ -45,10 +45,14 @@ class StreamReader {
     return reader_->get_committed_index();
   }
   [[nodiscard]] protocol::LogIndex get_first_index() const { return reader_->get_first_index(); }
+  [[nodiscard]] bool is_trimmed(protocol::LogIndex index) const {
+    return storage_->find_start_after_trim(index).has_value();
+  }
 
  private:
   ByteSpan take_history(protocol::LogIndex index);
 
+  const storage::ReplicaStorage* storage_;
   // While `read_` is valid, only the history thread calls its non-const methods.
   std::shared_ptr<storage::LogReader> reader_;
   HistoryThread* history_thread_;

@@ -125,7 +125,11 @@ ByteSpan SubscriberStream::read_records(Cursor& cursor, MonotonicTime now) {
   return records.value_or(ByteSpan());
 }
 
+// A subscriber waits for an entry that a backfill may fetch. An engine does not, because it can
+// read the peers' logs or snapshots meanwhile.
 bool SubscriberStream::end_trimmed_stream(const Cursor& cursor) {
+  if (get_peer().role != link::Role::kEngine && !reader_.is_trimmed(cursor.next_index))
+    return false;
   const LogError error{cursor.stream_id, reader_.get_first_index()};
   if (cursor.next_index >= error.first_index) return false;
   engine_->handle_trimmed_index(get_peer(), cursor.next_index);

@@ -148,6 +148,13 @@ Json make_day_json(const StatusReport& report) {
 
 Json make_rules_json(const protocol::Registry& registry) {
   Json json{{"rules_version", registry.get_engine_ledger().rules_version}};
+  for (const protocol::EngineLedger::Engine& engine : registry.get_engine_ledger().engines.values) {
+    json["declared_rules_versions"].push_back(
+        engine.declaration_index == protocol::LogIndex{}
+            ? Json::array()
+            : Json::array({engine.declaration.lowest_rules_version,
+                           engine.declaration.highest_rules_version}));
+  }
   if (const auto& voids = registry.get_void_output(); !voids.empty()) {
     json["build_acceptance_index"] = get_value(voids.rbegin()->first);
     json["first_void_output_index"] = get_value(voids.rbegin()->second);

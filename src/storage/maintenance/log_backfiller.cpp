@@ -62,13 +62,18 @@ void LogBackfiller::select_probed_gap() {
   range_end_ = ends[is_highest ? 0 : 1 + probe_count_ / 2 % (ends.size() - 1)];
 }
 
-void LogBackfiller::poll_backfill(MonotonicTime now) try {
+void LogBackfiller::poll_backfill(MonotonicTime now) {
   now_ = now;
+  run_step();
+  may_lower_start_ = is_pending_ && is_extending_log();
+}
+
+void LogBackfiller::run_step() try {
   restart_for_new_limit();
   // A gap in the archive may be permanent, so a silent peer must not keep it pending.
   if (is_pending_ && !is_extending_log() &&
       (!trimmer_->get_archive_gaps().is_unfilled_end(range_end_) ||
-       now >= progress_time_ + kProgressTimeout)) {
+       now_ >= progress_time_ + kProgressTimeout)) {
     return suspend_backfill();
   }
   if (download_) {
@@ -76,7 +81,7 @@ void LogBackfiller::poll_backfill(MonotonicTime now) try {
   } else if (query_) {
     check_query();
   }
-  if (!download_ && now >= retry_time_) start_query();
+  if (!download_ && now_ >= retry_time_) start_query();
 } catch (const std::system_error& error) {
   abandon_attempt(error.what());
 }

@@ -30,10 +30,13 @@ class LogBackfiller {
   // True until retention needs no older entry, or no replica has one. True again once a peer offers
   // a needed entry. Thread-safe.
   [[nodiscard]] bool is_pending() const { return is_pending_; }
+  // Whether the pending range ends at the log's start, which may therefore fall. Thread-safe.
+  [[nodiscard]] bool may_lower_start() const { return may_lower_start_; }
   // Whether it is extending the log's start and has advanced recently.
   [[nodiscard]] bool is_advancing(MonotonicTime now) const;
 
  private:
+  void run_step();
   void restart_for_new_limit();
   void resume_backfill();
   void suspend_backfill();
@@ -66,6 +69,7 @@ class LogBackfiller {
   // The trusted end of the latest attempt or probe.
   protocol::LogTip range_end_ = log_start_;
   std::atomic<bool> is_pending_ = log_start_ != protocol::LogTip{};
+  std::atomic<bool> may_lower_start_ = is_pending_.load();
   // The trimmer's limit at the latest restart_for_new_limit().
   protocol::LogIndex limit_ = trimmer_->get_limit();
 

@@ -53,6 +53,17 @@ TEST_F(HealthTest, NamesDamagedSegmentsAndAnUnconfirmedMemoryNode) {
             "[history] replica-0 has 3 segments that await repair");
 }
 
+TEST_F(HealthTest, OneReplicaCannotHideWhatItsPeersObserve) {
+  for (Json& replica : replicas_) replica["engine"] = {{"state", "running"}, {"peer_count", 2U}};
+  EXPECT_EQ(find_problem(), "");
+  for (const std::size_t peer : {0, 1}) {
+    replicas_[peer]["path"] = "fast_pair";
+    replicas_[peer]["engine"]["peer_count"] = 1U;
+  }
+  EXPECT_THAT(find_problem(),
+              testing::AllOf(testing::HasSubstr("[replicas]"), testing::HasSubstr("[engines]")));
+}
+
 TEST_F(HealthTest, AClockWarningCountsOnlyIfTwoClocksDisagree) {
   replicas_[2]["clock_warning"] = "text";
   EXPECT_EQ(find_problem(), "");

@@ -73,6 +73,45 @@ TEST_F(OutputStreamTest, OneEngineCannotReportADayBeforeItsCloseIsDurable) {
   EXPECT_EQ(stream_.get_day(), OutputDay{2});
 }
 
+// The stream is beyond the end of the output, as that of a reader that asks for the end.
+class OutputEndTest : public testing::Test {
+ protected:
+  std::optional<std::uint64_t> report_end(std::uint8_t engine, std::uint64_t last_sequence,
+                                          std::uint32_t output_generation = 0) {
+    EXPECT_TRUE(stream_.handle_chunk(ReplicaId{engine}, {.first_sequence = kMaxOutputSequence,
+                                                         .last_sequence = last_sequence,
+                                                         .output_generation = output_generation}));
+    std::vector<OutputMessage> messages;
+    OutputStream::FalseCounts false_counts;
+    stream_.accept_messages(messages, false_counts);
+    return stream_.get_last_sequence();
+  }
+
+  OutputStream stream_{OutputStreamHandle{0}, {.from_sequence = kMaxOutputSequence}};
+};
+
+TEST_F(OutputEndTest, TwoDifferentEndsWaitForTheThirdEngine) {
+  report_end(0, 0);
+  EXPECT_EQ(report_end(1, 100), std::nullopt);
+  EXPECT_EQ(stream_.get_day(), std::nullopt);
+  EXPECT_EQ(report_end(2, 101), 100U);
+}
+
+TEST_F(OutputEndTest, TwoEnginesUnderLoadNeedNoEqualAnswers) {
+  report_end(0, 100);
+  EXPECT_EQ(report_end(1, 105), std::nullopt);
+  report_end(1, 110);
+  EXPECT_EQ(report_end(0, 107), 107U);
+}
+
+TEST_F(OutputEndTest, TwoDifferentOutputGenerationsWaitForTheThirdEngine) {
+  report_end(0, 100, 0);
+  EXPECT_EQ(report_end(1, 100, 1), std::nullopt);
+  EXPECT_EQ(stream_.get_day(), std::nullopt);
+  EXPECT_EQ(report_end(2, 100, 1), 100U);
+  EXPECT_EQ(stream_.get_output_generation(), 1U);
+}
+
 TEST_F(OutputStreamTest, AcceptsOnlyWhatTwoEnginesSent) {
   send_chunk(0, 1, "aXcd");
   EXPECT_EQ(accept_text(), "");

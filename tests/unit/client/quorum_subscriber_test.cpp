@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "client/quorum_follower.h"
 #include "config/config_file.h"
 #include "protocol/service_messages.h"
 #include "slotlog/subscriber.h"
@@ -54,7 +55,8 @@ class QuorumSubscriberTest : public testing::Test {
 
   void send_log(link::Link& link, const Subscribe& request, const ServedLog& log) {
     if (get_value(request.from_index) < log.first_index) {
-      return cluster_.send_message<SubscriberResponse>(link, LogError{request.stream_id, {}});
+      return cluster_.send_message<SubscriberResponse>(
+          link, LogError{request.stream_id, LogIndex{log.first_index}});
     }
     ByteVector records;
     for (auto index = get_value(request.from_index); index <= log.last_index; ++index) {
@@ -85,9 +87,17 @@ class QuorumSubscriberTest : public testing::Test {
     read_until([&] { return last_index_ == kEntryCount; });
   }
 
+  IndexNotRetainedError read_until_trimmed() {
+    try {
+      read_whole_log();
+    } catch (const IndexNotRetainedError& error) {
+      return error;
+    }
+    return {"the subscriber has read the log", 0};
+  }
+
   MockCluster cluster_{config::Transport::kSharedMemory};
-  Subscriber subscriber_{
-      {.cluster_directory = cluster_.get_config().directory, .requires_two_replicas = true}};
+  Subscriber subscriber_{{.cluster_directory = cluster_.get_config().directory}};
   std::array<ServedLog, 3> logs_;
   std::array<int, 3> answer_counts_{};
   std::uint64_t last_index_ = 0;
@@ -237,6 +247,30 @@ TEST_F(QuorumSubscriberTest, TwoTrimmedLogsAreAnError) {
   logs_[0].first_index = logs_[2].first_index = 40;
   EXPECT_THROW(read_whole_log(), IndexNotRetainedError);
   EXPECT_EQ(last_index_, 0U);
+}
+
+TEST_F(QuorumSubscriberTest, ReplicaThatGetsItsEntriesBackIsAskedAgain) {
+  logs_[0].first_index = 40;
+  logs_[1].last_index = 0;
+  read_until([&] { return std::ranges::min(answer_counts_) > 0; });
+  logs_[0] = {};
+  read_whole_log();
+}
+
+TEST_F(QuorumSubscriberTest, OneFalseStartDoesNotLowerTheReportedOne) {
+  logs_ = {{{.first_index = 2}, {.first_index = 40}, {.first_index = 40}}};
+  EXPECT_EQ(read_until_trimmed().get_first_index(), 40U);
+}
+
+TEST_F(QuorumSubscriberTest, WithoutAThirdAnswerTheHigherStartIsReported) {
+  logs_ = {{{.first_index = 2}, {.first_index = 40}, {.is_silent = true}}};
+  EXPECT_EQ(read_until_trimmed().get_first_index(), 40U);
+}
+
+TEST(QuorumStartTest, LaterAttemptsPassAStartThatKeepsRising) {
+  const QuorumTrimError error("", 2, 40);
+  EXPECT_EQ(select_start_index(error, 1), 2U);
+  EXPECT_EQ(select_start_index(error, kMaxStartAttempts - 1), 40U);
 }
 
 }  // namespace

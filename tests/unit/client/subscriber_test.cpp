@@ -63,7 +63,7 @@ class SubscriberTest : public testing::Test {
   }
 
   MockCluster cluster_{config::Transport::kSharedMemory};
-  Subscriber subscriber_{{.cluster_directory = cluster_.get_config().directory}};
+  Subscriber subscriber_{{.cluster_directory = cluster_.get_config().directory, .replica = 0}};
   LogData stream_;
   std::uint64_t next_index_ = 0;
   std::set<std::uint64_t> lost_indexes_;
