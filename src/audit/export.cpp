@@ -20,6 +20,20 @@ using namespace protocol;
 // Without --since, each attempt starts at the oldest entry that is retained then.
 constexpr int kMaxAttempts = 4;
 
+// The last entry with a timestamp below `since_ns`, which is close to the start. Output is selected
+// by index. A binary search would give retention the time to overtake it.
+std::uint64_t find_last_excluded_index(LogHistory& history, std::uint64_t since_ns) {
+  std::uint64_t index = history.get_start().index;
+  history.visit_entries(index + 1, [&](std::span<const Entry> entries) {
+    for (const Entry& entry : entries) {
+      if (entry.timestamp_ns >= since_ns) return false;
+      index = entry.index;
+    }
+    return true;
+  });
+  return index;
+}
+
 // Returns a claim without its orders. The indexes include one entry on each side of the time range,
 // whose timestamps prove that the range is covered. The start is found last, because it may be
 // trimmed at any time.
@@ -35,8 +49,8 @@ ExtractClaim find_range(LogHistory& history, const ExportOptions& options) {
   const std::uint64_t since_ns =
       options.since_ns.value_or(start.index == 0 ? 0 : start.timestamp_ns + 1);
   history.check_retention(std::min(since_ns, until_ns));
-  const std::uint64_t after_index =
-      options.since_ns ? history.find_first_index(since_ns) - 1 : start.index;
+  const std::uint64_t after_index = options.since_ns ? history.find_first_index(since_ns) - 1
+                                                     : find_last_excluded_index(history, since_ns);
   const std::uint64_t after_timestamp_ns = history.read_timestamp(after_index);
   if (last_index < after_index) {
     last_index = after_index;

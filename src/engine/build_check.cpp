@@ -46,13 +46,14 @@ void BuildCheck::restart_check() {
   if (names_difference_) comparison_.emplace(context_->directory, state_->get_message_counts());
 }
 
-BuildCheck::Action BuildCheck::advance_check() {
+BuildCheck::Action BuildCheck::advance_check(std::uint64_t restore_number) {
   if (has_passed()) [[likely]] {
     update_mark();
     return Action::kApplyEntries;
   }
   const std::optional<EngineLedger> ledger = context_->get_ledger();
-  if (!ledger) return Action::kWait;
+  // That ledger may have made the restored state void.
+  if (!ledger || restore_number != context_->restore_number.load()) return Action::kWait;
   // Another build may have answered the entries below a certificate, by rules that this one lacks.
   if (LogIndex{restored_index_} < ledger->certificates[0].digest.index &&
       context_->awaits_start_snapshot.load()) {

@@ -24,8 +24,9 @@ class BuildCheck {
 
   // Call after each restore.
   void restart_check();
-  // Call between steps. Throws InputError if the replay contradicts the served output.
-  [[nodiscard]] Action advance_check();
+  // Call between steps, with the number of the caller's latest Restore. Throws InputError if the
+  // replay contradicts the served output.
+  [[nodiscard]] Action advance_check(std::uint64_t restore_number);
   // Call before `batch`, the state's latest output, can reach a firm.
   void handle_output(const OutputBatch& batch);
   // Takes the entries that the feed delivers during Action::kWait.

@@ -68,6 +68,9 @@ class Engine::Implementation final : private StateListener {
       output_.rethrow_failure();
       if (std::optional<Restore> restore = snapshots_.take_restore()) {
         restore_ = std::move(*restore);
+        if (restore_.snapshot.empty() && restore_.number > 1) {
+          restore_.snapshot = recomputer_.get_initial_snapshot();
+        }
         restore_state();
         snapshots_.finish_restore();
       }
@@ -154,7 +157,7 @@ class Engine::Implementation final : private StateListener {
   // Returns whether entries may be applied. Otherwise it has read the feed, whose link carries the
   // engine's reports.
   bool prepare_step(Duration timeout) {
-    const BuildCheck::Action action = check_.advance_check();
+    const BuildCheck::Action action = check_.advance_check(restore_.number);
     if (action == BuildCheck::Action::kRestoreAgain) {
       restore_state();
       return false;

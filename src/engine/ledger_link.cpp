@@ -29,7 +29,6 @@ void LedgerLink::poll_link(MonotonicTime now, ring::ReadBuffer& read_buffer) {
     if (answer == nullptr) continue;
     answer_ = *answer;
     awaits_answer_ = has_submitted_ = false;
-    if (is_current()) context_->set_ledger(answer->ledger);
   }
   if (now < query_time_ + (awaits_answer_ ? kAnswerTimeout : kQueryInterval)) return;
   query_time_ = now;

@@ -167,12 +167,19 @@ bool OutputImporter::list_held_segments(std::uint64_t last_index, const SegmentL
 void OutputImporter::rewrite_segment(const SegmentIndex& index,
                                      std::optional<std::uint64_t> boundary) {
   const std::filesystem::path& directory = store_->get_directory();
+  const WrittenSegment source{index,
+                              get_file_path(directory, FileKind::kOutput, index.name.first_index)};
   std::vector<WrittenSegment> pieces;
   const auto add_piece = [&](std::uint64_t first_index, std::uint64_t last_index) {
-    pieces.push_back(rewrite_imported_segments(directory, first_index, last_index, {&index, 1}));
+    pieces.push_back(rewrite_imported_segments(directory, first_index, last_index, {&source, 1}));
   };
-  if (boundary) add_piece(index.name.first_index, *boundary - 1);
-  add_piece(boundary.value_or(index.name.first_index), index.name.last_index);
+  try {
+    if (boundary) add_piece(index.name.first_index, *boundary - 1);
+    add_piece(boundary.value_or(index.name.first_index), index.name.last_index);
+  } catch (const std::system_error&) {
+    for (const WrittenSegment& piece : pieces) std::filesystem::remove(piece.path);
+    throw;
+  }
   store_->add_segments(pieces);
 }
 

@@ -25,6 +25,8 @@ class OutputRecomputer {
   // Runs a time slice if one is due. Call it between entries, while the live state is up to date.
   void poll_replay(std::optional<protocol::LogIndex> last_legacy_index);
 
+  [[nodiscard]] const ByteVector& get_initial_snapshot() const { return initial_snapshot_; }
+
  private:
   class Replay;
 

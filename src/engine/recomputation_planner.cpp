@@ -21,12 +21,21 @@ void RecomputationPlanner::handle_restore(std::uint64_t index, std::uint64_t mes
 void RecomputationPlanner::poll_plan(const protocol::EngineLedger& ledger, MonotonicTime now) {
   update_deficit();
   if (request_) store_results(now);
+  // A replay that does not know this index takes the imported segments for chained ones.
+  if (std::exchange(import_index_, ledger.import_index) != ledger.import_index) {
+    request_.reset();
+    is_exhausted_ = false;
+    retry_time_ = {};
+  }
+  const bool awaits_import = store_->get_manifest().is_migrated &&
+                             import_index_ == protocol::LogIndex{} &&
+                             ledger.certificates[0].log_index == protocol::LogIndex{};
   // Without a request, what a peer can still supply is part of the deficit.
   const bool is_needed = mirror_->find_unobtainable_index() ||
                          (deficit_.has_gap && !store_->get_output().awaits_index());
   if (deficit_ == Deficit{}) {
     request_.reset();
-  } else if (!request_ && is_needed && now >= retry_time_) {
+  } else if (!request_ && is_needed && !awaits_import && now >= retry_time_) {
     create_request(ledger);
   }
   context_->may_recompute_output.store(!is_exhausted_);

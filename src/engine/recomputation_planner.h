@@ -40,6 +40,8 @@ class RecomputationPlanner {
   const EngineMirror* mirror_;
   std::uint64_t restored_index_ = 0;
   std::uint64_t restored_message_count_ = 0;
+  // As of the latest poll.
+  protocol::LogIndex import_index_{};
   // The store's version that `deficit_` describes.
   std::uint64_t store_version_ = 0;
   Deficit deficit_;

@@ -1,5 +1,6 @@
 #include "engine/segment_merger.h"
 
+#include "base/read_error_guard.h"
 #include "engine_store/object_server.h"
 #include "engine_store/replica_reserve.h"
 
@@ -13,7 +14,8 @@ constexpr std::uint64_t kMaxIndexBytes = 8 * kMebibyte;
 constexpr std::uint64_t kMaxExtraOutputBytes = 64 * kMebibyte;
 constexpr std::string_view kDirectoryName = "merging";
 
-// The intact messages of a segment in order of table and block. It trusts no field.
+// The intact messages of a segment in order of table and block. It trusts no field, and throws
+// std::system_error for an unreadable block, which the merged segment would omit.
 class MessageCursor {
  public:
   struct Message {
@@ -54,7 +56,10 @@ class MessageCursor {
 
  private:
   [[nodiscard]] ByteVector read_extent(const Extent& extent) const {
-    return read_object(path_, extent.offset, extent.object).value_or(ByteVector());
+    const ReadErrorGuard guard;
+    std::optional<ByteVector> bytes = read_object(path_, extent.offset, extent.object);
+    if (!bytes) guard.check_reads(path_);
+    return std::move(bytes).value_or(ByteVector());
   }
 
   std::filesystem::path path_;

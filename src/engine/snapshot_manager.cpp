@@ -111,6 +111,10 @@ bool SnapshotManager::has_pending_work() const {
 }
 
 void SnapshotManager::run_tick(MonotonicTime now) {
+  if (ledger_link_.is_current()) {
+    discard_void_state();
+    context_->set_ledger(get_ledger());
+  }
   if (context_->restore_number.load() == 0) restore_at_start_up();
   if (context_->restore_number.load() == 0) return;
   compare_with_certificates(now);
@@ -134,15 +138,9 @@ void SnapshotManager::restore_at_start_up() {
   const std::vector<StoredSnapshot>& snapshots = store_.get_manifest().snapshots;
   if (!std::ranges::all_of(snapshots, &StoredSnapshot::is_certified)) {
     if (!ledger_link_.get_answer()) return;
-    bool is_usable = true;
-    for (const EngineCertificate& certificate :
-         boost::adaptors::reverse(get_ledger().certificates)) {
-      const StoredSnapshot* own = store_.find_snapshot(get_value(certificate.digest.index));
-      if (own != nullptr && own->is_complete && own->digest == certificate.digest) {
-        store_.confirm_snapshot(certificate);
-      }
-      is_usable = get_value(certificate.digest.index) <= store_.get_manifest().certified_index;
-    }
+    confirm_stored_snapshots();
+    bool is_usable = get_value(get_ledger().certificates[0].digest.index) <=
+                     store_.get_manifest().certified_index;
     std::map<std::uint64_t, EngineDigest> digests;
     for (const StoredSnapshot& snapshot : snapshots) {
       if (snapshot.get_index() <= store_.get_certified_snapshot().get_index()) continue;
@@ -158,10 +156,42 @@ void SnapshotManager::restore_at_start_up() {
       return;
     }
   }
+  restore_certified_state();
+}
+
+void SnapshotManager::confirm_stored_snapshots() {
+  for (const EngineCertificate& certificate : boost::adaptors::reverse(get_ledger().certificates)) {
+    const StoredSnapshot* own = store_.find_snapshot(get_value(certificate.digest.index));
+    if (own != nullptr && own->is_complete && own->digest == certificate.digest) {
+      store_.confirm_snapshot(certificate);
+    }
+  }
+}
+
+// An acceptance makes void whatever is uncertified. The BuildCheck sees a ledger only after this,
+// so an engine never declares an acceptance while it has such files. One that has passed its check
+// under an earlier acceptance stops at the entry of this one.
+void SnapshotManager::discard_void_state() {
+  const EngineLedger& ledger = get_ledger();
+  if (context_->get_declaration() ||
+      ledger.engines[context_->replica].declaration.acceptance_index >= ledger.acceptance_index) {
+    return;
+  }
+  confirm_stored_snapshots();
+  store_.remove_uncertified_files();
+  store_.save_manifest();
+  if (!own_digests_.empty()) restore_certified_state();
+}
+
+void SnapshotManager::restore_certified_state() {
   while (store_.get_certified_snapshot().get_index() != 0) {
     if (restore_snapshot(store_.get_certified_snapshot())) return;
   }
   offer_buffer({}, kFirstBufferBytes);
+  planner_.handle_restore(0, 0);
+  passed_index_ = confirmed_index_ = 0;
+  own_digests_.clear();
+  divergence_.reset();
   is_restoring_.store(true);
   restores_.push_value({++context_->restore_number});
 }

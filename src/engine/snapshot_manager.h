@@ -25,7 +25,7 @@ struct SavedState {
 struct Restore {
   // Counts from 1.
   std::uint64_t number = 0;
-  // Empty only in the first Restore, if there is no snapshot.
+  // Empty for the initial state.
   ByteVector snapshot;
   // The EngineDigest::output of that snapshot.
   ObjectDigest output;
@@ -76,6 +76,10 @@ class SnapshotManager {
   [[nodiscard]] bool has_pending_work() const;
   [[nodiscard]] const protocol::EngineLedger& get_ledger() const;
   void restore_at_start_up();
+  void confirm_stored_snapshots();
+  void discard_void_state();
+  // The newest certified snapshot that is readable, or the initial state.
+  void restore_certified_state();
   [[nodiscard]] bool is_disputed(const protocol::EngineDigest& digest,
                                  protocol::ReplicaId peer) const;
   void store_saved_state(MonotonicTime now);

@@ -16,6 +16,7 @@ using namespace protocol;
 constexpr std::size_t kMaxIndexDownloadCount = 16;
 // A faulty engine chooses the size of its own list. This holds 130,000 segments.
 constexpr std::uint64_t kMaxListBytes = 8 * kMebibyte;
+constexpr Duration kRereadInterval = std::chrono::seconds(5);
 constexpr Duration kMinRetryDelay = std::chrono::seconds(1);
 // Failed fetches, which read their whole segment, get the inverse of this as their share of time.
 constexpr int kRetryDelayFactor = 4;
@@ -43,11 +44,17 @@ void EngineMirror::expect_snapshot(const EngineLedger& ledger, std::uint64_t min
 std::size_t EngineMirror::poll_mirror(const EngineLedger& ledger, MonotonicTime now) {
   const std::uint64_t version = store_->get_version();
   is_complete_ = false;
+  // A read error may end, and all peers may have had it too.
+  const bool should_reread = now >= reread_time_;
+  if (should_reread) {
+    reread_time_ = now + kRereadInterval;
+    checked_snapshots_.clear();
+  }
   // A failure leaves it false.
   bool is_complete = fetch_snapshots();
   bool has_indexes = expect_imported_output(ledger);
   if (planned_version_ != store_->get_version()) plan_segments(ledger);
-  has_indexes &= fetch_indexes();
+  has_indexes &= fetch_indexes(should_reread);
   store_->get_output().set_awaits_index(!has_indexes);
   is_complete &= select_segment(now) && has_indexes;
   const std::size_t work_count = advance_fetch(now) + (store_->get_version() - version);
@@ -96,11 +103,12 @@ bool EngineMirror::fetch_snapshots() {
   return is_complete;
 }
 
-bool EngineMirror::fetch_indexes() {
+bool EngineMirror::fetch_indexes(bool should_reread) {
   std::size_t obtainable_count = 0;
   for (const ObjectDigest& digest : missing_indexes_) {
     std::optional<SegmentIndex> index;
-    if (!client_->is_absent(digest.digest)) index = store_->find_index_file(digest);
+    if (should_reread || !client_->is_absent(digest.digest))
+      index = store_->find_index_file(digest);
     if (!index) {
       if (const auto bytes = poll_index(digest)) index = decode_segment_index(*bytes);
     }
@@ -146,11 +154,13 @@ bool EngineMirror::expect_imported_output(const EngineLedger& ledger) {
 
 // Engines can agree on a segment that both of its holders have split since they logged it.
 void EngineMirror::join_segments(const SegmentName& name) {
-  std::vector<SegmentIndex> pieces;
+  std::vector<WrittenSegment> pieces;
   for (const auto& [held, is_complete] : store_->find_segments(name.first_index, name.last_index)) {
     if (held.first_index == name.first_index && held.last_index == name.last_index) return;
     const auto index = store_->get_output().find_index(held.first_index);
-    if (index && is_complete) pieces.push_back(*index);
+    if (!index || !is_complete) continue;
+    pieces.push_back(
+        {*index, get_file_path(store_->get_directory(), FileKind::kOutput, held.first_index)});
   }
   if (pieces.empty()) return;
   const WrittenSegment joined =

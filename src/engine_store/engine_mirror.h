@@ -41,7 +41,7 @@ class EngineMirror {
   // These four return whether their part is complete.
   bool fetch_snapshots();
   bool expect_imported_output(const protocol::EngineLedger& ledger);
-  bool fetch_indexes();
+  bool fetch_indexes(bool should_reread);
   bool select_segment(MonotonicTime now);
   void join_segments(const SegmentName& name);
   void plan_segments(const protocol::EngineLedger& ledger);
@@ -55,6 +55,8 @@ class EngineMirror {
   std::uint64_t segment_count_ = 0;
   // The incomplete snapshots whose files have been looked for in the directory.
   std::set<crypto::Digest> checked_snapshots_;
+  // When to look again for the snapshots and indexes that the directory did not supply.
+  MonotonicTime reread_time_{};
   // The index at which the chain continues below the retained output.
   ObjectDigest trimmed_index_;
   std::map<crypto::Digest, SegmentList> lists_;

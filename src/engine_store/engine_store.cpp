@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/range/adaptor/reversed.hpp>
 
+#include "base/read_error_guard.h"
 #include "base/whole_file.h"
 #include "storage/format/ownership.h"
 
@@ -50,8 +51,11 @@ EngineStore::EngineStore(fs::path directory, const config::ClusterConfig& config
 void EngineStore::load_indexes() {
   for (StoredSegment& segment : manifest_.segments) {
     const std::uint64_t first_index = segment.name.first_index;
-    const auto staged =
-        read_segment_index(get_staged_path(directory_, FileKind::kIndex, first_index));
+    const fs::path staged_path = get_staged_path(directory_, FileKind::kIndex, first_index);
+    const ReadErrorGuard guard;
+    const auto staged = read_segment_index(staged_path);
+    // The staged files that remain are deleted below.
+    guard.check_reads(staged_path);
     if (staged && staged->name == segment.name) install_staged_files(first_index);
     segment.is_complete &= fs::exists(get_file_path(directory_, FileKind::kOutput, first_index));
   }
@@ -210,15 +214,25 @@ void EngineStore::complete_snapshot(std::uint64_t index, ByteSpan bytes) {
   manifest_.certified_index = index;
 }
 
+void EngineStore::remove_uncertified_files() {
+  remove_snapshots(std::not_fn(&StoredSnapshot::is_certified));
+  unlist_segments(manifest_.certified_index + 1, UINT64_MAX);
+  remove_segment_files(manifest_.certified_index + 1, UINT64_MAX);
+}
+
 std::optional<ByteVector> EngineStore::load_snapshot(std::uint64_t index) {
   const StoredSnapshot* listed = find_snapshot(index);
   if (listed == nullptr || !listed->is_complete) return std::nullopt;
+  const ReadErrorGuard guard;
   std::optional<ByteVector> bytes = read_snapshot(directory_, listed->digest);
   if (bytes) return bytes;
   ++damaged_count_;
   const fs::path path = get_file_path(directory_, FileKind::kSnapshot, index);
-  report_event_(fmt::format("deleting {}: it is damaged", path.string()));
-  fs::remove(path);
+  const std::string_view cause = guard.has_read_error() ? "unreadable"
+                                 : fs::exists(path)     ? "damaged"
+                                                        : "missing";
+  report_event_(fmt::format("{} {}: it is {}", listed->is_certified() ? "repairing" : "deleting",
+                            path.string(), cause));
   if (listed->is_certified()) {
     expect_snapshot({listed->digest, listed->certificate_index});
   } else {
@@ -354,6 +368,10 @@ void EngineStore::add_computed_segment(const WrittenSegment& segment) {
   if (!listed.empty() && listed.front().name == name) return add_segments({&segment, 1});
   const bool overlaps_certified_output =
       !listed.empty() && listed.front().name.last_index <= manifest_.certified_index;
+  if (overlaps_certified_output && manifest_.is_migrated &&
+      name.last_index > manifest_.certified_index) {
+    add_uncertified_suffix(segment);
+  }
   if (overlaps_certified_output || name.last_index <= manifest_.trimmed_index) {
     fs::remove(segment.path);
   } else if (name.last_index > manifest_.certified_index) {
@@ -366,6 +384,24 @@ void EngineStore::add_computed_segment(const WrittenSegment& segment) {
     unlisted_segments_[name.first_index] = name;
     ++version_;
   }
+}
+
+// The earlier release took snapshots at other indexes, so a replay of its entries ends no segment
+// where the converted ones end.
+void EngineStore::add_uncertified_suffix(const WrittenSegment& segment) {
+  const SegmentName& name = segment.index.name;
+  // A call that is repeated after an error has added it.
+  if (!segment.index.tables.empty() && !fs::exists(segment.path)) return;
+  std::uint64_t first_index = name.first_index;
+  for (const StoredSegment& listed : find_segments(name.first_index, name.last_index)) {
+    if (listed.name.last_index <= manifest_.certified_index) {
+      first_index = listed.name.last_index + 1;
+    }
+  }
+  const WrittenSegment suffix =
+      rewrite_imported_segments(directory_, first_index, name.last_index, {&segment, 1});
+  unlist_segments(first_index, UINT64_MAX);
+  add_segments({&suffix, 1});
 }
 
 void EngineStore::keep_surplus_output(const SegmentName& name) {
@@ -433,8 +469,10 @@ void EngineStore::set_segment_complete(std::uint64_t first_index, bool is_comple
 
 void EngineStore::trim_output(std::uint64_t max_bytes, std::uint64_t first_kept_index) {
   std::uint64_t newer_bytes = 0;
+  bool is_successor_certified = false;
   for (const auto& [name, is_complete] : boost::adaptors::reverse(manifest_.segments)) {
-    const bool is_newest = newer_bytes == 0;
+    const bool is_newest =
+        !std::exchange(is_successor_certified, name.last_index <= manifest_.certified_index);
     newer_bytes += name.output_size;
     if (is_newest || newer_bytes <= max_bytes || name.last_index >= first_kept_index) continue;
     manifest_.trimmed_index = name.last_index;

@@ -46,7 +46,10 @@ class EngineStore {
   // Stores the bytes of an incomplete snapshot. One above the certified index replaces all
   // uncertified snapshots and output.
   void complete_snapshot(std::uint64_t index, ByteSpan bytes);
-  // Returns nothing for a damaged snapshot, which then is incomplete if it is certified.
+  // Deletes the uncertified snapshots, and the output after the certified index.
+  void remove_uncertified_files();
+  // Returns nothing for a missing, damaged or unreadable snapshot. A certified one then is
+  // incomplete, and its file stays until a fetched one replaces it.
   [[nodiscard]] std::optional<ByteVector> load_snapshot(std::uint64_t index);
   void remove_snapshot(std::uint64_t index);
   [[nodiscard]] std::uint64_t get_damaged_snapshot_count() const { return damaged_count_; }
@@ -74,8 +77,8 @@ class EngineStore {
   // Also of the index files that the manifest does not list.
   [[nodiscard]] std::optional<SegmentIndex> find_index_file(const ObjectDigest& digest) const;
   void set_segment_complete(std::uint64_t first_index, bool is_complete);
-  // Deletes the oldest segments while the output exceeds `max_bytes`, but not the newest one, and
-  // none with an entry from `first_kept_index` on.
+  // Deletes the oldest segments while the output exceeds `max_bytes`, but not the newest certified
+  // one or a later one, and none with an entry from `first_kept_index` on.
   void trim_output(std::uint64_t max_bytes, std::uint64_t first_kept_index);
 
  private:
@@ -87,6 +90,8 @@ class EngineStore {
   void unlist_segments(std::uint64_t first_index, std::uint64_t last_index);
   // Of unlisted files too.
   void remove_segment_files(std::uint64_t first_index, std::uint64_t last_index);
+  // Lists the part of `segment` that follows the certified segments which it overlaps.
+  void add_uncertified_suffix(const WrittenSegment& segment);
   void stage_segment(const WrittenSegment& segment);
   void install_staged_files(std::uint64_t first_index);
   void list_snapshot(const StoredSnapshot& snapshot);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/read_error_guard.h"
+
 namespace slotlog::engine {
 namespace {
 
@@ -70,6 +72,11 @@ void SegmentWriter::write_buffer() {
   std::memmove(buffer_.data(), buffer_.data() + full_page_bytes, buffer_size_);
 }
 
+ImportedSegmentWriter::~ImportedSegmentWriter() {
+  std::error_code ignored;
+  if (!is_finished_) std::filesystem::remove(writer_.get_path(), ignored);
+}
+
 void ImportedSegmentWriter::append_message(OutputId output_id, std::uint64_t sequence,
                                            const protocol::OutputRecord& record) {
   if (get_value(record.index) < first_index_ || get_value(record.index) > last_index_) return;
@@ -93,31 +100,35 @@ WrittenSegment ImportedSegmentWriter::finish_segment() {
   seal_block();
   WrittenSegment segment = writer_.append_tables(last_index_, true, {});
   writer_.write_buffer();
+  is_finished_ = true;
   return segment;
 }
 
 WrittenSegment rewrite_imported_segments(const std::filesystem::path& directory,
                                          std::uint64_t first_index, std::uint64_t last_index,
-                                         std::span<const SegmentIndex> sources) {
+                                         std::span<const WrittenSegment> sources) {
+  const ReadErrorGuard guard;
   std::vector<std::pair<Extent, std::filesystem::path>> stored_blocks;
-  for (const SegmentIndex& source : sources) {
-    const auto path = get_file_path(directory, FileKind::kOutput, source.name.first_index);
-    for (const Extent& table : source.tables) {
+  for (const WrittenSegment& source : sources) {
+    for (const Extent& table : source.index.tables) {
       protocol::visit_list<Extent>(
-          read_object(path, table.offset, table.object).value_or(ByteVector()),
-          [&](const Extent& block) { stored_blocks.emplace_back(block, path); });
+          read_object(source.path, table.offset, table.object).value_or(ByteVector()),
+          [&](const Extent& block) { stored_blocks.emplace_back(block, source.path); });
     }
+    guard.check_reads(source.path);
   }
   std::ranges::stable_sort(stored_blocks, {},
                            [](const auto& stored) { return stored.first.output_id; });
   std::vector<Extent> blocks;
   blocks.reserve(stored_blocks.size());
   for (const auto& [block, path] : stored_blocks) blocks.push_back(block);
-  return write_imported_segment(directory, first_index, last_index, blocks,
-                                [&](std::size_t number) {
-                                  return read_object(stored_blocks[number].second,
-                                                     blocks[number].offset, blocks[number].object);
-                                });
+  const auto load_block = [&](std::size_t number) {
+    const auto& [block, path] = stored_blocks[number];
+    std::optional<ByteVector> records = read_object(path, block.offset, block.object);
+    if (!records) guard.check_reads(path);
+    return records;
+  };
+  return write_imported_segment(directory, first_index, last_index, blocks, load_block);
 }
 
 WrittenSegment write_imported_segment(const std::filesystem::path& directory,

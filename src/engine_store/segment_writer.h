@@ -19,7 +19,7 @@ struct OutputBlock {
   }
 };
 
-// A segment whose synced kOutput file awaits EngineStore::add_segments().
+// A segment and its synced kOutput file, as for EngineStore::add_segments().
 struct WrittenSegment {
   SegmentIndex index;
   std::filesystem::path path;
@@ -61,6 +61,9 @@ class ImportedSegmentWriter {
   ImportedSegmentWriter(const std::filesystem::path& directory, std::uint64_t first_index,
                         std::uint64_t last_index)
       : writer_(directory, first_index), first_index_(first_index), last_index_(last_index) {}
+  ImportedSegmentWriter(ImportedSegmentWriter&&) = delete;
+  // Deletes the file of an unfinished segment.
+  ~ImportedSegmentWriter();
 
   // In order of output id and sequence. It ignores the message of any other entry.
   void append_message(OutputId output_id, std::uint64_t sequence,
@@ -75,17 +78,18 @@ class ImportedSegmentWriter {
   std::uint64_t last_index_;
   OutputId open_id_ = 0;
   OutputBlock open_block_;
+  bool is_finished_ = false;
 };
 
 // Returns nothing for a damaged block.
 using BlockLoader = std::function<std::optional<ByteVector>(std::size_t block_number)>;
 
-// Calls write_imported_segment() with the intact blocks of `sources`, which are stored segments in
-// log order.
+// Calls write_imported_segment() with the intact blocks of `sources`, which are in log order.
+// The result replaces them, so it throws std::system_error for a block that is unreadable.
 [[nodiscard]] WrittenSegment rewrite_imported_segments(const std::filesystem::path& directory,
                                                        std::uint64_t first_index,
                                                        std::uint64_t last_index,
-                                                       std::span<const SegmentIndex> sources);
+                                                       std::span<const WrittenSegment> sources);
 
 // Passes `blocks` to an ImportedSegmentWriter.
 [[nodiscard]] WrittenSegment write_imported_segment(const std::filesystem::path& directory,

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "base/read_error_guard.h"
 #include "base/whole_file.h"
 #include "engine_store/indexed_files.h"
 #include "storage/format/checksum.h"
@@ -18,7 +19,8 @@ using namespace engine;
 using namespace protocol;
 using storage::EnvelopeType;
 
-// The old `snapshots` and `output` are moved there, and deleted as they are converted.
+// The old `snapshots` and `output` are moved there, and deleted as they are converted. So a read
+// error ends the conversion, and only a file that was read can count as damaged.
 constexpr std::string_view kOldDirectoryName = "migrating";
 constexpr std::string_view kLegacyIndexName = "last-legacy-index";
 // They bound the disk space of a batch, and the work that a crash repeats.
@@ -85,7 +87,9 @@ ByteVector read_header_bytes(const fs::path& path) {
 
 std::optional<OldSnapshot> read_old_snapshot(const fs::path& path,
                                              const config::ClusterConfig& config) {
+  const ReadErrorGuard guard;
   const ByteVector bytes = read_header_bytes(path);
+  guard.check_reads(path);
   const auto header =
       storage::decode_envelope<OldSnapshotHeader>(EnvelopeType::kSnapshotHeader, bytes);
   if (!header) return std::nullopt;
@@ -109,7 +113,11 @@ std::vector<OldSnapshot> read_old_snapshots(const fs::path& directory,
 }
 
 std::optional<ByteVector> read_snapshot_bytes(const OldSnapshot& snapshot) {
-  return read_object(snapshot.path, kOldSnapshotHeaderSize, snapshot.header.snapshot);
+  const ReadErrorGuard guard;
+  std::optional<ByteVector> bytes =
+      read_object(snapshot.path, kOldSnapshotHeaderSize, snapshot.header.snapshot);
+  if (!bytes) guard.check_reads(snapshot.path);
+  return bytes;
 }
 
 // It omits the segments without a valid index file.
@@ -117,6 +125,7 @@ std::vector<OldSegment> read_old_segments(const fs::path& output_directory,
                                           const config::ClusterConfig& config) {
   std::vector<OldSegment> segments;
   for (const std::uint64_t first_index : list_file_indexes(output_directory, ".output")) {
+    const ReadErrorGuard guard;
     for (const std::string_view extension : {".index", ".index-copy"}) {
       const fs::path path = make_indexed_path(output_directory, first_index, extension);
       const ByteVector bytes = read_checksummed_file(path).value_or(ByteVector());
@@ -127,6 +136,9 @@ std::vector<OldSegment> read_old_segments(const fs::path& output_directory,
                           file->last_index, storage::get_envelope_version(bytes),
                           decode_list<OldBlock>(file->blocks)});
       break;
+    }
+    if (segments.empty() || segments.back().first_index != first_index) {
+      guard.check_reads(make_indexed_path(output_directory, first_index, ".index"));
     }
   }
   return segments;
@@ -225,6 +237,19 @@ std::uint64_t convert_snapshots(const fs::path& old_directory, const config::Clu
   return certified_index;
 }
 
+// An engine deleted void output when it started in a generation, and signed its later snapshots in
+// that generation. So the newest header shows which recoveries it has missed.
+std::uint64_t find_last_valid_index(const fs::path& old_directory,
+                                    const config::ClusterConfig& config) {
+  const auto latest = read_old_snapshot(old_directory / "snapshots" / "latest-certificate", config);
+  std::uint64_t generation = latest ? latest->header.generation : 0;
+  for (const OldSnapshot& snapshot : read_old_snapshots(old_directory, config)) {
+    generation = std::max(generation, snapshot.header.generation);
+  }
+  if (generation == 0) return UINT64_MAX;
+  return config::find_first_reassigned_index(config, generation).value_or(UINT64_MAX) - 1;
+}
+
 WrittenSegment convert_segment(OldSegment& segment, const EngineStore& store) {
   std::ranges::sort(segment.blocks, {}, [](const OldBlock& block) {
     return std::pair(block.firm, block.first_sequence);
@@ -238,7 +263,7 @@ WrittenSegment convert_segment(OldSegment& segment, const EngineStore& store) {
   const auto load_block = [&](std::size_t number) -> std::optional<ByteVector> {
     const OldBlock& block = segment.blocks[number];
     ByteVector records(block.size);
-    if (storage::compute_checksum(file.read_pages_at(block.offset, records)) == block.checksum) {
+    if (storage::compute_checksum(file.read_at(block.offset, records)) == block.checksum) {
       return records;
     }
     store.report_event(fmt::format(
@@ -276,11 +301,16 @@ void convert_old_files(const fs::path& directory, const config::ClusterConfig& c
   store.save_manifest();
   // The output above such a file's index may be wrong.
   const auto divergences = list_file_indexes(old_directory / "snapshots", ".diverged");
+  const std::uint64_t last_valid_index = find_last_valid_index(old_directory, config);
   for (const fs::path& path : {old_directory / "output", old_directory / "output" / "pending"}) {
     std::vector<OldSegment> segments = read_old_segments(path, config);
     std::erase_if(segments, [&](const OldSegment& segment) {
-      return !divergences.empty() && segment.last_index > divergences.front();
+      return segment.first_index > last_valid_index ||
+             (!divergences.empty() && segment.last_index > divergences.front());
     });
+    for (OldSegment& segment : segments) {
+      segment.last_index = std::min(segment.last_index, last_valid_index);
+    }
     convert_segments(std::move(segments), store);
   }
 }

@@ -274,6 +274,32 @@ def test_new_build_replays_no_entry_below_a_certified_snapshot(exchange: Exchang
     exchange.check_output("fill", "b!")
 
 
+@pytest.mark.parametrize("has_certificate", [True, False])
+@pytest.mark.parametrize("is_waiting", [True, False])
+def test_acceptance_voids_an_uncertified_snapshot(exchange: Exchange, has_certificate: bool,
+                                                  is_waiting: bool) -> None:
+    """With `is_waiting`, engine 0 has restored that snapshot before the acceptance."""
+    exchange.send_texts("a")
+    if has_certificate:
+        exchange.log_command("snapshot")
+    [index] = exchange.send_texts("fill")
+    exchange.stop_engines("stop", [1, 2])
+    assert exchange.cluster.run_command("snapshot", "--timeout", 1).returncode == 1
+    directory = exchange.cluster.directory / "replica-0" / "engine" / "snapshots"
+    wait_until(lambda: any(int(path.stem) > index for path in directory.glob("*.snapshot")),
+               "engine 0 has stored the snapshot")
+    exchange.log_command("send-message", "b")
+    exchange.stop_engines("power", [0])
+    new_build = exchange.make_build("--change", "fill")
+    exchange.start_engines(new_build, [0])
+    build_hash = exchange.wait_for_build_hash([0])
+    if not is_waiting:
+        exchange.stop_engines("stop", [0])
+    exchange.log_command("accept-build", build_hash)
+    exchange.start_engines(new_build, [1] if is_waiting else [0, 1])
+    exchange.check_output("a", "changed", "b")
+
+
 def test_one_wrong_build_is_rolled_back(exchange: Exchange) -> None:
     exchange.stop_engines("stop", [2])
     exchange.start_engines(exchange.make_build("--change", "fill"), [2])

@@ -199,6 +199,7 @@ void EngineTest::handle_request(link::Link& link, ByteSpan bytes) {
 
 void EngineTest::log_record(const AttributedRecord& record) {
   if (!ledger_.is_new(record) ||
+      (!logs_imports_ && std::holds_alternative<EngineImport>(record.record)) ||
       (!logs_digests_ && std::holds_alternative<EngineDigest>(record.record)))
     return;
   const LogIndex index{std::holds_alternative<EngineDeclaration>(record.record) ? 1

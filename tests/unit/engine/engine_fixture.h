@@ -115,6 +115,7 @@ class EngineTest : public testing::Test {
   protocol::EngineLedger ledger_;
   // While false, the replicas log no digest.
   bool logs_digests_ = true;
+  bool logs_imports_ = true;
   std::optional<OutputReader> reader_;
   std::map<OutputStreamHandle, std::uint64_t> message_counts_;
 

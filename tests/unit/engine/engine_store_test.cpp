@@ -45,12 +45,22 @@ TEST_F(EngineStoreTest, NoByteLimitCutsIntoThePreviousDay) {
     store_->save_manifest();
   };
   for (const std::uint64_t index : {100, 200, 300, 400, 500}) store_interval(index);
+  certify_snapshot(500, 501);
   days.close_day(200, {});
   trim_output();
   EXPECT_THAT(list_output_indexes(0), ElementsAre(1, 101, 201, 301, 401));
   days.close_day(400, {});
   trim_output();
   EXPECT_THAT(list_output_indexes(0), ElementsAre(201, 301, 401));
+}
+
+// A clean stop lists such a successor.
+TEST_F(EngineStoreTest, AnUncertifiedSegmentDoesNotDisplaceTheNewestCertifiedOne) {
+  for (const std::uint64_t index : {100, 200, 300}) store_interval(index);
+  certify_snapshot(200, 201);
+  store_->trim_output(1, UINT64_MAX);
+  store_->save_manifest();
+  EXPECT_THAT(list_output_indexes(0), ElementsAre(101, 201));
 }
 
 TEST_F(EngineStoreTest, ADamagedBlockIsNotRead) {

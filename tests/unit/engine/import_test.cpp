@@ -152,7 +152,8 @@ TEST_F(ImportTest, PiecesOfACertifiedSegmentAreJoinedAgain) {
   stop_and_trim(get_value(ledger_.import_index));
   for (const std::uint32_t replica : {0, 1, 2}) {
     EngineStore store(get_engine_directory(replica), config_, [](std::string_view) {});
-    const std::array whole{*store.get_output().find_index(std::uint64_t{201})};
+    const std::array whole{WrittenSegment{*store.get_output().find_index(std::uint64_t{201}),
+                                          get_output_path(replica, 201)}};
     store.add_segments(
         std::array{rewrite_imported_segments(store.get_directory(), 201, 250, whole),
                    rewrite_imported_segments(store.get_directory(), 251, 300, whole)});
@@ -282,6 +283,39 @@ TEST_F(ImportTest, AnEngineThatUpgradesLaterAddsItsOutput) {
   start_engine(2);
   wait_until_all_healthy();
   expect_output_from_only(1);
+}
+
+TEST_F(ImportTest, OutputThatARecoveryMadeVoidIsNotConverted) {
+  write_old_directory(0, whole_output_);
+  ++config_.generation;
+  config_.generation_first_indexes = {151};
+  migrate::migrate_engine_directory(get_engine_directory(0), config_, [](std::string_view) {});
+  EXPECT_EQ(MessageReader(get_engine_directory(0)).find_sequences(0).second, 76U);
+}
+
+// The earlier release also took a snapshot at 250, where this one takes none.
+TEST_F(ImportTest, AReplayFromAnOlderSnapshotKeepsTheOutputAfterTheConvertedSegments) {
+  snapshots_[250] = snapshots_[300];
+  for (const std::uint32_t replica : {0, 1, 2}) {
+    write_old_directory(replica, {{1, 200}, {201, 250}});
+    write_old_snapshot(replica, 200);
+    flip_bit(get_snapshot_path(replica, 250), kOldSnapshotHeaderSize);
+  }
+  start_engines();
+  wait_until_all_healthy();
+  expect_output_from_only(0);
+}
+
+TEST_F(ImportTest, RecomputationAwaitsTheFirstImport) {
+  write_old_directory(0, {{1, 150}, {151, 250}, {251, 300}});
+  for (const std::uint32_t replica : {1, 2}) write_old_directory(replica, {{251, 300}});
+  for (Host& host : hosts_) host.first_index = 1;
+  logs_imports_ = false;
+  start_engines();
+  for (const std::uint32_t replica : {1, 2}) wait_for_reports(replica, 10);
+  logs_imports_ = true;
+  wait_until_all_healthy();
+  read_output_without(0);
 }
 
 // The event of a damaged block interrupts it between two batches.

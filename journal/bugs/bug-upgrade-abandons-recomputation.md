@@ -1,0 +1,12 @@
+# An upgrade abandoned the recomputation of output
+
+**Found by.** An independent test of storage, by a model (reproduction `upgrade_abandons_recomputation`).
+
+**Symptom.** Two engines lacked the same output and reported that the program does not reproduce it, although it did. Nothing
+retried.
+
+**Cause.** The request preceded the first import entry, so the replay took imported segments for chained ones.
+
+**Fix.** A migrated engine waits for that entry, and any engine plans again when the import index changes.
+
+**Tests.** `ImportTest.RecomputationAwaitsTheFirstImport`.
