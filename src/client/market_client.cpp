@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <random>
 
 #include "client/client_implementation.h"
@@ -13,6 +14,10 @@ namespace {
 
 // A pass reads one session's trading days this often, and also drives the Clients' timers.
 constexpr Duration kCheckInterval = std::chrono::milliseconds(4);
+// While the map has not arrived, it asks one more partition this often.
+constexpr Duration kFetchInterval = std::chrono::milliseconds(100);
+// Bounds the share of the time that goes to scanning the sessions that are opening.
+constexpr Duration kScanIntervalPerSession = std::chrono::microseconds(2);
 
 std::vector<config::ClusterConfig> load_whole_market(const std::filesystem::path& directory) {
   std::vector<config::ClusterConfig> market = config::load_market(directory);
@@ -53,6 +58,7 @@ class MarketClient::Implementation {
       throw;
     }
     sessions_.push_back(handle);
+    if (options.number && options.may_supersede) superseding_sessions_.push_back(handle);
     return handle;
   }
 
@@ -65,6 +71,7 @@ class MarketClient::Implementation {
     }
     for (Client& client : clients_) client.release_session(session);
     std::erase(sessions_, session);
+    std::erase(superseding_sessions_, session);
   }
 
   SubmitStatus submit_order(SessionHandle session, std::string_view routing_key, ByteSpan payload,
@@ -124,7 +131,7 @@ class MarketClient::Implementation {
     }
     if (map_day_ != 0 && !is_map_outdated(partition, session)) return {};
     return "back pressure: the routing map has not arrived" +
-           (fetcher_ ? ": " + fetcher_->explain_failure() : "");
+           (fetchers_.empty() ? "" : ": " + fetchers_.begin()->second.explain_failure());
   }
 
  private:
@@ -159,42 +166,68 @@ class MarketClient::Implementation {
       for (const Outcome& outcome : context.outcomes) outcomes_.push_back({outcome, partition});
       result.has_event |= context.status_change_count > 0;
     }
+    has_status_changed_ |= result.has_event;
+    if (has_status_changed_ && now >= scan_time_) close_superseded_sessions(now);
     if (now >= check_time_) check_map(now);
-    if (fetcher_) result.work_count += poll_fetcher(now);
+    if (!fetchers_.empty()) result.work_count += poll_fetchers(now);
     result.has_event |= !outcomes_.empty() || map_day_ != previous_day;
     return result;
+  }
+
+  // An open that a partition has delayed would otherwise supersede the session's successor there.
+  void close_superseded_sessions(MonotonicTime now) {
+    has_status_changed_ = false;
+    scan_time_ = now + kScanIntervalPerSession * superseding_sessions_.size();
+    std::erase_if(superseding_sessions_, [this](SessionHandle session) {
+      const auto has_status = [&](SessionStatus status) {
+        return [=](const Client& client) { return client.get_status(session) == status; };
+      };
+      const auto is_opening = has_status(SessionStatus::kOpening);
+      if (std::ranges::any_of(clients_, has_status(SessionStatus::kSuperseded))) {
+        for (Client& client : clients_) {
+          if (is_opening(client)) client.abort_session(session);
+        }
+      }
+      return std::ranges::none_of(clients_, is_opening);
+    });
   }
 
   // Fetches from the next partition that is up and has a later day than the map.
   void check_map(MonotonicTime now) {
     check_time_ = now + kCheckInterval;
-    if (fetcher_ && (!clients_[source_].is_available() || fetcher_->is_refused())) fetcher_.reset();
-    if (fetcher_ || sessions_.empty()) return;
+    std::erase_if(fetchers_, [this](const auto& item) {
+      return !clients_[item.first].is_available() || item.second.is_refused();
+    });
+    if (sessions_.empty() || (!fetchers_.empty() && now < fetch_time_ + kFetchInterval)) return;
     const auto blocked = std::ranges::find(sessions_, std::exchange(blocked_session_, {}));
     const SessionHandle session =
         blocked != sessions_.end() ? *blocked : sessions_[check_count_++ % sessions_.size()];
     for (std::size_t count = 0; count < clients_.size(); ++count) {
       source_ = (source_ + 1) % clients_.size();
       const Client& source = clients_[source_];
-      if (!is_map_outdated(source_, session) || !source.is_available() ||
+      if (fetchers_.contains(source_) || !is_map_outdated(source_, session) || !source.is_available() ||
           get_session(source_, session).has_ended()) {
         continue;
       }
       const Client::Implementation& client = *source.implementation_;
-      fetcher_.emplace(client.get_context().config,
+      fetch_time_ = now;
+      fetchers_.try_emplace(source_, client.get_context().config,
                        client.get_linked_session(session).get_credentials(), *poller_,
                        protocol::RouteQuery{.min_day = source.get_trading_day(session)});
       return;
     }
   }
 
-  std::size_t poll_fetcher(MonotonicTime now) {
-    client::RouteFetcher& fetcher = fetcher_.value();
-    const std::size_t work_count = fetcher.poll_links(now);
-    if (const client::FetchedRoutes* routes = fetcher.find_result()) {
-      map_ = client::make_routing_map(map_.get_hash_partition_count(), routes->table);
-      map_day_ = routes->day;
-      fetcher_.reset();
+  std::size_t poll_fetchers(MonotonicTime now) {
+    std::size_t work_count = 0;
+    for (auto& [partition, fetcher] : fetchers_) {
+      work_count += fetcher.poll_links(now);
+      if (const client::FetchedRoutes* routes = fetcher.find_result()) {
+        map_ = client::make_routing_map(map_.get_hash_partition_count(), routes->table);
+        map_day_ = routes->day;
+        fetchers_.clear();
+        break;
+      }
     }
     return work_count;
   }
@@ -204,13 +237,20 @@ class MarketClient::Implementation {
   // Indexed by partition.
   std::vector<Client> clients_;
   std::vector<SessionHandle> sessions_;
+  // Those with an explicit number that may still be opening in a partition.
+  std::vector<SessionHandle> superseding_sessions_;
+  bool has_status_changed_ = false;
+  MonotonicTime scan_time_{};
   std::vector<MarketOutcome> outcomes_;
 
   RoutingMap map_;
   // The trading day of `map_`; 0 before the first fetch.
   std::uint64_t map_day_ = 0;
-  std::optional<client::RouteFetcher> fetcher_;
-  // The partition of `fetcher_`. It starts at random, which spreads the clients' fetches.
+  // By partition.
+  std::map<std::size_t, client::RouteFetcher> fetchers_;
+  // When the latest of them began.
+  MonotonicTime fetch_time_{};
+  // Its partition. It starts at random, which spreads the clients' fetches.
   std::size_t source_ = std::random_device()();
   // The latest one whose order has met an outdated map.
   std::optional<SessionHandle> blocked_session_;
