@@ -205,15 +205,15 @@ class MarketClient::Implementation {
     for (std::size_t count = 0; count < clients_.size(); ++count) {
       source_ = (source_ + 1) % clients_.size();
       const Client& source = clients_[source_];
-      if (fetchers_.contains(source_) || !is_map_outdated(source_, session) || !source.is_available() ||
-          get_session(source_, session).has_ended()) {
+      if (fetchers_.contains(source_) || !is_map_outdated(source_, session) ||
+          !source.is_available() || get_session(source_, session).has_ended()) {
         continue;
       }
       const Client::Implementation& client = *source.implementation_;
       fetch_time_ = now;
       fetchers_.try_emplace(source_, client.get_context().config,
-                       client.get_linked_session(session).get_credentials(), *poller_,
-                       protocol::RouteQuery{.min_day = source.get_trading_day(session)});
+                            client.get_linked_session(session).get_credentials(), *poller_,
+                            protocol::RouteQuery{.min_day = source.get_trading_day(session)});
       return;
     }
   }

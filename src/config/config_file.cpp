@@ -10,6 +10,7 @@
 #include "config/layout.h"
 #include "config/membership.h"
 #include "config/membership_store.h"
+#include "config/path_error.h"
 
 namespace slotlog::config {
 namespace {
@@ -47,6 +48,7 @@ ClusterConfig load_cluster_config(const std::filesystem::path& directory) {
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));
   } catch (const std::system_error& error) {
+    if (!is_path_error(error.code().value())) throw;
     throw InputError(error.what());
   }
 }
@@ -55,12 +57,20 @@ bool reload_identities(ClusterConfig& config, FileSummary& file_summary) {
   const std::filesystem::path path = get_config_path(config.directory);
   const auto version = read_file_version(path);
   if (!config.file_version) return false;
-  try {
-    if (!version || version == config.file_version) {
-      if (!apply_stored_changes(config, config.directory)) return false;
-      file_summary.replica_keys = config.get_public_keys(link::Role::kReplica);
-      return true;
+  // A file that cannot be used must not hide the changes in DIR/membership.
+  const auto follow_stored_changes = [&] {
+    const std::size_t previous_count = config.membership_changes.size();
+    try {
+      apply_stored_changes(config, config.directory);
+    } catch (const std::system_error&) {
+      // The next call reads the next change again.
     }
+    if (config.membership_changes.size() == previous_count) return false;
+    file_summary.replica_keys = config.get_public_keys(link::Role::kReplica);
+    return true;
+  };
+  if (!version || version == config.file_version) return follow_stored_changes();
+  try {
     ClusterConfig loaded = read_config_file(path);
     // An older file must not undo a change.
     while (loaded.get_cluster_id() == config.get_cluster_id() &&
@@ -82,12 +92,12 @@ bool reload_identities(ClusterConfig& config, FileSummary& file_summary) {
       return true;
     }
   } catch (const std::system_error&) {
-    return false;  // Such as EMFILE. The next call reads the same version again.
+    return follow_stored_changes();  // Such as EMFILE. The next call reads the same version again.
   } catch (const InputError&) {
     // The file may be half copied. Its completion changes the version again.
   }
   config.file_version = version;
-  return false;
+  return follow_stored_changes();
 }
 
 void save_cluster_config(const ClusterConfig& config) {

@@ -11,6 +11,7 @@
 #include "base/text_encoding.h"
 #include "config/layout.h"
 #include "config/membership.h"
+#include "config/path_error.h"
 
 namespace slotlog::config {
 namespace {
@@ -31,8 +32,11 @@ std::optional<crypto::SecretKey> try_read_key_file(const std::filesystem::path& 
   std::string seed_text;
   file >> format_name >> seed_text;
   if (!file.is_open() || file.bad()) {
-    throw InputError(
-        fmt::format("cannot read the secret key {}: {}", path.string(), std::strerror(errno)));
+    const int error_number = errno;
+    const std::string operation = "cannot read the secret key " + path.string();
+    if (!is_path_error(error_number))
+      throw std::system_error(error_number, std::generic_category(), operation);
+    throw InputError(fmt::format("{}: {}", operation, std::strerror(error_number)));
   }
   crypto::KeySeed seed;
   if (skip_byte_order_mark(format_name, path.string()) != kKeyFormat ||

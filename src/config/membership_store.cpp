@@ -18,7 +18,7 @@ using protocol::CertifiedChange;
 
 struct UnstoredChanges {
   std::mutex mutex;
-  // By the path that could not be written.
+  // By the path that is not written, or not yet.
   std::map<fs::path, CertifiedChange> changes;
 };
 
@@ -69,16 +69,20 @@ bool apply_stored_changes(ClusterConfig& config, const fs::path& directory) {
   return config.membership_changes.size() != previous_count;
 }
 
+void hold_change(const ClusterConfig& config, const CertifiedChange& certified) {
+  auto& unstored = link::get_process_service<UnstoredChanges>();
+  const std::lock_guard lock(unstored.mutex);
+  unstored.changes[get_change_path(config.directory, config.generation, certified.change.number)] =
+      certified;
+}
+
 bool store_change(const ClusterConfig& config, const CertifiedChange& certified) {
-  const fs::path path =
-      get_change_path(config.directory, config.generation, certified.change.number);
   try {
-    write_change_file(path, certified);
+    write_change_file(get_change_path(config.directory, config.generation, certified.change.number),
+                      certified);
     return true;
   } catch (const std::system_error&) {
-    auto& unstored = link::get_process_service<UnstoredChanges>();
-    const std::lock_guard lock(unstored.mutex);
-    unstored.changes[path] = certified;
+    hold_change(config, certified);
     return false;
   }
 }

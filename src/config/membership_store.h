@@ -11,6 +11,9 @@ namespace slotlog::config {
 // is a cluster directory. Throws std::system_error.
 bool apply_stored_changes(ClusterConfig& config, const std::filesystem::path& directory);
 
+// Lets this process find a verified change, without any file access.
+void hold_change(const ClusterConfig& config, const protocol::CertifiedChange& certified);
+
 // Makes a verified change durable in `config.directory`. If that fails, as in a client's read-only
 // directory, it returns false, and only this process finds the change.
 bool store_change(const ClusterConfig& config, const protocol::CertifiedChange& certified);
