@@ -6,6 +6,7 @@
 #include "cli/shared_state_command.h"
 #include "cli/standard_output.h"
 #include "config/layout.h"
+#include "gateway/disconnection_wait.h"
 #include "gateway/gateway_key.h"
 #include "gateway/source_networks.h"
 #include "gateway/user_access.h"
@@ -57,9 +58,16 @@ class GatewayUserCommand final : public SharedStateCommand {
                         "The only addresses that may log in, such as 10.1.0.0/16,192.0.2.7, or "
                         "`any` (default: the present ones)")
             .set_value_name("NETWORKS");
-    parser.add_flag("--disconnect", disconnects_user_,
-                    "End the user's connection at every gateway");
+    const Option disconnect = parser.add_flag(
+        "--disconnect", disconnects_user_,
+        "End the user's connection at every gateway, as any change of the user does");
+    const Option keep_connection =
+        parser
+            .add_flag("--keep-connection", keeps_connection_,
+                      "A new password or --allow applies only to the next login")
+            .exclude_option(disconnect);
     parser.add_flag("--remove", removes_user_, "Remove the user")
+        .exclude_option(keep_connection)
         .exclude_option(firm)
         .exclude_option(stream)
         .exclude_option(allow);
@@ -79,7 +87,7 @@ class GatewayUserCommand final : public SharedStateCommand {
     if (reader_id_ && access_ != "drop-copy")
       throw InputError("--reader requires --access drop-copy");
     protocol::GatewayUserChange change{
-        .name = name, .sets_networks = networks_.has_value(), .disconnects = disconnects_user_};
+        .name = name, .sets_networks = networks_.has_value(), .disconnects = !keeps_connection_};
     if (networks_) change.networks = gateway::parse_networks(*networks_);
     if (firm_) config::check_identity(market.get_config(), {link::Role::kFirm, *firm_});
     // The users of an earlier release keep their session numbers.
@@ -95,11 +103,11 @@ class GatewayUserCommand final : public SharedStateCommand {
     if (removes_user_) {
       gateway::remove_user(market, change);
       gateway::retire_user_file(directory, name);
-      return {};
+      return wait_for_gateways(market, change);
     }
     if (!firm_ && !stream_name_) {
       market.run_step([&](admin::OperatorClient& client) { gateway::update_user(client, change); });
-      return {};
+      return wait_for_gateways(market, change);
     }
     require_whole_market(market, "a user's password");
     change.firm = protocol::FirmId{firm_.value_or(0)};
@@ -107,10 +115,35 @@ class GatewayUserCommand final : public SharedStateCommand {
     if (session_number_ && !change.access.can_trade())
       throw InputError("--session requires a user that trades");
     if (session_number_) change.session_number = static_cast<std::uint8_t>(*session_number_);
+    check_connection(market, change);
     const std::string password = gateway::generate_password();
     gateway::set_market_user(market, change, crypto::hash_password(password));
     gateway::retire_user_file(directory, name);
     print_password(password);
+    return wait_for_gateways(market, change);
+  }
+
+  // Clears `change.disconnects` for a new user, because each gateway reads every disconnection at
+  // its start. A kept connection must not trade or read as another account than the next login.
+  void check_connection(admin::MarketClient& market, protocol::GatewayUserChange& change) const {
+    const auto users = market.query_partitions([&](admin::OperatorClient& client) {
+      return client.query_gateway_user(change.name, {}).gateway_user;
+    });
+    change.disconnects &= std::ranges::count(users, protocol::GatewayUser{}) != std::ssize(users);
+    const auto is_other_account = [&](const protocol::GatewayUser& user) {
+      return user.is_active && (user.firm != change.firm || user.access != change.access ||
+                                (session_number_ && user.session_number != *session_number_));
+    };
+    if (keeps_connection_ && std::ranges::any_of(users, is_other_account)) {
+      throw InputError(fmt::format(
+          "--keep-connection requires the present firm, session number and access of user {}",
+          name_));
+    }
+  }
+
+  static admin::Json wait_for_gateways(admin::MarketClient& market,
+                                       const protocol::GatewayUserChange& change) {
+    if (change.disconnects) market.run_step(gateway::wait_for_disconnection);
     return {};
   }
 
@@ -150,6 +183,7 @@ class GatewayUserCommand final : public SharedStateCommand {
   std::optional<std::string> stream_name_;
   std::optional<std::string> networks_;
   bool disconnects_user_ = false;
+  bool keeps_connection_ = false;
   bool removes_user_ = false;
 };
 

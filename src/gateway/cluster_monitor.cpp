@@ -32,13 +32,16 @@ void ClusterMonitor::run_pass() {
   if (disconnection && disconnection->index > disconnection_index_) {
     disconnection_index_ = disconnection->index;
     for (GroupQueues& group : *queues_) {
-      group.monitor_to_orders.post_task([disconnection = *disconnection](OrderStage& stage) {
+      ++pending_task_count_;
+      group.monitor_to_orders.post_task([this, disconnection = *disconnection](OrderStage& stage) {
         stage.disconnect_user(format_user_name(disconnection.name), disconnection.index);
+        --pending_task_count_;
       });
       group.monitor_to_orders.flush_tasks();
     }
     return;
   }
+  if (pending_task_count_ == 0) report_.disconnection_index = disconnection_index_;
   send_report(statistics_->stalled_stage_count > 0 ? protocol::GatewayState::kOutputStalled
                                                    : protocol::GatewayState::kRunning);
   sleep_epoll_.wait_for_events(MonotonicTime::clock::now() + kPollInterval);

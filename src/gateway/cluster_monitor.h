@@ -34,6 +34,8 @@ class ClusterMonitor {
   Queues* queues_;
   // Of the last disconnection that the order stage was given.
   protocol::LogIndex disconnection_index_{};
+  // How many of those tasks the order stages have yet to run.
+  std::atomic<std::size_t> pending_task_count_ = 0;
   std::string last_error_;
   link::Epoll sleep_epoll_;
 };

@@ -73,7 +73,8 @@ def test_only_the_current_password_logs_in(cluster: Cluster) -> None:
 
     connection = gateway.connect(format_login(name.lower(), password.lower()))
     connection.read_acceptance()
-    new_password = cluster.read_output("gateway-user", name, "--firm", 0).strip()
+    new_password = cluster.read_output("gateway-user", name, "--firm", 0,
+                                       "--keep-connection").strip()
     for credentials in ((name, password), (name, ""), ("NOBODY", new_password), ("../x", password),
                         ("", "")):
         assert gateway.connect(format_login(*credentials)).read_disconnection() == (

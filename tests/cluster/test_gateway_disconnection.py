@@ -286,28 +286,30 @@ def test_pause_before_a_read_is_not_idle_time(cluster: Cluster) -> None:
     enter_order(connection, 1)
 
 
-def test_login_ends_the_connection_with_the_previous_session_number(cluster: Cluster) -> None:
+def test_change_ends_the_connection_with_the_previous_session_number(cluster: Cluster) -> None:
     gateway = start_gateway(cluster)
     earlier = log_in(gateway, add_user(cluster, "ALICE", 0))
     enter_order(earlier, 1)
+    wait_until(lambda: cluster.get_status()["gateways"], "the replicas hear the gateway")
     later = log_in(gateway, add_user(cluster, "alice", 0, "--session", 3))
     wait_until(lambda: count_entries(cluster, "session_open") == 2, "the replica has the open")
     assert [entry["type"] for entry in cluster.read_log(0) if entry.get("firm") == 0] == [
         "session_open", "order", "session_close", "session_open"]
-    wait_for_packet(earlier, b"+", b"replaced by a new login")
+    wait_for_packet(earlier, b"+", b"an operator has disconnected the user")
     later.close()
 
 
-def test_login_ends_the_connection_with_a_firm_of_another_group(cluster: Cluster) -> None:
+def test_change_ends_the_connection_with_a_firm_of_another_group(cluster: Cluster) -> None:
     gateway = start_gateway(cluster)
     earlier = log_in(gateway, add_user(cluster, "ALICE", 0))
     enter_order(earlier, 1)
+    wait_until(lambda: cluster.get_status()["gateways"], "the replicas hear the gateway")
     later = log_in(gateway, add_user(cluster, "ALICE", 1))
     wait_until(lambda: count_entries(cluster, "session_open") == 2, "the replica has the open")
     assert [(entry["type"], entry["firm"]) for entry in cluster.read_log(0)
             if entry["type"].startswith("session_")] == [
         ("session_open", 0), ("session_close", 0), ("session_open", 1)]
-    wait_for_packet(earlier, b"+", b"replaced by a new login")
+    wait_for_packet(earlier, b"+", b"an operator has disconnected the user")
     enter_order(later, 1)
 
 
@@ -316,10 +318,9 @@ def test_new_user_does_not_inherit_the_account_of_a_removed_one(cluster: Cluster
     removed = log_in(gateway, add_user(cluster, "ALICE", 0))
     enter_order(removed, 1)
     cluster.read_output("gateway-user", "ALICE", "--remove")
-    added = log_in(gateway, add_user(cluster, "BOB", 0, sequence=2))
+    # The second message cancels the order of the removed user.
+    added = log_in(gateway, add_user(cluster, "BOB", 0, sequence=3))
     enter_order(added, 1)
-    removed.read_messages(1)
-    enter_order(removed, 2)
 
 
 def test_gateway_survives_a_read_error_of_its_configuration(cluster: Cluster) -> None:

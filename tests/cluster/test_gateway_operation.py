@@ -168,14 +168,12 @@ def test_disconnection_ends_only_the_earlier_logins_of_its_user(cluster: Cluster
     assert_failure(cluster.run_command("gateway-user", "DAVE", "--disconnect"), 2, "no user DAVE")
 
 
-@pytest.mark.parametrize("options", [("--disconnect",), ("--remove", "--disconnect")])
+@pytest.mark.parametrize("options", [("--disconnect",), ("--remove",)])
 def test_removed_user_can_be_disconnected(cluster: Cluster, options: tuple[str, ...]) -> None:
     connection = log_in(start_exchange(cluster), add_user(cluster, "ALICE", 0))
     cluster.read_output("gateway-user", "ALICE", "--remove")
-    assert_failure(cluster.run_command("gateway-user", "ALICE", "--remove"), 2, "no user ALICE")
-    enter_order(connection, 1)
-    cluster.read_output("gateway-user", "ALICE", *options)
     assert connection.read_disconnection() == DISCONNECTED
+    cluster.read_output("gateway-user", "ALICE", *options)
     assert_failure(cluster.run_command("gateway-user", "BOB", *options), 2, "no user BOB")
 
 

@@ -144,7 +144,7 @@ def test_a_gateway_user_has_one_password(market: Market, tmp_path: Path) -> None
     assert [(user["name"], user["session"]) for user in map(
         json.loads, cluster.read_output("list-gateway-users").splitlines())] == [
             ("ACME", 6), ("BETA", 5)]
-    assert cluster.run_command("gateway-user", "OLD", "--remove").returncode == 2
+    assert cluster.run_command("gateway-user", "NEVER", "--remove").returncode == 2
 
 
 def test_a_spare_has_one_id(market: Market) -> None:

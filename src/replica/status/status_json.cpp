@@ -206,7 +206,8 @@ Json make_gateways_json(const std::vector<GatewaySummary>& gateways) {
                   {"report_age_ms", silence / std::chrono::milliseconds(1)},
                   {"user_count", report.user_count},
                   {"order_count", report.order_count},
-                  {"message_count", report.message_count}};
+                  {"message_count", report.message_count},
+                  {"disconnection_index", get_value(report.disconnection_index)}};
   }
   return json;
 }

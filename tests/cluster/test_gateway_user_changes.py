@@ -1,0 +1,50 @@
+"""What a change of a gateway user does to its connection."""
+
+import pytest
+
+from harness.audit import assert_failure
+from harness.cluster import Cluster
+from harness.engines import start_engines
+from harness.gateway import Gateway
+from harness.gateway_steps import add_user, count_entries, create_gateway, enter_order, log_in
+from harness.ouch import format_enter_order
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.parametrize("transport", ["shm"])
+
+
+@pytest.fixture
+def gateway(cluster: Cluster) -> Gateway:
+    cluster.start()
+    start_engines(cluster)
+    gateway = create_gateway(cluster)
+    wait_until(lambda: cluster.get_status()["gateways"], "the replicas hear the gateway")
+    return gateway
+
+
+def test_connection_of_a_changed_user_has_ended_when_the_command_returns(
+        cluster: Cluster, gateway: Gateway) -> None:
+    for number, change in enumerate((["--remove"], ["--allow", "10.0.0.0/8"], ["--firm", "0"],
+                                     ["--firm", "0", "--session", "0"], ["--firm", "1"],
+                                     ["--firm", "0", "--access", "drop-copy"])):
+        connection = log_in(gateway, add_user(cluster, f"USER{number}", 0))
+        cluster.read_output("gateway-user", f"USER{number}", *change)
+        connection.send_orders(format_enter_order(1))
+        assert connection.read_disconnection() == ("", "an operator has disconnected the user")
+    assert count_entries(cluster, "order") == 0
+
+
+def test_connection_is_kept_only_with_its_account(cluster: Cluster, gateway: Gateway) -> None:
+    connection = log_in(gateway, add_user(cluster, "ACME", 0))
+    other = log_in(gateway, add_user(cluster, "BOLT", 1))
+    add_user(cluster, "ACME", 0, "--keep-connection")
+    cluster.read_output("gateway-user", "ACME", "--allow", "10.0.0.0/8", "--keep-connection")
+    for change in (["--firm", "1"], ["--firm", "0", "--session", "0"], ["--stream", "itch"]):
+        assert_failure(cluster.run_command("gateway-user", "ACME", *change, "--keep-connection"), 2,
+                       "requires the present firm, session number and access")
+    assert_failure(cluster.run_command("gateway-user", "ACME", "--remove", "--keep-connection"), 2,
+                   "excludes")
+    # The gateway applies disconnections in log order.
+    cluster.read_output("gateway-user", "BOLT", "--disconnect")
+    other.read_disconnection()
+    enter_order(connection, 1)
