@@ -314,6 +314,7 @@ StatusReport Replica::collect_status() const {
   report.health =
       health_.collect_report(links_.list_missing_links(), std::chrono::steady_clock::now());
   report.registry = channels_.registry.get_registry();
+  report.engine_ledger = channels_.registry.get_engine_ledger();
   report.engine = engine_.get_summary(report.storage.retention.limit != storage::kNoRetentionLimit);
   return report;
 }

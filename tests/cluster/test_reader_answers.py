@@ -88,7 +88,7 @@ def test_accept_build_refuses_while_a_serving_engine_fetches_stored_output(
     wait_until(lambda: cluster.get_status()["engines"][1]["snapshot_index"] >= index,
                "engine-1 has stored the output")
     engines[1].terminate()
-    oldest_path = min((cluster.get_data_directory("replica-1") / "engine").rglob("*.output"))
+    oldest_path = min((cluster.directory / "replica-1" / "engine").rglob("*.output"))
     oldest_path.unlink()
     block_path = tmp_path / "block"
     block_path.touch()

@@ -146,9 +146,9 @@ Json make_day_json(const StatusReport& report) {
           {"closed_day_first_index", get_value(retention.closed_day_first_index)}};
 }
 
-Json make_rules_json(const protocol::Registry& registry) {
+Json make_rules_json(const protocol::Registry& registry, const protocol::EngineLedger& ledger) {
   Json json{{"rules_version", registry.get_engine_ledger().rules_version}};
-  for (const protocol::EngineLedger::Engine& engine : registry.get_engine_ledger().engines.values) {
+  for (const protocol::EngineLedger::Engine& engine : ledger.engines.values) {
     json["declared_rules_versions"].push_back(
         engine.declaration_index == protocol::LogIndex{}
             ? Json::array()
@@ -254,7 +254,7 @@ std::string format_status_json(const StatusReport& report, std::size_t max_size)
   Json json = make_summary_json(report);
   json.update(make_health_json(report));
   json.update(make_day_json(report));
-  json.update(make_rules_json(*report.registry));
+  json.update(make_rules_json(*report.registry, report.engine_ledger));
   if (const config::ClusterConfig* config = report.health.initial_config) {
     for (const auto& [topic, digest] : compute_market_digests(*config, *report.registry)) {
       json[topic + "_digest"] = digest;

@@ -32,6 +32,8 @@ struct StatusReport {
   SourceCounts refused_messages;
   HealthReport health;
   RegistryPointer registry = std::make_shared<const protocol::Registry>();
+  // More recent than that of `registry`.
+  protocol::EngineLedger engine_ledger;
   std::optional<EngineSummary> engine;
   std::vector<GatewaySummary> gateways;
 };
