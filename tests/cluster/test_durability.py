@@ -198,10 +198,11 @@ def test_refusal_does_not_confirm_an_unsynced_command(cluster: Cluster, disks: D
     cluster.read_output("gateway-user", "ACME", "--firm", 0)
     disks.stall_syncs(*REPLICAS)
     removal = ("gateway-user", "ACME", "--remove")
-    for _ in range(2):
-        assert_failure(cluster.run_command(*removal, "--timeout", 3), 1, "is unknown: two disks")
+    restriction = ("gateway-user", "ACME", "--allow", "127.0.0.1")
+    for command in (removal, removal, restriction):
+        assert_failure(cluster.run_command(*command, "--timeout", 3), 1, "is unknown: two disks")
     disks.resume_syncs(*REPLICAS)
-    assert_failure(cluster.run_command(*removal), 2, "there is no user ACME")
+    assert_failure(cluster.run_command(*restriction), 2, "there is no user ACME")
 
 
 @on_shared_memory
