@@ -52,4 +52,6 @@ cause of its wait, but each reader would have had to interpret it. An engine is 
 - `wait-healthy` compares what peers can observe: the view, the links and the engines' heartbeats (`HealthTest.OneReplicaCannotHideWhatItsPeersObserve`).
   No peer observes a replica's disk or files. A liar can answer any challenge from memory and fail later, so no status can prove that it tolerates a fault.
 - A login at sequence 1 could get the void session name beside an outdated engine. It has the cause and the fix of the rejected logins.
+- A stale address of one replica, beside another that has trimmed more, makes a reader without `--from` start later. The reader cannot tell that from a crash, and logs its start.
+- A liar can make a reader hold 256 KiB per stream. That is the window of a correct engine that is ahead, so no smaller bound exists without a smaller window.
 - The hang of a standby or an engine after a backfill has the cause and the fix of the quorum subscriber's.

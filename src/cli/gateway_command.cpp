@@ -11,6 +11,7 @@
 #include "cli/market_report.h"
 #include "cli/metrics_option.h"
 #include "cli/standard_output.h"
+#include "config/config_file.h"
 #include "config/layout.h"
 #include "gateway/gateway.h"
 #include "gateway/user_import.h"
@@ -24,7 +25,8 @@ constexpr const char* kFirstPortOption = "--first-port";
 // Files remain only after an upgrade from a release before 0.4.
 void import_users(const std::filesystem::path& directory) {
   if (gateway::list_user_files(directory).empty()) return;
-  if (!std::filesystem::exists(config::get_key_path(directory, {link::Role::kOperator, 0}))) {
+  if (!std::filesystem::exists(config::get_key_path(config::load_cluster_config(directory),
+                                                    {link::Role::kOperator, 0}))) {
     spdlog::warn(
         "{0}/gateway-users has files of an earlier release. Their users cannot log in until an "
         "operator has run `slotlog import-gateway-users DIR {0}`",

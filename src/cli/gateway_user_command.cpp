@@ -240,8 +240,7 @@ class ImportGatewayUsersCommand final : public SharedStateCommand {
       throw InputError(path_.string() + " has no directory gateway-users");
     }
     gateway::provide_gateway_key(client);
-    const fs::path source =
-        config::get_key_path(client.get_config().directory, gateway::kGatewayIdentity);
+    const fs::path source = config::get_key_path(client.get_config(), gateway::kGatewayIdentity);
     const fs::path target = config::get_key_path(path_, gateway::kGatewayIdentity);
     if (fs::exists(source) && !fs::exists(target)) {
       create_directories_durably(target.parent_path());

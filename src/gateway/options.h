@@ -37,7 +37,8 @@ struct GatewayOptions {
   Duration login_timeout = std::chrono::seconds(10);
   // How long a client may send nothing, or leave its output unread.
   Duration idle_timeout = std::chrono::seconds(15);
-  // How long the log may refuse a connection's next order.
+  // How long the log may refuse a connection's next order, or be unavailable for an outstanding
+  // one.
   Duration order_timeout = std::chrono::seconds(5);
 };
 

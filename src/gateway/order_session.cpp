@@ -182,6 +182,9 @@ void OrderSession::handle_timer(MonotonicTime now) {
   }
   if (state_ != State::kActive || !session_) return;
   const Client& client = context_->client;
+  const bool is_outage_long = outage_time_ >= context_->options->order_timeout;
+  const bool has_outage = client.get_outstanding_count(*session_) > 0 && !client.is_available();
+  outage_time_ = has_outage ? outage_time_ + kTimerInterval : Duration::zero();
   // Orders that are in flight when a halt begins commit before the next timer.
   const bool had_blocked_orders =
       std::exchange(has_blocked_orders_,
@@ -190,7 +193,7 @@ void OrderSession::handle_timer(MonotonicTime now) {
     close_connection({Cause::kSessionUnavailable, explain_refusal()});
   } else if (had_blocked_orders && has_blocked_orders_) {
     abort_halted_session();
-  } else if (is_order_late) {
+  } else if (is_order_late || (has_outage && is_outage_long)) {
     close_connection({Cause::kOrderTimeout, "order timeout: " + explain_refusal()});
   }
 }

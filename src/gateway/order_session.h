@@ -93,6 +93,8 @@ class OrderSession {
   std::size_t uncredited_bytes_ = 0;
   // Since the next order's first attempt, or the start of kAbortingSession.
   Duration waiting_time_{};
+  // For how long the session has had outstanding orders while the cluster was unavailable.
+  Duration outage_time_{};
   std::optional<Disconnection> input_end_;
   // `account.day_number` is the day that the session's open entry names.
   Login login_;

@@ -206,7 +206,12 @@ void OutputSession::update_pause() {
 void OutputSession::handle_timer() {
   if (state_ != State::kActive) return;
   const OutputStreamStatus status = reader_->get_status(stream_);
-  if (status == OutputStreamStatus::kNotRetained || status == OutputStreamStatus::kRejected) {
+  const OutputDay day = reader_->get_day(stream_).value_or(OutputDay{});
+  const bool has_whole_day =
+      day.number > get_day_number() && reader_->get_next_sequence(stream_) >= day.first_sequence;
+  // A client that has the whole day needs no message of the next one.
+  if (status == OutputStreamStatus::kRejected ||
+      (status == OutputStreamStatus::kNotRetained && !has_whole_day)) {
     return close_connection({Cause::kOutputUnavailable, reader_->explain_status(stream_)});
   }
   if (reader_->get_output_generation(stream_) != output_generation_) {
@@ -217,10 +222,7 @@ void OutputSession::handle_timer() {
   if (std::exchange(is_stall_reported_, reader_->is_stalled()) != reader_->is_stalled()) {
     post_notice(login_.address, describe_stall(*reader_));
   }
-  const OutputDay day = reader_->get_day(stream_).value_or(OutputDay{});
-  if (day.number > get_day_number() && reader_->get_next_sequence(stream_) >= day.first_sequence) {
-    end_session();
-  }
+  if (has_whole_day) end_session();
 }
 
 void OutputSession::end_session() {

@@ -45,7 +45,7 @@ std::string format_access(const GatewayAccess& access) {
 }
 
 OutputStreamOptions select_user_output(const GatewayUser& user,
-                                       const std::filesystem::path& directory) {
+                                       const config::ClusterConfig& config) {
   if (user.access.kind == Kind::kStream) {
     return {.public_stream = get_stream_name(user.access),
             .key_name = link::format_identity(kGatewayIdentity)};
@@ -55,7 +55,7 @@ OutputStreamOptions select_user_output(const GatewayUser& user,
   if (const auto reader_id = find_reader_id(user.access)) {
     output.key_name = link::format_identity({link::Role::kReader, *reader_id});
   } else if (user.access.kind == Kind::kDropCopy &&
-             !exists(config::get_key_path(directory, {link::Role::kFirm, output.firm}))) {
+             !exists(config::get_key_path(config, {link::Role::kFirm, output.firm}))) {
     output.key_name = link::format_identity({link::Role::kSubscriber, 0});
   }
   return output;

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <filesystem>
 #include <string>
 #include <vector>
 
+#include "config/cluster_config.h"
 #include "protocol/gateway_users.h"
 #include "slotlog/output_reader.h"
 
@@ -20,8 +20,8 @@ inline constexpr auto kAccessNames =
 // One of kAccessNames, and then ":" and the name of its stream or reader, if it has one.
 [[nodiscard]] std::string format_access(const protocol::GatewayAccess& access);
 
-// What `user` reads, with a key of the gateway's `directory`.
+// What `user` reads, with a key of the directory of `config`.
 [[nodiscard]] OutputStreamOptions select_user_output(const protocol::GatewayUser& user,
-                                                     const std::filesystem::path& directory);
+                                                     const config::ClusterConfig& config);
 
 }  // namespace slotlog::gateway

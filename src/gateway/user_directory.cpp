@@ -45,7 +45,7 @@ std::optional<Authentication> UserDirectory::authenticate_user(const LoginAttemp
   const SessionSlot slot{get_value(user.firm), user.session_number};
   return Account{.username = format_user_name(*name),
                  .slot = user.access.can_trade() ? std::optional(slot) : std::nullopt,
-                 .output = select_user_output(user, config_.directory),
+                 .output = select_user_output(user, config_),
                  .day_number = static_cast<std::uint32_t>(state->day.number),
                  .lookup_index = state->last_index};
 }

@@ -53,12 +53,30 @@ void Publisher::start_reading(const OutputDay& day) {
   const std::uint64_t unsent_count =
       std::min(message_count, options_.from_sequence.value_or(UINT64_MAX) - 1);
   first_sent_sequence_ = day.first_sequence + unsent_count;
-  const std::uint64_t skipped_count =
-      unsent_count - std::min(unsent_count, options_.history_bytes / kTypicalMessageBytes);
+  day_first_sequence_ = day.first_sequence;
+  day_number_ = day.number;
   output_generation_ = reader_.get_output_generation(stream_);
+  const std::uint64_t held_count =
+      std::max<std::uint64_t>(options_.history_bytes / kTypicalMessageBytes, 1);
+  skip_messages(unsent_count - std::min(unsent_count, held_count));
+}
+
+void Publisher::skip_messages(std::uint64_t skipped_count) {
   reader_.close_stream(stream_);
-  open_stream(day.first_sequence + skipped_count);
-  start_session(day.number, skipped_count + 1);
+  open_stream(day_first_sequence_ + skipped_count);
+  start_session(day_number_, skipped_count + 1);
+  is_day_unconfirmed_ = skipped_count != 0 && !is_ready();
+}
+
+// A later day's sequences count from its first message, which was skipped.
+void Publisher::reread_day() {
+  if (std::exchange(has_reread_day_, true)) {
+    throw std::runtime_error(
+        fmt::format("the engines report day {}, but retain only messages of a later day: start the "
+                    "publisher again",
+                    day_number_));
+  }
+  skip_messages(0);
 }
 
 void Publisher::poll_stream() {
@@ -68,11 +86,17 @@ void Publisher::poll_stream() {
     throw std::runtime_error(
         "`slotlog accept-build` has changed the session names: restart the publisher");
   }
-  if (!messages.empty()) publish_messages(messages);
+  if (!messages.empty()) {
+    if (std::exchange(is_day_unconfirmed_, false) && messages.front().day != day_number_) {
+      return reread_day();
+    }
+    publish_messages(messages);
+  }
   send_new_messages();
   const std::optional<OutputDay> day = check_stream() ? reader_.get_day(stream_) : std::nullopt;
   if (day && day_number_ == 0) return start_reading(*day);
-  if (day && day->number > day_number_ && next_sequence_ >= day->first_sequence)
+  if (day && !is_day_unconfirmed_ && day->number > day_number_ &&
+      next_sequence_ >= day->first_sequence)
     end_session(day->number);
   if (const MonotonicTime now = Clock::now(); is_ready() && now >= heartbeat_time_)
     send_heartbeat(now);
@@ -88,10 +112,8 @@ bool Publisher::check_stream() {
     throw std::runtime_error(reader_.explain_status(stream_));
   }
   // The engines retain less than the history could hold.
-  const std::uint64_t skipped_count = (first_sent_sequence_ - next_sequence_ + 1) / 2;
-  reader_.close_stream(stream_);
-  open_stream(next_sequence_ + skipped_count);
-  start_session(day_number_, history_.get_end().sequence + skipped_count);
+  skip_messages(next_sequence_ - day_first_sequence_ +
+                (first_sent_sequence_ - next_sequence_ + 1) / 2);
   return false;
 }
 
@@ -112,7 +134,7 @@ void Publisher::publish_messages(std::span<const OutputMessage> messages) {
   }
   heartbeat_delay_.reset_delay();
   // A busy session must not delay the repetitions of its predecessor's end.
-  if (end_repeat_count_ == 0) heartbeat_time_ = Clock::now() + heartbeat_delay_.get_delay();
+  if (session_ends_.empty()) heartbeat_time_ = Clock::now() + heartbeat_delay_.get_delay();
 }
 
 void Publisher::take_unsent_packets() {
@@ -150,9 +172,9 @@ void Publisher::start_session(std::uint32_t day_number, std::uint64_t next_seque
 }
 
 void Publisher::end_session(std::uint32_t next_day_number) {
-  session_end_ = history_.get_end();
-  session_end_.message_count = kEndOfSession;
-  end_repeat_count_ = kEndRepeatCount;
+  session_ends_.emplace_back(history_.get_end(), kEndRepeatCount).first.message_count =
+      kEndOfSession;
+  day_first_sequence_ = next_sequence_;
   start_session(next_day_number, 1);
   heartbeat_delay_.reset_delay();
   send_heartbeat(Clock::now());
@@ -164,10 +186,11 @@ void Publisher::send_heartbeat(MonotonicTime now) {
   heartbeat_time_ = now + heartbeat_delay_.get_delay();
   heartbeat_delay_.double_delay();
   packets_.clear();
-  if (end_repeat_count_ != 0) {
-    --end_repeat_count_;
-    packets_.push_back({session_end_, {}});
+  for (auto& [header, repeat_count] : session_ends_) {
+    --repeat_count;
+    packets_.push_back({header, {}});
   }
+  std::erase_if(session_ends_, [](const auto& end) { return end.second == 0; });
   const Header end = history_.get_end();
   if (!is_stalled_ && (packets_.empty() || end.sequence > 1)) packets_.push_back({end, {}});
   sender_.send_packets(packets_);

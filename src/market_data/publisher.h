@@ -30,6 +30,9 @@ class Publisher {
  private:
   void open_stream(std::uint64_t from_sequence);
   void start_reading(const OutputDay& day);
+  // Reads again from `skipped_count` messages after the first one of the day.
+  void skip_messages(std::uint64_t skipped_count);
+  void reread_day();
   // Returns whether the stream is open.
   bool check_stream();
   void publish_messages(std::span<const OutputMessage> messages);
@@ -61,6 +64,12 @@ class Publisher {
   // Both are sequences of the stream. Earlier messages only fill the history.
   std::uint64_t next_sequence_ = 0;
   std::uint64_t first_sent_sequence_ = 0;
+  // The first sequence of the day. At the start two engines report the day, but a stale and a lying
+  // one may have missed a close. So after skipped messages, the first one that is read must confirm
+  // the day.
+  std::uint64_t day_first_sequence_ = 0;
+  bool is_day_unconfirmed_ = false;
+  bool has_reread_day_ = false;
   // The history ends with the messages of `packets_`, and then the unsent ones.
   std::vector<Packet> packets_;
   std::uint64_t batch_message_count_ = 0;
@@ -68,9 +77,8 @@ class Publisher {
   // It starts short, so that a consumer soon notices the loss of the last packet.
   Backoff heartbeat_delay_;
   MonotonicTime heartbeat_time_{};
-  // The previous session's End of Session, and how often it is still repeated.
-  Header session_end_;
-  int end_repeat_count_ = 0;
+  // Each recent End of Session, and how often it is still repeated. The oldest is first.
+  std::vector<std::pair<Header, int>> session_ends_;
   bool is_stalled_ = false;
   SenderThread sender_thread_{sender_, config_.settings.idle_mode, [this] { reader_.wake(); }};
 };

@@ -199,12 +199,13 @@ def test_login_that_cannot_complete_is_rejected_with_the_cause(cluster: Cluster)
 
 
 @on_shared_memory
-def test_orders_are_not_held_beyond_the_order_timeout(cluster: Cluster) -> None:
+@pytest.mark.parametrize("order_count", [1, 1000])
+def test_orders_are_not_held_beyond_the_order_timeout(cluster: Cluster, order_count: int) -> None:
     gateway = start_gateway(cluster, order_timeout=0.5)
     connection = gateway.log_in(firm=0)
     for node in ("replica-0", "replica-1"):
         cluster.nodes[node].pause()
-    connection.send_orders(*make_orders(1, 1000))
+    connection.send_orders(*make_orders(1, order_count))
     assert "order timeout" in connection.read_disconnection()[1]
     for node in ("replica-0", "replica-1"):
         cluster.nodes[node].resume()

@@ -24,7 +24,7 @@ def test_subscriber_waits_for_entries_that_its_replica_has_yet_to_fetch(
         cluster: Cluster, tmp_path: Path) -> None:
     cluster.start(checkpoint_interval_bytes=1 << 20)
     cluster.commit_orders(3)
-    expected_log = cluster.read_output("tail", "--firm", 0)
+    expected_log = cluster.read_output("tail", "--quorum", "--firm", 0)
     # A replica installs a checkpoint only if it lacks more than 64 MiB.
     assert cluster.run_command("submit", "--firm", 1,
                                stdin=("x" * 4096 + "\n") * 18_000).returncode == 0

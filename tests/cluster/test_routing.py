@@ -202,6 +202,13 @@ def test_gateway_has_a_port_for_each_partition(cluster: Cluster) -> None:
     result = cluster.run_command("gateway", "--port", gateway.port)
     assert result.returncode == 1 and "in use" in result.stderr
     assert read_answer_types(0) == [b"A", b"J"]
+    # A drop copy uses the firm's key, which only partition 0's directory has.
+    (cluster.directory / "keys" / "subscriber-0.key").unlink()
+    password = cluster.read_output("gateway-user", "COPY", "--firm", 0, "--access", "drop-copy")
+    drop_copy = Connection(gateway.port + 1)
+    drop_copy.socket.sendall(format_login("COPY", password.strip()))
+    drop_copy.read_acceptance()
+    drop_copy.close()
     kill_replicas(cluster, 0)
     cluster.stop_nodes("gateway")
     gateway.start()
