@@ -240,6 +240,12 @@ std::string ClusterRecovery::find_problem() const {
                            : ". --truncate-at-damage would need a session table before it: restore "
                              "one, or copy the replicas' directories in full");
   }
+  if (plan.is_contradicted && !is_source_chosen_) {
+    return fmt::format(
+        "the log of replica-{} ends with entries that neither intact peer voted for, so it lied or "
+        "a peer is an old copy; name the log to keep with --source",
+        get_value(plan.source));
+  }
   if (plan.has_conflicting_votes() && !is_source_chosen_) {
     return "the replicas voted for different entries, and no certificate shows which may have been "
            "acknowledged; name the log to keep with --source";
@@ -253,6 +259,19 @@ bool ClusterRecovery::is_market_partition() const {
 }
 
 void ClusterRecovery::start_next_generation(bool is_routing_compared) {
+  convert_nodes(is_routing_compared);
+  config::save_recovered_config(config_);
+}
+
+void ClusterRecovery::recover_nodes() {
+  convert_nodes(/*is_routing_compared=*/false);
+  apply_logged_public_keys(config_, logs_.get_plan().source, config_);
+  config::save_recovered_config(config_);
+  // Otherwise each host's import does it.
+  if (!options_.are_directories_copied) list_recovery_in_archives(config_);
+}
+
+void ClusterRecovery::convert_nodes(bool is_routing_compared) {
   const std::string report = format_report();
   restore_retention_limits(config_, logs_.get_plan());
   if (disputed_index_) {
@@ -273,7 +292,6 @@ void ClusterRecovery::start_next_generation(bool is_routing_compared) {
   config_.membership_changes.clear();
   for (const ReplicaId id : protocol::kReplicaIds) reset_void_retention_limit(config_, id);
   for (const protocol::MemnodeId id : protocol::kMemnodeIds) reset_memnode(config_, id);
-  config::save_recovered_config(config_);
 }
 
 }  // namespace slotlog::admin

@@ -21,10 +21,16 @@ class ClusterRecovery {
   // Converts the replicas, saves the report, resets the memory nodes and, last, raises the
   // generation in cluster.toml. No node starts in between, and the command can be repeated.
   // A partition of a market starts halted, unless the caller has compared it with all others.
-  void start_next_generation(bool is_routing_compared = false);
+  void start_next_generation(bool is_routing_compared);
+  // The same for a cluster that keeps its nodes. cluster.toml also gets the keys of the kept log,
+  // and the archives of this host's replicas learn which entries are void.
+  void recover_nodes();
   [[nodiscard]] bool is_market_partition() const;
 
  private:
+  // All steps before cluster.toml is saved.
+  void convert_nodes(bool is_routing_compared);
+
   config::ClusterConfig config_;
   bool is_source_chosen_;
   std::vector<File> memnode_locks_;

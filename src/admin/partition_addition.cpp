@@ -13,6 +13,7 @@
 #include "admin/market_status.h"
 #include "admin/membership_operations.h"
 #include "base/errors.h"
+#include "base/volumes.h"
 #include "base/whole_file.h"
 #include "config/config_file.h"
 #include "config/layout.h"
@@ -206,6 +207,13 @@ void add_partition(const OperatorOptions& options, const ClusterPlan& plan, bool
   const fs::path directory =
       config::get_partition_directory(options.cluster_directory, plan.settings.partition);
   check_directory_is_empty(directory);
+  // The staging directory takes this name after the addition is logged.
+  if (is_separate_volume(directory) || (fs::exists(directory) && !fs::is_empty(directory))) {
+    throw InputError(fmt::format(
+        "{} is a mount point or a symbolic link, or has subdirectories; remove it, and move the "
+        "partition's files to their volumes after this command",
+        directory.string()));
+  }
   // An interrupted run leaves it, and no client has known its keys.
   const fs::path staging_directory = get_staging_directory(options, plan.settings.partition);
   wait_for_staging_nodes(staging_directory);

@@ -1,12 +1,14 @@
 #include "admin/promotion.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
 
-#include <fstream>
 #include <regex>
 
 #include "admin/bundles.h"
 #include "base/errors.h"
+#include "base/volumes.h"
 #include "base/whole_file.h"
 #include "config/layout.h"
 #include "config/market.h"
@@ -17,14 +19,40 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Has the generation of partition 0 that the latest promotion created.
+// Has the generation of partition 0 that the latest promotion created, and on a second line, except
+// in release 0.4.0, its describe_placement().
 constexpr std::string_view kGenerationFileName = "promoted-generation";
 
-// 0 if the file is missing.
-std::uint64_t read_promoted_generation(const fs::path& directory) {
+struct PromotionRecord {
   std::uint64_t generation = 0;
-  std::ifstream(directory / kGenerationFileName) >> generation;
-  return generation;
+  std::optional<std::string> placement;
+};
+
+// Nothing only if the file does not exist.
+std::optional<PromotionRecord> read_promotion_record(const fs::path& directory) {
+  const fs::path path = directory / kGenerationFileName;
+  const std::optional<ByteVector> bytes = read_whole_file(path);
+  if (!bytes) return std::nullopt;
+  const std::string text(reinterpret_cast<const char*>(bytes->data()), bytes->size());
+  std::smatch match;
+  if (!std::regex_match(text, match, std::regex("([1-9][0-9]{0,18})\n(?:(.+)\n)?"))) {
+    throw InputError(fmt::format(
+        "{} is damaged, so it is unknown whether the directory is already promoted; remove the "
+        "file to promote it again",
+        path.string()));
+  }
+  return PromotionRecord{std::stoull(match[1]),
+                         match[2].matched ? std::optional(match[2].str()) : std::nullopt};
+}
+
+std::string describe_placement(const ClusterPlan& plan) {
+  std::string text = plan.replica_hosts.empty()
+                         ? "no --hosts"
+                         : fmt::format("--hosts {}", fmt::join(plan.replica_hosts, ","));
+  if (!plan.memnode_hosts.empty()) {
+    text += fmt::format(" --memnode-hosts {}", fmt::join(plan.memnode_hosts, ","));
+  }
+  return text;
 }
 
 // The generation that the latest promotion or `init` created. Each recovery since has added 1.
@@ -62,17 +90,35 @@ Promotion::Promotion(const fs::path& directory)
   if (!lock_.emplace(directory_ / "promotion.lock", O_RDONLY | O_CREAT, 0644).try_lock()) {
     throw std::runtime_error("another `promote` is running on " + directory.string());
   }
-  if (!has_config && read_promoted_generation(staging_directory_) != 0) move_predecessor_files();
+  if (!has_config && read_promotion_record(staging_directory_)) move_predecessor_files();
   if (fs::exists(ready_directory_)) move_successor_files();
+}
+
+Promotion::~Promotion() {
+  try {
+    discard_successors();
+  } catch (const std::exception& error) {
+    spdlog::warn("{} remains until the next `promote`: {}", staging_directory_.string(),
+                 error.what());
+  }
 }
 
 // A copy that has followed the successor is of that generation or a later one. For a fail-back,
 // cluster.toml is replaced by that of another site.
-bool Promotion::has_successor(const fs::path& copy_path) const {
-  const std::uint64_t generation = read_promoted_generation(directory_);
-  return generation != 0 &&
-         generation == get_initial_generation(config::load_market(directory_).front()) &&
-         storage::Archive(copy_path).get_cluster().generation < generation;
+bool Promotion::has_successor(const SuccessorPlan& plan) const {
+  const std::optional<PromotionRecord> record = read_promotion_record(directory_);
+  const fs::path& copy_path = plan.archive_path.value();
+  if (!record ||
+      record->generation != get_initial_generation(config::load_market(directory_).front()) ||
+      storage::Archive(copy_path).get_cluster().generation >= record->generation) {
+    return false;
+  }
+  const std::string placement = describe_placement(plan.plan);
+  if (record->placement.value_or(placement) == placement) return true;
+  throw InputError(fmt::format(
+      "{0} is already promoted from this copy with {1}, and this run has {2}. If no node has "
+      "started since, `slotlog init NEW --from-cluster {0} --from-archive {3}` places them again",
+      directory_.string(), *record->placement, placement, copy_path.string()));
 }
 
 std::vector<File> Promotion::lock_nodes() const {
@@ -94,9 +140,8 @@ std::vector<File> Promotion::lock_nodes() const {
   return locks;
 }
 
-std::vector<SuccessorStart> Promotion::install_successors(std::span<const SuccessorPlan> plans) {
-  // An earlier attempt has left only links, copies and unused keys.
-  fs::remove_all(staging_directory_);
+std::vector<SuccessorStart> Promotion::stage_successors(std::span<const SuccessorPlan> plans) {
+  discard_successors();
   std::vector<SuccessorStart> starts = create_successor_market(staging_directory_, plans);
   const std::vector<config::ClusterConfig> configs = config::load_market(staging_directory_);
   if (!plans.front().plan.replica_hosts.empty()) {
@@ -106,25 +151,58 @@ std::vector<SuccessorStart> Promotion::install_successors(std::span<const Succes
   }
   // It has only lock files, and those of `directory_` must stay while they are held.
   fs::remove_all(staging_directory_ / config::Settings{}.socket_directory);
-  const std::string text = fmt::format("{}\n", configs.front().generation);
+  const std::string text =
+      fmt::format("{}\n{}\n", configs.front().generation, describe_placement(plans.front().plan));
   replace_file_durably(staging_directory_ / kGenerationFileName, std::as_bytes(std::span(text)));
+  check_replaced_names();
+  check_nodes_are_stopped();
+  return starts;
+}
+
+// Until cluster.toml has moved, the subdirectory has only links, copies and unused keys.
+void Promotion::discard_successors() const {
+  if (fs::exists(config::get_config_path(directory_))) fs::remove_all(staging_directory_);
+}
+
+void Promotion::install_successors() const {
   const std::vector<File> locks = lock_nodes();
   move_predecessor_files();
   move_successor_files();
-  return starts;
+}
+
+std::vector<fs::path> Promotion::list_replaced_names() const {
+  const std::regex state_name("(replica|memnode|spare)-[0-9]+|bundles|membership");
+  std::vector<fs::path> names = list_names(directory_);
+  std::erase_if(names, [&](const fs::path& name) {
+    return !fs::exists(staging_directory_ / name) && !std::regex_match(name.string(), state_name);
+  });
+  return names;
+}
+
+void Promotion::check_replaced_names() const {
+  for (const fs::path& name : list_replaced_names()) {
+    const fs::path path = directory_ / name;
+    if (const std::optional<fs::path> volume = find_separate_volume(path)) {
+      throw InputError(fmt::format(
+          "{} is a mount point or a symbolic link, and a promotion moves {} aside. Unmount or "
+          "remove it, repeat the command, and move the new files to that volume before the nodes "
+          "start",
+          volume->string(), path.string()));
+    }
+    // rename(2) updates the ".." entry of a directory.
+    if (fs::is_directory(path) && ::access(path.c_str(), W_OK) != 0) {
+      throw InputError(fmt::format("{} is not writable, so it cannot move aside", path.string()));
+    }
+  }
 }
 
 // Until cluster.toml has moved, a repeated promotion starts from the beginning.
 void Promotion::move_predecessor_files() const {
-  const std::regex state_name("(replica|memnode|spare)-[0-9]+|bundles|membership");
-  const fs::path target = directory_ / fmt::format("before-generation-{}",
-                                                   read_promoted_generation(staging_directory_));
+  const fs::path target =
+      directory_ / fmt::format("before-generation-{}",
+                               read_promotion_record(staging_directory_).value().generation);
   create_directories_durably(target);
-  for (const fs::path& name : list_names(directory_)) {
-    if (fs::exists(staging_directory_ / name) || std::regex_match(name.string(), state_name)) {
-      move_durably(directory_ / name, target / name);
-    }
-  }
+  for (const fs::path& name : list_replaced_names()) move_durably(directory_ / name, target / name);
   move_durably(staging_directory_, ready_directory_);
 }
 

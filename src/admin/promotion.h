@@ -12,17 +12,29 @@ class Promotion {
  public:
   // Completes a replacement that was interrupted. Throws if another promotion is running.
   explicit Promotion(const std::filesystem::path& directory);
+  Promotion(Promotion&&) = delete;
+  // Calls discard_successors().
+  ~Promotion();
 
-  // Whether the directory already has a successor of the copy of partition 0 at `copy_path`.
-  [[nodiscard]] bool has_successor(const std::filesystem::path& copy_path) const;
+  // Whether the directory already has a successor of the copy of partition 0 in `plan`. Throws
+  // InputError if that successor has other hosts than `plan` names.
+  [[nodiscard]] bool has_successor(const SuccessorPlan& plan) const;
   // Throws InputError if a node or an engine of the directory is running.
   void check_nodes_are_stopped() const { static_cast<void>(lock_nodes()); }
-  // Also writes the bundles if the plans have hosts.
-  std::vector<SuccessorStart> install_successors(std::span<const SuccessorPlan> plans);
+
+  // Creates the successors in the subdirectory, with bundles if the plans have hosts. Throws
+  // InputError if they cannot replace the directory's files. The directory's market is unchanged.
+  std::vector<SuccessorStart> stage_successors(std::span<const SuccessorPlan> plans);
+  // Removes what stage_successors() has created, unless its installation has begun.
+  void discard_successors() const;
+  // Requires stage_successors(). It cannot be undone.
+  void install_successors() const;
 
  private:
   [[nodiscard]] std::vector<File> lock_nodes() const;
-  // Requires a complete successor.
+  // These three require a complete successor.
+  [[nodiscard]] std::vector<std::filesystem::path> list_replaced_names() const;
+  void check_replaced_names() const;
   void move_predecessor_files() const;
   void move_successor_files() const;
 

@@ -17,6 +17,7 @@
 #include "storage/offline/firm_capacity.h"
 #include "storage/offline/generation.h"
 #include "storage/offline/log_excerpt.h"
+#include "storage/replica_storage.h"
 
 namespace slotlog::admin {
 namespace {
@@ -69,7 +70,10 @@ void export_local_replicas(const config::ClusterConfig& config,
     }
     if (node.role != link::Role::kReplica) continue;
     storage::call_with_firm_capacity(replicas, [&](const auto& options) {
-      storage::export_excerpt(options[get_replica_id(node)], excerpt_directory);
+      const storage::Options& replica = options[get_replica_id(node)];
+      // A start and a clean stop do the same, but a retired replica cannot start.
+      if (storage::has_unsaved_buffer(replica)) storage::ReplicaStorage(replica).shut_down();
+      storage::export_excerpt(replica, excerpt_directory);
     });
     mark_engine(config, copy, get_replica_id(node));
   }
@@ -161,6 +165,14 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
   config.halted_generation = recovered.halted_generation;
   config.former_replica_keys = recovered.former_replica_keys;
   config.membership_changes.clear();
+  // Every replica has the kept log, and a host may have been given only its own excerpt.
+  for (const protocol::ReplicaId id : protocol::kReplicaIds) {
+    if (!imports.empty() && !imports.contains(id)) continue;
+    if (!has_files(config::get_data_directory(recovered, {link::Role::kReplica, get_value(id)})))
+      continue;
+    apply_logged_public_keys(recovered, id, config);
+    break;
+  }
   for (const link::PeerIdentity& node : list_local_nodes(config)) {
     if (node.role == link::Role::kReplica) {
       mark_engine(recovered, config, get_replica_id(node));
@@ -171,6 +183,7 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
     }
   }
   config::save_recovered_config(config);
+  list_recovery_in_archives(config);
 }
 
 }  // namespace slotlog::admin

@@ -2,16 +2,28 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <thread>
+
+#include "admin/key_change.h"
+#include "admin/local_nodes.h"
 #include "base/node_file.h"
 #include "base/whole_file.h"
+#include "config/key_owner.h"
 #include "config/layout.h"
 #include "config/storage_options.h"
 #include "memnode/genesis.h"
 #include "memnode/state_store.h"
+#include "storage/archive/archive_manifest.h"
+#include "storage/maintenance/archive_process.h"
 #include "storage/maintenance/retention_limit.h"
+#include "storage/offline/inspection.h"
 
 namespace slotlog::admin {
 namespace {
+
+constexpr std::chrono::seconds kArchiveTimeout{30};
+constexpr std::chrono::milliseconds kArchivePollInterval{5};
 
 link::PeerIdentity get_identity(protocol::MemnodeId id) {
   return {link::Role::kMemnode, get_value(id)};
@@ -24,7 +36,71 @@ void retain_whole_log(const config::ClusterConfig& config, protocol::ReplicaId i
                        std::as_bytes(std::span(kFirstIndex)));
 }
 
+// Whether this directory has rotated `key` away, in a command that is now void. The repetition of
+// that command needs cluster.toml to match the key file.
+bool is_former_key(const config::ClusterConfig& config, const link::PeerIdentity& identity,
+                   const crypto::PublicKey& key) {
+  return exists(config::get_key_path(config, identity)) &&
+         std::ranges::count(read_former_keys(config, identity), key,
+                            &crypto::SecretKey::get_public_key) > 0;
+}
+
+void list_recovery(const storage::Options& options) {
+  const storage::ManifestPart part = storage::make_manifest_part(options);
+  const std::filesystem::path path =
+      options.lock_path.parent_path() / storage::make_manifest_part_name(part);
+  replace_file_durably(path, storage::encode_manifest_part(part));
+  storage::ArchiveProcess process(options.retention.archive_command, path, options.owner.replica,
+                                  File(path, O_RDONLY));
+  const auto deadline = std::chrono::steady_clock::now() + kArchiveTimeout;
+  std::optional<int> exit_status;
+  while (!(exit_status = process.poll_exit_status()) &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kArchivePollInterval);
+  }
+  std::filesystem::remove(path);
+  if (exit_status == 0) return;
+  throw std::runtime_error(
+      exit_status ? fmt::format("archive_command exited with status {}", *exit_status)
+                  : fmt::format("archive_command ran for {} s", kArchiveTimeout.count()));
+}
+
 }  // namespace
+
+void apply_logged_public_keys(const config::ClusterConfig& log_config, protocol::ReplicaId replica,
+                              config::ClusterConfig& config) {
+  storage::Options options = config::make_storage_options(log_config, replica);
+  options.firm_count = protocol::kMaxFirmCount;
+  const storage::Inspection inspection =
+      storage::inspect_replica(options, storage::SegmentCatalog(options.data_directory));
+  for (const link::Role role : config::kKeyRoles) {
+    std::vector<crypto::PublicKey>& keys = config.public_keys[protocol::get_value(role)];
+    for (std::uint32_t id = 0; id < protocol::kMaxFirmCount; ++id) {
+      const crypto::PublicKey* key =
+          inspection.table.get_registry().find_key(config::find_key_owner({role, id}).value());
+      if (key == nullptr) continue;
+      if (id < keys.size() && (keys[id] == *key || is_former_key(config, {role, id}, *key)))
+        continue;
+      if (id >= keys.size() && role == link::Role::kFirm) config.added_firms.insert(id);
+      // A void addition leaves an unused id.
+      while (id >= keys.size()) keys.push_back(generate_unusable_key());
+      keys[id] = *key;
+    }
+  }
+}
+
+void list_recovery_in_archives(const config::ClusterConfig& config) {
+  if (config.settings.archive_command.empty() || !has_local_node(config)) return;
+  for (const link::PeerIdentity& node : list_local_nodes(config)) try {
+      if (node.role != link::Role::kReplica) continue;
+      list_recovery(config::make_storage_options(config, protocol::kReplicaIds.at(node.id)));
+    } catch (const std::runtime_error& error) {
+      spdlog::warn(
+          "the archive of {} lacks this recovery until that replica starts, so read it only with "
+          "the new cluster.toml: {}",
+          link::format_identity(node), error.what());
+    }
+}
 
 std::vector<File> lock_memnodes(const config::ClusterConfig& config) {
   std::vector<File> locks;

@@ -23,6 +23,13 @@ void reset_memnode(const config::ClusterConfig& config, protocol::MemnodeId id);
 void retain_log_for_engine(const config::ClusterConfig& config, protocol::ReplicaId id);
 // Lowers retain-from-index to 1 if it names a snapshot that the generation of `config` made void.
 void reset_void_retention_limit(const config::ClusterConfig& config, protocol::ReplicaId id);
+// Gives `config` each client's key that the log of `replica` has set. That replica is stopped, in
+// the directory and generation of `log_config`.
+void apply_logged_public_keys(const config::ClusterConfig& log_config, protocol::ReplicaId replica,
+                              config::ClusterConfig& config);
+// Tells the archive of each stopped replica of this host which entries the generation of `config`
+// has made void. A failure is only logged, because the replica repeats this at its start.
+void list_recovery_in_archives(const config::ClusterConfig& config);
 // Options whose events go to the log.
 [[nodiscard]] protocol::PerReplica<storage::Options> make_reporting_storage_options(
     const config::ClusterConfig& config);

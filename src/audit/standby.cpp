@@ -29,6 +29,7 @@ constexpr Duration kReportInterval = std::chrono::milliseconds(100);
 constexpr Duration kWarningInterval = std::chrono::seconds(10);
 // Beyond this, the records wait on the replicas.
 constexpr std::size_t kMaxPendingBytes = std::size_t{16} << 20;
+constexpr std::string_view kLockName = "standby.lock";
 
 storage::Options make_copy_options(const config::ClusterConfig& config,
                                    const std::filesystem::path& directory) {
@@ -134,7 +135,8 @@ class Standby {
     try {
       const bool has_input = quorum_->poll_records(now, pending_records_);
       has_records_ |= !pending_records_.empty();
-      if (!has_records_) quorum_->check_start();
+      // Without retention, one replica's word does not suffice to omit the start of the log.
+      if (!has_records_ && config_->settings.has_retention()) quorum_->check_start();
       return has_input;
     } catch (const IndexNotRetainedError& error) {
       if (has_records_) {
@@ -195,9 +197,21 @@ class Standby {
       engine_copy_->set_ledger(ledger);
       status_.has_engines = engine::find_build_index(ledger) != LogIndex{};
       min_snapshot_index_ = find_min_snapshot_index(ledger, copy_.get_first_index());
+      read_registry(copy_.get_registry());
     } else if (copy_.has_gap() && !std::exchange(has_warned_, true)) {
       spdlog::warn("the copy is not restorable while {} has a gap; add the archived segments",
                    storage::get_segment_directory(options_->output_directory).string());
+    }
+  }
+
+  void read_registry(const Registry& registry) {
+    lacks_partition_ = registry.count_partitions() > options_->partition_count;
+    const bool has_terminal_halt =
+        config_->generation < get_successor_generation(registry.get_last_command().command);
+    if (has_terminal_halt && !options_->should_stop && !std::exchange(has_reported_halt_, true)) {
+      spdlog::warn(
+          "a planned promotion has ended this site's log, so the copy gets no further order; "
+          "restart the standby with the cluster.toml of the promoted site");
     }
   }
 
@@ -223,7 +237,8 @@ class Standby {
         std::max(Duration::zero(), now - progress_.get_complete_time().value_or(tip_time_));
     status_.committed_index = std::max(status_.committed_index, status_.durable_index);
     status_.snapshot_index = engine_copy_->get_snapshot_index();
-    status_.is_restorable = is_log_restorable_ && status_.snapshot_index >= min_snapshot_index_;
+    status_.is_restorable =
+        is_log_restorable_ && !lacks_partition_ && status_.snapshot_index >= min_snapshot_index_;
     options_->report_status(status_);
     report_connect_failures(now);
     report_time_ = now + kReportInterval;
@@ -249,7 +264,9 @@ class Standby {
   // Once true, the copy can no longer start at a later index.
   bool has_records_ = false;
   bool has_warned_ = false;
+  bool has_reported_halt_ = false;
   bool is_log_restorable_ = false;
+  bool lacks_partition_ = false;
   std::uint64_t min_snapshot_index_ = 0;
   std::optional<TableDownload> table_download_;
 
@@ -272,7 +289,7 @@ class Standby {
 }  // namespace
 
 File lock_copy(const std::filesystem::path& directory) {
-  File lock(directory / "standby.lock", O_RDONLY | O_CREAT, 0644);
+  File lock(directory / kLockName, O_RDONLY | O_CREAT, 0644);
   if (!lock.try_lock()) {
     throw std::runtime_error(
         fmt::format("a standby is already running on {}; stop it first", directory.string()));
@@ -283,6 +300,19 @@ File lock_copy(const std::filesystem::path& directory) {
 bool is_standby_copy(const std::filesystem::path& directory) {
   return storage::find_segment_directory(directory) == storage::get_segment_directory(directory) &&
          !std::filesystem::exists(storage::get_disk_state_path(directory));
+}
+
+bool is_empty_copy(const std::filesystem::path& directory) {
+  // A copy with a manifest has had segments.
+  return exists(directory / kLockName) && !storage::find_segment_directory(directory) &&
+         storage::read_archive_manifest({directory}).parts.empty();
+}
+
+void start_empty_copy(const config::ClusterConfig& config, const std::filesystem::path& directory) {
+  storage::LogCopy copy(make_copy_options(config, directory),
+                        config.settings.checkpoint_interval_bytes);
+  copy.start_after({});
+  copy.flush_batches();
 }
 
 void run_standby(const config::ClusterConfig& config, const StandbyOptions& options) {

@@ -5,6 +5,7 @@
 #include "audit/export.h"
 #include "base/errors.h"
 #include "cli/market_command.h"
+#include "cli/market_report.h"
 #include "cli/partition_monitor.h"
 #include "cli/time_range.h"
 #include "config/config_file.h"
@@ -29,6 +30,45 @@ std::string format_summary(const audit::ExtractProof& proof) {
                {"signers", signers}};
   if (proof.output) summary["output_count"] = proof.output->claim.message_count;
   return summary.dump() + "\n";
+}
+
+// The market's result has the range that every extract covers, and the sums of their counts. An
+// extract of another firm, or without a common range, fails its partition.
+ExitCode report_extracts(std::vector<PartitionOutcome> outcomes) {
+  Json totals;
+  // An idle log may end before the start of another one's extract.
+  bool ends_with_log = false;
+  for (PartitionOutcome& outcome : outcomes) {
+    if (outcome.exit_code != ExitCode::kSuccess) continue;
+    const Json summary = Json::parse(outcome.output);
+    ends_with_log |= summary["ends_with_log"].get<bool>();
+    if (totals.is_null()) {
+      for (const char* key : {"firm", "since", "until", "order_count", "output_count"}) {
+        if (summary.contains(key)) totals[key] = summary[key];
+      }
+      continue;
+    }
+    // The timestamps have a fixed width, so they compare as strings.
+    const Json since = std::max(totals["since"], summary["since"]);
+    const Json until = std::min(totals["until"], summary["until"]);
+    if (summary["firm"] != totals["firm"] || (since > until && !ends_with_log)) {
+      const auto describe = [](const Json& extract) {
+        return fmt::format("firm {} from {} to {}", extract["firm"].dump(), extract["since"].dump(),
+                           extract["until"].dump());
+      };
+      outcome = {.partition = outcome.partition,
+                 .error = fmt::format("its extract is of {}, and those before it are of {}",
+                                      describe(summary), describe(totals))};
+      continue;
+    }
+    totals.update({{"since", since}, {"until", until}});
+    if (!summary.contains("output_count")) totals.erase("output_count");
+    for (const char* key : {"order_count", "output_count"}) {
+      if (!totals.contains(key)) continue;
+      totals[key] = totals[key].get<std::uint64_t>() + summary[key].get<std::uint64_t>();
+    }
+  }
+  return report_outcomes(outcomes, &totals);
 }
 
 class ExportCommand final : public MarketCommand {
@@ -58,6 +98,10 @@ class ExportCommand final : public MarketCommand {
         "about other firms' entries. Check it with `slotlog verify-export`.");
   }
 
+  ExitCode run_market(const Market& market) override {
+    return report_extracts(run_partitions(list_partitions(market)));
+  }
+
   ExitCode run_partition() override {
     options_.output_path = get_partition_file(options_.output_path);
     range_.parse_times();
@@ -77,13 +121,16 @@ class ExportCommand final : public MarketCommand {
             ? audit::export_from_archive(config, options_, get_partition_path(*archive_path_))
             : audit::export_from_replicas(config, options_);
     report_limits(proof);
-    const bool asks_log = !archive_path_ && covers_whole_market() && config.settings.partition == 0;
-    return report_result(
-        config, format_summary(proof),
-        asks_log ? query_partition_count(config, options_.subscriber_id, options_.timeout) : 0);
+    return report_result(config, format_summary(proof), count_logged_partitions(config));
   }
 
  private:
+  [[nodiscard]] std::uint32_t count_logged_partitions(const config::ClusterConfig& config) const {
+    if (!covers_whole_market() || config.settings.partition != 0) return 0;
+    return archive_path_ ? read_partition_count(config, get_partition_path(*archive_path_))
+                         : query_partition_count(config, options_.subscriber_id, options_.timeout);
+  }
+
   void report_limits(const audit::ExtractProof& proof) const {
     const protocol::ExtractQuery& query = proof.claim.query;
     if (!options_.since_ns && query.since_ns > 0) {
@@ -116,17 +163,28 @@ class VerifyExportCommand final : public MarketCommand {
         "which FILE is proved unaltered and complete, or exits with 1.");
   }
 
+  ExitCode run_market(const Market& market) override {
+    return report_extracts(run_partitions(list_partitions(market)));
+  }
+
   ExitCode run_partition() override {
     const config::ClusterConfig config = config::load_cluster_config(directory_);
+    const std::uint32_t file_count = count_files();
     path_ = get_partition_file(path_);
     if (!exists(path_) || is_directory(path_)) throw InputError(path_.string() + ": no such file");
     const audit::ExtractProof proof = audit::read_extract_file(path_);
     audit::check_extract_proof(config, proof);
-    fmt::print("{}", format_summary(proof));
-    return ExitCode::kSuccess;
+    return report_result(config, format_summary(proof), file_count);
   }
 
  private:
+  // An extract does not state the partition count, so only its other files show an addition.
+  [[nodiscard]] std::uint32_t count_files() const {
+    std::uint32_t count = config::kMaxPartitionCount;
+    while (count > 1 && !exists(get_market_file(path_, count - 1))) --count;
+    return count;
+  }
+
   std::filesystem::path directory_;
   std::filesystem::path path_;
 };

@@ -102,8 +102,8 @@ class GatewayCommand final : public MarketCommand {
     const auto handle_ready_line = [&](std::uint32_t partition, const std::string& /*line*/) {
       const bool is_last =
           ready_partitions.insert(partition).second && ready_partitions.size() == partition_count;
-      return !is_last ||
-             write_standard_output(fmt::format("ready {}\n", link::format_endpoint(endpoint)));
+      if (is_last) write_service_output(fmt::format("ready {}\n", link::format_endpoint(endpoint)));
+      return true;
     };
     return report_failures(run_partitions(
         list_partitions(market),

@@ -6,9 +6,11 @@
 #include "admin/bundles.h"
 #include "admin/market_creation.h"
 #include "admin/successor_cluster.h"
+#include "base/directory_contents.h"
 #include "base/errors.h"
 #include "cli/command.h"
 #include "cli/placement_options.h"
+#include "cli/successor_checks.h"
 #include "cli/successor_report.h"
 #include "config/market.h"
 
@@ -44,6 +46,7 @@ class InitCommand final : public Command {
         .add_option("--from-archive", archive_path_,
                     "The log of --from-cluster: a standby's copy, or an archive from index 1")
         .set_value_name("PATH");
+    checks_.add_options(parser);
     parser.set_footer(
         "Examples:\n  slotlog init demo --firms 10\n"
         "  slotlog init site --hosts 10.0.0.1,10.0.0.2,10.0.0.3 "
@@ -82,6 +85,13 @@ class InitCommand final : public Command {
         placement_.plan_successors(*predecessor_directory_, *archive_path_, lost_partition_);
     const std::vector<admin::SuccessorStart> starts =
         admin::create_successor_market(directory_, successors);
+    try {
+      checks_.check_partitions(starts);
+      checks_.check_predecessors(successors, starts);
+    } catch (const std::exception&) {
+      remove_directory_contents(directory_);
+      throw;
+    }
     report_successors(directory_, successors, starts);
     return config::load_market(directory_);
   }
@@ -121,6 +131,7 @@ class InitCommand final : public Command {
   std::filesystem::path directory_;
   admin::ClusterPlan plan_;
   PlacementOptions placement_{plan_};
+  SuccessorChecks checks_;
   std::optional<std::filesystem::path> predecessor_directory_;
   std::optional<std::filesystem::path> archive_path_;
   std::optional<std::uint32_t> lost_partition_;

@@ -33,7 +33,12 @@ void MarketCommand::add_partition_option(OptionParser& parser, std::filesystem::
 }
 
 ExitCode MarketCommand::run() {
-  if (partition_) {
+  if (std::filesystem::path* path = find_standalone_path()) {
+    std::uint32_t count = partition_ ? 1 : config::kMaxPartitionCount;
+    while (count > 1 && !exists(config::get_partition_directory(*path, count - 1))) --count;
+    if (count > 1) return run_market(Market(count));
+    *path = config::get_partition_directory(*path, partition_.value_or(0));
+  } else if (partition_) {
     if (directory_->empty()) throw InputError("--partition requires DIR");
     *directory_ = config::select_partition_directory(*directory_, *partition_);
   } else if (!directory_->empty() && exists(config::get_config_path(*directory_))) {
@@ -54,10 +59,8 @@ std::filesystem::path MarketCommand::get_partition_path(const std::filesystem::p
 }
 
 std::filesystem::path MarketCommand::get_partition_file(const std::filesystem::path& path) const {
-  const std::uint32_t offset = get_member_offset();
-  return replace_placeholder(path, partition_)
-      .value_or(offset == 0 ? path.string()
-                            : fmt::format("{}.partition-{}", path.string(), offset));
+  return is_market_member_ ? get_market_file(path, get_member_offset())
+                           : replace_placeholder(path, partition_).value_or(path);
 }
 
 std::uint16_t MarketCommand::get_partition_port(std::string_view name, std::uint16_t port) const {
@@ -80,6 +83,12 @@ ExitCode MarketCommand::report_result(const config::ClusterConfig& config,
 void MarketCommand::require_partition(const Market& market) {
   throw InputError(fmt::format("this command applies to one partition: give --partition 0 to {}",
                                market.size() - 1));
+}
+
+std::filesystem::path get_market_file(const std::filesystem::path& path, std::uint32_t partition) {
+  return replace_placeholder(path, partition)
+      .value_or(partition == 0 ? path.string()
+                               : fmt::format("{}.partition-{}", path.string(), partition));
 }
 
 std::vector<std::uint32_t> list_partitions(const std::vector<config::ClusterConfig>& market) {

@@ -24,6 +24,11 @@ class MarketCommand : public Command {
   // For several partitions. By default it runs all at once, and combines their output.
   virtual ExitCode run_market(const Market& market);
 
+  // The path of the files that the command reads without a cluster directory, or null. It is laid
+  // out like DIR, and in run_partition() is that of the partition. run_market() then gets default
+  // configurations.
+  [[nodiscard]] virtual std::filesystem::path* find_standalone_path() { return nullptr; }
+
   // Whether the user gave no --partition.
   [[nodiscard]] bool covers_whole_market() const { return is_market_member_ || !partition_; }
   // Whether this process is one of those that run_market() has started.
@@ -58,6 +63,10 @@ class MarketCommand : public Command {
   std::optional<std::uint32_t> partition_;
   bool is_market_member_ = false;
 };
+
+// See MarketCommand::get_partition_file().
+[[nodiscard]] std::filesystem::path get_market_file(const std::filesystem::path& path,
+                                                    std::uint32_t partition);
 
 [[nodiscard]] std::vector<std::uint32_t> list_partitions(
     const std::vector<config::ClusterConfig>& market);

@@ -36,7 +36,7 @@ void add_common_members(Json& report, const Json& results) {
 }
 
 // Nothing unless some outputs are JSON objects, and the others are empty.
-std::optional<Json> merge_objects(const Outcomes& outcomes) {
+std::optional<Json> merge_objects(const Outcomes& outcomes, const Json* totals) {
   Json results = Json::array();
   Json partitions = Json::array();
   for (const PartitionOutcome& outcome : outcomes) {
@@ -52,6 +52,7 @@ std::optional<Json> merge_objects(const Outcomes& outcomes) {
   Json report{{"complete", have_exit_code(outcomes, ExitCode::kSuccess)}};
   // A member such as "verified" must not seem to hold for a partition that gave no result.
   if (results.size() == outcomes.size()) add_common_members(report, results);
+  if (results.size() == outcomes.size() && totals != nullptr) report.update(*totals);
   report["partitions"] = std::move(partitions);
   return report;
 }
@@ -115,9 +116,9 @@ ExitCode report_failures(const Outcomes& outcomes) {
   return ExitCode::kFailure;
 }
 
-ExitCode report_outcomes(const Outcomes& known_outcomes) {
+ExitCode report_outcomes(const Outcomes& known_outcomes, const Json* totals) {
   const Outcomes outcomes = add_missing_partitions(known_outcomes);
-  const std::optional<Json> report = merge_objects(outcomes);
+  const std::optional<Json> report = merge_objects(outcomes, totals);
   fmt::print("{}", report ? report->dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"
                           : merge_texts(outcomes));
   return report_failures(outcomes);
@@ -138,23 +139,28 @@ ExitCode report_lines(const Outcomes& known_outcomes) {
   return report_failures(outcomes);
 }
 
-ExitCode stream_partitions(const std::vector<std::uint32_t>& partitions, bool restarts_processes) {
+ExitCode stream_partitions(const std::vector<std::uint32_t>& partitions, bool restarts_processes,
+                           PartitionRunOptions options) {
   std::set<std::uint32_t> ready_partitions;
   bool has_reader = true;
+  const auto write_text = [&](const std::string& text) {
+    if (restarts_processes) return write_service_output(text);
+    has_reader = write_standard_output(text);
+  };
   const auto print_line = [&](std::uint32_t partition, const std::string& line) {
     if (line != "ready") {
-      has_reader = write_standard_output(label_line(partition, line));
+      write_text(label_line(partition, line));
     } else if (ready_partitions.insert(partition).second &&
                ready_partitions.size() == partitions.size()) {
-      has_reader = write_standard_output("ready\n");
+      write_text("ready\n");
     }
-    // A service, such as a standby, outlives its reader.
-    return has_reader || restarts_processes;
+    return has_reader;
   };
-  const Outcomes outcomes =
-      run_partitions(partitions, {.on_line = print_line, .restarts_processes = restarts_processes});
+  options.on_line = print_line;
+  options.restarts_processes = restarts_processes;
+  const Outcomes outcomes = run_partitions(partitions, options);
   // A reader that has seen enough, such as `head`, is not an error.
-  return has_reader || restarts_processes ? report_failures(outcomes) : ExitCode::kSuccess;
+  return has_reader ? report_failures(outcomes) : ExitCode::kSuccess;
 }
 
 }  // namespace slotlog::cli

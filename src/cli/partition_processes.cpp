@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 #include <list>
 
@@ -21,6 +22,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr int kPollIntervalMs = 20;
 constexpr Duration kRestartDelay = std::chrono::seconds(1);
+constexpr Duration kBadInputRestartDelay = std::chrono::seconds(3);
 constexpr std::string_view kErrorPrefix = "error: ";
 
 // The reading end of a pipe.
@@ -79,6 +81,11 @@ class PartitionProcess {
     return true;
   }
 
+  // Whether it waits for a restart after ExitCode::kBadInput.
+  [[nodiscard]] bool has_bad_input() const {
+    return !process_ && outcome_->exit_code == ExitCode::kBadInput;
+  }
+
  private:
   void start_process() {
     std::vector<std::string> arguments = get_program_arguments();
@@ -99,31 +106,43 @@ class PartitionProcess {
         request_shutdown();
       }
     });
-    // The error that ends a command comes last, and may have several lines.
-    return log_.read_lines([this](const std::string& line) {
-      if (!outcome_->error.empty()) {
-        outcome_->error += "\n" + line;
-      } else if (line.starts_with(kPartitionCountPrefix)) {
-        outcome_->partition_count = std::stoi(line.substr(kPartitionCountPrefix.size()));
-      } else if (line.starts_with(kErrorPrefix)) {
-        outcome_->error = line.substr(kErrorPrefix.size());
-      } else {
-        write_standard_error(fmt::format("partition {}: {}\n", outcome_->partition, line));
-      }
-    }) || has_output;
+    return log_.read_lines([this](const std::string& line) { handle_log_line(line); }) ||
+           has_output;
+  }
+
+  // The error that ends a command comes last, and may have several lines. A service's children
+  // share its stderr and may print the same prefix, so none of its lines waits.
+  void handle_log_line(const std::string& line) {
+    const bool is_service = options_->restarts_processes;
+    if (!is_service && !outcome_->error.empty()) {
+      outcome_->error += "\n" + line;
+    } else if (!is_service && line.starts_with(kPartitionCountPrefix)) {
+      outcome_->partition_count = std::stoi(line.substr(kPartitionCountPrefix.size()));
+    } else if (!is_service && line.starts_with(kErrorPrefix)) {
+      outcome_->error = line.substr(kErrorPrefix.size());
+    } else {
+      write_standard_error(fmt::format("partition {}: {}\n", outcome_->partition, line));
+      outcome_->error = line.starts_with(kErrorPrefix) ? line.substr(kErrorPrefix.size()) : "";
+    }
   }
 
   bool finish_process(const admin::ExitStatus& status) {
     process_.reset();
+    if (options_->restarts_processes && is_stopping_ && status.is_clean()) {
+      *outcome_ = {outcome_->partition, ExitCode::kSuccess};
+      return false;
+    }
     outcome_->exit_code = status.exit_code == 0   ? ExitCode::kSuccess
                           : status.exit_code == 2 ? ExitCode::kBadInput
                                                   : ExitCode::kFailure;
+    if (status.exit_code == 0) outcome_->error.clear();
     if (!status.exit_code) outcome_->error = "its process " + status.format_description();
-    if (!options_->restarts_processes || is_stopping_ || outcome_->exit_code == ExitCode::kSuccess)
-      return false;
-    spdlog::error("partition {}: {}", outcome_->partition, outcome_->error);
-    start_time_ = Clock::now() + kRestartDelay;
-    return outcome_->exit_code == ExitCode::kFailure;
+    if (is_shutdown_requested()) return false;
+    if (options_->stops_at_failure && status.exit_code != 0) request_shutdown();
+    if (!options_->restarts_processes) return false;
+    spdlog::error("partition {}: its process {}", outcome_->partition, status.format_description());
+    start_time_ = Clock::now() + (has_bad_input() ? kBadInputRestartDelay : kRestartDelay);
+    return true;
   }
 
   PartitionOutcome* outcome_;
@@ -150,7 +169,7 @@ std::vector<PartitionOutcome> run_partitions(const std::vector<std::uint32_t>& p
   for (;;) {
     std::vector<pollfd> requests;
     processes.remove_if([&](PartitionProcess& process) { return !process.poll_process(requests); });
-    if (processes.empty()) return outcomes;
+    if (std::ranges::all_of(processes, &PartitionProcess::has_bad_input)) return outcomes;
     ::poll(requests.data(), requests.size(), kPollIntervalMs);
   }
 }

@@ -29,8 +29,10 @@ struct PartitionRunOptions {
   std::vector<std::string> arguments;
   // If set, gets each line of stdout as it arrives, without the line feed. False stops all.
   std::function<bool(std::uint32_t partition, const std::string& line)> on_line;
-  // Whether a process that fails is started again, unless it exits with ExitCode::kBadInput.
+  // Whether a process that ends is started again, until all have ExitCode::kBadInput at once.
   bool restarts_processes = false;
+  // Whether a process that fails stops the others.
+  bool stops_at_failure = false;
 };
 
 // Runs this process's command line once for each of `partitions`, concurrently, with --partition

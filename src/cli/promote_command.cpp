@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <iostream>
 
+#include "admin/predecessor_checks.h"
 #include "admin/promotion.h"
 #include "audit/standby.h"
 #include "base/errors.h"
@@ -9,8 +11,10 @@
 #include "cli/foreground_cluster.h"
 #include "cli/placement_options.h"
 #include "cli/site_fencing.h"
+#include "cli/successor_checks.h"
 #include "cli/successor_report.h"
 #include "config/config_file.h"
+#include "storage/archive/archive.h"
 
 namespace slotlog::cli {
 namespace {
@@ -21,6 +25,20 @@ std::vector<File> lock_copies(std::span<const admin::SuccessorPlan> plans) {
     locks.push_back(audit::lock_copy(plan.archive_path.value()));
   }
   return locks;
+}
+
+// The copy of a partition has no segment while its log is empty, but some copy must have one.
+void check_copy_paths(std::span<const admin::SuccessorPlan> plans) {
+  const bool has_entries = std::ranges::any_of(plans, [](const admin::SuccessorPlan& plan) {
+    return audit::is_standby_copy(plan.archive_path.value());
+  });
+  for (const admin::SuccessorPlan& plan : plans) {
+    const std::filesystem::path& path = plan.archive_path.value();
+    if (audit::is_standby_copy(path) || (has_entries && audit::is_empty_copy(path))) continue;
+    throw InputError(fmt::format(
+        "{} is not a standby's copy with entries; for an archive, use `init --from-archive`",
+        path.string()));
+  }
 }
 
 class PromoteCommand final : public Command {
@@ -39,6 +57,11 @@ class PromoteCommand final : public Command {
         .add_option("--timeout", operator_.timeout,
                     "With --planned: fail after this long without progress")
         .set_range(0.1, 1e6);
+    parser.add_flag("--skip-verification", skips_verification_,
+                    "Do not read the copy's older files. All replicas get any damage in them");
+    parser.add_flag("--discard-later-entries", discards_later_entries_,
+                    "Proceed although a replica in DIR has orders that the copy lacks");
+    checks_.add_options(parser);
     placement_.add_options(parser);
     parser.add_flag("--up", starts_nodes_,
                     "Then continue as `slotlog up DIR`, with these options:");
@@ -71,33 +94,67 @@ class PromoteCommand final : public Command {
   void promote_directory() {
     admin::Promotion promotion(directory_);
     std::vector<admin::SuccessorPlan> plans = placement_.plan_successors(directory_, copy_path_);
-    for (admin::SuccessorPlan& plan : plans) {
-      plan.links_files = true;
-      if (audit::is_standby_copy(plan.archive_path.value())) continue;
-      throw InputError(fmt::format(
-          "{} is not a standby's copy with entries; for an archive, use `init --from-archive`",
-          plan.archive_path.value().string()));
-    }
-    if (promotion.has_successor(plans.front().archive_path.value())) {
+    for (admin::SuccessorPlan& plan : plans) plan.links_files = true;
+    check_copy_paths(plans);
+    if (promotion.has_successor(plans.front())) {
       std::cerr << fmt::format("{} is already promoted from this copy.\n", directory_.string());
-    } else {
-      promotion.check_nodes_are_stopped();
-      if (is_planned_) fence_old_site(plans);
-      const std::vector<File> locks = lock_copies(plans);
-      report_successors(directory_, plans, promotion.install_successors(plans));
+      return;
     }
+    promotion.check_nodes_are_stopped();
+    for (const admin::SuccessorPlan& plan : plans) admin::check_plan(plan.plan);
+    if (is_planned_) fence_old_site(promotion, plans);
+    const std::vector<File> locks = lock_copies(plans);
+    const std::vector<admin::SuccessorStart> starts = stage_successors(promotion, plans);
+    checks_.check_predecessors(plans, starts);
+    promotion.install_successors();
+    report_successors(directory_, plans, starts);
   }
 
-  void fence_old_site(std::span<const admin::SuccessorPlan> plans) const {
-    // An invalid option or a running standby must not leave both sites without trading.
-    for (const admin::SuccessorPlan& plan : plans) admin::check_plan(plan.plan);
+  // No failure may leave both sites without trading, so it runs every later step, up to the
+  // installation, once before the terminal halt.
+  void fence_old_site(admin::Promotion& promotion, std::span<const admin::SuccessorPlan> plans) {
     lock_copies(plans);
-    fence_and_copy(plans, operator_, subscriber_id_);
+    fence_and_copy(plans, operator_, subscriber_id_, [&] {
+      const std::vector<File> locks = lock_copies(plans);
+      stage_successors(promotion, plans);
+      promotion.discard_successors();
+    });
+  }
+
+  // Requires the copies' locks.
+  std::vector<admin::SuccessorStart> stage_successors(admin::Promotion& promotion,
+                                                      std::span<const admin::SuccessorPlan> plans) {
+    for (const admin::SuccessorPlan& plan : plans) {
+      const config::ClusterConfig& predecessor = plan.plan.predecessor.value();
+      const std::filesystem::path& path = plan.archive_path.value();
+      if (audit::is_empty_copy(path)) audit::start_empty_copy(predecessor, path);
+      if (!discards_later_entries_) check_local_replicas(predecessor, path);
+      if (!skips_verification_) admin::verify_copy(path);
+    }
+    // This process verifies whatever it adds to the copies.
+    skips_verification_ = true;
+    std::vector<admin::SuccessorStart> starts = promotion.stage_successors(plans);
+    checks_.check_partitions(starts);
+    return starts;
+  }
+
+  static void check_local_replicas(const config::ClusterConfig& predecessor,
+                                   const std::filesystem::path& copy_path) {
+    const protocol::LogTip tip = storage::Archive(copy_path).get_tip();
+    const auto description = admin::find_later_entries(predecessor, tip.next_index);
+    if (!description) return;
+    throw InputError(fmt::format(
+        "the copy ends at index {}, and {}. To keep that log, start these nodes with their own "
+        "cluster.toml. --discard-later-entries makes its entries above that index void",
+        get_value(get_last_index(tip)), *description));
   }
 
   std::filesystem::path directory_;
   std::filesystem::path copy_path_;
   bool is_planned_ = false;
+  bool skips_verification_ = false;
+  bool discards_later_entries_ = false;
+  SuccessorChecks checks_;
   bool starts_nodes_ = false;
   admin::LaunchOptions launch_;
   admin::OperatorOptions operator_;

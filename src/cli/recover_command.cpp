@@ -91,7 +91,7 @@ class RecoverCommand final : public MarketCommand {
       spdlog::error("nothing was changed: run the command again with --confirm to proceed");
       return ExitCode::kFailure;
     }
-    recovery.start_next_generation();
+    recovery.recover_nodes();
     fmt::print(
         "Recovered. Start the nodes, and give the new cluster.toml to every client, subscriber, "
         "engine and gateway.\n");

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "admin/engine_operations.h"
 #include "admin/trading_day.h"
 #include "audit/standby.h"
@@ -31,6 +33,8 @@ class PartitionFencing {
     // The same steps follow the terminal halt, which cannot be undone if they fail.
     extend_copy(take_snapshot());
   }
+
+  [[nodiscard]] bool has_terminal_halt() const { return terminal_index_.has_value(); }
 
   void log_terminal_halt() {
     terminal_index_ = find_terminal_index();
@@ -107,15 +111,19 @@ class PartitionFencing {
 }  // namespace
 
 void fence_and_copy(std::span<const admin::SuccessorPlan> plans,
-                    const admin::OperatorOptions& options, std::uint32_t subscriber_id) {
+                    const admin::OperatorOptions& options, std::uint32_t subscriber_id,
+                    const std::function<void()>& check_copies) {
   std::vector<PartitionFencing> partitions;
   for (const admin::SuccessorPlan& plan : plans)
     partitions.emplace_back(plan, options, subscriber_id);
-  for (const auto step : {&PartitionFencing::catch_up, &PartitionFencing::log_terminal_halt,
-                          &PartitionFencing::copy_terminal_halt}) {
+  const auto run_step = [&](void (PartitionFencing::*step)()) {
     run_in_parallel(partitions.size(), partitions.size(),
                     [&](std::size_t index) { std::invoke(step, partitions[index]); });
-  }
+  };
+  run_step(&PartitionFencing::catch_up);
+  if (!std::ranges::all_of(partitions, &PartitionFencing::has_terminal_halt)) check_copies();
+  run_step(&PartitionFencing::log_terminal_halt);
+  run_step(&PartitionFencing::copy_terminal_halt);
 }
 
 }  // namespace slotlog::cli

@@ -1,9 +1,11 @@
 #include "cli/standard_output.h"
 
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <mutex>
 
 #include "base/errors.h"
 
@@ -30,6 +32,15 @@ bool write_standard_output(fmt::memory_buffer& text) {
   const bool is_open = write_standard_output(std::string_view(text.data(), text.size()));
   text.clear();
   return is_open;
+}
+
+void write_service_output(std::string_view text) {
+  try {
+    static_cast<void>(write_standard_output(text));
+  } catch (const std::system_error& error) {
+    static std::once_flag warning_flag;
+    std::call_once(warning_flag, [&] { spdlog::warn("continuing despite: {}", error.what()); });
+  }
 }
 
 bool is_standard_output_closed() {

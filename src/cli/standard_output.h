@@ -12,6 +12,9 @@ namespace slotlog::cli {
 // Also clears `text`.
 [[nodiscard]] bool write_standard_output(fmt::memory_buffer& text);
 
+// For a service, which outlives its reader and a full disk. It drops `text` after any failure.
+void write_service_output(std::string_view text);
+
 // Detects the closed pipe without a write.
 [[nodiscard]] bool is_standard_output_closed();
 

@@ -21,6 +21,9 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using Json = nlohmann::ordered_json;
 
+// From the process for a market to those for its partitions.
+constexpr const char* kPartitionCountOption = "--copied-partition-count";
+
 Json make_report(const audit::StandbyStatus& status) {
   return {{"durable_index", status.durable_index},
           {"committed_index", status.committed_index},
@@ -48,13 +51,16 @@ class StandbyCommand final : public MarketCommand {
         .set_range(0.1, 1e6);
     parser.add_option("--metrics", metrics_endpoint_, "Also serve the report to Prometheus here")
         .set_value_name("HOST:PORT");
+    parser.add_option(kPartitionCountOption, partition_count_, "").hide_in_help();
     parser.set_footer(
         "Stores each batch that two replicas confirm, and never votes. `tail --archive PATH` reads "
         "the copy, and `init --from-archive PATH` starts a cluster from it.");
   }
 
   ExitCode run_market(const Market& market) override {
-    return stream_partitions(list_partitions(market), /*restarts_processes=*/true);
+    return stream_partitions(
+        list_partitions(market), /*restarts_processes=*/true,
+        {.arguments = {fmt::format("{}={}", kPartitionCountOption, market.size())}});
   }
 
   ExitCode run_partition() override {
@@ -65,6 +71,8 @@ class StandbyCommand final : public MarketCommand {
     const auto metrics_server = start_metrics_server(
         metrics_endpoint_, [this] { return format_metrics(); }, get_member_offset());
     options_.report_status = std::bind_front(&StandbyCommand::report_status, this);
+    if (is_market_member() || is_only_partition(config))
+      options_.partition_count = partition_count_;
     std::optional<PartitionMonitor> monitor;
     if (covers_whole_market() && config.settings.partition == 0)
       monitor.emplace(config, link::PeerIdentity{link::Role::kSubscriber, options_.subscriber_id});
@@ -84,7 +92,7 @@ class StandbyCommand final : public MarketCommand {
       return;
     }
     report_time_ = Clock::now() + report_interval_;
-    static_cast<void>(write_standard_output(make_report(status).dump() + "\n"));
+    write_service_output(make_report(status).dump() + "\n");
   }
 
   std::string format_metrics() {
@@ -102,6 +110,7 @@ class StandbyCommand final : public MarketCommand {
   std::filesystem::path directory_;
   audit::StandbyOptions options_;
   std::optional<std::uint32_t> seed_replica_;
+  std::uint32_t partition_count_ = 1;
   Duration report_interval_ = std::chrono::seconds(1);
   std::optional<std::string> metrics_endpoint_;
   MonotonicTime report_time_;

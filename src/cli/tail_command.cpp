@@ -100,14 +100,20 @@ class TailCommand final : public MarketCommand {
     parser.set_footer("Example: slotlog tail demo --follow");
   }
 
+  std::filesystem::path* find_standalone_path() override {
+    return options_.cluster_directory.empty() && archive_path_ ? &*archive_path_ : nullptr;
+  }
+
   ExitCode run_market(const Market& market) override {
     // Each log has its own indexes and generations.
     if (from_index_ > 1U || options_.from_generation) require_partition(market);
-    return stream_partitions(list_partitions(market), /*restarts_processes=*/false);
+    return stream_partitions(list_partitions(market), /*restarts_processes=*/false,
+                             {.stops_at_failure = follows_});
   }
 
   ExitCode run_partition() override try {
-    if (archive_path_) archive_path_ = get_partition_path(*archive_path_);
+    if (archive_path_ && find_standalone_path() == nullptr)
+      archive_path_ = get_partition_path(*archive_path_);
     range_.parse_times();
     options_.subscriber_id = subscriber_id_.value_or(0);
     if (session_number_ && !prints_output_) throw InputError("--session requires --output");
@@ -129,9 +135,11 @@ class TailCommand final : public MarketCommand {
     std::optional<PartitionMonitor> monitor;
     if (follows_) monitor.emplace(*config, select_identity(*config));
     print_partition();
-    if (!has_read_whole_log_ && !archive_path_ && !follows_) {
-      logged_partition_count_ = std::max(
-          logged_partition_count_, try_query_partition_count(*config, select_identity(*config)));
+    if (!has_read_whole_log_ && !follows_) {
+      logged_partition_count_ =
+          std::max(logged_partition_count_,
+                   archive_path_ ? read_partition_count(*config, find_archive_path())
+                                 : try_query_partition_count(*config, select_identity(*config)));
     }
     if (logged_partition_count_ <= known_count) return ExitCode::kSuccess;
     throw InputError("the output is incomplete: " + admin::describe_missing_partition(known_count));
@@ -269,7 +277,9 @@ class TailCommand final : public MarketCommand {
     if (includes_void_) archive.include_void_entries();
     const auto history = audit::open_archive_history(archive);
     try {
-      history->visit_entries(find_first_index(*history), [this](std::span<const Entry> entries) {
+      const std::uint64_t first_index = find_first_index(*history);
+      has_read_whole_log_ = first_index == 1 && !range_.until_ns;
+      history->visit_entries(first_index, [this](std::span<const Entry> entries) {
         return append_entries(entries, kNoLastIndex) &&
                (text_.size() < kWriteSize || write_standard_output(text_));
       });

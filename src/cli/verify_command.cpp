@@ -9,6 +9,7 @@
 #include "base/hex.h"
 #include "cli/market_command.h"
 #include "cli/market_report.h"
+#include "cli/partition_monitor.h"
 #include "cli/verify_archive.h"
 #include "config/config_file.h"
 #include "config/layout.h"
@@ -16,7 +17,6 @@
 #include "config/node_keyring.h"
 #include "config/storage_options.h"
 #include "storage/archive/archive.h"
-#include "storage/checkpoints/checkpoint_files.h"
 #include "storage/offline/firm_capacity.h"
 #include "storage/offline/verification.h"
 
@@ -117,27 +117,6 @@ void print_json(const storage::Verification& verification) {
   fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
-// The partition count at the end of the log in `options.data_directory`, which is a replica's or a
-// standby's. It ignores what follows damage, which the verification reports.
-std::uint32_t read_partition_count(storage::Options options) {
-  options.firm_count = protocol::kMaxFirmCount;
-  options.report_event = [](std::string_view) {};
-  std::optional<protocol::SessionTable> table;
-  try {
-    storage::Archive archive(options.data_directory, options.first_void_indexes);
-    if (!archive.may_grow()) return 0;
-    table.emplace(storage::load_newest_table(options));
-    archive.visit_batches(table->get_tip().next_index, [&](const protocol::DigestedBatch& batch) {
-      if (!verify_digested_batch(batch, table->get_tip())) return false;
-      table->apply_batch(batch.record);
-      return true;
-    });
-  } catch (const std::exception& error) {
-    spdlog::debug("cannot read the partition count: {}", error.what());
-  }
-  return table ? table->get_registry().count_partitions() : 0;
-}
-
 class VerifyCommand final : public MarketCommand {
  public:
   void add_options(OptionParser& parser) override {
@@ -158,8 +137,13 @@ class VerifyCommand final : public MarketCommand {
         "that is merely behind passes.");
   }
 
+  std::filesystem::path* find_standalone_path() override {
+    return archive_path_ || exists(config::get_config_path(directory_)) ? nullptr : &directory_;
+  }
+
   // A host has the replicas of only some partitions.
   ExitCode run_market(const Market& market) override {
+    if (find_standalone_path() != nullptr) return MarketCommand::run_market(market);
     const auto has_files = [this](const config::ClusterConfig& config) {
       return archive_path_ || std::ranges::any_of(protocol::kReplicaIds, [&](ReplicaId id) {
                return exists(
@@ -209,15 +193,15 @@ class VerifyCommand final : public MarketCommand {
   void check_market_directory() const {
     const config::ClusterConfig config = config::load_cluster_config(directory_);
     if (!is_market_member() && !is_only_partition(config)) return;
-    const auto replicas = config::make_storage_options(config);
-    std::vector<storage::Options> logs(replicas.values.begin(), replicas.values.end());
-    if (archive_path_) {
-      logs.push_back(replicas.values.front());
-      logs.back().data_directory = get_partition_path(*archive_path_);
+    std::vector<std::filesystem::path> paths;
+    paths.reserve(protocol::kReplicaCount + 1);
+    for (const ReplicaId id : protocol::kReplicaIds) {
+      paths.push_back(config::get_data_directory(config, {link::Role::kReplica, get_value(id)}));
     }
+    if (archive_path_) paths.push_back(get_partition_path(*archive_path_));
     const std::size_t known_count = config::count_partitions(config::get_market_directory(config));
-    for (const storage::Options& log : logs) {
-      if (read_partition_count(log) <= known_count) continue;
+    for (const std::filesystem::path& path : paths) {
+      if (read_partition_count(config, path) <= known_count) continue;
       throw InputError(admin::describe_missing_partition(known_count) +
                        ". --partition verifies one partition");
     }

@@ -47,7 +47,7 @@ def run_without_cluster(cluster: Cluster, *arguments: object) -> subprocess.Comp
 
 def assert_successor_ends_at(cluster: Cluster, copy: Path, index: int) -> None:
     result = cluster.run_command("init", "--from-cluster", cluster.directory, "--from-archive",
-                                 copy, directory=copy.parent / "successor")
+                                 copy, "--ignore-running-site", directory=copy.parent / "successor")
     assert result.returncode == 0 and f"through index {index}" in result.stderr, result
 
 
@@ -580,13 +580,14 @@ def test_readers_without_a_cluster_do_not_claim_that_entries_are_valid(cluster: 
     log = archive_trading_day(cluster, archive)
     text = "unknown whether a recovery has replaced"
     assert text not in cluster.run_command("tail", "--archive", archive).stderr
-    # The manifest cannot name this recovery, because replica 0 has not started since.
+    # The manifest cannot name this recovery, because the archive is unreachable.
+    cluster.set_setting("archive_command", "false")
     for node in REPLICAS[:2]:
         shutil.rmtree(cluster.get_data_directory(node))
     for segment in list_segments(cluster, "replica-2")[1:]:
         segment.unlink()
     shutil.rmtree(cluster.get_data_directory("replica-2") / "checkpoints")
-    cluster.read_output("recover", "--confirm")
+    assert_failure(cluster.run_command("recover", "--confirm"), 0, "lacks this recovery")
     assert_failure(cluster.run_command("tail", "--archive", archive), 1, "a recovery replaced")
     result = run_without_cluster(cluster, "tail", "--archive", archive)
     assert_failure(result, 2, text)

@@ -147,7 +147,8 @@ def test_a_copy_without_a_certified_snapshot_is_not_restorable(cluster: Cluster,
     wait_until_copied(cluster, standby)
     assert not read_report(standby)["restorable"]
     result = cluster.run_command("init", "--from-cluster", cluster.directory, "--from-archive",
-                                 tmp_path / "copy", directory=tmp_path / "replaying")
+                                 tmp_path / "copy", "--ignore-running-site",
+                                 directory=tmp_path / "replaying")
     assert_failure(result, 0, "the copy has no certified snapshot")
     # One source suffices.
     exchange.start_engines(2)
@@ -155,7 +156,8 @@ def test_a_copy_without_a_certified_snapshot_is_not_restorable(cluster: Cluster,
     assert standby.terminate() == 0
     cluster.run_command("init", "--from-cluster", cluster.directory, "--from-archive",
                         tmp_path / "copy", "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3",
-                        "--colocate-memnodes", directory=tmp_path / "hosts")
+                        "--colocate-memnodes", "--ignore-running-site",
+                        directory=tmp_path / "hosts")
     assert len(list(tmp_path.glob("hosts/bundles/*/replica-*/engine/output/*.output"))) == 3
 
 

@@ -19,7 +19,8 @@ from harness.gateway import Connection, Gateway, format_login
 from harness.load import Load
 from harness.market import Market
 from harness.process import Process
-from harness.standby import copy_client_files, read_report, start_standby, wait_until_copied
+from harness.standby import (copy_client_files, create_copy, promote_site, read_report,
+                             start_standby, wait_until_copied)
 from harness.storage import flip_bit
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
@@ -28,23 +29,9 @@ ONLY_NETWORK = pytest.mark.parametrize("transport", ["network"])
 PLANNED = ("--planned", "--timeout", TIMEOUT_SECONDS)
 
 
-def create_copy(cluster: Cluster, copy: Path) -> Path:
-    standby = start_standby(cluster, copy)
-    wait_until_copied(cluster, standby)
-    assert standby.terminate() == 0
-    return copy
-
-
 def read_files(directory: Path) -> dict[Path, bytes]:
     return {path.relative_to(directory): path.read_bytes()
             for path in directory.rglob("*") if path.is_file()}
-
-
-def promote_site(cluster: Cluster, directory: Path, copy: Path, *arguments: object) -> str:
-    """Returns the command's stderr."""
-    result = cluster.run_command("promote", "--standby", copy, *arguments, directory=directory)
-    assert result.returncode == 0, result.stderr
-    return result.stderr
 
 
 def assert_site_is_fenced(cluster: Cluster) -> None:
@@ -355,7 +342,7 @@ def test_an_old_session_name_is_accepted_up_to_its_first_void_sequence(cluster: 
         engine.kill()
     cluster.kill_nodes(*cluster.nodes)
 
-    promote_site(cluster, cluster.directory, copy)
+    promote_site(cluster, cluster.directory, copy, "--discard-later-entries")
     cluster.start_nodes(*NODES)
     start_engines(cluster, "scripted_engine")
     wait_for_states(cluster, *["running"] * 3)
@@ -479,4 +466,8 @@ def test_a_partition_that_the_second_site_lacks_is_reported(cluster: Cluster,
                    "partition 1")
     assert cluster.run_command("submit", "--partition", 0, "--firm", 0,
                                stdin="order\n").returncode == 0
-    assert "the log names 2 partitions" in promote_site(cluster, site, copy)
+    cluster.stop_nodes(*NODES)
+    assert_failure(cluster.run_command("promote", "--standby", copy, directory=site), 2,
+                   "the log names 2 partitions")
+    assert "the log names 2 partitions" in promote_site(cluster, site, copy,
+                                                        "--omit-missing-partitions")

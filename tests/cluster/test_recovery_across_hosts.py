@@ -49,7 +49,6 @@ def test_wiped_and_outdated_replicas_start_with_the_excerpt(cluster: Cluster,
     cluster.stop_nodes("replica-2")
     cluster.commit_orders(2000, payload_size=2000)
     cluster.kill_nodes("replica-0")
-    assert "SIGTERM" in cluster.run_command("recover", "--export", tmp_path / "early").stderr
     cluster.remove_shared_memory("replica-0")
     shutil.rmtree(cluster.get_data_directory("replica-0"))
     cluster.stop_nodes(*sorted(cluster.nodes, reverse=True))

@@ -24,7 +24,8 @@ def test_clients_leave_a_superseded_site(cluster: Cluster, monkeypatch: pytest.M
     wait_until(lambda: cluster.get_replica_status(0)["durable_index"] >= 3, "the log is on disk")
     shutil.copytree(cluster.get_data_directory("replica-0") / "segments", tmp_path / "archive")
     result = cluster.run_command("init", "--from-cluster", cluster.directory, "--from-archive",
-                                 tmp_path / "archive", directory=tmp_path / "successor")
+                                 tmp_path / "archive", "--ignore-running-site",
+                                 directory=tmp_path / "successor")
     assert result.returncode == 0, result.stderr
     directory = tmp_path / "firm"
     shutil.copytree(cluster.directory / "keys", directory / "keys")

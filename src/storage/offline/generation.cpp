@@ -1,12 +1,11 @@
 #include "storage/offline/generation.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include "base/directory_contents.h"
 #include "base/errors.h"
 #include "base/read_error_guard.h"
+#include "base/volumes.h"
 #include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
 #include "storage/format/manifest.h"
@@ -19,28 +18,33 @@
 namespace slotlog::storage {
 namespace {
 
-// Whether `directory` is a symbolic link or a mount point, which must keep its name.
-bool is_separate_volume(const std::filesystem::path& directory) {
-  struct statx status {};
-  return std::filesystem::is_symlink(directory) ||
-         (::statx(AT_FDCWD, directory.c_str(), 0, 0, &status) == 0 &&
-          (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0);
-}
-
-// The newest segment is first and the log's start is last, so an interruption leaves a prefix.
-void move_segment_files(const std::filesystem::path& data_directory,
-                        const std::filesystem::path& target) {
-  const std::filesystem::path directory = get_segment_directory(data_directory);
+// The segments are last, and so move from the newest on. An interruption then leaves a prefix.
+std::vector<std::filesystem::path> list_log_files(const std::filesystem::path& data_directory) {
   std::vector paths{get_log_start_path(data_directory)};
-  for (const ArchivedSegment& segment : list_archived_segments(directory)) {
+  for (const ArchivedSegment& segment :
+       list_archived_segments(get_segment_directory(data_directory))) {
     paths.push_back(segment.path);
   }
+  return paths;
+}
+
+std::vector<std::filesystem::path> list_regular_files(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
+  if (!std::filesystem::exists(directory)) return paths;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.is_regular_file()) paths.push_back(entry.path());
+  }
+  return paths;
+}
+
+// Moves `paths`, from the last to the first, to `target`, a subdirectory of their own directory.
+void move_files(std::span<const std::filesystem::path> paths, const std::filesystem::path& target) {
   create_directories_durably(target);
   for (auto path = paths.rbegin(); path != paths.rend(); ++path) {
     if (std::filesystem::exists(*path)) std::filesystem::rename(*path, target / path->filename());
   }
   sync_path(target);
-  sync_path(directory);
+  sync_path(target.parent_path());
 }
 
 // Nothing if the first header is damaged. Throws for another cluster or a later generation.
@@ -150,13 +154,12 @@ void check_generation_start(const Options& options, const Inspection& inspection
 void move_log_aside(const Options& options, std::string_view reason) {
   const std::filesystem::path& data_directory = options.data_directory;
   const std::filesystem::path segment_directory = get_segment_directory(data_directory);
-  if (!has_files(segment_directory) &&
-      !std::filesystem::exists(get_checkpoint_directory(data_directory))) {
-    return;
-  }
+  const std::filesystem::path checkpoint_directory = get_checkpoint_directory(data_directory);
+  if (!has_files(segment_directory) && list_regular_files(checkpoint_directory).empty()) return;
   std::string name;
   for (int number = 1; name.empty() || std::filesystem::exists(data_directory / name) ||
-                       std::filesystem::exists(segment_directory / name);
+                       std::filesystem::exists(segment_directory / name) ||
+                       std::filesystem::exists(checkpoint_directory / name);
        ++number) {
     name = fmt::format("superseded-{}", number);
   }
@@ -164,11 +167,12 @@ void move_log_aside(const Options& options, std::string_view reason) {
   std::string location = target;
   create_directories_durably(target);
   for (const std::filesystem::path& path :
-       {get_shutdown_record_path(data_directory), get_checkpoint_directory(data_directory),
-        segment_directory}) {
+       {get_shutdown_record_path(data_directory), checkpoint_directory, segment_directory}) {
     if (!std::filesystem::exists(path)) continue;
-    if (path == segment_directory && is_separate_volume(path)) {
-      move_segment_files(data_directory, path / name);
+    if (find_separate_volume(path)) {
+      move_files(
+          path == segment_directory ? list_log_files(data_directory) : list_regular_files(path),
+          path / name);
       location += " and " + (path / name).string();
     } else {
       std::filesystem::rename(path, target / path.filename());

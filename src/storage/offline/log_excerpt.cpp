@@ -108,14 +108,18 @@ fs::path get_unread_pages_path(const fs::path& excerpt_directory) {
   return excerpt_directory / "unread-pages";
 }
 
+bool has_unsaved_buffer(const Options& options) {
+  return !options.is_buffer_on_disk && fs::exists(options.buffer_path) &&
+         !fs::exists(get_shutdown_record_path(options.data_directory));
+}
+
 void export_excerpt(const Options& options, const fs::path& target_directory) {
   const File lock = acquire_replica_lock(options);
   const fs::path& directory = options.data_directory;
   refuse_incomplete_import(options);
   static_cast<void>(is_current_generation(options));
   refuse_missing_log_start(options);
-  if (!options.is_buffer_on_disk && fs::exists(options.buffer_path) &&
-      !fs::exists(get_shutdown_record_path(directory))) {
+  if (has_unsaved_buffer(options)) {
     throw std::runtime_error(
         fmt::format("{} may hold orders that the disk lacks; start replica {} and stop it with "
                     "SIGTERM",

@@ -10,8 +10,10 @@ namespace slotlog::storage {
 // read. Whether the replica has lost those pages is unknown.
 std::filesystem::path get_unread_pages_path(const std::filesystem::path& excerpt_directory);
 
-// Creates `excerpt_directory`. Throws if the replica is running, or has state only in shared
-// memory.
+// Whether the replica has state only in shared memory, as after a crash.
+[[nodiscard]] bool has_unsaved_buffer(const Options& options);
+
+// Creates `target_directory`. Throws if the replica is running, or has_unsaved_buffer().
 void export_excerpt(const Options& options, const std::filesystem::path& target_directory);
 
 // Replaces the end of the replica's log, and its state, by an excerpt that recovery has converted

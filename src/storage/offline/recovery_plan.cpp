@@ -123,20 +123,24 @@ class PlanBuilder {
 
   void compare_votes() {
     std::size_t voter_count = 0;
+    std::size_t contradicting_count = 0;
     bool has_all_batches = true;
     bool has_vote_for_tip = false;
     for (const ReplicaId id : kReplicaIds) {
       if (!is_voter(id)) continue;
       ++voter_count;
       StoppedReplica& replica = *replicas_[id];
-      has_vote_for_tip |= std::max(replica.get_claim().position.batch_number,
-                                   replica.get_committed_tip().position.batch_number) >=
-                          plan_.committed.position.batch_number;
+      const bool has_vote = std::max(replica.get_claim().position.batch_number,
+                                     replica.get_committed_tip().position.batch_number) >=
+                            plan_.committed.position.batch_number;
+      has_vote_for_tip |= has_vote;
+      if (!has_vote && id != plan_.source) ++contradicting_count;
       if (has_acknowledged_votes(id)) continue;
       uncovered_replicas_.push_back(id);
       has_all_batches &= replica.has_position(replica.get_binding_claim().position);
     }
     plan_.kept = voter_count >= 2 && has_all_batches ? source_.get_claimed_tip() : plan_.committed;
+    plan_.is_contradicted = contradicting_count == 2;
     // Two replicas voted for each committed batch. If no intact one did, one is an old copy.
     plan_.is_lossless = voter_count >= 2 && has_vote_for_tip && uncovered_replicas_.empty() &&
                         !plan_.has_divergence();

@@ -38,6 +38,8 @@ struct RecoveryPlan {
   // Two replicas are intact, so one of them voted for every acknowledged order, and `kept` holds
   // each one's binding claim unless that is provably superseded.
   bool is_lossless = false;
+  // Both peers of the source are intact, and neither voted for the end of `committed`.
+  bool is_contradicted = false;
   // The first batch of the source's log that is damaged on every replica.
   std::optional<std::uint64_t> missing_batch_number;
   // The source can replay its log up to the missing batch.

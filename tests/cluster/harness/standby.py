@@ -35,6 +35,20 @@ def wait_until_copied(cluster: Cluster, standby: Process) -> None:
                f"the standby has index {index}")
 
 
+def create_copy(cluster: Cluster, copy: Path) -> Path:
+    standby = start_standby(cluster, copy)
+    wait_until_copied(cluster, standby)
+    assert standby.terminate() == 0
+    return copy
+
+
+def promote_site(cluster: Cluster, directory: Path, copy: Path, *arguments: object) -> str:
+    """Returns the command's stderr."""
+    result = cluster.run_command("promote", "--standby", copy, *arguments, directory=directory)
+    assert result.returncode == 0, result.stderr
+    return result.stderr
+
+
 def continue_at_second_site(cluster: Cluster, copy: Path, *arguments: object) -> str:
     """Destroys the nodes and their disks. `cluster` then names the new cluster.
 

@@ -1,0 +1,126 @@
+"""What `recover` writes to cluster.toml and the archives, and which logs it keeps."""
+
+import shutil
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from harness.audit import assert_failure, parse_entries, start_archiving_cluster
+from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
+from harness.standby import copy_client_files
+from harness.storage import wait_until_durable
+
+pytestmark = pytest.mark.parametrize("transport", ["shm"])
+KEY_LISTS = ("firm_keys", "added_firms", "operator_keys", "subscriber_keys")
+
+
+def recover_cluster(cluster: Cluster, excerpt_directory: Path | None) -> None:
+    if not excerpt_directory:
+        cluster.read_output("recover", "--confirm")
+        return
+    cluster.read_output("recover", "--export", excerpt_directory)
+    result = cluster.run_command("recover", "--confirm", directory=excerpt_directory)
+    assert result.returncode == 0, result
+    cluster.read_output("recover", "--import", excerpt_directory)
+
+
+def forge_suffix(cluster: Cluster, tmp_path: Path, durability: str) -> None:
+    """Cuts the power, and leaves replica 2 with orders that no other node has seen."""
+    # The certificate of a view change would show that the other two are old copies.
+    cluster.start(durability=durability, minimum_failure_timeout_us=1_000_000)
+    cluster.commit_orders(5)
+    wait_until_durable(cluster)
+    shutil.copytree(cluster.directory, tmp_path / "correct", ignore=shutil.ignore_patterns("run"))
+    cluster.commit_orders(5, firm=1)
+    wait_until_durable(cluster)
+    cluster.cut_power(*NODES)
+    for node in MEMNODES + REPLICAS[:2]:
+        shutil.rmtree(cluster.directory / node)
+        shutil.copytree(tmp_path / "correct" / node, cluster.directory / node)
+
+
+@pytest.mark.parametrize("uses_excerpts", [False, True])
+def test_an_outdated_configuration_gets_the_keys_of_the_log(cluster: Cluster, tmp_path: Path,
+                                                            uses_excerpts: bool) -> None:
+    cluster.start()
+    host, operator = cluster.directory, copy_client_files(cluster.directory, tmp_path / "operator")
+    (operator / "run").symlink_to(host / "run")
+    for command in (("add-firm",), ("add-subscriber",), ("rotate-key", "firm-0"),
+                    ("rotate-key", "operator-0")):
+        result = cluster.run_command(*command, directory=operator)
+        assert result.returncode == 0, result
+    expected = tomllib.loads((operator / "cluster.toml").read_text())
+    cluster.cut_power(*NODES)
+    excerpt_directory = tmp_path / "recovery" if uses_excerpts else None
+    recover_cluster(cluster, excerpt_directory)
+    for directory in {host, excerpt_directory or host}:
+        config = tomllib.loads((directory / "cluster.toml").read_text())
+        assert {key: config.get(key) for key in KEY_LISTS} == {key: expected[key]
+                                                               for key in KEY_LISTS}
+
+
+@pytest.mark.parametrize("uses_excerpts", [False, True])
+def test_an_archive_knows_a_recovery_before_its_replica_starts(cluster: Cluster, tmp_path: Path,
+                                                               uses_excerpts: bool) -> None:
+    start_archiving_cluster(cluster, tmp_path / "archive")
+    auditor = copy_client_files(cluster.directory, tmp_path / "auditor")
+    cluster.commit_orders(5)
+    wait_until_durable(cluster)
+    cluster.stop_nodes("replica-0")
+    cluster.commit_orders(5, firm=1)
+    cluster.read_output("close-day")
+    cluster.stop_nodes(*reversed(list(cluster.nodes)))
+    for node in REPLICAS[1:]:
+        shutil.rmtree(cluster.get_data_directory(node))
+    recover_cluster(cluster, tmp_path / "recovery" if uses_excerpts else None)
+    result = cluster.run_command("tail", "--archive", tmp_path / "archive/replica-1", "--json",
+                                 directory=auditor)
+    assert_failure(result, 1, "a recovery replaced")
+    assert {entry["firm"] for entry in parse_entries(result.stdout)} == {0}
+
+
+def test_an_export_has_the_orders_in_the_buffer_of_a_killed_replica(cluster: Cluster,
+                                                                    tmp_path: Path) -> None:
+    cluster.start()
+    cluster.commit_orders(100)
+    cluster.kill_nodes(*NODES)
+    cluster.read_output("recover", "--export", tmp_path / "recovery")
+    result = cluster.run_command("recover", "--confirm", directory=tmp_path / "recovery")
+    assert "Lost: no acknowledged order" in result.stdout, result
+    cluster.read_output("recover", "--import", tmp_path / "recovery")
+    cluster.start_nodes(*NODES)
+    cluster.check_promises()
+
+
+def test_a_superseded_log_leaves_its_volumes_in_place(cluster: Cluster, tmp_path: Path) -> None:
+    forge_suffix(cluster, tmp_path, "disk")
+    checkpoints = cluster.get_data_directory("replica-2") / "checkpoints"
+    shutil.rmtree(checkpoints, ignore_errors=True)
+    (tmp_path / "volume").mkdir()
+    checkpoints.symlink_to(tmp_path / "volume")
+    (checkpoints / "file").touch()
+    cluster.read_output("recover", "--confirm", "--source", 0)
+    assert checkpoints.is_symlink() and (checkpoints / "superseded-1" / "file").exists()
+
+
+def test_entries_that_no_intact_peer_voted_for_need_a_decision(cluster: Cluster,
+                                                               tmp_path: Path) -> None:
+    forge_suffix(cluster, tmp_path, "disk")
+    assert_failure(cluster.run_command("recover", "--confirm"), 1, "neither intact peer voted for")
+    cluster.read_output("recover", "--confirm", "--source", 0)
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    assert {entry["firm"] for entry in cluster.read_log(2)} == {0}
+
+
+@pytest.mark.xfail(reason="orders are unsigned, and a power loss erases the peers' votes",
+                   raises=pytest.fail.Exception, strict=True)
+def test_a_forged_suffix_is_dropped_after_a_power_loss(cluster: Cluster, tmp_path: Path) -> None:
+    forge_suffix(cluster, tmp_path, "memory")
+    if cluster.run_command("recover", "--confirm").returncode != 0:
+        return
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    if 1 in {entry["firm"] for entry in cluster.read_log(0)}:
+        pytest.fail("the log has the orders that only replica 2 had")
