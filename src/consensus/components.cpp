@@ -8,6 +8,8 @@ namespace {
 // Nothing in supervise_view() is on the commit path, so a busy member does not run it in every
 // pass.
 constexpr Duration kSupervisionInterval = std::chrono::microseconds(8);
+// Longer than the longest timeout of a fetch.
+constexpr Duration kCertifiedBatchTimeout = std::chrono::seconds(25);
 
 std::string describe_view(View view) {
   const std::string members =
@@ -60,6 +62,32 @@ void Core::Components::supervise_view() {
   detector.detect_silence();
   if (context.phase == Phase::kActive) monitor.check_progress();
   choose_views();
+  check_certified_batches();
+}
+
+// A catch-up differs from a loss only in that batches arrive.
+void Core::Components::check_certified_batches() {
+  const MonotonicTime now = context.get_time();
+  const Position& base = view_change.get_latest_base();
+  const auto is_connected = [&](ReplicaId peer) {
+    return now - detector.get_pong_time(peer) < context.settings.max_timeout;
+  };
+  if (base.batch_number <= ledger.get_committed().batch_number ||
+      ledger.get_tree().contains(base) || !context.store.has_headroom() ||
+      !std::ranges::all_of(context.peers, is_connected)) {
+    return batch_wait_time_.reset();
+  }
+  std::uint64_t batch_count = 0;
+  for (const PeerFetchProgress& peer : catch_up.get_progress().peers.values) {
+    batch_count += peer.batch_count;
+  }
+  if (std::exchange(fetched_batch_count_, batch_count) != batch_count || !batch_wait_time_) {
+    batch_wait_time_ = now;
+  }
+}
+
+bool Core::Components::lacks_certified_batches() const {
+  return batch_wait_time_ && context.get_time() - *batch_wait_time_ >= kCertifiedBatchTimeout;
 }
 
 // Several commands may have committed since the last call. Only the last needs the steps below: a
@@ -216,7 +244,7 @@ void Core::Components::clear_commit_claims() {
 Heartbeat Core::Components::make_heartbeat(std::uint64_t ping_time_ns) const {
   return {ping_time_ns,
           context.get_view(),
-          context.phase == Phase::kActive && selector.is_working(),
+          context.phase == Phase::kActive && selector.is_participating(),
           context.is_recovering,
           standby.is_keeping_up(),
           ledger.get_committed(),
@@ -229,9 +257,16 @@ std::string_view Core::Components::get_unavailable_reason() const {
   if (context.phase == Phase::kStarting) return "waiting for two memory nodes";
   if (context.is_recovering) return "recovering: it needs both peers to be intact and working";
   if (context.phase == Phase::kActive && selector.is_working()) {
+    // A pair that fails again in each view would otherwise count as live.
+    if (selector.is_renewed_pair() && may_be_censored()) {
+      return "the pair does not commit signed orders: start or reconnect the third replica";
+    }
     return ledger.get_committed().batch_number >= voting.get_start().batch_number
                ? ""
                : "the start position of the view has not committed";
+  }
+  if (context.phase == Phase::kActive && selector.is_participating()) {
+    return "a member stalls the view, and replacing it needs two memory nodes";
   }
   if (context.phase == Phase::kNonMember) {
     // One member suffices: a correct one stops working when its partner fails, and a liar that
@@ -242,6 +277,7 @@ std::string_view Core::Components::get_unavailable_reason() const {
     });
     return is_pair_working ? "" : "neither member is working";
   }
+  if (lacks_certified_batches()) return "neither peer serves the latest certified batches";
   return detector.has_intact_peer()
              ? "changing view: it needs a peer, two memory nodes and the certified data"
              : "each peer is unreachable or recovering";
@@ -274,6 +310,7 @@ Status Core::Components::get_status() const {
   status.peers = context.counters;
   status.clock = context.log_clock.get_status(status.committed);
   status.timer_time = context.get_time();
+  status.lacks_certified_batches = lacks_certified_batches();
   status.lag_batch_count = ledger.count_missing_batches();
   status.has_longest_log = commit_bounds.covers_peer_logs(ledger.get_committed().batch_number);
   status.fetch = catch_up.get_progress();

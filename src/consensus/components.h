@@ -50,7 +50,7 @@ class Core::Components {
   ViewRequests requests{context};
   PairSelector selector{context, detector, requests, registers};
   Readmission readmission{context, ledger, detector, requests};
-  Handover handover{context, requests};
+  Handover handover{context, requests, registers};
 
  private:
   class PeerRouter;
@@ -66,6 +66,8 @@ class Core::Components {
   void choose_views();
   void follow_registry();
   void send_core_state();
+  void check_certified_batches();
+  [[nodiscard]] bool lacks_certified_batches() const;
   [[nodiscard]] bool may_be_censored() const;
 
   void handle_report(LaneId lane, const BlockReport& report) { lanes.add_report(lane, report); }
@@ -81,6 +83,9 @@ class Core::Components {
 
   CoreState sent_state_;
   MonotonicTime supervision_time_;
+  // Since when a view change has waited for its base without receiving a batch.
+  std::optional<MonotonicTime> batch_wait_time_;
+  std::uint64_t fetched_batch_count_ = 0;
   std::uint64_t applied_command_count_ = ledger.get_registry().get_command_count();
   std::uint64_t reported_batch_number_ = 0;
   std::uint64_t view_change_count_ = 0;

@@ -72,8 +72,10 @@ void EchoSender::flush_echoes(Kind kind) {
   context_.send_message(get_leader(view), echo);
 }
 
+// The leader drops an echo that overtakes the seal certificate, and it has that by the view's
+// start.
 void EchoSender::send_echoes(Duration spacing) {
-  if (!context_.is_sealed_member()) return;
+  if (context_.phase != Phase::kActive) return;
   if (first_echo_index_ && is_echoing()) continue_first_echoes();
   if (has_unechoed_batches_ && is_echoing()) continue_batch_echoes();
   if (lists_[0].size + lists_[1].size + lists_[2].size == 0 ||

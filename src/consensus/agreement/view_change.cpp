@@ -98,6 +98,7 @@ void ViewChange::try_signing() {
 
   const RankedPosition& base = get_higher(attempt_.certificate.subject, *matched);
   if (base.view >= context_.get_view()) return;
+  latest_base_ = base.position;
   catch_up_.require_position(base.position);
   attempt_.needs_read = is_behind_a_member(base);
   if (attempt_.needs_read && registers_.has_quorum_for_last_request() &&

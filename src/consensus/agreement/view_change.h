@@ -21,6 +21,8 @@ class ViewChange {
   void handle_certificate(ReplicaId source, const PositionCertificate& certificate);
   // Returns the start certificate once it is complete.
   std::optional<PositionCertificate> advance_attempt();
+  // Of this attempt or an earlier one.
+  [[nodiscard]] const Position& get_latest_base() const { return latest_base_; }
 
  private:
   struct Member {
@@ -66,6 +68,7 @@ class ViewChange {
   RegisterClient& registers_;
   CatchUp& catch_up_;
   Attempt attempt_;
+  Position latest_base_;
 };
 
 }  // namespace slotlog::consensus

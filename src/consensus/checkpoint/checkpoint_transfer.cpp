@@ -86,7 +86,10 @@ void CheckpointTransfer::handle_offer(ReplicaId source, const CheckpointOffer& o
   peer.offer.retained_batch_number = offer.first_batch_number;
   peer.offer.tick = tick_;
   // The peer may have removed this table by the next tick.
-  if (needs_checkpoint_) start_download(source);
+  if (!needs_checkpoint_ || peer.download) return;
+  start_download(source);
+  // The download may also finish by then, and the peers must hold the batches after its table.
+  if (peer.download) report_progress();
 }
 
 bool CheckpointTransfer::handle_confirmation(ReplicaId source, const Checkpoint& checkpoint) {
@@ -130,11 +133,14 @@ void CheckpointTransfer::run_tick(std::uint64_t next_batch_number, const FetchPr
     for (Peer& peer : peers_.values) peer.download.reset();
     downloads_both_offers_ = false;
   }
-  if (!is_report_due) return;
+  if (is_report_due) report_progress();
+}
+
+void CheckpointTransfer::report_progress() {
   for (const ReplicaId id : peer_ids_) {
     const auto& download = peers_[peers_[id].download ? id : get_third_replica(id_, id)].download;
-    send_message(
-        id, LogProgress{next_batch_number, download ? download->get_batch_number() : 0, log_size_});
+    send_message(id, LogProgress{next_batch_number_, download ? download->get_batch_number() : 0,
+                                 log_size_});
   }
 }
 

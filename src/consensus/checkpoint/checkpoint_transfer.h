@@ -77,6 +77,7 @@ class CheckpointTransfer {
   // Returns whether this replica needs a checkpoint.
   [[nodiscard]] bool evaluate_offers(const FetchProgress& progress);
   void check_download(protocol::ReplicaId peer_id);
+  void report_progress();
   void start_download(protocol::ReplicaId peer_id);
   void install_table(Peer& peer);
   [[nodiscard]] bool has_timed_out(const TableDownload& download) const {

@@ -41,15 +41,18 @@ void BlockFollower::handle_block(ReplicaId source, const ProposeBlock& block) {
     return;
   }
   next_number_ = block.number + 1;
+  const Duration empty_time = waiter_.get_total_empty_time();
   if (is_member && received_.empty() && can_build_block() &&
-      build_block(block.slots, block.descriptors, block.is_direct, context_.get_time())) {
+      build_block(block.slots, block.descriptors, block.is_direct, context_.get_time(),
+                  empty_time)) {
     return;
   }
   received_.push_back({block.number,
                        {block.slots.begin(), block.slots.end(), &pool_},
                        {block.descriptors.begin(), block.descriptors.end(), &pool_},
                        block.is_direct,
-                       is_series_current() ? std::optional(context_.get_time()) : std::nullopt});
+                       is_series_current() ? std::optional(context_.get_time()) : std::nullopt,
+                       empty_time});
   received_bytes_ += received_.back().get_size();
   while (!is_member && received_bytes_ > kMaxStandbyBytes) drop_oldest_block();
 }
@@ -63,7 +66,8 @@ void BlockFollower::build_blocks() {
     if (block == received_.end() || block->number != number ||
         !build_block(
             block->slots, block->descriptors, block->is_direct,
-            std::max(block->arrival_time.value_or(context_.get_time()), missing_entry_time_))) {
+            std::max(block->arrival_time.value_or(context_.get_time()), missing_entry_time_),
+            block->empty_time_at_arrival)) {
       return;
     }
   }
@@ -102,7 +106,7 @@ bool BlockFollower::can_build_block() {
 
 // After a retraction a liar may have made this replica's voted log differ from the leader's.
 bool BlockFollower::build_block(ByteSpan slots, ByteSpan descriptors, bool is_direct,
-                                MonotonicTime arrival_time) {
+                                MonotonicTime arrival_time, Duration empty_time_at_arrival) {
   if (admission_.has_withdrawn_entry(descriptors, arrival_time)) {
     context_.raise_suspicion(get_leader(context_.get_view()), "it proposed a withdrawn disconnect");
     return false;
@@ -110,7 +114,7 @@ bool BlockFollower::build_block(ByteSpan slots, ByteSpan descriptors, bool is_di
   const BlockDraft& draft = admission_.take_named_orders(slots, descriptors);
   if (draft.items.empty()) missing_entry_time_ = context_.get_time();
   if (draft.items.empty() && is_direct) {
-    waiter_.wait_for_order(admission_.get_refused_slot(), slots);
+    waiter_.wait_for_order(admission_.get_refused_slot(), slots, empty_time_at_arrival);
     return false;
   }
   if (draft.items.empty()) {

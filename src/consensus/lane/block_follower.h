@@ -35,6 +35,8 @@ class BlockFollower {
     bool is_direct = false;
     // Nothing for a block of a later series, which a liar could send at any time in advance.
     std::optional<MonotonicTime> arrival_time;
+    // See OrderWaiter::wait_for_order().
+    Duration empty_time_at_arrival{};
 
     [[nodiscard]] std::size_t get_size() const {
       return sizeof(ReceivedBlock) + slots.size() + descriptors.size();
@@ -48,8 +50,8 @@ class BlockFollower {
   [[nodiscard]] bool is_series_current() const;
   [[nodiscard]] bool can_build_block();
   // False if the block has to wait.
-  bool build_block(ByteSpan slots, ByteSpan descriptors, bool is_direct,
-                   MonotonicTime arrival_time);
+  bool build_block(ByteSpan slots, ByteSpan descriptors, bool is_direct, MonotonicTime arrival_time,
+                   Duration empty_time_at_arrival);
   void drop_oldest_block();
 
   LaneContext& context_;

@@ -221,7 +221,7 @@ void LaneLog::commit_run(const LaneRun& run) {
     }
     context_.table.apply_entry(entry, LogIndex{index}, run.has_order_digests);
     const bool was_held = release_entry({entry.session, entry.sequence, entry.type});
-    if (context_.phase == Phase::kActive || (was_held && context_.may_report_commits())) {
+    if (was_held && context_.may_report_commits()) {
       context_.environment.send_acknowledgment(
           {entry.session, entry.sequence, compute_order_digest(entry), LogIndex{index}});
     }

@@ -10,7 +10,8 @@ constexpr int kCheckDivisor = 16;
 
 }  // namespace
 
-void OrderWaiter::wait_for_order(SessionSlot missing_slot, ByteSpan block_slots) {
+void OrderWaiter::wait_for_order(SessionSlot missing_slot, ByteSpan block_slots,
+                                 Duration empty_time_at_arrival) {
   const MonotonicTime now = context_.get_time();
   const bool is_link_empty = !context_.environment.request_orders(missing_slot);
   if (!wait_) {
@@ -19,19 +20,24 @@ void OrderWaiter::wait_for_order(SessionSlot missing_slot, ByteSpan block_slots)
         block_slots, [this](SessionSlot slot) { context_.environment.request_orders(slot); });
   }
   Wait& wait = *wait_;
-  if (wait.was_link_empty && is_link_empty) wait.empty_time += now - wait.check_time;
+  if (wait.was_link_empty && is_link_empty) {
+    wait.empty_time += now - wait.check_time;
+    total_empty_time_ += now - wait.check_time;
+  }
   wait = {wait.start_time, now, get_firm(missing_slot), is_link_empty, wait.empty_time};
 
   // The other members' stall timers run meanwhile.
   const Duration timeout = std::min(context_.delay_threshold, context_.failure_timeout / 8);
-  if (wait.empty_time < timeout && now - wait.start_time < context_.failure_timeout / 2) {
+  const Duration block_delay =
+      total_empty_time_ - std::max(empty_time_at_arrival, cancelled_empty_time_);
+  if (block_delay < timeout && now - wait.start_time < context_.failure_timeout / 2) {
     // A sleeping lane would otherwise see its link empty only once.
     return context_.clock.request_pass_at(now + context_.delay_threshold / kCheckDivisor);
   }
   send_report(now - wait.start_time, wait.firm, /*is_missing=*/true);
   log_.report_missing_order();
   context_.clock.request_pass();
-  wait_.reset();
+  cancel_wait();
 }
 
 // A firm can also delay an order by sending others first.

@@ -12,14 +12,22 @@ class OrderWaiter {
   OrderWaiter(LaneContext& context, LaneLog& log) : context_(context), log_(log) {}
 
   // The next block, whose entries are `block_slots`, still lacks an order of `missing_slot`.
-  void wait_for_order(SessionSlot missing_slot, ByteSpan block_slots);
+  // `empty_time_at_arrival` was get_total_empty_time() when the block arrived, so the waits of the
+  // blocks before it count towards its timeout.
+  void wait_for_order(SessionSlot missing_slot, ByteSpan block_slots,
+                      Duration empty_time_at_arrival);
+  // The sum of all waits at empty links.
+  [[nodiscard]] Duration get_total_empty_time() const { return total_empty_time_; }
   // The next block is complete.
   void finish_wait() {
     if (wait_) [[unlikely]] {
       report_wait();
     }
   }
-  void cancel_wait() { wait_.reset(); }
+  void cancel_wait() {
+    wait_.reset();
+    cancelled_empty_time_ = total_empty_time_;
+  }
 
  private:
   struct Wait {
@@ -38,6 +46,9 @@ class OrderWaiter {
   LaneContext& context_;
   LaneLog& log_;
   std::optional<Wait> wait_;
+  Duration total_empty_time_{};
+  // The part of it that no longer counts towards a timeout.
+  Duration cancelled_empty_time_{};
   // The sum of the unreported waits, each too short to blame a firm.
   Duration short_wait_{};
 };

@@ -19,6 +19,7 @@ void Handover::request_view() {
     return attempt_.reset();
   }
   if (leader != context_.get_id()) return requests_.follow_full_request(leader);
+  if (!registers_.confirm_quorum()) return;
   const std::optional<View> requested = requests_.get_requested_view();
   const bool is_repeat = requested && is_full_view(*requested) && get_leader(*requested) == leader;
   requests_.request_view(is_repeat ? *requested

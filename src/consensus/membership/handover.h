@@ -1,5 +1,6 @@
 #pragma once
 
+#include "consensus/peers/register_client.h"
 #include "consensus/peers/view_requests.h"
 
 namespace slotlog::consensus {
@@ -8,7 +9,8 @@ namespace slotlog::consensus {
 // chooses the view's number and the others follow it. The old view commits until all have signed.
 class Handover {
  public:
-  Handover(Context& context, ViewRequests& requests) : context_(context), requests_(requests) {}
+  Handover(Context& context, ViewRequests& requests, RegisterClient& registers)
+      : context_(context), requests_(requests), registers_(registers) {}
 
   // Does nothing outside a working full view, so a replica that replays the command ignores it.
   void begin_handover(ReplicaId leader);
@@ -28,6 +30,7 @@ class Handover {
 
   Context& context_;
   ViewRequests& requests_;
+  RegisterClient& registers_;
   std::optional<Attempt> attempt_;
 };
 

@@ -26,6 +26,7 @@ void PairSelector::enter_view(View view) {
   seal_time_ = context_.get_time();
   is_leaving_ = has_suspect_ = false;
   stall_time_.reset();
+  reason_.reset();
   partner_.reset();
   context_.suspicion.reset();
 }
@@ -80,21 +81,34 @@ Duration PairSelector::get_request_timeout() const {
 }
 
 void PairSelector::check_reasons() {
-  if (!context_.suspicion) stall_time_.reset();
-  if (context_.suspicion && should_leave(*context_.suspicion)) {
-    begin_leaving(*context_.suspicion);
+  const std::optional<Suspicion>& suspicion = context_.suspicion;
+  if (!suspicion) stall_time_.reset();
+  if (!suspicion && reason_ && reason_->is_stall) reason_.reset();
+  if (suspicion && should_leave(*suspicion) && (!reason_ || reason_->is_stall)) reason_ = suspicion;
+  if (reason_ && can_start_next_view()) {
+    begin_leaving(*reason_);
   } else if (context_.phase == Phase::kDetached) {
     failure_cost_ = {};
     is_leaving_ = true;
   } else if (!is_renewal_deferred() && requests_.has_departure()) {
-    begin_leaving({std::nullopt, "a member requests another view"});
+    begin_leaving(reason_.value_or(Suspicion{std::nullopt, "a member requests another view"}));
+  } else if (reason_ && suspicion && suspicion->is_stall && !stall_time_) {
+    stall_time_ = context_.get_time();
   }
+}
+
+// A working full view commits without memory nodes, but its successor needs two of them.
+bool PairSelector::can_start_next_view() {
+  return context_.phase != Phase::kActive || !is_full_view(context_.get_view()) ||
+         registers_.confirm_quorum();
 }
 
 // Without a replacement, a stall is waited out: the view continues at no cost when it ends.
 bool PairSelector::should_leave(const Suspicion& suspicion) {
   if (!suspicion.is_stall && is_renewal_deferred()) return false;
-  if (!stall_time_ && suspicion.suspect) ++context_.counters[*suspicion.suspect].suspicions;
+  if (!stall_time_ && !reason_ && suspicion.suspect) {
+    ++context_.counters[*suspicion.suspect].suspicions;
+  }
   const auto is_replacement = [&](ReplicaId peer) {
     const View view = context_.get_view();
     return detector_.is_intact(peer) &&
@@ -144,10 +158,18 @@ View PairSelector::choose_view(ReplicaId partner) {
   const std::optional<View> requested = requests_.get_requested_view();
   if (requested && !is_full_view(*requested) && is_member(*requested, partner)) return *requested;
   const ReplicaId id = context_.get_id();
-  const ReplicaId current_leader = get_leader(context_.get_view());
-  const ReplicaId leader =
-      current_leader == id || current_leader == partner ? current_leader : std::min(id, partner);
+  const ReplicaId leader = choose_leader(partner);
   return find_next_view(requests_.get_floor(), leader, leader == id ? partner : id);
+}
+
+// A renewed pair swaps its roles, because its follower may refuse that leader's proposals.
+ReplicaId PairSelector::choose_leader(ReplicaId partner) const {
+  const ReplicaId id = context_.get_id();
+  const ReplicaId third = get_third_replica(id, partner);
+  const ReplicaId current_leader = get_leader(context_.get_view());
+  if (current_leader == third) return std::min(id, partner);
+  return is_member(context_.get_view(), third) ? current_leader
+                                               : get_third_replica(current_leader, third);
 }
 
 }  // namespace slotlog::consensus

@@ -24,6 +24,13 @@ class PairSelector {
 
   // This replica neither leaves its view nor waits for a stalled member.
   [[nodiscard]] bool is_working() const { return !is_leaving_ && !stall_time_; }
+  // The same, or it waits for the memory nodes. Its peers must then not take it for stalled, or the
+  // members would wait for each other after the stall.
+  [[nodiscard]] bool is_participating() const { return !is_leaving_ && (!stall_time_ || reason_); }
+  // The current view is a pair that follows a pair of the same members.
+  [[nodiscard]] bool is_renewed_pair() const {
+    return context_.is_sealed_member() && latest_pair_ && latest_pair_->is_renewal;
+  }
   // How long the failure that ends the current view has delayed orders.
   [[nodiscard]] Duration get_failure_cost() const {
     return is_leaving_ ? failure_cost_ : Duration{};
@@ -43,15 +50,19 @@ class PairSelector {
   [[nodiscard]] Duration get_request_timeout() const;
   void check_reasons();
   [[nodiscard]] bool should_leave(const Suspicion& suspicion);
+  [[nodiscard]] bool can_start_next_view();
   void begin_leaving(const Suspicion& suspicion);
   [[nodiscard]] std::optional<ReplicaId> choose_partner() const;
   View choose_view(ReplicaId partner);
+  [[nodiscard]] ReplicaId choose_leader(ReplicaId partner) const;
 
   Context& context_;
   FailureDetector& detector_;
   ViewRequests& requests_;
   RegisterClient& registers_;
 
+  // Why this replica leaves the view, or will once two memory nodes answer.
+  std::optional<Suspicion> reason_;
   bool is_leaving_ = false;
   bool has_suspect_ = false;
   Duration failure_cost_{};

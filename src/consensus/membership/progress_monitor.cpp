@@ -98,8 +98,7 @@ bool ProgressMonitor::is_unresponsive(ReplicaId peer) {
 // on probation counts, because a liar can get a correct replica excluded.
 bool ProgressMonitor::has_replacement() const {
   const View view = context_.get_view();
-  const auto is_answering = [this](MemnodeId node) { return registers_.is_answering(node); };
-  if (std::ranges::count_if(kMemnodeIds, is_answering) < 2) return false;
+  if (!registers_.has_answering_quorum()) return false;
   if (is_full_view(view)) return true;
   const ReplicaId third = get_non_member(view);
   return detector_.is_intact(third) && !detector_.is_slow(third) && detector_.is_keeping_up(third);

@@ -8,6 +8,7 @@ constexpr Duration kEpochCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kCommittingCheckInterval = std::chrono::seconds(5);
 constexpr Duration kAnswerTimeout = 3 * kEpochCheckInterval;
 constexpr Duration kMinSealCheckInterval = std::chrono::milliseconds(50);
+constexpr Duration kOutageReadInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -178,6 +179,24 @@ void RegisterClient::add_evidence(PerMemnode<Evidence>& kind, MemnodeId node,
 
 bool RegisterClient::is_answering(MemnodeId node) const {
   return context_.get_time() < answer_deadlines_[node];
+}
+
+bool RegisterClient::has_answering_quorum() const {
+  const auto has_answered = [this](MemnodeId node) { return is_answering(node); };
+  return std::ranges::count_if(kMemnodeIds, has_answered) >= 2;
+}
+
+bool RegisterClient::confirm_quorum() {
+  const MonotonicTime now = context_.get_time();
+  const auto has_answered = [&](MemnodeId node) {
+    const RegisterAnswer* answer = find_answer(node);
+    return answer != nullptr && answer->registers[context_.get_id()].epoch == context_.epoch &&
+           now - answer_times_[node] <= context_.failure_timeout;
+  };
+  if (std::ranges::count_if(kMemnodeIds, has_answered) >= 2) return true;
+  const Duration interval = has_answering_quorum() ? context_.timeout / 4 : kOutageReadInterval;
+  if (context_.clock.is_due(last_register_time_ + interval)) send_read();
+  return false;
 }
 
 const RegisterAnswer* RegisterClient::find_answer(MemnodeId node) const {

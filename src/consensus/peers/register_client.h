@@ -43,6 +43,10 @@ class RegisterClient {
   // The node has answered one of the last few requests, with its current node epoch and this
   // replica's epoch, so it would count in a view change.
   [[nodiscard]] bool is_answering(MemnodeId node) const;
+  [[nodiscard]] bool has_answering_quorum() const;
+  // Whether two nodes have answered so within the failure timeout. If not, it sends a read when one
+  // is due. is_answering() notices a failure only after seconds.
+  [[nodiscard]] bool confirm_quorum();
   // After this time, two nodes held no seal certificate above the current view.
   [[nodiscard]] MonotonicTime get_seal_check_time() const { return seal_check_time_; }
   // Of the faster of the last two reads or writes.

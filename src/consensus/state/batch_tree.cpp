@@ -41,6 +41,11 @@ const LogTip* BatchTree::find_tip(const Position& position) const {
 bool BatchTree::extends(const Position& position, const Position& ancestor) const {
   if (ancestor.batch_number <= root_.position.batch_number) return contains(position);
   const Node* node = find_node(position);
+  // The tree holds each node's ancestors. A walk per committed batch would take quadratic time.
+  if (node != nullptr && position.batch_number >= ancestor.batch_number &&
+      find_level(ancestor.batch_number)->size() == 1) {
+    return contains(ancestor);
+  }
   while (node != nullptr && node->tip.position.batch_number > ancestor.batch_number) {
     node = find_node(node->parent);
   }

@@ -59,6 +59,8 @@ struct Status {
   std::string_view unavailable_reason;
   // Not live, but in contact with a peer with which it can start a view.
   bool is_changing_view = false;
+  // Both peers answer pings, but have long served none of the batches that a view change needs.
+  bool lacks_certified_batches = false;
   // Two memory nodes have not confirmed this start's epoch yet.
   bool is_starting = true;
   // Another process runs as this replica, so this one must end.

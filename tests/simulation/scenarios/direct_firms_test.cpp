@@ -145,6 +145,30 @@ TEST_P(DirectFirms, LateFirmIsEchoedAgainWithoutARetraction) {
   EXPECT_EQ(count_retractions(), 0U);
 }
 
+// Each order alone is late by less than the delay threshold.
+TEST_P(DirectFirms, WaitsOfConsecutiveBlocksAddUpToOneRetraction) {
+  constexpr int kOrderCount = 100;
+  start_load();
+  FaultyClient& client = cluster_->faulty_clients[0];
+  send_correct_orders(client);
+  static_cast<void>(cluster_->clients[0].take_latencies());
+  const Order first = get_next_order(client);
+  const auto send_later = [&](ReplicaId replica, int offset, Duration delay) {
+    cluster_->world.scheduler.schedule_event(delay, [&, replica, offset] {
+      client.send_unsigned_order(replica,
+                                 {first.session, first.sequence + offset, first.type, kPayload});
+    });
+  };
+  for (int offset = 0; offset < kOrderCount; ++offset) {
+    for (const ReplicaId id : {kLeader, kFollower}) send_later(id, offset, offset * 5us);
+    send_later(kOtherFollower, offset, offset * 250us);
+  }
+  cluster_->run_for(50ms);
+  EXPECT_EQ(count_retractions(), 1U);
+  EXPECT_LT(cluster_->clients[0].take_latencies().back(), 2ms);
+  EXPECT_EQ(cluster_->count_view_changes(), view_change_count_);
+}
+
 TEST_P(DirectFirms, FirmsThatTakeTurnsCauseFewRetractions) {
   parameters_.faulty_client_count = 100;
   parameters_.order_interval = 1ms;

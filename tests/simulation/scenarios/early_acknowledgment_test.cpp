@@ -103,8 +103,10 @@ TEST_P(EarlyAcknowledgment, OrderThatIsResentAfterItsPrepareIsAcknowledgedAtItsC
   prevent_commits();
   get_network().block_link(make_address(kFollower), get_client().get_address());
   ASSERT_EQ(submit_orders(1), 0U);
+  cluster_->run_for(100us);
+  get_network().unblock_link(make_address(kFollower), get_client().get_address());
   get_client().handle_replica_start(kFollower);
-  cluster_->run_for(1ms);
+  cluster_->run_for(900us);
   get_network().heal_links();
   get_network().block_link(get_client().get_address(), make_address(kFollower));
   std::uint64_t acknowledgment_count = 0;

@@ -45,5 +45,18 @@ TEST_P(Installation, ReplicaReturnsWhileTheLogIsTrimmedUnderLoad) {
   EXPECT_GE(get_replica(kOtherFollower).get_installation_count(), 1U);
 }
 
+// A download can start and finish between two periodic reports.
+TEST_P(Installation, PeersHoldTheBatchesAfterEachInstalledTable) {
+  parameters_.hold_duration = 50ms;
+  for (parameters_.seed = 1; parameters_.seed <= 20; ++parameters_.seed) {
+    start_cluster();
+    run_outage();
+    cluster_->set_remaining_orders(UINT64_MAX);
+    get_replica(kOtherFollower).start_process();
+    ASSERT_TRUE(cluster_->run_until([&] { return cluster_->is_in_full_view(); }, 1s))
+        << "seed " << parameters_.seed;
+  }
+}
+
 }  // namespace
 }  // namespace slotlog::simulation

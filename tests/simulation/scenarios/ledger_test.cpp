@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
+
 #include "simulation/model/keyed_hash_keyring.h"
 #include "simulation/scenarios/null_environment.h"
 
@@ -55,6 +57,25 @@ TEST_F(LedgerTest, TickCommitsInItsLaneAfterALaterCutIsDiscarded) {
   ASSERT_TRUE(ledger_.commit_position(first.position));
   EXPECT_EQ(lane_input_types_, (ByteVector{kMessageType<LaneInput, CommitBlocks>,
                                            kMessageType<LaneInput, CommitCommand>}));
+}
+
+// A walk from the lanes' tip for each batch takes minutes.
+TEST_F(LedgerTest, AncestryOfEachBatchOfALongLogTakesLinearTime) {
+  constexpr std::uint64_t kBatchCount = 200'000;
+  BatchTree tree(store_, {});
+  std::vector<Position> positions{{}};
+  for (std::uint64_t number = 1; number <= kBatchCount; ++number) {
+    const Position position{number, crypto::compute_digest({std::as_bytes(std::span(&number, 1))})};
+    tree.add_node(positions.back(), {position}, {}, 1);
+    positions.push_back(position);
+  }
+  const std::clock_t deadline = std::clock() + 20 * CLOCKS_PER_SEC;
+  for (const Position& position : positions) {
+    ASSERT_TRUE(tree.extends(positions.back(), position));
+    ASSERT_LT(std::clock(), deadline) << "batch " << position.batch_number;
+  }
+  EXPECT_FALSE(tree.extends(positions.back(), {1, positions[2].digest}));
+  EXPECT_FALSE(tree.extends(positions[1], positions[2]));
 }
 
 }  // namespace
