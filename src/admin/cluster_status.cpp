@@ -33,7 +33,8 @@ bool is_available(const Json& memnodes, const Json& replicas) {
 }
 
 // Why the cluster cannot continue without an operator; empty if it may.
-std::string find_recovery_cause(const Json& memnodes, const Json& replicas) {
+std::string find_recovery_cause(const Json& memnodes, const Json& replicas,
+                                std::optional<std::uint32_t> vacant_seat) {
   const auto is_blank = [](const Json& memnode) {
     return get_field(memnode, "reachable") == true && get_field(memnode, "ready") != true;
   };
@@ -45,6 +46,20 @@ std::string find_recovery_cause(const Json& memnodes, const Json& replicas) {
   }
   if (std::count_if(memnodes.begin(), memnodes.end(), is_blank) >= 2) {
     return "At least two memory nodes have lost their state";
+  }
+  for (const Json& replica : replicas) {
+    const std::uint64_t id = get_number(replica, "id");
+    if (!vacant_seat || id == *vacant_seat || !is_recovering(replica)) continue;
+    return fmt::format(
+        "replica-{} has lost state that it may have voted for, and the replacement of replica-{} "
+        "cannot finish without it",
+        id, *vacant_seat);
+  }
+  const auto lacks_batches = [](const Json& replica) {
+    return get_field(replica, "lacks_certified_batches") == true;
+  };
+  if (std::count_if(replicas.begin(), replicas.end(), lacks_batches) >= 2) {
+    return "No replica serves the latest certified batches";
   }
   return {};
 }
@@ -126,9 +141,9 @@ Json parse_node_status(std::uint32_t id, std::string_view text) {
   return status;
 }
 
-Json make_cluster_status(Json memnodes, Json replicas) {
+Json make_cluster_status(Json memnodes, Json replicas, std::optional<std::uint32_t> vacant_seat) {
   Json status{{"available", is_available(memnodes, replicas)}};
-  if (const std::string cause = find_recovery_cause(memnodes, replicas);
+  if (const std::string cause = find_recovery_cause(memnodes, replicas, vacant_seat);
       status["available"] != true && !cause.empty()) {
     status["advice"] = cause + ". If this persists, stop all six nodes and run `slotlog recover`.";
   }

@@ -19,7 +19,9 @@ using Json = nlohmann::ordered_json;
 [[nodiscard]] Json parse_node_status(std::uint32_t id, std::string_view text);
 
 // Combines the entries of the nodes and decides "available", "healthy" and "problems".
-[[nodiscard]] Json make_cluster_status(Json memnodes, Json replicas);
+// `vacant_seat` is the replica whose replacement has begun and not finished.
+[[nodiscard]] Json make_cluster_status(Json memnodes, Json replicas,
+                                       std::optional<std::uint32_t> vacant_seat = {});
 
 // The cluster is unavailable although two replicas answered and are not recovering.
 [[nodiscard]] bool may_be_changing_view(const Json& status);

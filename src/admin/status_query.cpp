@@ -13,7 +13,17 @@
 namespace slotlog::admin {
 namespace {
 
-// One status request to one node.
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kRetryInterval = std::chrono::milliseconds(10);
+
+struct QueryOptions {
+  Duration timeout;
+  std::uint32_t operator_id = 0;
+  Duration view_change_timeout{};
+};
+
+// The status requests to one node.
 class NodeQuery {
  public:
   NodeQuery(const config::ClusterConfig& config, const link::Credentials& credentials,
@@ -27,9 +37,18 @@ class NodeQuery {
 
   // Returns whether the query is finished.
   bool poll_result(ring::ReadBuffer& scratch) {
-    if (!result_ && !link_) send_request();
-    if (!result_ && link_) receive_response(scratch);
+    if (!result_ && !link_) take_link();
+    if (is_request_pending_) receive_response(scratch);
     return result_.has_value();
+  }
+  // The previous result stays until the node has answered.
+  void send_request() {
+    if (!link_ || std::exchange(is_request_pending_, true)) return;
+    poller_->add_link(*link_);
+    ByteVector buffer;
+    link_->send(
+        protocol::encode_message<protocol::OperatorRequest>(protocol::StatusRequest{1}, buffer));
+    link_->flush();
   }
 
   [[nodiscard]] const link::PeerIdentity& get_node() const { return node_; }
@@ -38,14 +57,10 @@ class NodeQuery {
   }
 
  private:
-  void send_request() {
+  void take_link() {
     link_ = connector_.take_link();
     if (link_) {
-      poller_->add_link(*link_);
-      ByteVector buffer;
-      link_->send(
-          protocol::encode_message<protocol::OperatorRequest>(protocol::StatusRequest{1}, buffer));
-      link_->flush();
+      send_request();
     } else if (const auto failure = connector_.get_last_failure()) {
       result_ = make_unreachable_status(node_.id, failure->message);
     }
@@ -61,41 +76,23 @@ class NodeQuery {
           parse_node_status(node_.id, {reinterpret_cast<const char*>(text.data()), text.size()});
     } else if (is_closed) {
       result_ = make_unreachable_status(node_.id, "the node closed the link");
+    } else {
+      return;
     }
-    if (result_) poller_->remove_link(*link_);
+    is_request_pending_ = false;
+    poller_->remove_link(*link_);
+    if (is_closed) link_.reset();
   }
 
   link::PeerIdentity node_;
   link::Poller* poller_;
   link::Connector connector_;
   std::unique_ptr<link::Link> link_;
+  bool is_request_pending_ = false;
   std::optional<Json> result_;
 };
 
-void run_queries(std::vector<NodeQuery>& queries, link::Poller& poller, MonotonicTime deadline) {
-  ring::ReadBuffer scratch(link::kMaxRecordBytes);
-  const auto poll_queries = [&]() -> link::PassResult {
-    poller.poll_network();
-    std::size_t finished_count = 0;
-    for (NodeQuery& query : queries) finished_count += query.poll_result(scratch) ? 1 : 0;
-    return {.time = std::chrono::steady_clock::now(),
-            .has_event = finished_count == queries.size()};
-  };
-  link::PollingLoop(poller, {.mode = link::IdleMode::kSleep})
-      .run_passes(poll_queries, deadline - std::chrono::steady_clock::now());
-}
-
-NodeStatuses query_known_nodes(const config::ClusterConfig& config, Duration timeout,
-                               std::uint32_t operator_id) {
-  const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout;
-  const auto credentials = config::load_credentials(config, {link::Role::kOperator, operator_id});
-  link::Poller poller;
-  std::vector<NodeQuery> queries;
-  for (const link::PeerIdentity& node : config::list_nodes()) {
-    queries.emplace_back(config, credentials, node, poller);
-  }
-  run_queries(queries, poller, deadline);
-
+NodeStatuses collect_results(const std::vector<NodeQuery>& queries) {
   Json memnodes = Json::array();
   Json replicas = Json::array();
   for (const NodeQuery& query : queries) {
@@ -104,6 +101,44 @@ NodeStatuses query_known_nodes(const config::ClusterConfig& config, Duration tim
   }
   for (Json& memnode : memnodes) memnode.emplace("ready", false);
   return {std::move(memnodes), std::move(replicas)};
+}
+
+void run_queries(std::vector<NodeQuery>& queries, link::Poller& poller, MonotonicTime start_time,
+                 const QueryOptions& options) {
+  ring::ReadBuffer scratch(link::kMaxRecordBytes);
+  MonotonicTime retry_time = start_time + kRetryInterval;
+  const auto is_changing_view = [&] {
+    if (options.view_change_timeout == Duration{}) return false;
+    auto [memnodes, replicas] = collect_results(queries);
+    return may_be_changing_view(make_cluster_status(std::move(memnodes), std::move(replicas)));
+  };
+  const auto poll_queries = [&]() -> link::PassResult {
+    poller.poll_network();
+    bool has_all_results = true;
+    for (NodeQuery& query : queries) has_all_results &= query.poll_result(scratch);
+    const MonotonicTime now = Clock::now();
+    if (now >= retry_time) {
+      retry_time = now + kRetryInterval;
+      if (is_changing_view()) std::ranges::for_each(queries, &NodeQuery::send_request);
+    }
+    const bool may_retry = now < start_time + options.view_change_timeout;
+    return {now, 0, retry_time, has_all_results && !(may_retry && is_changing_view())};
+  };
+  link::PollingLoop(poller, {.mode = link::IdleMode::kSleep})
+      .run_passes(poll_queries, start_time + options.timeout - Clock::now());
+}
+
+NodeStatuses query_known_nodes(const config::ClusterConfig& config, const QueryOptions& options) {
+  const MonotonicTime start_time = Clock::now();
+  const auto credentials =
+      config::load_credentials(config, {link::Role::kOperator, options.operator_id});
+  link::Poller poller;
+  std::vector<NodeQuery> queries;
+  for (const link::PeerIdentity& node : config::list_nodes()) {
+    queries.emplace_back(config, credentials, node, poller);
+  }
+  run_queries(queries, poller, start_time, options);
+  return collect_results(queries);
 }
 
 // Whether a node reports a change that `config` lacks, or spares may have replaced all replicas.
@@ -121,14 +156,13 @@ bool may_lack_changes(const config::ClusterConfig& config, const NodeStatuses& s
 }
 
 // `config` gets the changes of the membership that the result refers to.
-NodeStatuses query_current_nodes(config::ClusterConfig& config, Duration timeout,
-                                 std::uint32_t operator_id) {
+NodeStatuses query_current_nodes(config::ClusterConfig& config, const QueryOptions& options) {
   config::apply_stored_changes(config, config.directory);
-  NodeStatuses statuses = query_known_nodes(config, timeout, operator_id);
-  const link::PeerIdentity identity{link::Role::kOperator, operator_id};
+  NodeStatuses statuses = query_known_nodes(config, options);
+  const link::PeerIdentity identity{link::Role::kOperator, options.operator_id};
   if (may_lack_changes(config, statuses) &&
       config::fetch_changes(config, identity, config::load_secret_key(config, identity))) {
-    return query_known_nodes(config, timeout, operator_id);
+    return query_known_nodes(config, options);
   }
   return statuses;
 }
@@ -161,13 +195,17 @@ Json list_spares(const config::ClusterConfig& config, const Json& memnodes) {
 
 NodeStatuses query_node_statuses(config::ClusterConfig config, Duration timeout,
                                  std::uint32_t operator_id) {
-  return query_current_nodes(config, timeout, operator_id);
+  return query_current_nodes(config, {timeout, operator_id});
 }
 
-Json query_cluster_status(config::ClusterConfig config, Duration timeout,
-                          std::uint32_t operator_id) {
-  auto [memnodes, replicas] = query_current_nodes(config, timeout, operator_id);
-  Json status = make_cluster_status(std::move(memnodes), std::move(replicas));
+Json query_cluster_status(config::ClusterConfig config, Duration timeout, std::uint32_t operator_id,
+                          Duration view_change_timeout) {
+  auto [memnodes, replicas] =
+      query_current_nodes(config, {timeout, operator_id, view_change_timeout});
+  const protocol::MembershipChange* change = config::find_pending_change(config);
+  Json status = make_cluster_status(
+      std::move(memnodes), std::move(replicas),
+      change != nullptr ? std::optional<std::uint32_t>(change->id) : std::nullopt);
   Json spares = list_spares(config, status["memnodes"]);
   status["spares"] = std::move(spares);
   status["membership_changes"] = config.membership_changes.size();

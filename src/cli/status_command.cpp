@@ -2,7 +2,6 @@
 #include <unistd.h>
 
 #include <future>
-#include <thread>
 
 #include "admin/market_status.h"
 #include "admin/status_query.h"
@@ -22,16 +21,10 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kAnswerTimeout = std::chrono::milliseconds(1200);
 // An ordinary view change ends within this time, and clients refuse no order because of it.
 constexpr Duration kViewChangeTimeout = std::chrono::milliseconds(250);
-constexpr Duration kRetryInterval = std::chrono::milliseconds(10);
 constexpr std::string_view kClearScreen = "\x1b[H\x1b[2J";
 
 admin::Json query_partition(const config::ClusterConfig& config) {
-  const MonotonicTime last_retry_time = Clock::now() + kViewChangeTimeout;
-  while (true) {
-    admin::Json status = admin::query_cluster_status(config, kAnswerTimeout);
-    if (!admin::may_be_changing_view(status) || Clock::now() >= last_retry_time) return status;
-    std::this_thread::sleep_for(kRetryInterval);
-  }
+  return admin::query_cluster_status(config, kAnswerTimeout, /*operator_id=*/0, kViewChangeTimeout);
 }
 
 admin::Json query_market(const std::vector<config::ClusterConfig>& market) {

@@ -95,6 +95,7 @@ Json make_summary_json(const StatusReport& report) {
       {"path", get_path_name(core.path)},
       {"live", core.is_live},
       {"reason", core.unavailable_reason},
+      {"lacks_certified_batches", core.lacks_certified_batches},
       {"first_index", get_value(report.storage.first_index)},
       {"committed_index", get_value(report.storage.committed_index)},
       {"durable_index", get_value(report.storage.durable_index)},
@@ -233,13 +234,14 @@ Json make_health_json(const StatusReport& report) {
 }  // namespace
 
 std::string format_minimal_status(consensus::Membership membership, storage::DiskLevel disk_level,
-                                  std::string_view reason) {
-  return Json{{"state", get_membership_name(membership)},
-              {"minimal", true},
-              {"live", false},
-              {"reason", reason},
-              {"disk_level", get_disk_level_name(disk_level)}}
-      .dump();
+                                  std::string_view reason, bool lacks_certified_batches) {
+  Json json{{"state", get_membership_name(membership)},
+            {"minimal", true},
+            {"live", false},
+            {"reason", reason},
+            {"disk_level", get_disk_level_name(disk_level)}};
+  if (lacks_certified_batches) json["lacks_certified_batches"] = true;
+  return json.dump();
 }
 
 std::string format_status_json(const StatusReport& report, std::size_t max_size) {
@@ -247,7 +249,8 @@ std::string format_status_json(const StatusReport& report, std::size_t max_size)
     std::string_view reason = report.core.unavailable_reason;
     if (reason.empty()) reason = "catching up";
     if (!report.storage.disk_error.empty()) reason = "catching up, but writes to the disk fail";
-    return format_minimal_status(report.core.membership, report.storage.disk_space.level, reason);
+    return format_minimal_status(report.core.membership, report.storage.disk_space.level, reason,
+                                 report.core.lacks_certified_batches);
   }
   const std::size_t source_count =
       count_sources(report) + (report.engine ? count_sources(*report.engine) : 0);

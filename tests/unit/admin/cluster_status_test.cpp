@@ -38,6 +38,22 @@ TEST(ClusterStatus, SuspectsAViewChangeOnlyBetweenTwoIntactReplicas) {
   EXPECT_FALSE(is_changing_with(make_unreachable_status(1, "stopped")));
 }
 
+TEST(ClusterStatus, AdvisesRecoveryIfAVacantSeatNeedsARecoveringReplica) {
+  const Json replicas{make_unreachable_status(0, "retired"),
+                      parse_node_status(1, R"({"state": "recovering"})"),
+                      parse_node_status(2, make_member(9, "view_change").dump())};
+  EXPECT_TRUE(make_cluster_status(Json::array(), replicas, 0).contains("advice"));
+  EXPECT_FALSE(make_cluster_status(Json::array(), replicas, 1).contains("advice"));
+  EXPECT_FALSE(make_cluster_status(Json::array(), replicas).contains("advice"));
+}
+
+TEST(ClusterStatus, AdvisesRecoveryIfTwoReplicasLackCertifiedBatches) {
+  const Json lacking{{"lacks_certified_batches", true}};
+  const Json other{{"lacks_certified_batches", false}};
+  EXPECT_TRUE(make_cluster_status(Json::array(), {lacking, other, lacking}).contains("advice"));
+  EXPECT_FALSE(make_cluster_status(Json::array(), {lacking, other, other}).contains("advice"));
+}
+
 TEST(ClusterStatus, IgnoresTheIdThatANodeClaims) {
   EXPECT_EQ(parse_node_status(2, R"({"id": 0, "view": 5})").dump(),
             R"({"id":2,"reachable":true,"view":5})");
