@@ -190,7 +190,8 @@ std::uint32_t Client::get_trading_day(SessionHandle session) const {
 OrderResolution Client::resolve_order(SessionHandle session, const StoredOrder& order) const {
   const auto history = get_history(session, get_cluster_generation());
   return client::resolve_order(
-      order, history, get_identity(session).generation,
+      order, history,
+      implementation_->get_linked_session(session).get_session().get_history_generation(),
       client::find_recovery(implementation_->get_context().config, order.cluster_generation));
 }
 

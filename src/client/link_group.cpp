@@ -18,6 +18,8 @@ using protocol::ReplicaId;
 constexpr std::size_t kMaxReadsPerPass = 64;
 // An attachment on a shared link costs a signature.
 constexpr std::size_t kMaxAttachesPerPass = 2;
+// A replica does not read a link while it verifies an Attach, so more would overrun its ring.
+constexpr std::size_t kMaxUnansweredAttaches = 64;
 // Bounds the share of the thread that a replica can take by closing its links repeatedly.
 constexpr Duration kMinAdoptionInterval = std::chrono::milliseconds(20);
 constexpr Duration kAdoptionIntervalPerSession = std::chrono::microseconds(500);
@@ -107,6 +109,7 @@ void LinkGroup::remove_session(const LinkedSession& session) {
   const std::size_t index = session.get_group_index();
   for (Connection& connection : connections_) {
     if (index < connection.attached_count) --connection.attached_count;
+    std::erase(connection.attaching_sessions, &session.get_session());
   }
   sessions_.erase(sessions_.begin() + static_cast<std::ptrdiff_t>(index));
   visits_.erase(visits_.begin() + static_cast<std::ptrdiff_t>(index));
@@ -334,6 +337,7 @@ std::size_t LinkGroup::maintain_connection(ReplicaId replica, MonotonicTime now)
   if (now < connection.next_adoption_time && count_links() >= 2) return 0;
   if (!connection.channel.adopt_link()) return 0;
   connection.attached_count = 0;
+  connection.attaching_sessions.clear();
   connection.read_credit = max_read_credit_;
   connection.next_adoption_time =
       now + kMinAdoptionInterval + kAdoptionIntervalPerSession * static_cast<int>(sessions_.size());
@@ -355,8 +359,16 @@ std::size_t LinkGroup::attach_sessions(MonotonicTime now) {
     if (connection.channel.get_link() == nullptr) continue;
     const std::size_t end =
         std::min(sessions_.size(), connection.attached_count + kMaxAttachesPerPass);
-    for (; connection.attached_count < end; ++attach_count) {
-      sessions_[connection.attached_count++]->get_session().handle_connect(replica, now);
+    std::vector<const Session*>& attaching = connection.attaching_sessions;
+    if (connection.attached_count < end && attaching.size() == kMaxUnansweredAttaches) {
+      std::erase_if(attaching,
+                    [&](const Session* session) { return !session->is_attaching(replica); });
+    }
+    for (; connection.attached_count < end && attaching.size() < kMaxUnansweredAttaches;
+         ++attach_count) {
+      Session& session = sessions_[connection.attached_count++]->get_session();
+      session.handle_connect(replica, now);
+      attaching.push_back(&session);
     }
   }
   return attach_count;

@@ -96,6 +96,8 @@ class LinkGroup final : private MultiplexerEnvironment {
     std::int64_t read_credit = 0;
     // sessions_[0, attached_count) know of the current link.
     std::size_t attached_count = 0;
+    // Those of them whose first Attach may still be unanswered.
+    std::vector<const Session*> attaching_sessions;
     ReplicaChannel channel;
     MonotonicTime next_adoption_time{};
   };

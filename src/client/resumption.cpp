@@ -43,7 +43,7 @@ OrderResolution resolve_order(const StoredOrder& order, std::span<const Committe
   }
   if (!recovery && order.generation >= session_generation) {
     throw InputError(
-        fmt::format("the order has generation {}, expected one below the session's, {}",
+        fmt::format("the order has generation {}, expected one below the session's first, {}",
                     order.generation, session_generation));
   }
   const bool is_complete = history.size() < protocol::kSessionWindow;

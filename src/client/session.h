@@ -101,6 +101,8 @@ class Session {
   // Call for each new link to `replica`, the first included. Attaches and resends.
   void handle_connect(protocol::ReplicaId replica, MonotonicTime now);
   void handle_disconnect(protocol::ReplicaId replica);
+  // Whether `replica` has yet to answer the session's Attach.
+  [[nodiscard]] bool is_attaching(protocol::ReplicaId replica) const;
 
   // These two return whether the acknowledgment matches a pending entry.
   bool handle_response(protocol::ReplicaId replica,
@@ -191,7 +193,9 @@ class Session {
   [[nodiscard]] bool is_rate_limited() const { return !pacer_.has_allowance(); }
   [[nodiscard]] bool fetches_history() const { return parameters_.fetches_history; }
   // Whether two replicas have sent the same get_history().
-  [[nodiscard]] bool has_history() const { return has_history_; }
+  [[nodiscard]] bool has_history() const { return history_generation_ != 0; }
+  // The history has only orders of lower generations. request_abort() does not raise it.
+  [[nodiscard]] std::uint64_t get_history_generation() const { return history_generation_; }
   [[nodiscard]] std::span<const CommittedOrder> get_history() const { return history_; }
 
  private:
@@ -214,7 +218,6 @@ class Session {
   // An open or a close.
   void send_entry(protocol::EntryType type, ByteSpan payload);
   void start_timers(MonotonicTime now);
-  [[nodiscard]] ReplicaSet list_connected_replicas() const;
   // The entry's offset in the window, if it is pending.
   [[nodiscard]] std::optional<std::size_t> find_offset(const OrderPosition& entry) const;
   // Whether the entry is pending with that digest.
@@ -243,8 +246,12 @@ class Session {
                                          const protocol::SessionState& state) const;
   void send_query(protocol::ReplicaId replica);
   void send_queries();
-  // Whether it is still asking if another client has the slot.
-  [[nodiscard]] bool is_probing() const { return !may_supersede_ && phase_ == Phase::kQuerying; }
+  // Whether it is still asking if another client has the slot, or if its day has begun.
+  [[nodiscard]] bool is_probing() const {
+    return phase_ == Phase::kQuerying && (!may_supersede_ || get_named_day() != 0);
+  }
+  [[nodiscard]] bool has_day_begun() const { return reports_.get_day_number() >= get_named_day(); }
+  void send_window(protocol::ReplicaId replica);
   void schedule_probe(MonotonicTime now);
   void handle_probe_timeout(MonotonicTime now);
   void send_open(std::uint64_t generation);
@@ -278,6 +285,9 @@ class Session {
   bool is_delayed_ = false;
   bool is_listed_ = false;
   protocol::PerReplica<Binding> bindings_;
+  // The replicas that have confirmed the latest Attach. An Attach can be lost, and a replica pauses
+  // a link that carries the orders of an unattached slot.
+  ReplicaSet order_recipients_;
   std::uint32_t started_count_ = 0;
   std::uint32_t outstanding_count_ = 0;
   // Consecutive resend timeouts without a commit, which set the backoff. The count also restarts
@@ -306,7 +316,7 @@ class Session {
   std::optional<MonotonicTime> first_use_report_time_;
   MonotonicTime last_use_report_time_{};
   bool defers_next_attach_ = false;
-  bool has_history_ = false;
+  std::uint64_t history_generation_ = 0;
   bool has_wrong_lane_ = false;
   // The highest generation that each replica reported, plus 1. 0 before its first report.
   protocol::PerReplica<std::uint64_t> next_generations_;

@@ -64,6 +64,7 @@ void Session::handle_connect(ReplicaId replica, MonotonicTime now) {
 // again.
 void Session::handle_disconnect(ReplicaId replica) {
   bindings_[replica] = Binding::kDisconnected;
+  order_recipients_.set_replica(replica, false);
   for (std::size_t offset = 0; offset < window_.get_size(); ++offset) {
     window_.get_pending(offset).acknowledgments.forget_replica(replica);
   }
@@ -86,9 +87,20 @@ void Session::attach_replica(ReplicaId replica) {
     environment_->send_attach(replica);
   }
   send_query(replica);
+  order_recipients_.set_replica(replica, false);
+  if (outstanding_count_ == 0) send_window(replica);
+}
+
+void Session::send_window(ReplicaId replica) {
   for (std::size_t offset = 0; offset < window_.get_size(); ++offset) {
     environment_->send_request(replica, window_.get_message(offset));
   }
+}
+
+// A key proof has no answer of its own.
+bool Session::is_attaching(ReplicaId replica) const {
+  return bindings_[replica] == Binding::kRequested &&
+         (!is_probing() || next_generations_[replica] == 0);
 }
 
 void Session::send_query(ReplicaId replica) {
@@ -117,6 +129,8 @@ void Session::handle_response(ReplicaId replica, const protocol::AttachResult& r
   if (result.slot != parameters_.slot || bindings_[replica] == Binding::kDisconnected) return;
   if (result.status == protocol::AttachStatus::kAttached) {
     bindings_[replica] = Binding::kAttached;
+    if (!order_recipients_.contains(replica) && outstanding_count_ > 0) send_window(replica);
+    order_recipients_.set_replica(replica);
   } else if (result.status == protocol::AttachStatus::kSuperseded) {
     const bool is_new_loss = std::exchange(bindings_[replica], Binding::kLost) != Binding::kLost;
     if (is_new_loss && count_bindings(Binding::kLost) == 2) defers_next_attach_ = true;
@@ -167,7 +181,7 @@ void Session::handle_response(ReplicaId replica, const protocol::SessionState& s
     next_generations_[replica] = get_generation(state.session) + 1;
     is_slot_open_[replica] = state.is_open && !state.is_abandoned;
   }
-  if (is_slot_open_[replica]) {
+  if (is_slot_open_[replica] && has_day_begun()) {
     first_use_report_time_ = first_use_report_time_.value_or(now);
     last_use_report_time_ = now;
   }
@@ -187,8 +201,9 @@ void Session::handle_response(ReplicaId replica, const protocol::SessionState& s
   // forever. If it is too low, later reports raise it.
   const std::uint64_t next_generation = get_quorum_value(next_generations_);
   const bool is_overtaken = next_generation > get_generation(window_.get_session()) + 1;
-  if ((phase_ == Phase::kQuerying && next_generation > 0) ||
-      (phase_ == Phase::kOpening && is_overtaken)) {
+  if (phase_ == Phase::kQuerying) {
+    if (next_generation > 0 && has_day_begun()) send_open(next_generation);
+  } else if (phase_ == Phase::kOpening && is_overtaken) {
     send_open(next_generation);
   } else if (is_overtaken && !has_ended()) {
     end_session(Phase::kSuperseded);
@@ -226,19 +241,22 @@ void Session::send_open_if_slot_is_free(std::uint64_t generation) {
   }
   if (get_quorum_value(is_in_use)) {
     // An open that has lost against another one needs no timeout, because that client is alive.
-    if (is_probing() && last_use_report_time_ < first_use_report_time_.value() + slot_timeout_)
+    if (is_probing() && (!first_use_report_time_ ||
+                         last_use_report_time_ < *first_use_report_time_ + slot_timeout_)) {
       return;
+    }
     if (opened_generation_ == 0) environment_->report_slot_in_use();
     return end_session(Phase::kSuperseded);
   }
-  if (!get_quorum_value(is_free)) return;
-  for (const ReplicaId replica : kReplicaIds) {
-    if (bindings_[replica] == Binding::kRequested) environment_->send_attach(replica);
-  }
-  start_generation(generation);
+  if (get_quorum_value(is_free)) start_generation(generation);
 }
 
 void Session::start_generation(std::uint64_t generation) {
+  for (const ReplicaId replica : kReplicaIds) {
+    if (is_probing() && bindings_[replica] == Binding::kRequested) {
+      environment_->send_attach(replica);
+    }
+  }
   while (outstanding_count_ > 0) pop_oldest_entry(protocol::LogIndex{});
   // A later attempt keeps the backoff, so that it ends up waiting for the slower acknowledgment.
   if (std::exchange(phase_, Phase::kOpening) == Phase::kQuerying) resend_count_ = 0;
@@ -263,7 +281,7 @@ void Session::handle_committed_open(MonotonicTime now) {
   opened_generation_ = get_generation(window_.get_session());
   schedule_first_heartbeat(now);
   // request_abort() opens a further generation, which needs no history.
-  phase_ = parameters_.fetches_history && !has_history_ ? Phase::kFetchingHistory : Phase::kOpen;
+  phase_ = parameters_.fetches_history && !has_history() ? Phase::kFetchingHistory : Phase::kOpen;
   if (phase_ == Phase::kFetchingHistory) {
     send_queries();
     resend_deadline_ = now + policy_->draw_backoff(0);
@@ -278,7 +296,7 @@ void Session::handle_history(ReplicaId replica, ByteSpan history) {
   protocol::visit_list<Acknowledgment>(history, [&](const Acknowledgment& order) {
     history_.push_back({get_generation(order.session), order.sequence, get_value(order.index)});
   });
-  has_history_ = true;
+  history_generation_ = opened_generation_;
   phase_ = Phase::kOpen;
   resend_count_ = 0;
   resend_deadline_ = MonotonicTime::max();

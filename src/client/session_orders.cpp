@@ -40,19 +40,11 @@ SubmitStatus Session::submit_order(ByteSpan payload, std::uint64_t user_data) {
   const SubmitStatus status = check_order(payload.size());
   if (status == SubmitStatus::kAccepted) {
     const ByteSpan request = window_.push_order(EntryType::kOrder, payload, user_data);
-    environment_->send_order(list_connected_replicas(), request.subspan(1));
+    environment_->send_order(order_recipients_, request.subspan(1));
     ++outstanding_count_;
     pacer_.charge_order();
   }
   return status;
-}
-
-ReplicaSet Session::list_connected_replicas() const {
-  ReplicaSet is_connected;
-  for (const ReplicaId replica : kReplicaIds) {
-    is_connected.set_replica(replica, bindings_[replica] != Binding::kDisconnected);
-  }
-  return is_connected;
 }
 
 void Session::send_entry(EntryType type, ByteSpan payload) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -34,6 +35,8 @@ struct Connection {
   std::uint64_t attach_command_count = 0;
   // Attach::is_probe of that check.
   bool is_attach_probe = false;
+  // That check uses a registry that is current as of the firm's entry in `refusal_times`.
+  bool is_attach_check_final = false;
   // Each slot that this link has proved the key of, and whether its client believes it attached.
   std::map<protocol::SessionSlot, bool> proved_slots;
   // The slots that another link has taken since the latest RequestHandler::review_slots().
@@ -43,6 +46,10 @@ struct Connection {
   // The firms whose key this link has lost or failed to prove, and has not proved since. The value
   // counts the revoked proofs, each of which allows one verification without charge.
   std::map<protocol::FirmId, std::uint32_t> refused_firms;
+  // When each of them first failed a verification.
+  std::map<protocol::FirmId, MonotonicTime> refusal_times;
+  // When the link was first seen closed with unread input.
+  std::optional<MonotonicTime> close_time;
   // The unflushed responses. Null on a shared-memory link of one session.
   std::unique_ptr<protocol::ClientMessageBundle> bundle;
 };

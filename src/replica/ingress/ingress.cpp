@@ -26,6 +26,7 @@ constexpr std::size_t kBytesPerShare = 256;
 constexpr Duration kFailedReadWork = 200ns;
 constexpr Duration kVerifierRetryDelay = 100us;
 constexpr Duration kLivenessInterval = 20ms;
+constexpr Duration kDrainTimeout = 50ms;
 constexpr std::size_t kVisitsPerPass = 2;
 constexpr std::size_t kVisitsPerLateStep = 16;
 
@@ -199,9 +200,17 @@ void Ingress::visit_due_connections() {
   } while (unvisited_count_ > max_unvisited_count && MonotonicTime::clock::now() < deadline);
 }
 
+// A client may close its link right after a flush. A faulty one can keep writing to the ring.
+bool Ingress::is_draining(Connection& connection) const {
+  if (!connection.link->has_input() || handler_.is_key_void(connection)) return false;
+  if (!connection.close_time) connection.close_time = now_;
+  return now_ < *connection.close_time + kDrainTimeout;
+}
+
 void Ingress::visit_connection(std::size_t position) {
   Connection& connection = *connections_->get_connections()[position];
   if (connection.link->is_closed()) {
+    if (is_draining(connection)) return;
     handler_.detach_all_slots(connection);
     connections_->remove_connection(position);
     // The last connection has moved, and waits for the next sweep.

@@ -30,6 +30,7 @@ class Ingress {
   std::size_t read_connection(Connection& connection);
   void continue_liveness_round();
   void visit_due_connections();
+  [[nodiscard]] bool is_draining(Connection& connection) const;
   void visit_connection(std::size_t position);
 
   LaneChannel* channel_;

@@ -24,6 +24,7 @@ RequestHandler::RequestHandler(LaneId lane_id, consensus::Lane& lane, Channels& 
       lane_count_(static_cast<std::uint32_t>(channels.lanes.size())),
       lane_(&lane),
       slots_(&channels.slots),
+      catch_up_(&channels.catch_up),
       verifier_poller_(channels.verifier_poller),
       channel_(channels.lanes[get_value(lane_id)].get()),
       connections_(&connections),
@@ -153,11 +154,20 @@ void RequestHandler::handle_request(Connection& connection, const Attach& attach
     connection.resume_time = MonotonicTime::max();
     connection.attach_command_count = revocation_.get_command_count();
     connection.is_attach_probe = attach.is_probe;
+    connection.is_attach_check_final = is_registry_current(connection, get_firm(attach.slot));
     ++attach_check_count_;
     channel_->attach_checks.push_message<VerifierRequest>(
         AttachCheck{connection.id, attach, connection.link->get_channel_binding()});
     verifier_poller_->wake();
   }
+}
+
+// A lagging replica may lack the firm's key, and a liar could repeat its refusal. The client
+// repeats an Attach that has no answer.
+bool RequestHandler::is_registry_current(const Connection& connection, FirmId firm) const {
+  const auto found = connection.refusal_times.find(firm);
+  return catch_up_->get_caught_up_time() >=
+         (found != connection.refusal_times.end() ? found->second : now_);
 }
 
 // A pause would stop the link's other firms, so retries with an outdated key have their own limit.
@@ -192,13 +202,17 @@ std::size_t RequestHandler::handle_attach_verdicts() {
     const FirmId firm = get_firm(verdict.slot);
     if (verdict.is_valid) {
       connection->refused_firms.erase(firm);
+      connection->refusal_times.erase(firm);
       connection->proved_slots.try_emplace(verdict.slot, false);
       if (!connection->is_attach_probe) attach_slot(*connection, verdict.slot);
       return;
     }
     const bool is_first_failure = connection->refused_firms.try_emplace(firm).second;
-    refuse_attach(*connection, {verdict.slot, AttachStatus::kWrongKey},
-                  is_first_failure ? kVerificationWork : Duration{});
+    connection->refusal_times.try_emplace(firm, now_);
+    if (connection->is_attach_check_final) {
+      connections_->send_response(*connection, AttachResult{verdict.slot, AttachStatus::kWrongKey});
+    }
+    count_refused_attach(*connection, is_first_failure ? kVerificationWork : Duration{});
   });
 }
 
@@ -215,7 +229,11 @@ void RequestHandler::attach_slot(Connection& connection, SessionSlot slot) {
 
 void RequestHandler::refuse_attach(Connection& connection, AttachResult result, Duration work) {
   connections_->send_response(connection, result);
-  // The refusal proves no fault: this replica may lack the firm or its current key.
+  count_refused_attach(connection, work);
+}
+
+// The refusal proves no fault: this replica may lack the firm or its current key.
+void RequestHandler::count_refused_attach(Connection& connection, Duration work) {
   shared_status_->count_drop(connection.firm, DropReason::kUnattached);
   charge_waste(connection, work);
 }

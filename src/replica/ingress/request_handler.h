@@ -27,6 +27,9 @@ class RequestHandler {
   void check_new_connection(Connection& connection) const {
     revocation_.check_connection(connection);
   }
+  [[nodiscard]] bool is_key_void(const Connection& connection) const {
+    return revocation_.is_key_void(connection);
+  }
 
   // False while the verifier is behind. Records then wait in their rings.
   [[nodiscard]] bool can_handle_record() const {
@@ -51,12 +54,14 @@ class RequestHandler {
   void handle_request(Connection& connection, const protocol::SessionQuery& query);
 
   [[nodiscard]] bool admit_verification(Connection& connection, protocol::FirmId firm);
+  [[nodiscard]] bool is_registry_current(const Connection& connection, protocol::FirmId firm) const;
   void attach_slot(Connection& connection, protocol::SessionSlot slot);
   // Ends the connection's attachment and claim. Returns whether it had either.
   bool release_slot(const Connection& connection, protocol::SessionSlot slot);
   // Tells the lane about each of the released `slots` whose session has no other link.
   void report_link_loss(const Connection& connection, std::vector<protocol::SessionSlot> slots);
   void refuse_attach(Connection& connection, protocol::AttachResult result, Duration work);
+  void count_refused_attach(Connection& connection, Duration work);
   void report_if_superseded(Connection& connection, protocol::SessionSlot slot, bool& is_attached);
   [[nodiscard]] bool check_attached(Connection& connection, protocol::SessionSlot slot);
   [[nodiscard]] bool admit_order(Connection& connection, protocol::SessionSlot slot);
@@ -72,6 +77,7 @@ class RequestHandler {
   std::uint32_t lane_count_;
   consensus::Lane* lane_;
   SlotDirectory* slots_;
+  const CatchUpMonitor* catch_up_;
   link::Poller* verifier_poller_;
   LaneChannel* channel_;
   ConnectionTable* connections_;

@@ -7,6 +7,7 @@
 
 #include "base/file_descriptor.h"
 #include "client/session_number_lock.h"
+#include "config/config_file.h"
 #include "config/layout.h"
 #include "unit/client/mock_cluster.h"
 
@@ -243,6 +244,44 @@ TEST_P(ClientTest, ReconnectsAndResends) {
   for (const ReplicaId replica : protocol::kReplicaIds) cluster_.close_links(replica);
   commit_order(session);
   EXPECT_EQ(cluster_.get_replicas().get_log().size(), 3U);
+}
+
+TEST_P(ClientTest, ResolvesNoOrderOfItsOwnSessionAfterAnAbort) {
+  const SessionHandle session = client_.open_session({.firm = 0, .fetches_history = true});
+  commit_order(session);
+  const StoredOrder order{client_.get_cluster_generation(),
+                          client_.get_identity(session).generation, 1};
+  cluster_.get_replicas().is_halted = true;
+  ASSERT_EQ(client_.submit(session, kPayload), SubmitStatus::kAccepted);
+  client_.abort_session(session);
+  wait_for_status(session, SessionStatus::kClosed);
+  ASSERT_GT(client_.get_identity(session).generation, order.generation);
+  EXPECT_THROW(static_cast<void>(client_.resolve_order(session, order)), InputError);
+}
+
+TEST_P(ClientTest, BoundsTheUnansweredAttachesOfALink) {
+  constexpr ReplicaId kSilentReplica{2};
+  config::ClusterConfig config = cluster_.get_config();
+  config.settings.lane_count = 1;
+  config::save_cluster_config(config);
+  client_ = Client({.cluster_directory = config.directory});
+  cluster_.is_silent[kSilentReplica] = true;
+  cluster_.get_replicas().required_copy_count = 2;
+  std::vector<SessionHandle> sessions;
+  for (std::uint32_t firm = 0; firm < MockCluster::kFirmCount; ++firm) {
+    for (std::uint32_t number = 0; number < protocol::kSessionsPerFirm; ++number) {
+      sessions.push_back(client_.open_session({.firm = firm, .number = number}));
+    }
+  }
+  for (const SessionHandle session : sessions) wait_for_status(session, SessionStatus::kOpen);
+  const auto count_attached = [&] {
+    return cluster_.get_replicas().count_attached_slots(kSilentReplica);
+  };
+  wait_until([&] { return count_attached() >= 64; });
+  for (int count = 0; count < 200; ++count) run_step();
+  EXPECT_EQ(count_attached(), 64U);
+  cluster_.is_silent[kSilentReplica] = false;
+  wait_until([&] { return count_attached() == sessions.size(); });
 }
 
 TEST_P(ClientTest, RefusesWithTwoSilentReplicasAndResolvesAfterwards) {

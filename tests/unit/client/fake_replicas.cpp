@@ -31,7 +31,7 @@ bool FakeReplicas::is_attached(ReplicaId replica, LinkId link, SessionSlot slot)
 void FakeReplicas::handle_message(ReplicaId replica, LinkId link, const Order& order,
                                   bool is_signed) {
   const SessionSlot slot = get_slot(order.session);
-  if (!is_attached(replica, link, slot)) return;
+  if (!is_attached(replica, link, slot) || (is_halted && order.type == EntryType::kOrder)) return;
   if (const auto found = table_.find_acknowledgment(order.session, order.sequence)) {
     sender_(replica, link, *found);
   }
@@ -71,6 +71,7 @@ void FakeReplicas::handle_message(ReplicaId replica, LinkId link, const SessionQ
                        .is_open = cursor.is_open,
                        .history = history,
                        .has_history = query.includes_history,
+                       .is_halted = is_halted,
                        .is_abandoned = query.is_probe && !links_[replica].contains(query.slot)});
 }
 

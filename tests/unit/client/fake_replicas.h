@@ -24,9 +24,13 @@ class FakeReplicas {
   void handle_request(protocol::ReplicaId replica, LinkId link, ByteSpan request);
 
   [[nodiscard]] const std::vector<protocol::Acknowledgment>& get_log() const { return log_; }
-  // One batch record per entry.
+  [[nodiscard]] std::size_t count_attached_slots(protocol::ReplicaId replica) const {
+    return links_[replica].size();
+  }
 
   std::size_t required_copy_count = 3;
+  // The replicas report a halt, and refuse orders.
+  bool is_halted = false;
   // If set, orders get prepared acknowledgments of this view, and no CommittedThrough.
   std::optional<protocol::View> prepared_view;
 

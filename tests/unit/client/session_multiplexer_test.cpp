@@ -57,6 +57,7 @@ class SessionMultiplexerTest : public testing::Test, private MultiplexerEnvironm
       const SessionNonce nonce{};
       const Order open{make_session_id(slot, 1), 0, EntryType::kSessionOpen, nonce};
       for (const ReplicaId replica : kReplicaIds) session.handle_connect(replica, kNow);
+      send_responses({0, 1, 2}, AttachResult{slot});
       send_responses({0, 1, 2}, SessionState{make_session_id(slot, 0)});
       send_responses({0, 1},
                      Acknowledgment{open.session, 0, compute_order_digest(open), LogIndex{1}});

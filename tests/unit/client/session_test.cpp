@@ -34,10 +34,11 @@ struct Message {
 
 // One client process, whose links are queues.
 struct Process final : SessionEnvironment, MultiplexerEnvironment {
-  Process(std::uint8_t nonce, bool fetches_history, Duration heartbeat_interval = {})
+  Process(std::uint8_t nonce, bool fetches_history, Duration heartbeat_interval = {},
+          std::uint32_t trading_day = 0)
       : policy(kResendTimeout, nonce + 1U),
-        session({kSlot, {std::byte{nonce}}, fetches_history, heartbeat_interval}, authenticator,
-                policy, *this) {
+        session({kSlot, {std::byte{nonce}}, fetches_history, heartbeat_interval, {}, trading_day},
+                authenticator, policy, *this) {
     multiplexer.add_session(session);
   }
 
@@ -95,7 +96,8 @@ class SessionTest : public testing::Test {
  protected:
   Process& start_process(bool fetches_history = false) {
     processes_.push_back(std::make_unique<Process>(static_cast<std::uint8_t>(processes_.size()),
-                                                   fetches_history, heartbeat_interval_));
+                                                   fetches_history, heartbeat_interval_,
+                                                   trading_day_));
     for (const ReplicaId replica : kReplicaIds) {
       processes_.back()->session.handle_connect(replica, now_);
     }
@@ -170,6 +172,7 @@ class SessionTest : public testing::Test {
   std::vector<std::unique_ptr<Process>> processes_;
   MonotonicTime now_{1h};
   Duration heartbeat_interval_{};
+  std::uint32_t trading_day_ = 0;
 };
 
 TEST_F(SessionTest, CloseBeforeTheAttachResultDetaches) {
@@ -218,6 +221,63 @@ TEST_F(SessionTest, AbortDuringAHaltKeepsTheHistory) {
   ASSERT_NE(process.session.get_id(), id);
   EXPECT_EQ(process.session.get_status(), SessionStatus::kClosed);
   EXPECT_EQ(process.session.get_history().size(), 1U);
+  EXPECT_EQ(process.session.get_history_generation(), get_generation(id));
+}
+
+TEST_F(SessionTest, SessionForTheNextDayOnlyProbesUntilThatDayBegins) {
+  const Process& current = open_process();
+  trading_day_ = 2;
+  filter_request_ = [](const Message& message) {
+    const auto request = decode_message<ClientRequest>(message.bytes).value();
+    const auto* query = std::get_if<SessionQuery>(&request);
+    EXPECT_TRUE(query != nullptr && query->is_probe);
+    return true;
+  };
+  const Process& next = start_process();
+  run_for(3s);
+  EXPECT_EQ(next.session.get_status(), SessionStatus::kOpening);
+  EXPECT_EQ(current.session.get_status(), SessionStatus::kOpen);
+  filter_request_ = [](const Message&) { return true; };
+  filter_response_ = [](ReplicaId, ClientResponse& response) {
+    if (auto* state = std::get_if<SessionState>(&response)) state->day_number = 2;
+    return true;
+  };
+  run_for(3s);
+  EXPECT_EQ(next.session.get_status(), SessionStatus::kOpen);
+}
+
+TEST_F(SessionTest, SessionForTheNextDayClosesAtOnce) {
+  trading_day_ = 2;
+  filter_request_ = [](const Message& message) {
+    return message.bytes[0] == kMessageType<ClientRequest, SessionQuery>;
+  };
+  Process& process = start_process();
+  run_for(1ms);
+  process.session.request_close();
+  EXPECT_EQ(process.session.get_status(), SessionStatus::kClosed);
+}
+
+TEST_F(SessionTest, OrdersGoToAReplicaOnlyAfterItsAttachResult) {
+  Process& process = open_process();
+  process.session.handle_connect(kFaultyReplica, now_);
+  filter_request_ = [](const Message& message) {
+    EXPECT_TRUE(message.replica != kFaultyReplica ||
+                (message.bytes[0] == kMessageType<ClientRequest, Attach>) ||
+                (message.bytes[0] == kMessageType<ClientRequest, SessionQuery>));
+    return message.replica != kFaultyReplica;
+  };
+  replicas_.required_copy_count = 2;
+  ASSERT_EQ(process.submit_order(), SubmitStatus::kAccepted);
+  run_for(1ms);
+  ASSERT_EQ(process.results.size(), 1U);
+  replicas_.required_copy_count = 3;
+  ASSERT_EQ(process.submit_order(), SubmitStatus::kAccepted);
+  run_for(1ms);
+  filter_request_ = [](const Message&) { return true; };
+  process.session.handle_response(kFaultyReplica, AttachResult{kSlot}, now_);
+  run_for(1ms);
+  EXPECT_EQ(process.results.size(), 2U);
+  EXPECT_EQ(process.policy.get_signature_count(), 0U);
 }
 
 TEST_F(SessionTest, ResumeDoesNotReviveTheSessionOfASuspendedFirm) {

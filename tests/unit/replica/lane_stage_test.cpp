@@ -69,11 +69,21 @@ class LaneStageTest : public testing::Test {
  protected:
   explicit LaneStageTest(std::uint32_t lane_count = 1) : settings_{.lane_count = lane_count} {
     shared_status_.publish_core_status({.is_live = true}, now_);
+    channels_.catch_up.apply_status({}, {});
+    confirm_commits(now_ + 1s);
+  }
+
+  // The replica is current as of `time`.
+  void confirm_commits(MonotonicTime time) {
+    channels_.catch_up.apply_status(
+        {.commit_bounds = {consensus::CommitBound{0, time}}, .timer_time = time}, time);
   }
 
   std::unique_ptr<link::Link> connect_firm(std::uint32_t firm) {
     link::Connector connector(make_credentials({Role::kFirm, firm}), {endpoint_, kReplica});
-    registry_.lend_link(wait_for_link(listener_), channels_.lanes[0]->firm_links);
+    auto accepted = wait_for_link(listener_);
+    accepted_link_ = accepted.get();
+    registry_.lend_link(std::move(accepted), channels_.lanes[0]->firm_links);
     return wait_for_link(connector);
   }
 
@@ -139,6 +149,8 @@ class LaneStageTest : public testing::Test {
   link::Listener listener_{make_credentials(kReplica), {{endpoint_}, {Role::kFirm}}};
   link::Poller poller_;
   LinkRegistry registry_;
+  // The replica's end of the latest link.
+  link::Link* accepted_link_ = nullptr;
   Channels channels_{ReplicaId{0},
                      kFirmCount,
                      {&poller_,
@@ -211,6 +223,32 @@ TEST_F(LaneStageTest, DoesNotCountARefusedAttachAsMalformed) {
               ElementsAre(AttachStatus::kUnknownFirm, AttachStatus::kWrongKey));
   EXPECT_EQ(shared_status_.get_drop_count(FirmId{0}, DropReason::kMalformed), 0U);
   EXPECT_EQ(shared_status_.get_drop_count(FirmId{0}, DropReason::kUnattached), 2U);
+}
+
+TEST_F(LaneStageTest, RefusesAKeyOnlyOnceItIsCurrent) {
+  now_ += 2s;
+  const auto link = connect_firm(0);
+  for (int count = 0; count < 2; ++count) {
+    send_request(*link, sign_attach(*link, kSlot, 0));
+    EXPECT_THAT(take_attach_statuses(*link), IsEmpty());
+  }
+  confirm_commits(now_);
+  now_ += 10ms;
+  send_request(*link, sign_attach(*link, kSlot, 0));
+  EXPECT_THAT(take_attach_statuses(*link), ElementsAre(AttachStatus::kWrongKey));
+}
+
+TEST_F(LaneStageTest, ReadsTheOrdersThatPrecedeTheCloseOfALink) {
+  auto link = connect_firm(1);
+  send_request(*link, Attach{kSlot});
+  run_until_idle();
+  for (std::uint64_t sequence = 1; sequence <= kSessionWindow; ++sequence) {
+    send_request(*link, make_order(kSlot, sequence));
+  }
+  link.reset();
+  accepted_link_->close_link();
+  now_ += 20ms;
+  EXPECT_EQ(take_sequences().size(), kSessionWindow);
 }
 
 TEST_F(LaneStageTest, RetriesWithAWrongKeyAreLimitedWithoutPausingTheLink) {
