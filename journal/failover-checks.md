@@ -60,4 +60,5 @@ With `durability = "disk"` the peers stay intact. Otherwise the report names the
 | A copy that ends before the engines' first logged build needs `accept-build` | Such a copy has no certified output with which a replay could be compared |
 | A whole machine image, or a memory node, is restored from a backup | No file on that host shows it, and its peers' records are already compared. The rest needs a counter that a restore cannot reset |
 | A void `add-firm` of 0.3.0 leaves a valid key | Neither `cluster.toml` nor the kept log separates that firm from one of `init` |
+| `--timeout` of `--planned` ignores a slow transfer of output | Not reproduced. The trial before the halt copies all but the last seconds of output, and a repeat keeps what it has |
 | The standby does not fetch an added partition's `cluster.toml` | No message carries it. The copy is not `restorable` until the operator supplies it |

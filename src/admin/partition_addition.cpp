@@ -280,7 +280,14 @@ std::optional<fs::path> finish_partition(std::span<const ClusterConfig> market,
   const fs::path bundles = market.front().directory / "bundles";
   if (fs::exists(bundles)) {
     for (const fs::path& bundle : fs::directory_iterator(bundles)) {
-      if (is_directory(bundle)) fs::remove_all(config::get_partition_directory(bundle, partition));
+      if (!is_directory(bundle)) continue;
+      const fs::path directory = config::get_partition_directory(bundle, partition);
+      fs::remove_all(directory);
+      // A host cannot load a later partition without this one, even if it runs none of its nodes.
+      if (bundle.filename().string().starts_with("firm-")) continue;
+      create_directories_durably(directory);
+      copy_missing_files(config::get_config_path(market[partition].directory),
+                         config::get_config_path(directory));
     }
   }
   fs::path result = write_bundles(market, {}, partition);

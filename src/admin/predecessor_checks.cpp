@@ -166,7 +166,9 @@ void verify_copy(const fs::path& path) {
         "them. --skip-verification gives the damage to all three replicas",
         damage.front().path.string(), damage.front().offset, damage.front().reason));
   }
-  const std::vector<fs::path> damaged_paths = engine::CopiedFiles(path).list_damaged_files();
+  std::vector<fs::path> damaged_paths = engine::CopiedFiles(path).list_damaged_files();
+  // The successor computes a missing file again, or reports its range.
+  std::erase_if(damaged_paths, [](const fs::path& file_path) { return !exists(file_path); });
   if (damaged_paths.empty()) return;
   throw InputError(fmt::format(
       "the copy is damaged: {} lacks the digest under which it is stored. Delete that file; a "

@@ -122,3 +122,14 @@ def test_a_service_outlives_a_full_disk_for_its_output(cluster: Cluster, tmp_pat
     for service in services:
         wait_until(lambda: "write to stdout" in service.read_stderr(), "a write fails")
         assert service.terminate() == 0
+
+
+def test_every_host_gets_the_configuration_of_an_added_partition(cluster: Cluster) -> None:
+    market = Market(cluster)
+    market.start(1, "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", "--colocate-memnodes")
+    cluster.read_output("add-partition", "--partition", 1, "--hosts",
+                        "127.0.0.4,127.0.0.5,127.0.0.6", "--colocate-memnodes")
+    expected = (cluster.directory / "partition-1/cluster.toml").read_text()
+    bundles = list((cluster.directory / "bundles").glob("host-*"))
+    assert len(bundles) == 6
+    assert all((bundle / "partition-1/cluster.toml").read_text() == expected for bundle in bundles)

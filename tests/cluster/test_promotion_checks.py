@@ -1,5 +1,6 @@
 """What `promote` and `init --from-cluster` refuse, before they halt or move anything."""
 
+import json
 import shutil
 import subprocess
 from pathlib import Path
@@ -8,6 +9,7 @@ import pytest
 
 from harness.audit import SMALL_SEGMENTS, assert_failure, commit_mixed_orders, read_entries
 from harness.cluster import NODES, Cluster
+from harness.engines import start_engines, wait_for_states
 from harness.market import Market
 from harness.standby import (copy_client_files, create_copy, promote_site, read_report,
                              start_standby, wait_for_reports, wait_until_copied)
@@ -110,6 +112,25 @@ def test_a_damaged_older_segment_halts_nothing(cluster: Cluster, tmp_path: Path)
     cluster.directory = site
     cluster.start_nodes(*NODES)
     cluster.check_promises()
+
+
+def test_damaged_output_is_refused_until_it_is_deleted(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.start()
+    start_engines(cluster, "scripted_engine")
+    wait_for_states(cluster, *["running"] * 3)
+    cluster.commit_orders(5)
+    index = json.loads(cluster.read_output("snapshot"))["index"]
+    copy = tmp_path / "copy"
+    standby = start_standby(cluster, copy)
+    wait_until(lambda: read_report(standby).get("snapshot_index", 0) >= index, "it has the output")
+    assert standby.terminate() == 0
+    site = copy_client_files(cluster.directory, tmp_path / "second-site")
+    cluster.cut_power(*NODES)
+    path = max((copy / "engine").rglob("*.output"), key=lambda path: path.stat().st_size)
+    flip_bit(path, 10)
+    assert_refusal(cluster, site, copy, f"damaged: {path}")
+    path.unlink()
+    assert "lacks some output" in promote_site(cluster, site, copy)
 
 
 def test_a_running_site_is_not_continued_without_its_terminal_halt(cluster: Cluster,
