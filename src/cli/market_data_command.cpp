@@ -2,6 +2,7 @@
 
 #include <iostream>
 
+#include "admin/local_address.h"
 #include "base/errors.h"
 #include "base/shutdown_signal.h"
 #include "cli/durable_option.h"
@@ -10,6 +11,8 @@
 #include "cli/partition_monitor.h"
 #include "client/output_source.h"
 #include "config/config_file.h"
+#include "config/layout.h"
+#include "config/market.h"
 #include "market_data/publisher.h"
 
 namespace slotlog::cli {
@@ -79,16 +82,19 @@ class MarketDataCommand final : public MarketCommand {
     parser.set_footer(
         "Prints 'ready' once it has caught up with two engines.\n"
         "Example: slotlog market-data demo --stream itch --to 127.0.0.1:16000 --request-port "
-        "16001");
+        "17000");
   }
 
   ExitCode run_market(const Market& market) override {
     if (options_.from_sequence > 1U) require_partition(market);
+    check_port_ranges(market.size());
     return stream_partitions(list_partitions(market), /*restarts_processes=*/true);
   }
 
   ExitCode run_partition() override {
     if (options_.stream.empty()) throw InputError("--stream is empty, expected a name");
+    const config::ClusterConfig config = config::load_cluster_config(options_.cluster_directory);
+    check_port_ranges(config::count_partitions(config::get_market_directory(config)));
     for (const std::string& text : destinations_) {
       auto& destination = options_.destinations.emplace_back(parse_destination(text));
       destination.port = get_partition_port("the port of --to", destination.port);
@@ -98,7 +104,6 @@ class MarketDataCommand final : public MarketCommand {
     } else if (options_.request_host) {
       throw InputError("--request-host requires --request-port");
     }
-    const config::ClusterConfig config = config::load_cluster_config(options_.cluster_directory);
     link::PeerIdentity identity = client::select_public_stream_key(config);
     if (subscriber_id_) identity = {link::Role::kSubscriber, *subscriber_id_};
     if (reader_id_) identity = {link::Role::kReader, *reader_id_};
@@ -121,6 +126,35 @@ class MarketDataCommand final : public MarketCommand {
   }
 
  private:
+  // Each partition adds its number to every port, so two options' ranges must not overlap.
+  void check_port_ranges(std::size_t partition_count) const {
+    const auto check_distance = [&](const link::NetworkEndpoint& destination, int other_port,
+                                    std::string_view other_option) {
+      if (partition_count == 1 ||
+          std::cmp_greater_equal(std::abs(destination.port - other_port), partition_count))
+        return;
+      throw InputError(fmt::format(
+          "--to {} and the port {} of {} overlap: each of the {} partitions adds its number to a "
+          "port",
+          link::format_endpoint(destination), other_port, other_option, partition_count));
+    };
+    std::vector<link::NetworkEndpoint> earlier_destinations;
+    for (const std::string& text : destinations_) {
+      const link::NetworkEndpoint destination = parse_destination(text);
+      for (const link::NetworkEndpoint& earlier : earlier_destinations) {
+        if (link::resolve_endpoint({earlier.host, destination.port}) ==
+            link::resolve_endpoint(destination)) {
+          check_distance(destination, earlier.port, "another --to");
+        }
+      }
+      if (const int port = options_.request_port.value_or(0);
+          port != 0 && admin::is_local_host(destination.host)) {
+        check_distance(destination, port, "--request-port");
+      }
+      earlier_destinations.push_back(destination);
+    }
+  }
+
   market_data::PublisherOptions options_;
   std::vector<std::string> destinations_;
   std::optional<std::uint32_t> subscriber_id_;

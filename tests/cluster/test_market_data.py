@@ -362,6 +362,15 @@ def test_wireshark_dissects_the_feed(exchange: Exchange, tmp_path: Path) -> None
     assert read_field("moldudp64.msgdata") == [message["payload_hex"] for message in feed]
 
 
+def test_publisher_of_a_market_refuses_overlapping_ports(cluster: Cluster) -> None:
+    cluster.initialize("--partitions", 2)
+    for arguments in (["--to", "127.0.0.1:10"], ["--request-port", "8"],
+                      ["--to", "127.0.0.1:8", "--partition", "1"]):
+        result = cluster.run_command("market-data", "--stream", "itch", "--to", "127.0.0.1:9",
+                                     *arguments)
+        assert result.returncode == 2 and "overlap" in result.stderr
+
+
 def test_publisher_refuses_bad_options(exchange: Exchange) -> None:
     for arguments, status, text in (
             (["itch", "--to", "127.0.0.1:0"], 2, "a port above 0"),
