@@ -35,3 +35,14 @@ A new user's entry has no flag, because a starting gateway reads every disconnec
 - A quorum takes three times the log's bandwidth, and needs two replicas. It needs the network addresses of all three.
 - A durable service's output stops while two disks stall, or one beside a failed replica.
 - A change of a known user takes up to 200 ms longer, and 3 s after a gateway's crash.
+
+The publisher's latency over an `OutputReader` without `is_durable`, from `bench/cluster/measure_market_data.py --rate 20000` with and without
+`--no-durable`, alternately. All processes shared 4 cores and used shared memory, and the log was on a virtual disk. Other work kept the 32-core host at a load of 56,
+and steal time was 0.5 s over all cores in 30 s. So only the medians mean anything. The consumer checked all 40,000 messages of each run.
+
+| Mode | Added p50, three runs (us) | Added p99 (us) |
+|---|---|---|
+| Durable | 1,110; 1,086; 949 | 10,246; 11,934; 10,613 |
+| `--no-durable` | 304; 18; 57 | 9,866; 4,352; 6,072 |
+
+So the default adds about 1 ms on that disk.

@@ -20,6 +20,9 @@ static_assert(ring::get_record_footprint(1 + get_encoded_size(protocol::OpenOutp
               link::kLargeOutputRings.to_acceptor_bytes);
 // An engine that is replaying may not know a firm's key yet, so a refusal is not final.
 constexpr Duration kRetryInterval = std::chrono::milliseconds(50);
+// After a network cut, an engine keeps the previous link for up to a few seconds. Its streams still
+// count against the key's limit, so the engine may refuse to resume them.
+constexpr Duration kMaxLinkOverlap = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -70,7 +73,9 @@ std::size_t EngineChannel::poll_channel(MonotonicTime now, bool is_required) {
     streams_->visit_active_slots(
         [this](Slot& slot) { reopen_queue_.add_stream(slot.stream.get_id()); });
     retry_time_ = now + kRetryInterval;
+    overlap_end_time_ = now + kMaxLinkOverlap;
   }
+  may_overlap_ = now < overlap_end_time_;
   if (now >= retry_time_) {
     retry_time_ = now + kRetryInterval;
     retry_refused_streams();
@@ -207,7 +212,12 @@ bool EngineChannel::handle_response(const OutputChunk& chunk) {
 }
 
 bool EngineChannel::handle_response(const OutputRefusal& refusal) {
-  if (Slot* slot = streams_->find_slot(refusal.stream_id)) {
+  Slot* slot = streams_->find_slot(refusal.stream_id);
+  if (slot == nullptr) return true;
+  if (may_overlap_ && refusal.first_void_index == LogIndex{} &&
+      slot->stream.try_defer_refusal(engine_)) {
+    has_refusals_ = true;
+  } else {
     handle_refusal(*slot, refusal.first_void_index);
   }
   return true;

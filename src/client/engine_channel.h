@@ -87,6 +87,9 @@ class EngineChannel {
   protocol::KeyOwner dialer_;
   bool has_large_rings_ = false;
   MonotonicTime retry_time_{};
+  // Until then, and as of the latest poll, the engine may still hold this reader's previous link.
+  MonotonicTime overlap_end_time_{};
+  bool may_overlap_ = false;
   ReopenQueue reopen_queue_;
   // If false, the engine has refused no active stream.
   bool has_refusals_ = false;

@@ -59,6 +59,7 @@ bool OutputStream::handle_chunk(ReplicaId engine, const OutputChunk& chunk) {
     return false;
   }
   copy.refusal.reset();
+  copy.has_deferred_refusal = false;
   copy.output_generation = chunk.output_generation;
   copy.last_sequence = chunk.last_sequence;
   if (!copy.initial_last_sequence) copy.initial_last_sequence = chunk.last_sequence;
@@ -95,6 +96,13 @@ bool OutputStream::add_run(Copy& copy, const RecordRun& run) {
 void OutputStream::handle_refusal(ReplicaId engine, LogIndex first_void_index) {
   reset_copy(engine);
   copies_[engine].refusal = first_void_index;
+}
+
+bool OutputStream::try_defer_refusal(ReplicaId engine) {
+  Copy& copy = copies_[engine];
+  if (status_ != OutputStreamStatus::kOpen || copy.last_sequence || copy.refusal) return false;
+  copy.has_deferred_refusal = true;
+  return true;
 }
 
 void OutputStream::accept_messages(std::vector<OutputMessage>& messages, FalseCounts& false_counts,

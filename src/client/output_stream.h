@@ -25,8 +25,12 @@ class alignas(kCacheLineSize) OutputStream {
   // Returns false if no correct engine would have sent the chunk.
   [[nodiscard]] bool handle_chunk(protocol::ReplicaId engine, const protocol::OutputChunk& chunk);
   void handle_refusal(protocol::ReplicaId engine, protocol::LogIndex first_void_index = {});
+  // If `engine` has refused to resume an open stream on a new link, this records a refusal that
+  // does not count, and returns true.
+  [[nodiscard]] bool try_defer_refusal(protocol::ReplicaId engine);
   [[nodiscard]] bool is_refused_by(protocol::ReplicaId engine) const {
-    return copies_[engine].refusal.has_value();
+    const Copy& copy = copies_[engine];
+    return copy.refusal || copy.has_deferred_refusal;
   }
 
   // Appends the messages that two engines agree on, and updates the status. Their payloads are
@@ -127,6 +131,7 @@ class alignas(kCacheLineSize) OutputStream {
     std::optional<std::uint32_t> output_generation;
     // Its OutputRefusal::first_void_index.
     std::optional<protocol::LogIndex> refusal;
+    bool has_deferred_refusal = false;
 
     // Pops the `messages` below `next_sequence`, and counts those that differ from the expected.
     void compare_late_messages(std::uint64_t next_sequence);

@@ -3,12 +3,14 @@
 import json
 import shutil
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from harness.audit import assert_failure
 from harness.cluster import REPLICA_IDS, Cluster
 from harness.engines import start_engine, start_engines, wait_for_states
+from harness.python_package import load_package
 from harness.storage import wait_until_durable
 from harness.waiting import wait_until
 
@@ -62,6 +64,31 @@ def test_tail_does_not_end_at_the_last_message_of_an_outdated_engine(cluster: Cl
     engines[1].resume()
     assert read_texts(cluster) == ["a", "b"]
     cluster.nodes["replica-2"].resume()
+
+
+def test_stream_resumes_once_other_links_release_the_limit_of_its_key(
+        cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    def open_streams(reader: Any, stream_count: int) -> None:
+        streams = [reader.open_stream(0) for _ in range(stream_count)]
+        wait_until(lambda: not reader.wait(0.01) and all(
+            reader.get_stream_state(stream).status.name == "OPEN" for stream in streams),
+            "the streams have opened")
+
+    cluster.start()
+    engines = start_engines(cluster, "scripted_engine")
+    package = load_package(cluster, monkeypatch)
+    with package.OutputReader(cluster.directory) as reader:
+        open_streams(reader, 1)
+        for engine in engines:
+            engine.terminate()
+        start_engines(cluster, "scripted_engine")
+        wait_for_states(cluster, "running", "running", "running")
+        with package.OutputReader(cluster.directory) as other_reader:
+            open_streams(other_reader, 256)
+            for _ in range(10):
+                assert not other_reader.wait(0.05) and not reader.wait(0.05)
+        cluster.read_output("send-message", "a")
+        wait_until(reader.wait, "the stream has resumed")
 
 
 def test_set_rules_counts_the_build_of_an_engine_whose_replica_is_down(cluster: Cluster) -> None:
